@@ -1,0 +1,17 @@
+# ringcheck_layer(NAME [LIBRARY...]): the sources of the current folder, as the library rc_NAME.
+function(ringcheck_layer name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  add_library(rc_${name} STATIC ${sources})
+  target_include_directories(rc_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
+  target_link_libraries(rc_${name} PUBLIC ${ARGN})
+endfunction()
+
+# ringcheck_test(NAME [LIBRARY...]): the *_test.cc files of the current folder, as the test NAME_test.
+function(ringcheck_test name)
+  file(GLOB sources CONFIGURE_DEPENDS *_test.cc)
+  add_executable(${name}_test ${sources})
+  target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_compile_definitions(${name}_test PRIVATE RINGCHECK_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
+  target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
+  add_test(NAME ${name}_test COMMAND ${name}_test)
+endfunction()

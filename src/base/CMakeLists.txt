@@ -1,0 +1,1 @@
+ringcheck_layer(base fmt::fmt Threads::Threads)

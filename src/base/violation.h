@@ -1,0 +1,33 @@
+// The kinds of violation, as docs/language.md lists them.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string_view>
+
+namespace ringcheck {
+
+enum class ViolationKind : uint8_t {
+  kDuplicate,
+  kSkipped,
+  kCorrupt,
+  kAssertion,
+  kAbort,
+  kRange,
+  kOverflow,
+  kEndless,
+  kInvariant,
+  kFinal,
+  kStuck,
+};
+
+inline constexpr std::array<std::string_view, 11> kViolationNames = {
+    "duplicate", "skipped", "corrupt",   "assertion", "abort", "range",
+    "overflow",  "endless", "invariant", "final",     "stuck"};
+
+constexpr std::string_view name_of(ViolationKind kind) { return kViolationNames[static_cast<size_t>(kind)]; }
+
+// True for the kinds that a state has. The others are met by a step, one level deeper than the state it leaves.
+constexpr bool is_of_state(ViolationKind kind) { return kind >= ViolationKind::kInvariant; }
+
+}  // namespace ringcheck

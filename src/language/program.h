@@ -1,0 +1,277 @@
+// A checked variant, lowered to steps. This is all that the two engines share.
+//
+// Parameters are substituted, arrays of threads, queue pairs and streams are expanded, and routines are inlined.
+// A Program is immutable once built, so any number of threads may read it.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+namespace ringcheck {
+
+inline constexpr uint32_t kNone = UINT32_MAX;
+
+// All that a program is made from. It travels in jobs and traces, so nothing else is read from disk.
+struct Variant {
+  struct File {
+    std::string name;
+    std::string text;
+    bool operator==(const File&) const = default;
+  };
+  std::vector<File> files;                     // The main file, then what it imports.
+  std::map<std::string, std::string> defines;  // -D NAME=VALUE.
+  bool operator==(const Variant&) const = default;
+};
+
+struct Location {
+  uint32_t file = 0;  // Index in Variant::files.
+  uint32_t line = 0;
+  uint32_t column = 0;
+};
+
+struct Type {
+  int64_t low = 0;
+  int64_t high = 0;
+  bool wraps = false;  // `mod`: low is 0.
+};
+
+// Expressions are pure: they read variables, and only in properties, words. They take no step.
+using ExprId = uint32_t;  // Index in Program::exprs, or kNone.
+
+// clang-format off
+enum class Op : uint8_t {
+  kConst,  // `value`.
+  kVar,    // Element `a` of the thread's variable `value`. `a` is kNone for a scalar, and else always in bounds.
+  kWord,   // Element `a` of Program::arrays[value], likewise, as it stands in memory.
+  kIndex,  // `a`, or a range violation if it is outside 0..value-1.
+  kFit,    // `a`, or a range violation if it is outside this expression's own `range`.
+  kWrap,   // `a` modulo `value`. Reaches Points::wrapped if that changes it.
+  kNeg, kNot, kBitNot,
+  kAdd, kSub, kMul, kDiv, kMod, kShl, kShr, kBitAnd, kBitOr, kBitXor, kMin, kMax,
+  kEq, kNe, kLt, kLe, kGt, kGe,
+  kAnd, kOr,  // Short circuit; the result is 0 or 1.
+  kCond,      // a ? b : c.
+};
+// clang-format on
+
+struct Expr {
+  Op op = Op::kConst;
+  int64_t value = 0;
+  ExprId a = kNone;
+  ExprId b = kNone;
+  ExprId c = kNone;
+  Type range;             // Holds every value that it can give.
+  bool may_fail = false;  // It or an operand can be a range violation.
+  Location where;
+};
+
+// A `mem` declaration. A single word is an array of one.
+struct Array {
+  std::string name;
+  uint32_t host = 0;
+  uint32_t first = 0;  // Address of its first word. Addresses run through all hosts, from 0 to Program::words.
+  uint32_t size = 1;
+  std::vector<uint32_t> shape;  // The dimensions as declared; empty for a single word.
+  Type type;
+  int64_t initial = 0;
+};
+
+enum class Placement : uint8_t { kMessage, kWord, kAny };
+
+// Queue pair q has the ends 2q, on hosts[0], and 2q + 1, on hosts[1].
+using EndId = uint32_t;
+constexpr EndId peer_of(EndId end) { return end ^ 1U; }
+
+struct QueuePair {
+  std::string name;  // With its index: "link[0]".
+  uint32_t hosts[2] = {0, 0};
+  uint32_t path = 0;  // Index in Program::paths.
+  bool reliable = false;
+  uint32_t depth = 4;
+  bool overflows = false;  // when_full = overflow.
+  Placement placement = Placement::kMessage;
+  bool early_notice = false;
+};
+
+struct Stream {
+  std::string name;
+  uint32_t messages = 0;
+  bool ordered = true;
+};
+
+struct Variable {
+  std::string name;  // Empty for a temporary, which holds the result of a step or an operand saved across one.
+  Type type;         // It starts at type.low, and only ever holds values of this type.
+  uint32_t size = 1;
+};
+
+// One of `ids`: ends, or streams. `index` is kNone when there is only one.
+struct Pick {
+  std::vector<uint32_t> ids;
+  ExprId index = kNone;
+};
+
+// A word, or the start of a span. `index` is kNone for a single word.
+struct WordRef {
+  uint32_t array = kNone;
+  ExprId index = kNone;
+};
+
+enum class Verb : uint8_t { kWrite, kWriteFrom, kRead, kFetchAdd, kCompareSwap, kFlush, kSend };
+
+struct Post {
+  Verb verb = Verb::kWrite;
+  WordRef remote;
+  WordRef local;
+  uint32_t words = 1;
+  // kWrite: one a word, not yet fitted to the target. kFetchAdd: the addend. kCompareSwap: expected, then new.
+  std::vector<ExprId> values;
+  ExprId notice = kNone;  // The value of a `send`, or a write's `imm`.
+  ExprId signaled = kNone;  // These three are always set; the first two give 0 or 1.
+  ExprId fence = kNone;
+  ExprId id = kNone;
+};
+
+enum class Code : uint8_t {
+  // Local: run as part of the step before, or of making the initial state. Any of their operands may fail.
+  kAssign,     // Element `index` of `variable` = `value`, which fits. With `index` kNone, every element.
+  kEvaluate,   // Evaluates `value` only for the range violation that it may be.
+  kBranch,     // To `next` if `value` is not 0, else to `other`.
+  kJump,       // To `next`.
+  kAssert,     // An assertion violation, with `text`, if `value` is 0.
+  kFail,       // A range violation, with `text`.
+  kReach,      // Reaches the coverage point `number`.
+  kEnterLoop,  // Zeroes the rounds of loop `number`. Every step zeroes all rounds, so they are not state.
+  kRound,      // Counts a round of loop `number`; the 100,000th is an endless violation.
+  kAwait,      // Marks the start of an await's condition. A thread rests here only if it can never pass.
+  kRetry,      // A guard was false: to `next`, its kAwait or kChoose. A second kRetry in one step rests there.
+  kEnd,        // The thread has ended, and rests here.
+
+  // Steps. Their operands never fail: a kEvaluate before the step has met any range violation.
+  // A result goes to the scalar `variable`, which it fits, unless that is kNone.
+  kLoad,            // variable = `word`.
+  kStore,           // `word` = `value`, which fits.
+  kPost,            // `post` on the end `pick`.
+  kPoll,            // variable = status, and id_variable = id, on the end `pick`.
+  kRecv,            // variable = the notice.
+  kHasCompletion,   // variable = the test, on the end `pick`; likewise the next four.
+  kHasNotice,
+  kHasRoom,
+  kFailed,
+  kDrained,
+  kClose,
+  kBeginSettle,   // Notes what is in the placement queue of `pick`.
+  kFinishSettle,  // Waits until that has left it.
+  kDeliver,       // Message `value` on the stream `pick`.
+  kAbort,
+  kFence,   // mfence.
+  kAny,     // variable = any of `value`..`last`, which is not empty.
+  kChoose,  // To any one of `arms`, each the start of a guard.
+};
+
+constexpr bool is_step(Code code) { return code >= Code::kLoad; }
+
+using Pc = uint32_t;  // Index in Thread::code.
+
+struct Instruction {
+  Code code = Code::kJump;
+  Location where;
+  Pc next = kNone;
+  Pc other = kNone;
+  std::vector<Pc> arms;
+  bool in_guard = false;  // Part of an await's condition or a `when` guard, kRetry included.
+  uint32_t variable = kNone;
+  uint32_t id_variable = kNone;
+  uint32_t number = 0;
+  ExprId index = kNone;
+  ExprId value = kNone;
+  ExprId last = kNone;
+  WordRef word;
+  Pick pick;
+  Post post;
+  std::string text;
+};
+
+struct Thread {
+  std::string name;  // With its index: "producer[1]".
+  uint32_t host = 0;
+  bool is_service = false;
+  std::vector<Variable> variables;
+  std::vector<Instruction> code;  // Starts at 0.
+  uint32_t loops = 0;             // How many loops count their rounds: those with a round that takes no step.
+};
+
+// An `invariant`, a `final`, or a `cover "name": E;`.
+struct Property {
+  ExprId holds = kNone;
+  Location where;
+  uint32_t point = kNone;  // For a cover: the point that a state reaches if `holds` is not 0 there.
+};
+
+// Coverage: what a search reached. Each engine keeps a flag for each point.
+struct Points {
+  // Points 0 to kFixed - 1 mean the same in every program.
+  enum : uint32_t {
+    kDone,
+    kAborted,
+    kLoss,
+    kLinkFailure,
+    kNicFailure,
+    kWrapped,      // A value wrapped on being stored in a `mod` type.
+    kDrainedTrue,  // A `drained` test gave true.
+    kStoresFull,   // The bound `stores` made a store wait.
+    kFixed,
+  };
+  // The bound `depth` made a step wait, at one of these queues.
+  enum Queue : uint32_t { kSendQueue, kPlacementQueue, kNoticeQueue, kQueues };
+
+  struct Statement {
+    uint32_t point = 0;
+    Location where;
+  };
+  struct Goal {
+    uint32_t point = 0;
+    std::string name;
+  };
+
+  uint32_t full(uint32_t queue_pair, Queue queue) const { return kFixed + queue_pair * kQueues + queue; }
+  // A remote write or atomic landed on a word of this array that no longer held its initial value.
+  uint32_t overwritten(uint32_t array) const { return first_overwritten + array; }
+
+  uint32_t first_overwritten = 0;
+  std::vector<Statement> statements;  // One for each statement of the source, whichever thread reaches it.
+  std::vector<Goal> goals;            // The user's covers.
+  uint32_t count = 0;
+};
+
+struct Program {
+  Variant variant;
+  std::vector<std::pair<std::string, std::string>> params;  // Every parameter and its value, as declared.
+
+  uint32_t loss = 0;
+  uint32_t link_failures = 0;
+  uint32_t nic_failures = 0;
+  bool tso = true;
+  uint32_t stores = 2;
+
+  std::vector<std::string> hosts;
+  std::vector<Array> arrays;
+  uint32_t words = 0;
+  std::vector<int64_t> paths;  // The path numbers in use, ascending.
+  std::vector<QueuePair> queue_pairs;
+  std::vector<Stream> streams;
+  std::vector<Thread> threads;
+  std::vector<Expr> exprs;
+  std::vector<Property> invariants;
+  std::vector<Property> finals;
+  std::vector<Property> covers;
+  Points points;
+
+  const QueuePair& queue_pair_of(EndId end) const { return queue_pairs[end / 2]; }
+  uint32_t host_of(EndId end) const { return queue_pair_of(end).hosts[end % 2]; }
+  uint32_t ends() const { return static_cast<uint32_t>(queue_pairs.size() * 2); }
+};
+
+}  // namespace ringcheck
