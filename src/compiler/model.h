@@ -1,8 +1,9 @@
 // A variant as the search sees it: packed states, and a function from states to their successors.
 //
-// A state is state_words() 64-bit words, and two states are the same exactly if their words are. A record is a
-// state followed by one more word, its skip mask: the actions that need not be tried from it. A mask of 0 is
-// always right. A Model is immutable and may be shared by threads; each thread makes an Expander of its own.
+// A state is state_words() 64-bit words, and two states are the same exactly if their words are. A record is
+// a state followed by one more word, its skip mask: the actions that need not be tried from it. A mask of 0
+// is always right. A Model is immutable and may be shared by threads; each thread makes an Expander of its
+// own.
 #pragma once
 
 #include <cstddef>
@@ -28,8 +29,9 @@ struct Finding {
 // What one call of expand() gave. The spans last until the next call.
 struct Expansion {
   std::span<const uint64_t> records;  // The successors, one record after another, in no stated order.
-  // Among them is the least finding of every record, by kind and then by step, whatever its skip mask, or else a
-  // finding of the level before. So the least finding of the first level that has any is a function of the variant.
+  // Among them is the least finding of every record, by kind and then by step, whatever its skip mask, or
+  // else a finding of the level before. So the least finding of the first level that has any is a function of
+  // the variant.
   std::span<const Finding> findings;
   bool stuck_undecided = false;  // The search for progress from one of the states hit its limit.
 };
@@ -46,8 +48,8 @@ class Expander {
   // Checks each record's state, `stuck` included, and takes its steps. About 128 records a call work best.
   virtual Expansion expand(std::span<const uint64_t> records) = 0;
 
-  // The same steps with nothing checked or skipped, for walking back a trace: the index of each record that has
-  // a step to `state`, ascending.
+  // The same steps with nothing checked or skipped, for walking back a trace: the index of each record that
+  // has a step to `state`, ascending.
   virtual std::vector<uint32_t> predecessors(std::span<const uint64_t> records,
                                              std::span<const uint64_t> state) = 0;
 
@@ -63,7 +65,8 @@ class Expander {
   virtual std::span<const uint8_t> coverage() const = 0;
 };
 
-// A part of the state that steps tend to change together: a thread, a host's array, one direction of a queue pair.
+// A part of the state that steps tend to change together: a thread, a host's array, one direction of a queue
+// pair.
 struct Component {
   std::string name;
   std::vector<uint64_t> mask;  // state_words() words.
@@ -88,12 +91,12 @@ class Model {
   // Disjoint, and together they cover the state. Projections are unions of these.
   virtual std::span<const Component> components() const = 0;
 
-  // Counters that no step lowers: the messages delivered on each stream. Their sum is a state's progress. Once
-  // every state of a frontier has more progress than some visited state, that state is never met again.
+  // Counters that no step lowers: the messages delivered on each stream. Their sum is a state's progress.
+  // Once every state of a frontier has more progress than some visited state, that state is never met again.
   virtual std::span<const BitField> progress_fields() const = 0;
 
-  // A model starts on code that is quick to compile. This compiles code that is quick to run, which takes up to
-  // a few seconds, and all expanders switch to it. Any thread may call it, at any time and more than once.
+  // A model starts on code that is quick to compile. This compiles code that is quick to run, which takes up
+  // to a few seconds, and all expanders switch to it. Any thread may call it, at any time and more than once.
   virtual void optimise() const = 0;
 
   virtual std::unique_ptr<Expander> expander() const = 0;

@@ -1,7 +1,7 @@
 // A checked variant, lowered to steps. This is all that the two engines share.
 //
-// Parameters are substituted, arrays of threads, queue pairs and streams are expanded, and routines are inlined.
-// A Program is immutable once built, so any number of threads may read it.
+// Parameters are substituted, arrays of threads, queue pairs and streams are expanded, and routines are
+// inlined. A Program is immutable once built, so any number of threads may read it.
 #pragma once
 
 #include <cstdint>
@@ -71,7 +71,8 @@ struct Expr {
 struct Array {
   std::string name;
   uint32_t host = 0;
-  uint32_t first = 0;  // Address of its first word. Addresses run through all hosts, from 0 to Program::words.
+  uint32_t first =
+      0;  // Address of its first word. Addresses run through all hosts, from 0 to Program::words.
   uint32_t size = 1;
   std::vector<uint32_t> shape;  // The dimensions as declared; empty for a single word.
   Type type;
@@ -102,8 +103,9 @@ struct Stream {
 };
 
 struct Variable {
-  std::string name;  // Empty for a temporary, which holds the result of a step or an operand saved across one.
-  Type type;         // It starts at type.low, and only ever holds values of this type.
+  std::string
+      name;   // Empty for a temporary, which holds the result of a step or an operand saved across one.
+  Type type;  // It starts at type.low, and only ever holds values of this type.
   uint32_t size = 1;
 };
 
@@ -126,9 +128,10 @@ struct Post {
   WordRef remote;
   WordRef local;
   uint32_t words = 1;
-  // kWrite: one a word, not yet fitted to the target. kFetchAdd: the addend. kCompareSwap: expected, then new.
+  // kWrite: one a word, not yet fitted to the target. kFetchAdd: the addend. kCompareSwap: expected, then
+  // new.
   std::vector<ExprId> values;
-  ExprId notice = kNone;  // The value of a `send`, or a write's `imm`.
+  ExprId notice = kNone;    // The value of a `send`, or a write's `imm`.
   ExprId signaled = kNone;  // These three are always set; the first two give 0 or 1.
   ExprId fence = kNone;
   ExprId id = kNone;
@@ -146,17 +149,17 @@ enum class Code : uint8_t {
   kEnterLoop,  // Zeroes the rounds of loop `number`. Every step zeroes all rounds, so they are not state.
   kRound,      // Counts a round of loop `number`; the 100,000th is an endless violation.
   kAwait,      // Marks the start of an await's condition. A thread rests here only if it can never pass.
-  kRetry,      // A guard was false: to `next`, its kAwait or kChoose. A second kRetry in one step rests there.
-  kEnd,        // The thread has ended, and rests here.
+  kRetry,  // A guard was false: to `next`, its kAwait or kChoose. A second kRetry in one step rests there.
+  kEnd,    // The thread has ended, and rests here.
 
   // Steps. Their operands never fail: a kEvaluate before the step has met any range violation.
   // A result goes to the scalar `variable`, which it fits, unless that is kNone.
-  kLoad,            // variable = `word`.
-  kStore,           // `word` = `value`, which fits.
-  kPost,            // `post` on the end `pick`.
-  kPoll,            // variable = status, and id_variable = id, on the end `pick`.
-  kRecv,            // variable = the notice.
-  kHasCompletion,   // variable = the test, on the end `pick`; likewise the next four.
+  kLoad,           // variable = `word`.
+  kStore,          // `word` = `value`, which fits.
+  kPost,           // `post` on the end `pick`.
+  kPoll,           // variable = status, and id_variable = id, on the end `pick`.
+  kRecv,           // variable = the notice.
+  kHasCompletion,  // variable = the test, on the end `pick`; likewise the next four.
   kHasNotice,
   kHasRoom,
   kFailed,

@@ -1,0 +1,31 @@
+// Program -> Model: packs the state into bits and compiles the merged steps to native code.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+#include "compiler/model.h"
+#include "language/program.h"
+
+namespace ringcheck {
+
+inline constexpr size_t kMaxStateBytes = 4096;
+
+enum class Pruning : uint8_t {
+  kOn,
+  kOff,
+  kChecked,  // On, and every state is used to test that the actions taken to commute really do. Aborts if
+             // not.
+};
+
+struct CompileOptions {
+  Pruning pruning = Pruning::kOn;
+};
+
+// Throws InputError if a state of the program is wider than kMaxStateBytes. Quick: it compiles nothing.
+void check_state_width(const Program& program);
+
+// Throws InputError as check_state_width does. The model does not refer to `program`. Thread-safe.
+std::shared_ptr<const Model> compile(const Program& program, const CompileOptions& options = {});
+
+}  // namespace ringcheck

@@ -1,0 +1,1 @@
+ringcheck_layer(merge rc_base)
