@@ -65,6 +65,7 @@ struct Expr {
   Type range;             // Holds every value that it can give.
   bool may_fail = false;  // It or an operand can be a range violation.
   Location where;
+  std::string subject;  // What a kIndex or kFit guards, for messages: "'slot'".
 };
 
 // A `mem` declaration. A single word is an array of one.
