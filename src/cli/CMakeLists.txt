@@ -1,0 +1,13 @@
+find_package(CLI11 REQUIRED)
+
+# Commands register themselves, so their files belong to the executable and not to a library, from which the
+# linker would drop them.
+file(GLOB sources CONFIGURE_DEPENDS *.cc)
+add_executable(ringcheck ${sources})
+target_compile_definitions(ringcheck PRIVATE RINGCHECK_VERSION="${PROJECT_VERSION}")
+target_link_libraries(ringcheck PRIVATE CLI11::CLI11 nlohmann_json::nlohmann_json)
+
+file(GLOB layers CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/src/*)
+foreach(layer IN LISTS layers)
+  target_link_libraries(ringcheck PRIVATE $<TARGET_NAME_IF_EXISTS:rc_${layer}>)
+endforeach()

@@ -1,0 +1,61 @@
+// Parses the command line, runs one command, and turns what it throws into an exit status.
+#include <fmt/core.h>
+
+#include <array>
+#include <cstdio>
+#include <map>
+
+#include "base/error.h"
+#include "base/printable.h"
+#include "cli/command.h"
+
+namespace ringcheck::cli {
+namespace {
+
+constexpr std::array<const char*, 3> kHeadings = {"On one machine", "On a cluster", "Running a cluster"};
+
+ExitStatus run(int argc, char** argv) {
+  CLI::App app("A model checker for RDMA ring protocols.", "ringcheck");
+  app.set_version_flag("--version", [] { return fmt::format("ringcheck {}", RINGCHECK_VERSION); });
+  app.footer(
+      "Exit status: 0 safe or done, 1 violation, 2 bad input, 3 incomplete, 4 refused or unreachable.");
+  app.require_subcommand(0, 1);
+  std::map<const CLI::App*, Action> actions;
+  for (const Command* command : commands()) {
+    CLI::App* parser = app.add_subcommand(command->name, command->summary);
+    parser->group(kHeadings.at(static_cast<size_t>(command->section)));
+    actions[parser] = command->define(*parser);
+  }
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::Success& request) {  // --help or --version.
+    app.exit(request);
+    return ExitStatus::kOk;
+  } catch (const CLI::ParseError& error) {
+    const auto chosen = app.get_subcommands();
+    throw InputError(fmt::format("{}\nSee `ringcheck {}--help`.", error.what(),
+                                 chosen.empty() ? "" : chosen[0]->get_name() + " "));
+  }
+  if (app.get_subcommands().empty()) throw InputError(app.help());
+  return actions.at(app.get_subcommands()[0])();
+}
+
+int fail(const std::exception& error, ExitStatus status) {
+  std::fflush(stdout);
+  std::fputs((printable_lines(error.what()) + "\n").c_str(), stderr);
+  return static_cast<int>(status);
+}
+
+}  // namespace
+}  // namespace ringcheck::cli
+
+int main(int argc, char** argv) {
+  using ringcheck::cli::ExitStatus;
+  try {
+    return static_cast<int>(ringcheck::cli::run(argc, argv));
+  } catch (const ringcheck::InputError& error) {
+    return ringcheck::cli::fail(error, ExitStatus::kBadInput);
+  } catch (const std::exception& error) {
+    return ringcheck::cli::fail(error, ExitStatus::kRefused);
+  }
+}
