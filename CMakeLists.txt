@@ -25,6 +25,7 @@ find_package(PkgConfig REQUIRED)
 find_package(fmt REQUIRED)
 find_package(nlohmann_json REQUIRED)
 include(cmake/layers.cmake)
+include(cmake/embed.cmake)
 
 # Each folder of src/ and tests/ that has a CMakeLists.txt is part of the build.
 file(GLOB folders CONFIGURE_DEPENDS src/*/CMakeLists.txt)
