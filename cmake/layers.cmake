@@ -6,12 +6,23 @@ function(ringcheck_layer name)
   target_link_libraries(rc_${name} PUBLIC ${ARGN})
 endfunction()
 
-# ringcheck_test(NAME [LIBRARY...]): the *_test.cc files of the current folder, as the test NAME_test.
+# What the sanitizer builds compile.
+add_custom_target(all_tests)
+add_custom_target(threaded_tests)
+
+# ringcheck_test(NAME [THREADED] [LIBRARY...]): the *_test.cc files of the current folder, as the test NAME_test.
+# A THREADED test also runs under ThreadSanitizer.
 function(ringcheck_test name)
+  cmake_parse_arguments(PARSE_ARGV 1 test THREADED "" "")
   file(GLOB sources CONFIGURE_DEPENDS *_test.cc)
   add_executable(${name}_test ${sources})
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_compile_definitions(${name}_test PRIVATE RINGCHECK_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
-  target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
+  target_link_libraries(${name}_test PRIVATE ${test_UNPARSED_ARGUMENTS} GTest::gmock GTest::gtest_main)
   add_test(NAME ${name}_test COMMAND ${name}_test)
+  add_dependencies(all_tests ${name}_test)
+  if(test_THREADED)
+    set_tests_properties(${name}_test PROPERTIES LABELS threaded)
+    add_dependencies(threaded_tests ${name}_test)
+  endif()
 endfunction()
