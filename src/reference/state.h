@@ -1,0 +1,143 @@
+// A whole state of a variant, as plain data. docs/fabric.md gives the meaning of each part.
+//
+// A state holds no history: nothing is numbered, and what waits for part of a placement queue keeps only a
+// count of the items ahead of it. Every queue has its oldest entry first.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "language/program.h"
+
+namespace ringcheck {
+
+// One word of a request's payload or result.
+struct Datum {
+  enum Stage : uint8_t {
+    kAwaited,  // A source word not yet fetched, or a result not yet sampled. `value` is 0.
+    kHeld,     // `value` is known.
+    kPassed,   // A source word that was transmitted, or a result that was returned. `value` is 0.
+  };
+  Stage stage = kAwaited;
+  int64_t value = 0;
+  bool operator==(const Datum&) const = default;
+};
+
+// A request that is not yet acknowledged.
+struct Request {
+  Verb verb = Verb::kWrite;
+  bool signaled = false;
+  bool fence = false;
+  int64_t id = 0;
+  uint32_t remote = 0;  // Addresses; 0 where the verb has none.
+  uint32_t local = 0;
+  int64_t operand = 0;   // A fetch-and-add's addend, or a compare-and-swap's new value.
+  int64_t expected = 0;  // Of a compare-and-swap.
+  std::optional<int64_t> notice;
+  std::vector<Datum> data;   // One a word. An atomic and a flush have one, and a send has none.
+  uint32_t transmitted = 0;  // Packets in flight or accepted.
+  uint32_t accepted = 0;
+  uint32_t ahead = 0;  // An accepted read or flush waits for this many items of the peer's placement queue.
+  bool operator==(const Request&) const = default;
+};
+
+// A packet holds all that its responder needs, because it can outlive its request.
+struct Packet {
+  Verb verb = Verb::kWrite;
+  bool first = true;  // Of its request.
+  bool last = true;
+  uint32_t address = 0;  // Of a write's word, or an atomic's; else 0.
+  int64_t value = 0;     // A write's word, or Request::operand.
+  int64_t expected = 0;
+  std::optional<int64_t> notice;
+  bool operator==(const Packet&) const = default;
+};
+
+// An item of a placement queue: accepted, but not yet visible.
+struct Pending {
+  enum Kind : uint8_t { kWord, kUpdate, kNotice };
+  Kind kind = kWord;
+  bool last = true;  // No more of its request is behind it in the queue, or has yet to be accepted.
+  uint32_t address = 0;
+  int64_t value = 0;
+  bool operator==(const Pending&) const = default;
+};
+
+enum class Status : uint8_t { kOk, kRetryExceeded, kFlushed };  // As `poll` gives them.
+
+struct Completion {
+  Status status = Status::kOk;
+  int64_t id = 0;
+  uint32_t places = 1;  // That polling it frees: its own, and under `overflow`, earlier unsignaled requests'.
+  bool operator==(const Completion&) const = default;
+};
+
+struct EndState {
+  bool error = false;
+  // As a requester. The send queue is `completions`, then `unsignaled` places, then `requests`.
+  std::vector<Completion> completions;
+  uint32_t unsignaled = 0;        // Acknowledged, but held under `overflow` for a later completion.
+  std::vector<Request> requests;  // Empty once the end is in error.
+  std::vector<Packet> in_flight;  // From this end to its peer.
+  // As a responder.
+  std::vector<Pending> placement;
+  std::vector<int64_t> notices;
+  bool operator==(const EndState&) const = default;
+};
+
+struct BufferedStore {
+  uint32_t address = 0;
+  int64_t value = 0;
+  bool operator==(const BufferedStore&) const = default;
+};
+
+struct ThreadState {
+  Pc pc = 0;                       // A step, a kEnd, or a kAwait that can never pass.
+  std::vector<int64_t> variables;  // In declared order, an array's elements side by side.
+  std::vector<BufferedStore> stores;
+  // A `settle` waits for this many items of the placement queue of `settle_end`, which is 0 if none.
+  uint32_t settle_ahead = 0;
+  EndId settle_end = 0;
+  bool operator==(const ThreadState&) const = default;
+};
+
+struct StreamState {
+  uint32_t delivered = 0;
+  std::vector<uint8_t> seen;  // For each message of an unordered stream; else empty.
+  bool operator==(const StreamState&) const = default;
+};
+
+struct State {
+  std::vector<int64_t> memory;  // By address.
+  std::vector<ThreadState> threads;
+  std::vector<EndState> ends;
+  uint32_t loss = 0;  // What is left of each budget.
+  uint32_t link_failures = 0;
+  uint32_t nic_failures = 0;
+  std::vector<uint8_t> failed_paths;  // By index in Program::paths.
+  std::vector<StreamState> streams;
+  bool operator==(const State&) const = default;
+};
+
+constexpr bool is_write(Verb verb) { return verb == Verb::kWrite || verb == Verb::kWriteFrom; }
+constexpr bool is_atomic(Verb verb) { return verb == Verb::kFetchAdd || verb == Verb::kCompareSwap; }
+constexpr bool is_sampled(Verb verb) { return verb == Verb::kRead || verb == Verb::kFlush; }
+constexpr bool has_result(Verb verb) { return verb == Verb::kRead || is_atomic(verb); }
+
+// How many packets carry the request.
+uint32_t packets_of(const Request& request);
+
+// How many places of each bounded queue are taken, to compare with `depth`.
+uint32_t send_places(const EndState& end);
+uint32_t placement_places(const EndState& end);
+
+// Replaces `bytes` with an encoding of the state. Two states have the same bytes only if they are equal.
+void encode(const State& state, std::string& bytes);
+
+// The reverse. `bytes` must come from encode().
+void decode(std::string_view bytes, State& state);
+
+}  // namespace ringcheck
