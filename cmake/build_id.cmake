@@ -1,0 +1,10 @@
+# Run as a script at build time: writes OUTPUT, which defines build_id() as a hash of the files under SOURCE.
+file(GLOB_RECURSE sources RELATIVE ${SOURCE} ${SOURCE}/*.h ${SOURCE}/*.cc)
+set(hashes "")
+foreach(source IN LISTS sources)
+  file(SHA256 ${SOURCE}/${source} hash)
+  string(APPEND hashes "${source} ${hash}\n")
+endforeach()
+string(SHA256 id "${hashes}")
+string(SUBSTRING ${id} 0 16 id)
+file(WRITE ${OUTPUT} "#include \"net/build_id.h\"\n\nstd::string_view ringcheck::build_id() { return \"${id}\"; }\n")

@@ -1,0 +1,29 @@
+// A job as the scheduler and the workers see it.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "language/program.h"
+
+namespace ringcheck {
+
+// Unique in a cluster, and ascending in the order of submission.
+using JobId = uint64_t;
+
+struct JobSpec {
+  JobId id = 0;
+  std::string user;
+  Variant variant;
+  uint64_t max_states = 0;
+  uint32_t max_depth = 0;
+  uint32_t workers = 0;  // The size of its group; 0 leaves that to the scheduler.
+};
+
+// How a job ended.
+struct JobResult {
+  std::string json;   // The object of report/result.h, with `seconds`, `workers` and `recoveries` filled in.
+  std::string trace;  // The trace file; empty if there is none.
+};
+
+}  // namespace ringcheck

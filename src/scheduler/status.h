@@ -1,0 +1,66 @@
+// The scheduler's live view of jobs and workers, for the API. None of it is saved.
+#pragma once
+
+#include <cstdint>
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+#include <vector>
+
+#include "scheduler/job.h"
+
+namespace ringcheck {
+
+struct LevelSample {
+  uint32_t depth = 0;
+  uint64_t width = 0;
+};
+
+struct JobStatus {
+  JobId job = 0;
+  bool running = false;  // Otherwise it is queued.
+  std::string waiting;   // For a queued job: what it waits for.
+  uint64_t states = 0;
+  uint32_t depth = 0;
+  uint64_t states_per_s = 0;
+  double seconds = 0;  // Spent running.
+  uint32_t workers = 0;
+  uint32_t recoveries = 0;
+  uint64_t memory_bytes = 0;
+  uint64_t disk_bytes = 0;
+  std::vector<LevelSample> levels;  // Up to 128 of the closed levels, by ascending depth.
+};
+
+struct WorkerStatus {
+  std::string name;
+  std::string address;
+  std::string state;  // "idle", "busy", "draining", "drained", "suspect", "away" or "other build".
+  std::vector<JobId> jobs;
+  uint64_t states_per_s = 0;
+  uint64_t memory_bytes = 0;
+  uint64_t memory_limit_bytes = 0;
+  uint64_t disk_bytes = 0;
+  uint64_t disk_limit_bytes = 0;
+  double silent_s = 0;
+};
+
+struct Recovery {
+  JobId job = 0;
+  std::string worker;
+  std::string cause;
+  double age_s = 0;
+};
+
+struct FleetStatus {
+  std::vector<JobStatus> jobs;  // Those without a result, by ascending id.
+  std::vector<WorkerStatus> workers;
+  std::vector<Recovery> recoveries;  // The latest 100, newest first.
+  uint64_t recoveries_total = 0;     // Under this scheduler.
+};
+
+// Objects whose keys are the names above. A job's id is a string, and a level is [depth, width].
+void to_json(nlohmann::json& json, const JobStatus& status);
+void to_json(nlohmann::json& json, const WorkerStatus& status);
+void to_json(nlohmann::json& json, const Recovery& recovery);
+void to_json(nlohmann::json& json, const FleetStatus& status);
+
+}  // namespace ringcheck
