@@ -1,11 +1,11 @@
 // The table of commands. A command is one file of this folder, which defines one Command at namespace scope:
 //
-//   Action define(CLI::App& app) {
-//     auto options = std::make_shared<Options>();
+//   Action define_down(CLI::App& app) {
+//     auto options = std::make_shared<DownOptions>();
 //     app.add_option("--dir", options->dir, "The cluster's folder")->required();
-//     return [options] { return run(*options); };
+//     return [options] { return run_down(*options); };
 //   }
-//   const Command kDown("down", Section::kOperate, "Stop a local cluster", define);
+//   const Command kDown("down", Section::kOperate, "Stop a local cluster", define_down);
 //
 // An action may throw: main prints what() and exits with kBadInput for an InputError, and with kRefused for
 // anything else. The table is filled before main starts and only read afterwards.
