@@ -16,14 +16,14 @@
 namespace ringcheck {
 
 // Valid only during the call that it is passed to.
-struct Successor {
+struct Transition {
   StepId id = 0;
   std::span<const Step> steps;  // The literal steps. If the outcome is not ok, the last is the one to blame.
   const Outcome& outcome;
   const State& state;
 };
 
-using SuccessorVisitor = std::function<void(const Successor&)>;
+using TransitionVisitor = std::function<void(const Transition&)>;
 
 class Semantics {
  public:
@@ -32,11 +32,11 @@ class Semantics {
   virtual const Fabric& fabric() const = 0;
 
   // Visits the initial state once, with the literal steps (often none) that lead to it from Fabric::start().
-  virtual void start(Observer* observer, const SuccessorVisitor& visit) const = 0;
+  virtual void start(Observer* observer, const TransitionVisitor& visit) const = 0;
 
-  // Visits each step out of `state`, in a fixed order. The observer is told the points that these steps reach,
-  // and those that `state` reaches by itself (Fabric::observe).
-  virtual void expand(const State& state, Observer* observer, const SuccessorVisitor& visit) const = 0;
+  // Visits each step out of `state`, in a fixed order. The observer is told the points that these steps
+  // reach, and those that `state` reaches by itself (Fabric::observe).
+  virtual void expand(const State& state, Observer* observer, const TransitionVisitor& visit) const = 0;
 
   // Whether `stuck` and `final` are asked of this state.
   virtual bool quiet(const State& state) const = 0;

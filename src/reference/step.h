@@ -76,8 +76,8 @@ struct Outcome {
 class Observer {
  public:
   virtual ~Observer() = default;
-  virtual void reached(uint32_t /*point*/) {}                       // One of Program::points.
-  virtual void wrote(uint32_t /*address*/, int64_t /*value*/) {}    // To memory, changed or not.
+  virtual void reached(uint32_t /*point*/) {}                     // One of Program::points.
+  virtual void wrote(uint32_t /*address*/, int64_t /*value*/) {}  // To memory, changed or not.
 };
 
 // A flag for each of Program::points.
