@@ -1,1 +1,1 @@
-ringcheck_layer(base fmt::fmt Threads::Threads)
+ringcheck_layer(base fmt::fmt nlohmann_json::nlohmann_json Threads::Threads)
