@@ -1,0 +1,200 @@
+// The partitions that one member owns for one job: their visited sets and frontiers, and the work on them.
+//
+// A shard always has one open level: the new states found by expanding the frontier. A search is
+//
+//   set_routes(); seed();
+//   repeat:  expand(), next_batch() and receive(), then flush(), until the whole group is quiet;
+//            summary(); advance(); log encode_frontier() or encode_fingerprints(); retire()
+//
+// so level 0 is an open level that holds the initial state, over an empty frontier. Calls marked "between
+// levels" need an open level on which nothing has been done: the start, or after advance() or
+// abandon_level().
+//
+// One thread at a time. No sockets, files or clocks; the same calls give the same bytes. The encodings carry
+// no checksum, and bytes that are not an encoding are reported, never trusted.
+#pragma once
+
+#include <compare>
+#include <cstddef>
+#include <cstdint>
+#include <limits>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "compiler/model.h"
+#include "shard/layout.h"
+#include "shard/tally.h"
+
+namespace ringcheck {
+
+inline constexpr int kFingerprintBits = 96;
+
+// A bound on the chance that two of so many states share a fingerprint, which would hide one of them.
+double collision_probability(uint64_t states);
+
+// The states of an encode_frontier(), one after another, or nothing if the bytes are malformed.
+std::optional<std::vector<uint64_t>> decode_states(std::string_view bytes, size_t state_words);
+
+// Where a partition's records go: the number (under kMaxMembers) of the next member on their way, or one of:
+using Route = uint32_t;
+inline constexpr Route kRouteHere = 0xffffffff;     // This shard owns the partition.
+inline constexpr Route kRouteNowhere = 0xfffffffe;  // Dropped, as when only lost partitions are recomputed.
+inline constexpr Route kMaxMembers = 1U << 16;
+
+struct Batch {
+  Route to = 0;
+  uint32_t records = 0;
+  std::string bytes;
+};
+
+// A finding with its state. They order as reported: a violation of a state before one of a step, then by the
+// state's words, the kind and the step.
+struct StateFinding {
+  std::vector<uint64_t> state;
+  ViolationKind kind = ViolationKind::kAssertion;
+  StepId step = 0;
+
+  std::strong_ordering operator<=>(const StateFinding& other) const;
+  bool operator==(const StateFinding&) const = default;
+};
+
+inline constexpr uint64_t kNoProgress = std::numeric_limits<uint64_t>::max();
+
+struct PartitionSummary {
+  uint32_t partition = 0;
+  Tally found;                // New states in the open level.
+  uint64_t max_progress = 0;  // Of those. Once retire() passes it, their fingerprints are not needed again.
+  uint64_t expanded = 0;      // Frontier states. With `probes`, this is the partition's load.
+  uint64_t probes = 0;
+};
+
+struct LevelSummary {
+  Tally found;
+  uint64_t min_progress = kNoProgress;  // Of the states found.
+  uint64_t max_progress = 0;
+  uint64_t expanded = 0;
+  uint64_t transitions = 0;
+  std::optional<StateFinding> least_finding;  // Among the states expanded.
+  bool stuck_undecided = false;
+  std::vector<PartitionSummary> partitions;  // Ascending; only those with any load.
+};
+
+struct ShardOptions {
+  size_t memory_budget_bytes = std::numeric_limits<size_t>::max();
+  size_t batch_bytes = 56 << 10;  // A batch is ready at this size, and passes it by less than one record.
+};
+
+class Shard {
+ public:
+  // Starts with every route kRouteNowhere. The layout must be valid.
+  Shard(std::shared_ptr<const Model> model, const Layout& layout, const ShardOptions& options = {});
+  ~Shard();
+  Shard(const Shard&) = delete;
+  Shard& operator=(const Shard&) = delete;
+
+  // Between levels. One route a partition. Partitions that leave are dropped; those that arrive start empty.
+  void set_routes(std::span<const Route> routes);
+
+  // --- The open level ---
+
+  // Adds the initial state, if its partition is here. Every member calls it, for level 0.
+  void seed();
+
+  // Expands about `max_states` more states of the frontier (at least one, if any is left). Successors are
+  // probed here or added to batches.
+  void expand(size_t max_states);
+  uint64_t unexpanded() const;
+
+  // Expands the states of an encode_frontier() from any partition, as if they were part of the frontier. For
+  // recomputing lost partitions. Returns their tally, or nothing if the bytes are malformed.
+  std::optional<Tally> expand_encoded(std::string_view bytes);
+
+  // Takes in a Batch's bytes, and returns its number of records. With `may_forward`, records of other
+  // members' partitions follow their routes; without, they are an error. After an error (nothing is returned)
+  // part of the batch may have been taken, so the level must be abandoned.
+  std::optional<uint32_t> receive(std::string_view bytes, bool may_forward = false);
+
+  // Ready batches, oldest first. The caller bounds them, by not calling expand() while it cannot send.
+  std::optional<Batch> next_batch();
+  // Makes partly filled batches ready: all of them, or the one for `to`.
+  void flush();
+  void flush(Route to);
+
+  // True once a state has been refused for want of memory. The level must then be abandoned, or the
+  // partition that was being imported cleared.
+  bool out_of_memory() const;
+
+  // What this shard has done in the open level so far. Not if out_of_memory().
+  LevelSummary summary() const;
+
+  // Closes the open level: its states become the frontier. Needs the frontier all expanded and every batch
+  // taken.
+  void advance();
+
+  // Forgets the open level's states, counters, findings and batches, and clears out_of_memory(). The frontier
+  // will be expanded again.
+  void abandon_level();
+
+  // Between levels. Forgets visited states with less progress than `min_progress`, which must be at most the
+  // least progress in the whole group's frontier. They stay in tally() and audit(). Meeting one again is an
+  // error (in receive) or a broken invariant (in expand), so to go back to an earlier level after this, make
+  // a new Shard.
+  void retire(uint64_t min_progress);
+  uint64_t retired_below() const;
+
+  // --- Logs and moves. Each partition named must be here. The encoders append to `out`. ---
+
+  // The frontier's states, without their skip masks. Callable at any time.
+  void encode_frontier(uint32_t partition, std::string& out) const;
+  // The frontier's fingerprints, 12 bytes each. Callable at any time.
+  void encode_fingerprints(uint32_t partition, std::string& out) const;
+  // Between levels. The whole visited set, frontier included, for import_fingerprints(); what has been
+  // retired goes as a tally.
+  void encode_visited(uint32_t partition, std::string& out) const;
+
+  // Between levels. Each returns the tally of what the bytes hold, computed from them, to be held against the
+  // ledger. It returns nothing if they are malformed, repeat a visited state, hold a state of another
+  // partition or do not fit in memory; then clear() the partition. Call retire() first: what is below it is
+  // only tallied.
+  std::optional<Tally> import_fingerprints(uint32_t partition, std::string_view bytes);
+  // An encode_frontier(), added to the visited set only.
+  std::optional<Tally> import_states(uint32_t partition, std::string_view bytes);
+  // An encode_frontier(), which replaces the frontier. It does not touch the visited set.
+  std::optional<Tally> import_frontier(uint32_t partition, std::string_view bytes);
+  // Accounts for states whose logs were dropped because all of them are retired.
+  void import_retired(uint32_t partition, const Tally& retired);
+
+  // Between levels. Takes the frontier's states out of the visited set and empties the frontier: the undoing
+  // of advance(), to be followed by import_frontier() of the level before, for each partition. It may be
+  // repeated to go back further, as far as the level whose frontier was given to retire().
+  void forget_frontier();
+
+  // Between levels. Empties a partition, and clears out_of_memory().
+  void clear(uint32_t partition);
+
+  // --- Accounts ---
+
+  // Every state that the partition has visited, retired ones and the open level's included. tally() is a
+  // running total; audit() reads every table entry.
+  Tally tally(uint32_t partition) const;
+  Tally audit(uint32_t partition) const;
+  Tally frontier_tally(uint32_t partition) const;
+
+  size_t memory_bytes() const;  // Tables and frontiers: what the budget bounds.
+  size_t memory_bytes(uint32_t partition) const;
+  uint64_t live_states() const;  // Visited and not retired.
+  void set_memory_budget(size_t bytes);
+
+  // For coverage(), and for walking back a trace.
+  Expander& expander();
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace ringcheck

@@ -1,0 +1,208 @@
+#include "support/lanes_model.h"
+
+#include <algorithm>
+#include <string>
+#include <utility>
+
+#include "base/error.h"
+
+namespace ringcheck {
+namespace {
+
+constexpr uint32_t kLaneBits = 16;
+constexpr uint32_t kLanesPerWord = 4;
+constexpr uint64_t kLaneMask = 0xffff;
+
+uint32_t lane_words(const LanesOptions& options) {
+  return (options.lanes + kLanesPerWord - 1) / kLanesPerWord;
+}
+uint32_t words_of(const LanesOptions& options) { return lane_words(options) + options.padding_words; }
+uint32_t shift_of(uint32_t lane) { return lane % kLanesPerWord * kLaneBits; }
+
+uint64_t counter_of(const uint64_t* state, uint32_t lane) {
+  return (state[lane / kLanesPerWord] >> shift_of(lane)) & kLaneMask;
+}
+
+void add_to_lane(const LanesOptions& options, uint64_t* state, uint32_t lane, uint64_t amount) {
+  state[lane / kLanesPerWord] += amount << shift_of(lane);
+  for (uint32_t word = lane_words(options) + lane; word < words_of(options); word += options.lanes) {
+    state[word] += amount;
+  }
+}
+
+std::vector<uint64_t> mask_of(const LanesOptions& options, uint32_t lane) {
+  std::vector<uint64_t> mask(words_of(options));
+  mask[lane / kLanesPerWord] = kLaneMask << shift_of(lane);
+  for (uint32_t word = lane_words(options) + lane; word < mask.size(); word += options.lanes) {
+    mask[word] = ~uint64_t{0};
+  }
+  return mask;
+}
+
+class LanesExpander final : public Expander {
+ public:
+  explicit LanesExpander(const LanesOptions& options)
+      : options_(options), words_(words_of(options)), coverage_(options.lanes) {
+    if (options.violation_at) violating_ = lanes_state(options, *options.violation_at);
+    if (options.undecided_at) undecided_ = lanes_state(options, *options.undecided_at);
+    order_for({});
+  }
+
+  Expansion expand(std::span<const uint64_t> records) override {
+    const size_t stride = words_ + 1;
+    successors_.resize(std::max(successors_.size(), records.size() * options_.lanes * 2));
+    findings_.clear();
+    bool undecided = false;
+    uint64_t* out = successors_.data();
+    for (uint32_t index = 0; index * stride < records.size(); ++index) {
+      const auto state = records.subspan(index * stride, words_);
+      if (std::ranges::equal(state, violating_)) {
+        const ViolationKind kind = options_.violation_kind;
+        findings_.push_back({index, kind, is_of_state(kind) ? 0 : kLanesFailingStep});
+      }
+      undecided |= std::ranges::equal(state, undecided_);
+      out = take_steps(state.data(), records[index * stride + words_], out);
+    }
+    return {{successors_.data(), out}, findings_, undecided};
+  }
+
+  std::vector<uint32_t> predecessors(std::span<const uint64_t> records,
+                                     std::span<const uint64_t> state) override {
+    std::vector<uint32_t> found;
+    for (uint32_t index = 0; index * (words_ + 1) < records.size(); ++index) {
+      const auto next = successors(records.subspan(index * (words_ + 1), words_));
+      if (std::ranges::any_of(next,
+                              [&](const Successor& one) { return std::ranges::equal(one.state, state); })) {
+        found.push_back(index);
+      }
+    }
+    return found;
+  }
+
+  std::vector<Successor> successors(std::span<const uint64_t> state) override {
+    std::vector<Successor> found;
+    const auto step = [&](StepId id, uint32_t lane, uint64_t amount) {
+      found.push_back({id, {state.begin(), state.end()}});
+      add_to_lane(options_, found.back().state.data(), lane, amount);
+    };
+    for (uint32_t lane = 0; lane < options_.lanes; ++lane) {
+      if (can_rise(state.data(), lane)) step(2 * lane, lane, 1);
+      if (can_fall(state.data(), lane)) step(2 * lane + 1, lane, ~uint64_t{0});
+    }
+    return found;
+  }
+
+  void order_for(std::span<const uint64_t> projection) override {
+    std::vector<uint32_t> order(options_.lanes);
+    for (uint32_t lane = 0; lane < options_.lanes; ++lane) order[lane] = lane;
+    std::ranges::stable_partition(order, [&](uint32_t lane) {
+      return !projection.empty() && counter_of(projection.data(), lane) != 0;
+    });
+    lower_lanes_.assign(options_.lanes, 0);
+    uint64_t lower = 0;
+    for (const uint32_t lane : order) {
+      lower_lanes_[lane] = options_.pruning ? lower : 0;
+      lower |= uint64_t{1} << lane;
+    }
+  }
+
+  std::span<const uint8_t> coverage() const override { return coverage_; }
+
+ private:
+  bool can_rise(const uint64_t* state, uint32_t lane) const {
+    return counter_of(state, lane) + 1 < options_.length;
+  }
+  bool can_fall(const uint64_t* state, uint32_t lane) const {
+    return options_.back_edges && lane >= options_.progress_lanes && counter_of(state, lane) > 0;
+  }
+
+  uint64_t* take_steps(const uint64_t* state, uint64_t skip, uint64_t* out) {
+    const auto step = [&](uint32_t lane, uint64_t amount, uint64_t next_skip) {
+      std::copy_n(state, words_, out);
+      add_to_lane(options_, out, lane, amount);
+      out[words_] = next_skip;
+      out += words_ + 1;
+    };
+    for (uint32_t lane = 0; lane < options_.lanes; ++lane) {
+      if ((skip >> lane & 1) == 0 && can_rise(state, lane)) {
+        coverage_[lane] = 1;
+        step(lane, 1, lower_lanes_[lane]);
+      }
+      if (can_fall(state, lane)) step(lane, ~uint64_t{0}, 0);
+    }
+    return out;
+  }
+
+  LanesOptions options_;
+  size_t words_;
+  std::vector<uint64_t> violating_;
+  std::vector<uint64_t> undecided_;
+  std::vector<uint64_t> lower_lanes_;
+  std::vector<uint64_t> successors_;
+  std::vector<Finding> findings_;
+  std::vector<uint8_t> coverage_;
+};
+
+class LanesModel final : public Model {
+ public:
+  explicit LanesModel(const LanesOptions& options) : options_(options), initial_(words_of(options)) {
+    for (uint32_t lane = 0; lane < options.lanes; ++lane) {
+      components_.push_back({"lane " + std::to_string(lane), mask_of(options, lane)});
+      if (lane < options.progress_lanes)
+        progress_.push_back({lane / kLanesPerWord, shift_of(lane), kLaneBits});
+    }
+  }
+
+  size_t state_words() const override { return initial_.size(); }
+  std::span<const uint64_t> initial_state() const override { return initial_; }
+  std::optional<ViolationKind> initial_violation() const override { return std::nullopt; }
+  std::span<const Component> components() const override { return components_; }
+  std::span<const BitField> progress_fields() const override { return progress_; }
+  void optimise() const override {}
+  std::unique_ptr<Expander> expander() const override { return std::make_unique<LanesExpander>(options_); }
+
+ private:
+  LanesOptions options_;
+  std::vector<uint64_t> initial_;
+  std::vector<Component> components_;
+  std::vector<BitField> progress_;
+};
+
+}  // namespace
+
+std::shared_ptr<const Model> lanes_model(const LanesOptions& options) {
+  ensure(options.lanes >= 1 && options.lanes <= 32, "a lanes model has 1 to 32 lanes");
+  ensure(options.length >= 1 && options.length <= kLaneMask + 1, "a lane has 1 to 65,536 states");
+  return std::make_shared<LanesModel>(options);
+}
+
+std::vector<uint64_t> lanes_state(const LanesOptions& options, const std::vector<uint32_t>& counters) {
+  ensure(counters.size() == options.lanes, "one counter a lane");
+  std::vector<uint64_t> state(words_of(options));
+  for (uint32_t lane = 0; lane < options.lanes; ++lane)
+    add_to_lane(options, state.data(), lane, counters[lane]);
+  return state;
+}
+
+uint64_t lanes_state_count(const LanesOptions& options) {
+  uint64_t count = 1;
+  for (uint32_t lane = 0; lane < options.lanes; ++lane) count *= options.length;
+  return count;
+}
+
+std::vector<uint64_t> lanes_level_widths(const LanesOptions& options) {
+  std::vector<uint64_t> widths = {1};
+  for (uint32_t lane = 0; lane < options.lanes; ++lane) {
+    std::vector<uint64_t> next(widths.size() + options.length - 1);
+    uint64_t window = 0;
+    for (size_t depth = 0; depth < next.size(); ++depth) {
+      if (depth < widths.size()) window += widths[depth];
+      if (depth >= options.length) window -= widths[depth - options.length];
+      next[depth] = window;
+    }
+    widths = std::move(next);
+  }
+  return widths;
+}
+
+}  // namespace ringcheck
