@@ -1,0 +1,103 @@
+// What the scheduler tells each member of a job, and what each member tells the scheduler.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "search/environment.h"
+#include "search/outcome.h"
+
+namespace ringcheck {
+
+// When a member's log is also stored by another member.
+enum class CopyPolicy : uint8_t {
+  kNever,  // A lost worker's share is recomputed.
+  kLazy,   // Once the work at risk and the rate of losses justify it.
+  kEager,  // At every checkpoint.
+};
+
+// The defaults suit real machines. Tests shrink them to meet the same paths on small variants.
+struct SearchTuning {
+  uint64_t probe_after_us = 100'000;       // An unanswered peer is asked again this often,
+  uint64_t suspect_after_us = 5'000'000;   // and is reported after this long.
+  uint64_t checkpoint_gap_us = 2'000'000;  // At least; more if checkpoints prove costly.
+  uint64_t balance_gap_us = 500'000;       // The least time between two moves that only even out the load.
+  uint64_t large_states = 1'000'000;       // A search is large from here on: see MemberStatus::large.
+  uint64_t keep_all_bytes = 32 << 20;      // A member keeps every level for the trace until they fill this.
+  uint32_t batch_bytes = 56 << 10;
+  uint32_t direct_members = 128;   // Larger groups route in two hops.
+  uint32_t slice_states = 16'384;  // About how many states one call of work() expands.
+};
+
+// Fixed for a member's life.
+struct MemberConfig {
+  MemberId self = 0;
+  // Any bytes that name the variant, its parameters, its limits and the build. Members and logs with another
+  // identity are ignored.
+  std::string identity;
+  SearchLimits limits;
+  uint64_t memory_bytes = uint64_t{3} << 30;
+  uint64_t disk_bytes = uint64_t{7} << 30;
+  CopyPolicy copies = CopyPolicy::kLazy;
+  SearchTuning tuning;
+};
+
+// A job's group. Send it to every worker that it lists, in any order; only the leader acts on the list.
+//
+// To grow, add members. To drain one, move it to `leaving` and wait for MemberStatus::released. Both take
+// effect between two levels and rewind nobody. To declare one lost, leave it out: all go back to a
+// checkpoint. After a power cut, list the workers that hold the job's folder, under `leaving` if they are not
+// to stay. The leader waits for every listed worker, so drop those that are dead or that the others suspect.
+struct Assignment {
+  // Higher for each new assignment of the job, whichever scheduler makes it; a lower or equal one is ignored.
+  uint64_t term = 0;
+  MemberId leader = 0;  // One of `members`. It may change at any time; a change rewinds nobody by itself.
+  std::vector<MemberId> members;
+  std::vector<MemberId> leaving;
+  // How often the fleet has lately lost a given worker, for CopyPolicy::kLazy; 0 if unknown.
+  double losses_per_worker_hour = 0;
+};
+
+enum class MemberPhase : uint8_t {
+  kForming,  // Waiting for the group, or loading partitions.
+  kSearching,
+  kNeedsRoom,  // Out of memory: nothing moves until an assignment has more members. Or give the job up.
+  kTracing,
+  kFinished,  // The leader has the outcome.
+};
+
+// The leader's status speaks for the job. From the others, only `suspects`, `large` and their own use of
+// memory and disk matter.
+struct MemberStatus {
+  MemberPhase phase = MemberPhase::kForming;
+  uint64_t term = 0;  // Of the latest assignment that has taken effect.
+  // The rows of the ledger: the levels ever closed. A retry is fruitless only if neither this nor
+  // `traced_steps` has grown.
+  uint32_t closed_levels = 0;
+  uint32_t traced_steps = 0;
+  uint32_t level = 0;   // The open level, which is below closed_levels after a rewind.
+  uint64_t states = 0;  // In the closed levels.
+  uint64_t width = 0;   // Of the last closed level.
+  double states_per_second = 0;
+
+  uint64_t memory_bytes = 0;  // This member's.
+  uint64_t disk_bytes = 0;
+  uint64_t group_memory_bytes = 0;
+
+  uint32_t recoveries = 0;
+  uint32_t failed_checks =
+      0;  // Levels or audits that did not add up. Faults cause none; bugs and bad RAM do.
+  // The search has passed SearchTuning::large_states, so Model::optimise() is worth calling, off this thread.
+  bool large = false;
+
+  uint32_t needed_members = 1;  // To hold the job in memory, with some room to grow.
+  uint32_t useful_members =
+      1;  // As many as its levels are wide enough to keep busy. Never fewer than needed.
+
+  std::vector<MemberId> suspects;  // Peers that this member needs and that have not answered for a while.
+  std::vector<MemberId> slow;      // Members at under a third of the usual speed, best replaced by draining.
+  std::vector<MemberId> released;  // Those of `leaving` that hold nothing the job needs.
+};
+
+}  // namespace ringcheck

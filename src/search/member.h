@@ -1,0 +1,59 @@
+// One worker's part in one job: a deterministic state machine with no threads, sockets or files of its own.
+// docs/search.md describes the protocol.
+//
+// The host makes a Member when it first gets an assignment for the job, and then loops: deliver what has
+// arrived, and call work(). It destroys the member once the result is saved, or the worker has left the
+// group. Not thread-safe.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "compiler/model.h"
+#include "search/assignment.h"
+#include "search/environment.h"
+#include "search/outcome.h"
+
+namespace ringcheck {
+
+class Member {
+ public:
+  // Reads the index of whatever log the disk holds.
+  Member(std::shared_ptr<const Model> model, MemberConfig config, MemberEnvironment environment);
+  ~Member();
+  Member(const Member&) = delete;
+  Member& operator=(const Member&) = delete;
+
+  void assign(const Assignment& assignment);
+
+  // Quick: it only checks and queues the message. Damaged, stale and foreign messages are dropped.
+  void receive(MemberId from, Message message);
+
+  // A hint that messages to or from `peer` may have been lost, so that they are sent again sooner.
+  void link_reset(MemberId peer);
+
+  // Works for a few milliseconds at most, apart from one pilot search a job. Returns true if there is more to
+  // do at once. Otherwise call it after the next input, and at least every 20 ms.
+  bool work();
+
+  MemberStatus status() const;
+
+  // The widths of the closed levels from `first_level` on.
+  std::vector<uint64_t> level_widths(uint32_t first_level = 0) const;
+
+  // Set on the leader once the search has ended and passed its audit, and unchanged from then on.
+  const std::optional<Outcome>& outcome() const;
+
+  // An `incomplete` outcome over the levels closed so far, for a job that is cancelled or given up.
+  Outcome partial_outcome(std::string reason) const;
+
+ private:
+  class Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace ringcheck

@@ -1,0 +1,54 @@
+// What a search found, and the limits within which it looked.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/step_id.h"
+#include "base/violation.h"
+
+namespace ringcheck {
+
+// Tested only when a level closes, and a violation in that level wins.
+struct SearchLimits {
+  uint64_t max_states = 12'000'000'000;
+  uint32_t max_depth = 100'000;
+};
+
+enum class Verdict : uint8_t { kSafe, kViolation, kIncomplete };
+
+struct FoundViolation {
+  ViolationKind kind = ViolationKind::kAssertion;
+  uint32_t depth = 0;
+  // The `depth` steps from the initial state. Unless is_of_state(kind), the last one is the step that fails.
+  std::vector<StepId> path;
+};
+
+struct Outcome {
+  Verdict verdict = Verdict::kIncomplete;
+  std::string reason;  // Why it is incomplete, as a sentence for the user; otherwise empty.
+
+  // These cover levels 0 to `depth`. Unless the search was stopped from outside or ran out of memory, they
+  // and `violation` depend on the variant and the limits alone.
+  uint64_t states = 0;
+  uint32_t depth = 0;
+  uint64_t digest = 0;
+  std::vector<uint64_t> level_widths;
+
+  // Set for kViolation. Also set for kIncomplete if a search for `stuck` was undecided at a lesser depth, so
+  // that this violation may not be the shortest.
+  std::optional<FoundViolation> violation;
+
+  // These can depend on the order in which states arrived.
+  uint64_t transitions = 0;
+  std::vector<uint8_t> coverage;  // As Expander::coverage(), over all members.
+
+  double collision_probability = 0;
+  double fingerprint_bits = 0;
+  uint32_t recoveries = 0;  // The times that the search went back to a checkpoint, or to the start.
+  uint32_t workers = 0;     // The most members that searched at once.
+};
+
+}  // namespace ringcheck
