@@ -1,0 +1,56 @@
+// Turns the end of a search into a job's result: the JSON object of docs/results.md and, for a violation, a
+// trace that has been replayed on the reference checker. These functions keep no state and are thread-safe.
+//
+// `job` and `user` are null, and `file` is the main file's name, for the caller to replace.
+#pragma once
+
+#include <cstdint>
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+
+#include "language/program.h"
+
+namespace ringcheck {
+
+struct SearchOutcome;    // search/outcome.h
+struct ReferenceResult;  // reference/checker.h
+struct Simulation;       // reference/simulate.h
+struct Trace;            // reference/trace.h
+
+inline constexpr int kResultFormatVersion = 1;
+
+struct Result {
+  std::string json;   // One line.
+  std::string trace;  // The trace file; empty if there is none.
+};
+
+// Takes `workers` and `recoveries` from the outcome. A violation whose path does not replay gives
+// `incomplete`, with the path under the key `unreplayed`. Takes milliseconds, or up to seconds for a trace of
+// `stuck`.
+Result make_result(const Program& program, const SearchOutcome& outcome, double seconds);
+
+// `engine` names the steps: "reference" or "reference-literal". The trace is the first of `found`.
+Result make_result(const Program& program, const ReferenceResult& found, const std::string& engine,
+                   double seconds);
+
+// A violation, or else `incomplete`.
+Result make_result(const Program& program, const Simulation& simulation, double seconds);
+
+// How far a job got before it was ended from outside.
+struct Stopped {
+  std::string reason;
+  uint64_t states = 0;
+  uint32_t depth = 0;
+  double seconds = 0;
+  uint32_t workers = 0;
+  uint32_t recoveries = 0;
+};
+
+// An `incomplete` result with all the keys, for a job that was cancelled or given up. The variant need not
+// build.
+Result make_result(const Variant& variant, const Stopped& stopped);
+
+// The value of `params`: every parameter, as a number or as the name of an enum's value.
+nlohmann::json params_json(const Program& program);
+
+}  // namespace ringcheck
