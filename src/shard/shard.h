@@ -131,6 +131,10 @@ class Shard {
   // What this shard has done in the open level so far. Not if out_of_memory().
   LevelSummary summary() const;
 
+  // Which states report a finding of a step depends on their skip masks, and so on timing. This clears the
+  // frontier's masks, so that expanding it gives the least finding whatever came before. Between levels.
+  void clear_skip_masks();
+
   // Closes the open level: its states become the frontier. Needs the frontier all expanded and every batch
   // taken.
   void advance();

@@ -1,0 +1,1 @@
+ringcheck_layer(shard rc_base)

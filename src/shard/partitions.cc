@@ -1,0 +1,120 @@
+#include "shard/partitions.h"
+
+#include <algorithm>
+#include <cstring>
+#include <utility>
+
+#include "base/error.h"
+
+namespace ringcheck::shard {
+namespace {
+
+// So many buckets are prefetched before the first of them is probed.
+constexpr size_t kProbesInFlight = 96;
+
+}  // namespace
+
+Partitions::Partitions(const Model& model, const Layout& layout, const ShardOptions& options)
+    : arena(options.memory_budget_bytes),
+      outbox(model.state_words() + 1, options.batch_bytes),
+      record_words_(model.state_words() + 1),
+      fingerprinter_(model.state_words(), model.progress_fields()),
+      partitioner_(layout, model.state_words()),
+      routes_(layout.partitions, kRouteNowhere),
+      by_number_(layout.partitions) {}
+
+void Partitions::set_routes(std::span<const Route> routes) {
+  ensure(routes.size() == routes_.size(), "there must be one route for each partition");
+  routes_.assign(routes.begin(), routes.end());
+  outbox.connect(routes);
+  for (uint32_t number = 0; number < routes.size(); ++number) {
+    if (routes[number] != kRouteHere) {
+      by_number_[number].reset();
+    } else if (!by_number_[number]) {
+      by_number_[number] = std::make_unique<Partition>(number, arena, record_words_);
+    }
+  }
+  list_owned();
+}
+
+void Partitions::list_owned() {
+  owned_.clear();
+  for (const auto& partition : by_number_) {
+    if (partition) owned_.push_back(partition.get());
+  }
+}
+
+Partition& Partitions::at(uint32_t partition) const {
+  ensure(partition < by_number_.size() && by_number_[partition], "the partition is not here");
+  return *by_number_[partition];
+}
+
+void Partitions::clear(uint32_t partition) {
+  const auto place = std::ranges::find(owned_, &at(partition));
+  by_number_[partition] = std::make_unique<Partition>(partition, arena, record_words_);
+  *place = by_number_[partition].get();
+}
+
+bool Partitions::absorb(std::span<const uint64_t> records, Strays strays) {
+  std::array<Probe, kProbesInFlight> probes;
+  size_t count = 0;
+  const uint64_t* const end = records.data() + records.size();
+  for (const uint64_t* record = records.data(); record != end; record += record_words_) {
+    const uint32_t number = partitioner_.partition_of(record);
+    Partition* partition = by_number_[number].get();
+    if (partition == nullptr) {
+      if (strays == Strays::kRefuse) return false;
+      if (routes_[number] != kRouteNowhere) outbox.add(routes_[number], record);
+      continue;
+    }
+    const Progress progress = fingerprinter_.progress(record);
+    if (progress < retired_below_) return false;
+    Table* table = partition->visited.table_for(progress);
+    if (table == nullptr) [[unlikely]] {
+      out_of_memory = true;
+      continue;
+    }
+    const Fingerprint fingerprint = fingerprinter_.fingerprint(record);
+    table->prefetch(fingerprint);
+    probes[count++] = {fingerprint, progress, table, partition, record};
+    if (count == probes.size()) run({probes.data(), std::exchange(count, 0)});
+  }
+  run({probes.data(), count});
+  return true;
+}
+
+void Partitions::run(std::span<const Probe> probes) {
+  for (const Probe& probe : probes) {
+    Partition& partition = *probe.partition;
+    ++partition.probes;
+    const Insertion insertion = probe.table->insert(probe.fingerprint);
+    if (insertion == Insertion::kPresent) continue;
+    uint64_t* copy = insertion == Insertion::kNew ? partition.found_records.append() : nullptr;
+    if (copy == nullptr) [[unlikely]] {
+      if (insertion == Insertion::kNew) probe.table->erase(probe.fingerprint);
+      out_of_memory = true;
+      return;
+    }
+    std::memcpy(copy, probe.record, record_words_ * sizeof(uint64_t));
+    partition.found += probe.fingerprint.tally();
+    partition.min_progress = std::min(partition.min_progress, probe.progress);
+    partition.max_progress = std::max(partition.max_progress, probe.progress);
+  }
+}
+
+void Partitions::erase(Partition& partition, const RecordList& records) const {
+  records.for_each([&](const uint64_t* state) {
+    const Progress progress = fingerprinter_.progress(state);
+    Table* table = progress < retired_below_ ? nullptr : partition.visited.table_for(progress);
+    ensure(table != nullptr && table->erase(fingerprinter_.fingerprint(state)),
+           "a state to be forgotten is not in the visited set");
+  });
+}
+
+void Partitions::retire(Progress below) {
+  if (below <= retired_below_) return;
+  retired_below_ = below;
+  for (Partition* partition : owned_) partition->visited.retire(below);
+}
+
+}  // namespace ringcheck::shard

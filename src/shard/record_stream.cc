@@ -1,0 +1,43 @@
+#include "shard/record_stream.h"
+
+#include <algorithm>
+
+namespace ringcheck::shard {
+namespace {
+
+constexpr size_t kRecordsPerRead = 128;
+
+}  // namespace
+
+void RecordWriter::reset() {
+  std::ranges::fill(previous_, 0);
+  size_bytes_ = 0;
+  records_ = 0;
+}
+
+RecordReader::RecordReader(std::string_view bytes, size_t words, size_t stride_words, const Codec& codec)
+    : codec_(codec),
+      bytes_(bytes),
+      words_(words),
+      stride_words_(stride_words),
+      records_((1 + std::min(bytes.size(), kRecordsPerRead)) * stride_words) {}
+
+std::optional<std::span<const uint64_t>> RecordReader::next() {
+  const size_t room_bytes = encoding_room_bytes(words_);
+  uint64_t* const first = records_.data() + stride_words_;
+  uint64_t* record = first;
+  for (; !bytes_.empty() && record != records_.data() + records_.size(); record += stride_words_) {
+    // The codec reads ahead without looking, so the last few records are decoded from a padded copy.
+    if (bytes_.size() < room_bytes && padded_tail_.empty()) {
+      padded_tail_.assign(bytes_).append(room_bytes, '\0');
+      bytes_ = {padded_tail_.data(), bytes_.size()};
+    }
+    const char* end = codec_.decode(bytes_.data(), record - stride_words_, words_, record);
+    if (end == nullptr || end > bytes_.data() + bytes_.size()) return std::nullopt;
+    bytes_.remove_prefix(end - bytes_.data());
+  }
+  std::copy_n(record - stride_words_, words_, records_.data());
+  return std::span<const uint64_t>(first, record);
+}
+
+}  // namespace ringcheck::shard

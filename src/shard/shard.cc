@@ -1,0 +1,227 @@
+#include "shard/shard.h"
+
+#include <algorithm>
+#include <cmath>
+#include <tuple>
+#include <utility>
+
+#include "shard/record_stream.h"
+#include "shard/shard_impl.h"
+
+namespace ringcheck {
+
+using shard::Partition;
+using shard::Strays;
+
+namespace {
+
+constexpr size_t kStatesPerExpansion = 128;
+// Shorter stretches of the frontier are copied together, to be expanded in one call.
+constexpr size_t kLeastStatesInPlace = 48;
+
+}  // namespace
+
+double collision_probability(uint64_t states) {
+  const auto count = static_cast<double>(states);
+  return std::min(1.0, std::ldexp(count * std::max(0.0, count - 1) / 2, -kFingerprintBits));
+}
+
+std::strong_ordering StateFinding::operator<=>(const StateFinding& other) const {
+  if (is_of_state(kind) != is_of_state(other.kind)) return is_of_state(other.kind) <=> is_of_state(kind);
+  return std::tie(state, kind, step) <=> std::tie(other.state, other.kind, other.step);
+}
+
+Shard::Impl::Impl(std::shared_ptr<const Model> model, const Layout& layout, const ShardOptions& options)
+    : model(std::move(model)), expander(this->model->expander()), partitions(*this->model, layout, options) {
+  if (!layout.projection.empty()) expander->order_for(layout.projection);
+}
+
+std::span<const uint64_t> Shard::Impl::next_records(size_t max_states) {
+  for (;; cursor_ = {cursor_.partition + 1}) {
+    ensure(cursor_.partition < partitions.all().size(), "the frontier is shorter than its count");
+    Partition& partition = *partitions.all()[cursor_.partition];
+    if (cursor_.block == partition.frontier.block_count()) continue;
+    const std::span<const uint64_t> rest = partition.frontier.block(cursor_.block).subspan(cursor_.word);
+    const size_t count = std::min(max_states, rest.size() / partitions.record_words());
+    const std::span<const uint64_t> records = rest.first(count * partitions.record_words());
+    cursor_.word += records.size();
+    if (records.size() == rest.size()) cursor_ = {cursor_.partition, cursor_.block + 1};
+    partition.expanded += count;
+    frontier_expanded += count;
+    return records;
+  }
+}
+
+void Shard::Impl::expand_frontier(size_t max_states) {
+  const size_t stride = partitions.record_words();
+  const uint64_t stop =
+      frontier_expanded + std::min<uint64_t>(max_states, frontier_states - frontier_expanded);
+  while (frontier_expanded < stop) {
+    const auto records = next_records(std::min<uint64_t>(kStatesPerExpansion, stop - frontier_expanded));
+    if (records.size() >= kLeastStatesInPlace * stride) {
+      expand_records(records);
+    } else {
+      gathered_.insert(gathered_.end(), records.begin(), records.end());
+    }
+    if (gathered_.size() + kLeastStatesInPlace * stride > kStatesPerExpansion * stride ||
+        (frontier_expanded == stop && !gathered_.empty())) {
+      expand_records(gathered_);
+      gathered_.clear();
+    }
+  }
+}
+
+void Shard::Impl::expand_records(std::span<const uint64_t> records) {
+  const size_t stride = partitions.record_words();
+  level_started = true;
+  const Expansion expansion = expander->expand(records);
+  level.expanded += records.size() / stride;
+  level.transitions += expansion.records.size() / stride;
+  level.stuck_undecided |= expansion.stuck_undecided;
+  for (const Finding& finding : expansion.findings) {
+    const auto state = records.subspan(finding.record * stride, partitions.state_words());
+    StateFinding candidate = {{state.begin(), state.end()}, finding.kind, finding.step};
+    if (!level.least_finding || candidate < *level.least_finding) level.least_finding = std::move(candidate);
+  }
+  ensure(partitions.absorb(expansion.records, Strays::kRoute), "a successor's progress has been retired");
+}
+
+void Shard::Impl::start_level() {
+  for (Partition* partition : partitions.all()) {
+    partition->min_progress = UINT32_MAX;
+    partition->max_progress = 0;
+    partition->probes = 0;
+    partition->expanded = 0;
+    partition->found = {};
+  }
+  level_started = false;
+  frontier_expanded = 0;
+  level = {};
+  cursor_ = {};
+}
+
+Shard::Shard(std::shared_ptr<const Model> model, const Layout& layout, const ShardOptions& options)
+    : impl_(std::make_unique<Impl>(std::move(model), layout, options)) {}
+
+Shard::~Shard() = default;
+
+void Shard::set_routes(std::span<const Route> routes) {
+  impl_->ensure_between_levels();
+  impl_->partitions.set_routes(routes);
+  impl_->frontier_states = 0;
+  for (const Partition* partition : impl_->partitions.all()) {
+    impl_->frontier_states += partition->frontier_tally.count;
+  }
+}
+
+void Shard::seed() {
+  const std::span<const uint64_t> state = impl_->model->initial_state();
+  std::vector<uint64_t> record(state.begin(), state.end());
+  record.push_back(0);
+  impl_->level_started = true;
+  impl_->partitions.absorb(record, Strays::kRefuse);  // Only its owner takes it.
+}
+
+void Shard::expand(size_t max_states) { impl_->expand_frontier(std::max<size_t>(max_states, 1)); }
+
+uint64_t Shard::unexpanded() const { return impl_->frontier_states - impl_->frontier_expanded; }
+
+std::optional<uint32_t> Shard::receive(std::string_view bytes, bool may_forward) {
+  shard::Partitions& partitions = impl_->partitions;
+  const size_t stride = partitions.record_words();
+  impl_->level_started = true;
+  uint32_t count = 0;
+  const bool taken = shard::RecordReader(bytes, stride, stride).read([&](std::span<const uint64_t> records) {
+    count += records.size() / stride;
+    return partitions.absorb(records, may_forward ? Strays::kRoute : Strays::kRefuse);
+  });
+  return taken ? std::optional(count) : std::nullopt;
+}
+
+std::optional<Batch> Shard::next_batch() { return impl_->partitions.outbox.next_batch(); }
+void Shard::flush() { impl_->partitions.outbox.flush(); }
+void Shard::flush(Route to) { impl_->partitions.outbox.flush(to); }
+bool Shard::out_of_memory() const { return impl_->partitions.out_of_memory; }
+
+LevelSummary Shard::summary() const {
+  ensure(!out_of_memory(), "a level that ran out of memory has no summary");
+  LevelSummary summary = impl_->level;
+  for (const Partition* partition : impl_->partitions.all()) {
+    if (partition->probes == 0 && partition->expanded == 0) continue;
+    summary.partitions.push_back({partition->number, partition->found, partition->max_progress,
+                                  partition->expanded, partition->probes});
+    if (partition->found.count == 0) continue;
+    summary.found += partition->found;
+    summary.min_progress = std::min<uint64_t>(summary.min_progress, partition->min_progress);
+    summary.max_progress = std::max<uint64_t>(summary.max_progress, partition->max_progress);
+  }
+  return summary;
+}
+
+void Shard::clear_skip_masks() {
+  impl_->ensure_between_levels();
+  const size_t mask_word = impl_->partitions.state_words();
+  for (Partition* partition : impl_->partitions.all()) {
+    partition->frontier.for_each([&](uint64_t* record) { record[mask_word] = 0; });
+  }
+}
+
+void Shard::advance() {
+  ensure(unexpanded() == 0, "a level was closed before its frontier was expanded");
+  ensure(impl_->partitions.outbox.empty(), "a level was closed with records unsent");
+  ensure(!out_of_memory(), "a level was closed after it ran out of memory");
+  impl_->frontier_states = 0;
+  for (Partition* partition : impl_->partitions.all()) {
+    if (partition->frontier_tally.count == 0 && partition->found.count == 0) continue;
+    partition->frontier.take(partition->found_records);
+    partition->frontier_tally = partition->found;
+    impl_->frontier_states += partition->found.count;
+  }
+  impl_->start_level();
+}
+
+void Shard::abandon_level() {
+  for (Partition* partition : impl_->partitions.all()) {
+    impl_->partitions.erase(*partition, partition->found_records);
+    partition->found_records.clear();
+  }
+  impl_->partitions.outbox.clear();
+  impl_->partitions.out_of_memory = false;
+  impl_->start_level();
+}
+
+void Shard::retire(uint64_t min_progress) {
+  impl_->ensure_between_levels();
+  impl_->partitions.retire(shard::capped_progress(min_progress));
+}
+
+uint64_t Shard::retired_below() const { return impl_->partitions.retired_below(); }
+
+Tally Shard::tally(uint32_t partition) const {
+  const shard::VisitedSet& visited = impl_->partitions.at(partition).visited;
+  return visited.live() + visited.retired();
+}
+
+Tally Shard::audit(uint32_t partition) const { return impl_->partitions.at(partition).visited.audit(); }
+Tally Shard::frontier_tally(uint32_t partition) const {
+  return impl_->partitions.at(partition).frontier_tally;
+}
+
+size_t Shard::memory_bytes() const { return impl_->partitions.arena.used_bytes(); }
+
+size_t Shard::memory_bytes(uint32_t partition) const {
+  const Partition& here = impl_->partitions.at(partition);
+  return here.visited.bytes() + here.frontier.bytes() + here.found_records.bytes();
+}
+
+uint64_t Shard::live_states() const {
+  uint64_t count = 0;
+  for (const Partition* partition : impl_->partitions.all()) count += partition->visited.live().count;
+  return count;
+}
+
+void Shard::set_memory_budget(size_t bytes) { impl_->partitions.arena.set_budget(bytes); }
+
+Expander& Shard::expander() { return *impl_->expander; }
+
+}  // namespace ringcheck

@@ -1,0 +1,47 @@
+// A Shard's private parts, shared by shard.cc (the level) and transfer.cc (logs and moves).
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "base/error.h"
+#include "shard/partitions.h"
+#include "shard/shard.h"
+
+namespace ringcheck {
+
+class Shard::Impl {
+ public:
+  Impl(std::shared_ptr<const Model> model, const Layout& layout, const ShardOptions& options);
+
+  void expand_frontier(size_t max_states);
+  void expand_records(std::span<const uint64_t> records);
+  void start_level();
+  void ensure_between_levels() const { ensure(!level_started, "this is only allowed between levels"); }
+
+  std::shared_ptr<const Model> model;
+  std::unique_ptr<Expander> expander;
+  shard::Partitions partitions;
+  uint64_t frontier_states = 0;
+
+  // The open level.
+  bool level_started = false;
+  uint64_t frontier_expanded = 0;
+  LevelSummary level;  // What expansion has given; the partitions hold the rest.
+
+ private:
+  // The next frontier record to expand.
+  struct Cursor {
+    size_t partition = 0;
+    size_t block = 0;
+    size_t word = 0;
+  };
+
+  std::span<const uint64_t> next_records(size_t max_states);
+
+  Cursor cursor_;
+  std::vector<uint64_t> gathered_;
+};
+
+}  // namespace ringcheck

@@ -1,0 +1,118 @@
+// A set of fingerprints: buckets of five in one cache line, probed linearly.
+//
+// A fingerprint's home bucket rises with its value, so growing reads the old buckets and writes the new ones
+// in order. The table doubles while memory is plentiful, and grows by less and runs fuller as the budget
+// nears.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <vector>
+
+#include "shard/arena.h"
+#include "shard/fingerprint.h"
+
+namespace ringcheck::shard {
+
+enum class Insertion : uint8_t { kNew, kPresent, kNoRoom };
+
+// One thread at a time. The arena must outlive it.
+class Table {
+ public:
+  explicit Table(Arena& arena);
+  ~Table();
+  Table(const Table&) = delete;
+  Table& operator=(const Table&) = delete;
+
+  void prefetch(Fingerprint fingerprint) const { __builtin_prefetch(&bucket(home(fingerprint)), 1); }
+
+  Insertion insert(Fingerprint fingerprint) {
+    if (room_ == 0 && !make_room(1)) [[unlikely]] {
+      return Insertion::kNoRoom;
+    }
+    for (size_t index = home(fingerprint);; index = after(index)) {
+      Bucket& here = bucket(index);
+      if (here.may_hold(fingerprint) && here.find(fingerprint) != kSlots) return Insertion::kPresent;
+      if (here.is_open()) {
+        here.append(fingerprint);
+        --room_;
+        tally_ += fingerprint.tally();
+        return Insertion::kNew;
+      }
+    }
+  }
+
+  // False if it was not there.
+  bool erase(Fingerprint fingerprint);
+
+  // Makes sure that so many insertions will not grow the table. False if the budget forbids it.
+  bool reserve(size_t more) { return more <= room_ || make_room(more); }
+
+  template <typename Visit>
+  void for_each(Visit visit) const {
+    for (size_t index = 0; index < buckets_; ++index) {
+      const Bucket& here = bucket(index);
+      for (uint32_t slot = 0; slot < here.count(); ++slot) visit(here.entry(slot));
+    }
+  }
+
+  const Tally& tally() const { return tally_; }
+  size_t bytes() const { return buckets_ * sizeof(Bucket); }
+
+ private:
+  static constexpr uint32_t kSlots = 5;
+  static constexpr uint32_t kWasFull = 8;
+
+  struct alignas(kCacheLineBytes) Bucket {
+    std::array<uint32_t, kSlots> lows;
+    // The number of entries, plus kWasFull once erase() has opened a hole that probes must still pass.
+    uint32_t fill;
+    std::array<uint64_t, kSlots> highs;
+
+    uint32_t count() const { return fill % kWasFull; }
+    bool is_open() const { return fill < kSlots; }
+    Fingerprint entry(uint32_t slot) const { return {highs[slot], lows[slot]}; }
+
+    // Free of branches, since nearly every probe is of a new state.
+    bool may_hold(Fingerprint fingerprint) const {
+      const uint32_t low = fingerprint.low;
+      return (int{lows[0] == low} | int{lows[1] == low} | int{lows[2] == low} | int{lows[3] == low} |
+              int{lows[4] == low}) != 0;
+    }
+    uint32_t find(Fingerprint fingerprint) const {
+      for (uint32_t slot = 0; slot < count(); ++slot) {
+        if (entry(slot) == fingerprint) return slot;
+      }
+      return kSlots;
+    }
+    void append(Fingerprint fingerprint) {
+      const uint32_t slot = fill;
+      lows[slot] = fingerprint.low;
+      highs[slot] = fingerprint.high;
+      fill = slot + 1;
+    }
+  };
+  static_assert(sizeof(Bucket) == kCacheLineBytes);
+  static constexpr size_t kBucketsPerSegment = kSegmentBytes / sizeof(Bucket);
+
+  size_t home(Fingerprint fingerprint) const { return (Wide{fingerprint.high} * buckets_) >> 64; }
+  size_t after(size_t index) const { return index + 1 == buckets_ ? 0 : index + 1; }
+  Bucket& bucket(size_t index) const {
+    return segments_[index / kBucketsPerSegment][index % kBucketsPerSegment];
+  }
+  size_t segment_bytes() const { return std::min(bytes(), kSegmentBytes); }
+
+  bool make_room(size_t more);
+  void rebuild(size_t buckets);
+  Bucket* new_segment();
+
+  std::vector<Bucket*> segments_;
+  size_t buckets_ = 1;  // Under one segment, or a whole number of them.
+  size_t room_ = 0;     // Insertions left before make_room() must look again.
+  Tally tally_;
+  size_t holes_ = 0;  // At least the slots that erase() has left unusable.
+  Arena& arena_;
+};
+
+}  // namespace ringcheck::shard

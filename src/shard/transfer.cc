@@ -1,0 +1,148 @@
+// A Shard's partitions as bytes, for logs, moves and recovery.
+#include <algorithm>
+
+#include "shard/fingerprint_list.h"
+#include "shard/record_stream.h"
+#include "shard/shard_impl.h"
+
+namespace ringcheck {
+
+using shard::Partition;
+using shard::Partitions;
+using shard::RecordReader;
+
+namespace {
+
+// Passes each encoded state to `take` as a record with no skip mask, and returns their tally. Nothing if the
+// bytes are malformed, a state does not belong in the partition, or `take` returns false.
+template <typename Take>
+std::optional<Tally> read_partition_states(const Partitions& partitions, uint32_t partition,
+                                           std::string_view bytes, Take take) {
+  const size_t stride = partitions.record_words();
+  Tally tally;
+  const auto take_each = [&](std::span<const uint64_t> records) {
+    for (size_t at = 0; at < records.size(); at += stride) {
+      const uint64_t* record = &records[at];
+      const shard::Fingerprint fingerprint = partitions.fingerprinter().fingerprint(record);
+      if (partitions.partitioner().partition_of(record) != partition || !take(record, fingerprint))
+        return false;
+      tally += fingerprint.tally();
+    }
+    return true;
+  };
+  if (!RecordReader(bytes, partitions.state_words(), stride).read(take_each)) return std::nullopt;
+  return tally;
+}
+
+}  // namespace
+
+std::optional<std::vector<uint64_t>> decode_states(std::string_view bytes, size_t state_words) {
+  std::vector<uint64_t> states;
+  const auto keep = [&](std::span<const uint64_t> more) {
+    states.insert(states.end(), more.begin(), more.end());
+    return true;
+  };
+  if (!RecordReader(bytes, state_words, state_words).read(keep)) return std::nullopt;
+  return states;
+}
+
+std::optional<Tally> Shard::expand_encoded(std::string_view bytes) {
+  const Partitions& partitions = impl_->partitions;
+  const size_t stride = partitions.record_words();
+  Tally tally;
+  const auto expand = [&](std::span<const uint64_t> records) {
+    for (size_t at = 0; at < records.size(); at += stride) {
+      if (partitions.fingerprinter().progress(&records[at]) < partitions.retired_below()) return false;
+      tally += partitions.fingerprinter().fingerprint(&records[at]).tally();
+    }
+    impl_->expand_records(records);
+    return true;
+  };
+  if (!RecordReader(bytes, partitions.state_words(), stride).read(expand)) return std::nullopt;
+  return tally;
+}
+
+void Shard::encode_frontier(uint32_t partition, std::string& out) const {
+  shard::RecordWriter writer(impl_->partitions.state_words());
+  impl_->partitions.at(partition).frontier.for_each([&](const uint64_t* state) { writer.add(state); });
+  out += writer.bytes();
+}
+
+void Shard::encode_fingerprints(uint32_t partition, std::string& out) const {
+  const shard::Fingerprinter& fingerprinter = impl_->partitions.fingerprinter();
+  shard::FingerprintListWriter writer(out);
+  impl_->partitions.at(partition).frontier.for_each([&](const uint64_t* state) {
+    writer.add(fingerprinter.progress(state), fingerprinter.fingerprint(state));
+  });
+  writer.finish();
+}
+
+void Shard::encode_visited(uint32_t partition, std::string& out) const {
+  impl_->ensure_between_levels();
+  impl_->partitions.at(partition).visited.encode(out);
+}
+
+std::optional<Tally> Shard::import_fingerprints(uint32_t partition, std::string_view bytes) {
+  impl_->ensure_between_levels();
+  Partitions& partitions = impl_->partitions;
+  return partitions.at(partition).visited.import(bytes, partitions.retired_below(), partitions.out_of_memory);
+}
+
+std::optional<Tally> Shard::import_states(uint32_t partition, std::string_view bytes) {
+  std::string list;
+  shard::FingerprintListWriter writer(list);
+  const auto add = [&](const uint64_t* state, shard::Fingerprint fingerprint) {
+    writer.add(impl_->partitions.fingerprinter().progress(state), fingerprint);
+    return true;
+  };
+  if (!read_partition_states(impl_->partitions, partition, bytes, add)) return std::nullopt;
+  writer.finish();
+  return import_fingerprints(partition, list);
+}
+
+std::optional<Tally> Shard::import_frontier(uint32_t partition, std::string_view bytes) {
+  impl_->ensure_between_levels();
+  Partitions& partitions = impl_->partitions;
+  Partition& here = partitions.at(partition);
+  impl_->frontier_states -= here.frontier_tally.count;
+  here.frontier.clear();
+  const auto add = [&](const uint64_t* record, shard::Fingerprint /*fingerprint*/) {
+    if (partitions.fingerprinter().progress(record) < partitions.retired_below()) return false;
+    uint64_t* copy = here.frontier.append();
+    if (copy == nullptr) {
+      partitions.out_of_memory = true;
+      return false;
+    }
+    std::copy_n(record, partitions.record_words(), copy);
+    return true;
+  };
+  const std::optional<Tally> tally = read_partition_states(partitions, partition, bytes, add);
+  if (!tally) here.frontier.clear();
+  here.frontier_tally = tally.value_or(Tally{});
+  impl_->frontier_states += here.frontier_tally.count;
+  return tally;
+}
+
+void Shard::import_retired(uint32_t partition, const Tally& retired) {
+  impl_->ensure_between_levels();
+  impl_->partitions.at(partition).visited.add_retired(retired);
+}
+
+void Shard::forget_frontier() {
+  impl_->ensure_between_levels();
+  for (Partition* partition : impl_->partitions.all()) {
+    impl_->partitions.erase(*partition, partition->frontier);
+    partition->frontier.clear();
+    partition->frontier_tally = {};
+  }
+  impl_->frontier_states = 0;
+}
+
+void Shard::clear(uint32_t partition) {
+  impl_->ensure_between_levels();
+  impl_->frontier_states -= frontier_tally(partition).count;
+  impl_->partitions.clear(partition);
+  impl_->partitions.out_of_memory = false;
+}
+
+}  // namespace ringcheck

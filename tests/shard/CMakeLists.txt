@@ -1,0 +1,1 @@
+ringcheck_test(shard rc_shard rc_lanes_model)

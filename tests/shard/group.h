@@ -1,0 +1,126 @@
+// Some shards in one thread, passing batches to each other.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <memory>
+#include <utility>
+#include <vector>
+
+#include "base/error.h"
+#include "shard/shard.h"
+
+namespace ringcheck::shard {
+
+class Group {
+ public:
+  // With `row_length`, members form a grid, and a record goes along its row and then down its column.
+  Group(const std::shared_ptr<const Model>& model, const Layout& layout, uint32_t size,
+        const ShardOptions& options = {}, uint32_t row_length = 0)
+      : owners(layout.partitions), row_length_(row_length) {
+    for (uint32_t member = 0; member < size; ++member) {
+      members.push_back(std::make_unique<Shard>(model, layout, options));
+    }
+    for (uint32_t partition = 0; partition < owners.size(); ++partition) owners[partition] = partition % size;
+    set_routes();
+    for (const auto& member : members) member->seed();
+  }
+
+  void set_routes() {
+    for (uint32_t member = 0; member < members.size(); ++member) {
+      std::vector<Route> routes;
+      routes.reserve(owners.size());
+      for (const uint32_t owner : owners)
+        routes.push_back(owner == member ? kRouteHere : next_hop(member, owner));
+      members[member]->set_routes(routes);
+    }
+  }
+
+  Shard& owner_of(uint32_t partition) { return *members[owners[partition]]; }
+
+  // Does all the work of the open level, and leaves it open.
+  void expand() {
+    for (const auto& member : members) {
+      while (member->unexpanded() > 0) {
+        member->expand(4096);
+        deliver(*member);
+      }
+    }
+    for (bool moved = true; moved;) {
+      moved = false;
+      for (const auto& member : members) {
+        member->flush();
+        moved |= deliver(*member);
+      }
+    }
+  }
+
+  LevelSummary close_level() {
+    expand();
+    LevelSummary total;
+    for (const auto& member : members) {
+      LevelSummary part = member->summary();
+      member->advance();
+      total.found += part.found;
+      total.min_progress = std::min(total.min_progress, part.min_progress);
+      total.max_progress = std::max(total.max_progress, part.max_progress);
+      total.expanded += part.expanded;
+      total.transitions += part.transitions;
+      total.stuck_undecided |= part.stuck_undecided;
+      if (part.least_finding && (!total.least_finding || *part.least_finding < *total.least_finding)) {
+        total.least_finding = std::move(part.least_finding);
+      }
+      total.partitions.insert(total.partitions.end(), part.partitions.begin(), part.partitions.end());
+    }
+    return total;
+  }
+
+  void retire(uint64_t min_progress) {
+    for (const auto& member : members) member->retire(min_progress);
+  }
+
+  // The tallies of the levels that remain, retiring as it goes if `sweep`.
+  std::vector<Tally> finish(bool sweep = false) {
+    std::vector<Tally> levels;
+    for (LevelSummary level = close_level(); level.found.count > 0; level = close_level()) {
+      levels.push_back(level.found);
+      if (sweep) retire(level.min_progress);
+    }
+    return levels;
+  }
+
+  Tally audit() {
+    Tally total;
+    for (uint32_t partition = 0; partition < owners.size(); ++partition) {
+      total += owner_of(partition).audit(partition);
+    }
+    return total;
+  }
+
+  std::vector<std::unique_ptr<Shard>> members;
+  std::vector<uint32_t> owners;
+  uint64_t records_sent = 0;
+  uint64_t bytes_sent = 0;
+
+ private:
+  Route next_hop(uint32_t from, uint32_t to) const {
+    if (row_length_ == 0 || from % row_length_ == to % row_length_) return to;
+    return from - from % row_length_ + to % row_length_;
+  }
+
+  bool deliver(Shard& from) {
+    bool moved = false;
+    while (const std::optional<Batch> batch = from.next_batch()) {
+      ensure(members[batch->to]->receive(batch->bytes, row_length_ != 0) == batch->records,
+             "a batch was refused");
+      records_sent += batch->records;
+      bytes_sent += batch->bytes.size();
+      moved = true;
+    }
+    return moved;
+  }
+
+  uint32_t row_length_;
+};
+
+}  // namespace ringcheck::shard
