@@ -48,7 +48,9 @@ std::optional<Violation> first_broken(const Fabric& fabric, const State& state,
 }
 
 // An end that has no step of any kind.
-bool idle(const EndState& end) { return end.requests.empty() && end.in_flight.empty() && end.placement.empty(); }
+bool idle(const EndState& end) {
+  return end.requests.empty() && end.in_flight.empty() && end.placement.empty();
+}
 
 // No Step::which of this kind, actor and request is enabled from here up.
 uint32_t which_limit(const State& state, StepKind kind, EndId id, uint32_t request) {
@@ -97,7 +99,8 @@ void Move::violate(ViolationKind kind, std::string message, Location where) {
   }
 }
 
-std::optional<int64_t> Move::fitted(uint32_t address, int64_t value, std::string_view source, Location where) {
+std::optional<int64_t> Move::fitted(uint32_t address, int64_t value, std::string_view source,
+                                    Location where) {
   const Type& type = program.arrays[fabric.array_of(address)].type;
   const std::optional<int64_t> held = fit(type, value);
   if (!held) {
@@ -118,8 +121,9 @@ Fabric::Fabric(const Program& program, FabricOptions options)
   for (EndId end = 0; end < program.ends(); ++end) {
     const uint32_t host = program.host_of(end);
     const uint32_t path = program.queue_pair_of(end).path;
-    auto adapter = std::ranges::find_if(
-        adapters_, [&](const Adapter& candidate) { return candidate.host == host && candidate.path == path; });
+    auto adapter = std::ranges::find_if(adapters_, [&](const Adapter& candidate) {
+      return candidate.host == host && candidate.path == path;
+    });
     if (adapter == adapters_.end()) {
       adapter = adapters_.insert(adapter, {host, path, {}});
     }
@@ -325,7 +329,8 @@ void Fabric::observe(const State& state, Observer& observer) const {
     if (accepting == Wait::kForPlacementRoom) {
       observer.reached(program_.points.full(end / 2, Points::kPlacementQueue));
     }
-    if (accepting == Wait::kForNoticeRoom || rules::place_wait(program_, state, end, 0) == Wait::kForNoticeRoom) {
+    if (accepting == Wait::kForNoticeRoom ||
+        rules::place_wait(program_, state, end, 0) == Wait::kForNoticeRoom) {
       observer.reached(program_.points.full(end / 2, Points::kNoticeQueue));
     }
   }

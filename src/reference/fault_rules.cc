@@ -15,8 +15,8 @@ void go_into_error(EndState& end, Status first) {
   end.requests.clear();
 }
 
-// Lose either, and time out. On a path that has failed it is free, so the two that cost are not offered there:
-// they would reach the same state with less budget.
+// Lose either, and time out. On a path that has failed it is free, so the two that cost are not offered
+// there: they would reach the same state with less budget.
 
 bool can_time_out(const Program& program, const State& state, EndId end, StepKind kind) {
   if (state.ends[end].requests.empty()) {

@@ -165,7 +165,8 @@ Wait place_wait(const Program& program, const State& state, EndId end, uint32_t 
   if (!std::all_of(queue.begin(), queue.begin() + item, can_pass)) {
     return Wait::kForOthers;
   }
-  const bool full = queue[item].kind == Pending::kNotice && state.ends[end].notices.size() >= queue_pair.depth;
+  const bool full =
+      queue[item].kind == Pending::kNotice && state.ends[end].notices.size() >= queue_pair.depth;
   return full ? Wait::kForNoticeRoom : Wait::kNot;
 }
 
@@ -214,7 +215,8 @@ bool can_sample(const State& state, EndId requester, uint32_t index, uint32_t wo
 
 void sample(Move& move, EndId requester, uint32_t index, uint32_t word) {
   Request& request = move.state.ends[requester].requests[index];
-  request.data[word] = {Datum::kHeld, request.verb == Verb::kRead ? move.state.memory[request.remote + word] : 0};
+  request.data[word] = {Datum::kHeld,
+                        request.verb == Verb::kRead ? move.state.memory[request.remote + word] : 0};
 }
 
 // 6. Acknowledge.

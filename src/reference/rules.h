@@ -13,7 +13,8 @@ struct Move {
   void write(uint32_t address, int64_t value) const;
   void violate(ViolationKind kind, std::string message, Location where = {});
   // What the word at `address` would hold. If the value does not fit, that is a range violation by `source`.
-  std::optional<int64_t> fitted(uint32_t address, int64_t value, std::string_view source, Location where = {});
+  std::optional<int64_t> fitted(uint32_t address, int64_t value, std::string_view source,
+                                Location where = {});
 
   const Fabric& fabric;
   const Program& program;

@@ -1,6 +1,5 @@
 // A choice of steps for the reference checker to search: the literal ones, or merged ones that each stand for
-// a run of literal ones. A state here may be canonicalised, but must still be one that Fabric can step from,
-// with the same behaviour: `stuck` is decided from it by literal steps.
+// a run of literal ones. Either way a state is one that literal steps reach, and they decide `stuck` from it.
 //
 // Implementations are immutable once built, so any number of threads may use one.
 #pragma once
@@ -37,6 +36,9 @@ class Semantics {
   // Visits each step out of `state`, in a fixed order. The observer is told the points that these steps
   // reach, and those that `state` reaches by itself (Fabric::observe).
   virtual void expand(const State& state, Observer* observer, const TransitionVisitor& visit) const = 0;
+
+  // Replaces `bytes` with the state's key. Of the states with one key, the checker keeps only the first.
+  virtual void key(const State& state, std::string& bytes) const { encode(state, bytes); }
 
   // Whether `stuck` and `final` are asked of this state.
   virtual bool quiet(const State& state) const = 0;

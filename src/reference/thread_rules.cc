@@ -66,6 +66,7 @@ class ThreadRun {
       }
       self_.pc = next;
     }
+    move_.outcome.retried = retries > 0;
     if (thread_.code[self_.pc].code == Code::kEnd && !thread_.is_service) {
       move_.outcome.progress = true;
     }
@@ -169,7 +170,8 @@ class ThreadRun {
       move_.outcome.kind = Outcome::kAborted;
       move_.reach(Points::kAborted);
     } else {
-      move_.violate(ViolationKind::kAbort, thread_.name + " aborts, though no queue pair is in error", at.where);
+      move_.violate(ViolationKind::kAbort, thread_.name + " aborts, though no queue pair is in error",
+                    at.where);
     }
   }
 
@@ -273,7 +275,9 @@ class ThreadRun {
   }
 
   uint32_t address(const WordRef& word) const { return move_.fabric.address(state_, index_, word); }
-  uint32_t picked(const Instruction& at) { return at.pick.ids[at.pick.index == kNone ? 0 : value(at.pick.index)]; }
+  uint32_t picked(const Instruction& at) {
+    return at.pick.ids[at.pick.index == kNone ? 0 : value(at.pick.index)];
+  }
 
   void set(uint32_t variable, int64_t to) {
     if (variable != kNone) {
