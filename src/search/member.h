@@ -46,10 +46,10 @@ class Member {
   std::vector<uint64_t> level_widths(uint32_t first_level = 0) const;
 
   // Set on the leader once the search has ended and passed its audit, and unchanged from then on.
-  const std::optional<Outcome>& outcome() const;
+  const std::optional<SearchOutcome>& outcome() const;
 
   // An `incomplete` outcome over the levels closed so far, for a job that is cancelled or given up.
-  Outcome partial_outcome(std::string reason) const;
+  SearchOutcome partial_outcome(std::string reason) const;
 
  private:
   class Parts;

@@ -26,7 +26,7 @@ struct FoundViolation {
   std::vector<StepId> path;
 };
 
-struct Outcome {
+struct SearchOutcome {
   Verdict verdict = Verdict::kIncomplete;
   std::string reason;  // Why it is incomplete, as a sentence for the user; otherwise empty.
 

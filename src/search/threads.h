@@ -27,6 +27,6 @@ struct ThreadOptions {
 };
 
 // Calls Model::optimise() if the search proves large.
-Outcome search_on_threads(const std::shared_ptr<const Model>& model, const ThreadOptions& options);
+SearchOutcome search_on_threads(const std::shared_ptr<const Model>& model, const ThreadOptions& options);
 
 }  // namespace ringcheck
