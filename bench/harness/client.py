@@ -1,0 +1,71 @@
+"""A client of the coordinators' HTTP API (docs/api.md) that rides out their failures. Thread-safe."""
+
+import http.client
+import json
+import os
+import time
+import uuid
+from pathlib import Path
+
+from harness import local
+from harness.local import Json
+from harness.plan import Job
+
+PATIENCE_S = 300
+WAIT_S = 10
+RETRIED_STATUSES = (429, 503, 504)
+
+
+class Client:
+    def __init__(self, cluster_file: Path):
+        cluster = json.loads(cluster_file.read_text())
+        token_file = cluster_file.parent / cluster["credentials"] / "token"
+        token = os.environ.get("RINGCHECK_TOKEN") or token_file.read_text().strip()
+        self.headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
+        self.addresses = [(node["host"], node["api_port"]) for node in cluster["coordinators"]]
+        self.current = 0
+
+    def request(self, route: str, body: Json | None = None) -> bytes:
+        """Every request that is sent here can be repeated safely: submissions carry keys."""
+        deadline = time.monotonic() + PATIENCE_S
+        while time.monotonic() < deadline:
+            asked = self.current
+            connection = http.client.HTTPConnection(*self.addresses[asked], timeout=WAIT_S + 5)
+            try:
+                connection.request("GET" if body is None else "POST", "/api/v1/" + route,
+                                   None if body is None else json.dumps(body), self.headers)
+                response = connection.getresponse()
+                text = response.read()
+                if response.status < 400:
+                    return text
+                problem = text.decode(errors="replace")
+                if response.status not in RETRIED_STATUSES:
+                    raise RuntimeError(f"{route} was refused: {problem}")
+            except (OSError, http.client.HTTPException) as error:
+                problem = str(error)
+            finally:
+                connection.close()
+            self.current = (asked + 1) % len(self.addresses)
+            time.sleep(0.1)
+        raise RuntimeError(f"{route} got no answer in {PATIENCE_S} s: {problem}")
+
+    def call(self, route: str, body: Json | None = None) -> Json:
+        answer: Json = json.loads(self.request(route, body))
+        return answer
+
+    def submit(self, user: str, jobs: list[Job]) -> list[str]:
+        """The ids of the jobs, which are searched even if the cluster has seen them before."""
+        def entry(job: Job) -> Json:
+            file = local.EXAMPLES / f"{job.family}.ring"
+            variant = {"files": [{"name": file.name, "text": file.read_text()}],
+                       "defines": {name: str(value) for name, value in job.defines.items()}}
+            limits = {"max_states": job.max_states, "workers": job.workers}
+            return {"variant": variant, "key": uuid.uuid4().hex, "reuse": False,
+                    **{name: value for name, value in limits.items() if value is not None}}
+
+        saved = self.call("jobs", {"user": user, "jobs": [entry(job) for job in jobs]})
+        return [job["job"] for job in saved["jobs"]]
+
+    def finished(self, ids: list[str]) -> list[Json]:
+        """Those of the jobs that have finished. Waits a while if there are none."""
+        return list(self.call("wait", {"jobs": ids, "timeout_s": WAIT_S, "finished_only": True})["jobs"])
