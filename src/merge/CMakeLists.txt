@@ -1,1 +1,1 @@
-ringcheck_layer(merge rc_base)
+ringcheck_layer(merge rc_language)

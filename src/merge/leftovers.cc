@@ -1,0 +1,175 @@
+#include "merge/leftovers.h"
+
+#include <algorithm>
+#include <set>
+
+#include "merge/known.h"
+#include "merge/liveness.h"
+
+namespace ringcheck {
+namespace {
+
+constexpr uint32_t kMaxValuations = 64;
+
+bool uses_send_queue(Code code) {
+  return code == Code::kPost || code == Code::kPoll || code == Code::kHasCompletion || code == Code::kHasRoom;
+}
+
+class SelectorFlow {
+ public:
+  SelectorFlow(const Program& program, const Thread& thread) : program_(program), thread_(thread) {
+    for (const Instruction& instruction : thread.code) {
+      if (uses_send_queue(instruction.code)) {
+        select(instruction.pick.index);
+      }
+    }
+    // What is assigned to a selector is followed too; the list grows meanwhile.
+    for (size_t done = 0; done < selectors_.size(); ++done) {
+      for (const Instruction& instruction : thread.code) {
+        if (instruction.code == Code::kAssign && instruction.variable == selectors_[done].variable) {
+          select(instruction.value);
+        }
+      }
+    }
+    before_.resize(thread.code.size() * valuations_);
+    for (Pc pc = 0; pc < thread.code.size(); ++pc) {
+      for (uint32_t valuation = 0; valuation < valuations_; ++valuation) {
+        link(pc, valuation);
+      }
+    }
+  }
+
+  const std::vector<Leftovers::Selector>& selectors() const { return selectors_; }
+
+  std::vector<uint64_t> needed(EndId end) const {
+    std::vector<uint64_t> needed(thread_.code.size());
+    std::vector<uint32_t> work;
+    for (uint32_t node = 0; node < before_.size(); ++node) {
+      if (may_use(thread_.code[node / valuations_], node % valuations_, end)) {
+        work.push_back(node);
+      }
+    }
+    while (!work.empty()) {
+      const uint32_t node = work.back();
+      work.pop_back();
+      const uint64_t bit = uint64_t{1} << (node % valuations_);
+      if ((needed[node / valuations_] & bit) == 0) {
+        needed[node / valuations_] |= bit;
+        work.insert(work.end(), before_[node].begin(), before_[node].end());
+      }
+    }
+    return needed;
+  }
+
+ private:
+  uint64_t span_of(uint32_t variable) const {
+    const Type& type = thread_.variables[variable].type;
+    return std::min<uint64_t>(static_cast<uint64_t>(type.high) - type.low, kMaxValuations) + 1;
+  }
+
+  const Leftovers::Selector* find(uint32_t variable) const {
+    const auto found = std::ranges::find(selectors_, variable, &Leftovers::Selector::variable);
+    return found == selectors_.end() ? nullptr : &*found;
+  }
+
+  void select(ExprId id) {
+    if (id == kNone) {
+      return;
+    }
+    const Expr& expr = program_.exprs[id];
+    const auto variable = static_cast<uint32_t>(expr.value);
+    if (expr.op == Op::kVar && thread_.variables[variable].size == 1 && find(variable) == nullptr &&
+        valuations_ * span_of(variable) <= kMaxValuations) {
+      selectors_.push_back({variable, valuations_});
+      valuations_ *= span_of(variable);
+    }
+    for (const ExprId operand : {expr.a, expr.b, expr.c}) {
+      select(operand);
+    }
+  }
+
+  uint32_t digit(const Leftovers::Selector& selector, uint32_t valuation) const {
+    return valuation / selector.weight % span_of(selector.variable);
+  }
+
+  std::optional<int64_t> value_of(ExprId expr, uint32_t valuation) const {
+    return known_value(program_, expr, [&](uint32_t variable) -> std::optional<int64_t> {
+      const Leftovers::Selector* selector = find(variable);
+      if (selector == nullptr) {
+        return std::nullopt;
+      }
+      return thread_.variables[variable].type.low + digit(*selector, valuation);
+    });
+  }
+
+  bool may_use(const Instruction& instruction, uint32_t valuation, EndId end) const {
+    if (!uses_send_queue(instruction.code)) {
+      return false;
+    }
+    const Pick& pick = instruction.pick;
+    const std::optional<int64_t> index = pick.index == kNone ? 0 : value_of(pick.index, valuation);
+    for (size_t i = 0; i < pick.ids.size(); ++i) {
+      if (pick.ids[i] == end && (!index || *index == static_cast<int64_t>(i))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  // Each of `from`, with the variable set to `value`, or to anything if that is unknown.
+  std::set<uint32_t> assign(const std::set<uint32_t>& from, uint32_t variable, std::optional<int64_t> value) const {
+    const Leftovers::Selector* selector = find(variable);
+    if (selector == nullptr) {
+      return from;
+    }
+    std::set<uint32_t> to;
+    for (const uint32_t valuation : from) {
+      for (uint32_t i = 0; i < span_of(variable); ++i) {
+        if (!value || *value == thread_.variables[variable].type.low + i) {
+          to.insert(valuation + (i - digit(*selector, valuation)) * selector->weight);
+        }
+      }
+    }
+    return to;
+  }
+
+  void link(Pc pc, uint32_t valuation) {
+    const Instruction& instruction = thread_.code[pc];
+    std::vector<Pc> targets = following(instruction);
+    std::optional<int64_t> value;
+    if (instruction.code == Code::kBranch || instruction.code == Code::kAssign) {
+      value = value_of(instruction.value, valuation);
+    }
+    if (instruction.code == Code::kBranch && value) {
+      targets = {*value != 0 ? instruction.next : instruction.other};
+    }
+    const std::set<uint32_t> set = assign({valuation}, instruction.variable, value);
+    for (const uint32_t after : assign(set, instruction.id_variable, std::nullopt)) {
+      for (const Pc target : targets) {
+        before_[target * valuations_ + after].push_back(pc * valuations_ + valuation);
+      }
+    }
+  }
+
+  const Program& program_;
+  const Thread& thread_;
+  std::vector<Leftovers::Selector> selectors_;
+  uint32_t valuations_ = 1;
+  std::vector<std::vector<uint32_t>> before_;  // For each node, pc * valuations_ + valuation, those that lead to it.
+};
+
+}  // namespace
+
+Leftovers find_leftovers(const Program& program, const Thread& thread, const std::vector<EndId>& ends) {
+  Leftovers leftovers;
+  if (!ends.empty()) {
+    const SelectorFlow flow(program, thread);
+    leftovers.selectors = flow.selectors();
+    for (const EndId end : ends) {
+      leftovers.needed[end] = flow.needed(end);
+    }
+  }
+  return leftovers;
+}
+
+}  // namespace ringcheck

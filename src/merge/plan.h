@@ -1,0 +1,54 @@
+// Which steps of a program merge, and which of its values are dead. docs/merging.md argues each rule.
+//
+// The plan only decides. Each engine carries the decisions out in its own way. A plan is immutable once made, and
+// points into its program.
+#pragma once
+
+#include <vector>
+
+#include "language/program.h"
+#include "merge/leftovers.h"
+#include "merge/liveness.h"
+#include "merge/usage.h"
+
+namespace ringcheck {
+
+struct MergeOptions {
+  // A thread's eager step can meet a violation before others have had the time to meet theirs. With this no
+  // thread's step is eager, so that every kind stays reachable.
+  bool keep_all_kinds = false;
+};
+
+// When a direction's packets are accepted and its requests acknowledged.
+enum class Timing : uint8_t {
+  kEager,     // As soon as they can be.
+  kLazy,      // Only as part of a step that needs it.
+  kExplicit,  // As steps of their own.
+};
+
+// What one end posts, from its send queue to its peer's notice queue.
+struct Direction {
+  bool used = false;
+  Timing timing = Timing::kExplicit;
+  bool lazy_sources = false;   // Source words are read only when needed, or about to be overwritten.
+  bool eager_notices = false;  // A notice moves to the notice queue as soon as it can.
+  bool drops_packets = false;  // Packets that a responder in error will never accept are dead.
+  bool fences = false;         // A fence can make a request wait.
+};
+
+struct Plan {
+  Plan(const Program& checked, const MergeOptions& options);
+
+  // Whether nothing can tell if the result of this atomic was returned, other than by its completion.
+  bool result_is_dead(uint32_t remote_array, uint32_t local_array) const;
+
+  const Program& program;
+  Liveness liveness;
+  Usage usage;
+  std::vector<bool> can_fail;            // For each end: it can go into error.
+  std::vector<Direction> directions;     // For each end, as the requester.
+  std::vector<std::vector<bool>> eager;  // By thread and pc.
+  std::vector<Leftovers> leftovers;      // For each thread, over the ends that it sends on and that can fail.
+};
+
+}  // namespace ringcheck
