@@ -135,6 +135,10 @@ bool EndUsage::posts_notices() const {
   return std::ranges::any_of(posts, [](const Post* post) { return post->notice != kNone; });
 }
 
+bool EndUsage::reads_source(uint32_t array) const {
+  return std::ranges::any_of(posts, [&](const Post* post) { return post->verb == Verb::kWriteFrom && post->local.array == array; });
+}
+
 ThreadSet EndUsage::senders() const {
   ThreadSet all = posters;
   for (const ThreadSet* more : {&pollers, &completion.all, &room.all}) {

@@ -35,6 +35,7 @@ struct EndUsage {
 
   bool posts_any(Verb verb) const;
   bool posts_notices() const;
+  bool reads_source(uint32_t array) const;
   // The threads that can tell what the send queue holds.
   ThreadSet senders() const;
 };
