@@ -19,7 +19,8 @@
 
 namespace ringcheck {
 
-// A violation of an expanded state (see is_of_state), or of a step out of it.
+// A violation of an expanded state, or of a step out of it. A property that cannot be evaluated is a `range`
+// violation of the state.
 struct Finding {
   uint32_t record = 0;  // Index in the batch.
   ViolationKind kind = ViolationKind::kAssertion;
@@ -29,9 +30,8 @@ struct Finding {
 // What one call of expand() gave. The spans last until the next call.
 struct Expansion {
   std::span<const uint64_t> records;  // The successors, one record after another, in no stated order.
-  // Among them is the least finding of every record, by kind and then by step, whatever its skip mask, or
-  // else a finding of the level before. So the least finding of the first level that has any is a function of
-  // the variant.
+  // Those of states are all here. Skip masks can hide some of those of steps, but never all of a level's;
+  // with masks of 0, the least of every record is here.
   std::span<const Finding> findings;
   bool stuck_undecided = false;  // The search for progress from one of the states hit its limit.
 };

@@ -24,7 +24,8 @@ bool unseen(const Program& program, const Usage& usage, uint32_t thread, const I
   const Code code = instruction.code;
   // `final` is asked of states in which a service has yet to take its next step.
   const bool may_pause = program.threads[thread].is_service && !program.finals.empty();
-  if (instruction.in_guard || (may_pause && (code == Code::kStore || code == Code::kPost || code == Code::kRecv))) {
+  if (instruction.in_guard ||
+      (may_pause && (code == Code::kStore || code == Code::kPost || code == Code::kRecv))) {
     return false;
   }
   switch (code) {
@@ -38,8 +39,8 @@ bool unseen(const Program& program, const Usage& usage, uint32_t thread, const I
     case Code::kFinishSettle:
       return true;
     case Code::kDeliver:
-      return std::ranges::none_of(instruction.pick.ids,
-                                  [&](uint32_t stream) { return has_other(usage.deliverers[stream], thread); });
+      return std::ranges::none_of(
+          instruction.pick.ids, [&](uint32_t stream) { return has_other(usage.deliverers[stream], thread); });
     case Code::kPost:
     case Code::kPoll:
     case Code::kRecv:
@@ -80,7 +81,8 @@ std::vector<bool> find_eager_steps(const Program& program, const Usage& usage, u
   for (const bool only_waiting : {true, false}) {
     for (Pc pc = 0; pc < eager.size(); ++pc) {
       const Code code = thread.code[pc].code;
-      if (eager[pc] && (!only_waiting || code == Code::kPoll || code == Code::kRecv) && repeats(thread, eager, pc)) {
+      if (eager[pc] && (!only_waiting || code == Code::kPoll || code == Code::kRecv) &&
+          repeats(thread, eager, pc)) {
         eager[pc] = false;
       }
     }

@@ -1,8 +1,8 @@
 // Which of a thread's steps are taken as soon as they are enabled, as part of the step that enabled them.
 //
-// Such a step stays enabled whatever others do, and taking it early takes nothing away from them, so every run
-// has an equivalent one that takes it at once. Each loop keeps one step that is not eager, so that a merged step
-// is finite and no thread is starved by another's merges.
+// Such a step stays enabled whatever others do, and taking it early takes nothing away from them, so every
+// run has an equivalent one that takes it at once. Each loop keeps one step that is not eager, so that a
+// merged step is finite and no thread is starved by another's merges.
 #pragma once
 
 #include <vector>

@@ -117,7 +117,8 @@ class SelectorFlow {
   }
 
   // Each of `from`, with the variable set to `value`, or to anything if that is unknown.
-  std::set<uint32_t> assign(const std::set<uint32_t>& from, uint32_t variable, std::optional<int64_t> value) const {
+  std::set<uint32_t> assign(const std::set<uint32_t>& from, uint32_t variable,
+                            std::optional<int64_t> value) const {
     const Leftovers::Selector* selector = find(variable);
     if (selector == nullptr) {
       return from;
@@ -155,7 +156,8 @@ class SelectorFlow {
   const Thread& thread_;
   std::vector<Leftovers::Selector> selectors_;
   uint32_t valuations_ = 1;
-  std::vector<std::vector<uint32_t>> before_;  // For each node, pc * valuations_ + valuation, those that lead to it.
+  std::vector<std::vector<uint32_t>>
+      before_;  // For each node, pc * valuations_ + valuation, those that lead to it.
 };
 
 }  // namespace

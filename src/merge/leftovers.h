@@ -1,7 +1,8 @@
 // When a thread has finished with an end for good, as after a failover.
 //
-// The error completions left on such an end are dead values. Which end a statement uses often depends on a small
-// variable, as in `link[active]`, so the analysis follows the values of these selectors through the code.
+// The error completions left on such an end are dead values. Which end a statement uses often depends on a
+// small variable, as in `link[active]`, so the analysis follows the values of these selectors through the
+// code.
 #pragma once
 
 #include <map>
@@ -19,8 +20,8 @@ struct Leftovers {
   };
   std::vector<Selector> selectors;
 
-  // For each end and pc, a bit for each valuation: the thread may yet post on the end, poll it or test its send
-  // queue. The bit does not depend on selectors that are dead at the pc.
+  // For each end and pc, a bit for each valuation: the thread may yet post on the end, poll it or test its
+  // send queue. The bit does not depend on selectors that are dead at the pc.
   std::map<EndId, std::vector<uint64_t>> needed;
 };
 

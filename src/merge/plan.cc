@@ -21,9 +21,8 @@ std::vector<bool> find_failing_ends(const Program& program, const Usage& usage) 
 }
 
 bool has_fences(const Program& program, const EndUsage& end) {
-  const bool fenced = std::ranges::any_of(end.posts, [&](const Post* post) {
-    return program.exprs[post->fence].range.high != 0;
-  });
+  const bool fenced = std::ranges::any_of(
+      end.posts, [&](const Post* post) { return program.exprs[post->fence].range.high != 0; });
   return fenced && std::ranges::any_of(end.posts, [](const Post* post) {
            return post->verb != Verb::kWrite && post->verb != Verb::kWriteFrom && post->verb != Verb::kSend;
          });
@@ -49,7 +48,8 @@ Direction plan_direction(const Plan& plan, EndId end) {
     direction.timing = Timing::kLazy;
   }
   direction.lazy_sources =
-      has_sources && direction.timing == Timing::kLazy && std::ranges::none_of(requester.posts, [&](const Post* post) {
+      has_sources && direction.timing == Timing::kLazy &&
+      std::ranges::none_of(requester.posts, [&](const Post* post) {
         return post->verb == Verb::kWriteFrom && plan.usage.arrays[post->local.array].fabric_writes;
       });
   const bool can_be_lost = plan.program.nic_failures > 0 && !queue_pair.reliable;
@@ -62,7 +62,10 @@ Direction plan_direction(const Plan& plan, EndId end) {
 }  // namespace
 
 Plan::Plan(const Program& checked, const MergeOptions& options)
-    : program(checked), liveness(checked), usage(find_usage(checked)), can_fail(find_failing_ends(checked, usage)) {
+    : program(checked),
+      liveness(checked),
+      usage(find_usage(checked)),
+      can_fail(find_failing_ends(checked, usage)) {
   std::vector<std::vector<EndId>> failing_ends(program.threads.size());
   for (EndId end = 0; end < program.ends(); ++end) {
     directions.push_back(plan_direction(*this, end));

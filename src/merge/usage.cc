@@ -45,7 +45,8 @@ std::vector<bool> find_waits(const Program& program, const Thread& thread) {
   std::vector<bool> waits(thread.code.size());
   for (Pc pc = 0; pc < thread.code.size(); ++pc) {
     const Instruction& instruction = thread.code[pc];
-    waits[pc] = instruction.in_guard && is_test(instruction.code) && retries_if_false(program, thread, instruction);
+    waits[pc] =
+        instruction.in_guard && is_test(instruction.code) && retries_if_false(program, thread, instruction);
   }
   for (const Instruction& instruction : thread.code) {
     if (instruction.in_guard && is_step(instruction.code) && instruction.code != Code::kChoose) {
@@ -136,7 +137,8 @@ bool EndUsage::posts_notices() const {
 }
 
 bool EndUsage::reads_source(uint32_t array) const {
-  return std::ranges::any_of(posts, [&](const Post* post) { return post->verb == Verb::kWriteFrom && post->local.array == array; });
+  return std::ranges::any_of(
+      posts, [&](const Post* post) { return post->verb == Verb::kWriteFrom && post->local.array == array; });
 }
 
 ThreadSet EndUsage::senders() const {

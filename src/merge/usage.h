@@ -50,8 +50,8 @@ struct Usage {
   std::vector<EndUsage> ends;
   std::vector<ArrayUsage> arrays;
   std::vector<ThreadSet> deliverers;  // For each stream.
-  // By thread and pc: a test that is the first step of its guard, and makes the guard fail if it is false. Such
-  // a test only waits, so it can tell that something has happened but never that it has not.
+  // By thread and pc: a test that is the first step of its guard, and makes the guard fail if it is false.
+  // Such a test only waits, so it can tell that something has happened but never that it has not.
   std::vector<std::vector<bool>> waits;
 };
 
@@ -59,8 +59,8 @@ Usage find_usage(const Program& program);
 
 constexpr bool is_test(Code code) { return code >= Code::kHasCompletion && code <= Code::kDrained; }
 
-// The steps that can come next from `pc`, which may be one itself, without a retry. With `in_guard`, only within
-// the guard that `pc` is part of.
+// The steps that can come next from `pc`, which may be one itself, without a retry. With `in_guard`, only
+// within the guard that `pc` is part of.
 std::vector<Pc> next_steps(const Thread& thread, Pc pc, bool in_guard);
 
 }  // namespace ringcheck

@@ -22,12 +22,14 @@ class MergedSteps {
     for (uint32_t thread = 0; thread < state_.threads.size(); ++thread) {
       list_thread(thread);
       if (!state_.threads[thread].stores.empty()) {
-        offer(ActionKind::kCommitStore, thread, 0, [&](Run& run) { return run.take({StepKind::kCommitStore, thread}); });
+        offer(ActionKind::kCommitStore, thread, 0,
+              [&](Run& run) { return run.take({StepKind::kCommitStore, thread}); });
       }
     }
     for (EndId end = 0; end < state_.ends.size(); ++end) {
       const EndState& requester = state_.ends[end];
-      if (!requester.requests.empty() || !requester.in_flight.empty() || !state_.ends[peer_of(end)].placement.empty()) {
+      if (!requester.requests.empty() || !requester.in_flight.empty() ||
+          !state_.ends[peer_of(end)].placement.empty()) {
         list_sending(end);
         list_placements(end);
         list_samples(end);
@@ -55,8 +57,8 @@ class MergedSteps {
 
   bool lazy(EndId end) const { return plan_.directions[end].timing == Timing::kLazy; }
 
-  // Takes the lazy steps that the thread's next step needs in order to go ahead, or to give true. Says whether it
-  // took any and they were enough.
+  // Takes the lazy steps that the thread's next step needs in order to go ahead, or to give true. Says
+  // whether it took any and they were enough.
   bool hasten(Run& run, uint32_t thread) const {
     const Instruction& at = fabric_.instruction(run.state, thread);
     if (at.pick.ids.empty() || at.code == Code::kDeliver || !lazy(fabric_.picked(run.state, thread))) {
@@ -148,7 +150,8 @@ class MergedSteps {
     for (uint32_t thread = 0; thread < state_.threads.size(); ++thread) {
       const Instruction& at = fabric_.instruction(state_, thread);
       const std::vector<BufferedStore>& stores = state_.threads[thread].stores;
-      if (!plan_.program.tso && at.code == Code::kStore && plan_.usage.ends[end].reads_source(at.word.array)) {
+      if (!plan_.program.tso && at.code == Code::kStore &&
+          plan_.usage.ends[end].reads_source(at.word.array)) {
         return true;
       }
       for (const Request& request : state_.ends[end].requests) {
@@ -167,9 +170,10 @@ class MergedSteps {
     const Direction& direction = plan_.directions[end];
     const QueuePair& queue_pair = plan_.program.queue_pair_of(end);
     const EndId peer = peer_of(end);
-    const bool always =
-        direction.timing == Timing::kExplicit || (lazy(end) && state_.nic_failures > 0 && !queue_pair.reliable);
-    if (!merged::packets_are_dead(plan_, state_, end) && (!direction.lazy_sources || a_source_is_at_risk(end))) {
+    const bool always = direction.timing == Timing::kExplicit ||
+                        (lazy(end) && state_.nic_failures > 0 && !queue_pair.reliable);
+    if (!merged::packets_are_dead(plan_, state_, end) &&
+        (!direction.lazy_sources || a_source_is_at_risk(end))) {
       std::vector<Step> steps;
       fabric_.list(state_, StepKind::kFetch, end, steps);
       for (uint32_t choice = 0; choice < steps.size(); ++choice) {
@@ -213,7 +217,8 @@ class MergedSteps {
     const std::vector<Request>& requests = state_.ends[end].requests;
     uint32_t choice = 0;
     for (uint32_t index = 0; index < requests.size(); ++index) {
-      for (uint32_t word = 0; is_sampled(requests[index].verb) && word < requests[index].data.size(); ++word) {
+      for (uint32_t word = 0; is_sampled(requests[index].verb) && word < requests[index].data.size();
+           ++word) {
         if (requests[index].data[word].stage == Datum::kAwaited) {
           offer(ActionKind::kSample, end, choice++, [&](Run& run) {
             while (lazy(end) && run.state.ends[end].requests[index].accepted == 0 && run.accept(end)) {
@@ -306,10 +311,13 @@ class MergedSemantics final : public Semantics {
     MergedSteps(Run{plan_, fabric_, observer, state}, visit).list();
   }
 
-  void key(const State& state, std::string& bytes) const override { merged::write_key(plan_, fabric_, state, bytes); }
+  void key(const State& state, std::string& bytes) const override {
+    merged::write_key(plan_, fabric_, state, bytes);
+  }
 
   bool quiet(const State& state) const override {
-    return std::ranges::all_of(state.threads, [](const ThreadState& thread) { return thread.stores.empty(); }) &&
+    return std::ranges::all_of(state.threads,
+                               [](const ThreadState& thread) { return thread.stores.empty(); }) &&
            fabric_.quiet(at_rest(state).state);
   }
 

@@ -28,7 +28,8 @@ void add_packet(const Packet& packet, std::vector<KeyItem>& items) {
     items.push_back({KeyItem::kProbe});
   }
   if (packet.notice) {
-    items.push_back({is_write(packet.verb) ? KeyItem::kImmediate : KeyItem::kNotice, true, 0, *packet.notice});
+    items.push_back(
+        {is_write(packet.verb) ? KeyItem::kImmediate : KeyItem::kNotice, true, 0, *packet.notice});
   }
 }
 
@@ -161,7 +162,8 @@ class KeyWriter {
     const bool dead = packets_are_dead(plan_, state_, id);
     std::vector<KeyItem> items;
     for (const Pending& pending : state_.ends[peer_of(id)].placement) {
-      items.push_back({static_cast<KeyItem::Kind>(pending.kind), pending.last, pending.address, pending.value});
+      items.push_back(
+          {static_cast<KeyItem::Kind>(pending.kind), pending.last, pending.address, pending.value});
     }
     put(items.size());
     if (!dead) {

@@ -40,7 +40,8 @@ bool Run::take_eager(EndId end) {
   const Direction& direction = plan.directions[end];
   const EndState& requester = state.ends[end];
   const EndState& responder = state.ends[peer_of(end)];
-  if (take({StepKind::kTransmit, end}) || (packets_are_dead(plan, state, end) && take({StepKind::kVanish, end}))) {
+  if (take({StepKind::kTransmit, end}) ||
+      (packets_are_dead(plan, state, end) && take({StepKind::kVanish, end}))) {
     return true;
   }
   if (direction.eager_notices && !responder.placement.empty() &&
@@ -98,8 +99,8 @@ bool Run::acknowledge(EndId end) {
   if (requests.empty() || !is_plain(plan, fabric, end, requests.front())) {
     return false;
   }
-  while (plan.directions[end].timing == Timing::kLazy && requests.front().accepted < packets_of(requests.front()) &&
-         accept(end)) {
+  while (plan.directions[end].timing == Timing::kLazy &&
+         requests.front().accepted < packets_of(requests.front()) && accept(end)) {
   }
   return take({StepKind::kAcknowledge, end});
 }

@@ -14,7 +14,8 @@ bool is_plain(const Plan& plan, const Fabric& fabric, EndId end, const Request& 
 // Whether the packets that the end has yet to get accepted are dead.
 bool packets_are_dead(const Plan& plan, const State& state, EndId end);
 
-// Each method that gives a bool says whether it got where it was going. If not, it may have gone part of the way.
+// Each method that gives a bool says whether it got where it was going. If not, it may have gone part of the
+// way.
 struct Run {
   // Takes the step if it is enabled and the run is not over.
   bool take(Step step);

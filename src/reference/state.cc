@@ -13,12 +13,7 @@ constexpr uint64_t kMoreBytes = 0x80;
 struct StateWriter {
   template <typename Number>
   void number(const Number& number) {
-    const auto bits = static_cast<uint64_t>(number);
-    uint64_t rest = (bits << 1) ^ (0 - (bits >> 63));  // Small negative numbers stay short.
-    for (; rest >= kMoreBytes; rest >>= 7) {
-      bytes.push_back(static_cast<char>(rest | kMoreBytes));
-    }
-    bytes.push_back(static_cast<char>(rest));
+    put_number(static_cast<int64_t>(number), bytes);
   }
   template <typename Item>
   void shape(const std::vector<Item>& items) {
@@ -98,6 +93,15 @@ void transfer(Io& io, Part& part) {
 }
 
 }  // namespace
+
+void put_number(int64_t number, std::string& bytes) {
+  const auto bits = static_cast<uint64_t>(number);
+  uint64_t rest = (bits << 1) ^ (0 - (bits >> 63));  // Small negative numbers stay short.
+  for (; rest >= kMoreBytes; rest >>= 7) {
+    bytes.push_back(static_cast<char>(rest | kMoreBytes));
+  }
+  bytes.push_back(static_cast<char>(rest));
+}
 
 uint32_t packets_of(const Request& request) { return is_write(request.verb) ? request.data.size() : 1; }
 

@@ -134,6 +134,9 @@ uint32_t packets_of(const Request& request);
 uint32_t send_places(const EndState& end);
 uint32_t placement_places(const EndState& end);
 
+// Appends a self-delimiting number.
+void put_number(int64_t number, std::string& bytes);
+
 // Replaces `bytes` with an encoding of the state. Two states have the same bytes only if they are equal.
 void encode(const State& state, std::string& bytes);
 
