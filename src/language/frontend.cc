@@ -1,0 +1,56 @@
+#include "language/frontend.h"
+
+#include "base/error.h"
+#include "language/diagnostics.h"
+#include "language/imports.h"
+#include "language/limits.h"
+#include "language/passes.h"
+
+namespace ringcheck {
+namespace language {
+
+Program build_loose_program(const Variant& variant) {
+  if (variant.files.empty()) {
+    throw InputError("the variant has no files");
+  }
+  for (const Variant::File& file : variant.files) {
+    if (std::ssize(file.name) > limits::kStringBytes) {
+      throw InputError(
+          fmt::format("a file's name is longer than the limit of {} bytes", limits::kStringBytes));
+    }
+  }
+  Program program{.variant = variant};
+  try {
+    const std::vector<Declaration> declarations =
+        gather_declarations(program.variant, [](const std::string& name, Location import) -> std::string {
+          refuse(import, "the variant does not hold the file '{}'", name);
+        });
+    Context context(program);
+    lower_declarations(context, declarations);
+    number_points(program, context.marks);
+  } catch (const SourceError& error) {
+    throw InputError(render(program.variant, error));
+  }
+  for (Thread& thread : program.threads) {
+    simplify_flow(program, thread);
+  }
+  return program;
+}
+
+}  // namespace language
+
+Program build_program(const Variant& variant) {
+  Program program = language::build_loose_program(variant);
+  // The second round sees only the code that the first found reachable.
+  for (int round = 0; round < 2; ++round) {
+    language::infer_ranges(program);
+    language::tighten(program);
+  }
+  for (Thread& thread : program.threads) {
+    language::drop_needless_counters(thread);
+    language::simplify_flow(program, thread);
+  }
+  return program;
+}
+
+}  // namespace ringcheck

@@ -1,0 +1,32 @@
+// The limits on a variant, as docs/language.md states them. The front end refuses a variant past any of
+// them, so the layers below may rely on them.
+#pragma once
+
+#include <cstdint>
+
+namespace ringcheck::limits {
+
+inline constexpr int64_t kSourceBytes = 1 << 20;  // All files together.
+inline constexpr int64_t kFiles = 64;
+inline constexpr int64_t kNameBytes = 128;
+inline constexpr int64_t kStringBytes = 1024;  // Also a file's name.
+inline constexpr int64_t kNesting = 200;       // Of an expression; and of blocks and calls together.
+
+inline constexpr int64_t kHosts = 256;
+inline constexpr int64_t kThreads = 256;
+inline constexpr int64_t kQueuePairs = 256;
+inline constexpr int64_t kStreams = 256;
+inline constexpr int64_t kElements = 16'384;  // Words of all hosts; and elements of all `var` arrays.
+inline constexpr int64_t kSpanWords = 64;
+inline constexpr int64_t kDepth = 255;
+inline constexpr int64_t kStores = 255;
+inline constexpr int64_t kFaults = 255;  // Of each kind.
+inline constexpr int64_t kMessages = 1'000'000'000;
+inline constexpr int64_t kUnorderedMessages = 16'384;
+inline constexpr int64_t kArms = 255;  // Of one `choose`.
+
+// These two count all threads, with routines inlined.
+inline constexpr int64_t kInstructions = 100'000;
+inline constexpr int64_t kTerms = 1'000'000;
+
+}  // namespace ringcheck::limits
