@@ -2,7 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <array>
+
+#include "language/frontend.h"
 
 namespace ringcheck {
 
@@ -27,6 +30,19 @@ std::string end_name(const Program& program, EndId end) {
 std::string adapter_name(const Fabric& fabric, uint32_t adapter) {
   const Adapter& found = fabric.adapters()[adapter];
   return fmt::format("{} adapter {}", fabric.program().hosts[found.host], fabric.program().paths[found.path]);
+}
+
+std::string statement_at(const Variant& variant, Location where) {
+  constexpr size_t kMaxBytes = 120;
+  std::string line = source_line(variant, where);
+  line.resize(std::min(line.size(), line.find("//")));
+  line.erase(0, line.find_first_not_of(" \t"));
+  line.resize(line.find_last_not_of(" \t;{") + 1);
+  if (line.size() > kMaxBytes) {
+    line.resize(line.find_last_of(" ,;", kMaxBytes) + 1);
+    line += "...";
+  }
+  return line;
 }
 
 std::string_view name_of(Verb verb) {

@@ -77,7 +77,8 @@ struct Outcome {
 class Observer {
  public:
   virtual ~Observer() = default;
-  virtual void reached(uint32_t /*point*/) {}                     // One of Program::points.
+  virtual void reached(uint32_t /*point*/) {}  // One of Program::points.
+  virtual void gave(int64_t /*value*/) {}      // The result of a thread's load, call, test or `any`.
   virtual void wrote(uint32_t /*address*/, int64_t /*value*/) {}  // To memory, changed or not.
 };
 

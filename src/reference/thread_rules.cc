@@ -25,7 +25,7 @@ class ThreadRun {
     const Instruction& at = thread_.code[self_.pc];
     switch (at.code) {
       case Code::kLoad:
-        set(at.variable, load(address(at.word)));
+        give(at, load(address(at.word)));
         break;
       case Code::kStore:
         store(address(at.word), value(at.value));
@@ -37,7 +37,7 @@ class ThreadRun {
         abort_run(at);
         break;
       case Code::kAny:
-        set(at.variable, value(at.value) + which);
+        give(at, value(at.value) + which);
         break;
       case Code::kFence:
       case Code::kChoose:
@@ -182,25 +182,25 @@ class ThreadRun {
         return post(at, id);
       case Code::kPoll: {
         const Completion completion = take_oldest(end.completions);
-        set(at.variable, static_cast<int64_t>(completion.status));
+        give(at, static_cast<int64_t>(completion.status));
         return set(at.id_variable, completion.id);
       }
       case Code::kRecv:
-        return set(at.variable, take_oldest(end.notices));
+        return give(at, take_oldest(end.notices));
       case Code::kHasCompletion:
-        return set(at.variable, !end.completions.empty());
+        return give(at, !end.completions.empty());
       case Code::kHasNotice:
-        return set(at.variable, !end.notices.empty());
+        return give(at, !end.notices.empty());
       case Code::kHasRoom:
-        return set(at.variable, send_places(end) < move_.program.queue_pair_of(id).depth);
+        return give(at, send_places(end) < move_.program.queue_pair_of(id).depth);
       case Code::kFailed:
-        return set(at.variable, end.error);
+        return give(at, end.error);
       case Code::kDrained: {
         const bool drained = end.error && end.in_flight.empty() && state_.ends[peer_of(id)].placement.empty();
         if (drained) {
           move_.reach(Points::kDrainedTrue);
         }
-        return set(at.variable, drained);
+        return give(at, drained);
       }
       case Code::kClose:
         return go_into_error(end, Status::kFlushed);
@@ -277,6 +277,13 @@ class ThreadRun {
   uint32_t address(const WordRef& word) const { return move_.fabric.address(state_, index_, word); }
   uint32_t picked(const Instruction& at) {
     return at.pick.ids[at.pick.index == kNone ? 0 : value(at.pick.index)];
+  }
+
+  void give(const Instruction& at, int64_t result) {
+    if (move_.observer != nullptr) {
+      move_.observer->gave(result);
+    }
+    set(at.variable, result);
   }
 
   void set(uint32_t variable, int64_t to) {

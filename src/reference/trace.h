@@ -44,6 +44,9 @@ Trace read_trace(std::string_view text);
 // step. Throws ReplayError unless the path's literal steps replay to a violation of this kind.
 Trace make_trace(const Semantics& semantics, std::span<const StepId> path, ViolationKind kind);
 
+// The trace of a run that is given as literal steps, one to a group. Throws as make_trace() does.
+Trace make_trace(const Program& program, std::span<const Step> steps, ViolationKind kind);
+
 // Runs the steps on the literal fabric of `program`, which is build_program(trace.variant), and returns the
 // violation that they end in. Throws ReplayError if a step is not enabled, if the run ends early, or if it
 // does not end in a violation of the stated kind on the stated line. narrate() does this too.

@@ -1,0 +1,84 @@
+// The sentences that open a trace.
+//
+// It watches a run for the hazards of one-sided protocols: a request that ran twice, a write that landed
+// late, a flag seen before its data, and so on. Each sentence states only what happened in the run. Of each
+// hazard it keeps the instance nearest the violation.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "reference/history.h"
+#include "reference/step_words.h"
+
+namespace ringcheck {
+
+// Not thread-safe.
+class Summary {
+ public:
+  Summary(const Fabric& fabric, const History& history);
+
+  // Call for each step of the trace itself, once the history has followed it.
+  void watch(const State& before, const Event& event, uint32_t index, const Effects& effects);
+
+  // Call once the history has concluded.
+  std::vector<std::string> sentences(const Narration& narration);
+
+ private:
+  // When there are too many sentences, the first of these are kept.
+  enum class Hazard : uint8_t {
+    kRanTwice,
+    kLandedOnNewer,
+    kLostWithAdapter,
+    kSourceChanged,
+    kAtomicRaced,
+    kLoadedTooSoon,
+    kFailure,
+    kOverrun,
+    kLastLoad,
+  };
+  struct Sentence {
+    uint32_t event = 0;
+    std::string text;
+  };
+  struct Word {
+    uint32_t written = kNone;  // The event that last wrote it.
+    uint32_t request = kNone;  // Which did so, if a request did.
+    std::string writer;
+    uint32_t loads = 0;             // Since then.
+    std::string overran;            // What that write replaced before anything had read it.
+    std::vector<uint32_t> awaited;  // Posted requests that have yet to write it.
+  };
+  struct Facts {
+    uint32_t ran = kNone;         // The event in which its first packet was accepted.
+    std::string effect;           // ", taking rx.tail from 1 to 2".
+    std::vector<int64_t> source;  // Of a write_from, when it was posted.
+    bool notifies = false;        // It was accepted with a notice.
+  };
+  struct Reader {
+    uint32_t newest_seen = 0;  // The greatest number of a request whose effect the thread has seen.
+    std::string how;           // "saw rx.flag = 1".
+    Sentence last_load;
+    Sentence overrun;
+  };
+
+  void watch_post(const State& before, const Event& event);
+  void watch_load(uint32_t address, const Event& event, uint32_t index, int64_t value);
+  void watch_early_load(uint32_t address, const Event& event, uint32_t index, int64_t value);
+  void watch_fetch(const State& before, const Event& event, uint32_t index);
+  void watch_write(const Event& event, uint32_t index, const Event::Write& write);
+  void explain_failures(const Narration& narration);
+  std::string named(uint32_t number) const;
+  std::string why_failed(const Narration& narration, uint32_t number) const;
+  std::string why_overtaken(uint32_t earlier, uint32_t later) const;
+
+  const Fabric& fabric_;
+  const History& history_;
+  std::vector<Word> words_;
+  std::vector<Facts> facts_;  // By request number.
+  std::vector<Reader> readers_;
+  std::map<Hazard, Sentence> found_;
+};
+
+}  // namespace ringcheck
