@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <utility>
 
 #include "reference/state_set.h"
 #include "reference/stuck.h"

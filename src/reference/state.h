@@ -140,7 +140,7 @@ void put_number(int64_t number, std::string& bytes);
 // Replaces `bytes` with an encoding of the state. Two states have the same bytes only if they are equal.
 void encode(const State& state, std::string& bytes);
 
-// The reverse. `bytes` must come from encode().
+// The reverse. `bytes` must begin with what encode() gave.
 void decode(std::string_view bytes, State& state);
 
 }  // namespace ringcheck

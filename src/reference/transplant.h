@@ -15,7 +15,7 @@ struct Transplant {
   enum Result : uint8_t {
     kBlocked,   // The event `event` cannot happen.
     kHarmless,  // Every event can happen, and no violation follows.
-    kViolates,  // The execution still meets a violation, at `event`: `trace` shows it.
+    kViolates,  // The events before `event` still lead to a violation: `trace` shows it.
   };
   Result result = kHarmless;
   uint32_t event = 0;       // Index in Narration::events of the old trace; their count if it is past the end.
