@@ -15,7 +15,6 @@ namespace ringcheck {
 struct SearchOutcome;    // search/outcome.h
 struct ReferenceResult;  // reference/checker.h
 struct Simulation;       // reference/simulate.h
-struct Trace;            // reference/trace.h
 
 inline constexpr int kResultFormatVersion = 1;
 
@@ -49,6 +48,9 @@ struct Stopped {
 // An `incomplete` result with all the keys, for a job that was cancelled or given up. The variant need not
 // build.
 Result make_result(const Variant& variant, const Stopped& stopped);
+
+// A value on one line, in ASCII, so that it is harmless on a terminal.
+std::string json_line(const nlohmann::json& value);
 
 // The value of `params`: every parameter, as a number or as the name of an enum's value.
 nlohmann::json params_json(const Program& program);

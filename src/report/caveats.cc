@@ -1,0 +1,113 @@
+#include "report/caveats.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <map>
+#include <nlohmann/json.hpp>
+
+#include "report/words.h"
+
+namespace ringcheck {
+namespace {
+
+using nlohmann::json;
+using Sentences = std::vector<std::string>;
+
+constexpr size_t kMostNamed = 5;
+
+void note_faults(const json& result, Sentences& out) {
+  const json& fabric = result.at("bounds").at("fabric");
+  std::vector<std::string> unfired;
+  for (const std::string key : result.at("coverage").at("unfired_faults")) {
+    unfired.push_back(fmt::format("`{} = {}`", key, fabric.at(key).dump()));
+  }
+  const bool some_fired = result.at("coverage").at("fault_fired");
+  if (!unfired.empty()) {
+    out.push_back(some_fired ? fmt::format("No run used {}.", listed(unfired))
+                             : fmt::format("No fault fired: no run could use {}.", listed(unfired)));
+  } else if (!some_fired && !result.at("bounds").at("queue_pairs").empty()) {
+    out.emplace_back("No fault fired: `loss`, `link_failures` and `nic_failures` are all 0.");
+  }
+}
+
+void note_statements(const json& coverage, Sentences& out) {
+  const json& unreached = coverage.at("unreached_statements");
+  std::vector<std::string> lines;
+  for (const json& statement : unreached) {
+    const auto line = fmt::format("{}:{}", statement.at("file").get<std::string>(), statement.at("line").dump());
+    if (lines.empty() || lines.back() != line) lines.push_back(line);
+  }
+  if (lines.empty()) return;
+  out.push_back(fmt::format("{} of {} {} never reached, at {}.", unreached.size(),
+                            counted(coverage.at("statements"), "statement"), unreached.size() == 1 ? "was" : "were",
+                            listed(lines, kMostNamed)));
+}
+
+// A single word that is written once is a flag, not a slot, so only arrays are named.
+void note_reuse(const json& coverage, Sentences& out) {
+  const json& targets = coverage.at("remote_targets");
+  std::vector<std::string> fresh;
+  bool any_rewritten = false;
+  for (const json& target : targets) {
+    if (target.at("rewritten")) {
+      any_rewritten = true;
+    } else if (target.at("is_array")) {
+      fresh.push_back(target.at("name"));
+    }
+  }
+  if (!targets.empty() && !any_rewritten) {
+    out.emplace_back("No slot was reused: no word was written remotely twice.");
+  } else if (!fresh.empty()) {
+    out.push_back(fmt::format("No slot of {} was reused: none was written remotely twice.", listed(fresh, kMostNamed)));
+  }
+}
+
+void note_bounds(const json& waited, Sentences& out) {
+  std::map<std::string, std::vector<std::string>> queues;  // By bound and value.
+  for (const json& wait : waited) {
+    const auto bound = fmt::format("`{} = {}`", wait.at("bound").get<std::string>(), wait.at("value").dump());
+    queues[bound].push_back(wait.contains("queue") ? fmt::format("the {} queue of {}", wait.at("queue").get<std::string>(),
+                                                                 wait.at("queue_pair").get<std::string>())
+                                                   : "a store buffer");
+  }
+  for (const auto& [bound, places] : queues) {
+    out.push_back(fmt::format("The bound {} made a step wait, at {}. A larger one allows more runs.", bound,
+                              listed(places, 3)));
+  }
+}
+
+bool is_safe_result(const json& result) { return result.value("verdict", json()) == "safe"; }
+
+}  // namespace
+
+std::vector<std::string> missed_covers(const json& result) {
+  std::vector<std::string> names;
+  if (!is_safe_result(result)) return names;
+  for (const json& cover : result.at("coverage").at("covers")) {
+    if (!cover.at("reached")) names.push_back(cover.at("name"));
+  }
+  return names;
+}
+
+std::vector<std::string> caveats(const json& result) {
+  Sentences out;
+  if (!is_safe_result(result)) return out;
+  const json& coverage = result.at("coverage");
+  if (!result.at("done_reached")) out.emplace_back("No run finished: no state has every process ended and every message delivered.");
+  if (result.at("aborts_reached")) out.emplace_back("Some runs end in `abort`, after a queue pair went into error.");
+  for (const std::string& name : missed_covers(result)) {
+    out.push_back(fmt::format("The cover \"{}\" was never reached.", name));
+  }
+  note_faults(result, out);
+  note_statements(coverage, out);
+  note_reuse(coverage, out);
+  if (coverage.at("mod_wrapped") == false) out.emplace_back("No `mod` value wrapped.");
+  note_bounds(result.at("bounds").at("waited"), out);
+  if (coverage.at("drained_true") == true) {
+    out.emplace_back("The verdict rests on `drained`: the real code must outwait the lifetime of a packet there.");
+  }
+  return out;
+}
+
+}  // namespace ringcheck

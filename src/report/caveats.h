@@ -1,0 +1,16 @@
+// Reads from a result what its `safe` did not cover. Thread-safe.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+#include <vector>
+
+namespace ringcheck {
+
+// Sentences on what weakens a `safe` result: none for any other result, or if nothing does.
+std::vector<std::string> caveats(const nlohmann::json& result);
+
+// The names of the user's covers that a `safe` result did not reach.
+std::vector<std::string> missed_covers(const nlohmann::json& result);
+
+}  // namespace ringcheck

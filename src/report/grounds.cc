@@ -1,0 +1,151 @@
+#include "report/grounds.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <array>
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "language/frontend.h"
+#include "reference/simulate.h"
+#include "reference/state.h"
+#include "report/words.h"
+
+namespace ringcheck {
+namespace {
+
+using nlohmann::json;
+
+// A result is stored with its job, so its lists are bounded.
+constexpr size_t kMostStatementsListed = 100;
+constexpr size_t kMostSourceBytes = 200;
+
+template <typename Test>
+bool any_instruction(const Program& program, Test test) {
+  return std::ranges::any_of(program.threads,
+                             [&](const Thread& thread) { return std::ranges::any_of(thread.code, test); });
+}
+
+json unreached_statements(const Program& program, const std::vector<bool>& reached) {
+  std::set<std::array<uint32_t, 3>> places;
+  for (const auto& [point, where] : program.points.statements) {
+    if (!reached[point]) places.insert({where.file, where.line, where.column});
+  }
+  json list = json::array();
+  for (const auto& [file, line, column] : places) {
+    json entry = {{"file", program.variant.files[file].name}, {"line", line}, {"column", column}};
+    if (list.size() < kMostStatementsListed) {
+      std::string text = source_line(program.variant, {file, line, column});
+      text.erase(0, text.find_first_not_of(" \t"));
+      entry["source"] = text.substr(0, kMostSourceBytes);
+    }
+    list.push_back(entry);
+  }
+  return list;
+}
+
+// For each array that some verb writes remotely, by name: whether one of its words was written twice.
+json remote_targets(const Program& program, const std::vector<bool>& reached, bool complete) {
+  std::set<uint32_t> targets;
+  for (const Thread& thread : program.threads) {
+    for (const Instruction& step : thread.code) {
+      const bool writes = step.code == Code::kPost && (is_write(step.post.verb) || is_atomic(step.post.verb));
+      if (writes) targets.insert(step.post.remote.array);
+    }
+  }
+  const auto seen = [&](uint32_t array) { return reached[program.points.overwritten(array)]; };
+  const std::vector<bool> proven = complete && !std::ranges::all_of(targets, seen)
+                                       ? arrays_written_twice(program)
+                                       : std::vector<bool>(program.arrays.size());
+  json list = json::array();
+  for (const uint32_t index : targets) {
+    const Array& array = program.arrays[index];
+    list.push_back({{"name", program.hosts[array.host] + "." + array.name},
+                    {"is_array", !array.shape.empty()},
+                    {"rewritten", seen(index) || proven[index]}});
+  }
+  return list;
+}
+
+bool has_mod_type(const Program& program) {
+  const auto wraps = [](const auto& declared) { return declared.type.wraps; };
+  return std::ranges::any_of(program.arrays, wraps) ||
+         std::ranges::any_of(program.threads,
+                             [&](const Thread& thread) { return std::ranges::any_of(thread.variables, wraps); });
+}
+
+}  // namespace
+
+json bounds_json(const Program& program, const std::vector<bool>& reached) {
+  constexpr std::array<const char*, 3> kPlacements = {"message", "word", "any"};
+  constexpr std::array<const char*, Points::kQueues> kQueueNames = {"send", "placement", "notice"};
+  json queue_pairs = json::array();
+  json waited = json::array();
+  if (reached[Points::kStoresFull]) waited.push_back({{"bound", "stores"}, {"value", program.stores}});
+  for (uint32_t q = 0; q < program.queue_pairs.size(); ++q) {
+    const QueuePair& pair = program.queue_pairs[q];
+    queue_pairs.push_back({{"name", pair.name},
+                           {"path", program.paths[pair.path]},
+                           {"reliable", pair.reliable},
+                           {"depth", pair.depth},
+                           {"when_full", pair.overflows ? "overflow" : "wait"},
+                           {"placement", kPlacements[static_cast<size_t>(pair.placement)]},
+                           {"notice", pair.early_notice ? "early" : "ordered"}});
+    for (const auto queue : {Points::kSendQueue, Points::kPlacementQueue, Points::kNoticeQueue}) {
+      if (!reached[program.points.full(q, queue)]) continue;
+      waited.push_back(
+          {{"bound", "depth"}, {"value", pair.depth}, {"queue_pair", pair.name}, {"queue", kQueueNames[queue]}});
+    }
+  }
+  const json fabric = {{"loss", program.loss},
+                       {"link_failures", program.link_failures},
+                       {"nic_failures", program.nic_failures},
+                       {"cpu", program.tso ? "tso" : "sc"},
+                       {"stores", program.stores}};
+  return {{"fabric", fabric}, {"queue_pairs", queue_pairs}, {"waited", waited}};
+}
+
+json assumptions_json(const Program& program, const std::vector<bool>& reached) {
+  std::vector<std::string> relaxed;
+  for (const QueuePair& pair : program.queue_pairs) {
+    if (pair.placement == Placement::kAny) relaxed.push_back(pair.name);
+  }
+  json list = json::array();
+  if (relaxed.empty() || relaxed.size() < program.queue_pairs.size()) {
+    list.push_back("a queue pair's writes become visible in order" +
+                   (relaxed.empty() ? "" : fmt::format(" (except on {})", listed(relaxed, 8))));
+  }
+  list.push_back("no word is torn");
+  list.push_back(program.tso ? "the CPU orders like x86, and a post drains its store buffer"
+                             : "the CPU is sequentially consistent, which is stronger than x86");
+  list.push_back("an atomic runs before later writes");
+  list.push_back("`depth` receive buffers stay posted");
+  list.push_back("no failed queue pair is reused");
+  list.push_back("progress stays possible, though not every schedule need make it");
+  if (reached[Points::kDrainedTrue]) list.push_back("`drained` outwaits the lifetime of every packet");
+  return list;
+}
+
+json coverage_json(const Program& program, const std::vector<bool>& reached, bool complete) {
+  json unfired = json::array();
+  if (program.loss > 0 && !reached[Points::kLoss]) unfired.push_back("loss");
+  if (program.link_failures > 0 && !reached[Points::kLinkFailure]) unfired.push_back("link_failures");
+  if (program.nic_failures > 0 && !reached[Points::kNicFailure]) unfired.push_back("nic_failures");
+  json covers = json::array();
+  for (const Points::Goal& goal : program.points.goals) {
+    covers.push_back({{"name", goal.name}, {"reached", reached[goal.point]}});
+  }
+  const bool tests_drained = any_instruction(program, [](const auto& step) { return step.code == Code::kDrained; });
+  return {{"complete", complete},
+          {"statements", program.points.statements.size()},
+          {"unreached_statements", unreached_statements(program, reached)},
+          {"fault_fired", reached[Points::kLoss] || reached[Points::kLinkFailure] || reached[Points::kNicFailure]},
+          {"unfired_faults", unfired},
+          {"remote_targets", remote_targets(program, reached, complete)},
+          {"mod_wrapped", has_mod_type(program) ? json(reached[Points::kWrapped]) : json()},
+          {"drained_true", tests_drained ? json(reached[Points::kDrainedTrue]) : json()},
+          {"covers", covers}};
+}
+
+}  // namespace ringcheck

@@ -1,0 +1,179 @@
+#include "report/result.h"
+
+#include <fmt/core.h>
+
+#include <charconv>
+#include <cmath>
+#include <nlohmann/json.hpp>
+
+#include "language/frontend.h"
+#include "reference/checker.h"
+#include "reference/merged.h"
+#include "reference/narration.h"
+#include "reference/simulate.h"
+#include "report/caveats.h"
+#include "report/grounds.h"
+#include "search/outcome.h"
+
+namespace ringcheck {
+namespace {
+
+using nlohmann::json;
+
+json param_value(const std::string& text) {
+  int64_t number = 0;
+  const char* end = text.data() + text.size();
+  const auto [stop, error] = std::from_chars(text.data(), end, number);
+  return error == std::errc() && stop == end ? json(number) : json(text);
+}
+
+// Every key, for a search that found nothing and says nothing.
+json blank_result(const Variant& variant, const std::string& engine, double seconds) {
+  json params = json::object();
+  for (const auto& [name, value] : variant.defines) params[name] = param_value(value);
+  json result = {{"format", kResultFormatVersion},
+                 {"file", variant.files.empty() ? "" : variant.files[0].name},
+                 {"params", params},
+                 {"engine", engine},
+                 {"state", "finished"},
+                 {"verdict", "incomplete"},
+                 {"seconds", std::round(seconds * 1000) / 1000},
+                 {"workers", 1},
+                 {"done_reached", false},
+                 {"aborts_reached", false}};
+  for (const char* key : {"job", "user", "reason", "digest", "fingerprint_bits", "violation", "bounds", "coverage"}) {
+    result[key] = nullptr;
+  }
+  for (const char* key : {"states", "depth", "transitions", "recoveries", "collision_probability"}) result[key] = 0;
+  for (const char* key : {"levels", "assumptions", "caveats"}) result[key] = json::array();
+  return result;
+}
+
+// Call it once the verdict is set.
+void add_grounds(json& result, const Program& program, std::vector<bool> reached) {
+  reached.resize(program.points.count);
+  result["params"] = params_json(program);
+  result["done_reached"] = static_cast<bool>(reached[Points::kDone]);
+  result["aborts_reached"] = static_cast<bool>(reached[Points::kAborted]);
+  result["bounds"] = bounds_json(program, reached);
+  result["assumptions"] = assumptions_json(program, reached);
+  result["coverage"] = coverage_json(program, reached, result["verdict"] == "safe");
+  result["caveats"] = caveats(result);
+}
+
+// Replays the trace.
+json violation_json(const Program& program, const Trace& trace) {
+  const Narration narration = narrate(program, trace);
+  const Location where = narration.violation.where;
+  return {{"kind", name_of(narration.violation.kind)},
+          {"depth", trace.depth()},
+          {"message", narration.violation.message},
+          {"file", where.line == 0 ? json() : json(program.variant.files[where.file].name)},
+          {"line", where.line == 0 ? json() : json(where.line)},
+          {"summary", narration.summary}};
+}
+
+// Returns the trace file, or nothing if the path does not replay.
+std::string add_violation(json& result, const Program& program, const FoundViolation& found) {
+  try {
+    const Trace trace = make_trace(*merged_semantics(program), found.path, found.kind);
+    if (trace.depth() != found.depth) {
+      throw ReplayError(fmt::format("its path has {} steps", trace.depth()));
+    }
+    result["violation"] = violation_json(program, trace);
+    return write_trace(trace);
+  } catch (const ReplayError& error) {
+    result["verdict"] = "incomplete";
+    result["reason"] = fmt::format(
+        "The search found a violation ({}) at depth {}, but its trace does not replay on the reference checker, "
+        "which is a bug in ringcheck: {}",
+        name_of(found.kind), found.depth, error.what());
+    json path = json::array();  // As strings: many readers of JSON lose bits of a 64-bit number.
+    for (const StepId step : found.path) path.push_back(fmt::format("{:x}", step));
+    result["unreplayed"] = {{"kind", name_of(found.kind)}, {"depth", found.depth}, {"path", path}};
+    return {};
+  }
+}
+
+Result finished(const json& result, std::string trace) { return {json_line(result), std::move(trace)}; }
+
+}  // namespace
+
+std::string json_line(const json& value) { return value.dump(-1, ' ', true, json::error_handler_t::replace); }
+
+json params_json(const Program& program) {
+  json params = json::object();
+  for (const auto& [name, value] : program.params) params[name] = param_value(value);
+  return params;
+}
+
+Result make_result(const Program& program, const SearchOutcome& outcome, double seconds) {
+  json result = blank_result(program.variant, "fast", seconds);
+  result.update({{"states", outcome.states},
+                 {"depth", outcome.depth},
+                 {"digest", fmt::format("{:016x}", outcome.digest)},
+                 {"levels", outcome.level_widths},
+                 {"transitions", outcome.transitions},
+                 {"workers", outcome.workers},
+                 {"recoveries", outcome.recoveries},
+                 {"collision_probability", outcome.collision_probability},
+                 {"fingerprint_bits", outcome.fingerprint_bits}});
+  if (outcome.verdict == Verdict::kIncomplete) {
+    result["reason"] = outcome.reason;
+  } else {
+    ensure(outcome.violation.has_value() == (outcome.verdict == Verdict::kViolation), "a verdict fits its violation");
+    result["verdict"] = outcome.violation ? "violation" : "safe";
+  }
+  std::string trace = outcome.violation ? add_violation(result, program, *outcome.violation) : "";
+  add_grounds(result, program, {outcome.coverage.begin(), outcome.coverage.end()});
+  return finished(result, std::move(trace));
+}
+
+Result make_result(const Program& program, const ReferenceResult& found, const std::string& engine, double seconds) {
+  json result = blank_result(program.variant, engine, seconds);
+  result.update({{"states", found.states},
+                 {"depth", found.depth},
+                 {"digest", fmt::format("{:016x}", found.digest)},
+                 {"levels", found.levels},
+                 {"transitions", found.transitions}});
+  if (found.verdict == ReferenceResult::kSafe) result["verdict"] = "safe";
+  if (found.verdict == ReferenceResult::kViolation) result["verdict"] = "violation";
+  if (!found.reason.empty()) result["reason"] = found.reason;
+  for (const Trace& trace : found.traces) result["violations"].push_back(violation_json(program, trace));
+  if (!found.traces.empty()) result["violation"] = result["violations"][0];
+  add_grounds(result, program, found.coverage);
+  return finished(result, found.traces.empty() ? "" : write_trace(found.traces[0]));
+}
+
+Result make_result(const Program& program, const Simulation& simulation, double seconds) {
+  json result = blank_result(program.variant, "simulate", seconds);
+  result["transitions"] = simulation.steps;
+  result["runs"] = {{"started", simulation.runs}, {"done", simulation.runs_done}, {"aborted", simulation.runs_aborted}};
+  if (simulation.trace) {
+    result["verdict"] = "violation";
+    result["violation"] = violation_json(program, *simulation.trace);
+  } else {
+    result["reason"] = "No random run met a violation. Only `ringcheck check` can show that there is none.";
+  }
+  add_grounds(result, program, simulation.coverage);
+  return finished(result, simulation.trace ? write_trace(*simulation.trace) : "");
+}
+
+Result make_result(const Variant& variant, const Stopped& stopped) {
+  json result = blank_result(variant, "fast", stopped.seconds);
+  result.update({{"reason", stopped.reason},
+                 {"states", stopped.states},
+                 {"depth", stopped.depth},
+                 {"workers", stopped.workers},
+                 {"recoveries", stopped.recoveries}});
+  try {
+    const Program program = build_program(variant);
+    add_grounds(result, program, {});
+    result["coverage"] = nullptr;
+  } catch (const InputError& error) {
+    result["error"] = error.what();
+  }
+  return finished(result, "");
+}
+
+}  // namespace ringcheck

@@ -1,0 +1,111 @@
+// The page is web/trace/page.html, with each {{name}} replaced by the file of that name, and {{data}} by the
+// narration as JSON. Its scripts draw everything, and put users' text only in text nodes.
+#include "report/trace_html.h"
+
+#include <array>
+#include <nlohmann/json.hpp>
+
+#include "language/frontend.h"
+#include "reference/narration.h"
+#include "report/result.h"
+#include "report/verdict_text.h"
+
+namespace ringcheck {
+
+std::string_view trace_page_file(std::string_view name);
+
+namespace {
+
+using nlohmann::json;
+
+json index_or_null(uint32_t index) { return index == kNone ? json() : json(index); }
+
+json page_place(Location where) { return where.line == 0 ? json() : json::array({where.file, where.line}); }
+
+json page_event(const Event& event) {
+  json updates = json::array();
+  for (const auto& [cell, value] : event.updates) updates.push_back({cell, value});
+  return {{"kind", name_of(event.step.kind)},
+          {"fault", is_fault(event.step.kind)},
+          {"delivers", event.step.kind == StepKind::kThread && event.code == Code::kDeliver},
+          {"depth", event.depth},
+          {"continuation", event.continuation},
+          {"minor", event.minor},
+          {"late", event.late},
+          {"lane", event.lane},
+          {"to", index_or_null(event.to_lane)},
+          {"where", page_place(event.where)},
+          {"request", index_or_null(event.request)},
+          {"packet", event.packet},
+          {"failed", event.failed},
+          {"lost", event.lost},
+          {"text", event.text},
+          {"updates", updates}};
+}
+
+json page_request(const Program& program, const RequestStory& request) {
+  constexpr std::array<const char*, 7> kFates = {"outstanding", "acknowledged", "acknowledgement_lost", "ran_in_part",
+                                                 "never_ran",   "arrived_late", "in_flight"};
+  return {{"text", request.text},
+          {"fate", kFates.at(static_cast<size_t>(request.fate))},
+          {"story", describe(request.fate)},
+          {"posted", request.posted},
+          {"failed", index_or_null(request.failed)},
+          {"repeats", index_or_null(request.repeats)},
+          {"lostWithAdapter", request.lost_with_adapter},
+          {"toHost", program.host_of(peer_of(request.end))},
+          {"path", program.paths[program.queue_pair_of(request.end).path]}};
+}
+
+json page_data(const Program& program, const Narration& narration) {
+  constexpr std::array<const char*, 3> kLanes = {"process", "adapter", "memory"};
+  constexpr std::array<const char*, 7> kCells = {"word", "variable", "position", "stores", "queue", "stream", "budget"};
+  json data = {{"title", variant_label({{"file", program.variant.files[0].name}, {"params", params_json(program)}})},
+               {"kind", name_of(narration.violation.kind)},
+               {"message", narration.violation.message},
+               {"where", page_place(narration.violation.where)},
+               {"depth", narration.depth},
+               {"summary", narration.summary},
+               {"hosts", program.hosts}};
+  for (const char* key : {"files", "arrays", "lanes", "cells", "requests", "events"}) data[key] = json::array();
+  for (const auto& [name, text] : program.variant.files) data["files"].push_back({{"name", name}, {"text", text}});
+  for (const Array& array : program.arrays) {
+    data["arrays"].push_back({{"name", array.name}, {"host", array.host}, {"first", array.first}, {"size", array.size}, {"shape", array.shape}});
+  }
+  for (const Lane& lane : narration.lanes) {
+    data["lanes"].push_back({{"kind", kLanes.at(lane.kind)}, {"host", lane.host}, {"name", lane.name}});
+  }
+  for (const Cell& cell : narration.cells) {
+    data["cells"].push_back({{"kind", kCells.at(cell.kind)}, {"owner", cell.owner}, {"name", cell.name}, {"initial", cell.initial}});
+  }
+  for (const RequestStory& request : narration.requests) data["requests"].push_back(page_request(program, request));
+  for (const Event& event : narration.events) data["events"].push_back(page_event(event));
+  return data;
+}
+
+// With no `<`, nothing in it can end the element that holds it.
+std::string script_safe(const json& data) {
+  std::string out;
+  for (const char c : json_line(data)) out += c == '<' ? std::string_view("\\u003c") : std::string_view(&c, 1);
+  return out;
+}
+
+}  // namespace
+
+std::string trace_html(std::string_view trace_file) {
+  const Trace trace = read_trace(trace_file);
+  const Program program = build_program(trace.variant);
+  const std::string data = script_safe(page_data(program, narrate(program, trace)));
+  std::string page;
+  std::string_view rest = trace_page_file("page.html");
+  for (size_t open = rest.find("{{"); open != std::string_view::npos; open = rest.find("{{")) {
+    const size_t close = rest.find("}}", open);
+    const std::string_view name = rest.substr(open + 2, close - open - 2);
+    page += rest.substr(0, open);
+    page += name == "data" ? std::string_view(data) : trace_page_file(name);
+    rest.remove_prefix(close + 2);
+  }
+  return page += rest;
+}
+
+}  // namespace ringcheck

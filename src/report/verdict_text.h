@@ -1,0 +1,28 @@
+// Jobs and their results, for a terminal. Each function takes the object of docs/results.md, or a job that
+// has not finished, and throws nlohmann::json::exception if it is neither. Thread-safe.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+#include <vector>
+
+#include "report/words.h"
+
+namespace ringcheck {
+
+// "ring.ring MESSAGES=3 SLOTS=2".
+std::string variant_label(const nlohmann::json& job);
+
+// "safe", "violation (corrupt)", "incomplete", "queued" or "running".
+std::string verdict_label(const nlohmann::json& job);
+
+// The verdict, then what happened or what it did not cover, then what the run cost.
+std::string verdict_text(const nlohmann::json& job, const TextStyle& style);
+
+// The settings, the bounds that made a step wait, and the assumptions.
+std::string grounds_text(const nlohmann::json& job, const TextStyle& style);
+
+// A heading, and one line a job.
+std::string job_table(const std::vector<nlohmann::json>& jobs, const TextStyle& style);
+
+}  // namespace ringcheck
