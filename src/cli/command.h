@@ -7,8 +7,9 @@
 //   }
 //   const Command kDown("down", Section::kOperate, "Stop a local cluster", define_down);
 //
-// An action may throw: main prints what() and exits with kBadInput for an InputError, and with kRefused for
-// anything else. The table is filled before main starts and only read afterwards.
+// An action may throw: main prints what() and exits with a CommandError's own status, with kBadInput for an
+// InputError, and with kRefused for anything else. The table is filled before main starts and only read
+// afterwards.
 #pragma once
 
 #include <CLI/CLI.hpp>

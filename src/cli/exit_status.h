@@ -2,6 +2,8 @@
 #pragma once
 
 #include <initializer_list>
+#include <stdexcept>
+#include <string>
 
 namespace ringcheck::cli {
 
@@ -21,5 +23,13 @@ constexpr ExitStatus worse(ExitStatus a, ExitStatus b) {
   }
   return kOk;
 }
+
+// Ends a command with a message and a status of its choice.
+class CommandError : public std::runtime_error {
+ public:
+  CommandError(ExitStatus status, const std::string& message) : std::runtime_error(message), status(status) {}
+
+  ExitStatus status;
+};
 
 }  // namespace ringcheck::cli

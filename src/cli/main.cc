@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "base/printable.h"
 #include "cli/command.h"
+#include "net/build_id.h"
 
 namespace ringcheck::cli {
 namespace {
@@ -16,7 +17,8 @@ constexpr std::array<const char*, 3> kHeadings = {"On one machine", "On a cluste
 
 ExitStatus run(int argc, char** argv) {
   CLI::App app("A model checker for RDMA ring protocols.", "ringcheck");
-  app.set_version_flag("--version", [] { return fmt::format("ringcheck {}", RINGCHECK_VERSION); });
+  app.set_version_flag("--version",
+                       [] { return fmt::format("ringcheck {} (build {})", RINGCHECK_VERSION, build_id()); });
   app.footer(
       "Exit status: 0 safe or done, 1 violation, 2 bad input, 3 incomplete, 4 refused or unreachable.");
   app.require_subcommand(0, 1);
@@ -53,6 +55,8 @@ int main(int argc, char** argv) {
   using ringcheck::cli::ExitStatus;
   try {
     return static_cast<int>(ringcheck::cli::run(argc, argv));
+  } catch (const ringcheck::cli::CommandError& error) {
+    return ringcheck::cli::fail(error, error.status);
   } catch (const ringcheck::InputError& error) {
     return ringcheck::cli::fail(error, ExitStatus::kBadInput);
   } catch (const std::exception& error) {

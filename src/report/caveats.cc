@@ -35,13 +35,14 @@ void note_statements(const json& coverage, Sentences& out) {
   const json& unreached = coverage.at("unreached_statements");
   std::vector<std::string> lines;
   for (const json& statement : unreached) {
-    const auto line = fmt::format("{}:{}", statement.at("file").get<std::string>(), statement.at("line").dump());
+    const auto line =
+        fmt::format("{}:{}", statement.at("file").get<std::string>(), statement.at("line").dump());
     if (lines.empty() || lines.back() != line) lines.push_back(line);
   }
   if (lines.empty()) return;
   out.push_back(fmt::format("{} of {} {} never reached, at {}.", unreached.size(),
-                            counted(coverage.at("statements"), "statement"), unreached.size() == 1 ? "was" : "were",
-                            listed(lines, kMostNamed)));
+                            counted(coverage.at("statements"), "statement"),
+                            unreached.size() == 1 ? "was" : "were", listed(lines, kMostNamed)));
 }
 
 // A single word that is written once is a flag, not a slot, so only arrays are named.
@@ -59,7 +60,8 @@ void note_reuse(const json& coverage, Sentences& out) {
   if (!targets.empty() && !any_rewritten) {
     out.emplace_back("No slot was reused: no word was written remotely twice.");
   } else if (!fresh.empty()) {
-    out.push_back(fmt::format("No slot of {} was reused: none was written remotely twice.", listed(fresh, kMostNamed)));
+    out.push_back(
+        fmt::format("No slot of {} was reused: none was written remotely twice.", listed(fresh, kMostNamed)));
   }
 }
 
@@ -67,9 +69,10 @@ void note_bounds(const json& waited, Sentences& out) {
   std::map<std::string, std::vector<std::string>> queues;  // By bound and value.
   for (const json& wait : waited) {
     const auto bound = fmt::format("`{} = {}`", wait.at("bound").get<std::string>(), wait.at("value").dump());
-    queues[bound].push_back(wait.contains("queue") ? fmt::format("the {} queue of {}", wait.at("queue").get<std::string>(),
-                                                                 wait.at("queue_pair").get<std::string>())
-                                                   : "a store buffer");
+    queues[bound].push_back(wait.contains("queue")
+                                ? fmt::format("the {} queue of {}", wait.at("queue").get<std::string>(),
+                                              wait.at("queue_pair").get<std::string>())
+                                : "a store buffer");
   }
   for (const auto& [bound, places] : queues) {
     out.push_back(fmt::format("The bound {} made a step wait, at {}. A larger one allows more runs.", bound,
@@ -94,8 +97,10 @@ std::vector<std::string> caveats(const json& result) {
   Sentences out;
   if (!is_safe_result(result)) return out;
   const json& coverage = result.at("coverage");
-  if (!result.at("done_reached")) out.emplace_back("No run finished: no state has every process ended and every message delivered.");
-  if (result.at("aborts_reached")) out.emplace_back("Some runs end in `abort`, after a queue pair went into error.");
+  if (!result.at("done_reached"))
+    out.emplace_back("No run finished: no state has every process ended and every message delivered.");
+  if (result.at("aborts_reached"))
+    out.emplace_back("Some runs end in `abort`, after a queue pair went into error.");
   for (const std::string& name : missed_covers(result)) {
     out.push_back(fmt::format("The cover \"{}\" was never reached.", name));
   }
@@ -105,7 +110,8 @@ std::vector<std::string> caveats(const json& result) {
   if (coverage.at("mod_wrapped") == false) out.emplace_back("No `mod` value wrapped.");
   note_bounds(result.at("bounds").at("waited"), out);
   if (coverage.at("drained_true") == true) {
-    out.emplace_back("The verdict rests on `drained`: the real code must outwait the lifetime of a packet there.");
+    out.emplace_back(
+        "The verdict rests on `drained`: the real code must outwait the lifetime of a packet there.");
   }
   return out;
 }

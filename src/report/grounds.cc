@@ -71,8 +71,9 @@ json remote_targets(const Program& program, const std::vector<bool>& reached, bo
 bool has_mod_type(const Program& program) {
   const auto wraps = [](const auto& declared) { return declared.type.wraps; };
   return std::ranges::any_of(program.arrays, wraps) ||
-         std::ranges::any_of(program.threads,
-                             [&](const Thread& thread) { return std::ranges::any_of(thread.variables, wraps); });
+         std::ranges::any_of(program.threads, [&](const Thread& thread) {
+           return std::ranges::any_of(thread.variables, wraps);
+         });
 }
 
 }  // namespace
@@ -94,8 +95,10 @@ json bounds_json(const Program& program, const std::vector<bool>& reached) {
                            {"notice", pair.early_notice ? "early" : "ordered"}});
     for (const auto queue : {Points::kSendQueue, Points::kPlacementQueue, Points::kNoticeQueue}) {
       if (!reached[program.points.full(q, queue)]) continue;
-      waited.push_back(
-          {{"bound", "depth"}, {"value", pair.depth}, {"queue_pair", pair.name}, {"queue", kQueueNames[queue]}});
+      waited.push_back({{"bound", "depth"},
+                        {"value", pair.depth},
+                        {"queue_pair", pair.name},
+                        {"queue", kQueueNames[queue]}});
     }
   }
   const json fabric = {{"loss", program.loss},
@@ -136,11 +139,13 @@ json coverage_json(const Program& program, const std::vector<bool>& reached, boo
   for (const Points::Goal& goal : program.points.goals) {
     covers.push_back({{"name", goal.name}, {"reached", reached[goal.point]}});
   }
-  const bool tests_drained = any_instruction(program, [](const auto& step) { return step.code == Code::kDrained; });
+  const bool tests_drained =
+      any_instruction(program, [](const auto& step) { return step.code == Code::kDrained; });
   return {{"complete", complete},
           {"statements", program.points.statements.size()},
           {"unreached_statements", unreached_statements(program, reached)},
-          {"fault_fired", reached[Points::kLoss] || reached[Points::kLinkFailure] || reached[Points::kNicFailure]},
+          {"fault_fired",
+           reached[Points::kLoss] || reached[Points::kLinkFailure] || reached[Points::kNicFailure]},
           {"unfired_faults", unfired},
           {"remote_targets", remote_targets(program, reached, complete)},
           {"mod_wrapped", has_mod_type(program) ? json(reached[Points::kWrapped]) : json()},

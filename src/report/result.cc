@@ -41,10 +41,12 @@ json blank_result(const Variant& variant, const std::string& engine, double seco
                  {"workers", 1},
                  {"done_reached", false},
                  {"aborts_reached", false}};
-  for (const char* key : {"job", "user", "reason", "digest", "fingerprint_bits", "violation", "bounds", "coverage"}) {
+  for (const char* key :
+       {"job", "user", "reason", "digest", "fingerprint_bits", "violation", "bounds", "coverage"}) {
     result[key] = nullptr;
   }
-  for (const char* key : {"states", "depth", "transitions", "recoveries", "collision_probability"}) result[key] = 0;
+  for (const char* key : {"states", "depth", "transitions", "recoveries", "collision_probability"})
+    result[key] = 0;
   for (const char* key : {"levels", "assumptions", "caveats"}) result[key] = json::array();
   return result;
 }
@@ -85,7 +87,8 @@ std::string add_violation(json& result, const Program& program, const FoundViola
   } catch (const ReplayError& error) {
     result["verdict"] = "incomplete";
     result["reason"] = fmt::format(
-        "The search found a violation ({}) at depth {}, but its trace does not replay on the reference checker, "
+        "The search found a violation ({}) at depth {}, but its trace does not replay on the reference "
+        "checker, "
         "which is a bug in ringcheck: {}",
         name_of(found.kind), found.depth, error.what());
     json path = json::array();  // As strings: many readers of JSON lose bits of a 64-bit number.
@@ -121,7 +124,8 @@ Result make_result(const Program& program, const SearchOutcome& outcome, double 
   if (outcome.verdict == Verdict::kIncomplete) {
     result["reason"] = outcome.reason;
   } else {
-    ensure(outcome.violation.has_value() == (outcome.verdict == Verdict::kViolation), "a verdict fits its violation");
+    ensure(outcome.violation.has_value() == (outcome.verdict == Verdict::kViolation),
+           "a verdict fits its violation");
     result["verdict"] = outcome.violation ? "violation" : "safe";
   }
   std::string trace = outcome.violation ? add_violation(result, program, *outcome.violation) : "";
@@ -129,7 +133,8 @@ Result make_result(const Program& program, const SearchOutcome& outcome, double 
   return finished(result, std::move(trace));
 }
 
-Result make_result(const Program& program, const ReferenceResult& found, const std::string& engine, double seconds) {
+Result make_result(const Program& program, const ReferenceResult& found, const std::string& engine,
+                   double seconds) {
   json result = blank_result(program.variant, engine, seconds);
   result.update({{"states", found.states},
                  {"depth", found.depth},
@@ -148,7 +153,8 @@ Result make_result(const Program& program, const ReferenceResult& found, const s
 Result make_result(const Program& program, const Simulation& simulation, double seconds) {
   json result = blank_result(program.variant, "simulate", seconds);
   result["transitions"] = simulation.steps;
-  result["runs"] = {{"started", simulation.runs}, {"done", simulation.runs_done}, {"aborted", simulation.runs_aborted}};
+  result["runs"] = {
+      {"started", simulation.runs}, {"done", simulation.runs_done}, {"aborted", simulation.runs_aborted}};
   if (simulation.trace) {
     result["verdict"] = "violation";
     result["violation"] = violation_json(program, *simulation.trace);
@@ -157,6 +163,15 @@ Result make_result(const Program& program, const Simulation& simulation, double 
   }
   add_grounds(result, program, simulation.coverage);
   return finished(result, simulation.trace ? write_trace(*simulation.trace) : "");
+}
+
+Result make_result(const Program& program, const Trace& trace) {
+  json result = blank_result(program.variant, "replay", 0);
+  result.update(
+      {{"verdict", "violation"}, {"violation", violation_json(program, trace)}, {"depth", trace.depth()}});
+  add_grounds(result, program, {});
+  result["coverage"] = nullptr;
+  return finished(result, write_trace(trace));
 }
 
 Result make_result(const Variant& variant, const Stopped& stopped) {

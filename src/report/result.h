@@ -15,6 +15,7 @@ namespace ringcheck {
 struct SearchOutcome;    // search/outcome.h
 struct ReferenceResult;  // reference/checker.h
 struct Simulation;       // reference/simulate.h
+struct Trace;            // reference/trace.h
 
 inline constexpr int kResultFormatVersion = 1;
 
@@ -34,6 +35,9 @@ Result make_result(const Program& program, const ReferenceResult& found, const s
 
 // A violation, or else `incomplete`.
 Result make_result(const Program& program, const Simulation& simulation, double seconds);
+
+// What replaying a trace shows: its violation, and no counts. Throws ReplayError if it does not replay.
+Result make_result(const Program& program, const Trace& trace);
 
 // How far a job got before it was ended from outside.
 struct Stopped {

@@ -44,8 +44,9 @@ json page_event(const Event& event) {
 }
 
 json page_request(const Program& program, const RequestStory& request) {
-  constexpr std::array<const char*, 7> kFates = {"outstanding", "acknowledged", "acknowledgement_lost", "ran_in_part",
-                                                 "never_ran",   "arrived_late", "in_flight"};
+  constexpr std::array<const char*, 7> kFates = {"outstanding", "acknowledged", "acknowledgement_lost",
+                                                 "ran_in_part", "never_ran",    "arrived_late",
+                                                 "in_flight"};
   return {{"text", request.text},
           {"fate", kFates.at(static_cast<size_t>(request.fate))},
           {"story", describe(request.fate)},
@@ -59,26 +60,38 @@ json page_request(const Program& program, const RequestStory& request) {
 
 json page_data(const Program& program, const Narration& narration) {
   constexpr std::array<const char*, 3> kLanes = {"process", "adapter", "memory"};
-  constexpr std::array<const char*, 7> kCells = {"word", "variable", "position", "stores", "queue", "stream", "budget"};
-  json data = {{"title", variant_label({{"file", program.variant.files[0].name}, {"params", params_json(program)}})},
-               {"kind", name_of(narration.violation.kind)},
-               {"message", narration.violation.message},
-               {"where", page_place(narration.violation.where)},
-               {"depth", narration.depth},
-               {"summary", narration.summary},
-               {"hosts", program.hosts}};
-  for (const char* key : {"files", "arrays", "lanes", "cells", "requests", "events"}) data[key] = json::array();
-  for (const auto& [name, text] : program.variant.files) data["files"].push_back({{"name", name}, {"text", text}});
+  constexpr std::array<const char*, 7> kCells = {"word",  "variable", "position", "stores",
+                                                 "queue", "stream",   "budget"};
+  json data = {
+      {"title", variant_label({{"file", program.variant.files[0].name}, {"params", params_json(program)}})},
+      {"kind", name_of(narration.violation.kind)},
+      {"message", narration.violation.message},
+      {"where", page_place(narration.violation.where)},
+      {"depth", narration.depth},
+      {"summary", narration.summary},
+      {"hosts", program.hosts}};
+  for (const char* key : {"files", "arrays", "lanes", "cells", "requests", "events"})
+    data[key] = json::array();
+  for (const auto& [name, text] : program.variant.files)
+    data["files"].push_back({{"name", name}, {"text", text}});
   for (const Array& array : program.arrays) {
-    data["arrays"].push_back({{"name", array.name}, {"host", array.host}, {"first", array.first}, {"size", array.size}, {"shape", array.shape}});
+    data["arrays"].push_back({{"name", array.name},
+                              {"host", array.host},
+                              {"first", array.first},
+                              {"size", array.size},
+                              {"shape", array.shape}});
   }
   for (const Lane& lane : narration.lanes) {
     data["lanes"].push_back({{"kind", kLanes.at(lane.kind)}, {"host", lane.host}, {"name", lane.name}});
   }
   for (const Cell& cell : narration.cells) {
-    data["cells"].push_back({{"kind", kCells.at(cell.kind)}, {"owner", cell.owner}, {"name", cell.name}, {"initial", cell.initial}});
+    data["cells"].push_back({{"kind", kCells.at(cell.kind)},
+                             {"owner", cell.owner},
+                             {"name", cell.name},
+                             {"initial", cell.initial}});
   }
-  for (const RequestStory& request : narration.requests) data["requests"].push_back(page_request(program, request));
+  for (const RequestStory& request : narration.requests)
+    data["requests"].push_back(page_request(program, request));
   for (const Event& event : narration.events) data["events"].push_back(page_event(event));
   return data;
 }
@@ -86,7 +99,8 @@ json page_data(const Program& program, const Narration& narration) {
 // With no `<`, nothing in it can end the element that holds it.
 std::string script_safe(const json& data) {
   std::string out;
-  for (const char c : json_line(data)) out += c == '<' ? std::string_view("\\u003c") : std::string_view(&c, 1);
+  for (const char c : json_line(data))
+    out += c == '<' ? std::string_view("\\u003c") : std::string_view(&c, 1);
   return out;
 }
 

@@ -27,7 +27,8 @@ std::vector<bool> events_to_keep(const Narration& narration) {
   const size_t count = narration.events.size();
   std::vector<bool> keep(count);
   const auto keep_range = [&](size_t centre, size_t before, size_t after) {
-    std::fill(keep.begin() + (centre - std::min(centre, before)), keep.begin() + std::min(count, centre + after), true);
+    std::fill(keep.begin() + (centre - std::min(centre, before)),
+              keep.begin() + std::min(count, centre + after), true);
   };
   keep_range(0, 0, kKeptAtStart);
   const auto hang = std::ranges::find_if(narration.events, &Event::continuation);
@@ -65,11 +66,15 @@ class EventPrinter {
     const std::string lead = fmt::format("{} {:>{}}  {}  ", trouble ? '!' : ' ', index + 1, number_columns_,
                                          padded(narration_.lanes[event.lane].name, lane_columns_));
     const bool of_thread = event.step.kind == StepKind::kThread;
-    std::string out = style_.paragraph(lead, event.text, trouble ? TextStyle::kRed : of_thread ? TextStyle::kBold : TextStyle::kPlain);
+    std::string out = style_.paragraph(lead, event.text,
+                                       trouble     ? TextStyle::kRed
+                                       : of_thread ? TextStyle::kBold
+                                                   : TextStyle::kPlain);
     const std::pair line(event.where.file, event.where.line);
     if (of_thread && event.where.line != 0 && std::exchange(last_line_[event.lane], line) != line) {
-      out += style_.paragraph(std::string(number_columns_ + lane_columns_ + 8, ' '),
-                              fmt::format("{}: {}", place(event.where), trimmed_source(program_, event.where)), TextStyle::kDim);
+      out += style_.paragraph(
+          std::string(number_columns_ + lane_columns_ + 8, ' '),
+          fmt::format("{}: {}", place(event.where), trimmed_source(program_, event.where)), TextStyle::kDim);
     }
     return out;
   }
@@ -89,8 +94,9 @@ class EventPrinter {
       values.push_back(fmt::format("{}.{} = {}", cell.owner, cell.name, value));
     }
     std::ranges::fill(last_line_, std::pair<uint32_t, uint32_t>());
-    return style_.paragraph("  ... ", fmt::format("{} with no fault{}{}", counted(end - first, "event"),
-                                                  values.empty() ? "" : ", which leave ", listed(values, 12)),
+    return style_.paragraph("  ... ",
+                            fmt::format("{} with no fault{}{}", counted(end - first, "event"),
+                                        values.empty() ? "" : ", which leave ", listed(values, 12)),
                             TextStyle::kYellow);
   }
 
@@ -117,7 +123,8 @@ std::string fates_text(const Narration& narration, const TextStyle& style, size_
     text += request.failed == kNone ? "it did not fail" : describe(request.fate);
     if (request.lost_with_adapter) text += ", but what it wrote was lost with the adapter";
     const auto again = std::ranges::find(narration.requests, i + 1, &RequestStory::repeats);
-    if (again != narration.requests.end()) text += fmt::format("; posted again as #{}", again - narration.requests.begin() + 1);
+    if (again != narration.requests.end())
+      text += fmt::format("; posted again as #{}", again - narration.requests.begin() + 1);
     out += style.paragraph(fmt::format("  #{} ", i + 1), text + ".");
   }
   if (count > most) out += fmt::format("  ... and {} more.\n", count - most);
@@ -127,19 +134,26 @@ std::string fates_text(const Narration& narration, const TextStyle& style, size_
 }  // namespace
 
 std::string trace_opening(const Program& program, const Narration& narration, const TextStyle& style) {
-  const std::string label = variant_label({{"file", program.variant.files[0].name}, {"params", params_json(program)}});
-  std::string out = fmt::format("{} at depth {}: {}\n\n",
-                                style.paint(TextStyle::kRed, fmt::format("violation ({})", name_of(narration.violation.kind))),
-                                narration.depth, printable(label));
+  const std::string label =
+      variant_label({{"file", program.variant.files[0].name}, {"params", params_json(program)}});
+  std::string out = fmt::format(
+      "{} at depth {}: {}\n\n",
+      style.paint(TextStyle::kRed, fmt::format("violation ({})", name_of(narration.violation.kind))),
+      narration.depth, printable(label));
   for (const std::string& sentence : narration.summary) out += style.paragraph("  ", sentence);
   return out;
 }
 
-std::string event_text(const Program& program, const Narration& narration, size_t index, const TextStyle& style) {
-  return EventPrinter(program, narration, style).lines(index);
+std::string events_excerpt(const Program& program, const Narration& narration, size_t first, size_t end,
+                           const TextStyle& style) {
+  EventPrinter printer(program, narration, style);
+  std::string out;
+  for (size_t i = first; i < end; ++i) out += printer.lines(i);
+  return out;
 }
 
-std::string trace_text(const Program& program, const Narration& narration, const TextStyle& style, bool whole) {
+std::string trace_text(const Program& program, const Narration& narration, const TextStyle& style,
+                       bool whole) {
   const size_t count = narration.events.size();
   const std::vector<bool> keep =
       whole || count <= kMostEventsUnfolded ? std::vector<bool>(count, true) : events_to_keep(narration);
@@ -154,15 +168,20 @@ std::string trace_text(const Program& program, const Narration& narration, const
       i = next_kept;  // The last event is always kept.
     }
     if (narration.events[i].continuation && (i == 0 || !narration.events[i - 1].continuation)) {
-      events += style.paragraph("  --- ", "No run makes progress from here. This continuation runs on to the hang itself.", TextStyle::kYellow);
+      events += style.paragraph(
+          "  --- ", "No run makes progress from here. This continuation runs on to the hang itself.",
+          TextStyle::kYellow);
     }
     events += printer.lines(i);
   }
-  std::string out = fmt::format("Trace of {}{}:\n{}", counted(count, "event"), folded ? " (--full shows them all)" : "", events);
+  std::string out = fmt::format("Trace of {}{}:\n{}", counted(count, "event"),
+                                folded ? " (--full shows them all)" : "", events);
   const Violation& violation = narration.violation;
-  out += style.paragraph("  => ", fmt::format("{}: {}", name_of(violation.kind), violation.message), TextStyle::kRed);
+  out += style.paragraph("  => ", fmt::format("{}: {}", name_of(violation.kind), violation.message),
+                         TextStyle::kRed);
   if (violation.where.line != 0) {
-    out += style.paragraph("     ", fmt::format("{}: {}", file_and_line(program.variant, violation.where), trimmed_source(program, violation.where)));
+    out += style.paragraph("     ", fmt::format("{}: {}", file_and_line(program.variant, violation.where),
+                                                trimmed_source(program, violation.where)));
   }
   return out + fates_text(narration, style, whole ? SIZE_MAX : 20);
 }

@@ -16,9 +16,11 @@ std::string trace_opening(const Program& program, const Narration& narration, co
 
 // The events, the fate of each failed request, and the violation. Unless `whole`, a long trace shows only its
 // start, what surrounds each fault, and its end.
-std::string trace_text(const Program& program, const Narration& narration, const TextStyle& style, bool whole);
+std::string trace_text(const Program& program, const Narration& narration, const TextStyle& style,
+                       bool whole);
 
-// One event, as trace_text shows it.
-std::string event_text(const Program& program, const Narration& narration, size_t index, const TextStyle& style);
+// The events from `first` up to `end`, as trace_text shows them.
+std::string events_excerpt(const Program& program, const Narration& narration, size_t first, size_t end,
+                           const TextStyle& style);
 
 }  // namespace ringcheck

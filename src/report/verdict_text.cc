@@ -6,7 +6,6 @@
 #include <nlohmann/json.hpp>
 
 #include "base/printable.h"
-#include "report/caveats.h"
 
 namespace ringcheck {
 namespace {
@@ -30,28 +29,34 @@ uint64_t number_at(const json& object, const char* key) {
 TextStyle::Ink ink_of_verdict(const json& job) {
   const json& verdict = field(job, "verdict");
   if (verdict.is_null()) return TextStyle::kBold;
-  return verdict == "safe" ? TextStyle::kGreen : verdict == "violation" ? TextStyle::kRed : TextStyle::kYellow;
+  return verdict == "safe"        ? TextStyle::kGreen
+         : verdict == "violation" ? TextStyle::kRed
+                                  : TextStyle::kYellow;
 }
 
 std::string cost_sentence(const json& job) {
   const std::string time = duration_text(job.value("seconds", 0.0));
   if (const json& runs = field(job, "runs"); !runs.is_null()) {
-    return fmt::format("{} ({} finished, {} aborted) and {} in {}.", counted(runs.at("started"), "random run"),
-                       with_commas(runs.at("done")), with_commas(runs.at("aborted")),
-                       counted(job.at("transitions"), "step"), time);
+    return fmt::format("{} ({} finished, {} aborted) and {} in {}.",
+                       counted(runs.at("started"), "random run"), with_commas(runs.at("done")),
+                       with_commas(runs.at("aborted")), counted(job.at("transitions"), "step"), time);
   }
-  std::string text = fmt::format("{} to depth {}", counted(number_at(job, "states"), "state"), number_at(job, "depth"));
-  if (job.at("state") != "finished") return fmt::format("{} so far, on {}.", text, counted(number_at(job, "workers"), "worker"));
+  std::string text =
+      fmt::format("{} to depth {}", counted(number_at(job, "states"), "state"), number_at(job, "depth"));
+  if (job.at("state") != "finished")
+    return fmt::format("{} so far, on {}.", text, counted(number_at(job, "workers"), "worker"));
   if (number_at(job, "transitions") > 0) text += ", " + counted(job.at("transitions"), "transition");
   const std::string engine = job.value("engine", "fast");
   const char* unit = field(job, "job").is_null() ? "thread" : "worker";
   text += fmt::format(", in {} on {}", time,
                       engine == "fast" ? counted(number_at(job, "workers"), unit) : "the reference checker");
   if (engine == "reference-literal") text += " with literal steps";
-  if (const uint64_t n = number_at(job, "recoveries")) text += fmt::format(", with {} {}", n, n == 1 ? "recovery" : "recoveries");
+  if (const uint64_t n = number_at(job, "recoveries"))
+    text += fmt::format(", with {} {}", n, n == 1 ? "recovery" : "recoveries");
   text += '.';
   if (job.at("verdict") == "safe" && !job.at("fingerprint_bits").is_null()) {
-    text += fmt::format(" Chance of a fingerprint collision: {:.0e}.", job.at("collision_probability").get<double>());
+    text += fmt::format(" Chance of a fingerprint collision: {:.0e}.",
+                        job.at("collision_probability").get<double>());
   }
   if (const json& earlier = field(job, "reused_from"); !earlier.is_null()) {
     text += fmt::format(" This result is reused from job {}, which was identical.", plain(earlier));
@@ -64,9 +69,11 @@ std::string covered_sentence(const json& job) {
   std::vector<std::string> items;
   if (job.at("done_reached")) items.emplace_back("runs that finish");
   if (coverage.at("unreached_statements").empty()) items.emplace_back("every statement");
-  if (coverage.at("fault_fired") && coverage.at("unfired_faults").empty()) items.emplace_back("every kind of fault allowed");
+  if (coverage.at("fault_fired") && coverage.at("unfired_faults").empty())
+    items.emplace_back("every kind of fault allowed");
   for (const json& target : coverage.at("remote_targets")) {
-    if (target.at("is_array") && target.at("rewritten")) items.push_back("reuse of " + plain(target.at("name")));
+    if (target.at("is_array") && target.at("rewritten"))
+      items.push_back("reuse of " + plain(target.at("name")));
   }
   if (coverage.at("mod_wrapped") == true) items.emplace_back("a `mod` value wrapping");
   for (const json& cover : coverage.at("covers")) {
@@ -85,18 +92,20 @@ std::vector<std::string> queue_pair_settings(const json& pairs) {
     }
     if (pair.at("reliable")) settings += " reliable";
     if (groups.empty() || groups.back().first != settings) groups.push_back({settings, {}});
-    groups.back().second.push_back(fmt::format("{} (path {})", plain(pair.at("name")), plain(pair.at("path"))));
+    groups.back().second.push_back(
+        fmt::format("{} (path {})", plain(pair.at("name")), plain(pair.at("path"))));
   }
   std::vector<std::string> lines;
   lines.reserve(groups.size());
-  for (const auto& [settings, names] : groups) lines.push_back(fmt::format("{}: {}", listed(names, 4), settings));
+  for (const auto& [settings, names] : groups)
+    lines.push_back(fmt::format("{}: {}", listed(names, 4), settings));
   return lines;
 }
 
-std::string table_note(const json& job) {
+std::string table_note(const json& job, bool findings) {
   std::string note;
-  if (field(job, "verdict") == "incomplete") note = plain(job.at("reason"));
-  if (const size_t n = caveats(job).size()) note = counted(n, "caveat");
+  if (!findings && field(job, "verdict") == "incomplete") note = plain(job.at("reason"));
+  if (const size_t n = field(job, "caveats").size(); n > 0 && !findings) note = counted(n, "caveat");
   if (const json& earlier = field(job, "reused_from"); !earlier.is_null()) {
     note += fmt::format("{}reused from job {}", note.empty() ? "" : ", ", plain(earlier));
   }
@@ -107,7 +116,8 @@ std::string table_note(const json& job) {
 
 std::string variant_label(const json& job) {
   std::string label = plain(job.at("file"));
-  for (const auto& [name, value] : job.at("params").items()) label += fmt::format(" {}={}", name, plain(value));
+  for (const auto& [name, value] : job.at("params").items())
+    label += fmt::format(" {}={}", name, plain(value));
   return label;
 }
 
@@ -117,16 +127,25 @@ std::string verdict_label(const json& job) {
   return plain(verdict.is_null() ? job.at("state") : verdict);
 }
 
+std::vector<std::string> findings_of(const json& job) {
+  if (field(job, "verdict") == "violation") return {plain(job.at("violation").at("message"))};
+  if (field(job, "verdict") == "incomplete") return {plain(job.at("reason"))};
+  return job.value("caveats", std::vector<std::string>());
+}
+
 std::string verdict_text(const json& job, const TextStyle& style) {
   const json& violation = field(job, "violation");
   std::string out = style.paint(ink_of_verdict(job), verdict_label(job));
   if (field(job, "verdict") == "violation") out += fmt::format(" at depth {}", number_at(violation, "depth"));
   out += ": " + printable(variant_label(job));
-  if (!field(job, "job").is_null()) out += printable(fmt::format(" (job {}, {})", plain(job.at("job")), plain(job.at("user"))));
+  if (!field(job, "job").is_null())
+    out += printable(fmt::format(" (job {}, {})", plain(job.at("job")), plain(job.at("user"))));
   out += '\n';
   if (!field(job, "reason").is_null()) out += style.paragraph("  ", plain(job.at("reason")));
-  if (!field(job, "waiting").is_null() && job.at("waiting") != "") out += style.paragraph("  ", plain(job.at("waiting")));
-  for (const std::string& caveat : caveats(job)) out += style.paragraph("  ! ", caveat, TextStyle::kYellow);
+  if (!field(job, "waiting").is_null() && job.at("waiting") != "")
+    out += style.paragraph("  ", plain(job.at("waiting")));
+  for (const json& caveat : field(job, "caveats"))
+    out += style.paragraph("  ! ", plain(caveat), TextStyle::kYellow);
   if (!violation.is_null()) {
     out += '\n';
     for (const json& sentence : violation.at("summary")) out += style.paragraph("  ", plain(sentence));
@@ -134,7 +153,8 @@ std::string verdict_text(const json& job, const TextStyle& style) {
   if (job.at("state") == "queued") return out;
   out += '\n';
   if (field(job, "verdict") == "safe") {
-    if (const std::string covered = covered_sentence(job); !covered.empty()) out += style.paragraph("Covered:   ", covered);
+    if (const std::string covered = covered_sentence(job); !covered.empty())
+      out += style.paragraph("Covered:   ", covered);
   }
   return out + style.paragraph("Searched:  ", cost_sentence(job));
 }
@@ -147,20 +167,24 @@ std::string grounds_text(const json& job, const TextStyle& style) {
     fabric += fmt::format(" {}={}", key, plain(bounds.at("fabric").at(key)));
   }
   std::string out = style.paragraph("Settings:  ", fabric);
-  for (const std::string& line : queue_pair_settings(bounds.at("queue_pairs"))) out += style.paragraph("           ", line);
+  for (const std::string& line : queue_pair_settings(bounds.at("queue_pairs")))
+    out += style.paragraph("           ", line);
   if (!job.at("coverage").is_null()) {
     std::vector<std::string> waited;
     for (const json& wait : bounds.at("waited")) {
-      const std::string name = wait.contains("queue_pair") ? "`depth` of " + plain(wait.at("queue_pair")) : "`stores`";
+      const std::string name =
+          wait.contains("queue_pair") ? "`depth` of " + plain(wait.at("queue_pair")) : "`stores`";
       if (waited.empty() || waited.back() != name) waited.push_back(name);
     }
-    out += style.paragraph("Bounds:    ", (waited.empty() ? "none" : listed(waited, 8)) + " made a step wait.");
+    out +=
+        style.paragraph("Bounds:    ", (waited.empty() ? "none" : listed(waited, 8)) + " made a step wait.");
   }
   const std::vector<std::string> assumptions = job.at("assumptions");
-  return out + style.paragraph("Assumes:   ", fmt::format("{}.", fmt::join(assumptions, "; ")), TextStyle::kDim);
+  return out +
+         style.paragraph("Assumes:   ", fmt::format("{}.", fmt::join(assumptions, "; ")), TextStyle::kDim);
 }
 
-std::string job_table(const std::vector<json>& jobs, const TextStyle& style) {
+std::string job_table(const std::vector<json>& jobs, const TextStyle& style, bool findings) {
   size_t id_columns = 3;
   size_t user_columns = 4;
   size_t verdict_columns = 7;
@@ -169,17 +193,23 @@ std::string job_table(const std::vector<json>& jobs, const TextStyle& style) {
     user_columns = std::max(user_columns, printable(plain(job.at("user"))).size());
     verdict_columns = std::max(verdict_columns, verdict_label(job).size());
   }
-  std::string out = style.paint(TextStyle::kDim, fmt::format("{:>{}}  {:{}}  {:{}}  {:>14}  {:>11}  variant", "job", id_columns,
-                                                             "user", user_columns, "verdict", verdict_columns, "states", "time"));
+  std::string out = style.paint(TextStyle::kDim, fmt::format("{:>{}}  {:{}}  {:{}}  {:>14}  {:>11}  variant",
+                                                             "job", id_columns, "user", user_columns,
+                                                             "verdict", verdict_columns, "states", "time")) +
+                    '\n';
   for (const json& job : jobs) {
-    out += fmt::format("\n{:>{}}  {}  {}  {:>14}  {:>11}  {}{}", printable(plain(job.at("job"))), id_columns,
-                       padded(printable(plain(job.at("user"))), user_columns),
-                       style.paint(ink_of_verdict(job), padded(verdict_label(job), verdict_columns)),
-                       with_commas(number_at(job, "states")),
-                       field(job, "seconds").is_number() ? duration_text(job.at("seconds")) : "",
-                       printable(variant_label(job)), style.paint(TextStyle::kDim, table_note(job)));
+    out +=
+        fmt::format("{:>{}}  {}  {}  {:>14}  {:>11}  {}{}\n", printable(plain(job.at("job"))), id_columns,
+                    padded(printable(plain(job.at("user"))), user_columns),
+                    style.paint(ink_of_verdict(job), padded(verdict_label(job), verdict_columns)),
+                    with_commas(number_at(job, "states")),
+                    field(job, "seconds").is_number() ? duration_text(job.at("seconds")) : "",
+                    printable(variant_label(job)), style.paint(TextStyle::kDim, table_note(job, findings)));
+    for (const std::string& finding : findings ? findings_of(job) : std::vector<std::string>()) {
+      out += style.paragraph(std::string(id_columns + 2, ' ') + "- ", finding, TextStyle::kDim);
+    }
   }
-  return out + '\n';
+  return out;
 }
 
 }  // namespace ringcheck

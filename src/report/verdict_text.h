@@ -16,13 +16,16 @@ std::string variant_label(const nlohmann::json& job);
 // "safe", "violation (corrupt)", "incomplete", "queued" or "running".
 std::string verdict_label(const nlohmann::json& job);
 
+// The caveats of a `safe`, the message of a violation, or the reason for an `incomplete`.
+std::vector<std::string> findings_of(const nlohmann::json& job);
+
 // The verdict, then what happened or what it did not cover, then what the run cost.
 std::string verdict_text(const nlohmann::json& job, const TextStyle& style);
 
 // The settings, the bounds that made a step wait, and the assumptions.
 std::string grounds_text(const nlohmann::json& job, const TextStyle& style);
 
-// A heading, and one line a job.
-std::string job_table(const std::vector<nlohmann::json>& jobs, const TextStyle& style);
+// A heading, and one line a job. With `findings`, its caveats, violation or reason follow each line.
+std::string job_table(const std::vector<nlohmann::json>& jobs, const TextStyle& style, bool findings);
 
 }  // namespace ringcheck

@@ -18,7 +18,8 @@ size_t characters(std::string_view text) {
 }  // namespace
 
 std::string with_commas(uint64_t number) {
-  return number < 1000 ? std::to_string(number) : fmt::format("{},{:03}", with_commas(number / 1000), number % 1000);
+  return number < 1000 ? std::to_string(number)
+                       : fmt::format("{},{:03}", with_commas(number / 1000), number % 1000);
 }
 
 std::string counted(uint64_t number, std::string_view noun) {

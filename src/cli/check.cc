@@ -1,0 +1,182 @@
+// `ringcheck check`: searches one variant on this machine.
+#include <fmt/core.h>
+#include <sched.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cli/interrupt.h"
+#include "cli/options.h"
+#include "cli/terminal.h"
+#include "cli/variants.h"
+#include "compiler/compile.h"
+#include "reference/checker.h"
+#include "reference/merged.h"
+#include "report/result.h"
+#include "search/threads.h"
+
+namespace ringcheck::cli {
+namespace {
+
+constexpr uint64_t kMaxThreads = 1024;
+
+uint64_t usable_cores() {
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : kMaxThreads;
+}
+
+struct CheckOptions {
+  std::string file;
+  std::vector<std::string> defines;
+  uint64_t workers = usable_cores();
+  uint64_t max_states = SearchLimits().max_states;
+  uint64_t max_depth = SearchLimits().max_depth;
+  uint64_t memory_bytes = 0;
+  bool reference = false;
+  bool literal = false;
+  bool retransmit = false;
+  bool all_kinds = false;
+  bool no_prune = false;
+  bool check_pruning = false;
+  ShowOptions show;
+};
+
+std::string search_progress(uint64_t states, uint64_t depth, uint64_t width, double states_per_s) {
+  return fmt::format("{}, depth {}, {} wide, {} states/s", counted(states, "state"), depth,
+                     with_commas(width), with_commas(static_cast<uint64_t>(states_per_s)));
+}
+
+Result check_on_threads(const Program& program, const CheckOptions& options) {
+  const Stopwatch watch;
+  ProgressLine progress;
+  ThreadOptions search;
+  search.cancel = &catch_interrupts();
+  search.threads = options.workers;
+  search.limits = {options.max_states, static_cast<uint32_t>(options.max_depth)};
+  search.memory_bytes = options.memory_bytes;
+  search.progress = [&](const MemberStatus& status) {
+    progress.show(
+        status.traced_steps > 0
+            ? fmt::format("found a violation; {} of its trace so far", counted(status.traced_steps, "step"))
+            : fmt::format(
+                  "{}, {} MiB",
+                  search_progress(status.states, status.level, status.width, status.states_per_second),
+                  with_commas(status.group_memory_bytes >> 20)));
+  };
+  const Pruning pruning = options.no_prune        ? Pruning::kOff
+                          : options.check_pruning ? Pruning::kChecked
+                                                  : Pruning::kOn;
+  SearchOutcome outcome = search_on_threads(compile(program, {.pruning = pruning}), search);
+  if (outcome.verdict == Verdict::kIncomplete && *search.cancel) outcome.reason = kInterruptedReason;
+  return make_result(program, outcome, watch.seconds());
+}
+
+// Ends early, at the end of a level, on an interrupt.
+ReferenceResult search_reference(const Semantics& semantics, const CheckOptions& options) {
+  struct Stop {
+    ReferenceResult so_far;
+  };
+  const Stopwatch watch;
+  const std::atomic<bool>& interrupted = catch_interrupts();
+  ProgressLine progress;
+  ReferenceOptions search{.max_states = options.max_states, .all_kinds = options.all_kinds};
+  search.on_level = [&](const ReferenceResult& so_far) {
+    progress.show(
+        search_progress(so_far.states, so_far.depth, so_far.levels.back(), so_far.states / watch.seconds()));
+    if (!interrupted) return;
+    Stop stop{so_far};
+    stop.so_far.verdict = so_far.traces.empty() ? ReferenceResult::kIncomplete : ReferenceResult::kViolation;
+    stop.so_far.reason = kInterruptedReason;
+    throw Stop(stop);
+  };
+  try {
+    return check_reference(semantics, search);
+  } catch (const Stop& stop) {
+    return stop.so_far;
+  }
+}
+
+// "bug.trace" becomes "bug.corrupt.trace".
+std::string path_for_kind(const std::string& path, ViolationKind kind) {
+  if (path.empty()) return path;
+  std::filesystem::path named = path;
+  return named.replace_extension(fmt::format("{}{}", name_of(kind), named.extension().string()));
+}
+
+// The result has shown the first trace.
+void show_other_kinds(const std::vector<Trace>& traces, const ShowOptions& options) {
+  std::vector<std::string> kinds;
+  for (const Trace& trace : traces) {
+    kinds.push_back(fmt::format("{} at depth {}", name_of(trace.violation.kind), trace.depth()));
+    if (kinds.size() == 1) continue;
+    const ShowOptions own{.full = options.full,
+                          .trace_out = path_for_kind(options.trace_out, trace.violation.kind),
+                          .html = path_for_kind(options.html, trace.violation.kind)};
+    if (options.json) {
+      save_trace(write_trace(trace), own);
+    } else {
+      print_output("\n");
+      show_trace(write_trace(trace), own);
+    }
+  }
+  if (!options.json && !kinds.empty()) print_output(fmt::format("\nKinds found: {}.\n", listed(kinds)));
+}
+
+ExitStatus run_check(const CheckOptions& options) {
+  check_outputs(options.show);
+  if (options.all_kinds && (options.show.trace_out == "-" || options.show.html == "-")) {
+    throw InputError("error: --all-kinds writes a file for each kind, so name a file for the trace");
+  }
+  const Program program = load_program(options.file, parse_defines(options.defines));
+  const auto show = [&](const Result& result) {
+    nlohmann::json job = nlohmann::json::parse(result.json);
+    job["file"] = options.file;
+    return show_result(job, result.trace, options.show);
+  };
+  const bool literal = options.literal || options.retransmit;
+  if (!options.reference && !literal && !options.all_kinds) return show(check_on_threads(program, options));
+
+  const Stopwatch watch;
+  const auto semantics = literal ? literal_semantics(program, {.repaired_losses = options.retransmit})
+                                 : merged_semantics(program, {.keep_all_kinds = options.all_kinds});
+  const ReferenceResult found = search_reference(*semantics, options);
+  const ExitStatus status =
+      show(make_result(program, found, literal ? "reference-literal" : "reference", watch.seconds()));
+  if (options.all_kinds) show_other_kinds(found.traces, options.show);
+  return status;
+}
+
+Action define_check(CLI::App& app) {
+  auto options = std::make_shared<CheckOptions>();
+  app.add_option("FILE", options->file, "The variant")->required()->type_name("");
+  add_define_option(app, options->defines, false);
+  add_count_option(app, "--workers", options->workers, kMaxThreads, "Threads (default: all cores)");
+  add_count_option(app, "--max-states", options->max_states, UINT64_MAX,
+                   "End as incomplete past this many states (default: 1.2e10)");
+  CLI::Option* max_depth = add_count_option(app, "--max-depth", options->max_depth, UINT32_MAX,
+                                            "End as incomplete past this depth (default: 100,000)");
+  CLI::Option* memory =
+      app.add_option("--memory", options->memory_bytes,
+                     "End as incomplete past this much memory, as 8GiB (default: most of what is free)")
+          ->transform(CLI::AsSizeValue(false).description(""))
+          ->type_name("SIZE");
+  add_result_options(app, options->show);
+  add_trace_options(app, options->show);
+  const auto reference_flags = {
+      app.add_flag("--all-kinds", options->all_kinds,
+                   "Give the shortest trace of each kind of violation; implies --reference"),
+      app.add_flag("--reference", options->reference, "Use the reference checker: one thread, whole states"),
+      app.add_flag("--literal", options->literal, "Merge no steps; implies --reference"),
+      app.add_flag("--retransmit", options->retransmit,
+                   "Add the losses that retransmission repairs; implies --literal")};
+  CLI::Option* no_prune = app.add_flag("--no-prune", options->no_prune, "Take every step out of every state");
+  CLI::Option* check_pruning = app.add_flag("--check-pruning", options->check_pruning,
+                                            "Test in every state that the pruned steps commute")
+                                   ->excludes(no_prune);
+  for (CLI::Option* flag : reference_flags) flag->excludes(no_prune, check_pruning, max_depth, memory);
+  return [options] { return run_check(*options); };
+}
+
+const Command kCheck("check", Section::kLocal, "Search a variant on this machine", define_check);
+
+}  // namespace
+}  // namespace ringcheck::cli

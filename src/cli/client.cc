@@ -1,0 +1,126 @@
+#include "cli/client.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <random>
+#include <thread>
+
+#include "base/error.h"
+#include "cli/http.h"
+#include "cli/terminal.h"
+
+namespace ringcheck::cli {
+namespace {
+
+using nlohmann::json;
+
+// Long enough for the coordinators to elect a leader, and short enough for a refusal to be quick.
+constexpr double kRefusalPatienceS = 4;
+constexpr double kUnknownFatePatienceS = 15;
+constexpr double kOutagePatienceS = 3600;
+// A paused coordinator takes connections and never answers. The limit doubles each round, for a slow one.
+constexpr double kFirstTimeoutS = 3;
+constexpr double kLastTimeoutS = 24;
+
+ApiError error_of(const HttpReply& reply) {
+  const json body = json::parse(reply.body, nullptr, false);
+  const json detail = body.is_object() ? body.value("error", json::object()) : json::object();
+  const bool bad_input =
+      reply.status == 400 || reply.status == 404 || reply.status == 409 || reply.status == 413;
+  ApiError error(bad_input ? ExitStatus::kBadInput : ExitStatus::kRefused,
+                 detail.value("message", fmt::format("HTTP status {}", reply.status)));
+  error.code = detail.value("code", "");
+  if (detail.contains("index")) error.index = detail.at("index").get<size_t>();
+  return error;
+}
+
+bool worth_retrying(unsigned status) {
+  return status == 0 || status == 429 || (status >= 500 && status != 507);
+}
+
+ClusterFile cluster_of(const ClientOptions& options) {
+  if (options.cluster.empty()) {
+    throw InputError(
+        "No cluster is named: give --cluster PATH, or set RINGCHECK_CLUSTER, to a cluster.json.");
+  }
+  return read_cluster_file(options.cluster);
+}
+
+std::string request_body(const json& body) {
+  return body.dump(-1, ' ', false, json::error_handler_t::replace);
+}
+
+}  // namespace
+
+Client::Client(const ClientOptions& options)
+    : cluster_(cluster_of(options)),
+      token_(cluster_.token()),
+      patience_s_(options.patience_s),
+      current_(std::random_device()() % cluster_.coordinators.size()) {}
+
+json Client::get(const std::string& target) { return json::parse(get_bytes(target)); }
+
+std::string Client::get_bytes(const std::string& target) { return call({target, ""}); }
+
+json Client::post(const std::string& target, const json& body) {
+  return json::parse(call({target, request_body(body)}));
+}
+
+json Client::long_poll(const std::string& target, const json& body, double hold_s) {
+  return json::parse(call({target, request_body(body), hold_s, true}));
+}
+
+double Client::patience_s(const Call& request, bool fate_unknown) const {
+  if (patience_s_ > 0) return patience_s_;
+  if (request.outwait && ever_answered_) return kOutagePatienceS;
+  return fate_unknown && !request.body.empty() ? kUnknownFatePatienceS : kRefusalPatienceS;
+}
+
+std::string Client::call(const Call& request) {
+  const Stopwatch watch;
+  const size_t count = cluster_.coordinators.size();
+  std::vector<std::string> problems(count);
+  bool fate_unknown = false;
+  bool warned = false;
+  for (double timeout_s = kFirstTimeoutS;; timeout_s = std::min(2 * timeout_s, kLastTimeoutS)) {
+    for (size_t tried = 0; tried < count; ++tried, current_ = (current_ + 1) % count) {
+      const CoordinatorAddress& address = cluster_.coordinators[current_];
+      HttpReply reply = http_exchange({address.host, address.api_port, "/api/v1" + request.target, token_,
+                                       request.body, timeout_s + request.hold_s});
+      ever_answered_ |= reply.status != 0;
+      if (reply.status / 100 == 2) return std::move(reply.body);
+      if (!worth_retrying(reply.status)) {
+        ApiError error = error_of(reply);
+        error.fate_unknown = fate_unknown && error.status != ExitStatus::kBadInput;
+        throw ApiError(error);
+      }
+      fate_unknown |= reply.sent && reply.status != 429 && reply.status != 503;
+      problems[current_] = fmt::format("  {}:{}: {}", address.host, address.api_port,
+                                       reply.status == 0 ? reply.body : error_of(reply).what());
+      // One whole round comes first, so that the message has a line for each coordinator.
+      const bool all_tried = std::ranges::none_of(problems, &std::string::empty);
+      if (all_tried && watch.seconds() >= patience_s(request, fate_unknown)) {
+        ApiError error(ExitStatus::kRefused,
+                       fmt::format("No coordinator could serve the request:\n{}", fmt::join(problems, "\n")));
+        error.code = "unreachable";
+        error.fate_unknown = fate_unknown;
+        throw ApiError(error);
+      }
+    }
+    if (request.outwait && watch.seconds() > kRefusalPatienceS && !std::exchange(warned, true)) {
+      print_note(fmt::format("No coordinator is serving. Still waiting.\n{}", fmt::join(problems, "\n")));
+    }
+    std::this_thread::sleep_for(std::chrono::duration<double>(std::clamp(watch.seconds() / 4, 0.1, 1.0)));
+  }
+}
+
+std::string url_encoded(std::string_view text) {
+  std::string out;
+  for (const unsigned char c : text)
+    out += std::isalnum(c) != 0 ? std::string(1, c) : fmt::format("%{:02X}", c);
+  return out;
+}
+
+}  // namespace ringcheck::cli

@@ -1,0 +1,65 @@
+// A client of the HTTP API in docs/api.md. It asks one coordinator after another until one answers, so every
+// request must be safe to repeat. For one thread at a time.
+#pragma once
+
+#include <cstdint>
+#include <nlohmann/json_fwd.hpp>
+#include <optional>
+#include <stdexcept>
+#include <string>
+
+#include "base/cluster_file.h"
+#include "cli/exit_status.h"
+
+namespace ringcheck::cli {
+
+struct ClientOptions {
+  std::string cluster;    // The path of cluster.json.
+  double patience_s = 0;  // How long to go on trying when no coordinator serves; 0 for the defaults.
+};
+
+// A request that was refused, or that no coordinator served. what() is ready to print.
+class ApiError : public CommandError {
+ public:
+  using CommandError::CommandError;
+
+  std::string code;             // The API's, or "unreachable".
+  std::optional<size_t> index;  // Of the job to blame, for `bad_variant`.
+  bool fate_unknown = false;    // Some attempt may have taken effect, or may yet.
+};
+
+class Client {
+ public:
+  // Throws InputError if there is no cluster file or no token.
+  explicit Client(const ClientOptions& options);
+
+  // `target` follows /api/v1, as "/jobs/7". These throw ApiError.
+  nlohmann::json get(const std::string& target);
+  std::string get_bytes(const std::string& target);
+  nlohmann::json post(const std::string& target, const nlohmann::json& body);
+
+  // A post that the coordinator may hold for `hold_s`. It outwaits a long outage, unless no coordinator has
+  // ever answered this client.
+  nlohmann::json long_poll(const std::string& target, const nlohmann::json& body, double hold_s);
+
+ private:
+  struct Call {
+    std::string target;
+    std::string body;  // Empty for a GET.
+    double hold_s = 0;
+    bool outwait = false;
+  };
+  std::string call(const Call& request);
+  double patience_s(const Call& request, bool fate_unknown) const;
+
+  ClusterFile cluster_;
+  std::string token_;
+  double patience_s_;
+  size_t current_;  // The coordinator to ask first.
+  bool ever_answered_ = false;
+};
+
+// `text` as one value of a URL's query.
+std::string url_encoded(std::string_view text);
+
+}  // namespace ringcheck::cli

@@ -1,0 +1,26 @@
+// One HTTP exchange on a connection of its own, within a time limit. Thread-safe.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+namespace ringcheck::cli {
+
+struct HttpRequest {
+  std::string host;
+  uint16_t port = 0;
+  std::string target;
+  std::string token;
+  std::string body;      // JSON for a POST; empty for a GET.
+  double timeout_s = 0;  // For the answer to start.
+};
+
+struct HttpReply {
+  unsigned status = 0;  // 0 if there was no answer.
+  std::string body;     // Without an answer, why there was none.
+  bool sent = false;    // The server may have seen the request.
+};
+
+HttpReply http_exchange(const HttpRequest& request);
+
+}  // namespace ringcheck::cli

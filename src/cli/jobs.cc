@@ -1,0 +1,180 @@
+#include "cli/jobs.h"
+
+#include <fmt/core.h>
+#include <pwd.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <map>
+#include <nlohmann/json.hpp>
+#include <set>
+#include <span>
+
+#include "cli/terminal.h"
+#include "report/result.h"
+#include "report/verdict_text.h"
+
+namespace ringcheck::cli {
+namespace {
+
+using nlohmann::json;
+
+constexpr size_t kMostIdsARequest = 1000;
+// A coordinator compiles a request's variants and saves them in one write, so requests stay well under its
+// limits.
+constexpr size_t kMostEntriesARequest = 100;
+constexpr size_t kMostEntryBytesARequest = size_t{512} << 10;
+constexpr double kWaitHoldS = 1;
+
+bool has_finished(const json& job) { return job.at("state") == "finished"; }
+
+size_t batch_size(std::span<const json> entries) {
+  size_t count = 0;
+  for (size_t bytes = 0; count < std::min(entries.size(), kMostEntriesARequest); ++count) {
+    bytes += json_line(entries[count]).size();
+    if (count > 0 && bytes > kMostEntryBytesARequest) break;
+  }
+  return count;
+}
+
+// One unknown id fails a whole request, so this halves the request until that id stands alone.
+void fetch_into(Jobs& jobs, Client& client, std::span<const std::string> ids, ExitStatus& status,
+                bool outwait) {
+  try {
+    if (ids.size() <= kMostIdsARequest) {
+      const json request = {{"jobs", std::vector(ids.begin(), ids.end())}};
+      json answer = outwait ? client.long_poll("/wait", request, 0) : client.post("/wait", request);
+      std::ranges::move(answer.at("jobs"), std::back_inserter(jobs));
+      return;
+    }
+  } catch (const ApiError& error) {
+    if (error.code != "not_found") throw;
+    if (ids.size() == 1) {
+      print_note(error.what());
+      status = worse(status, ExitStatus::kBadInput);
+      return;
+    }
+  }
+  fetch_into(jobs, client, ids.first(ids.size() / 2), status, outwait);
+  fetch_into(jobs, client, ids.subspan(ids.size() / 2), status, outwait);
+}
+
+std::string waiting_progress(const Jobs& jobs) {
+  size_t finished = 0;
+  size_t running = 0;
+  uint64_t states = 0;
+  for (const json& job : jobs) {
+    finished += has_finished(job) ? 1 : 0;
+    running += job.at("state") == "running" ? 1 : 0;
+    states += job.at("states").get<uint64_t>();
+  }
+  if (jobs.size() > 1) {
+    return fmt::format("{} of {} finished, {} running, {}", finished, counted(jobs.size(), "job"), running,
+                       counted(states, "state"));
+  }
+  if (running == 0) return "queued";
+  return fmt::format("{}, depth {}, on {}", counted(states, "state"), jobs[0].at("depth").dump(),
+                     counted(jobs[0].at("workers"), "worker"));
+}
+
+}  // namespace
+
+json identity_json(const std::string& user) {
+  const char* login = std::getenv("USER");
+  if (login == nullptr || *login == '\0') {
+    const passwd* account = getpwuid(getuid());
+    login = account == nullptr ? "anonymous" : account->pw_name;
+  }
+  json identity = {{"login", login}};
+  if (!user.empty()) identity["user"] = user;
+  return identity;
+}
+
+void submit_entries(Client& client, const std::string& user, const std::vector<json>& entries,
+                    const std::function<void(const json& job)>& saved,
+                    const std::function<void(const json& entry, const std::string& why)>& refused) {
+  for (std::span<const json> rest = entries; !rest.empty();) {
+    const size_t count = batch_size(rest);
+    json request = identity_json(user);
+    json& batch = request["jobs"] = std::vector(rest.begin(), rest.begin() + count);
+    rest = rest.subspan(count);
+    while (!batch.empty()) {
+      try {
+        const json answer = client.post("/jobs", request);
+        std::ranges::for_each(answer.at("jobs"), saved);
+        break;
+      } catch (const ApiError& error) {
+        const bool one_to_blame = error.index || (error.code == "too_large" && batch.size() == 1);
+        if (!one_to_blame) throw;
+        refused(batch.at(error.index.value_or(0)), error.what());
+        batch.erase(error.index.value_or(0));
+      }
+    }
+  }
+}
+
+Jobs fetch_jobs(Client& client, const std::vector<std::string>& ids, ExitStatus& status, bool outwait) {
+  Jobs jobs;
+  fetch_into(jobs, client, ids, status, outwait);
+  return jobs;
+}
+
+JobList list_jobs(Client& client, const std::string& filters, uint64_t limit) {
+  JobList list;
+  std::string page;
+  while (list.jobs.size() < limit) {
+    json answer = client.get(fmt::format(
+        "/jobs?limit={}{}{}", std::min<uint64_t>(limit - list.jobs.size(), kMostIdsARequest), filters, page));
+    if (page.empty()) list.total = answer.at("total");
+    std::ranges::move(answer.at("jobs"), std::back_inserter(list.jobs));
+    if (answer.at("next").is_null()) break;
+    page = "&before=" + url_encoded(answer.at("next").get<std::string>());
+  }
+  std::ranges::reverse(list.jobs);
+  return list;
+}
+
+void wait_for(Client& client, Jobs& jobs, const std::function<void(const json&)>& finished) {
+  ProgressLine progress;
+  for (size_t told = 0;;) {
+    for (; told < jobs.size() && has_finished(jobs[told]); ++told) finished(jobs[told]);
+    if (told == jobs.size()) return;
+    progress.show(waiting_progress(jobs));
+    std::set<std::string> ids;
+    for (size_t i = told; i < jobs.size() && ids.size() < kMostIdsARequest; ++i) {
+      if (!has_finished(jobs[i])) ids.insert(jobs[i].at("job").get<std::string>());
+    }
+    const json answer = client.long_poll("/wait", {{"jobs", ids}, {"timeout_s", kWaitHoldS}}, kWaitHoldS);
+    std::map<json, const json*> news;
+    for (const json& job : answer.at("jobs")) news[job.at("job")] = &job;
+    for (json& job : std::span(jobs).subspan(told)) {
+      if (const auto found = news.find(job.at("job")); found != news.end()) job = *found->second;
+    }
+  }
+}
+
+ExitStatus show_jobs(Client& client, const Jobs& jobs, const ShowOptions& options) {
+  if (jobs.size() == 1 && !options.json) {
+    const json& job = jobs[0];
+    const bool has_trace = job.value("has_trace", false);
+    return show_result(
+        job,
+        has_trace ? client.get_bytes(fmt::format("/jobs/{}/trace", job.at("job").get<std::string>())) : "",
+        options);
+  }
+  if (!options.json && !jobs.empty()) print_output(job_table(jobs, output_style(), true));
+  ExitStatus status = ExitStatus::kOk;
+  for (const json& job : jobs)
+    status = worse(status, options.json ? show_result(job, "", options) : status_of(job, options));
+  return status;
+}
+
+ExitStatus wait_and_show(Client& client, Jobs jobs, const ShowOptions& options) {
+  ExitStatus status = ExitStatus::kOk;
+  wait_for(client, jobs, [&](const json& job) {
+    if (options.json) status = worse(status, show_result(job, "", options));
+  });
+  return options.json ? status : show_jobs(client, jobs, options);
+}
+
+}  // namespace ringcheck::cli

@@ -1,0 +1,50 @@
+// What the client commands do with jobs: submit, list, wait for and show them. A job is the object of
+// docs/api.md. For one thread.
+#pragma once
+
+#include <functional>
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+#include <vector>
+
+#include "cli/client.h"
+#include "cli/show.h"
+
+namespace ringcheck::cli {
+
+using Jobs = std::vector<nlohmann::json>;
+
+// The keys of a request that say who asks. `user` may be empty.
+nlohmann::json identity_json(const std::string& user);
+
+// Submits `entries`, the elements of the API's `jobs`, each of which has a key. Calls `saved` with each job
+// as it is acknowledged, and `refused` with each entry that does not compile. Any other failure throws
+// ApiError, and the later entries are not sent.
+void submit_entries(Client& client, const std::string& user, const std::vector<nlohmann::json>& entries,
+                    const std::function<void(const nlohmann::json& job)>& saved,
+                    const std::function<void(const nlohmann::json& entry, const std::string& why)>& refused);
+
+// The jobs with these ids, in that order. An id that names none is reported on standard error, and makes
+// `status` kBadInput. With `outwait`, it rides out an outage as wait_for does.
+Jobs fetch_jobs(Client& client, const std::vector<std::string>& ids, ExitStatus& status,
+                bool outwait = false);
+
+struct JobList {
+  Jobs jobs;           // The newest that pass the filters, by ascending id.
+  uint64_t total = 0;  // How many pass them.
+};
+
+// `filters` is empty, or pairs as "&user=ada".
+JobList list_jobs(Client& client, const std::string& filters, uint64_t limit);
+
+// Replaces each job with its result, and shows progress meanwhile. Calls `finished` for each in their order,
+// as soon as it and all before it have finished.
+void wait_for(Client& client, Jobs& jobs, const std::function<void(const nlohmann::json&)>& finished);
+
+// One job in full, or several as a table with the main findings under each.
+ExitStatus show_jobs(Client& client, const Jobs& jobs, const ShowOptions& options);
+
+// wait_for, then show_jobs.
+ExitStatus wait_and_show(Client& client, Jobs jobs, const ShowOptions& options);
+
+}  // namespace ringcheck::cli

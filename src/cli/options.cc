@@ -1,0 +1,67 @@
+#include "cli/options.h"
+
+#include <fmt/core.h>
+
+#include <charconv>
+#include <cmath>
+
+#include "report/words.h"
+
+namespace ringcheck::cli {
+
+void add_client_options(CLI::App& app, ClientOptions& options) {
+  app.add_option("--cluster", options.cluster, "The cluster's cluster.json")
+      ->envname("RINGCHECK_CLUSTER")
+      ->type_name("PATH");
+  app.add_option("--patience", options.patience_s, "How long to go on trying while no coordinator serves")
+      ->check(CLI::Range(0.001, 1e7).description(""))
+      ->type_name("SECONDS");
+}
+
+void add_define_option(CLI::App& app, std::vector<std::string>& defines, bool sweeps) {
+  app.add_option("-D,--define", defines,
+                 sweeps ? "Set a parameter; NAME=1,2,3 makes a job for each value" : "Set a parameter")
+      ->allow_extra_args(false)
+      ->type_name("NAME=VALUE");
+}
+
+CLI::Option* add_count_option(CLI::App& app, const std::string& name, uint64_t& count, uint64_t most,
+                              const std::string& help) {
+  const auto parse = [name, most, &count](const std::string& given) {
+    std::string text = given;
+    std::erase_if(text, [](char c) { return c == ',' || c == '_'; });
+    long double value = 0;  // Holds every 64-bit number exactly.
+    const auto [stop, error] = std::from_chars(text.data(), text.data() + text.size(), value);
+    const bool parsed = error == std::errc() && stop == text.data() + text.size();
+    if (!parsed || value != std::floor(value) || value < 1 || value > static_cast<long double>(most)) {
+      throw CLI::ValidationError(
+          name, fmt::format("`{}` is not a whole number from 1 to {}", given, with_commas(most)));
+    }
+    count = static_cast<uint64_t>(value);
+  };
+  return app.add_option_function<std::string>(name, parse, help)->type_name("N");
+}
+
+void add_result_options(CLI::App& app, ShowOptions& options) {
+  app.add_flag("--json", options.json, "Print one JSON object a line, and nothing else");
+  app.add_flag("--require-covers", options.require_covers,
+               "Exit with 3 if a safe variant never reaches one of its covers");
+}
+
+void add_trace_options(CLI::App& app, ShowOptions& options) {
+  app.add_option("--trace-out", options.trace_out, "Save the trace, for `ringcheck replay`")
+      ->type_name("FILE");
+  app.add_option("--html", options.html, "Draw the trace on a self-contained page")->type_name("FILE");
+  app.add_flag("--full", options.full, "Show every event of a long trace");
+}
+
+CLI::Option* add_jobs_argument(CLI::App& app, std::vector<std::string>& ids) {
+  const auto is_id = [](const std::string& id) {
+    const bool digits =
+        !id.empty() && id.size() < 20 && id.find_first_not_of("0123456789") == std::string::npos;
+    return digits ? std::string() : fmt::format("`{}` is not the id of a job", id);
+  };
+  return app.add_option("JOB", ids, "The ids that `ringcheck submit` printed")->check(is_id)->type_name("");
+}
+
+}  // namespace ringcheck::cli

@@ -1,0 +1,133 @@
+// `ringcheck replay`: runs a saved trace on the reference checker, or tries it on a changed variant.
+#include <fmt/core.h>
+
+#include <array>
+#include <nlohmann/json.hpp>
+
+#include "cli/options.h"
+#include "cli/terminal.h"
+#include "cli/variants.h"
+#include "language/frontend.h"
+#include "reference/transplant.h"
+#include "report/result.h"
+#include "report/trace_text.h"
+
+namespace ringcheck::cli {
+namespace {
+
+constexpr size_t kEventsBeforeBlock = 6;
+
+struct ReplayOptions {
+  std::string trace;
+  std::string on;
+  std::vector<std::string> defines;
+  ShowOptions show;
+};
+
+// The changed variant takes the trace's -D options for the parameters that it still has, and then the user's.
+Program changed_program(const Trace& trace, const ReplayOptions& options) {
+  Defines defines = parse_defines(options.defines);
+  if (options.on.empty()) {
+    defines.insert(trace.variant.defines.begin(), trace.variant.defines.end());
+    return build_program({trace.variant.files, defines});
+  }
+  for (const auto& [name, value] : load_program(options.on, defines).params) {
+    if (const auto old = trace.variant.defines.find(name); old != trace.variant.defines.end())
+      defines.insert(*old);
+  }
+  return load_program(options.on, defines);
+}
+
+std::string transplant_text(const Program& program, const Narration& old, const Program& other,
+                            const Transplant& tried) {
+  const TextStyle style = output_style();
+  const std::string name = other.variant.files[0].name;
+  std::string out;
+  if (tried.result == Transplant::kViolates) {
+    out = style.paragraph("", fmt::format("The old execution still ends in a violation on {}.", name),
+                          TextStyle::kRed);
+  } else if (tried.result == Transplant::kHarmless) {
+    out =
+        style.paragraph("", fmt::format("The old execution is still possible on {}, and does no harm.", name),
+                        TextStyle::kGreen);
+  } else {
+    out =
+        style.paragraph("",
+                        fmt::format("The old execution stops being possible on {} at event {} of {}.", name,
+                                    std::min<size_t>(tried.event + 1, old.events.size()), old.events.size()),
+                        TextStyle::kGreen);
+  }
+  out += style.paragraph("  ", tried.explanation);
+  if (tried.where.line != 0) {
+    out += style.paragraph("  ", fmt::format("{}: {}", file_and_line(other.variant, tried.where),
+                                             source_line(other.variant, tried.where)));
+  }
+  if (tried.result == Transplant::kViolates) return out + '\n';
+  if (tried.result == Transplant::kBlocked && tried.event < old.events.size()) {
+    out += "\nThe old trace, up to the event that cannot happen:\n";
+    out += events_excerpt(program, old, tried.event - std::min<size_t>(tried.event, kEventsBeforeBlock),
+                          tried.event + 1, style);
+  }
+  return out + "\nThat rules out this one execution. `ringcheck check` tries all the others.\n";
+}
+
+ExitStatus replay_changed(const Program& program, const Trace& trace, const ReplayOptions& options) {
+  constexpr std::array<const char*, 3> kOutcomes = {"blocked", "harmless", "violates"};
+  const Program other = changed_program(trace, options);
+  const Transplant tried = transplant(program, trace, other);
+  const Narration old = narrate(program, trace);
+  const std::string new_trace = tried.trace ? write_trace(*tried.trace) : "";
+  if (options.show.json) {
+    using nlohmann::json;
+    print_output(
+        json_line(
+            {{"file", other.variant.files[0].name},
+             {"params", params_json(other)},
+             {"outcome", kOutcomes.at(tried.result)},
+             {"event", tried.event < old.events.size() ? json(tried.event + 1) : json()},
+             {"events", old.events.size()},
+             {"where", tried.where.line == 0 ? json() : json(file_and_line(other.variant, tried.where))},
+             {"explanation", tried.explanation},
+             {"violation",
+              tried.trace ? json::parse(make_result(other, *tried.trace).json).at("violation") : json()}}) +
+        '\n');
+  }
+  if (!options.show.output_is_taken()) print_output(transplant_text(program, old, other, tried));
+  if (tried.trace && !options.show.json) {
+    show_trace(new_trace, options.show);
+  } else {
+    save_trace(new_trace, options.show);
+  }
+  return tried.result == Transplant::kViolates ? ExitStatus::kViolation : ExitStatus::kOk;
+}
+
+ExitStatus run_replay(const ReplayOptions& options) {
+  check_outputs(options.show);
+  const std::string text = read_input_file(options.trace, kMaxTraceBytes);
+  try {
+    if (options.on.empty() && options.defines.empty()) {
+      show_trace(text, options.show);
+      return ExitStatus::kViolation;
+    }
+    const Trace trace = read_trace(text);
+    return replay_changed(build_program(trace.variant), trace, options);
+  } catch (const ReplayError& error) {
+    throw InputError(fmt::format("{}: error: the trace does not replay: {}", options.trace, error.what()));
+  }
+}
+
+Action define_replay(CLI::App& app) {
+  auto options = std::make_shared<ReplayOptions>();
+  app.add_option("TRACE", options->trace, "A file saved by --trace-out")->required()->type_name("");
+  app.add_option("--on", options->on, "Say where the execution stops being possible on this variant")
+      ->type_name("FILE");
+  add_define_option(app, options->defines, false);
+  app.add_flag("--json", options->show.json, "Print one JSON object, and nothing else");
+  add_trace_options(app, options->show);
+  return [options] { return run_replay(*options); };
+}
+
+const Command kReplay("replay", Section::kLocal, "Replay a trace on the reference checker", define_replay);
+
+}  // namespace
+}  // namespace ringcheck::cli

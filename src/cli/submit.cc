@@ -1,0 +1,135 @@
+// `ringcheck submit`: saves one job for each file and each combination of swept values.
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+#include <random>
+
+#include "base/error.h"
+#include "base/printable.h"
+#include "cli/jobs.h"
+#include "cli/options.h"
+#include "cli/terminal.h"
+#include "cli/variants.h"
+#include "language/frontend.h"
+#include "report/result.h"
+#include "report/verdict_text.h"
+
+namespace ringcheck::cli {
+namespace {
+
+using nlohmann::json;
+
+struct SubmitOptions {
+  ClientOptions client;
+  std::vector<std::string> files;
+  std::vector<std::string> defines;
+  std::string user;
+  std::string key;
+  uint64_t max_states = 0;  // These three are 0 if not given.
+  uint64_t max_depth = 0;
+  uint64_t workers = 0;
+  bool no_reuse = false;
+  bool wait = false;
+  ShowOptions show;
+};
+
+std::string random_key() {
+  std::random_device random;
+  return fmt::format("{:08x}{:08x}{:08x}", random(), random(), random());
+}
+
+// A job's key holds its place among the variants, counting those that do not compile, so the same command
+// gives the same jobs even after such a file is mended.
+std::vector<json> submission_entries(const SubmitOptions& options, const std::string& key,
+                                     ExitStatus& status) {
+  const std::vector<Defines> sweep = expand_sweep(parse_sweep(options.defines));
+  if (sweep.size() * options.files.size() > kMaxSweptVariants) {
+    throw InputError(fmt::format("error: that makes more than {}", counted(kMaxSweptVariants, "job")));
+  }
+  std::vector<json> entries;
+  size_t place = 0;
+  for (const std::string& file : options.files) {
+    std::string last_error;
+    for (const Defines& defines : sweep) {
+      json entry = {{"file", file},
+                    {"key", ++place == 1 ? key : fmt::format("{}#{}", key, place)},
+                    {"reuse", !options.no_reuse}};
+      if (options.max_states > 0) entry["max_states"] = options.max_states;
+      if (options.max_depth > 0) entry["max_depth"] = options.max_depth;
+      if (options.workers > 0) entry["workers"] = options.workers;
+      try {
+        entry["variant"] = load_program(file, defines).variant;
+        entries.push_back(std::move(entry));
+      } catch (const InputError& error) {
+        status = ExitStatus::kBadInput;
+        if (std::exchange(last_error, error.what()) != error.what()) print_note(error.what());
+        print_note(fmt::format("Not submitted: {}", variant_label({{"file", file}, {"params", defines}})));
+      }
+    }
+  }
+  return entries;
+}
+
+void announce(const json& job, const SubmitOptions& options) {
+  const std::string id = job.at("job");
+  if (options.show.json)
+    return options.wait ? print_note(fmt::format("Submitted job {}.", id))
+                        : print_output(json_line(job) + '\n');
+  print_output(printable(output_is_terminal() ? fmt::format("{}  {}", id, variant_label(job)) : id) + '\n');
+}
+
+ExitStatus run_submit(const SubmitOptions& options) {
+  ExitStatus status = ExitStatus::kOk;
+  const std::string key = options.key.empty() ? random_key() : options.key;
+  const std::vector<json> entries = submission_entries(options, key, status);
+  if (entries.empty()) return status;
+  Client client(options.client);
+  Jobs jobs;
+  const auto saved = [&](const json& job) { announce(jobs.emplace_back(job), options); };
+  const auto refused = [&](const json& entry, const std::string& why) {
+    status = ExitStatus::kBadInput;
+    print_note(fmt::format(
+        "{}\nNot submitted: {}", why,
+        variant_label({{"file", entry.at("file")}, {"params", entry.at("variant").at("defines")}})));
+  };
+  try {
+    submit_entries(client, options.user, entries, saved, refused);
+  } catch (const ApiError& error) {
+    std::string fate =
+        jobs.empty() ? "Nothing was saved."
+                     : fmt::format("Only the first {} saved.",
+                                   jobs.size() == 1 ? "job was" : counted(jobs.size(), "job") + " were");
+    if (error.fate_unknown) fate = "The fate of this submission is unknown: it may yet be saved.";
+    if (error.fate_unknown || !jobs.empty())
+      fate +=
+          fmt::format("\nRun the same command with --key {} to retry it without making any job twice.", key);
+    throw CommandError(worse(status, error.status), fmt::format("{}\n{}", error.what(), fate));
+  }
+  return options.wait ? worse(status, wait_and_show(client, jobs, options.show)) : status;
+}
+
+Action define_submit(CLI::App& app) {
+  auto options = std::make_shared<SubmitOptions>();
+  app.add_option("FILE", options->files, "The variants")->required()->type_name("");
+  add_define_option(app, options->defines, true);
+  app.add_option("--user", options->user, "Whose jobs these are (default: the token's user, or $USER)")
+      ->type_name("NAME");
+  add_count_option(app, "--max-states", options->max_states, UINT64_MAX,
+                   "End as incomplete past this many states (default: 1.2e10)");
+  add_count_option(app, "--max-depth", options->max_depth, UINT32_MAX,
+                   "End as incomplete past this depth (default: 100,000)");
+  add_count_option(app, "--workers", options->workers, UINT32_MAX, "Fix the size of each job's group");
+  app.add_option("--key", options->key, "The same key gives the same jobs, however often it is sent")
+      ->type_name("KEY");
+  app.add_flag("--no-reuse", options->no_reuse, "Search even if an identical job has a result");
+  app.add_flag("--wait", options->wait, "Wait for the verdicts, and exit with their status");
+  add_result_options(app, options->show);
+  add_client_options(app, options->client);
+  return [options] { return run_submit(*options); };
+}
+
+const Command kSubmit("submit", Section::kCluster, "Save a job for each variant, and print its id",
+                      define_submit);
+
+}  // namespace
+}  // namespace ringcheck::cli

@@ -1,0 +1,76 @@
+#include "cli/variants.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/error.h"
+#include "language/frontend.h"
+#include "report/words.h"
+
+namespace ringcheck::cli {
+
+Sweep parse_sweep(const std::vector<std::string>& options) {
+  Sweep sweep;
+  for (const std::string& option : options) {
+    const size_t equals = option.find('=');
+    if (equals == 0 || equals == std::string::npos || equals + 1 == option.size()) {
+      throw InputError(fmt::format("-D {}: error: expected NAME=VALUE", option));
+    }
+    const std::string name = option.substr(0, equals);
+    if (std::ranges::count(sweep | std::views::keys, name) > 0) {
+      throw InputError(fmt::format("-D {}: error: {} is set twice", option, name));
+    }
+    std::vector<std::string> values;
+    for (const auto value : std::string_view(option).substr(equals + 1) | std::views::split(',')) {
+      if (value.empty()) throw InputError(fmt::format("-D {}: error: one of the values is empty", option));
+      values.emplace_back(value.begin(), value.end());
+    }
+    sweep.emplace_back(name, values);
+  }
+  return sweep;
+}
+
+std::vector<Defines> expand_sweep(const Sweep& sweep) {
+  std::vector<Defines> all(1);
+  for (const auto& [name, values] : sweep) {
+    if (all.size() * values.size() > kMaxSweptVariants) {
+      throw InputError(
+          fmt::format("error: the sweep makes more than {}", counted(kMaxSweptVariants, "variant")));
+    }
+    std::vector<Defines> longer;
+    for (const Defines& defines : all) {
+      for (const std::string& value : values) longer.emplace_back(defines)[name] = value;
+    }
+    all = std::move(longer);
+  }
+  return all;
+}
+
+Defines parse_defines(const std::vector<std::string>& options) {
+  Defines defines;
+  for (const auto& [name, values] : parse_sweep(options)) {
+    if (values.size() > 1) {
+      throw InputError(fmt::format("-D {}: error: give one value; only `ringcheck submit` sweeps", name));
+    }
+    defines[name] = values[0];
+  }
+  return defines;
+}
+
+Program load_program(const std::filesystem::path& path, const Defines& defines) {
+  try {
+    return build_program(load_variant(path, defines));
+  } catch (const InputError& error) {
+    // A variant names its files from the main file's folder, but an editor needs the path from here.
+    const std::string message = error.what();
+    const size_t colon = message.find(':');
+    const bool located =
+        colon != std::string::npos && std::isdigit(static_cast<unsigned char>(message[colon + 1])) != 0;
+    if (!located) throw;
+    throw InputError((path.parent_path() / message.substr(0, colon)).string() + message.substr(colon));
+  }
+}
+
+}  // namespace ringcheck::cli

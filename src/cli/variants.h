@@ -1,0 +1,31 @@
+// From the command line's files and -D options to variants. Errors are InputError, and name a file by the
+// path that the user gave.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "language/program.h"
+
+namespace ringcheck::cli {
+
+inline constexpr size_t kMaxSweptVariants = 10'000;
+
+using Defines = std::map<std::string, std::string>;
+using Sweep = std::vector<std::pair<std::string, std::vector<std::string>>>;  // Each name, and its values.
+
+// Each of `options` is NAME=VALUE or NAME=VALUE,VALUE,...
+Sweep parse_sweep(const std::vector<std::string>& options);
+
+// Every combination, with the last name changing fastest.
+std::vector<Defines> expand_sweep(const Sweep& sweep);
+
+// As parse_sweep, but each name may have only one value.
+Defines parse_defines(const std::vector<std::string>& options);
+
+// Reads, checks and lowers a variant.
+Program load_program(const std::filesystem::path& path, const Defines& defines);
+
+}  // namespace ringcheck::cli
