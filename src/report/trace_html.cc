@@ -54,6 +54,7 @@ json page_request(const Program& program, const RequestStory& request) {
           {"failed", index_or_null(request.failed)},
           {"repeats", index_or_null(request.repeats)},
           {"lostWithAdapter", request.lost_with_adapter},
+          {"fromHost", program.host_of(request.end)},
           {"toHost", program.host_of(peer_of(request.end))},
           {"path", program.paths[program.queue_pair_of(request.end).path]}};
 }

@@ -1,0 +1,172 @@
+// The sequence diagram. Only the rows near the window are drawn, so a long trace stays quick.
+/* global html, svg, byId, findWires */
+
+const kRowPx = 26;
+const kGutterPx = 44;
+const kLeastLanePx = 78;
+const kCharacterPx = 6.6;
+const kMarginRows = 150;
+
+export function isTrouble(event) {
+  return event.fault || event.late || event.failed.length > 0 || event.lost.length > 0;
+}
+
+function styleOf(trace, event) {
+  if (event.late) return "late";
+  if (isTrouble(event)) return "fault";
+  if (event.minor) return "minor";
+  if (event.delivers) return "delivery";
+  if (event.kind === "acknowledge") return "acknowledgement";
+  if (trace.lanes[event.to]?.kind === "memory") return "visible";
+  return event.kind === "thread" ? "step" : "packet";
+}
+
+function arrow(x1, y1, x2, y2) {
+  const degrees = Math.atan2(y2 - y1, x2 - x1) * 180 / Math.PI;
+  const transform = `translate(${x2} ${y2}) rotate(${degrees})`;
+  return [svg("path", {class: "shaft", d: `M${x1} ${y1}L${x2} ${y2}`}),
+          svg("path", {class: "tip", d: "M0 0l-9 -4v8z", transform})];
+}
+
+export class Diagram {
+  constructor(trace, onPick) {
+    this.trace = trace;
+    this.wires = findWires(trace);
+    this.node = byId("diagram");
+    this.scroller = byId("scroller");
+    this.cursor = svg("rect", {class: "cursor", x: 0, width: "100%", height: kRowPx, y: -kRowPx});
+    this.scroller.addEventListener("scroll", () => this.draw());
+    this.node.addEventListener("click", (click) => {
+      const row = this.rows[Math.floor((click.clientY - this.node.getBoundingClientRect().top) / kRowPx)];
+      if (row?.event != null) onPick(row.event);
+    });
+  }
+
+  // A row holds an event, or a remark that spans the diagram.
+  layOut(isShown) {
+    const {events, lanes, kind, message} = this.trace;
+    const unheard = new Set(this.wires.filter((w) => w.from.event === w.to.event).map((w) => w.to.event));
+    this.rows = [];
+    this.rowOf = events.map((event, index) => {
+      if (event.continuation && !events[index - 1]?.continuation) {
+        this.rows.push({style: "divider", remark: "No progress is possible from here. On to the hang:"});
+      }
+      if (unheard.has(index)) this.rows.push({});  // Room for the lost acknowledgement.
+      if (isShown(event)) this.rows.push({event: index});
+      return this.rows.length - 1;
+    });
+    this.rows.push({style: "verdict", remark: `${kind}: ${message}`}, {});
+    this.lanePx = Math.max(kLeastLanePx, Math.floor((this.scroller.clientWidth - kGutterPx) / lanes.length));
+    this.widthPx = kGutterPx + this.lanePx * lanes.length;
+    this.node.setAttribute("width", this.widthPx);
+    this.node.setAttribute("height", this.rows.length * kRowPx);
+    this.drawHeadings();
+    this.drawn = null;
+    this.draw();
+  }
+
+  // `index` is -1 before the first event.
+  moveTo(index) {
+    const top = (this.rowOf[index] ?? -1) * kRowPx;
+    this.cursor.setAttribute("y", top);
+    const room = this.scroller.clientHeight - byId("lanes").offsetHeight;
+    if (top < this.scroller.scrollTop + kRowPx || top > this.scroller.scrollTop + room - 3 * kRowPx) {
+      this.scroller.scrollTop = top - room / 2;
+    }
+    this.draw();
+  }
+
+  x(lane) {
+    return kGutterPx + (this.trace.lanes[lane].column + 0.5) * this.lanePx;
+  }
+
+  y(row) {
+    return (row + 0.72) * kRowPx;
+  }
+
+  hostSpans() {
+    return this.trace.hosts.flatMap((name, host) => {
+      const columns = this.trace.lanes.filter((lane) => lane.host === host).map((lane) => lane.column);
+      const left = kGutterPx + Math.min(...columns) * this.lanePx;
+      return columns.length === 0 ? [] : [{name, left: left + 4, width: columns.length * this.lanePx - 8}];
+    });
+  }
+
+  drawHeadings() {
+    const box = (style, left, width, text, title) =>
+      html("div", {class: style, style: `left:${left}px;width:${width}px`, title}, text);
+    const width = Math.min(this.lanePx - 6, 130);
+    byId("lanes").style.width = `${this.widthPx}px`;
+    byId("lanes").replaceChildren(
+      ...this.hostSpans().map((span) => box("host", span.left, span.width, span.name, span.name)),
+      ...this.trace.lanes.map((lane, index) => {
+        const short = {process: lane.name, memory: "memory", adapter: `adapter ${lane.path}`}[lane.kind];
+        return box(`lane ${lane.kind}`, this.x(index) - width / 2, width, short, lane.name);
+      }));
+  }
+
+  // Starts at `left` if the text fits, and otherwise moves left or is cut short.
+  label(text, left, y) {
+    const room = Math.floor((this.widthPx - kGutterPx - 12) / kCharacterPx);
+    const shown = text.length > room ? `${text.slice(0, room - 1)}…` : text;
+    const fits = left + shown.length * kCharacterPx < this.widthPx;
+    const place = fits ? {x: left} : {x: this.widthPx - 6, "text-anchor": "end"};
+    return svg("text", {class: "label", y, ...place}, shown);
+  }
+
+  drawEvent(index, row) {
+    const event = this.trace.events[index];
+    const y = this.y(row);
+    const onWire = event.kind === "transmit" || event.kind === "accept";
+    const from = this.x(event.kind === "accept" ? event.to ?? event.lane : event.lane);
+    const to = onWire ? from : this.x(event.to ?? event.lane);
+    return svg("g", {class: `event ${styleOf(this.trace, event)}`},
+      svg("title", {}, `${this.trace.lanes[event.lane].name} ${event.text}`),
+      isTrouble(event) && !event.late
+        ? svg("rect", {class: "fault-band", x: 0, y: row * kRowPx, width: "100%", height: kRowPx}) : null,
+      svg("text", {class: "number", x: kGutterPx - 6, y: y - 5}, String(index + 1)),
+      from === to ? null : arrow(from, y, to, y),
+      svg("circle", {cx: from, cy: y, r: 3.5}),
+      this.label(event.text, Math.min(from, to) + 7, y - 10));
+  }
+
+  drawWire(wire) {
+    const sameRow = wire.from.event === wire.to.event && wire.style.includes("acknowledgement");
+    const [x1, y1] = [this.x(wire.from.lane), this.y(this.rowOf[wire.from.event] - (sameRow ? 1.4 : 0))];
+    const y2 = this.y(this.rowOf[wire.to.event] - (sameRow ? 1 : 0));
+    const group = {class: `wire ${wire.style}`};
+    if (wire.arrives) return svg("g", group, arrow(x1, y1, this.x(wire.to.lane), y2));
+    const x2 = x1 + (this.x(wire.to.lane) - x1) * 0.7;
+    return svg("g", group,
+      svg("path", {class: "shaft", d: `M${x1} ${y1}L${x2} ${y2}`}),
+      wire.style === "flying" ? svg("circle", {cx: x2, cy: y2, r: 2})
+        : svg("path", {class: "cross", d: `M${x2 - 5} ${y2 - 5}l10 10m0 -10l-10 10`}),
+      sameRow ? this.label(wire.label, Math.max(x1, x2) + 9, y2 - 8) : svg("title", {}, wire.label));
+  }
+
+  drawRemark({style, remark}, row) {
+    return svg("g", {class: style},
+      svg("path", {class: "shaft", d: `M0 ${row * kRowPx + 4}H${this.widthPx}`}),
+      this.label(remark, kGutterPx, row * kRowPx + 16));
+  }
+
+  draw() {
+    const top = Math.floor(this.scroller.scrollTop / kRowPx);
+    const bottom = top + Math.ceil(this.scroller.clientHeight / kRowPx);
+    if (this.drawn && top >= this.drawn.first && bottom <= this.drawn.end) return;
+    const [first, end] = [Math.max(0, top - kMarginRows), bottom + kMarginRows];
+    this.drawn = {first, end};
+    const isNear = (wire) => this.rowOf[wire.from.event] <= end && this.rowOf[wire.to.event] >= first;
+    this.node.replaceChildren(
+      ...this.hostSpans().map(({left, width}) =>
+        svg("rect", {class: "host-band", x: left, width, y: 0, height: "100%"})),
+      this.cursor,
+      ...this.trace.lanes.map((_, lane) =>
+        svg("line", {class: "lifeline", x1: this.x(lane), x2: this.x(lane), y1: 0, y2: "100%"})),
+      ...this.wires.filter(isNear).map((wire) => this.drawWire(wire)),
+      ...this.rows.slice(first, end).flatMap((row, offset) => {
+        if (row.remark) return this.drawRemark(row, first + offset);
+        return row.event == null ? [] : this.drawEvent(row.event, first + offset);
+      }));
+  }
+}

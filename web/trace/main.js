@@ -1,0 +1,76 @@
+// Reads the trace, and ties the controls to the diagram and the panel.
+/* global html, byId, Diagram, isTrouble, showPanel */
+
+const kMostEventsWithPolling = 120;
+
+// The first host's lanes run from its processes to its adapters and the others' the other way, so that the
+// adapters face each other.
+function orderLanes(lanes) {
+  const rank = (lane) => ["process", "memory", "adapter"].indexOf(lane.kind) * (lane.host === 0 ? 1 : -1);
+  [...lanes].sort((a, b) => a.host - b.host || rank(a) - rank(b)).forEach((lane, column) => {
+    lane.column = column;
+  });
+}
+
+const trace = JSON.parse(byId("data").textContent);
+trace.everChanged = new Set(trace.events.flatMap((event) => event.updates.map(([cell]) => cell)));
+orderLanes(trace.lanes);
+
+const last = trace.events.length - 1;
+const diagram = new Diagram(trace, goTo);
+let current = -1;
+
+function isShown(event) {
+  return !event.minor || byId("polling").checked || event === trace.events[last];
+}
+
+function goTo(index) {
+  current = Math.max(-1, Math.min(last, index));
+  byId("slider").value = current + 1;
+  byId("position").textContent = `event ${current + 1} of ${last + 1}`;
+  byId("first").disabled = byId("back").disabled = current === -1;
+  byId("last").disabled = byId("next").disabled = current === last;
+  diagram.moveTo(current);
+  showPanel(trace, current);
+}
+
+function step(direction) {
+  let index = current + direction;
+  while (trace.events[index] && !isShown(trace.events[index])) index += direction;
+  goTo(index);
+}
+
+function nextFault() {
+  const later = trace.events.findIndex((event, index) => index > current && isTrouble(event));
+  const index = later >= 0 ? later : trace.events.findIndex(isTrouble);
+  if (index >= 0) goTo(index);
+}
+
+function layOut() {
+  diagram.layOut(isShown);
+  goTo(current);
+}
+
+const actions = {first: () => goTo(-1), back: () => step(-1), next: () => step(1), fault: nextFault,
+                 last: () => goTo(last)};
+const keys = {Home: "first", ArrowLeft: "back", ArrowUp: "back", ArrowRight: "next", ArrowDown: "next",
+              f: "fault", End: "last"};
+for (const [id, action] of Object.entries(actions)) byId(id).addEventListener("click", action);
+document.addEventListener("keydown", (press) => {
+  if (!keys[press.key] || press.ctrlKey || press.metaKey || press.altKey) return;
+  press.preventDefault();
+  actions[keys[press.key]]();
+});
+byId("slider").addEventListener("input", () => goTo(Number(byId("slider").value) - 1));
+byId("polling").addEventListener("change", layOut);
+window.addEventListener("resize", layOut);
+
+document.title = `${trace.kind}: ${trace.title}`;
+byId("kind").textContent = `${trace.kind} at depth ${trace.depth}`;
+byId("title").textContent = trace.title;
+byId("summary").append(...trace.summary.map((sentence, index) =>
+  html(index === trace.summary.length - 1 ? "b" : "span", {}, `${sentence} `)));
+byId("slider").max = last + 1;
+byId("fault").disabled = !trace.events.some(isTrouble);
+byId("polling").checked = trace.events.length <= kMostEventsWithPolling;
+layOut();

@@ -1,0 +1,51 @@
+// Pairs each packet's departure with its end: its arrival, its loss, or neither before the trace is over.
+// A wire is {style, label, from: {event, lane}, to: {event, lane}, arrives}. One that does not arrive stops
+// short of its lane.
+
+function adapterAt(trace, host, path) {
+  const found = trace.lanes.findIndex((lane) => lane.host === host && lane.path === path);
+  return found >= 0 ? found : trace.lanes.findIndex((lane) => lane.host === host && lane.kind === "memory");
+}
+
+export function findWires(trace) {
+  const wires = [];
+  const flying = new Map();  // By request: its packets in flight, oldest first.
+  const lanesOf = (number) => {
+    const request = trace.requests[number - 1];
+    return [request.fromHost, request.toHost].map((host) => adapterAt(trace, host, request.path));
+  };
+  const land = (number, departure, event, style, label) => {
+    const [near, far] = lanesOf(number);
+    const arrives = style === "packet" || style === "late";
+    wires.push({style, label, arrives, from: {event: departure, lane: near}, to: {event, lane: far}});
+  };
+  const drop = (number, event, style, label) => {
+    for (const departure of flying.get(number) ?? []) land(number, departure, event, style, label);
+    flying.delete(number);
+  };
+  const loseAcknowledgement = (number, event) => {
+    const [near, far] = lanesOf(number);
+    wires.push({style: "lost acknowledgement", label: `acknowledgement of #${number} lost`, arrives: false,
+                from: {event, lane: far}, to: {event, lane: near}});
+  };
+
+  trace.events.forEach((event, index) => {
+    const number = event.request;
+    if (event.kind === "transmit") {
+      flying.set(number, [...(flying.get(number) ?? []), index]);
+    } else if (event.kind === "accept" && flying.get(number)?.length) {
+      land(number, flying.get(number).shift(), index, event.late ? "late" : "packet", null);
+    } else if (event.kind === "lose_acknowledgement") {
+      loseAcknowledgement(number, index);
+    }
+    if (event.kind !== "kill_adapter") {
+      for (const lost of event.lost) drop(lost, index, "lost", `#${lost} lost`);
+    }
+    const unheard = event.failed.filter((n) => trace.requests[n - 1].fate === "acknowledgement_lost");
+    if (unheard.length > 0) loseAcknowledgement(unheard.at(-1), index);
+  });
+  for (const number of [...flying.keys()]) {
+    drop(number, trace.events.length - 1, "flying", `#${number} still in flight`);
+  }
+  return wires;
+}
