@@ -28,7 +28,8 @@ json page_event(const Event& event) {
   return {{"kind", name_of(event.step.kind)},
           {"fault", is_fault(event.step.kind)},
           {"delivers", event.step.kind == StepKind::kThread && event.code == Code::kDeliver},
-          {"depth", event.depth},
+          {"reads", event.code == Code::kLoad || event.step.kind == StepKind::kFetch ||
+                        event.step.kind == StepKind::kSample},
           {"continuation", event.continuation},
           {"minor", event.minor},
           {"late", event.late},
@@ -43,7 +44,7 @@ json page_event(const Event& event) {
           {"updates", updates}};
 }
 
-json page_request(const Program& program, const RequestStory& request) {
+json page_request(const RequestStory& request) {
   constexpr std::array<const char*, 7> kFates = {"outstanding", "acknowledged", "acknowledgement_lost",
                                                  "ran_in_part", "never_ran",    "arrived_late",
                                                  "in_flight"};
@@ -53,10 +54,7 @@ json page_request(const Program& program, const RequestStory& request) {
           {"posted", request.posted},
           {"failed", index_or_null(request.failed)},
           {"repeats", index_or_null(request.repeats)},
-          {"lostWithAdapter", request.lost_with_adapter},
-          {"fromHost", program.host_of(request.end)},
-          {"toHost", program.host_of(peer_of(request.end))},
-          {"path", program.paths[program.queue_pair_of(request.end).path]}};
+          {"lostWithAdapter", request.lost_with_adapter}};
 }
 
 json page_data(const Program& program, const Narration& narration) {
@@ -91,8 +89,7 @@ json page_data(const Program& program, const Narration& narration) {
                              {"name", cell.name},
                              {"initial", cell.initial}});
   }
-  for (const RequestStory& request : narration.requests)
-    data["requests"].push_back(page_request(program, request));
+  for (const RequestStory& request : narration.requests) data["requests"].push_back(page_request(request));
   for (const Event& event : narration.events) data["events"].push_back(page_event(event));
   return data;
 }

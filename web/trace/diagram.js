@@ -77,7 +77,7 @@ export class Diagram {
   }
 
   x(lane) {
-    return kGutterPx + (this.trace.lanes[lane].column + 0.5) * this.lanePx;
+    return kGutterPx + (lane + 0.5) * this.lanePx;
   }
 
   y(row) {
@@ -86,7 +86,7 @@ export class Diagram {
 
   hostSpans() {
     return this.trace.hosts.flatMap((name, host) => {
-      const columns = this.trace.lanes.filter((lane) => lane.host === host).map((lane) => lane.column);
+      const columns = this.trace.lanes.flatMap((lane, column) => lane.host === host ? [column] : []);
       const left = kGutterPx + Math.min(...columns) * this.lanePx;
       return columns.length === 0 ? [] : [{name, left: left + 4, width: columns.length * this.lanePx - 8}];
     });
@@ -100,7 +100,7 @@ export class Diagram {
     byId("lanes").replaceChildren(
       ...this.hostSpans().map((span) => box("host", span.left, span.width, span.name, span.name)),
       ...this.trace.lanes.map((lane, index) => {
-        const short = {process: lane.name, memory: "memory", adapter: `adapter ${lane.path}`}[lane.kind];
+        const short = lane.kind === "process" ? lane.name : lane.name.slice(lane.name.indexOf(" ") + 1);
         return box(`lane ${lane.kind}`, this.x(index) - width / 2, width, short, lane.name);
       }));
   }
@@ -117,9 +117,8 @@ export class Diagram {
   drawEvent(index, row) {
     const event = this.trace.events[index];
     const y = this.y(row);
-    const onWire = event.kind === "transmit" || event.kind === "accept";
-    const from = this.x(event.kind === "accept" ? event.to ?? event.lane : event.lane);
-    const to = onWire ? from : this.x(event.to ?? event.lane);
+    const ends = [event.lane, event.kind === "transmit" ? event.lane : event.to ?? event.lane];
+    const [from, to] = (event.reads ? ends.reverse() : ends).map((lane) => this.x(lane));
     return svg("g", {class: `event ${styleOf(this.trace, event)}`},
       svg("title", {}, `${this.trace.lanes[event.lane].name} ${event.text}`),
       isTrouble(event) && !event.late

@@ -3,18 +3,8 @@
 
 const kMostEventsWithPolling = 120;
 
-// The first host's lanes run from its processes to its adapters and the others' the other way, so that the
-// adapters face each other.
-function orderLanes(lanes) {
-  const rank = (lane) => ["process", "memory", "adapter"].indexOf(lane.kind) * (lane.host === 0 ? 1 : -1);
-  [...lanes].sort((a, b) => a.host - b.host || rank(a) - rank(b)).forEach((lane, column) => {
-    lane.column = column;
-  });
-}
-
 const trace = JSON.parse(byId("data").textContent);
 trace.everChanged = new Set(trace.events.flatMap((event) => event.updates.map(([cell]) => cell)));
-orderLanes(trace.lanes);
 
 const last = trace.events.length - 1;
 const diagram = new Diagram(trace, goTo);

@@ -2,20 +2,12 @@
 // A wire is {style, label, from: {event, lane}, to: {event, lane}, arrives}. One that does not arrive stops
 // short of its lane.
 
-function adapterAt(trace, host, path) {
-  const found = trace.lanes.findIndex((lane) => lane.host === host && lane.path === path);
-  return found >= 0 ? found : trace.lanes.findIndex((lane) => lane.host === host && lane.kind === "memory");
-}
-
 export function findWires(trace) {
   const wires = [];
   const flying = new Map();  // By request: its packets in flight, oldest first.
-  const lanesOf = (number) => {
-    const request = trace.requests[number - 1];
-    return [request.fromHost, request.toHost].map((host) => adapterAt(trace, host, request.path));
-  };
+  const routes = new Map();  // By request: the lanes of its requester's adapter and its responder's.
   const land = (number, departure, event, style, label) => {
-    const [near, far] = lanesOf(number);
+    const [near, far] = routes.get(number);
     const arrives = style === "packet" || style === "late";
     wires.push({style, label, arrives, from: {event: departure, lane: near}, to: {event, lane: far}});
   };
@@ -24,7 +16,7 @@ export function findWires(trace) {
     flying.delete(number);
   };
   const loseAcknowledgement = (number, event) => {
-    const [near, far] = lanesOf(number);
+    const [near, far] = routes.get(number);
     wires.push({style: "lost acknowledgement", label: `acknowledgement of #${number} lost`, arrives: false,
                 from: {event, lane: far}, to: {event, lane: near}});
   };
@@ -32,6 +24,7 @@ export function findWires(trace) {
   trace.events.forEach((event, index) => {
     const number = event.request;
     if (event.kind === "transmit") {
+      routes.set(number, [event.lane, event.to]);
       flying.set(number, [...(flying.get(number) ?? []), index]);
     } else if (event.kind === "accept" && flying.get(number)?.length) {
       land(number, flying.get(number).shift(), index, event.late ? "late" : "packet", null);
