@@ -1,5 +1,5 @@
 // A coordinator's port for workers and, while that coordinator holds the token, the scheduler behind it.
-// Workers try each coordinator in turn, and one that is not scheduling turns them away.
+// Workers keep a link to every coordinator, and obey the one with the highest token.
 //
 // Not thread-safe: make every call, and run every callback of the store, on the one thread that runs `io`.
 #pragma once

@@ -1,0 +1,126 @@
+// What a worker and the scheduler say to each other, over a link that keeps order until it closes.
+//
+// A worker keeps a link to every coordinator, and each sends it a Beat every second. It answers the highest
+// token with a Hello, and from then on obeys only that link. A Hello tells all, so nothing is resent when a
+// link breaks.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "scheduler/job.h"
+#include "search/assignment.h"
+
+namespace ringcheck::fleet {
+
+using WorkerId = uint64_t;  // Random for each start of a worker process, and never 0.
+using LinkId = uint64_t;    // Never 0.
+
+inline constexpr int64_t kBeatMs = 1000;
+inline constexpr size_t kControlFrameLimitBytes = size_t{64} << 20;
+
+// A hash of a job's variant, its limits and this build. A wiped cluster uses job ids again, so a search or a
+// result belongs to a job only if this matches too.
+std::string identity_of(const JobSpec& job);
+
+// One member of one job, as its worker sees it.
+struct RunReport {
+  JobId job = 0;
+  std::string identity;
+  MemberId member = 0;
+  uint64_t term = 0;        // Of the latest Assign received. These five repeat what it said.
+  uint32_t group_size = 0;  // With those that are leaving.
+  bool leader = false;
+  bool trial = false;
+  uint32_t recoveries = 0;
+  int64_t elapsed_ms = 0;
+  bool compiled = false;  // Until then, `status` is blank.
+  bool outgrown = false;  // A trial that has proved too large to share a worker.
+  MemberStatus status;
+};
+
+struct Report {
+  uint64_t orders_seen = 0;  // Start, Assign, Stop and Forget, since the Hello.
+  std::vector<RunReport> runs;
+  std::vector<JobId> logs;  // Jobs that it does not run, but of which it holds logs or a result.
+};
+
+struct Hello {
+  WorkerId id = 0;
+  std::string name;
+  std::string address;
+  uint64_t memory_bytes = 0;
+  uint64_t disk_bytes = 0;
+  std::vector<JobId> crashed_in;  // The job, if any, whose code ended this worker's previous process.
+  Report report;
+};
+
+// Sent again after each Hello, until a Forget.
+struct Finished {
+  JobId job = 0;
+  std::string identity;
+  JobResult result;
+};
+
+// The process is alive, but its search has been in one step for a while.
+struct Pulse {};
+
+using FromWorker = std::variant<Hello, Report, Finished, Pulse>;
+
+struct Beat {
+  uint32_t token = 0;  // 0 from a coordinator that does not schedule.
+};
+
+// Makes the worker a new member of the job, in place of any that it was. An Assign follows.
+struct Start {
+  std::shared_ptr<const JobSpec> job;
+  MemberId member = 0;
+};
+
+struct Peer {
+  MemberId member = 0;
+  WorkerId worker = 0;
+  std::string address;
+};
+
+struct Group {
+  Assignment assignment;
+  std::vector<Peer> peers;
+  bool trial = false;  // The job is not known to be large. It may share workers, and goes first on them.
+  uint32_t recoveries = 0;
+  int64_t elapsed_ms = 0;  // How long the job has run so far.
+};
+
+struct Assign {
+  JobId job = 0;
+  std::shared_ptr<const Group> group;
+};
+
+// Ends the worker's member. Its logs and any result stay.
+struct Stop {
+  JobId job = 0;
+};
+
+// Ends the member, and deletes the logs and the result.
+struct Forget {
+  JobId job = 0;
+};
+
+// Why the scheduler turns this worker away. It may say Hello again later.
+struct Refusal {
+  std::string reason;
+};
+
+using ToWorker = std::variant<Beat, Start, Assign, Stop, Forget, Refusal>;
+
+// Only programs of one build exchange these bytes. Decoding throws InputError.
+std::vector<uint8_t> encode(const FromWorker& message);
+std::vector<uint8_t> encode(const ToWorker& message);
+FromWorker decode_from_worker(std::span<const uint8_t> bytes);
+ToWorker decode_to_worker(std::span<const uint8_t> bytes);
+
+}  // namespace ringcheck::fleet

@@ -1,0 +1,26 @@
+// Takes dead, silent and cut-off workers out of groups, and keeps each job's retry budget.
+//
+// A partition must never end a job, so the budget counts only what a partition cannot cause: a crash in the
+// job's own code, and a worker whose link closed and that has not come back.
+#pragma once
+
+#include "scheduler/state.h"
+
+namespace ringcheck::fleet {
+
+enum class Loss : uint8_t { kDied, kSilent };
+
+// The worker is no longer present, and its groups go on without it.
+void lose_worker(State& state, WorkerEntry& worker, Loss loss, const std::string& cause);
+// The job's search goes back to a checkpoint, without this member.
+void lose_member(State& state, JobEntry& job, WorkerEntry& worker, const std::string& cause);
+// A process that was taken for dead is alive.
+void refund_loss(State& state, WorkerId worker);
+void charge_crash(State& state, JobEntry& job, const std::string& what);
+
+// Loses the workers whose time is up, and strikes long absent ones off the roster.
+void check_workers(State& state);
+// If members cannot reach each other, takes out as few as will end that.
+void check_suspects(State& state, JobEntry& job);
+
+}  // namespace ringcheck::fleet

@@ -1,0 +1,164 @@
+#include "scheduler/reports.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "scheduler/repair.h"
+
+namespace ringcheck::fleet {
+namespace {
+
+constexpr size_t kLevelSamples = 128;
+
+void sample_level(JobEntry& job, const MemberStatus& status) {
+  std::vector<LevelSample>& levels = job.levels;
+  if (status.closed_levels == 0 || (!levels.empty() && status.closed_levels <= levels.back().depth + 1)) return;
+  if (levels.size() == kLevelSamples) {  // Drop the sample whose neighbours are closest.
+    const auto gap = [&](size_t i) { return levels[i + 1].depth - levels[i - 1].depth; };
+    size_t densest = 1;
+    for (size_t i = 2; i + 1 < levels.size(); ++i) densest = gap(i) < gap(densest) ? i : densest;
+    levels.erase(levels.begin() + static_cast<ptrdiff_t>(densest));
+  }
+  levels.push_back({status.closed_levels - 1, status.width});
+}
+
+void take_progress(State& state, JobEntry& job, const MemberStatus& status) {
+  JobNote& note = job.note;
+  if (status.closed_levels > note.best_levels || status.traced_steps > note.best_traced) {
+    if (note.crashes > 0 || !note.losses.empty()) state.notes_changed.insert(job.id());
+    note.best_levels = std::max(note.best_levels, status.closed_levels);
+    note.best_traced = std::max(note.best_traced, status.traced_steps);
+    note.crashes = 0;
+    note.losses.clear();
+    job.evictions = 0;
+    if (status.term == job.term && !job.changed) state.forget_holders(job);
+  }
+  state.urgent |= status.needed_members > job.progress.needed_members || status.phase != job.progress.phase;
+  job.progress = status;
+  sample_level(job, status);
+  if (status.term != job.term || job.changed) return;
+  for (const MemberId member : status.released) {
+    if (const Seat* seat = job.seat_of(member); seat != nullptr && seat->leaving) {
+      WorkerEntry& worker = *seat->worker;
+      state.unseat(job, worker);
+      state.order(worker, Forget{job.id()});
+      state.remove_holder(job, worker);
+    }
+  }
+}
+
+void take_seated(State& state, JobEntry& job, Seat& seat, const RunReport& run) {
+  if (!seat.run.compiled) seat.compiled_ms = state.now_ms;
+  const bool failed_check = run.status.failed_checks > seat.run.status.failed_checks;
+  state.urgent |= run.outgrown && !seat.run.outgrown;
+  seat.run = run;
+  if (!run.leader || seat.member != job.leader || !run.compiled) return;
+  take_progress(state, job, run.status);
+  if (failed_check) charge_crash(state, job, "Its counts failed to add up");
+}
+
+void take_run(State& state, WorkerEntry& worker, const RunReport& run) {
+  JobEntry* job = state.find(run.job);
+  if (job == nullptr || job->identity != run.identity) {
+    if (job == nullptr || job->seat_of(worker) == nullptr) state.order(worker, Forget{run.job});
+  } else if (Seat* seat = job->seat_of(worker)) {
+    if (seat->member == run.member) take_seated(state, *job, *seat, run);
+  } else if (job->seats.empty() && !job->result) {
+    state.add_holder(*job, worker, run);
+  } else {
+    state.order(worker, Stop{run.job});
+    state.add_holder(*job, worker);
+  }
+}
+
+// Orders may have been lost with the worker's last link.
+void resume_seats(State& state, WorkerEntry& worker, const Report& report) {
+  for (JobEntry* job : worker.jobs()) {
+    const Seat& seat = *job->seat_of(worker);
+    const auto run = std::ranges::find(report.runs, seat.member, &RunReport::member);
+    if (run == report.runs.end() && seat.started) {
+      lose_member(state, *job, worker, "its link broke before it had the job");
+    } else if (run == report.runs.end() || run->term != job->term) {
+      job->changed = true;
+    }
+  }
+}
+
+void arrive(State& state, WorkerEntry& worker) {
+  // With many still away, this is a start or the end of an outage, and more are likely to follow.
+  if (4 * state.present < 3 * state.workers.size() || state.regrouping()) {
+    state.regrouping_until_ms = state.now_ms + state.options.gather_ms;
+  }
+  worker.present = true;
+  ++state.present;
+  state.host.log(fmt::format("worker {} is here, at {}", worker.name, worker.address));
+}
+
+}  // namespace
+
+WorkerEntry* take_hello(State& state, LinkId link, const Hello& hello) {
+  const auto [entry, added] = state.workers.try_emplace(hello.name);
+  WorkerEntry& worker = entry->second;
+  if (worker.present && worker.id != hello.id) {
+    if (worker.link != 0 && worker.address != hello.address) {
+      state.host.send(link, Refusal{fmt::format("the worker at {} has the same name", worker.address)});
+      return nullptr;
+    }
+    lose_worker(state, worker, Loss::kDied, "it restarted");
+  }
+  if (worker.link != 0 && worker.link != link) state.host.close(worker.link);
+  if (added) state.registered_ms = state.now_ms;
+  state.roster_changed |= added || worker.address != hello.address;
+  worker.name = hello.name;
+  worker.address = hello.address;
+  worker.memory_limit_bytes = hello.memory_bytes;
+  worker.disk_limit_bytes = hello.disk_bytes;
+  worker.id = hello.id;
+  worker.link = link;
+  worker.orders_sent = 0;
+  worker.last_stop = 0;
+  if (!worker.present) {
+    arrive(state, worker);
+    refund_loss(state, worker.id);
+  }
+  for (const JobId id : hello.crashed_in) {
+    if (JobEntry* job = state.find(id)) charge_crash(state, *job, "It crashed or hung a worker");
+  }
+  resume_seats(state, worker, hello.report);
+  take_report(state, worker, hello.report);
+  state.urgent = true;
+  return &worker;
+}
+
+void take_report(State& state, WorkerEntry& worker, const Report& report) {
+  worker.heard_ms = state.now_ms;
+  worker.reported_ms = state.now_ms;
+  // It was written before the worker saw an order that changes which members it has.
+  if (report.orders_seen < worker.last_stop) return;
+  worker.memory_bytes = 0;
+  worker.disk_bytes = 0;
+  for (const RunReport& run : report.runs) {
+    worker.memory_bytes += run.status.memory_bytes;
+    worker.disk_bytes += run.status.disk_bytes;
+    take_run(state, worker, run);
+  }
+  for (const JobId id : report.logs) {
+    if (JobEntry* job = state.find(id); job == nullptr) {
+      state.order(worker, Forget{id});
+    } else if (job->seat_of(worker) == nullptr) {
+      state.add_holder(*job, worker);
+    }
+  }
+}
+
+// Any worker's result is good, even one that was taken for lost: it has passed the search's audit.
+void take_result(State& state, WorkerEntry& worker, Finished finished) {
+  JobEntry* job = state.find(finished.job);
+  if (job == nullptr) return state.order(worker, Forget{finished.job});
+  if (job->identity != finished.identity) return;
+  state.end(*job, std::move(finished.result));
+  state.add_holder(*job, worker);
+}
+
+}  // namespace ringcheck::fleet

@@ -1,0 +1,13 @@
+// Brings the scheduler's state into line with what a worker says, and the worker into line with the state.
+#pragma once
+
+#include "scheduler/state.h"
+
+namespace ringcheck::fleet {
+
+// Null if the worker is turned away.
+WorkerEntry* take_hello(State& state, LinkId link, const Hello& hello);
+void take_report(State& state, WorkerEntry& worker, const Report& report);
+void take_result(State& state, WorkerEntry& worker, Finished finished);
+
+}  // namespace ringcheck::fleet

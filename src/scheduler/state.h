@@ -1,0 +1,181 @@
+// All that a scheduler knows, and the few operations that keep its workers and jobs in step. The rules that
+// act on it are in the files beside this one.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "scheduler/scheduler.h"
+
+namespace ringcheck::fleet {
+
+struct JobEntry;
+
+// A registered worker. The entry outlives the worker's processes.
+struct WorkerEntry {
+  std::string name;
+  std::string address;
+  uint64_t memory_limit_bytes = 0;
+  uint64_t disk_limit_bytes = 0;
+  bool draining = false;
+
+  WorkerId id = 0;
+  bool present = false;  // It has said hello, and has not been declared lost since.
+  LinkId link = 0;       // 0 once closed, which a present worker has a moment to mend.
+  int64_t heard_ms = 0;
+  int64_t reported_ms = 0;  // Older than heard_ms while its search is stuck in one step.
+  int64_t closed_ms = 0;
+  int64_t slow_until_ms = 0;
+  uint64_t orders_sent = 0;
+  uint64_t last_stop = 0;  // The number of the latest order that started or ended a member.
+
+  JobEntry* resident = nullptr;  // The one large job that it serves.
+  std::vector<JobEntry*> trials;
+  std::set<JobId> holds;  // The jobs that list it among their holders.
+  uint64_t memory_bytes = 0;
+  uint64_t disk_bytes = 0;
+
+  // Its trials and its resident.
+  std::vector<JobEntry*> jobs() const;
+};
+
+// A worker's place in a group. A worker that leaves a group and comes back is a new member.
+struct Seat {
+  WorkerEntry* worker = nullptr;
+  MemberId member = 0;
+  bool started = false;  // It has been sent the job.
+  bool leaving = false;
+  int64_t compiled_ms = 0;  // When its member was first seen to run.
+  RunReport run;            // The latest.
+};
+
+// A worker outside the group that has logs of the job, and perhaps a member that still searches.
+struct Holder {
+  WorkerEntry* worker = nullptr;
+  std::optional<RunReport> run;
+};
+
+// What is saved about a job for the next scheduler.
+struct JobNote {
+  bool large = false;  // It has outgrown its trial.
+  uint32_t group_size = 0;
+  uint32_t peak_need = 1;    // The most workers that it has needed.
+  uint32_t too_few = 0;      // It has run out of memory on this many workers, with no more in reach.
+  uint32_t best_levels = 0;  // The most that it has ever closed.
+  uint32_t best_traced = 0;
+  uint32_t crashes = 0;          // Since those two last grew.
+  std::vector<WorkerId> losses;  // The same: one worker that died for each fruitless retry.
+  uint32_t recoveries = 0;
+  int64_t elapsed_ms = 0;  // Before its present group formed.
+};
+
+struct Shun {
+  int64_t until_ms = 0;
+  uint32_t times = 0;
+};
+
+struct JobEntry {
+  std::shared_ptr<const JobSpec> spec;
+  std::string identity;
+  JobNote note;
+  bool inherited = false;  // It may still be running on workers that are not present.
+  std::optional<JobResult> result;  // Set while it is being saved.
+  std::string waiting;
+
+  std::vector<Seat> seats;  // Empty while it is queued.
+  std::map<std::string, Holder> holders;
+  std::map<std::string, Shun> shunned;
+  bool trial = true;  // Whether its seats are trials, or residents.
+  MemberId leader = 0;
+  uint64_t term = 0;
+  bool changed = false;   // The group has yet to be told.
+  uint64_t admitted = 0;  // Its turn among the large jobs; 0 if it has none.
+  int64_t formed_ms = 0;
+  int64_t assigned_ms = 0;
+  int64_t gathering_ms = 0;  // When its first holder appeared.
+  std::optional<int64_t> suspicion_ms;
+  std::optional<int64_t> stalled_ms;
+  uint32_t evictions = 0;  // Of suspects, since a new level last closed.
+  uint32_t peak_workers = 0;
+
+  MemberStatus progress;  // The leader's latest.
+  std::vector<LevelSample> levels;
+
+  JobId id() const { return spec->id; }
+  Seat* seat_of(const WorkerEntry& worker);
+  Seat* seat_of(MemberId member);
+  // The members that are not leaving, and whose workers are not draining.
+  uint32_t size() const;
+};
+
+struct PastRecovery {
+  Recovery recovery;
+  int64_t at_ms = 0;
+};
+
+struct State {
+  State(SchedulerHost& host, const SchedulerOptions& options, uint32_t token);
+
+  SchedulerHost& host;
+  const SchedulerOptions options;
+  const uint32_t token;
+  int64_t now_ms;
+
+  std::map<std::string, WorkerEntry> workers;
+  std::map<std::string, int64_t> other_builds;  // When each such worker last knocked.
+  std::map<JobId, JobEntry> jobs;
+  uint32_t present = 0;          // Workers.
+  int64_t registered_ms;         // When a new name last joined the roster.
+  int64_t regrouping_until_ms;   // Until then, many workers may be about to come back.
+  bool urgent = true;            // Something has happened that the next tick should plan for.
+  bool roster_changed = false;
+  std::set<JobId> notes_changed;
+  std::set<JobId> ending;             // The jobs with a result to save.
+  std::deque<uint32_t> peak_needs;    // Of the latest large jobs to end.
+  std::deque<int64_t> losses_ms;      // When workers were lately lost.
+  std::deque<PastRecovery> recoveries;
+  uint64_t recoveries_total = 0;
+
+  JobEntry* find(JobId job);
+  // Higher than any that this scheduler or an earlier one has given: for terms, members and turns.
+  uint64_t next_number();
+  // Whether it can be given work now.
+  bool ready(const WorkerEntry& worker) const;
+  bool shuns(const JobEntry& job, const WorkerEntry& worker) const;
+  bool regrouping() const { return now_ms < regrouping_until_ms && present < workers.size(); }
+  int64_t elapsed_ms(const JobEntry& job) const;
+
+  void order(WorkerEntry& worker, const ToWorker& message);
+
+  // With `running`, the worker's live member keeps its place in the search.
+  void seat(JobEntry& job, WorkerEntry& worker, const std::optional<RunReport>& running = {});
+  // Ends the member. Its logs stay, so a worker that is present becomes a holder.
+  void unseat(JobEntry& job, WorkerEntry& worker);
+  void add_holder(JobEntry& job, WorkerEntry& worker, std::optional<RunReport> run = {});
+  void remove_holder(JobEntry& job, WorkerEntry& worker);
+  // Has all holders delete their logs.
+  void forget_holders(JobEntry& job);
+  // Ends the search and deletes its logs. The job is queued again.
+  void requeue(JobEntry& job);
+  // Keeps the worker out of this job's groups, for longer each time.
+  void shun(JobEntry& job, const WorkerEntry& worker) const;
+
+  // Tells a group that has changed what it is now.
+  void publish(JobEntry& job);
+
+  // Ends the search and queues the result to be saved. The logs stay until it is.
+  void end(JobEntry& job, JobResult result);
+  void give_up(JobEntry& job, const std::string& reason);
+
+ private:
+  double losses_per_worker_hour();
+
+  uint32_t counter_ = 0;
+};
+
+}  // namespace ringcheck::fleet

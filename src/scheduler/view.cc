@@ -1,0 +1,76 @@
+#include "scheduler/view.h"
+
+#include <algorithm>
+
+namespace ringcheck::fleet {
+namespace {
+
+double in_seconds(int64_t ms) { return static_cast<double>(ms) / 1000; }
+
+uint64_t rate_of(const JobEntry& job) {
+  const double rate = job.progress.states_per_second;
+  return !job.seats.empty() && rate > 0 && rate < 1e18 ? static_cast<uint64_t>(rate) : 0;
+}
+
+WorkerStatus view_worker(const State& state, const WorkerEntry& worker) {
+  WorkerStatus status{.name = worker.name,
+                      .address = worker.address,
+                      .memory_limit_bytes = worker.memory_limit_bytes,
+                      .disk_limit_bytes = worker.disk_limit_bytes,
+                      .silent_s = in_seconds(state.now_ms - worker.heard_ms)};
+  for (const JobEntry* job : worker.jobs()) {
+    status.jobs.push_back(job->id());
+    status.states_per_s += rate_of(*job) / job->seats.size();
+  }
+  if (!status.jobs.empty()) {
+    status.memory_bytes = worker.memory_bytes;
+    status.disk_bytes = worker.disk_bytes;
+  }
+  if (worker.draining) {
+    status.state = status.jobs.empty() && worker.holds.empty() ? "drained" : "draining";
+  } else if (!state.ready(worker)) {
+    status.state = worker.present ? "suspect" : "away";
+  } else {
+    status.state = status.jobs.empty() ? "idle" : "busy";
+  }
+  return status;
+}
+
+}  // namespace
+
+JobStatus view_job(const State& state, const JobEntry& job) {
+  JobStatus status{.job = job.id(),
+                   .running = !job.seats.empty() || job.result.has_value(),
+                   .states = job.progress.states,
+                   .depth = std::max(job.progress.closed_levels, 1U) - 1,
+                   .states_per_s = rate_of(job),
+                   .seconds = in_seconds(state.elapsed_ms(job)),
+                   .workers = static_cast<uint32_t>(job.seats.size()),
+                   .recoveries = std::max(job.note.recoveries, job.progress.recoveries),
+                   .levels = job.levels};
+  if (!status.running) status.waiting = job.waiting;
+  for (const Seat& seat : job.seats) {
+    status.memory_bytes += seat.run.status.memory_bytes;
+    status.disk_bytes += seat.run.status.disk_bytes;
+  }
+  return status;
+}
+
+FleetStatus view_fleet(const State& state) {
+  FleetStatus status{.recoveries_total = state.recoveries_total};
+  for (const auto& [id, job] : state.jobs) status.jobs.push_back(view_job(state, job));
+  for (const auto& [name, worker] : state.workers) {
+    if (worker.present || !state.other_builds.contains(name)) status.workers.push_back(view_worker(state, worker));
+  }
+  for (const auto& [name, heard_ms] : state.other_builds) {
+    if (const auto known = state.workers.find(name); known != state.workers.end() && known->second.present) continue;
+    status.workers.push_back({.name = name, .state = "other build", .silent_s = in_seconds(state.now_ms - heard_ms)});
+  }
+  for (const PastRecovery& past : state.recoveries) {
+    status.recoveries.push_back(past.recovery);
+    status.recoveries.back().age_s = in_seconds(state.now_ms - past.at_ms);
+  }
+  return status;
+}
+
+}  // namespace ringcheck::fleet

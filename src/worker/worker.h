@@ -1,0 +1,120 @@
+// A worker: it hosts a Member for each job that the scheduler gives it, reports on them, and holds each
+// result until it is saved. Its searches go on while no coordinator answers.
+//
+// A deterministic state machine with no threads, sockets or files of its own. Not thread-safe.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "compiler/model.h"
+#include "scheduler/protocol.h"
+#include "search/environment.h"
+#include "search/outcome.h"
+
+namespace ringcheck::fleet {
+
+// Says whom a message between two members is for.
+struct Envelope {
+  JobId job = 0;
+  MemberId from = 0;
+  MemberId to = 0;
+};
+
+// A job's variant, ready to search.
+struct Compiled {
+  std::shared_ptr<const Model> model;
+  std::function<JobResult(const SearchOutcome& outcome, double seconds)> describe;
+};
+
+// None of these may call back into the worker.
+class WorkerHost : public MemberClock {
+ public:
+  enum class Urgency : uint8_t { kAwaited, kSpare };
+
+  virtual void send(LinkId link, FromWorker message) = 0;
+  // It may be lost, as in MemberNetwork.
+  virtual void send(const Peer& peer, const Envelope& envelope, Message message) = 0;
+
+  // Each job has a folder of logs, which outlives the process.
+  virtual std::vector<JobId> list_logs() = 0;
+  virtual std::unique_ptr<MemberDisk> open_logs(JobId job) = 0;
+  virtual void delete_logs(JobId job) = 0;
+
+  // Runs `task` on any thread, and later `then` on the worker's own, unless the worker is gone.
+  virtual void offload(JobId job, Urgency urgency, std::function<void()> task, std::function<void()> then) = 0;
+  // Called from an offloaded task. Throws InputError if the variant does not compile.
+  virtual Compiled compile(const JobSpec& job) = 0;
+
+  // Names the job whose code this thread runs from now on, if any, so that a crash can be blamed on it.
+  virtual void entering(std::optional<JobId> job) = 0;
+  virtual void log(const std::string& line) = 0;
+};
+
+struct WorkerConfig {
+  WorkerId id = 0;
+  std::string name;
+  std::string address;
+  uint64_t memory_bytes = uint64_t{3} << 30;  // For all of its searches together.
+  uint64_t disk_bytes = uint64_t{7} << 30;
+  std::vector<JobId> crashed_in;  // See Hello.
+  // A trial is outgrown at this many states, or after this long.
+  uint64_t trial_states = 2'000'000;
+  uint64_t trial_us = 10'000'000;
+  CopyPolicy copies = CopyPolicy::kLazy;
+  SearchTuning tuning;
+};
+
+class Run;
+
+class Worker {
+ public:
+  Worker(WorkerConfig config, WorkerHost& host);
+  ~Worker();
+
+  // From the links to the coordinators.
+  void receive(LinkId link, const ToWorker& message);
+  void closed(LinkId link);
+
+  // From the links to other workers.
+  void receive(const Envelope& envelope, Message message);
+  void link_reset(WorkerId peer);
+
+  // Works for a few milliseconds. Returns true if there is more to do at once. Otherwise call it after the
+  // next input, and at least every 20 ms.
+  bool work();
+
+  // Whether it runs nothing, so that work() is needed only a few times a second.
+  bool idle() const { return runs_.empty(); }
+
+ private:
+  void obey(const Start& start);
+  void obey(const Assign& assign);
+  void obey(const Stop& stop);
+  void obey(const Forget& forget);
+  void hear(LinkId link, const Beat& beat);
+  bool search();
+  void hold(Finished finished);
+  void report_if_due();
+  Report report() const;
+
+  WorkerConfig config_;
+  WorkerHost& host_;
+  std::map<JobId, std::shared_ptr<Run>> runs_;
+  std::map<JobId, Finished> results_;
+  std::vector<JobId> logs_;  // Of the jobs that it runs, too.
+
+  LinkId link_ = 0;  // To the scheduler; 0 if there is none.
+  uint32_t token_ = 0;
+  uint64_t detached_us_ = 0;
+  uint64_t orders_seen_ = 0;
+  uint64_t checked_us_ = 0;
+  uint64_t reported_us_ = 0;
+  Report reported_;
+  uint64_t turn_ = 0;
+};
+
+}  // namespace ringcheck::fleet
