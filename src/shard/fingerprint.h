@@ -19,16 +19,22 @@ namespace ringcheck::shard {
 
 using Wide = unsigned __int128;
 
+// Capped at the type's maximum, which keeps it true that no step lowers it.
+using Progress = uint32_t;
+
+// A tally's digest covers progress too, since a fingerprint filed under the wrong one would never be found.
+inline uint64_t digest_at(Progress progress, uint64_t digest) {
+  return digest * (2 * uint64_t{progress} + 1);
+}
+
 struct Fingerprint {
   uint64_t high;  // Its top bits also choose the bucket.
   uint32_t low;
 
-  Tally tally() const { return {1, high + low * 0xd6e8feb86659fd93}; }
+  uint64_t digest() const { return high + low * 0xd6e8feb86659fd93; }
+  Tally tally(Progress progress) const { return {1, digest_at(progress, digest())}; }
   bool operator==(const Fingerprint&) const = default;
 };
-
-// Capped at the type's maximum, which keeps it true that no step lowers it.
-using Progress = uint32_t;
 
 inline Progress capped_progress(uint64_t progress) {
   return static_cast<Progress>(std::min<uint64_t>(progress, UINT32_MAX));
@@ -60,6 +66,8 @@ class Fingerprinter {
     for (const Field& field : fields_) sum += capped_progress(state[field.word] >> field.shift & field.mask);
     return capped_progress(sum);
   }
+
+  Tally tally(const uint64_t* state) const { return fingerprint(state).tally(progress(state)); }
 
  private:
   struct Field {

@@ -96,7 +96,7 @@ void Partitions::run(std::span<const Probe> probes) {
       return;
     }
     std::memcpy(copy, probe.record, record_words_ * sizeof(uint64_t));
-    partition.found += probe.fingerprint.tally();
+    partition.found += probe.fingerprint.tally(probe.progress);
     partition.min_progress = std::min(partition.min_progress, probe.progress);
     partition.max_progress = std::max(partition.max_progress, probe.progress);
   }

@@ -42,13 +42,14 @@ bool Table::erase(Fingerprint fingerprint) {
     here.highs[slot] = here.highs[last];
     here.fill = here.is_open() ? last : last + kWasFull;
     ++holes_;
-    tally_ -= fingerprint.tally();
+    --size_;
+    digest_ -= fingerprint.digest();
     return true;
   }
 }
 
 bool Table::make_room(size_t more) {
-  const size_t wanted = tally_.count + more;
+  const size_t wanted = size_ + more;
   for (const Loads& loads : {loads_for(arena_), kTightestLoads}) {
     // Under the number of slots, so every probe ends at an open bucket.
     const auto capacity = [&] { return buckets_ * kSlots * loads.most_percent / 100; };
@@ -60,7 +61,7 @@ bool Table::make_room(size_t more) {
       if (!arena_.has_room((buckets - buckets_) * sizeof(Bucket))) continue;
       rebuild(buckets);
     }
-    room_ = capacity() - tally_.count - holes_;
+    room_ = capacity() - size_ - holes_;
     return true;
   }
   return false;

@@ -25,7 +25,12 @@ class Table {
   Table(const Table&) = delete;
   Table& operator=(const Table&) = delete;
 
-  void prefetch(Fingerprint fingerprint) const { __builtin_prefetch(&bucket(home(fingerprint)), 1); }
+  // Unless it is inlined at once, g++ takes it for a function without effects, and drops the call.
+  [[gnu::always_inline]] void prefetch(Fingerprint fingerprint) const {
+    const size_t index = home(fingerprint);
+    __builtin_prefetch(&bucket(index), 1);
+    __builtin_prefetch(&bucket(after(index)), 1);
+  }
 
   Insertion insert(Fingerprint fingerprint) {
     if (room_ == 0 && !make_room(1)) [[unlikely]] {
@@ -37,7 +42,8 @@ class Table {
       if (here.is_open()) {
         here.append(fingerprint);
         --room_;
-        tally_ += fingerprint.tally();
+        ++size_;
+        digest_ += fingerprint.digest();
         return Insertion::kNew;
       }
     }
@@ -57,7 +63,8 @@ class Table {
     }
   }
 
-  const Tally& tally() const { return tally_; }
+  size_t size() const { return size_; }
+  Tally tally(Progress progress) const { return {size_, digest_at(progress, digest_)}; }
   size_t bytes() const { return buckets_ * sizeof(Bucket); }
 
  private:
@@ -110,7 +117,8 @@ class Table {
   std::vector<Bucket*> segments_;
   size_t buckets_ = 1;  // Under one segment, or a whole number of them.
   size_t room_ = 0;     // Insertions left before make_room() must look again.
-  Tally tally_;
+  size_t size_ = 0;
+  uint64_t digest_ = 0;
   size_t holes_ = 0;  // At least the slots that erase() has left unusable.
   Arena& arena_;
 };

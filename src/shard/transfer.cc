@@ -26,7 +26,7 @@ std::optional<Tally> read_partition_states(const Partitions& partitions, uint32_
       const shard::Fingerprint fingerprint = partitions.fingerprinter().fingerprint(record);
       if (partitions.partitioner().partition_of(record) != partition || !take(record, fingerprint))
         return false;
-      tally += fingerprint.tally();
+      tally += fingerprint.tally(partitions.fingerprinter().progress(record));
     }
     return true;
   };
@@ -53,7 +53,7 @@ std::optional<Tally> Shard::expand_encoded(std::string_view bytes) {
   const auto expand = [&](std::span<const uint64_t> records) {
     for (size_t at = 0; at < records.size(); at += stride) {
       if (partitions.fingerprinter().progress(&records[at]) < partitions.retired_below()) return false;
-      tally += partitions.fingerprinter().fingerprint(&records[at]).tally();
+      tally += partitions.fingerprinter().tally(&records[at]);
     }
     impl_->expand_records(records);
     return true;

@@ -27,7 +27,7 @@ void VisitedSet::retire(Progress below) {
   while (!tables_.empty() && tables_.begin()->first < below) {
     const auto& [progress, table] = *tables_.begin();
     recent_[progress % recent_.size()] = nullptr;
-    retired_ += table.tally();
+    retired_ += table.tally(progress);
     arena_.refund(kTableOverheadBytes);
     tables_.erase(tables_.begin());
   }
@@ -36,8 +36,8 @@ void VisitedSet::retire(Progress below) {
 void VisitedSet::encode(std::string& out) const {
   write_list_header(retired_, out);
   for (const auto& [progress, table] : tables_) {
-    if (table.tally().count == 0) continue;
-    char* next = start_run(progress, table.tally().count, out);
+    if (table.size() == 0) continue;
+    char* next = start_run(progress, table.size(), out);
     table.for_each([&](Fingerprint fingerprint) { next = write_fingerprint(fingerprint, next); });
   }
 }
@@ -50,7 +50,7 @@ std::optional<Tally> VisitedSet::import(std::string_view bytes, Progress retired
     const std::optional<FingerprintRun> run = read_run(bytes);
     if (!run) return std::nullopt;
     Tally tally;
-    for (size_t index = 0; index < run->count; ++index) tally += (*run)[index].tally();
+    for (size_t index = 0; index < run->count; ++index) tally += (*run)[index].tally(run->progress);
     *total += tally;
     if (run->progress < retired_below) {
       retired_ += tally;
@@ -72,14 +72,14 @@ std::optional<Tally> VisitedSet::import(std::string_view bytes, Progress retired
 
 Tally VisitedSet::live() const {
   Tally total;
-  for (const auto& [progress, table] : tables_) total += table.tally();
+  for (const auto& [progress, table] : tables_) total += table.tally(progress);
   return total;
 }
 
 Tally VisitedSet::audit() const {
   Tally total = retired_;
-  for (const auto& [progress, table] : tables_) {
-    table.for_each([&](Fingerprint fingerprint) { total += fingerprint.tally(); });
+  for (const Entry& entry : tables_) {
+    entry.second.for_each([&](Fingerprint fingerprint) { total += fingerprint.tally(entry.first); });
   }
   return total;
 }

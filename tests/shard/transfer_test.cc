@@ -1,0 +1,187 @@
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "shard/group.h"
+#include "support/lanes_model.h"
+
+namespace ringcheck::shard {
+namespace {
+
+constexpr uint32_t kLogPartitions = 6;
+
+// A search in progress, with every partition's log.
+class Transfer : public testing::Test {
+ protected:
+  struct Logged {
+    PartitionSummary summary;
+    std::string states;
+    std::string fingerprints;
+  };
+
+  void run_levels(int count) {
+    for (; count > 0; --count) {
+      const LevelSummary level = group_.close_level();
+      log_.emplace_back(kLogPartitions);
+      for (const PartitionSummary& part : level.partitions) log_.back()[part.partition].summary = part;
+      for (uint32_t partition = 0; partition < kLogPartitions; ++partition) {
+        group_.owner_of(partition).encode_frontier(partition, log_.back()[partition].states);
+        group_.owner_of(partition).encode_fingerprints(partition, log_.back()[partition].fingerprints);
+      }
+      min_progress_ = level.min_progress;
+    }
+  }
+
+  void import_frontier(uint32_t partition) {
+    const Logged& last = log_.back()[partition];
+    EXPECT_EQ(group_.owner_of(partition).import_frontier(partition, last.states), last.summary.found);
+  }
+
+  void expect_right_ending() {
+    Group lone(model_, {}, 1);
+    const std::vector<Tally> levels = lone.finish();
+    EXPECT_EQ(group_.finish(true), std::vector(levels.begin() + log_.size(), levels.end()));
+    EXPECT_EQ(group_.audit(), lone.audit());
+  }
+
+  std::shared_ptr<const Model> model_ =
+      lanes_model({.lanes = 4, .length = 9, .progress_lanes = 3, .back_edges = true, .padding_words = 9});
+  Layout layout_ = {{}, kLogPartitions};
+  Group group_{model_, layout_, 2};
+  std::vector<std::vector<Logged>> log_;
+  uint64_t min_progress_ = 0;
+};
+
+TEST_F(Transfer, MovesAPartitionWhole) {
+  run_levels(18);
+  group_.retire(min_progress_);
+  std::string visited;
+  group_.owner_of(2).encode_visited(2, visited);
+  const Tally tally = group_.owner_of(2).tally(2);
+  EXPECT_LT(visited.size(), tally.count * 12);
+  group_.owners[2] = 1;
+  group_.set_routes();
+  EXPECT_EQ(group_.owner_of(2).import_fingerprints(2, visited), tally);
+  import_frontier(2);
+  expect_right_ending();
+}
+
+TEST_F(Transfer, RebuildsFromWhatIsLeftOfTheFingerprintLog) {
+  run_levels(18);
+  group_.retire(min_progress_);
+  Shard& owner = group_.owner_of(3);
+  const uint64_t live = owner.live_states();
+  owner.clear(3);
+  int dropped = 0;
+  for (const auto& level : log_) {
+    if (level[3].summary.max_progress < min_progress_) {
+      owner.import_retired(3, level[3].summary.found);
+      ++dropped;
+    } else {
+      EXPECT_EQ(owner.import_fingerprints(3, level[3].fingerprints), level[3].summary.found);
+    }
+  }
+  EXPECT_GT(dropped, 5);
+  EXPECT_EQ(owner.live_states(), live);
+  import_frontier(3);
+  expect_right_ending();
+}
+
+TEST_F(Transfer, RebuildsFromStates) {
+  run_levels(15);
+  group_.owner_of(0).clear(0);
+  for (const auto& level : log_) {
+    EXPECT_EQ(group_.owner_of(0).import_states(0, level[0].states), level[0].summary.found);
+    EXPECT_EQ(decode_states(level[0].states, 10).value().size(), level[0].summary.found.count * 10);
+  }
+  import_frontier(0);
+  expect_right_ending();
+}
+
+TEST_F(Transfer, RecomputesALostPartition) {
+  run_levels(15);
+  Shard shard(model_, layout_);
+  std::vector<Route> routes(kLogPartitions, kRouteNowhere);
+  routes[4] = kRouteHere;
+  shard.set_routes(routes);
+  shard.seed();
+  for (const auto& level : log_) {
+    shard.expand(SIZE_MAX);
+    EXPECT_EQ(shard.summary().found, level[4].summary.found);
+    shard.advance();
+    for (const uint32_t other : {0, 1, 2, 3, 5}) {
+      EXPECT_EQ(shard.expand_encoded(level[other].states), level[other].summary.found);
+    }
+  }
+}
+
+TEST_F(Transfer, RewindsClosedLevels) {
+  run_levels(15);
+  for (int level = 0; level < 4; ++level) {
+    for (const auto& member : group_.members) member->forget_frontier();
+    log_.pop_back();
+    for (uint32_t partition = 0; partition < kLogPartitions; ++partition) import_frontier(partition);
+  }
+  expect_right_ending();
+}
+
+TEST_F(Transfer, ClearedMasksPruneNothing) {
+  run_levels(5);
+  Shard& shard = *group_.members[0];
+  shard.expand(SIZE_MAX);
+  const uint64_t pruned = shard.summary().transitions;
+  shard.abandon_level();
+  shard.clear_skip_masks();
+  shard.expand(SIZE_MAX);
+  EXPECT_GT(shard.summary().transitions, pruned);
+  EXPECT_GE(shard.summary().transitions, shard.summary().expanded * 4);
+}
+
+TEST_F(Transfer, RefusesRepeatsStraysAndWhatDoesNotFit) {
+  run_levels(15);
+  Shard& owner = group_.owner_of(0);
+  EXPECT_FALSE(owner.import_fingerprints(0, log_.back()[0].fingerprints));
+  EXPECT_FALSE(owner.import_frontier(0, log_.back()[1].states));
+  EXPECT_FALSE(owner.import_states(0, log_.back()[1].states));
+  EXPECT_FALSE(owner.out_of_memory());
+  owner.clear(0);
+  owner.set_memory_budget(owner.memory_bytes() + 300);
+  EXPECT_FALSE(owner.import_fingerprints(0, log_.back()[0].fingerprints));
+  EXPECT_TRUE(owner.out_of_memory());
+  owner.clear(0);
+  EXPECT_FALSE(owner.import_frontier(0, log_.back()[0].states));
+  EXPECT_TRUE(owner.out_of_memory());
+}
+
+TEST_F(Transfer, ShortOrDamagedBytesDoNotPassForTheLog) {
+  run_levels(12);
+  Shard& owner = group_.owner_of(0);
+  const Logged& logged = log_.back()[0];
+  for (size_t size = 0; size < logged.fingerprints.size(); ++size) {
+    owner.clear(0);
+    EXPECT_NE(owner.import_fingerprints(0, logged.fingerprints.substr(0, size)), logged.summary.found);
+  }
+  std::mt19937 random(1);
+  for (size_t at = 0; at < logged.states.size(); ++at) {
+    EXPECT_NE(owner.import_frontier(0, logged.states.substr(0, at)), logged.summary.found);
+    std::string damaged = logged.states;
+    damaged[at] = static_cast<char>(damaged[at] ^ (1 << random() % 8));
+    EXPECT_NE(owner.import_frontier(0, damaged), logged.summary.found);
+  }
+}
+
+// A fingerprint filed under the wrong progress would never be found again.
+TEST_F(Transfer, DamagedFingerprintsOrProgressDoNotPassForTheLog) {
+  run_levels(12);
+  Shard& owner = group_.owner_of(0);
+  const Logged& logged = log_.back()[0];
+  for (size_t bit = 0; bit < logged.fingerprints.size() * 8; ++bit) {
+    std::string damaged = logged.fingerprints;
+    damaged[bit / 8] = static_cast<char>(damaged[bit / 8] ^ (1 << bit % 8));
+    owner.clear(0);
+    EXPECT_NE(owner.import_fingerprints(0, damaged), logged.summary.found) << bit;
+  }
+}
+
+}  // namespace
+}  // namespace ringcheck::shard
