@@ -24,7 +24,9 @@ struct SearchTuning {
   uint64_t checkpoint_gap_us = 2'000'000;  // At least; more if checkpoints prove costly.
   uint64_t balance_gap_us = 500'000;       // The least time between two moves that only even out the load.
   uint64_t large_states = 1'000'000;       // A search is large from here on: see MemberStatus::large.
-  uint64_t keep_all_bytes = 32 << 20;      // A member keeps every level for the trace until they fill this.
+  uint64_t keep_all_bytes = 8 << 20;       // Every level is kept for the trace until they fill this.
+  uint64_t segment_bytes = 16 << 20;       // Fingerprints wait in memory until there are this many bytes.
+  uint32_t partitions = 1024;  // Of a large job, or 8 for each member that it starts with if that is more.
   uint32_t batch_bytes = 56 << 10;
   uint32_t direct_members = 128;   // Larger groups route in two hops.
   uint32_t slice_states = 16'384;  // About how many states one call of work() expands.
@@ -87,7 +89,8 @@ struct MemberStatus {
 
   uint32_t recoveries = 0;
   uint32_t failed_checks =
-      0;  // Levels or audits that did not add up. Faults cause none; bugs and bad RAM do.
+      0;                     // Levels or audits that did not add up. Faults cause none; bugs and bad RAM do.
+  std::string last_trouble;  // For the operator's log: why this member last gave up an epoch by itself.
   // The search has passed SearchTuning::large_states, so Model::optimise() is worth calling, off this thread.
   bool large = false;
 

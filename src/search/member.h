@@ -31,7 +31,7 @@ class Member {
   void assign(const Assignment& assignment);
 
   // Quick: it only checks and queues the message. Damaged, stale and foreign messages are dropped.
-  void receive(MemberId from, Message message);
+  void receive(MemberId from, const Message& message);
 
   // A hint that messages to or from `peer` may have been lost, so that they are sent again sooner.
   void link_reset(MemberId peer);

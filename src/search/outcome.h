@@ -22,7 +22,7 @@ enum class Verdict : uint8_t { kSafe, kViolation, kIncomplete };
 struct FoundViolation {
   ViolationKind kind = ViolationKind::kAssertion;
   uint32_t depth = 0;
-  // The `depth` steps from the initial state. Unless is_of_state(kind), the last one is the step that fails.
+  // The `depth` steps from the initial state. If a step fails, it is the last.
   std::vector<StepId> path;
 };
 

@@ -1,0 +1,98 @@
+// What the parts of a member share: its state across epochs, and one epoch's setting.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "search/assignment.h"
+#include "search/control.h"
+#include "search/exchange.h"
+#include "search/ledger.h"
+#include "search/links.h"
+#include "search/log.h"
+#include "search/recorder.h"
+#include "search/shelf.h"
+
+namespace ringcheck::search {
+
+// The partitions in this member's memory.
+struct Share {
+  Layout layout;
+  Shard shard;
+  Recorder recorder;
+  uint32_t level = 0;                // Of the frontier.
+  std::vector<uint32_t> partitions;  // Ascending.
+};
+
+// Where this member's time has lately gone. Work is states expanded plus successors looked up.
+struct Gauge {
+  std::vector<uint64_t> work;  // By partition.
+  uint64_t busy_us = 0;
+  uint64_t work_per_second = 0;  // As last measured; 0 if never.
+};
+
+// The group as of the last round, for MemberStatus.
+struct Vitals {
+  uint32_t level = 0;
+  double states_per_second = 0;
+  uint64_t group_memory_bytes = 0;
+};
+
+struct Context {
+  std::shared_ptr<const Model> model;
+  MemberConfig config;
+  MemberEnvironment environment;
+  uint64_t job = 0;  // A hash of the identity.
+  double losses_per_worker_hour = 0;
+
+  Knowledge knowledge;
+  std::unique_ptr<Log> log;  // Null without a disk.
+  std::unique_ptr<Share> share;
+  Shelf shelf;
+  uint32_t shelf_stride = 1;  // The search puts every so many levels on the shelf.
+  Gauge gauge;
+  Vitals vitals;
+
+  uint64_t now_us() const { return environment.clock->now_us(); }
+  uint64_t memory_bytes() const { return shelf.bytes() + (share ? share->shard.memory_bytes() : 0); }
+  bool is_large() const {
+    return knowledge.ledger.states_before(knowledge.ledger.size()).count >= config.tuning.large_states;
+  }
+  // For a Shard, beside what the shelf holds now.
+  ShardOptions shard_options() const {
+    return {config.memory_bytes - std::min(config.memory_bytes, shelf.bytes()), config.tuning.batch_bytes};
+  }
+};
+
+// One epoch, as one of its participants sees it.
+struct Setting {
+  Context& context;
+  std::shared_ptr<Links> links;
+  Plan plan;
+  uint32_t self = 0;            // An index into plan.participants.
+  std::vector<uint32_t> owned;  // Ascending.
+
+  // Set by whichever part meets it. The epoch is then over for this member.
+  std::optional<Trouble> trouble;
+  // All members have stopped at the end of the same round.
+  bool paused = false;
+
+  bool searches() const { return self < plan.members; }
+  uint64_t stamp() const { return stamp_of(context.job, plan.layout); }
+  Log* log() const { return plan.logging && searches() ? context.log.get() : nullptr; }
+
+  // Returns `holds`.
+  bool check(bool holds, const char* what, TroubleKind kind = TroubleKind::kFailedCheck) {
+    if (!holds && !trouble) {
+      trouble = {kind, what};
+    }
+    return holds;
+  }
+  bool check_memory(const Shard& shard) {
+    return check(!shard.out_of_memory(), "out of memory", TroubleKind::kOutOfMemory);
+  }
+};
+
+}  // namespace ringcheck::search

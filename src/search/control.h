@@ -1,0 +1,103 @@
+// What a leader and the members say to each other to begin an epoch: a Survey, an Inventory from each, a
+// Plan.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "search/frame.h"
+#include "search/ledger.h"
+#include "search/piece.h"
+#include "search/shelf.h"
+
+namespace ringcheck::search {
+
+// The first byte of a payload on Lane::kControl.
+enum class Control : uint8_t {
+  kSurvey,
+  kHalt,  // Stop waiting for the level to close: someone has given it up.
+  kInventory,
+  kPlan,
+  kAlarm,  // The sender has given up the epoch.
+};
+
+enum class TroubleKind : uint8_t { kDamagedLog, kOutOfMemory, kFailedCheck };
+
+struct Trouble {
+  TroubleKind kind = TroubleKind::kFailedCheck;
+  std::string what;
+};
+void fields(Like<Trouble> auto& it, auto& io) { io(it.kind, it.what); }
+
+struct Survey {
+  std::vector<MemberId> listed;  // Ascending.
+  Epoch established;             // The last epoch that the leader knows all of its members to have entered.
+  uint32_t known_levels = 0;
+};
+void fields(Like<Survey> auto& it, auto& io) { io(it.listed, it.established, it.known_levels); }
+
+struct PartitionLoad {
+  uint32_t partition = 0;
+  uint64_t work = 0;
+  uint64_t bytes = 0;
+};
+void fields(Like<PartitionLoad> auto& it, auto& io) { io(it.partition, it.work, it.bytes); }
+
+struct Inventory {
+  News news;
+  uint32_t known_levels = 0;
+
+  // How the member's last epoch ended: it paused with all the others, or it gave up in the middle of a round.
+  bool paused = false;
+  std::optional<Epoch> halted;
+  std::optional<Trouble> trouble;
+  uint32_t group_size = 0;
+
+  // The partitions that it last owned. They are in its memory only if `memory_level` is set.
+  std::optional<Layout> layout;
+  std::vector<PartitionLoad> loads;
+  std::optional<uint32_t> memory_level;
+  uint64_t budget_bytes = 0;
+  uint64_t work_per_second = 0;  // 0 if unknown.
+
+  std::optional<Layout> log_layout;
+  std::vector<Holding> checkpoints;
+  std::vector<Holding> frontiers;
+  std::vector<ShelfEntry> shelf;
+  uint32_t shelf_stride = 1;
+};
+void fields(Like<Inventory> auto& it, auto& io) {
+  io(it.news, it.known_levels, it.paused, it.halted, it.trouble, it.group_size, it.layout, it.loads,
+     it.memory_level, it.budget_bytes, it.work_per_second, it.log_layout, it.checkpoints, it.frontiers,
+     it.shelf, it.shelf_stride);
+}
+
+struct Plan {
+  // The members that search, ascending, and then those that only hand over what they hold.
+  std::vector<MemberId> participants;
+  uint32_t members = 0;
+  MemberId leader = 0;
+
+  Layout layout;
+  bool tracing = false;
+  // The checkpoint to go on from or, when tracing, the frontier to put on the shelf. 0 needs no sources.
+  uint32_t level = 0;
+  std::vector<uint32_t> owners;  // For each partition, an index into `participants`.
+  std::vector<uint32_t> sources;
+
+  bool logging = false;
+  bool wipe_logs = false;
+  std::vector<uint32_t> shelf_levels;
+  uint32_t shelf_stride = 1;
+
+  // For a plan that came from a peer.
+  bool is_sound(size_t state_words) const;
+};
+void fields(Like<Plan> auto& it, auto& io) {
+  io(it.participants, it.members, it.leader, it.layout, it.tracing, it.level, it.owners, it.sources,
+     it.logging, it.wipe_logs, it.shelf_levels, it.shelf_stride);
+}
+
+}  // namespace ringcheck::search

@@ -1,0 +1,286 @@
+#include "search/explorer.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace ringcheck::search {
+namespace {
+
+// Once not every level fits on the shelf, few are kept: packing them all would slow a safe search.
+constexpr uint32_t kLeastShelfStride = 32;
+
+bool has_new_points(std::span<const uint8_t> reached, const std::vector<uint8_t>& known) {
+  return reached.size() != known.size() || !std::ranges::equal(reached, known, std::less_equal{});
+}
+
+}  // namespace
+
+Explorer::Explorer(Setting& setting, Exchange& exchange)
+    : setting_(setting),
+      context_(setting.context),
+      exchange_(exchange),
+      share_(*context_.share),
+      shard_(share_.shard),
+      pacer_(setting),
+      copier_(setting) {
+  shard_.set_routes(exchange.routes(setting.plan.owners));
+  context_.gauge.work.assign(share_.layout.partitions, 0);
+  context_.gauge.busy_us = 0;
+  if (setting.plan.level > 0) {
+    for (const uint32_t partition : share_.partitions) {
+      frontier_ += shard_.frontier_tally(partition);
+    }
+    return;
+  }
+  shard_.seed();
+  if (setting_.check_memory(shard_)) {
+    advance();
+    unprobed_ = 0;
+  }
+}
+
+bool Explorer::work() {
+  const uint64_t start_us = context_.now_us();
+  const bool was_auditing = auditing_;
+  const bool worked = work_on_round();
+  if (const std::optional<RoundReport> all = setting_.trouble ? std::nullopt : exchange_.take_result()) {
+    close_round(*all);
+  } else if (!worked) {
+    return exchange_.closed_rounds() > 0 && copier_.work();
+  }
+  if (!was_auditing) {
+    context_.gauge.busy_us += context_.now_us() - start_us;
+  }
+  if (exchange_.closed_rounds() > 0) {
+    copier_.work();
+  }
+  return true;
+}
+
+bool Explorer::work_on_round() {
+  if (auditing_ && audit_next_partition()) {
+    return true;
+  }
+  const bool expands = !auditing_ && shard_.unexpanded() > 0 && exchange_.has_credit();
+  if (expands) {
+    shard_.expand(context_.config.tuning.slice_states);
+  }
+  if (!setting_.check_memory(shard_)) {
+    return true;
+  }
+  if (!exchange_.finished() && (auditing_ || shard_.unexpanded() == 0)) {
+    exchange_.finish(make_report());
+  }
+  const bool pumped = exchange_.pump(auditing_ ? nullptr : &shard_, expands && !exchange_.finished());
+  setting_.check_memory(shard_);
+  setting_.check(!exchange_.broken(), "what arrived in a level is not what was sent");
+  return expands || pumped;
+}
+
+// Before a verdict every table entry is read. Elsewhere the tables' running totals will do.
+bool Explorer::audit_next_partition() {
+  for (uint64_t read = 0; audited_ < share_.partitions.size(); ++audited_) {
+    if (read > 16 * uint64_t{context_.config.tuning.slice_states}) {
+      return true;
+    }
+    const uint32_t partition = share_.partitions[audited_];
+    visited_ += ending_ ? shard_.audit(partition) : shard_.tally(partition);
+    read += ending_ ? shard_.memory_bytes(partition) / 16 : 0;
+  }
+  return false;
+}
+
+RoundReport Explorer::make_report() {
+  const uint64_t budget_bytes = context_.config.memory_bytes;
+  RoundReport report{
+      .orders = pacer_.orders(),
+      .frontier = frontier_,
+      .min_progress = min_progress_,
+      .unprobed = unprobed_,
+      .visited = visited_,
+      .total_busy_us = context_.gauge.busy_us,
+      .most_busy_us = context_.gauge.busy_us,
+      .total_memory_bytes = context_.memory_bytes(),
+      .most_memory_permille = static_cast<uint32_t>(context_.memory_bytes() / (budget_bytes / 1000 + 1)),
+      .keep_from = std::min(durable_, copier_.copying_level().value_or(kNoLevel)),
+      .copied = copier_.copied_level(),
+      .most_uncopied_bytes = copier_.uncopied_bytes()};
+  const uint64_t shelf_room_bytes = context_.shelf_stride == 1
+                                        ? context_.config.tuning.keep_all_bytes / setting_.plan.members
+                                        : budget_bytes;
+  if (!setting_.plan.logging && context_.shelf.bytes() > std::min(shelf_room_bytes, budget_bytes / 8)) {
+    report.orders |= kThinShelf;
+  }
+  if (!auditing_) {
+    LevelSummary summary = shard_.summary();
+    report.expanded = summary.expanded;
+    report.transitions = summary.transitions;
+    report.finding = std::move(summary.least_finding);
+    report.undecided = summary.stuck_undecided;
+    if (const auto reached = shard_.expander().coverage();
+        has_new_points(reached, context_.knowledge.coverage)) {
+      report.coverage.assign(reached.begin(), reached.end());
+    }
+  }
+  return report;
+}
+
+void Explorer::close_round(const RoundReport& all) {
+  Knowledge& knowledge = context_.knowledge;
+  const Row row{all.frontier, all.min_progress, undecided_, transitions_};
+  if (!setting_.check(all.unprobed == 0, "a level's successors were not all looked up") ||
+      !setting_.check(knowledge.ledger.record(share_.level, row),
+                      "a level differs from its row in the ledger")) {
+    return;
+  }
+  merge_coverage(knowledge.coverage, all.coverage);
+  keep_log(all);
+  pausing_ = pausing_ || (all.orders & kPause) != 0;
+  if (auditing_) {
+    close_audit(all);
+  } else {
+    close_level(all);
+  }
+  context_.vitals.level = share_.level;
+  pacer_.closed_round(all);
+  if (!setting_.trouble && !ending_) {
+    follow_orders(all);
+  }
+}
+
+void Explorer::close_audit(const RoundReport& all) {
+  if (!setting_.check(all.visited == context_.knowledge.ledger.states_before(share_.level + 1),
+                      "the visited sets differ from the ledger")) {
+    return;
+  }
+  auditing_ = false;
+  audited_ = 0;
+  visited_ = {};
+  if (ending_) {
+    if (all.frontier.count == 0) {
+      ending_->reason.clear();  // The limit was passed in the last level.
+    }
+    context_.knowledge.ending = ending_;
+  } else {
+    setting_.paused = pausing_;
+  }
+}
+
+void Explorer::close_level(const RoundReport& all) {
+  if (!setting_.check(all.expanded == all.frontier.count, "a level was not expanded in full")) {
+    return;
+  }
+  // Which failing steps are met depends on the skip masks, and so on timing. Without masks, all are.
+  if (all.finding && all.finding->step != 0 && !masks_cleared_) {
+    shard_.abandon_level();
+    shard_.clear_skip_masks();
+    masks_cleared_ = true;
+    pausing_ = false;
+    return;
+  }
+  ending_ = ending_after(all);
+  auditing_ = ending_ || pausing_;
+  if (all.frontier.count == 0) {
+    return;
+  }
+  transitions_ = all.transitions;
+  undecided_ = all.undecided;
+  ++share_.level;
+  advance();
+  shard_.retire(context_.knowledge.ledger.floor_at(share_.level));
+}
+
+void Explorer::advance() {
+  const LevelSummary summary = shard_.summary();
+  shard_.advance();
+  frontier_ = summary.found;
+  min_progress_ = summary.min_progress;
+  unprobed_ = summary.transitions;
+  for (const PartitionSummary& part : summary.partitions) {
+    unprobed_ -= part.probes;
+    context_.gauge.work[part.partition] += part.expanded + part.probes;
+  }
+  if (ending_) {
+    return;
+  }
+  share_.recorder.record_level(shard_, summary, share_.level);
+  if (!setting_.plan.logging && share_.level % context_.shelf_stride == 0) {
+    context_.shelf.keep(share_.level, shard_, share_.partitions);
+    shard_.set_memory_budget(context_.shard_options().memory_budget_bytes);
+  }
+}
+
+std::optional<Ending> Explorer::ending_after(const RoundReport& all) const {
+  const uint32_t level = share_.level;
+  const SearchLimits& limits = context_.config.limits;
+  if (all.finding) {
+    Trail trail{all.finding->kind, level, all.finding->state};
+    if (all.finding->step != 0) {
+      trail.steps.push_back(all.finding->step);
+    }
+    return Ending{static_cast<uint32_t>(level + trail.steps.size() + 1), "", trail};
+  }
+  if (all.frontier.count == 0) {
+    return Ending{level};
+  }
+  if (context_.knowledge.ledger.states_before(level + 1).count > limits.max_states) {
+    return Ending{level + 1, fmt::format("the search passed its limit of {} states", limits.max_states)};
+  }
+  if (level >= limits.max_depth) {
+    return Ending{level + 1, fmt::format("the search reached its limit of depth {}", limits.max_depth)};
+  }
+  return std::nullopt;
+}
+
+void Explorer::follow_orders(const RoundReport& all) {
+  if ((all.orders & kThinShelf) != 0) {
+    context_.shelf_stride = std::clamp(2 * context_.shelf_stride, kLeastShelfStride, 1U << 30);
+    context_.shelf.thin(0, context_.shelf_stride);
+    shard_.set_memory_budget(context_.shard_options().memory_budget_bytes);
+  }
+  if ((all.orders & kAgeGauge) != 0) {
+    context_.gauge.busy_us /= 2;
+    for (uint64_t& work : context_.gauge.work) {
+      work /= 2;
+    }
+  }
+  if ((all.orders & kCheckpoint) != 0) {
+    const uint64_t start_us = context_.now_us();
+    const uint64_t floor = context_.knowledge.ledger.floor_at(share_.level);
+    const auto manifests = share_.recorder.checkpoint(shard_, share_.partitions, share_.level, floor);
+    copier_.checkpoint(share_.level, manifests, (all.orders & kCopy) != 0);
+    if (manifests.size() == share_.partitions.size()) {
+      uncommitted_ = share_.level;
+    }
+    pacer_.checkpoint_took(context_.now_us() - start_us);
+  }
+}
+
+// A checkpoint is given up only once every member has a later one on its device, and a later one is copied.
+void Explorer::keep_log(const RoundReport& all) {
+  uint32_t& copied_level = context_.knowledge.history.copied_level;
+  copied_level = all.copied > 0 ? all.copied : copied_level;
+  Log* log = setting_.log();
+  if (log == nullptr) {
+    return;
+  }
+  if (syncing_ && log->committed()) {
+    durable_ = *std::exchange(syncing_, std::nullopt);
+  }
+  if (uncommitted_) {
+    log->commit(context_.knowledge);
+    syncing_ = std::exchange(uncommitted_, std::nullopt);
+  }
+  uint32_t keep_from = std::min(all.keep_from, copied_level > 0 ? copied_level : kNoLevel);
+  if (log->bytes() > context_.config.disk_bytes / 4 * 3) {
+    keep_from = std::max(keep_from, durable_);
+  }
+  if (keep_from > collected_) {
+    log->collect(keep_from, share_.recorder.segment_ids());
+    collected_ = keep_from;
+  }
+}
+
+}  // namespace ringcheck::search

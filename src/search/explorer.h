@@ -1,0 +1,67 @@
+// One member's part in the breadth-first search, for one epoch.
+//
+// A round either expands the frontier or audits it. Both kinds write the frontier's row in the ledger, or
+// hold the frontier against that row if it is there already. An audit also holds the visited sets against the
+// sum of all rows; one comes first in an epoch, and before every pause and every verdict.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "search/context.h"
+#include "search/copier.h"
+#include "search/pacer.h"
+
+namespace ringcheck::search {
+
+class Explorer {
+ public:
+  // The context's share must be loaded.
+  Explorer(Setting& setting, Exchange& exchange);
+
+  // Returns true if it did anything. Not to be called once the setting is paused or in trouble, or the
+  // knowledge has an ending.
+  bool work();
+
+ private:
+  bool work_on_round();
+  bool audit_next_partition();
+  RoundReport make_report();
+  void close_round(const RoundReport& all);
+  void close_audit(const RoundReport& all);
+  void close_level(const RoundReport& all);
+  void advance();
+  std::optional<Ending> ending_after(const RoundReport& all) const;
+  void follow_orders(const RoundReport& all);
+  void keep_log(const RoundReport& all);
+
+  Setting& setting_;
+  Context& context_;
+  Exchange& exchange_;
+  Share& share_;
+  Shard& shard_;
+  Pacer pacer_;
+  Copier copier_;
+
+  bool auditing_ = true;
+  size_t audited_ = 0;  // Partitions.
+  Tally visited_;
+  bool pausing_ = false;
+  std::optional<Ending> ending_;  // It stands only if the audit passes.
+  bool masks_cleared_ = false;
+
+  // What the round that found the frontier gave: this member's part, and then the group's.
+  Tally frontier_;
+  uint64_t min_progress_ = kNoProgress;
+  uint64_t unprobed_ = 0;
+  uint64_t transitions_ = 0;
+  bool undecided_ = false;
+
+  // Checkpoints: one that waits for its row, one on its way to the device, and the last that is there.
+  std::optional<uint32_t> uncommitted_;
+  std::optional<uint32_t> syncing_;
+  uint32_t durable_ = 0;
+  uint32_t collected_ = 0;
+};
+
+}  // namespace ringcheck::search

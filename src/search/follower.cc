@@ -1,0 +1,155 @@
+#include "search/follower.h"
+
+#include <algorithm>
+
+namespace ringcheck::search {
+namespace {
+
+// A speed measured over less time is noise.
+constexpr uint64_t kLeastMeasuredUs = 10'000;
+
+}  // namespace
+
+void Follower::enter(Epoch epoch, MemberId leader) {
+  links_ = std::make_shared<Links>(epoch, Framer{context_.job, context_.config.self},
+                                   *context_.environment.network, context_.config.tuning);
+  leader_ = leader;
+  survey_.reset();
+  answered_ = false;
+}
+
+void Follower::obey(MemberId from, Control control, std::string_view bytes) {
+  if (from != leader_) {
+    return;
+  }
+  if (control == Control::kSurvey) {
+    take_survey(decode<Survey>(bytes).value_or(Survey{}));
+  } else if (control == Control::kHalt) {
+    halt();
+  } else if (control == Control::kPlan && answered_) {
+    take_plan(bytes);
+  }
+}
+
+void Follower::take_survey(Survey survey) {
+  if (run_) {
+    const bool all_entered = run_->established() || run_->setting().links->epoch() == survey.established;
+    if (all_entered && std::ranges::includes(survey.listed, last_members_)) {
+      run_->ask_pause();
+    } else {
+      halt();
+    }
+  }
+  survey_ = std::move(survey);
+}
+
+// A member that has paused has no open level, so only it may keep its partitions.
+void Follower::halt() {
+  if (!run_) {
+    return;
+  }
+  const Setting& setting = run_->setting();
+  if (run_->active() || setting.trouble) {
+    note_loads();
+    last_.halted = setting.links->epoch();
+  } else if (setting.searches()) {
+    return;
+  }
+  run_.reset();
+  context_.share.reset();
+}
+
+void Follower::give_up(Trouble trouble) {
+  last_trouble_ = trouble.what;
+  last_.trouble = std::move(trouble);
+  halt();
+  if (!survey_) {
+    links_->to(leader_, Lane::kControl).send(encode(Control::kAlarm));
+  }
+}
+
+void Follower::note_loads() {
+  const Setting& setting = run_->setting();
+  Gauge& gauge = context_.gauge;
+  const bool measured = run_->established() && gauge.work.size() == setting.plan.layout.partitions;
+  last_.layout = setting.plan.layout;
+  last_.loads.clear();
+  uint64_t total_work = 0;
+  for (const uint32_t partition : setting.owned) {
+    last_.loads.push_back({partition, measured ? gauge.work[partition] : 0,
+                           context_.share ? context_.share->shard.memory_bytes(partition) : 0});
+    total_work += last_.loads.back().work;
+  }
+  if (total_work > 0 && gauge.busy_us >= kLeastMeasuredUs) {
+    gauge.work_per_second = std::max<uint64_t>(total_work * 1'000'000 / gauge.busy_us, 1);
+  }
+}
+
+void Follower::send_inventory() {
+  last_.paused = run_ && run_->setting().paused;
+  if (last_.paused) {
+    note_loads();
+  }
+  Inventory inventory = last_;
+  inventory.news = context_.knowledge.news_from(survey_->known_levels);
+  inventory.known_levels = context_.knowledge.ledger.size();
+  inventory.group_size = last_members_.size();
+  if (context_.share && last_.paused) {
+    inventory.memory_level = context_.share->level;
+  }
+  inventory.budget_bytes = context_.config.memory_bytes;
+  inventory.work_per_second = context_.gauge.work_per_second;
+  if (const Log* log = context_.log.get()) {
+    inventory.log_layout = log->layout();
+    inventory.checkpoints = log->checkpoints();
+    inventory.frontiers = log->frontiers();
+  }
+  inventory.shelf = context_.shelf.entries();
+  inventory.shelf_stride = context_.shelf_stride;
+  links_->to(leader_, Lane::kControl).send(encode(Control::kInventory, inventory));
+  survey_.reset();
+  answered_ = true;
+}
+
+void Follower::take_plan(std::string_view bytes) {
+  Plan plan;
+  News news;
+  Reader reader(bytes);
+  reader(plan, news);
+  if (!last_.paused) {
+    context_.share.reset();
+  }
+  run_.reset();
+  last_ = {};
+  answered_ = false;
+  Knowledge& knowledge = context_.knowledge;
+  const size_t state_words = context_.model->state_words();
+  const bool sound = reader.ok() && plan.is_sound(state_words) && knowledge.learn(news, state_words) &&
+                     std::ranges::count(plan.participants, context_.config.self) == 1 &&
+                     (plan.level == 0 || plan.level < knowledge.ledger.size()) &&
+                     plan.tracing == knowledge.ending.has_value();
+  if (!sound) {
+    context_.share.reset();
+    last_.halted = links_->epoch();
+    give_up({TroubleKind::kFailedCheck, "the leader's plan or ledger is at odds with this member's"});
+    return;
+  }
+  knowledge.history.copied_level = std::min(knowledge.history.copied_level, plan.level);
+  last_members_.assign(plan.participants.begin(), plan.participants.begin() + plan.members);
+  run_ = std::make_unique<Run>(context_, links_, std::move(plan));
+}
+
+bool Follower::work() {
+  bool worked = run_ && run_->work();
+  if (run_ && run_->setting().trouble) {
+    give_up(*run_->setting().trouble);
+    worked = true;
+  }
+  if (survey_ && !(run_ && run_->active())) {
+    send_inventory();
+    worked = true;
+  }
+  return worked;
+}
+
+}  // namespace ringcheck::search

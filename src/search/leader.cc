@@ -1,0 +1,144 @@
+#include "search/leader.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace ringcheck::search {
+namespace {
+
+// After so many failed checks the logs are no longer used, and after so many the job is given up.
+constexpr uint32_t kChecksToStartAfresh = 2;
+constexpr uint32_t kChecksToGiveUp = 4;
+constexpr double kFullFill = 0.92;
+constexpr double kSlowSpeed = 1.0 / 3;
+
+}  // namespace
+
+std::vector<MemberId> listed_in(const Assignment& assignment) {
+  std::vector<MemberId> listed = assignment.members;
+  listed.insert(listed.end(), assignment.leaving.begin(), assignment.leaving.end());
+  std::ranges::sort(listed);
+  return listed;
+}
+
+Leader::Leader(Context& context, Links& links, const Assignment& assignment, Epoch established,
+               const std::vector<MemberId>& previous)
+    : context_(context), links_(links), established_(established), previous_(previous) {
+  std::vector<MemberId>& participants = census_.participants = assignment.members;
+  std::ranges::sort(participants);
+  census_.members = participants.size();
+  participants.insert(participants.end(), assignment.leaving.begin(), assignment.leaving.end());
+  census_.inventories.resize(participants.size());
+  for (uint32_t place = 0; place < participants.size(); ++place) {
+    awaited_[participants[place]] = place;
+    links_.to(participants[place], Lane::kControl).await(true);
+  }
+  losses_ = std::ranges::count_if(previous, [&](MemberId member) { return !awaited_.contains(member); });
+  send_to_all(
+      encode(Control::kSurvey, Survey{listed_in(assignment), established, context.knowledge.ledger.size()}));
+}
+
+void Leader::send_to_all(std::string_view payload) {
+  for (const MemberId participant : census_.participants) {
+    links_.to(participant, Lane::kControl).send(payload);
+  }
+}
+
+bool Leader::gave_up(const Inventory& inventory) const {
+  return inventory.halted && *inventory.halted >= established_;
+}
+
+void Leader::take_inventory(MemberId from, std::string_view bytes) {
+  std::optional<Inventory> inventory = decode<Inventory>(bytes);
+  const auto place = awaited_.find(from);
+  if (!inventory || place == awaited_.end()) {
+    return;
+  }
+  const bool forgot = !inventory->paused && std::ranges::binary_search(previous_, from);
+  if ((gave_up(*inventory) || forgot) && !std::exchange(halted_, true)) {
+    send_to_all(encode(Control::kHalt));
+  }
+  if (!gave_up(*inventory)) {
+    inventory->trouble.reset();
+  }
+  census_.inventories[place->second] = std::move(*inventory);
+  awaited_.erase(place);
+  links_.to(from, Lane::kControl).await(false);
+}
+
+// 0 if the present members will do.
+uint32_t Leader::members_to_fit() const {
+  double used_bytes = 0;
+  double budget_bytes = 0;
+  uint32_t too_few = 0;
+  for (uint32_t place = 0; place < census_.inventories.size(); ++place) {
+    const Inventory& inventory = census_.inventories[place];
+    budget_bytes += place < census_.members ? static_cast<double>(inventory.budget_bytes) : 0;
+    for (const PartitionLoad& load : inventory.loads) {
+      used_bytes += inventory.memory_level ? static_cast<double>(load.bytes) : 0;
+    }
+    if (inventory.trouble && inventory.trouble->kind == TroubleKind::kOutOfMemory) {
+      too_few = std::max(too_few, inventory.group_size);
+    }
+  }
+  const bool fits = census_.members > too_few && used_bytes <= kFullFill * budget_bytes;
+  return fits ? 0 : std::max(census_.members, too_few) + 1;
+}
+
+bool Leader::is_recovery(const Plan& plan) const {
+  const auto loses_work = [&](const Inventory& inventory) {
+    return inventory.memory_level > plan.level && inventory.layout == plan.layout && !plan.tracing;
+  };
+  return context_.knowledge.ledger.size() > 0 &&
+         (halted_ || std::ranges::none_of(census_.inventories, &Inventory::paused) ||
+          std::ranges::any_of(census_.inventories, loses_work));
+}
+
+bool Leader::work() {
+  Knowledge& knowledge = context_.knowledge;
+  if (!awaited_.empty() || planned_ || wanted_members_ > 0 || knowledge.settled()) {
+    return false;
+  }
+  // Only now, since this member's own run may have been going on. A member whose ledger is at odds with the
+  // leader's will refuse the plan, as a failed check.
+  for (const Inventory& inventory : census_.inventories) {
+    knowledge.learn(inventory.news, context_.model->state_words());
+  }
+  if (knowledge.settled()) {
+    return true;
+  }
+  History& history = knowledge.history;
+  const auto failed = std::ranges::find_if(census_.inventories, [](const Inventory& inventory) {
+    return inventory.trouble && inventory.trouble->kind == TroubleKind::kFailedCheck;
+  });
+  const bool failed_check = failed != census_.inventories.end();
+  if (!failed_check && (wanted_members_ = members_to_fit()) > 0) {
+    return true;
+  }
+  if (failed_check && ++history.failed_checks >= kChecksToGiveUp) {
+    knowledge.ending = {knowledge.ledger.size(), fmt::format("the search failed its own checks {} times: {}",
+                                                             history.failed_checks, failed->trouble->what)};
+    return true;
+  }
+  const Plan plan =
+      make_plan(context_, census_, failed_check && history.failed_checks >= kChecksToStartAfresh);
+  history.recoveries += is_recovery(plan) ? 1 : 0;
+  history.losses += losses_;
+  history.most_members = std::max(history.most_members, plan.members);
+  const std::string encoded = encode(Control::kPlan, plan);
+  const std::vector<double> speeds = relative_speeds(census_);
+  for (uint32_t place = 0; place < census_.participants.size(); ++place) {
+    const News news = knowledge.news_from(census_.inventories[place].known_levels);
+    links_.to(census_.participants[place], Lane::kControl).send(encoded, encode(news));
+    if (place < census_.members && speeds[place] < kSlowSpeed) {
+      slow_.push_back(census_.participants[place]);
+    }
+  }
+  census_.inventories.clear();
+  planned_ = true;
+  return true;
+}
+
+}  // namespace ringcheck::search

@@ -1,0 +1,53 @@
+// Begins one epoch: surveys the group, and sends it a plan. A leader has no part in closing levels.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <string_view>
+#include <vector>
+
+#include "search/context.h"
+#include "search/planner.h"
+
+namespace ringcheck::search {
+
+class Leader {
+ public:
+  // Sends the survey. `established` is as in Survey, and `previous` lists the members of the last plan.
+  Leader(Context& context, Links& links, const Assignment& assignment, Epoch established,
+         const std::vector<MemberId>& previous);
+
+  void take_inventory(MemberId from, std::string_view bytes);
+
+  // Plans once every inventory is in. Returns true if it did anything.
+  bool work();
+
+  bool planned() const { return planned_; }
+  // Above 0 if there is no plan because the job does not fit: the members that it needs at least.
+  uint32_t wanted_members() const { return wanted_members_; }
+  const std::vector<MemberId>& slow() const { return slow_; }
+
+ private:
+  bool gave_up(const Inventory& inventory) const;
+  uint32_t members_to_fit() const;
+  bool is_recovery(const Plan& plan) const;
+  void send_to_all(std::string_view payload);
+
+  Context& context_;
+  Links& links_;
+  Epoch established_;
+  std::vector<MemberId> previous_;
+  Census census_;
+  uint32_t losses_ = 0;
+  std::map<MemberId, uint32_t> awaited_;  // With their places in the census.
+  bool halted_ = false;
+  bool planned_ = false;
+  uint32_t wanted_members_ = 0;
+  std::vector<MemberId> slow_;
+};
+
+// All the workers of an assignment, ascending.
+std::vector<MemberId> listed_in(const Assignment& assignment);
+
+}  // namespace ringcheck::search

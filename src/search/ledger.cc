@@ -1,0 +1,100 @@
+#include "search/ledger.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "search/round_report.h"
+
+namespace ringcheck::search {
+
+std::vector<Row> Ledger::rows_from(uint32_t level) const {
+  return {rows_.begin() + std::min(level, size()), rows_.end()};
+}
+
+uint64_t Ledger::chain_of(uint32_t level, const Row& row) const {
+  return checksum(encode(row.states, row.min_progress, row.undecided),
+                  level == 0 ? job_ : rows_[level - 1].chain);
+}
+
+bool Ledger::record(uint32_t level, Row row) {
+  if (level != size()) {
+    return level < size() && rows_[level].states == row.states;
+  }
+  row.chain = chain_of(level, row);
+  rows_.push_back(row);
+  totals_.push_back(totals_.back() + row.states);
+  return true;
+}
+
+bool Ledger::extend(uint32_t first_level, std::span<const Row> rows) {
+  uint32_t level = first_level;
+  return std::ranges::all_of(rows, [&](const Row& row) {
+    return level <= size() && row.chain == chain_of(level, row) && record(level++, row);
+  });
+}
+
+News Knowledge::news_from(uint32_t level) const {
+  return {level, ledger.rows_from(level), coverage, ending, history};
+}
+
+bool Knowledge::learn(const News& news, size_t state_words) {
+  if (!ledger.extend(news.first_level, news.rows)) {
+    return false;
+  }
+  merge_coverage(coverage, news.coverage);
+  for (auto field : {&History::recoveries, &History::failed_checks, &History::most_members, &History::losses,
+                     &History::copied_level}) {
+    history.*field = std::max(history.*field, news.history.*field);
+  }
+  history.elapsed_us = std::max(history.elapsed_us, news.history.elapsed_us);
+  if (!news.ending) {
+    return true;
+  }
+  const std::optional<Trail>& trail = news.ending->trail;
+  if (news.ending->levels > ledger.size() ||
+      (trail && (trail->state.size() != state_words || trail->kind > ViolationKind::kStuck ||
+                 trail->level + trail->steps.size() + 1 != news.ending->levels))) {
+    return false;
+  }
+  if (!ending || (trail && ending->trail && trail->level < ending->trail->level)) {
+    ending = news.ending;
+  }
+  return true;
+}
+
+SearchOutcome Knowledge::outcome_of(const Ending& end) const {
+  const Tally states = ledger.states_before(end.levels);
+  SearchOutcome outcome{.reason = end.reason,
+                        .states = states.count,
+                        .depth = std::max(end.levels, 1U) - 1,
+                        .digest = states.digest,
+                        .coverage = coverage,
+                        .collision_probability = collision_probability(states.count),
+                        .fingerprint_bits = kFingerprintBits,
+                        .recoveries = history.recoveries,
+                        .workers = std::max(history.most_members, 1U)};
+  for (uint32_t level = 0; level < end.levels; ++level) {
+    outcome.level_widths.push_back(ledger[level].states.count);
+  }
+  // A row tells of the expansion of the level before it. A doubt at a violation's own depth changes nothing.
+  for (uint32_t level = 0; level < std::min(end.levels + 1, ledger.size()); ++level) {
+    outcome.transitions += ledger[level].transitions;
+    if (ledger[level].undecided && outcome.reason.empty() && (!end.trail || level < end.levels)) {
+      outcome.reason = fmt::format(
+          "the search for progress from a quiet state at depth {} hit its limit, so that state "
+          "may or may not be stuck",
+          level - 1);
+    }
+  }
+  if (end.trail) {
+    outcome.violation = {
+        end.trail->kind, outcome.depth, {end.trail->steps.rbegin(), end.trail->steps.rend()}};
+  }
+  if (outcome.reason.empty()) {
+    outcome.verdict = end.trail ? Verdict::kViolation : Verdict::kSafe;
+  }
+  return outcome;
+}
+
+}  // namespace ringcheck::search

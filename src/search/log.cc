@@ -1,0 +1,270 @@
+#include "search/log.h"
+
+#include <algorithm>
+#include <charconv>
+
+#include "search/log_record.h"
+
+namespace ringcheck::search {
+namespace {
+
+constexpr const char* kLayoutFile = "layout";
+constexpr const char* kLedgerFile = "ledger";
+constexpr std::string_view kPiecesPrefix = "pieces-";
+
+std::string pieces_file(uint32_t number) { return std::string(kPiecesPrefix) + std::to_string(number); }
+
+std::optional<uint32_t> pieces_number(const std::string& name) {
+  uint32_t number = 0;
+  std::from_chars(name.data() + std::min(name.size(), kPiecesPrefix.size()), name.data() + name.size(),
+                  number);
+  return name == pieces_file(number) ? std::optional(number) : std::nullopt;
+}
+
+// The layout and the ledger are records too, which belong to no partition.
+bool append_note(MemberDisk& disk, const std::string& file, std::string bytes, uint64_t job) {
+  const Piece piece = make_piece(PieceKind::kManifest, 0, 0, std::move(bytes), job);
+  return append_record(disk, file, piece.label, piece.bytes, job);
+}
+
+template <class T>
+std::optional<T> read_note(MemberDisk& disk, const std::string& file, uint64_t& offset, uint64_t job) {
+  const auto header = read_record_header(disk, file, offset, disk.size_bytes(file), job);
+  const auto bytes = header ? read_record(disk, file, offset, *header, job) : std::nullopt;
+  if (!bytes) {
+    return std::nullopt;
+  }
+  offset += kRecordHeaderBytes + bytes->size();
+  return decode<T>(*bytes);
+}
+
+void add_to_holdings(std::vector<Holding>& holdings, uint32_t level, uint32_t partition) {
+  if (holdings.empty() || holdings.back().level != level) {
+    holdings.push_back({level, {}});
+  }
+  holdings.back().partitions.push_back(partition);
+}
+
+}  // namespace
+
+Log::Log(MemberDisk& disk, uint64_t job, uint64_t budget_bytes, Knowledge& knowledge, size_t state_words)
+    : disk_(disk), job_(job), budget_bytes_(budget_bytes) {
+  read_ledger(knowledge, state_words);
+  uint64_t offset = 0;
+  layout_ = read_note<Layout>(disk, kLayoutFile, offset, job);
+  if (layout_ && !is_valid(*layout_, state_words)) {
+    layout_.reset();
+  }
+  layout_saved_ = layout_.has_value();
+  stamp_ = stamp_of(job, layout_.value_or(Layout{}));
+  for (const std::string& name : disk.list()) {
+    if (const std::optional<uint32_t> file = pieces_number(name)) {
+      next_file_ = std::max(next_file_, *file + 1);
+      read_index(*file);
+    }
+  }
+  remove_empty_files();
+}
+
+void Log::read_ledger(Knowledge& knowledge, size_t state_words) {
+  uint64_t offset = 0;
+  bool sound = true;
+  while (sound && offset < disk_.size_bytes(kLedgerFile)) {
+    const std::optional<News> news = read_note<News>(disk_, kLedgerFile, offset, job_);
+    sound = news && knowledge.learn(*news, state_words);
+  }
+  saved_rows_ = sound ? knowledge.ledger.size() : 0;
+}
+
+void Log::read_index(uint32_t file) {
+  const std::string name = pieces_file(file);
+  const uint64_t file_bytes = files_[file] = disk_.size_bytes(name);
+  bytes_ += file_bytes;
+  uint64_t offset = 0;
+  while (const auto header = read_record_header(disk_, name, offset, file_bytes, stamp_)) {
+    index({header->label, file, offset, header->bytes});
+    if (header->label.kind == PieceKind::kManifest) {
+      const std::optional<std::string> bytes = read_record(disk_, name, offset, *header, stamp_);
+      if (const std::optional<Manifest> manifest = bytes ? decode<Manifest>(*bytes) : std::nullopt) {
+        manifests_.emplace(Slot{manifest->level, manifest->partition},
+                           std::pair{header->label.id, *manifest});
+      }
+    }
+    offset += kRecordHeaderBytes + header->bytes;
+  }
+}
+
+void Log::index(const Place& place) {
+  pieces_[place.label.id] = place;
+  if (place.label.kind == PieceKind::kFrontier) {
+    frontiers_[{place.label.level, place.label.partition}] = place.label.id;
+  }
+}
+
+void Log::reset(const Layout& layout) {
+  pieces_.clear();
+  frontiers_.clear();
+  manifests_.clear();
+  remove_empty_files();
+  layout_ = layout;
+  stamp_ = stamp_of(job_, layout);
+  disk_.remove(kLayoutFile);
+  layout_saved_ = false;
+}
+
+bool Log::put(const PieceLabel& label, std::string_view bytes) {
+  if (has(label.id)) {
+    return true;
+  }
+  const uint64_t record_bytes = kRecordHeaderBytes + bytes.size();
+  if (bytes_ + record_bytes > budget_bytes_) {
+    return false;
+  }
+  const auto [open, is_new] = open_files_.try_emplace(label.kind == PieceKind::kSegment, next_file_);
+  next_file_ += is_new ? 1 : 0;
+  const uint32_t file = open->second;
+  const Place place{label, file, files_[file], bytes.size()};
+  files_[file] += record_bytes;
+  bytes_ += record_bytes;
+  unsynced_.insert(pieces_file(file));
+  if (!append_record(disk_, pieces_file(file), label, bytes, stamp_)) {
+    open_files_.erase(open);
+    return false;
+  }
+  index(place);
+  return true;
+}
+
+bool Log::put(const Manifest& manifest) {
+  const Piece piece =
+      make_piece(PieceKind::kManifest, manifest.partition, manifest.level, encode(manifest), stamp_);
+  if (has(piece.label.id)) {
+    return true;
+  }
+  if (!put(piece.label, piece.bytes)) {
+    return false;
+  }
+  manifests_.emplace(Slot{manifest.level, manifest.partition}, std::pair{piece.label.id, manifest});
+  return true;
+}
+
+std::optional<Piece> Log::get(uint64_t id) {
+  if (!has(id)) {
+    return std::nullopt;
+  }
+  const Place place = pieces_.at(id);
+  auto bytes = read_record(disk_, pieces_file(place.file), place.offset, {place.label, place.bytes}, stamp_);
+  if (!bytes) {
+    // Damage seldom comes alone, and each damaged piece that is offered costs the group an epoch.
+    std::erase_if(pieces_, [&](const auto& entry) { return entry.second.file == place.file; });
+    remove_empty_files();
+    return std::nullopt;
+  }
+  return Piece{place.label, std::move(*bytes)};
+}
+
+const Manifest* Log::checkpoint(uint32_t level, uint32_t partition) const {
+  for (auto [it, end] = manifests_.equal_range({level, partition}); it != end; ++it) {
+    const Manifest& manifest = it->second.second;
+    if (std::ranges::all_of(manifest.piece_ids(), [&](uint64_t id) { return has(id); })) {
+      return &manifest;
+    }
+  }
+  return nullptr;
+}
+
+std::optional<uint64_t> Log::frontier_id(uint32_t level, uint32_t partition) const {
+  const auto found = frontiers_.find({level, partition});
+  return found == frontiers_.end() ? std::nullopt : std::optional(found->second);
+}
+
+std::vector<Holding> Log::checkpoints() const {
+  std::vector<Holding> holdings;
+  for (auto it = manifests_.begin(); it != manifests_.end(); it = manifests_.upper_bound(it->first)) {
+    if (const auto [level, partition] = it->first; checkpoint(level, partition) != nullptr) {
+      add_to_holdings(holdings, level, partition);
+    }
+  }
+  return holdings;
+}
+
+std::vector<Holding> Log::frontiers() const {
+  std::vector<Holding> holdings;
+  for (const auto& [slot, id] : frontiers_) {
+    add_to_holdings(holdings, slot.first, slot.second);
+  }
+  return holdings;
+}
+
+void Log::commit(const Knowledge& knowledge) {
+  if (!layout_saved_ && layout_) {
+    disk_.remove(kLayoutFile);
+    layout_saved_ = append_note(disk_, kLayoutFile, encode(*layout_), job_);
+    disk_.start_sync(kLayoutFile);
+  }
+  if (saved_rows_ == 0) {
+    disk_.remove(kLedgerFile);
+  }
+  const bool saved = append_note(disk_, kLedgerFile, encode(knowledge.news_from(saved_rows_)), job_);
+  saved_rows_ = saved ? knowledge.ledger.size() : 0;
+  disk_.start_sync(kLedgerFile);
+  for (const std::string& name : unsynced_) {
+    disk_.start_sync(name);
+  }
+  unsynced_.clear();
+  open_files_.clear();
+}
+
+void Log::collect(uint32_t keep_from, std::set<uint64_t> pinned) {
+  manifests_.erase(manifests_.begin(), manifests_.lower_bound({keep_from, 0}));
+  for (const auto& [slot, entry] : manifests_) {
+    const std::vector<uint64_t> ids = entry.second.piece_ids();
+    pinned.insert(ids.begin(), ids.end());
+    pinned.insert(entry.first);
+  }
+  std::erase_if(pieces_, [&](const auto& entry) {
+    return entry.second.label.kind != PieceKind::kFrontier && !pinned.contains(entry.first);
+  });
+  thin_frontiers(pinned);
+  remove_empty_files();
+}
+
+// Old frontiers may fill a quarter of the budget. All members drop them in the same scattered order of
+// levels, so that what stays is whole and evenly spread.
+void Log::thin_frontiers(const std::set<uint64_t>& needed) {
+  std::multimap<uint32_t, uint64_t> spare;
+  uint64_t spare_bytes = 0;
+  for (const auto& [id, place] : pieces_) {
+    if (!needed.contains(id)) {
+      spare.emplace(place.label.level * 0x9e3779b9U, id);
+      spare_bytes += kRecordHeaderBytes + place.bytes;
+    }
+  }
+  for (auto it = spare.begin(); spare_bytes > budget_bytes_ / 4;) {
+    for (const auto end = spare.upper_bound(it->first); it != end; ++it) {
+      spare_bytes -= kRecordHeaderBytes + size_of(it->second);
+      pieces_.erase(it->second);
+    }
+  }
+}
+
+void Log::remove_empty_files() {
+  std::erase_if(frontiers_, [&](const auto& entry) { return !has(entry.second); });
+  std::erase_if(manifests_, [&](const auto& entry) { return !has(entry.second.first); });
+  std::set<uint32_t> used;
+  for (const auto& [id, place] : pieces_) {
+    used.insert(place.file);
+  }
+  std::erase_if(open_files_, [&](const auto& entry) { return !used.contains(entry.second); });
+  std::erase_if(files_, [&](const auto& entry) {
+    if (used.contains(entry.first)) {
+      return false;
+    }
+    disk_.remove(pieces_file(entry.first));
+    unsynced_.erase(pieces_file(entry.first));
+    bytes_ -= entry.second;
+    return true;
+  });
+}
+
+}  // namespace ringcheck::search

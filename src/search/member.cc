@@ -1,0 +1,277 @@
+#include "search/member.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "search/follower.h"
+#include "search/leader.h"
+#include "search/sizing.h"
+
+namespace ringcheck {
+
+using search::Control;
+using search::Epoch;
+using search::FrameHeader;
+using search::FrameKind;
+using search::Lane;
+using search::Link;
+using search::Links;
+
+namespace {
+
+// Seeds the hash of the identity. Raise it with any change to the messages.
+constexpr uint64_t kProtocolVersion = 1;
+
+search::Context make_context(std::shared_ptr<const Model> model, MemberConfig config,
+                             MemberEnvironment environment) {
+  const uint64_t job = search::checksum(config.identity, kProtocolVersion);
+  return {std::move(model), std::move(config), environment, job, 0, {search::Ledger(job)}};
+}
+
+}  // namespace
+
+// Routes messages to their epoch, and decides when this member, as the leader, begins a new one.
+class Member::Parts {
+ public:
+  Parts(std::shared_ptr<const Model> model, MemberConfig config, MemberEnvironment environment);
+
+  void assign(const Assignment& newer);
+  void receive(MemberId from, const Message& message);
+  bool work();
+  MemberStatus status() const;
+
+  search::Context context;
+  search::Follower follower{context};
+  std::optional<SearchOutcome> outcome;
+
+ private:
+  bool leads() const { return assignment_.leader == context.config.self; }
+  const search::Run* own_run() const;
+  bool wants_epoch() const;
+  void begin_epoch();
+  bool take_control_messages();
+  MemberPhase phase() const;
+
+  Assignment assignment_;
+  std::unique_ptr<search::Leader> leader_;  // Of the newest epoch, if this member began it.
+  bool regroup_ = false;                    // The assignment has changed since then.
+  bool alarm_ = false;
+  Epoch established_;
+  uint64_t effective_term_ = 0;
+};
+
+Member::Parts::Parts(std::shared_ptr<const Model> model, MemberConfig config, MemberEnvironment environment)
+    : context(make_context(std::move(model), std::move(config), environment)) {
+  if (environment.disk != nullptr) {
+    context.log = std::make_unique<search::Log>(*environment.disk, context.job, context.config.disk_bytes,
+                                                context.knowledge, context.model->state_words());
+  }
+  if (const std::optional<ViolationKind> kind = context.model->initial_violation()) {
+    context.knowledge.ledger.record(0, {});
+    context.knowledge.ending = {1, "",
+                                search::Trail{*kind, 0, std::vector<uint64_t>(context.model->state_words())}};
+  }
+}
+
+void Member::Parts::assign(const Assignment& newer) {
+  if (newer.term <= assignment_.term) {
+    return;
+  }
+  ensure(std::ranges::count(newer.members, newer.leader) == 1, "a leader must be one of the members");
+  // Letting released members go changes nothing for those that stay.
+  const search::Run* run = own_run();
+  const bool same = run != nullptr && run->established() && leads() && newer.leader == assignment_.leader &&
+                    std::ranges::is_permutation(newer.members, assignment_.members) &&
+                    std::ranges::includes(search::listed_in(assignment_), search::listed_in(newer));
+  regroup_ = regroup_ || !same;
+  assignment_ = newer;
+  context.losses_per_worker_hour = newer.losses_per_worker_hour;
+}
+
+void Member::Parts::receive(MemberId from, const Message& message) {
+  const search::Framer framer{context.job, context.config.self};
+  const std::optional<FrameHeader> header = framer.open(from, *message);
+  if (!header || from == context.config.self) {
+    return;
+  }
+  // In a new epoch, only its leader speaks first, and on this lane.
+  const Epoch epoch = header->epoch();
+  if (header->lane == Lane::kControl && epoch.term >= assignment_.term &&
+      (follower.links() == nullptr || epoch > follower.links()->epoch())) {
+    leader_.reset();
+    follower.enter(epoch, from);
+  }
+  bool taken = false;
+  follower.for_each_links([&](Links& links) { taken = links.accept(from, *header, message) || taken; });
+  if (!taken && header->kind == FrameKind::kProbe) {
+    const FrameHeader alive{
+        .term = epoch.term, .count = epoch.count, .kind = FrameKind::kAlive, .lane = header->lane};
+    context.environment.network->send(from, framer.seal(from, alive));
+  }
+}
+
+// The run of the epoch that this member has begun and planned, or null.
+const search::Run* Member::Parts::own_run() const {
+  const search::Run* run = follower.run();
+  return leader_ && run != nullptr && run->setting().links.get() == follower.links() ? run : nullptr;
+}
+
+bool Member::Parts::wants_epoch() const {
+  const Links* links = follower.links();
+  if (!leads() || context.knowledge.settled() ||
+      (links != nullptr && links->epoch().term > assignment_.term)) {
+    return false;
+  }
+  const search::Run* run = own_run();
+  if (alarm_ || (run != nullptr && run->setting().paused)) {
+    return true;
+  }
+  // Partitions that are on their way would be lost, so a change that can wait for them does.
+  const auto listed = [&](MemberId participant) {
+    return std::ranges::count(assignment_.members, participant) +
+               std::ranges::count(assignment_.leaving, participant) >
+           0;
+  };
+  return regroup_ && (run == nullptr || run->established() ||
+                      !std::ranges::all_of(run->setting().plan.participants, listed));
+}
+
+void Member::Parts::begin_epoch() {
+  const Epoch last = follower.links() != nullptr ? follower.links()->epoch() : Epoch{};
+  leader_.reset();
+  follower.enter({assignment_.term, last.term == assignment_.term ? last.count + 1 : 0}, context.config.self);
+  leader_ = std::make_unique<search::Leader>(context, *follower.links(), assignment_, established_,
+                                             follower.last_members());
+  regroup_ = alarm_ = false;
+}
+
+bool Member::Parts::take_control_messages() {
+  bool took = false;
+  while (Link* link = follower.links() != nullptr ? follower.links()->ready(Lane::kControl) : nullptr) {
+    search::Reader reader(*link->peek());
+    Control control{};
+    reader(control);
+    if (control == Control::kInventory && leader_) {
+      leader_->take_inventory(link->peer(), reader.rest());
+    } else if (control == Control::kAlarm && leader_) {
+      alarm_ = true;
+    } else {
+      follower.obey(link->peer(), control, reader.rest());
+    }
+    link->pop();
+    took = true;
+  }
+  return took;
+}
+
+bool Member::Parts::work() {
+  const uint64_t now_us = context.now_us();
+  follower.for_each_links([&](Links& links) { links.tick(now_us); });
+  if (wants_epoch()) {
+    begin_epoch();
+  }
+  bool worked = leader_ && leader_->work();
+  worked = take_control_messages() || worked;
+  worked = follower.work() || worked;
+  if (const search::Run* run = follower.run(); run != nullptr && run->established()) {
+    established_ = run->setting().links->epoch();
+    effective_term_ = own_run() != nullptr && !regroup_ ? assignment_.term : established_.term;
+  }
+  if (!outcome && leads() && context.knowledge.settled()) {
+    outcome = context.knowledge.outcome_of(*context.knowledge.ending);
+  }
+  return worked;
+}
+
+MemberPhase Member::Parts::phase() const {
+  const search::Run* run = follower.run();
+  if (outcome) {
+    return MemberPhase::kFinished;
+  }
+  if (leader_ && leader_->wanted_members() > 0 && !regroup_) {
+    return MemberPhase::kNeedsRoom;
+  }
+  if (context.knowledge.ending) {
+    return MemberPhase::kTracing;
+  }
+  return run != nullptr && run->established() && run->active() ? MemberPhase::kSearching
+                                                               : MemberPhase::kForming;
+}
+
+MemberStatus Member::Parts::status() const {
+  const search::Knowledge& knowledge = context.knowledge;
+  const uint32_t levels = knowledge.ledger.size();
+  const bool traces = knowledge.ending && knowledge.ending->trail;
+  MemberStatus status{
+      .phase = phase(),
+      .term = effective_term_,
+      .closed_levels = levels,
+      .traced_steps = traces ? static_cast<uint32_t>(knowledge.ending->trail->steps.size()) : 0,
+      .level = context.vitals.level,
+      .states = knowledge.ledger.states_before(levels).count,
+      .width = levels > 0 ? knowledge.ledger[levels - 1].states.count : 0,
+      .states_per_second = context.vitals.states_per_second,
+      .memory_bytes = context.memory_bytes(),
+      .disk_bytes = context.log ? context.log->bytes() : 0,
+      .group_memory_bytes = context.vitals.group_memory_bytes,
+      .recoveries = knowledge.history.recoveries,
+      .failed_checks = knowledge.history.failed_checks,
+      .last_trouble = follower.last_trouble(),
+      .large = context.is_large()};
+  const search::Run* run = follower.run();
+  const uint32_t partitions = run != nullptr ? run->setting().plan.layout.partitions : 0;
+  status.needed_members = std::max(search::needed_members(context), leader_ ? leader_->wanted_members() : 0);
+  status.useful_members =
+      std::max(status.needed_members,
+               search::useful_members(context, std::max(partitions, context.config.tuning.partitions)));
+  follower.for_each_links([&](const Links& links) { links.add_suspects(status.suspects); });
+  std::erase_if(status.suspects, [&](MemberId peer) {
+    return std::ranges::count(assignment_.members, peer) + std::ranges::count(assignment_.leaving, peer) == 0;
+  });
+  std::ranges::sort(status.suspects);
+  status.suspects.erase(std::ranges::unique(status.suspects).begin(), status.suspects.end());
+  if (leader_) {
+    status.slow = leader_->slow();
+  }
+  // After the second round, every new owner has logged what it was handed.
+  if (outcome || (own_run() != nullptr && !regroup_ && run->rounds() >= 2)) {
+    status.released = assignment_.leaving;
+  }
+  return status;
+}
+
+Member::Member(std::shared_ptr<const Model> model, MemberConfig config, MemberEnvironment environment)
+    : parts_(std::make_unique<Parts>(std::move(model), std::move(config), environment)) {}
+
+Member::~Member() = default;
+
+void Member::assign(const Assignment& assignment) { parts_->assign(assignment); }
+
+void Member::receive(MemberId from, const Message& message) { parts_->receive(from, message); }
+
+void Member::link_reset(MemberId peer) {
+  parts_->follower.for_each_links([&](Links& links) { links.reset(peer); });
+}
+
+bool Member::work() { return parts_->work(); }
+
+MemberStatus Member::status() const { return parts_->status(); }
+
+std::vector<uint64_t> Member::level_widths(uint32_t first_level) const {
+  const search::Ledger& ledger = parts_->context.knowledge.ledger;
+  std::vector<uint64_t> widths;
+  for (uint32_t level = first_level; level < ledger.size(); ++level) {
+    widths.push_back(ledger[level].states.count);
+  }
+  return widths;
+}
+
+const std::optional<SearchOutcome>& Member::outcome() const { return parts_->outcome; }
+
+SearchOutcome Member::partial_outcome(std::string reason) const {
+  ensure(!reason.empty(), "an incomplete outcome needs a reason");
+  const search::Knowledge& knowledge = parts_->context.knowledge;
+  return knowledge.outcome_of({knowledge.ledger.size(), std::move(reason)});
+}
+
+}  // namespace ringcheck

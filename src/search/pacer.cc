@@ -1,0 +1,140 @@
+#include "search/pacer.h"
+
+#include <algorithm>
+
+namespace ringcheck::search {
+namespace {
+
+constexpr double kUsPerHour = 3.6e9;
+// Assumed of a fleet that has shown no losses.
+constexpr double kLeastLossesPerWorkerHour = 0.01;
+// To read, send, receive and write one byte of a log.
+constexpr double kCopyUsPerByte = 0.008;
+// To take one byte of a member's memory to another member, and to pause at all.
+constexpr double kMoveUsPerByte = 0.006;
+constexpr double kPauseUs = 5'000;
+constexpr double kTolerableImbalance = 1.12;
+constexpr uint32_t kCrowdedPermille = 800;
+constexpr uint32_t kCrowdingStepPermille = 50;
+constexpr uint64_t kRateWindowUs = 250'000;
+
+}  // namespace
+
+Pacer::Pacer(Setting& setting)
+    : setting_(setting),
+      context_(setting.context),
+      tuning_(context_.config.tuning),
+      started_us_(context_.now_us()),
+      now_us_(started_us_),
+      checkpoint_us_(started_us_),
+      aged_us_(started_us_),
+      rate_us_(started_us_) {}
+
+void Pacer::closed_round(const RoundReport& all) {
+  const uint64_t now_us = context_.now_us();
+  context_.knowledge.history.elapsed_us += now_us - now_us_;
+  now_us_ = now_us;
+  last_ = all;
+  if (rounds_++ == 0) {
+    first_memory_permille_ = all.most_memory_permille;
+    started_us_ = aged_us_ = rate_us_ = now_us;
+  }
+  checkpoint_us_ = (all.orders & kCheckpoint) != 0 ? now_us : checkpoint_us_;
+  aged_us_ = (all.orders & kAgeGauge) != 0 ? now_us : aged_us_;
+  copy_level_ = (all.orders & kCopy) != 0 ? context_.share->level : copy_level_;
+
+  context_.vitals.group_memory_bytes = all.total_memory_bytes;
+  rate_states_ += all.expanded;
+  double& rate = context_.vitals.states_per_second;
+  if (const uint64_t passed_us = now_us - rate_us_; passed_us >= kRateWindowUs) {
+    const double latest = static_cast<double>(rate_states_) * 1e6 / static_cast<double>(passed_us);
+    rate = rate == 0 ? latest : (rate + latest) / 2;
+    rate_us_ = now_us;
+    rate_states_ = 0;
+  }
+}
+
+uint32_t Pacer::orders() const {
+  const Plan& plan = setting_.plan;
+  if (plan.leader != context_.config.self) {
+    return 0;
+  }
+  uint32_t orders = 0;
+  if (wants_checkpoint()) {
+    orders |= kCheckpoint | (wants_copy() ? kCopy : 0U);
+  }
+  if (now_us_ - aged_us_ >= 4 * tuning_.balance_gap_us) {
+    orders |= kAgeGauge;
+  }
+  const bool outgrew_layout = plan.layout.partitions == 1 && context_.log && context_.is_large();
+  return orders | (outgrew_layout || wants_move() ? kPause : 0U);
+}
+
+// Of the whole group: the fleet's rate, or the job's own if that is worse.
+double Pacer::losses_per_us() const {
+  const History& history = context_.knowledge.history;
+  const double per_worker = std::max(context_.losses_per_worker_hour, kLeastLossesPerWorkerHour);
+  return std::max(per_worker * setting_.plan.members / kUsPerHour,
+                  history.losses / static_cast<double>(history.elapsed_us + 1));
+}
+
+bool Pacer::wants_checkpoint() const {
+  if (!setting_.plan.logging) {
+    return false;
+  }
+  if (rounds_ == 0) {
+    return setting_.plan.level > 0;  // The new owners' logs become complete.
+  }
+  const auto cost_us = static_cast<double>(checkpoint_cost_us_);
+  const double calm_us = std::max(static_cast<double>(tuning_.checkpoint_gap_us), 30 * cost_us);
+  const double gap_us = std::min(calm_us, std::max(0.1 / losses_per_us(), 8 * cost_us));
+  return static_cast<double>(now_us_ - checkpoint_us_) >= gap_us;
+}
+
+// Leaving T of work uncopied for another dT risks losing rate * T * dT. A copy is due once that has added up,
+// to rate * T * T / 2, to the cost of making it.
+bool Pacer::wants_copy() const {
+  const CopyPolicy policy = context_.config.copies;
+  if (policy == CopyPolicy::kNever || setting_.plan.members < 2 ||
+      (rounds_ > 0 && last_.copied < copy_level_)) {
+    return false;
+  }
+  const Knowledge& knowledge = context_.knowledge;
+  const uint32_t copied_level = knowledge.history.copied_level;
+  // A new epoch has new keepers, and what had been worth copying still is.
+  if (policy == CopyPolicy::kEager || (rounds_ == 0 && copied_level > 0)) {
+    return true;
+  }
+  const auto states_before = [&](uint32_t level) {
+    return static_cast<double>(
+        knowledge.ledger.states_before(std::min(level, knowledge.ledger.size())).count);
+  };
+  const double at_risk = states_before(context_.share->level) - states_before(copied_level);
+  const double rate = context_.vitals.states_per_second;
+  const double at_risk_us = rate > 0 ? at_risk / rate * 1e6 : static_cast<double>(now_us_ - started_us_);
+  return losses_per_us() * at_risk_us * at_risk_us / 2 >=
+         kCopyUsPerByte * static_cast<double>(last_.most_uncopied_bytes + 1);
+}
+
+bool Pacer::wants_move() const {
+  if (rounds_ == 0) {
+    return false;
+  }
+  if (last_.most_memory_permille >=
+      std::max(kCrowdedPermille, first_memory_permille_ + kCrowdingStepPermille)) {
+    return true;
+  }
+  const double members = setting_.plan.members;
+  const double mean_us = static_cast<double>(last_.total_busy_us) / members;
+  const auto most_us = static_cast<double>(last_.most_busy_us);
+  if (now_us_ - started_us_ < tuning_.balance_gap_us || most_us <= kTolerableImbalance * mean_us) {
+    return false;
+  }
+  // Move once waiting for the busiest member has cost well over what moving its excess would.
+  const double excess_bytes =
+      (1 - mean_us / most_us) * static_cast<double>(last_.total_memory_bytes) / members;
+  const double pause_us = kPauseUs + 200 * members + static_cast<double>(checkpoint_cost_us_);
+  return most_us - mean_us >= std::min(4 * pause_us + kMoveUsPerByte * excess_bytes, mean_us);
+}
+
+}  // namespace ringcheck::search

@@ -1,0 +1,208 @@
+#include "search/planner.h"
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+
+#include "search/balance.h"
+#include "shard/pilot.h"
+
+namespace ringcheck::search {
+namespace {
+
+// A job's layout is chosen for at least so many members, since it may grow.
+constexpr uint32_t kUsualMembers = 32;
+constexpr uint32_t kPartitionsPerMember = 8;
+
+// A level of which every partition has a holder.
+struct Start {
+  Layout layout;
+  uint32_t level = 0;
+  std::vector<std::vector<uint32_t>> holders;  // By partition; one that has it in memory comes first.
+};
+
+std::vector<Layout> layouts_in(const Census& census, size_t state_words) {
+  std::vector<Layout> layouts;
+  for (const Inventory& inventory : census.inventories) {
+    for (const std::optional<Layout>* layout : {&inventory.layout, &inventory.log_layout}) {
+      if (*layout && is_valid(**layout, state_words) &&
+          std::ranges::find(layouts, **layout) == layouts.end()) {
+        layouts.push_back(**layout);
+      }
+    }
+  }
+  return layouts;
+}
+
+// The latest one before `end_level`, or level 0.
+Start latest_start(const Census& census, const Layout& layout, uint32_t end_level, bool tracing) {
+  std::map<uint32_t, std::vector<std::pair<uint32_t, uint32_t>>, std::greater<>>
+      offers;  // Partition, holder.
+  for (uint32_t holder = 0; holder < census.inventories.size() && !tracing; ++holder) {
+    if (const Inventory& inventory = census.inventories[holder];
+        inventory.memory_level && inventory.layout == layout) {
+      for (const PartitionLoad& load : inventory.loads) {
+        offers[*inventory.memory_level].emplace_back(load.partition, holder);
+      }
+    }
+  }
+  for (uint32_t holder = 0; holder < census.inventories.size(); ++holder) {
+    if (const Inventory& inventory = census.inventories[holder]; inventory.log_layout == layout) {
+      for (const Holding& holding : tracing ? inventory.frontiers : inventory.checkpoints) {
+        for (const uint32_t partition : holding.partitions) {
+          offers[holding.level].emplace_back(partition, holder);
+        }
+      }
+    }
+  }
+  for (const auto& [level, offered] : offers) {
+    Start start{layout, level, std::vector<std::vector<uint32_t>>(layout.partitions)};
+    for (const auto& [partition, holder] : offered) {
+      if (partition < layout.partitions) {
+        start.holders[partition].push_back(holder);
+      }
+    }
+    const bool whole =
+        std::ranges::none_of(start.holders, [](const auto& holders) { return holders.empty(); });
+    if (whole && level > 0 && level < end_level) {
+      return start;
+    }
+  }
+  return {layout};
+}
+
+Start choose_start(const Context& context, const Census& census, bool afresh) {
+  const std::optional<Ending>& ending = context.knowledge.ending;
+  const uint32_t end_level = afresh ? 0 : ending ? ending->trail->level : context.knowledge.ledger.size();
+  const bool shared = census.members > 1 || (context.log && context.is_large());
+  std::optional<Start> best;
+  for (const Layout& layout : layouts_in(census, context.model->state_words())) {
+    Start start = latest_start(census, layout, end_level, ending.has_value());
+    const bool suits = layout.partitions > 1 || !shared;
+    const bool fine_enough = start.level > 0 || layout.partitions >= 2 * census.members;
+    if (suits && fine_enough && (!best || start.level > best->level)) {
+      best = std::move(start);
+    }
+  }
+  if (best || !shared) {
+    return best.value_or(Start{});
+  }
+  const uint32_t partitions =
+      std::max(context.config.tuning.partitions, kPartitionsPerMember * census.members);
+  const uint32_t members = context.log ? std::max(census.members, kUsualMembers) : census.members;
+  return {choose_layout(*context.model, members, std::min(partitions, kMaxPartitions))};
+}
+
+// A partition would rather stay with its last owner, and failing that is given to whoever has most room.
+std::vector<Burden> burdens_of(const Census& census, const Layout& layout) {
+  std::vector<std::optional<Burden>> known(layout.partitions);
+  Burden mean{0, 0};
+  double measured = 0;
+  for (uint32_t holder = 0; holder < census.inventories.size(); ++holder) {
+    const Inventory& inventory = census.inventories[holder];
+    for (const PartitionLoad& load : inventory.loads) {
+      if (inventory.layout == layout && load.partition < known.size() && !known[load.partition]) {
+        const Burden burden{static_cast<double>(load.work), static_cast<double>(load.bytes),
+                            holder < census.members ? std::optional(holder) : std::nullopt};
+        known[load.partition] = burden;
+        mean = {mean.work + burden.work, mean.bytes + burden.bytes};
+        ++measured;
+      }
+    }
+  }
+  mean = {mean.work / std::max(measured, 1.0), mean.bytes / std::max(measured, 1.0)};
+  std::vector<Burden> burdens;
+  for (const std::optional<Burden>& burden : known) {
+    burdens.push_back(burden.value_or(mean));
+    burdens.back().work += mean.work / 4 + 1;  // One that was idle may not stay so.
+  }
+  return burdens;
+}
+
+void place_partitions(const Census& census, const Start& start, Plan& plan) {
+  std::vector<Burden> burdens = burdens_of(census, start.layout);
+  for (uint32_t partition = 0; partition < start.holders.size(); ++partition) {
+    const std::vector<uint32_t>& holders = start.holders[partition];
+    // After a power cut nobody is a last owner, and a partition is best left with a log of it.
+    const uint32_t holder = holders[partition % holders.size()];
+    if (!burdens[partition].seat && holder < census.members && !census.inventories[holder].layout) {
+      burdens[partition].seat = holder;
+    }
+  }
+  const std::vector<double> speeds = relative_speeds(census);
+  std::vector<Seat> seats;
+  seats.reserve(census.members);
+  for (uint32_t member = 0; member < census.members; ++member) {
+    seats.push_back({speeds[member], static_cast<double>(census.inventories[member].budget_bytes) + 1});
+  }
+  plan.owners = balance(seats, burdens);
+  for (uint32_t partition = 0; partition < start.holders.size(); ++partition) {
+    const std::vector<uint32_t>& holders = start.holders[partition];
+    const bool at_hand = std::ranges::find(holders, plan.owners[partition]) != holders.end();
+    plan.sources.push_back(at_hand ? plan.owners[partition] : holders.front());
+  }
+}
+
+// The levels of which the members' shelves together hold exactly the ledger's states.
+std::vector<uint32_t> whole_shelf_levels(const Census& census, const Ledger& ledger) {
+  std::map<uint32_t, Tally> shelved;
+  for (uint32_t member = 0; member < census.members; ++member) {
+    for (const ShelfEntry& entry : census.inventories[member].shelf) {
+      shelved[entry.level] += entry.states;
+    }
+  }
+  std::vector<uint32_t> levels;
+  for (const auto& [level, states] : shelved) {
+    if (level < ledger.size() && states == ledger[level].states) {
+      levels.push_back(level);
+    }
+  }
+  return levels;
+}
+
+}  // namespace
+
+std::vector<double> relative_speeds(const Census& census) {
+  std::vector<uint64_t> measured;
+  for (const Inventory& inventory : census.inventories) {
+    if (inventory.work_per_second > 0) {
+      measured.push_back(inventory.work_per_second);
+    }
+  }
+  std::ranges::sort(measured);
+  std::vector<double> speeds(census.members, 1);
+  for (uint32_t member = 0; member < census.members; ++member) {
+    if (const uint64_t own = census.inventories[member].work_per_second; own > 0) {
+      const double speed = static_cast<double>(own) / static_cast<double>(measured[measured.size() / 2]);
+      speeds[member] = std::abs(speed - 1) < 0.04 ? 1 : std::clamp(speed, 0.01, 4.0);
+    }
+  }
+  return speeds;
+}
+
+Plan make_plan(const Context& context, const Census& census, bool afresh) {
+  Start start = choose_start(context, census, afresh);
+  Plan plan{.participants = census.participants,
+            .members = census.members,
+            .leader = context.config.self,
+            .layout = start.layout,
+            .tracing = context.knowledge.ending.has_value(),
+            .logging = context.log && start.layout.partitions > 1,
+            .wipe_logs = afresh};
+  if (!afresh && (plan.tracing || start.level > 0)) {
+    plan.shelf_levels = whole_shelf_levels(census, context.knowledge.ledger);
+    plan.shelf_stride = std::ranges::max(census.inventories, {}, &Inventory::shelf_stride).shelf_stride;
+  }
+  if (plan.tracing) {
+    std::erase_if(plan.shelf_levels,
+                  [&](uint32_t level) { return level >= context.knowledge.ending->trail->level; });
+    if (!plan.shelf_levels.empty() && plan.shelf_levels.back() >= start.level) {
+      start = {start.layout};
+    }
+  }
+  plan.level = start.level;
+  place_partitions(census, start, plan);
+  return plan;
+}
+
+}  // namespace ringcheck::search

@@ -1,0 +1,26 @@
+// Makes an epoch's plan from what its participants hold.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "search/context.h"
+
+namespace ringcheck::search {
+
+// A surveyed group.
+struct Census {
+  std::vector<MemberId> participants;  // As in Plan.
+  uint32_t members = 0;
+  std::vector<Inventory> inventories;  // One for each participant.
+};
+
+// Goes on from the latest level of which every partition is in somebody's memory or log, and otherwise, or if
+// `afresh`, from level 0. It may run the pilot. The context's knowledge must hold that of the inventories.
+Plan make_plan(const Context& context, const Census& census, bool afresh);
+
+// The speed of each member, as a multiple of the median. It is 1 if it is unknown, or within the noise.
+std::vector<double> relative_speeds(const Census& census);
+
+}  // namespace ringcheck::search

@@ -1,0 +1,152 @@
+#include "search/recorder.h"
+
+#include <algorithm>
+#include <cstring>
+#include <utility>
+
+namespace ringcheck::search {
+namespace {
+
+// A disk that has just refused a snapshot is left alone for so many checkpoints.
+constexpr uint32_t kMendPause = 8;
+
+template <class Encode>
+void append_chunk(std::string& out, Encode encode_into) {
+  const size_t start = out.size();
+  out.append(sizeof(uint32_t), 0);
+  encode_into(out);
+  const auto bytes = static_cast<uint32_t>(out.size() - start - sizeof(uint32_t));
+  std::memcpy(&out[start], &bytes, sizeof bytes);
+}
+
+Piece frontier_piece(const Shard& shard, uint32_t partition, uint32_t level, uint64_t stamp) {
+  std::string bytes;
+  shard.encode_frontier(partition, bytes);
+  return make_piece(PieceKind::kFrontier, partition, level, std::move(bytes), stamp);
+}
+
+}  // namespace
+
+std::optional<Tally> import_segment(Shard& shard, uint32_t partition, std::string_view bytes) {
+  Tally total;
+  while (bytes.size() >= sizeof(uint32_t)) {
+    uint32_t length = 0;
+    std::memcpy(&length, bytes.data(), sizeof length);
+    bytes.remove_prefix(sizeof length);
+    const auto states =
+        length <= bytes.size() ? shard.import_fingerprints(partition, bytes.substr(0, length)) : std::nullopt;
+    if (!states) {
+      return std::nullopt;
+    }
+    total += *states;
+    bytes.remove_prefix(length);
+  }
+  return total;
+}
+
+void Recorder::adopt(const Manifest& manifest) {
+  forget(manifest.partition);
+  Chain& chain = chains_[manifest.partition] = {manifest.retired, manifest.segments};
+  for (const Segment& segment : chain.segments) {
+    chain.max_progress = std::max(chain.max_progress, segment.max_progress);
+  }
+}
+
+void Recorder::forget(uint32_t partition) { chains_.erase(partition); }
+
+void Recorder::record_level(const Shard& shard, const LevelSummary& summary, uint32_t level) {
+  if (log_ == nullptr) {
+    return;
+  }
+  for (const PartitionSummary& part : summary.partitions) {
+    if (part.found.count == 0) {
+      continue;
+    }
+    Chain& chain = chains_[part.partition];
+    const size_t before = chain.open_bytes.size();
+    append_chunk(chain.open_bytes, [&](std::string& out) { shard.encode_fingerprints(part.partition, out); });
+    open_bytes_ += chain.open_bytes.size() - before;
+    chain.open.states += part.found;
+    chain.open.max_progress = std::max(chain.open.max_progress, part.max_progress);
+    chain.max_progress = std::max(chain.max_progress, part.max_progress);
+  }
+  if (open_bytes_ >= segment_bytes_) {
+    write_segments(level);
+  }
+}
+
+void Recorder::write_segments(uint32_t level) {
+  for (auto& [partition, chain] : chains_) {
+    if (chain.open_bytes.empty()) {
+      continue;
+    }
+    PieceLabel label{PieceKind::kSegment, partition, level};
+    label.id = chain.open.id = piece_id(label, chain.open_bytes, stamp_);
+    log_->put(label, chain.open_bytes);
+    chain.segments.push_back(std::exchange(chain.open, {}));
+    // The buffer is used again, unless the partition has cooled down.
+    if (chain.open_bytes.size() < chain.open_bytes.capacity() / 4) {
+      std::string().swap(chain.open_bytes);
+    }
+    chain.open_bytes.clear();
+  }
+  open_bytes_ = 0;
+}
+
+bool Recorder::is_whole(const Chain& chain) const {
+  return std::ranges::all_of(chain.segments, [&](const Segment& segment) { return log_->has(segment.id); });
+}
+
+std::vector<Manifest> Recorder::checkpoint(const Shard& shard, std::span<const uint32_t> partitions,
+                                           uint32_t level, uint64_t floor) {
+  std::vector<Manifest> manifests;
+  if (log_ == nullptr) {
+    return manifests;
+  }
+  write_segments(level);
+  mend_after_ -= mend_after_ > 0 ? 1 : 0;
+  for (const uint32_t partition : partitions) {
+    Chain& chain = chains_[partition];
+    std::erase_if(chain.segments, [&](const Segment& segment) {
+      chain.retired += segment.max_progress < floor ? segment.states : Tally{};
+      return segment.max_progress < floor;
+    });
+    if (!is_whole(chain) && mend_after_ == 0) {
+      const Snapshot whole = snapshot(shard, partition, level);
+      mend_after_ = log_->put(whole.segment.label, whole.segment.bytes) ? 0 : kMendPause;
+      chain.retired = {};
+      chain.segments = whole.manifest.segments;
+    }
+    const Piece frontier = frontier_piece(shard, partition, level, stamp_);
+    Manifest manifest{partition, level, chain.retired, chain.segments, frontier.label.id};
+    if (log_->put(frontier.label, frontier.bytes) && is_whole(chain) && log_->put(manifest)) {
+      manifests.push_back(std::move(manifest));
+    }
+  }
+  return manifests;
+}
+
+Snapshot Recorder::snapshot(const Shard& shard, uint32_t partition, uint32_t level) const {
+  std::string visited;
+  append_chunk(visited, [&](std::string& out) { shard.encode_visited(partition, out); });
+  Snapshot whole{make_piece(PieceKind::kSegment, partition, level, std::move(visited), stamp_),
+                 frontier_piece(shard, partition, level, stamp_)};
+  const auto chain = chains_.find(partition);
+  const uint64_t recorded = chain == chains_.end() ? 0 : chain->second.max_progress;
+  const Segment segment{whole.segment.label.id, shard.tally(partition),
+                        log_ == nullptr ? kNoProgress : recorded};
+  whole.manifest = {partition, level, {}, {segment}, whole.frontier.label.id};
+  return whole;
+}
+
+std::set<uint64_t> Recorder::segment_ids() const {
+  std::set<uint64_t> ids;
+  for (const auto& [partition, chain] : chains_) {
+    for (const Segment& segment : chain.segments) {
+      ids.insert(segment.id);
+    }
+  }
+  return ids;
+}
+
+}  // namespace ringcheck::search

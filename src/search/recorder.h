@@ -1,0 +1,69 @@
+// Writes the log of the partitions that a member owns: the fingerprints of each level, in segments, and at a
+// checkpoint the frontier and a manifest. With no log, it does nothing but take snapshots.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "search/log.h"
+#include "search/piece.h"
+#include "shard/shard.h"
+
+namespace ringcheck::search {
+
+// One partition, from memory.
+struct Snapshot {
+  Piece segment;
+  Piece frontier;
+  Manifest manifest;
+};
+
+// Adds a segment's states to the visited set. Nothing if Shard::import_fingerprints() refuses a part of it.
+std::optional<Tally> import_segment(Shard& shard, uint32_t partition, std::string_view bytes);
+
+class Recorder {
+ public:
+  Recorder(Log* log, uint64_t stamp, uint64_t segment_bytes)
+      : log_(log), stamp_(stamp), segment_bytes_(segment_bytes) {}
+
+  // The partition's log goes on from this checkpoint.
+  void adopt(const Manifest& manifest);
+  void forget(uint32_t partition);
+
+  // After Shard::advance() has made `level`, which `summary` describes, the frontier.
+  void record_level(const Shard& shard, const LevelSummary& summary, uint32_t level);
+
+  // The rest are called between levels, with `level` as the frontier.
+
+  // Returns a manifest for each partition that is logged in full. Segments below `floor` are left out.
+  std::vector<Manifest> checkpoint(const Shard& shard, std::span<const uint32_t> partitions, uint32_t level,
+                                   uint64_t floor);
+  Snapshot snapshot(const Shard& shard, uint32_t partition, uint32_t level) const;
+
+  // The segments that the next checkpoint may need.
+  std::set<uint64_t> segment_ids() const;
+
+ private:
+  struct Chain {
+    Tally retired;
+    std::vector<Segment> segments;
+    Segment open;
+    std::string open_bytes;
+    uint64_t max_progress = 0;
+  };
+
+  void write_segments(uint32_t level);
+  bool is_whole(const Chain& chain) const;
+
+  Log* log_;
+  uint64_t stamp_;
+  uint64_t segment_bytes_;
+  std::map<uint32_t, Chain> chains_;
+  uint64_t open_bytes_ = 0;
+  uint32_t mend_after_ = 0;  // Checkpoints to let pass before a chain with a gap is written afresh.
+};
+
+}  // namespace ringcheck::search

@@ -1,0 +1,50 @@
+#include "search/round_report.h"
+
+#include <algorithm>
+
+namespace ringcheck::search {
+namespace {
+
+template <class T>
+void keep_least(std::optional<T>& least, const std::optional<T>& other) {
+  if (other && (!least || *other < *least)) {
+    least = other;
+  }
+}
+
+}  // namespace
+
+void merge_coverage(std::vector<uint8_t>& into, const std::vector<uint8_t>& from) {
+  into.resize(std::max(into.size(), from.size()));
+  for (size_t point = 0; point < from.size(); ++point) {
+    into[point] |= from[point];
+  }
+}
+
+void RoundReport::merge(const RoundReport& other) {
+  orders |= other.orders;
+  frontier += other.frontier;
+  min_progress = std::min(min_progress, other.min_progress);
+  unprobed += other.unprobed;
+  visited += other.visited;
+  expanded += other.expanded;
+  transitions += other.transitions;
+  keep_least(finding, other.finding);
+  undecided = undecided || other.undecided;
+  merge_coverage(coverage, other.coverage);
+  keep_least(predecessor, other.predecessor);
+  total_busy_us += other.total_busy_us;
+  most_busy_us = std::max(most_busy_us, other.most_busy_us);
+  total_memory_bytes += other.total_memory_bytes;
+  most_memory_permille = std::max(most_memory_permille, other.most_memory_permille);
+  keep_from = std::min(keep_from, other.keep_from);
+  copied = std::min(copied, other.copied);
+  most_uncopied_bytes = std::max(most_uncopied_bytes, other.most_uncopied_bytes);
+}
+
+bool RoundReport::fits(size_t state_words) const {
+  return (!finding || (finding->state.size() == state_words && finding->kind <= ViolationKind::kStuck)) &&
+         (!predecessor || predecessor->state.size() == state_words);
+}
+
+}  // namespace ringcheck::search

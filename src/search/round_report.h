@@ -1,0 +1,77 @@
+// What a member says at the end of a round. Reports merge in any order, and every member learns the merge of
+// all of them, so all take the same decisions without asking the leader.
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <limits>
+#include <optional>
+#include <vector>
+
+#include "search/wire.h"
+
+namespace ringcheck::search {
+
+inline constexpr uint32_t kNoLevel = std::numeric_limits<uint32_t>::max();
+
+// A predecessor of a trace's state. The one that differs from it in the fewest bits is taken.
+struct Predecessor {
+  uint32_t distance = 0;
+  std::vector<uint64_t> state;
+
+  auto operator<=>(const Predecessor&) const = default;
+};
+void fields(Like<Predecessor> auto& it, auto& io) { io(it.distance, it.state); }
+
+// What one member asks of all, for the end of this round.
+enum Order : uint32_t {
+  kPause = 1,
+  kCheckpoint = 2,
+  kCopy = 4,       // With kCheckpoint.
+  kThinShelf = 8,  // A member's shelf is full.
+  kAgeGauge = 16,
+};
+
+struct RoundReport {
+  uint32_t orders = 0;
+
+  // The level as it was when the round began.
+  Tally frontier;
+  uint64_t min_progress = kNoProgress;
+  // In the round that found that level: successors made, less successors looked up. It sums to 0, modulo
+  // 2^64.
+  uint64_t unprobed = 0;
+  Tally visited;  // Only in an audit.
+
+  // The expansion of the level.
+  uint64_t expanded = 0;
+  uint64_t transitions = 0;
+  std::optional<StateFinding> finding;
+  bool undecided = false;
+  std::vector<uint8_t> coverage;  // Empty unless it has something new.
+
+  std::optional<Predecessor> predecessor;
+
+  uint64_t total_busy_us = 0;
+  uint64_t most_busy_us = 0;
+  uint64_t total_memory_bytes = 0;
+  uint32_t most_memory_permille = 0;
+
+  uint32_t keep_from = kNoLevel;  // Checkpoints before this level are of no more use.
+  uint32_t copied = kNoLevel;     // The last checkpoint that is copied, in this epoch.
+  uint64_t most_uncopied_bytes = 0;
+
+  void merge(const RoundReport& other);
+  // For a report that came from a peer.
+  bool fits(size_t state_words) const;
+};
+void fields(Like<RoundReport> auto& it, auto& io) {
+  io(it.orders, it.frontier, it.min_progress, it.unprobed, it.visited, it.expanded, it.transitions,
+     it.finding, it.undecided, it.coverage, it.predecessor, it.total_busy_us, it.most_busy_us,
+     it.total_memory_bytes, it.most_memory_permille, it.keep_from, it.copied, it.most_uncopied_bytes);
+}
+
+// Adds the points of `from` to `into`.
+void merge_coverage(std::vector<uint8_t>& into, const std::vector<uint8_t>& from);
+
+}  // namespace ringcheck::search

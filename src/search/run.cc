@@ -1,0 +1,73 @@
+#include "search/run.h"
+
+#include <algorithm>
+
+namespace ringcheck::search {
+
+Run::Run(Context& context, std::shared_ptr<Links> links, Plan new_plan)
+    : setting_{context, std::move(links), std::move(new_plan)} {
+  const Plan& plan = setting_.plan;
+  setting_.self = std::ranges::find(plan.participants, context.config.self) - plan.participants.begin();
+  for (uint32_t partition = 0; partition < plan.owners.size(); ++partition) {
+    if (plan.owners[partition] == setting_.self) {
+      setting_.owned.push_back(partition);
+    }
+  }
+  if (Log* log = setting_.log(); log != nullptr && (plan.wipe_logs || log->layout() != plan.layout)) {
+    log->reset(plan.layout);
+  }
+  context.shelf.keep_only(plan.shelf_levels);
+  context.shelf_stride = plan.shelf_stride;
+  context.vitals.level = plan.level;
+  if (plan.tracing && plan.level > 0) {
+    context.shelf.drop_from(plan.level);
+    context.shelf.add(plan.level, "", {});
+  }
+  loader_.emplace(setting_);
+  if (setting_.searches()) {
+    exchange_.emplace(*setting_.links, std::span(plan.participants).first(plan.members), setting_.self,
+                      context.config.tuning.direct_members, context.model->state_words());
+  }
+}
+
+void Run::ask_pause() {
+  if (exchange_) {
+    exchange_->ask_pause();
+  }
+}
+
+bool Run::work() {
+  Context& context = setting_.context;
+  if (setting_.trouble) {
+    return false;
+  }
+  if (loader_) {
+    if (!loader_->done()) {
+      return loader_->work();
+    }
+    loader_.reset();
+    if (!setting_.searches()) {
+      context.share.reset();
+    } else if (!setting_.plan.tracing) {
+      explorer_.emplace(setting_, *exchange_);
+    }
+    return true;
+  }
+  if (explorer_ && context.knowledge.ending) {
+    explorer_.reset();
+    context.share.reset();
+  }
+  if (!active()) {
+    return false;
+  }
+  if (explorer_) {
+    return explorer_->work();
+  }
+  if (!tracer_) {
+    tracer_.emplace(setting_, *exchange_);
+    return true;
+  }
+  return tracer_->work();
+}
+
+}  // namespace ringcheck::search

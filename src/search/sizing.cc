@@ -1,0 +1,43 @@
+#include "search/sizing.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "search/grid.h"
+
+namespace ringcheck::search {
+namespace {
+
+constexpr double kWantedFill = 0.65;
+constexpr double kStateUs = 0.2;
+constexpr double kMessageUs = 31;
+constexpr uint32_t kRecentLevels = 8;
+constexpr uint32_t kLeastPartitionsPerMember = 4;
+
+}  // namespace
+
+uint32_t needed_members(const Context& context) {
+  const double room_bytes = kWantedFill * static_cast<double>(context.config.memory_bytes) + 1;
+  return std::max(1.0, std::ceil(static_cast<double>(context.vitals.group_memory_bytes) / room_bytes));
+}
+
+uint32_t useful_members(const Context& context, uint32_t partitions) {
+  if (!context.is_large()) {
+    return 1;
+  }
+  const Ledger& ledger = context.knowledge.ledger;
+  const uint32_t first = ledger.size() - std::min(ledger.size(), kRecentLevels);
+  const Tally recent = ledger.states_before(ledger.size()) - ledger.states_before(first);
+  const double level_us = kStateUs * static_cast<double>(recent.count) / std::max(ledger.size() - first, 1U);
+  const auto pays = [&](uint32_t members) {
+    return Grid(members, context.config.tuning.direct_members).neighbours() * kMessageUs <=
+           level_us / members / 2;
+  };
+  uint32_t members = 1;
+  while ((members + 1) * kLeastPartitionsPerMember <= partitions && pays(members + 1)) {
+    ++members;
+  }
+  return members;
+}
+
+}  // namespace ringcheck::search

@@ -1,0 +1,196 @@
+#include "search/threads.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <chrono>
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <thread>
+#include <utility>
+
+#include "search/free_memory.h"
+#include "search/member.h"
+
+namespace ringcheck {
+namespace {
+
+using Steady = std::chrono::steady_clock;
+
+// Levels can be far shorter than it takes to wake a thread, so an idle one first spins.
+constexpr auto kSpinTime = std::chrono::microseconds(500);
+constexpr auto kSleepTime = std::chrono::milliseconds(10);
+constexpr auto kProgressGap = std::chrono::milliseconds(100);
+constexpr uint32_t kPartitionsPerThread = 8;
+
+// Bounded by the members' credits.
+class Mailbox {
+ public:
+  using Letters = std::vector<std::pair<MemberId, Message>>;
+
+  void post(MemberId from, Message message) {
+    {
+      const std::scoped_lock lock(mutex_);
+      letters_.emplace_back(from, std::move(message));
+      waiting_.store(true, std::memory_order_relaxed);
+    }
+    arrived_.notify_one();
+  }
+
+  void take(Letters& letters) {
+    letters.clear();
+    if (waiting_.load(std::memory_order_relaxed)) {
+      const std::scoped_lock lock(mutex_);
+      letters.swap(letters_);
+      waiting_.store(false, std::memory_order_relaxed);
+    }
+  }
+
+  void wait(const std::stop_token& stop) {
+    for (const auto end = Steady::now() + kSpinTime; Steady::now() < end; std::this_thread::yield()) {
+      if (waiting_.load(std::memory_order_relaxed)) {
+        return;
+      }
+    }
+    std::unique_lock lock(mutex_);
+    arrived_.wait_for(lock, stop, kSleepTime, [&] { return !letters_.empty(); });
+  }
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable_any arrived_;
+  Letters letters_;
+  std::atomic<bool> waiting_ = false;
+};
+
+// One member and its world. Member n has mailbox n - 1.
+class Seat : MemberNetwork, MemberClock {
+ public:
+  Seat(const std::shared_ptr<const Model>& model, const MemberConfig& config, std::deque<Mailbox>& mailboxes)
+      : self_(config.self), mailboxes_(mailboxes), member_(model, config, {this, nullptr, this}) {}
+
+  Member& member() { return member_; }
+
+  void step(const std::stop_token& stop) {
+    Mailbox& mailbox = mailboxes_[self_ - 1];
+    mailbox.take(letters_);
+    for (const auto& [from, message] : letters_) {
+      member_.receive(from, message);
+    }
+    if (!member_.work() && !member_.outcome()) {
+      mailbox.wait(stop);
+    }
+  }
+
+ private:
+  void send(MemberId to, Message message) override { mailboxes_[to - 1].post(self_, std::move(message)); }
+  uint64_t now_us() override {
+    return std::chrono::duration_cast<std::chrono::microseconds>(Steady::now().time_since_epoch()).count();
+  }
+
+  MemberId self_;
+  std::deque<Mailbox>& mailboxes_;
+  Mailbox::Letters letters_;
+  Member member_;
+};
+
+// The calling thread is the leader, and also stands in for the scheduler.
+class ThreadGroup {
+ public:
+  ThreadGroup(std::shared_ptr<const Model> model, const ThreadOptions& options)
+      : model_(std::move(model)),
+        options_(options),
+        threads_(std::max(options.threads, 1U)),
+        memory_bytes_(options.memory_bytes > 0 ? options.memory_bytes : search::free_memory_bytes() / 10 * 8),
+        mailboxes_(threads_),
+        leader_(model_, config_of(1), mailboxes_) {}
+
+  ~ThreadGroup() {
+    for (std::jthread& thread : helpers_) {
+      thread.request_stop();
+    }
+  }
+
+  SearchOutcome run() {
+    Member& leader = leader_.member();
+    assign(options_.spread_after_states == 0 ? threads_ : 1);
+    for (auto next_progress = Steady::now() + kProgressGap; !leader.outcome(); leader_.step({})) {
+      if (options_.cancel != nullptr && options_.cancel->load()) {
+        return leader.partial_outcome("the search was cancelled");
+      }
+      const MemberStatus status = leader.status();
+      const bool crowded = status.phase == MemberPhase::kNeedsRoom;
+      if (crowded && members_ == threads_) {
+        return leader.partial_outcome(fmt::format(
+            "the search needs more than the {} MiB of memory that it may use", memory_bytes_ >> 20));
+      }
+      const bool wide =
+          status.states >= options_.spread_after_states && status.phase == MemberPhase::kSearching;
+      if (members_ < threads_ && (crowded || wide)) {
+        assign(threads_);
+      }
+      if (status.large && !std::exchange(optimising_, true)) {
+        optimise();
+      }
+      if (options_.progress && Steady::now() >= next_progress) {
+        options_.progress(status);
+        next_progress = Steady::now() + kProgressGap;
+      }
+    }
+    return *leader.outcome();
+  }
+
+ private:
+  MemberConfig config_of(MemberId self) const {
+    MemberConfig config{.self = self,
+                        .limits = options_.limits,
+                        .memory_bytes = memory_bytes_ / threads_,
+                        .tuning = options_.tuning};
+    config.tuning.partitions = kPartitionsPerThread * threads_;
+    return config;
+  }
+
+  void assign(uint32_t members) {
+    Assignment assignment{.term = members, .leader = 1};
+    for (MemberId member = 1; member <= members; ++member) {
+      assignment.members.push_back(member);
+    }
+    for (MemberId member = 2; member <= members; ++member) {
+      helpers_.emplace_back([this, member](const std::stop_token& stop) {
+        Seat seat(model_, config_of(member), mailboxes_);
+        while (!stop.stop_requested()) {
+          seat.step(stop);
+        }
+      });
+    }
+    leader_.member().assign(assignment);
+    members_ = members;
+  }
+
+  void optimise() {
+    if (threads_ == 1) {
+      model_->optimise();
+    } else {
+      helpers_.emplace_back([this] { model_->optimise(); });
+    }
+  }
+
+  std::shared_ptr<const Model> model_;
+  const ThreadOptions& options_;
+  uint32_t threads_;
+  uint64_t memory_bytes_;
+  std::deque<Mailbox> mailboxes_;
+  Seat leader_;
+  uint32_t members_ = 0;
+  bool optimising_ = false;
+  std::vector<std::jthread> helpers_;
+};
+
+}  // namespace
+
+SearchOutcome search_on_threads(const std::shared_ptr<const Model>& model, const ThreadOptions& options) {
+  return ThreadGroup(model, options).run();
+}
+
+}  // namespace ringcheck

@@ -1,0 +1,178 @@
+// Members of one job in one thread, on a seeded network and clock. The test plays the scheduler.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <random>
+#include <set>
+#include <utility>
+#include <vector>
+
+#include "search/member.h"
+#include "search/memory_disk.h"
+
+namespace ringcheck {
+
+// Small enough that a few thousand states meet every path.
+inline MemberConfig small_config() {
+  return {.identity = "test",
+          .memory_bytes = 256 << 20,
+          .tuning = {.probe_after_us = 4'000,
+                     .suspect_after_us = 200'000,
+                     .checkpoint_gap_us = 10'000,
+                     .balance_gap_us = 50'000,
+                     .large_states = 300,
+                     .keep_all_bytes = 4'000,
+                     .segment_bytes = 1'000,
+                     .partitions = 16,
+                     .batch_bytes = 300,
+                     .slice_states = 32}};
+}
+
+class TestGroup {
+ public:
+  static constexpr uint64_t kTickUs = 500;
+
+  TestGroup(std::shared_ptr<const Model> model, MemberConfig config, uint64_t seed = 1)
+      : random(seed), config(std::move(config)), model_(std::move(model)) {}
+
+  // Starts a worker process, on a new disk unless given one.
+  MemberId start(std::shared_ptr<MemoryDisk> disk = std::make_shared<MemoryDisk>()) {
+    config.self = random() | 1;
+    auto& node = nodes_[config.self] = std::make_unique<Node>(*this, config.self, std::move(disk));
+    node->member =
+        std::make_unique<Member>(model_, config, MemberEnvironment{node.get(), node->disk.get(), node.get()});
+    return config.self;
+  }
+
+  void add_members(size_t count) {
+    for (size_t added = 0; added < count; ++added) {
+      assignment.members.push_back(start());
+    }
+  }
+
+  // Ends the process and takes it off the list, without telling anybody yet. Returns its disk.
+  std::shared_ptr<MemoryDisk> kill(MemberId id) {
+    std::shared_ptr<MemoryDisk> disk = nodes_.at(id)->disk;
+    nodes_.erase(id);
+    unlist(id);
+    return disk;
+  }
+
+  void unlist(MemberId id) {
+    std::erase(assignment.members, id);
+    std::erase(assignment.leaving, id);
+  }
+
+  // Sends `assignment` under a new term. Each worker gets it after a delay of its own.
+  void assign() {
+    ++assignment.term;
+    if (std::ranges::count(assignment.members, assignment.leader) == 0) {
+      assignment.leader = assignment.members[random() % assignment.members.size()];
+    }
+    for (const auto* list : {&assignment.members, &assignment.leaving}) {
+      for (const MemberId id : *list) {
+        later(id, [copy = assignment](Member& member) { member.assign(copy); });
+      }
+    }
+  }
+
+  void tick() {
+    now_us += kTickUs;
+    while (!events_.empty() && events_.begin()->first <= now_us) {
+      const auto [to, act] = std::move(events_.extract(events_.begin()).mapped());
+      if (nodes_.contains(to)) {
+        act(member(to));
+      }
+    }
+    for (auto& [id, node] : nodes_) {
+      if (now_us >= node->asleep_until_us) {
+        const bool worked = node->member->work();
+        node->asleep_until_us = worked ? now_us + node->slowness * kTickUs : 0;
+      }
+    }
+  }
+
+  // Ticks until the condition holds or the job ends. False if it takes a simulated minute.
+  bool run_until(const std::function<bool()>& condition) {
+    for (const uint64_t end_us = now_us + 60'000'000; now_us < end_us; tick()) {
+      if (leader().outcome() || condition()) {
+        return true;
+      }
+    }
+    return false;
+  }
+  bool run_for(uint64_t time_us) {
+    return run_until([this, end_us = now_us + time_us] { return now_us >= end_us; });
+  }
+  bool run_to_level(uint32_t level) {
+    return run_until([&] { return leader().status().level >= level; });
+  }
+  SearchOutcome finish() {
+    run_until([] { return false; });
+    return leader().outcome().value_or(leader().partial_outcome("the test timed out"));
+  }
+
+  Member& member(MemberId id) { return *nodes_.at(id)->member; }
+  Member& leader() { return member(assignment.leader); }
+  MemoryDisk& disk(MemberId id) { return *nodes_.at(id)->disk; }
+  MemberId any_member() { return assignment.members[random() % assignment.members.size()]; }
+  void pause(MemberId id, uint64_t time_us) { nodes_.at(id)->asleep_until_us = now_us + time_us; }
+  void slow_down(MemberId id, uint32_t times) { nodes_.at(id)->slowness = times; }
+
+  std::mt19937_64 random;
+  MemberConfig config;  // For the workers started from now on.
+  Assignment assignment;
+  uint64_t now_us = 1;
+  uint64_t max_delay_us = 0;
+  uint32_t mishap_percent = 0;  // Of messages: as many are lost, as many repeated, and as many damaged.
+  std::set<std::pair<MemberId, MemberId>> cuts;
+  uint64_t messages = 0;
+
+ private:
+  struct Node : MemberNetwork, MemberClock {
+    Node(TestGroup& group, MemberId id, std::shared_ptr<MemoryDisk> disk)
+        : group(group), id(id), disk(std::move(disk)) {}
+
+    void send(MemberId to, Message message) override { group.carry(id, to, std::move(message)); }
+    // Each reading is later than the last within a tick, so that a member can time its work.
+    uint64_t now_us() override { return clock_us = std::max(clock_us + 10 * slowness, group.now_us); }
+
+    TestGroup& group;
+    MemberId id;
+    std::shared_ptr<MemoryDisk> disk;
+    std::unique_ptr<Member> member;
+    uint64_t clock_us = 0;
+    uint64_t asleep_until_us = 0;
+    uint32_t slowness = 1;
+  };
+
+  void later(MemberId to, std::function<void(Member&)> act) {
+    events_.emplace(now_us + random() % (max_delay_us + 1), std::pair{to, std::move(act)});
+  }
+
+  void carry(MemberId from, MemberId to, Message message) {
+    ++messages;
+    const auto mishap = [&] { return random() % 100 < mishap_percent; };
+    if (cuts.contains({from, to}) || mishap()) {
+      return;
+    }
+    if (mishap()) {
+      std::string damaged = *message;
+      damaged[random() % damaged.size()] ^= 16;
+      message = std::make_shared<const std::string>(std::move(damaged));
+    }
+    for (int copies = mishap() ? 2 : 1; copies > 0; --copies) {
+      later(to, [from, message](Member& member) { member.receive(from, message); });
+    }
+  }
+
+  std::shared_ptr<const Model> model_;
+  std::map<MemberId, std::unique_ptr<Node>> nodes_;
+  std::multimap<uint64_t, std::pair<MemberId, std::function<void(Member&)>>> events_;
+};
+
+}  // namespace ringcheck
