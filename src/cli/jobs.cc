@@ -9,8 +9,10 @@
 #include <nlohmann/json.hpp>
 #include <set>
 #include <span>
+#include <utility>
 
 #include "cli/terminal.h"
+#include "language/frontend.h"
 #include "report/result.h"
 #include "report/verdict_text.h"
 
@@ -78,6 +80,20 @@ std::string waiting_progress(const Jobs& jobs) {
 }
 
 }  // namespace
+
+json job_entry(const std::string& file, const Variant& variant, const JobLimits& limits, bool reuse) {
+  json entry = {{"file", file}, {"variant", variant}, {"reuse", reuse}};
+  if (limits.max_states > 0) entry["max_states"] = limits.max_states;
+  if (limits.max_depth > 0) entry["max_depth"] = limits.max_depth;
+  if (limits.workers > 0) entry["workers"] = limits.workers;
+  return entry;
+}
+
+void print_not_submitted(const std::string& file, const Defines& defines, const std::string& why) {
+  static std::string last_reason;
+  if (std::exchange(last_reason, why) != why) print_note(why);
+  print_note("Not submitted: " + variant_label(file, defines));
+}
 
 json identity_json(const std::string& user) {
   const char* login = std::getenv("USER");

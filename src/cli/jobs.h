@@ -9,10 +9,26 @@
 
 #include "cli/client.h"
 #include "cli/show.h"
+#include "cli/variants.h"
 
 namespace ringcheck::cli {
 
 using Jobs = std::vector<nlohmann::json>;
+
+// Each is 0 to leave it to the cluster.
+struct JobLimits {
+  uint64_t max_states = 0;
+  uint64_t max_depth = 0;
+  uint64_t workers = 0;
+};
+
+// An element of a submission's `jobs`, as yet without its key.
+nlohmann::json job_entry(const std::string& file, const Variant& variant, const JobLimits& limits,
+                         bool reuse);
+
+// Says on standard error which variant was left out and why. The same reason is not repeated for a whole
+// sweep.
+void print_not_submitted(const std::string& file, const Defines& defines, const std::string& why);
 
 // The keys of a request that say who asks. `user` may be empty.
 nlohmann::json identity_json(const std::string& user);

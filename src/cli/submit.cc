@@ -10,7 +10,6 @@
 #include "cli/options.h"
 #include "cli/terminal.h"
 #include "cli/variants.h"
-#include "language/frontend.h"
 #include "report/result.h"
 #include "report/verdict_text.h"
 
@@ -25,9 +24,7 @@ struct SubmitOptions {
   std::vector<std::string> defines;
   std::string user;
   std::string key;
-  uint64_t max_states = 0;  // These three are 0 if not given.
-  uint64_t max_depth = 0;
-  uint64_t workers = 0;
+  JobLimits limits;
   bool no_reuse = false;
   bool wait = false;
   ShowOptions show;
@@ -49,21 +46,15 @@ std::vector<json> submission_entries(const SubmitOptions& options, const std::st
   std::vector<json> entries;
   size_t place = 0;
   for (const std::string& file : options.files) {
-    std::string last_error;
     for (const Defines& defines : sweep) {
-      json entry = {{"file", file},
-                    {"key", ++place == 1 ? key : fmt::format("{}#{}", key, place)},
-                    {"reuse", !options.no_reuse}};
-      if (options.max_states > 0) entry["max_states"] = options.max_states;
-      if (options.max_depth > 0) entry["max_depth"] = options.max_depth;
-      if (options.workers > 0) entry["workers"] = options.workers;
+      ++place;
       try {
-        entry["variant"] = load_program(file, defines).variant;
-        entries.push_back(std::move(entry));
+        entries.push_back(
+            job_entry(file, load_program(file, defines).variant, options.limits, !options.no_reuse));
+        entries.back()["key"] = place == 1 ? key : fmt::format("{}#{}", key, place);
       } catch (const InputError& error) {
         status = ExitStatus::kBadInput;
-        if (std::exchange(last_error, error.what()) != error.what()) print_note(error.what());
-        print_note(fmt::format("Not submitted: {}", variant_label({{"file", file}, {"params", defines}})));
+        print_not_submitted(file, defines, error.what());
       }
     }
   }
@@ -88,9 +79,7 @@ ExitStatus run_submit(const SubmitOptions& options) {
   const auto saved = [&](const json& job) { announce(jobs.emplace_back(job), options); };
   const auto refused = [&](const json& entry, const std::string& why) {
     status = ExitStatus::kBadInput;
-    print_note(fmt::format(
-        "{}\nNot submitted: {}", why,
-        variant_label({{"file", entry.at("file")}, {"params", entry.at("variant").at("defines")}})));
+    print_not_submitted(entry.at("file"), entry.at("variant").at("defines"), why);
   };
   try {
     submit_entries(client, options.user, entries, saved, refused);
@@ -114,11 +103,11 @@ Action define_submit(CLI::App& app) {
   add_define_option(app, options->defines, true);
   app.add_option("--user", options->user, "Whose jobs these are (default: the token's user, or $USER)")
       ->type_name("NAME");
-  add_count_option(app, "--max-states", options->max_states, UINT64_MAX,
+  add_count_option(app, "--max-states", options->limits.max_states, UINT64_MAX,
                    "End as incomplete past this many states (default: 1.2e10)");
-  add_count_option(app, "--max-depth", options->max_depth, UINT32_MAX,
+  add_count_option(app, "--max-depth", options->limits.max_depth, UINT32_MAX,
                    "End as incomplete past this depth (default: 100,000)");
-  add_count_option(app, "--workers", options->workers, UINT32_MAX, "Fix the size of each job's group");
+  add_count_option(app, "--workers", options->limits.workers, UINT32_MAX, "Fix the size of each job's group");
   app.add_option("--key", options->key, "The same key gives the same jobs, however often it is sent")
       ->type_name("KEY");
   app.add_flag("--no-reuse", options->no_reuse, "Search even if an identical job has a result");

@@ -36,8 +36,7 @@ std::vector<Defines> expand_sweep(const Sweep& sweep) {
   std::vector<Defines> all(1);
   for (const auto& [name, values] : sweep) {
     if (all.size() * values.size() > kMaxSweptVariants) {
-      throw InputError(
-          fmt::format("error: the sweep makes more than {}", counted(kMaxSweptVariants, "variant")));
+      throw InputError(fmt::format("A sweep makes more than {}", counted(kMaxSweptVariants, "variant")));
     }
     std::vector<Defines> longer;
     for (const Defines& defines : all) {

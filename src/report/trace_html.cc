@@ -1,5 +1,5 @@
-// The page is web/trace/page.html, with each {{name}} replaced by the file of that name, and {{data}} by the
-// narration as JSON. Its scripts draw everything, and put users' text only in text nodes.
+// The page carries the narration as JSON. Its scripts draw everything, and put users' text only in text
+// nodes.
 #include "report/trace_html.h"
 
 #include <array>
@@ -7,12 +7,11 @@
 
 #include "language/frontend.h"
 #include "reference/narration.h"
+#include "report/page.h"
 #include "report/result.h"
 #include "report/verdict_text.h"
 
 namespace ringcheck {
-
-std::string_view trace_page_file(std::string_view name);
 
 namespace {
 
@@ -61,14 +60,14 @@ json page_data(const Program& program, const Narration& narration) {
   constexpr std::array<const char*, 3> kLanes = {"process", "adapter", "memory"};
   constexpr std::array<const char*, 7> kCells = {"word",  "variable", "position", "stores",
                                                  "queue", "stream",   "budget"};
-  json data = {
-      {"title", variant_label({{"file", program.variant.files[0].name}, {"params", params_json(program)}})},
-      {"kind", name_of(narration.violation.kind)},
-      {"message", narration.violation.message},
-      {"where", page_place(narration.violation.where)},
-      {"depth", narration.depth},
-      {"summary", narration.summary},
-      {"hosts", program.hosts}};
+  json data = {{"title", variant_label(nlohmann::json{{"file", program.variant.files[0].name},
+                                                      {"params", params_json(program)}})},
+               {"kind", name_of(narration.violation.kind)},
+               {"message", narration.violation.message},
+               {"where", page_place(narration.violation.where)},
+               {"depth", narration.depth},
+               {"summary", narration.summary},
+               {"hosts", program.hosts}};
   for (const char* key : {"files", "arrays", "lanes", "cells", "requests", "events"})
     data[key] = json::array();
   for (const auto& [name, text] : program.variant.files)
@@ -107,17 +106,7 @@ std::string script_safe(const json& data) {
 std::string trace_html(std::string_view trace_file) {
   const Trace trace = read_trace(trace_file);
   const Program program = build_program(trace.variant);
-  const std::string data = script_safe(page_data(program, narrate(program, trace)));
-  std::string page;
-  std::string_view rest = trace_page_file("page.html");
-  for (size_t open = rest.find("{{"); open != std::string_view::npos; open = rest.find("{{")) {
-    const size_t close = rest.find("}}", open);
-    const std::string_view name = rest.substr(open + 2, close - open - 2);
-    page += rest.substr(0, open);
-    page += name == "data" ? std::string_view(data) : trace_page_file(name);
-    rest.remove_prefix(close + 2);
-  }
-  return page += rest;
+  return filled_page("page.html", {{"data", script_safe(page_data(program, narrate(program, trace)))}});
 }
 
 }  // namespace ringcheck

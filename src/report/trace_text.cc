@@ -134,8 +134,8 @@ std::string fates_text(const Narration& narration, const TextStyle& style, size_
 }  // namespace
 
 std::string trace_opening(const Program& program, const Narration& narration, const TextStyle& style) {
-  const std::string label =
-      variant_label({{"file", program.variant.files[0].name}, {"params", params_json(program)}});
+  const std::string label = variant_label(
+      nlohmann::json{{"file", program.variant.files[0].name}, {"params", params_json(program)}});
   std::string out = fmt::format(
       "{} at depth {}: {}\n\n",
       style.paint(TextStyle::kRed, fmt::format("violation ({})", name_of(narration.violation.kind))),

@@ -121,6 +121,10 @@ std::string variant_label(const json& job) {
   return label;
 }
 
+std::string variant_label(const std::string& file, const std::map<std::string, std::string>& defines) {
+  return variant_label(json{{"file", file}, {"params", defines}});
+}
+
 std::string verdict_label(const json& job) {
   const json& verdict = field(job, "verdict");
   if (verdict == "violation") return fmt::format("violation ({})", plain(job.at("violation").at("kind")));

@@ -2,6 +2,7 @@
 // has not finished, and throws nlohmann::json::exception if it is neither. Thread-safe.
 #pragma once
 
+#include <map>
 #include <nlohmann/json_fwd.hpp>
 #include <string>
 #include <vector>
@@ -12,6 +13,7 @@ namespace ringcheck {
 
 // "ring.ring MESSAGES=3 SLOTS=2".
 std::string variant_label(const nlohmann::json& job);
+std::string variant_label(const std::string& file, const std::map<std::string, std::string>& defines);
 
 // "safe", "violation (corrupt)", "incomplete", "queued" or "running".
 std::string verdict_label(const nlohmann::json& job);

@@ -1,0 +1,148 @@
+#include "cli/manifest.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "base/error.h"
+#include "cli/terminal.h"
+#include "report/night.h"
+#include "report/verdict_text.h"
+
+namespace ringcheck::cli {
+namespace {
+
+using nlohmann::json;
+
+constexpr size_t kMaxManifestBytes = size_t{4} << 20;
+constexpr int kMaxManifestNesting = 8;
+
+void demand(bool holds, const std::string& place, std::string_view what) {
+  if (!holds) throw InputError(fmt::format("`{}` {}", place, what));
+}
+
+// A repeated key is refused, since only its last value would count.
+json parse_manifest(const std::string& text) {
+  std::vector<std::set<std::string>> open_objects;
+  const auto watch = [&](int depth, json::parse_event_t event, const json& value) {
+    if (depth > kMaxManifestNesting) throw InputError("it is nested too deeply to be a manifest");
+    if (event == json::parse_event_t::object_start) open_objects.emplace_back();
+    if (event == json::parse_event_t::object_end) open_objects.pop_back();
+    if (event == json::parse_event_t::key)
+      demand(open_objects.back().insert(value.get<std::string>()).second, value, "is given twice");
+    return true;
+  };
+  try {
+    return json::parse(text, watch, true, true);
+  } catch (const json::exception& error) {
+    const std::string_view what = error.what();
+    throw InputError(std::string(what.substr(what.find(' ') + 1)));
+  }
+}
+
+uint64_t manifest_count(const json& value, const std::string& place, double most) {
+  const double number = value.is_number() ? value.get<double>() : 0;
+  demand(number >= 1 && number <= most && number == std::floor(number), place,
+         fmt::format("must be a whole number from 1 to {:.0f}", most));
+  return static_cast<uint64_t>(number);
+}
+
+Sweep manifest_sweep(const json& params, const std::string& place) {
+  demand(params.is_object(), place, "must be an object, as {\"SLOTS\": [2, 4]}");
+  Sweep sweep;
+  for (const auto& [name, given] : params.items()) {
+    std::vector<std::string> values;
+    for (const json& value : given.is_array() ? given : json::array({given})) {
+      demand(value.is_string() || value.is_number_integer() || value.is_boolean(),
+             fmt::format("{}.{}", place, name),
+             "must be a whole number, a boolean or a name, or a list of them");
+      values.push_back(value.is_string() ? value.get<std::string>() : value.dump());
+    }
+    demand(!values.empty(), fmt::format("{}.{}", place, name), "is an empty list");
+    sweep.emplace_back(name, values);
+  }
+  return sweep;
+}
+
+// The keys that a job, or the manifest for all its jobs, may set.
+void apply_setting(ManifestEntry& entry, const std::string& key, const json& value,
+                   const std::string& place) {
+  if (key == "expect") {
+    demand(
+        value.is_string() && is_expectation(value.get<std::string>()), place,
+        R"(must be "safe", "incomplete", "violation", or a violation with its kinds, as "violation duplicate|corrupt")");
+    entry.expect = value;
+  } else if (key == "require_covers") {
+    demand(value.is_boolean(), place, "must be true or false");
+    entry.require_covers = value;
+  } else if (key == "max_states") {
+    entry.limits.max_states = manifest_count(value, place, 1e15);
+  } else if (key == "max_depth") {
+    entry.limits.max_depth = manifest_count(value, place, UINT32_MAX);
+  } else {
+    demand(key == "workers", place,
+           "is not a key of a manifest. A job has file, params, expect, require_covers, max_states, "
+           "max_depth and workers");
+    entry.limits.workers = manifest_count(value, place, UINT32_MAX);
+  }
+}
+
+void add_manifest_job(Manifest& manifest, ManifestEntry entry, const json& job, const std::string& place) {
+  demand(job.is_object() && job.contains("file") && job.at("file").is_string(), place,
+         "must be an object with a `file`");
+  entry.file = job.at("file");
+  for (const auto& [key, value] : job.items()) {
+    if (key != "file" && key != "params") apply_setting(entry, key, value, fmt::format("{}.{}", place, key));
+  }
+  for (Defines& defines :
+       expand_sweep(manifest_sweep(job.value("params", json::object()), place + ".params"))) {
+    manifest.entries.emplace_back(entry).defines = std::move(defines);
+  }
+  demand(manifest.entries.size() <= kMaxSweptVariants, "jobs",
+         "make more than " + counted(kMaxSweptVariants, "variant"));
+}
+
+Manifest manifest_from(const json& root, const std::filesystem::path& path) {
+  demand(root.is_object() && root.contains("jobs") && root.at("jobs").is_array() && !root.at("jobs").empty(),
+         "jobs", "must be a list of at least one job");
+  const json name = root.value("name", json(path.stem().string()));
+  demand(name.is_string() && is_plain_name(name.get<std::string>()), "name",
+         "must be 1 to 64 letters, digits, dots, dashes and underscores");
+  demand(root.value("format", json(1)) == 1, "format", "must be 1");
+  Manifest manifest{.name = name, .folder = path.parent_path()};
+  ManifestEntry defaults;
+  for (const auto& [key, value] : root.items()) {
+    if (key != "name" && key != "jobs" && key != "format") apply_setting(defaults, key, value, key);
+  }
+  for (size_t i = 0; i < root.at("jobs").size(); ++i)
+    add_manifest_job(manifest, defaults, root.at("jobs")[i], fmt::format("jobs[{}]", i));
+  std::set<std::string> labels;
+  for (const ManifestEntry& entry : manifest.entries) {
+    const std::string label = variant_label(entry.file, entry.defines);
+    demand(labels.insert(label).second, label, "is listed twice");
+  }
+  return manifest;
+}
+
+}  // namespace
+
+Manifest read_manifest(const std::string& path) {
+  const std::string text = read_input_file(path, kMaxManifestBytes);
+  try {
+    return manifest_from(parse_manifest(text), path);
+  } catch (const InputError& error) {
+    throw InputError(fmt::format("{}: error: {}", path, error.what()));
+  }
+}
+
+bool is_plain_name(std::string_view name) {
+  const auto allowed = [](unsigned char c) {
+    return std::isalnum(c) != 0 || c == '.' || c == '_' || c == '-';
+  };
+  return !name.empty() && name.size() <= 64 && std::ranges::all_of(name, allowed);
+}
+
+}  // namespace ringcheck::cli

@@ -1,0 +1,85 @@
+#include "cli/nights.h"
+
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/error.h"
+#include "cli/terminal.h"
+
+namespace ringcheck::cli {
+
+std::string NightScope::filters() const { return filters(""); }
+
+std::string NightScope::filters(const std::string& date) const {
+  const std::string by_user = user.empty() ? "" : "&user=" + url_encoded(user);
+  if (manifest.empty()) return date.empty() ? by_user : by_user + "&night=" + url_encoded(date);
+  const std::string tag = date.empty() ? fmt::format("{}:{}", kManifestTag, manifest)
+                                       : fmt::format("{}:{}/{}", kRunTag, manifest, date);
+  return by_user + "&tag=" + url_encoded(tag);
+}
+
+void add_report_options(CLI::App& app, ReportOptions& options) {
+  app.add_option("--against", options.against, "Compare with this night (default: the one before)")
+      ->type_name("DATE");
+  app.add_option("--junit", options.junit, "Write the report as JUnit XML")->type_name("FILE");
+  app.add_option("--html", options.html, "Write the report as a self-contained page")->type_name("FILE");
+  app.add_flag("--json", options.json, "Print one JSON object a line, and nothing else");
+  app.add_flag("--full", options.full, "List every variant, with its caveats");
+  app.add_flag("--require-covers", options.require_covers,
+               "Count a safe variant that misses one of its covers as undecided");
+}
+
+void check_report_outputs(const ReportOptions& options) {
+  const bool same = !options.junit.empty() && options.junit == options.html;
+  if (same || (options.json && (options.junit == "-" || options.html == "-"))) {
+    throw InputError("error: --json, --junit and --html each need an output of their own");
+  }
+  check_writable(options.junit);
+  check_writable(options.html);
+}
+
+std::string newest_night(Client& client, const NightScope& scope, const std::string& before) {
+  const Jobs newest =
+      list_jobs(client, scope.filters() + (before.empty() ? "" : "&before=" + before), 1).jobs;
+  if (newest.empty()) return "";
+  if (scope.manifest.empty()) return newest[0].at("night");
+  const std::string run = newest[0].at("tags").value(kRunTag, "");
+  return run.substr(run.find('/') + 1);
+}
+
+Night compare_night(Client& client, const NightScope& scope, const std::string& date, const Jobs& jobs,
+                    const ReportOptions& options) {
+  Night night{.manifest = scope.manifest, .date = date, .date_before = options.against};
+  // A night can hold jobs older than `jobs`, for files that have been edited since.
+  for (std::string id = jobs.empty() ? "" : jobs[0].at("job"); night.date_before.empty();) {
+    const std::string found = newest_night(client, scope, id);
+    if (found != date) {
+      night.date_before = found;
+      break;
+    }
+    id = list_jobs(client, scope.filters(date), UINT64_MAX).jobs.at(0).at("job");
+  }
+  const Jobs before = night.date_before.empty()
+                          ? Jobs()
+                          : list_jobs(client, scope.filters(night.date_before), UINT64_MAX).jobs;
+  if (before.empty() && !options.against.empty())
+    throw InputError(fmt::format("The night of {} has no jobs to compare with.", options.against));
+  judge_night(night, jobs, before, options.require_covers);
+  return night;
+}
+
+ExitStatus write_report(const Night& night, const ReportOptions& options) {
+  if (options.json) {
+    print_output(night_json_lines(night));
+  } else if (options.junit != "-" && options.html != "-") {
+    print_output(night_text(night, output_style(), options.full));
+  }
+  if (!options.junit.empty()) write_output_file(options.junit, night_junit(night));
+  if (!options.html.empty()) write_output_file(options.html, night_html(night));
+  if (night.count(NightRow::kNotSubmitted) > 0) return ExitStatus::kBadInput;
+  if (night.count(NightRow::kUnexpected) > 0) return ExitStatus::kViolation;
+  return night.count(NightRow::kUndecided) > 0 ? ExitStatus::kIncomplete : ExitStatus::kOk;
+}
+
+}  // namespace ringcheck::cli

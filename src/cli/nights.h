@@ -1,0 +1,45 @@
+// Finds a night's jobs on the cluster, and writes its report. For one thread.
+#pragma once
+
+#include <string>
+
+#include "cli/command.h"
+#include "cli/jobs.h"
+#include "report/night.h"
+
+namespace ringcheck::cli {
+
+// Which jobs make a night. A manifest's nights are told apart by a tag, and others by the time of submission.
+struct NightScope {
+  std::string manifest;  // Either may be empty, for all.
+  std::string user;
+
+  std::string filters() const;
+  std::string filters(const std::string& date) const;
+};
+
+struct ReportOptions {
+  std::string against;  // The night to compare with; empty for the one before.
+  std::string junit;
+  std::string html;
+  bool json = false;
+  bool full = false;
+  bool require_covers = false;
+};
+
+void add_report_options(CLI::App& app, ReportOptions& options);
+
+// Throws InputError if the options clash, or a file could not be written.
+void check_report_outputs(const ReportOptions& options);
+
+// The night of the newest job in scope, among those with an id below `before` unless that is empty. It is
+// empty if there is no such job.
+std::string newest_night(Client& client, const NightScope& scope, const std::string& before);
+
+// Judges `jobs`, which ascend by id, against the night before theirs.
+Night compare_night(Client& client, const NightScope& scope, const std::string& date, const Jobs& jobs,
+                    const ReportOptions& options);
+
+ExitStatus write_report(const Night& night, const ReportOptions& options);
+
+}  // namespace ringcheck::cli

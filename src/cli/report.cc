@@ -1,0 +1,53 @@
+// `ringcheck report`: a night's verdicts, and what changed since the night before.
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/error.h"
+#include "cli/manifest.h"
+#include "cli/nights.h"
+#include "cli/options.h"
+
+namespace ringcheck::cli {
+namespace {
+
+struct ReportCommandOptions {
+  ClientOptions client;
+  std::string manifest;
+  std::string user;
+  std::string night;
+  ReportOptions report;
+};
+
+ExitStatus run_report(const ReportCommandOptions& options) {
+  check_report_outputs(options.report);
+  NightScope scope{options.manifest, options.user};
+  const bool is_path = !is_plain_name(scope.manifest) || scope.manifest.ends_with(".json");
+  if (!scope.manifest.empty() && is_path) scope.manifest = read_manifest(scope.manifest).name;
+  Client client(options.client);
+  const std::string date = options.night.empty() ? newest_night(client, scope, "") : options.night;
+  const Jobs jobs = date.empty() ? Jobs() : list_jobs(client, scope.filters(date), UINT64_MAX).jobs;
+  if (jobs.empty()) {
+    throw InputError(fmt::format(
+        "There are no jobs{}{}{} to report on.", scope.manifest.empty() ? "" : " of " + scope.manifest,
+        scope.user.empty() ? "" : " by " + scope.user, date.empty() ? "" : " in the night of " + date));
+  }
+  return write_report(compare_night(client, scope, date, jobs, options.report), options.report);
+}
+
+Action define_report(CLI::App& app) {
+  auto options = std::make_shared<ReportCommandOptions>();
+  app.add_option("MANIFEST", options->manifest, "A manifest, or its name (default: all jobs)")->type_name("");
+  app.add_option("--night", options->night, "The date on which the night began (default: the latest)")
+      ->type_name("DATE");
+  app.add_option("--user", options->user, "Only this user's jobs")->type_name("NAME");
+  add_report_options(app, options->report);
+  add_client_options(app, options->client);
+  return [options] { return run_report(*options); };
+}
+
+const Command kReport("report", Section::kCluster,
+                      "Sum up a night as text, JUnit XML or HTML, with what changed", define_report);
+
+}  // namespace
+}  // namespace ringcheck::cli

@@ -1,0 +1,156 @@
+#include "report/night.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <map>
+#include <nlohmann/json.hpp>
+#include <ranges>
+
+#include "base/violation.h"
+#include "report/caveats.h"
+#include "report/result.h"
+#include "report/verdict_text.h"
+
+namespace ringcheck {
+namespace {
+
+using nlohmann::json;
+
+constexpr std::string_view kViolationOfKind = "violation ";
+
+std::vector<std::string_view> expected_kinds(std::string_view expectation) {
+  std::vector<std::string_view> kinds;
+  if (!expectation.starts_with(kViolationOfKind)) return kinds;
+  for (const auto kind : expectation.substr(kViolationOfKind.size()) | std::views::split('|')) {
+    kinds.emplace_back(kind.begin(), kind.end());
+  }
+  return kinds;
+}
+
+std::string tag_of(const json& job, const char* name) {
+  const auto tags = job.find("tags");
+  return tags == job.end() || !tags->is_object() ? "" : tags->value(name, "");
+}
+
+// What stays the same from night to night while the file is edited.
+std::string identity_of(const json& job) {
+  const std::string entry = tag_of(job, kEntryTag);
+  return entry.empty() ? fmt::format("{}\n{}", job.at("user").get<std::string>(), variant_label(job))
+                       : fmt::format("{}/{}", tag_of(job, kManifestTag), entry);
+}
+
+void judge_row(NightRow& row, const json& job, bool require_covers) {
+  const json& verdict = job.at("verdict");
+  const std::vector<std::string_view> kinds = expected_kinds(row.expected);
+  const bool matches =
+      kinds.empty() ? verdict == row.expected
+                    : verdict == "violation" &&
+                          std::ranges::count(kinds, job.at("violation").at("kind").get<std::string>()) > 0;
+  const std::vector<std::string> missed = missed_covers(job);
+  if (!matches) {
+    row.standing =
+        verdict.is_null() || verdict == "incomplete" ? NightRow::kUndecided : NightRow::kUnexpected;
+    row.problem = fmt::format("expected {}, but it is {}{}", row.expected, verdict.is_null() ? "still " : "",
+                              row.verdict);
+  } else if (!missed.empty() && (require_covers || tag_of(job, kCoversTag) == "required")) {
+    row.standing = NightRow::kUndecided;
+    row.problem = "safe, but a required cover was never reached: " + listed(missed);
+  }
+}
+
+NightRow row_of(const json& job, bool require_covers) {
+  NightRow row{.job = job.at("job"),
+               .user = job.at("user"),
+               .file = job.at("file"),
+               .label = variant_label(job),
+               .verdict = verdict_label(job),
+               .expected = is_expectation(tag_of(job, kExpectTag)) ? tag_of(job, kExpectTag) : "safe",
+               .findings = job.at("verdict") == "violation"
+                               ? job.at("violation").at("summary").get<std::vector<std::string>>()
+                               : findings_of(job),
+               .states = job.at("states"),
+               .seconds = job.value("seconds", json()).is_number() ? job.at("seconds").get<double>() : 0};
+  judge_row(row, job, require_covers);
+  return row;
+}
+
+std::map<std::string, const json*> last_of_each(const std::vector<json>& jobs) {
+  std::map<std::string, const json*> last;
+  for (const json& job : jobs) last[identity_of(job)] = &job;
+  return last;
+}
+
+}  // namespace
+
+bool is_expectation(std::string_view text) {
+  const std::vector<std::string_view> kinds = expected_kinds(text);
+  if (kinds.empty()) return text == "safe" || text == "violation" || text == "incomplete";
+  return std::ranges::all_of(
+      kinds, [](std::string_view kind) { return std::ranges::count(kViolationNames, kind) > 0; });
+}
+
+size_t Night::count(NightRow::Standing standing) const {
+  return std::ranges::count(rows, standing, &NightRow::standing);
+}
+
+std::string Night::title() const {
+  return fmt::format("{}{} of {}", manifest, manifest.empty() ? "Night" : ", night", date);
+}
+
+std::string Night::tally() const {
+  std::string text = fmt::format("{}: {} as expected", counted(rows.size(), "variant"),
+                                 with_commas(count(NightRow::kAsExpected)));
+  for (const auto& [standing, name] :
+       {std::pair(NightRow::kUnexpected, "unexpected"), std::pair(NightRow::kUndecided, "undecided"),
+        std::pair(NightRow::kNotSubmitted, "not submitted")}) {
+    if (count(standing) > 0) text += fmt::format(", {} {}", with_commas(count(standing)), name);
+  }
+  return text + ".";
+}
+
+void judge_night(Night& night, const std::vector<json>& jobs, const std::vector<json>& before,
+                 bool require_covers) {
+  const auto tonight = last_of_each(jobs);
+  const auto earlier = last_of_each(before);
+  for (const json& job : jobs) {
+    const std::string identity = identity_of(job);
+    if (!tag_of(job, kEntryTag).empty() && tonight.at(identity) != &job) continue;
+    NightRow& row = night.rows.emplace_back(row_of(job, require_covers));
+    const auto old = earlier.find(identity);
+    if (old == earlier.end() || old->second->at("verdict").is_null()) continue;
+    row.job_before = old->second->at("job");
+    row.verdict_before = verdict_label(*old->second);
+    row.changed = !job.at("verdict").is_null() && row.verdict != row.verdict_before;
+  }
+  for (const auto& [identity, job] : earlier) {
+    if (!tonight.contains(identity)) night.gone.push_back(variant_label(*job));
+  }
+  std::ranges::sort(night.gone);
+}
+
+std::string night_json_lines(const Night& night) {
+  constexpr std::array<const char*, 4> kStandings = {"not_submitted", "unexpected", "undecided",
+                                                     "as_expected"};
+  const auto or_null = [](const std::string& text) { return text.empty() ? json() : json(text); };
+  std::string out;
+  for (const NightRow& row : night.rows) {
+    out += json_line({{"night", night.date},
+                      {"job", or_null(row.job)},
+                      {"user", or_null(row.user)},
+                      {"file", row.file},
+                      {"variant", row.label},
+                      {"outcome", row.verdict},
+                      {"expected", or_null(row.expected)},
+                      {"standing", kStandings.at(row.standing)},
+                      {"problem", or_null(row.problem)},
+                      {"findings", row.findings},
+                      {"job_before", or_null(row.job_before)},
+                      {"outcome_before", or_null(row.verdict_before)},
+                      {"changed", row.changed}});
+    out += '\n';
+  }
+  return out;
+}
+
+}  // namespace ringcheck

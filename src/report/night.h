@@ -1,0 +1,66 @@
+// A night's jobs, each held against what was expected of it and against the night before. Thread-safe.
+#pragma once
+
+#include <cstdint>
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "report/words.h"
+
+namespace ringcheck {
+
+// The tags that a manifest's jobs carry. docs/nightly.md describes them.
+inline constexpr const char* kManifestTag = "manifest";
+inline constexpr const char* kRunTag = "run";
+inline constexpr const char* kEntryTag = "entry";
+inline constexpr const char* kExpectTag = "expect";
+inline constexpr const char* kCoversTag = "covers";
+
+// Whether this is "safe", "incomplete", "violation", or "violation KIND|KIND...".
+bool is_expectation(std::string_view text);
+
+struct NightRow {
+  // Most pressing first.
+  enum Standing : uint8_t { kNotSubmitted, kUnexpected, kUndecided, kAsExpected };
+  Standing standing = kAsExpected;
+  std::string job;  // Empty if it was not submitted.
+  std::string user;
+  std::string file;
+  std::string label;
+  std::string verdict;  // As verdict_label() gives it.
+  std::string expected;
+  std::string problem;                // Why it is not as expected.
+  std::vector<std::string> findings;  // What happened, or what a `safe` did not cover.
+  uint64_t states = 0;
+  double seconds = 0;
+  std::string job_before;  // Both empty if the night before has no verdict for it.
+  std::string verdict_before;
+  bool changed = false;
+};
+
+struct Night {
+  std::string manifest;  // Empty for all the jobs of a night.
+  std::string date;
+  std::string date_before;        // Empty if there is no earlier night.
+  std::vector<NightRow> rows;     // In the order of the jobs.
+  std::vector<std::string> gone;  // The labels of variants that only the night before has.
+
+  size_t count(NightRow::Standing standing) const;
+  std::string title() const;
+  std::string tally() const;  // "300 variants: 298 as expected, 2 unexpected."
+};
+
+// Fills `rows` and `gone` from jobs by ascending id. Of several jobs for one entry of a manifest, the last
+// counts. A job without an expectation is expected to be safe.
+void judge_night(Night& night, const std::vector<nlohmann::json>& jobs,
+                 const std::vector<nlohmann::json>& before, bool require_covers);
+
+// Unless `every_row`, it leaves out the rows that are as expected, have not changed and have no caveat.
+std::string night_text(const Night& night, const TextStyle& style, bool every_row);
+std::string night_junit(const Night& night);
+std::string night_html(const Night& night);  // One page that needs nothing else.
+std::string night_json_lines(const Night& night);
+
+}  // namespace ringcheck

@@ -1,0 +1,72 @@
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <functional>
+
+#include "report/night.h"
+#include "report/page.h"
+
+namespace ringcheck {
+namespace {
+
+std::string verdict_badge(const std::string& verdict) {
+  return fmt::format(R"(<span class="badge {}">{}</span>)",
+                     markup_escaped(verdict.substr(0, verdict.find(' '))), markup_escaped(verdict));
+}
+
+std::string html_row(const NightRow& row) {
+  std::string notes = row.problem.empty() ? "" : fmt::format("<p><b>{}</b></p>", markup_escaped(row.problem));
+  std::string findings;
+  for (const std::string& finding : row.findings)
+    findings += fmt::format("<p>{}</p>", markup_escaped(finding));
+  if (!findings.empty()) {
+    notes += fmt::format(
+        "<details{}><summary>{}</summary>{}</details>", row.standing == NightRow::kAsExpected ? "" : " open",
+        row.verdict == "safe" ? counted(row.findings.size(), "caveat") : "What happened", findings);
+  }
+  return fmt::format(
+      "<tr><td>{}<td>{}<td><code>{}</code>{}<td class=\"verdict\">{}{}<td class=\"number\">{}<td "
+      "class=\"number\">{}\n",
+      markup_escaped(row.job), markup_escaped(row.user), markup_escaped(row.label), notes,
+      row.changed ? verdict_badge(row.verdict_before) + " &rarr; " : "", verdict_badge(row.verdict),
+      with_commas(row.states), duration_text(row.seconds));
+}
+
+std::string html_section(const Night& night, const std::string& heading,
+                         const std::function<bool(const NightRow&)>& wanted) {
+  std::string rows;
+  for (const NightRow& row : night.rows) rows += wanted(row) ? html_row(row) : "";
+  if (rows.empty()) return "";
+  return fmt::format(
+      "<h2>{}</h2>\n<table>\n<tr><th>Job<th>User<th>Variant<th>Verdict<th class=\"number\">States<th "
+      "class=\"number\">Time\n{}</table>\n",
+      markup_escaped(heading), rows);
+}
+
+}  // namespace
+
+std::string night_html(const Night& night) {
+  std::string body =
+      html_section(night, "Changed since the night of " + night.date_before, &NightRow::changed);
+  if (body.empty()) {
+    body = night.date_before.empty() ? "<p>There is no earlier night to compare with.</p>\n"
+                                     : fmt::format("<p>No verdict changed since the night of {}.</p>\n",
+                                                   markup_escaped(night.date_before));
+  }
+  for (const auto& [standing, heading] :
+       {std::pair(NightRow::kNotSubmitted, "Not submitted"), std::pair(NightRow::kUnexpected, "Unexpected"),
+        std::pair(NightRow::kUndecided, "Undecided"), std::pair(NightRow::kAsExpected, "As expected")}) {
+    body += html_section(night, heading,
+                         [standing = standing](const NightRow& row) { return row.standing == standing; });
+  }
+  if (!night.gone.empty()) {
+    body += "<h2>Checked the night before, but not on this one</h2>\n<ul>\n";
+    for (const std::string& label : night.gone)
+      body += fmt::format("<li><code>{}</code>\n", markup_escaped(label));
+    body += "</ul>\n";
+  }
+  return filled_page("night.html",
+                     {{"title", markup_escaped(night.title())}, {"tally", night.tally()}, {"body", body}});
+}
+
+}  // namespace ringcheck

@@ -1,0 +1,51 @@
+// An unexpected verdict is a failure. A variant without a verdict to judge is an error, never a skipped test,
+// so that no CI system shows it as green.
+#include <fmt/format.h>
+
+#include "base/printable.h"
+#include "report/night.h"
+
+namespace ringcheck {
+namespace {
+
+std::string junit_attribute(std::string_view text) { return markup_escaped(printable(text)); }
+
+std::string junit_case(const Night& night, const NightRow& row) {
+  std::vector<std::string> lines;
+  if (!row.job.empty())
+    lines.push_back(fmt::format("Job {}: {}, {}.", row.job, row.verdict, counted(row.states, "state")));
+  if (row.changed)
+    lines.push_back(fmt::format("On the night of {} it was {}.", night.date_before, row.verdict_before));
+  lines.insert(lines.end(), row.findings.begin(), row.findings.end());
+  const std::string text = markup_escaped(fmt::format("{}", fmt::join(lines, "\n")));
+  const std::string body =
+      row.standing == NightRow::kAsExpected
+          ? fmt::format("<system-out>{}</system-out>", text)
+          : fmt::format(R"(<{0} type="{1}" message="{2}">{3}</{0}>)",
+                        row.standing == NightRow::kUnexpected ? "failure" : "error",
+                        junit_attribute(row.verdict), junit_attribute(row.problem), text);
+  return fmt::format(
+      "    <testcase classname=\"{}\" name=\"{}\" time=\"{:.3f}\">\n      {}\n    </testcase>\n",
+      junit_attribute(night.manifest.empty() ? row.user : night.manifest), junit_attribute(row.label),
+      row.seconds, body);
+}
+
+}  // namespace
+
+std::string night_junit(const Night& night) {
+  std::string cases;
+  double seconds = 0;
+  for (const NightRow& row : night.rows) {
+    cases += junit_case(night, row);
+    seconds += row.seconds;
+  }
+  return fmt::format(
+      "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n"
+      "<testsuites {0}>\n  <testsuite name=\"{1}\" {0}>\n{2}  </testsuite>\n</testsuites>\n",
+      fmt::format(R"(tests="{}" failures="{}" errors="{}" time="{:.3f}")", night.rows.size(),
+                  night.count(NightRow::kUnexpected),
+                  night.count(NightRow::kUndecided) + night.count(NightRow::kNotSubmitted), seconds),
+      junit_attribute(night.manifest.empty() ? "ringcheck" : night.manifest), cases);
+}
+
+}  // namespace ringcheck
