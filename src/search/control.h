@@ -17,7 +17,8 @@ namespace ringcheck::search {
 // The first byte of a payload on Lane::kControl.
 enum class Control : uint8_t {
   kSurvey,
-  kHalt,  // Stop waiting for the level to close: someone has given it up.
+  kPausing,  // The inventory will follow once this Standing's group has paused.
+  kHalt,     // It never will: one of the group has given up or moved on.
   kInventory,
   kPlan,
   kAlarm,  // The sender has given up the epoch.
@@ -38,6 +39,13 @@ struct Survey {
 };
 void fields(Like<Survey> auto& it, auto& io) { io(it.listed, it.established, it.known_levels); }
 
+// The epoch in which a member is searching or has paused.
+struct Standing {
+  Epoch epoch;
+  uint32_t group_size = 0;
+};
+void fields(Like<Standing> auto& it, auto& io) { io(it.epoch, it.group_size); }
+
 struct PartitionLoad {
   uint32_t partition = 0;
   uint64_t work = 0;
@@ -50,7 +58,7 @@ struct Inventory {
   uint32_t known_levels = 0;
 
   // How the member's last epoch ended: it paused with all the others, or it gave up in the middle of a round.
-  bool paused = false;
+  std::optional<Epoch> paused;
   std::optional<Epoch> halted;
   std::optional<Trouble> trouble;
   uint32_t group_size = 0;

@@ -36,6 +36,10 @@ void Follower::take_survey(Survey survey) {
     const bool all_entered = run_->established() || run_->setting().links->epoch() == survey.established;
     if (all_entered && std::ranges::includes(survey.listed, last_members_)) {
       run_->ask_pause();
+      if (run_->active()) {
+        const Standing standing{run_->setting().links->epoch(), run_->setting().plan.members};
+        links_->to(leader_, Lane::kControl).send(encode(Control::kPausing, standing));
+      }
     } else {
       halt();
     }
@@ -86,8 +90,8 @@ void Follower::note_loads() {
 }
 
 void Follower::send_inventory() {
-  last_.paused = run_ && run_->setting().paused;
-  if (last_.paused) {
+  if (run_ && run_->setting().searches()) {
+    last_.paused = run_->setting().links->epoch();
     note_loads();
   }
   Inventory inventory = last_;

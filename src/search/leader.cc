@@ -25,7 +25,7 @@ std::vector<MemberId> listed_in(const Assignment& assignment) {
 
 Leader::Leader(Context& context, Links& links, const Assignment& assignment, Epoch established,
                const std::vector<MemberId>& previous)
-    : context_(context), links_(links), established_(established), previous_(previous) {
+    : context_(context), links_(links), established_(established) {
   std::vector<MemberId>& participants = census_.participants = assignment.members;
   std::ranges::sort(participants);
   census_.members = participants.size();
@@ -36,13 +36,10 @@ Leader::Leader(Context& context, Links& links, const Assignment& assignment, Epo
     links_.to(participants[place], Lane::kControl).await(true);
   }
   losses_ = std::ranges::count_if(previous, [&](MemberId member) { return !awaited_.contains(member); });
-  send_to_all(
-      encode(Control::kSurvey, Survey{listed_in(assignment), established, context.knowledge.ledger.size()}));
-}
-
-void Leader::send_to_all(std::string_view payload) {
-  for (const MemberId participant : census_.participants) {
-    links_.to(participant, Lane::kControl).send(payload);
+  const std::string survey =
+      encode(Control::kSurvey, Survey{listed_in(assignment), established, context.knowledge.ledger.size()});
+  for (const MemberId participant : participants) {
+    links_.to(participant, Lane::kControl).send(survey);
   }
 }
 
@@ -56,9 +53,9 @@ void Leader::take_inventory(MemberId from, std::string_view bytes) {
   if (!inventory || place == awaited_.end()) {
     return;
   }
-  const bool forgot = !inventory->paused && std::ranges::binary_search(previous_, from);
-  if ((gave_up(*inventory) || forgot) && !std::exchange(halted_, true)) {
-    send_to_all(encode(Control::kHalt));
+  pausing_.erase(from);
+  if (inventory->paused) {
+    ++paused_[*inventory->paused];
   }
   if (!gave_up(*inventory)) {
     inventory->trouble.reset();
@@ -66,6 +63,33 @@ void Leader::take_inventory(MemberId from, std::string_view bytes) {
   census_.inventories[place->second] = std::move(*inventory);
   awaited_.erase(place);
   links_.to(from, Lane::kControl).await(false);
+  halt_the_stranded();
+}
+
+void Leader::take_standing(MemberId from, std::string_view bytes) {
+  if (awaited_.contains(from)) {
+    pausing_[from] = decode<Standing>(bytes).value_or(Standing{});
+    halt_the_stranded();
+  }
+}
+
+// A group can pause only if every one of its members is pausing, or has paused, in the same epoch.
+void Leader::halt_the_stranded() {
+  if (pausing_.size() < awaited_.size()) {
+    return;
+  }
+  std::map<Epoch, uint32_t> present = paused_;
+  for (const auto& [member, standing] : pausing_) {
+    ++present[standing.epoch];
+  }
+  for (auto it = pausing_.begin(); it != pausing_.end();) {
+    if (present[it->second.epoch] == it->second.group_size) {
+      ++it;
+    } else {
+      links_.to(it->first, Lane::kControl).send(encode(Control::kHalt));
+      it = pausing_.erase(it);
+    }
+  }
 }
 
 // 0 if the present members will do.
@@ -89,11 +113,11 @@ uint32_t Leader::members_to_fit() const {
 
 bool Leader::is_recovery(const Plan& plan) const {
   const auto loses_work = [&](const Inventory& inventory) {
-    return inventory.memory_level > plan.level && inventory.layout == plan.layout && !plan.tracing;
+    return gave_up(inventory) ||
+           (inventory.memory_level > plan.level && inventory.layout == plan.layout && !plan.tracing);
   };
   return context_.knowledge.ledger.size() > 0 &&
-         (halted_ || std::ranges::none_of(census_.inventories, &Inventory::paused) ||
-          std::ranges::any_of(census_.inventories, loses_work));
+         (paused_.empty() || std::ranges::any_of(census_.inventories, loses_work));
 }
 
 bool Leader::work() {

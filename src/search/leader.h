@@ -18,6 +18,7 @@ class Leader {
   Leader(Context& context, Links& links, const Assignment& assignment, Epoch established,
          const std::vector<MemberId>& previous);
 
+  void take_standing(MemberId from, std::string_view bytes);
   void take_inventory(MemberId from, std::string_view bytes);
 
   // Plans once every inventory is in. Returns true if it did anything.
@@ -32,16 +33,16 @@ class Leader {
   bool gave_up(const Inventory& inventory) const;
   uint32_t members_to_fit() const;
   bool is_recovery(const Plan& plan) const;
-  void send_to_all(std::string_view payload);
+  void halt_the_stranded();
 
   Context& context_;
   Links& links_;
   Epoch established_;
-  std::vector<MemberId> previous_;
   Census census_;
   uint32_t losses_ = 0;
   std::map<MemberId, uint32_t> awaited_;  // With their places in the census.
-  bool halted_ = false;
+  std::map<MemberId, Standing> pausing_;  // Some of those awaited.
+  std::map<Epoch, uint32_t> paused_;      // How many members have paused in each epoch.
   bool planned_ = false;
   uint32_t wanted_members_ = 0;
   std::vector<MemberId> slow_;

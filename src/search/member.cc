@@ -153,6 +153,8 @@ bool Member::Parts::take_control_messages() {
     reader(control);
     if (control == Control::kInventory && leader_) {
       leader_->take_inventory(link->peer(), reader.rest());
+    } else if (control == Control::kPausing && leader_) {
+      leader_->take_standing(link->peer(), reader.rest());
     } else if (control == Control::kAlarm && leader_) {
       alarm_ = true;
     } else {
