@@ -1,0 +1,14 @@
+// The ways to fill a fresh World with threads.
+#pragma once
+
+#include "random/world.h"
+
+namespace ringcheck::generator {
+
+// Random actions, dealt to two to four threads.
+void draft_free_form(World& world);
+
+// A protocol with its choices made at random, so that it is right or subtly wrong, and then mutated.
+void draft_skeleton(World& world);
+
+}  // namespace ringcheck::generator

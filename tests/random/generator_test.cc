@@ -1,0 +1,53 @@
+#include "random/generator.h"
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "language/frontend.h"
+#include "reference/checker.h"
+
+namespace ringcheck {
+namespace {
+
+Program program_of(const std::string& text) { return build_program({{{"random.ring", text}}, {}}); }
+
+TEST(Generator, GivesTheSameTextForTheSameSeed) {
+  EXPECT_EQ(random_variant(7), random_variant(7));
+  EXPECT_NE(random_draft(7), random_draft(8));
+}
+
+TEST(Generator, DraftsAreValidAndUseEveryInstructionAndVerb) {
+  std::set<Code> codes;
+  std::set<Verb> verbs;
+  for (uint64_t seed = 0; seed < 1000; ++seed) {
+    const std::string text = random_draft(seed);
+    SCOPED_TRACE(text);
+    for (const Thread& thread : program_of(text).threads) {
+      for (const Instruction& instruction : thread.code) {
+        codes.insert(instruction.code);
+        verbs.insert(instruction.post.verb);
+      }
+    }
+  }
+  EXPECT_EQ(verbs.size(), 7);
+  for (auto code = static_cast<int>(Code::kLoad); code <= static_cast<int>(Code::kChoose); ++code) {
+    EXPECT_TRUE(codes.contains(static_cast<Code>(code))) << code;
+  }
+}
+
+TEST(Generator, VariantsAreSmallAndHaveBothVerdicts) {
+  constexpr int kVariants = 24;
+  int safe = 0;
+  for (int seed = 0; seed < kVariants; ++seed) {
+    const Program program = program_of(random_variant(seed));
+    const ReferenceResult result = check_reference(*literal_semantics(program), {.max_states = 100'000});
+    ASSERT_NE(result.verdict, ReferenceResult::kIncomplete) << seed;
+    safe += result.verdict == ReferenceResult::kSafe ? 1 : 0;
+  }
+  EXPECT_GE(safe, kVariants / 4);
+  EXPECT_LE(safe, kVariants * 3 / 4);
+}
+
+}  // namespace
+}  // namespace ringcheck
