@@ -4,6 +4,7 @@
 #include <array>
 #include <nlohmann/json.hpp>
 
+#include "base/printable.h"
 #include "cli/options.h"
 #include "cli/terminal.h"
 #include "cli/variants.h"
@@ -11,11 +12,13 @@
 #include "reference/transplant.h"
 #include "report/result.h"
 #include "report/trace_text.h"
+#include "report/verdict_text.h"
 
 namespace ringcheck::cli {
 namespace {
 
 constexpr size_t kEventsBeforeBlock = 6;
+constexpr std::array<const char*, 3> kTransplantOutcomes = {"blocked", "harmless", "violates"};
 
 struct ReplayOptions {
   std::string trace;
@@ -41,28 +44,18 @@ Program changed_program(const Trace& trace, const ReplayOptions& options) {
 std::string transplant_text(const Program& program, const Narration& old, const Program& other,
                             const Transplant& tried) {
   const TextStyle style = output_style();
-  const std::string name = other.variant.files[0].name;
-  std::string out;
-  if (tried.result == Transplant::kViolates) {
-    out = style.paragraph("", fmt::format("The old execution still ends in a violation on {}.", name),
-                          TextStyle::kRed);
-  } else if (tried.result == Transplant::kHarmless) {
-    out =
-        style.paragraph("", fmt::format("The old execution is still possible on {}, and does no harm.", name),
-                        TextStyle::kGreen);
-  } else {
-    out =
-        style.paragraph("",
-                        fmt::format("The old execution stops being possible on {} at event {} of {}.", name,
-                                    std::min<size_t>(tried.event + 1, old.events.size()), old.events.size()),
-                        TextStyle::kGreen);
-  }
+  const bool violates = tried.result == Transplant::kViolates;
+  std::string out = fmt::format(
+      "{}: {}\n",
+      style.paint(violates ? TextStyle::kRed : TextStyle::kGreen, kTransplantOutcomes.at(tried.result)),
+      printable(variant_label(
+          nlohmann::json{{"file", other.variant.files[0].name}, {"params", params_json(other)}})));
   out += style.paragraph("  ", tried.explanation);
-  if (tried.where.line != 0) {
-    out += style.paragraph("  ", fmt::format("{}: {}", file_and_line(other.variant, tried.where),
-                                             source_line(other.variant, tried.where)));
+  if (tried.where.line != 0 && !violates) {
+    out += style.paragraph("    ", fmt::format("{}: {}", file_and_line(other.variant, tried.where),
+                                               source_line(other.variant, tried.where)));
   }
-  if (tried.result == Transplant::kViolates) return out + '\n';
+  if (violates) return out + '\n';
   if (tried.result == Transplant::kBlocked && tried.event < old.events.size()) {
     out += "\nThe old trace, up to the event that cannot happen:\n";
     out += events_excerpt(program, old, tried.event - std::min<size_t>(tried.event, kEventsBeforeBlock),
@@ -72,7 +65,6 @@ std::string transplant_text(const Program& program, const Narration& old, const 
 }
 
 ExitStatus replay_changed(const Program& program, const Trace& trace, const ReplayOptions& options) {
-  constexpr std::array<const char*, 3> kOutcomes = {"blocked", "harmless", "violates"};
   const Program other = changed_program(trace, options);
   const Transplant tried = transplant(program, trace, other);
   const Narration old = narrate(program, trace);
@@ -83,7 +75,7 @@ ExitStatus replay_changed(const Program& program, const Trace& trace, const Repl
         json_line(
             {{"file", other.variant.files[0].name},
              {"params", params_json(other)},
-             {"outcome", kOutcomes.at(tried.result)},
+             {"outcome", kTransplantOutcomes.at(tried.result)},
              {"event", tried.event < old.events.size() ? json(tried.event + 1) : json()},
              {"events", old.events.size()},
              {"where", tried.where.line == 0 ? json() : json(file_and_line(other.variant, tried.where))},

@@ -21,14 +21,19 @@ json index_or_null(uint32_t index) { return index == kNone ? json() : json(index
 
 json page_place(Location where) { return where.line == 0 ? json() : json::array({where.file, where.line}); }
 
+// Whether data flows against the event's arrow, from `to_lane` to `lane`.
+bool takes_from_target(const Event& event) {
+  return event.step.kind == StepKind::kFetch || event.step.kind == StepKind::kSample ||
+         event.code == Code::kLoad || (event.code >= Code::kPoll && event.code <= Code::kDrained);
+}
+
 json page_event(const Event& event) {
   json updates = json::array();
   for (const auto& [cell, value] : event.updates) updates.push_back({cell, value});
   return {{"kind", name_of(event.step.kind)},
           {"fault", is_fault(event.step.kind)},
           {"delivers", event.step.kind == StepKind::kThread && event.code == Code::kDeliver},
-          {"reads", event.code == Code::kLoad || event.step.kind == StepKind::kFetch ||
-                        event.step.kind == StepKind::kSample},
+          {"reads", takes_from_target(event)},
           {"continuation", event.continuation},
           {"minor", event.minor},
           {"late", event.late},

@@ -47,6 +47,7 @@ std::vector<bool> events_to_keep(const Narration& narration) {
 std::string trimmed_source(const Program& program, Location where) {
   std::string line = source_line(program.variant, where);
   line.erase(0, line.find_first_not_of(" \t"));
+  if (const size_t comment = line.find("//"); comment < line.find('"') && comment > 0) line.erase(comment);
   return line;
 }
 

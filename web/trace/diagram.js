@@ -4,7 +4,6 @@
 const kRowPx = 26;
 const kGutterPx = 44;
 const kLeastLanePx = 78;
-const kCharacterPx = 6.6;
 const kMarginRows = 150;
 
 export function isTrouble(event) {
@@ -33,6 +32,8 @@ export class Diagram {
     this.trace = trace;
     this.wires = findWires(trace);
     this.node = byId("diagram");
+    this.ruler = document.createElement("canvas").getContext("2d");
+    this.ruler.font = "600 12px system-ui, sans-serif";
     this.scroller = byId("scroller");
     this.cursor = svg("rect", {class: "cursor", x: 0, width: "100%", height: kRowPx, y: -kRowPx});
     this.scroller.addEventListener("scroll", () => this.draw());
@@ -45,7 +46,7 @@ export class Diagram {
   // A row holds an event, or a remark that spans the diagram.
   layOut(isShown) {
     const {events, lanes, kind, message} = this.trace;
-    const unheard = new Set(this.wires.filter((w) => w.from.event === w.to.event).map((w) => w.to.event));
+    const unheard = new Set(this.wires.filter((wire) => wire.ownRow).map((wire) => wire.to.event));
     this.rows = [];
     this.rowOf = events.map((event, index) => {
       if (event.continuation && !events[index - 1]?.continuation) {
@@ -105,13 +106,24 @@ export class Diagram {
       }));
   }
 
-  // Starts at `left` if the text fits, and otherwise moves left or is cut short.
-  label(text, left, y) {
-    const room = Math.floor((this.widthPx - kGutterPx - 12) / kCharacterPx);
-    const shown = text.length > room ? `${text.slice(0, room - 1)}…` : text;
-    const fits = left + shown.length * kCharacterPx < this.widthPx;
-    const place = fits ? {x: left} : {x: this.widthPx - 6, "text-anchor": "end"};
+  // Runs right from `x`, or left from it, as far as the diagram has room. Too long a text is cut short.
+  label(text, x, y, leftwards = false) {
+    const room = this.widthPx - kGutterPx - 6;
+    const width = this.ruler.measureText(text).width;
+    const shown = width > room ? `${text.slice(0, Math.floor(text.length * room / width) - 2)}…` : text;
+    let place = leftwards ? {x, "text-anchor": "end"} : {x};
+    if (!leftwards && x + width * 0.9 > this.widthPx) place = {x: this.widthPx - 6, "text-anchor": "end"};
+    if (width > room || (leftwards && x - width * 0.9 < kGutterPx)) place = {x: kGutterPx};
     return svg("text", {class: "label", y, ...place}, shown);
+  }
+
+  // A label keeps to the side on which its wire is not.
+  eventLabel(event, from, to, y) {
+    if (!event.route && (from !== to || !isTrouble(event))) {
+      return this.label(event.text, Math.min(from, to) + 7, y - 10);
+    }
+    const leftwards = event.route ? event.lane === Math.min(...event.route) : from < this.widthPx / 2;
+    return this.label(event.text, from + (leftwards ? -8 : 8), y - 11, leftwards);
   }
 
   drawEvent(index, row) {
@@ -126,13 +138,13 @@ export class Diagram {
       svg("text", {class: "number", x: kGutterPx - 6, y: y - 5}, String(index + 1)),
       from === to ? null : arrow(from, y, to, y),
       svg("circle", {cx: from, cy: y, r: 3.5}),
-      this.label(event.text, Math.min(from, to) + 7, y - 10));
+      this.eventLabel(event, from, to, y));
   }
 
   drawWire(wire) {
-    const sameRow = wire.from.event === wire.to.event && wire.style.includes("acknowledgement");
-    const [x1, y1] = [this.x(wire.from.lane), this.y(this.rowOf[wire.from.event] - (sameRow ? 1.4 : 0))];
-    const y2 = this.y(this.rowOf[wire.to.event] - (sameRow ? 1 : 0));
+    const x1 = this.x(wire.from.lane);
+    const y1 = this.y(this.rowOf[wire.from.event] - (wire.ownRow ? 1.4 : 0));
+    const y2 = this.y(this.rowOf[wire.to.event] - (wire.ownRow ? 1 : 0));
     const group = {class: `wire ${wire.style}`};
     if (wire.arrives) return svg("g", group, arrow(x1, y1, this.x(wire.to.lane), y2));
     const x2 = x1 + (this.x(wire.to.lane) - x1) * 0.7;
@@ -140,7 +152,7 @@ export class Diagram {
       svg("path", {class: "shaft", d: `M${x1} ${y1}L${x2} ${y2}`}),
       wire.style === "flying" ? svg("circle", {cx: x2, cy: y2, r: 2})
         : svg("path", {class: "cross", d: `M${x2 - 5} ${y2 - 5}l10 10m0 -10l-10 10`}),
-      sameRow ? this.label(wire.label, Math.max(x1, x2) + 9, y2 - 8) : svg("title", {}, wire.label));
+      wire.ownRow ? this.label(wire.label, Math.max(x1, x2) + 9, y2 - 8) : svg("title", {}, wire.label));
   }
 
   drawRemark({style, remark}, row) {

@@ -16,6 +16,11 @@ export function svg(tag, attributes, ...children) {
   return filled(document.createElementNS(namespace, tag), attributes, children);
 }
 
+// A sentence, with what stands between backticks as code.
+export function prose(text) {
+  return text.split("`").map((part, index) => index % 2 === 1 ? html("code", {}, part) : part);
+}
+
 export function byId(id) {
   return document.getElementById(id);
 }

@@ -1,5 +1,5 @@
 // Reads the trace, and ties the controls to the diagram and the panel.
-/* global html, byId, Diagram, isTrouble, showPanel */
+/* global html, prose, byId, Diagram, isTrouble, showPanel */
 
 const kMostEventsWithPolling = 120;
 
@@ -8,7 +8,7 @@ trace.everChanged = new Set(trace.events.flatMap((event) => event.updates.map(([
 
 const last = trace.events.length - 1;
 const diagram = new Diagram(trace, goTo);
-let current = -1;
+let current = 0;
 
 function isShown(event) {
   return !event.minor || byId("polling").checked || event === trace.events[last];
@@ -59,7 +59,7 @@ document.title = `${trace.kind}: ${trace.title}`;
 byId("kind").textContent = `${trace.kind} at depth ${trace.depth}`;
 byId("title").textContent = trace.title;
 byId("summary").append(...trace.summary.map((sentence, index) =>
-  html(index === trace.summary.length - 1 ? "b" : "span", {}, `${sentence} `)));
+  html(index === trace.summary.length - 1 ? "b" : "span", {}, prose(`${sentence} `))));
 byId("slider").max = last + 1;
 byId("fault").disabled = !trace.events.some(isTrouble);
 byId("polling").checked = trace.events.length <= kMostEventsWithPolling;

@@ -1,5 +1,5 @@
 // The side panel: one event in words, its source line, and the state that it leaves.
-/* global html, byId */
+/* global html, prose, byId */
 
 const kLinesAround = 2;
 const kMostSlots = 256;
@@ -26,7 +26,7 @@ function describeEvent(trace, index) {
                html("p", {class: "note"}, "Step with the arrow keys, or click an event."));
   }
   if (index === trace.events.length - 1) {
-    parts.push(html("p", {class: "alarm"}, html("b", {}, trace.kind), `: ${trace.message}`));
+    parts.push(html("p", {class: "alarm"}, html("b", {}, trace.kind), prose(`: ${trace.message}`)));
   }
   return parts;
 }

@@ -1,6 +1,6 @@
 // Pairs each packet's departure with its end: its arrival, its loss, or neither before the trace is over.
 // A wire is {style, label, from: {event, lane}, to: {event, lane}, arrives}. One that does not arrive stops
-// short of its lane.
+// short of its lane. The events at a wire's ends get its `route`.
 
 export function findWires(trace) {
   const wires = [];
@@ -18,16 +18,22 @@ export function findWires(trace) {
   const loseAcknowledgement = (number, event) => {
     const [near, far] = routes.get(number);
     wires.push({style: "lost acknowledgement", label: `acknowledgement of #${number} lost`, arrives: false,
-                from: {event, lane: far}, to: {event, lane: near}});
+                ownRow: true, from: {event, lane: far}, to: {event, lane: near}});
   };
 
   trace.events.forEach((event, index) => {
     const number = event.request;
+    if (event.kind === "accept") event.route = routes.get(number);
     if (event.kind === "transmit") {
-      routes.set(number, [event.lane, event.to]);
+      event.route = [event.lane, event.to];
+      routes.set(number, event.route);
       flying.set(number, [...(flying.get(number) ?? []), index]);
     } else if (event.kind === "accept" && flying.get(number)?.length) {
       land(number, flying.get(number).shift(), index, event.late ? "late" : "packet", null);
+    } else if (event.kind === "acknowledge") {
+      const [near, far] = routes.get(number);
+      wires.push({style: "acknowledgement", arrives: true, from: {event: index, lane: far},
+                  to: {event: index, lane: near}});
     } else if (event.kind === "lose_acknowledgement") {
       loseAcknowledgement(number, index);
     }
