@@ -1,0 +1,94 @@
+// ringcheck worker: one worker of a cluster.
+#include <fmt/core.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <array>
+
+#include "base/cluster_file.h"
+#include "base/error.h"
+#include "base/printable.h"
+#include "cli/command.h"
+#include "worker/process.h"
+
+namespace ringcheck::cli {
+namespace {
+
+constexpr uint64_t kLeastWorkerMemoryBytes = uint64_t{16} << 20;
+
+struct WorkerFlags {
+  std::string cluster;
+  std::string advertise;
+  fleet::WorkerOptions options{.listen = {"127.0.0.1", 0}};
+};
+
+net::Address advertised_address(const WorkerFlags& flags) {
+  const std::string& text = flags.advertise;
+  if (std::ranges::count(text, ':') == 1 || text.starts_with('[')) return net::parse_address(text);
+  if (!text.empty()) return {text, 0};
+  const std::string& host = flags.options.listen.host;
+  if (host != "0.0.0.0" && host != "::") return {host, 0};
+  std::array<char, 256> name{};
+  gethostname(name.data(), name.size() - 1);
+  return {name.data(), 0};
+}
+
+ExitStatus serve_as_worker(const WorkerFlags& flags) {
+  fleet::WorkerOptions options = flags.options;
+  if (options.name.size() > 100 || printable(options.name) != options.name ||
+      options.name.find_first_of("/ ") != std::string::npos) {
+    throw InputError("--name takes up to 100 printable characters, with no space or slash");
+  }
+  if (options.memory_bytes > 0 && options.memory_bytes < kLeastWorkerMemoryBytes) {
+    throw InputError("--memory must be at least 16M");
+  }
+  const ClusterFile cluster = read_cluster_file(flags.cluster);
+  for (const CoordinatorAddress& coordinator : cluster.coordinators) {
+    options.coordinators.push_back({coordinator.host, coordinator.worker_port});
+  }
+  options.secret = cluster.worker_key();
+  options.advertise = advertised_address(flags);
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("worker"));
+  fleet::run_worker(options);
+}
+
+Action define_worker(CLI::App& app) {
+  auto flags = std::make_shared<WorkerFlags>();
+  fleet::WorkerOptions& options = flags->options;
+  app.add_option("--cluster", flags->cluster, "The cluster's cluster.json")
+      ->envname("RINGCHECK_CLUSTER")
+      ->type_name("PATH")
+      ->required();
+  app.add_option("--dir", options.dir, "A folder of its own, for the logs of searches")->type_name("DIR")->required();
+  app.add_option("--name", options.name, "Unique in the cluster (default: its advertised address)");
+  app.add_option("--listen", options.listen.host, "The address to listen on for other workers")
+      ->type_name("HOST")
+      ->capture_default_str();
+  app.add_option("--port", options.listen.port, "The port to listen on; 0 takes any")->default_val(7420);
+  app.add_option("--advertise", flags->advertise,
+                 "Where other workers reach it (default: --listen, or the host name for 0.0.0.0)")
+      ->type_name("HOST[:PORT]");
+  app.add_option("--memory", options.memory_bytes, "Memory for searches, such as 3G (default: 85% of all)")
+      ->transform(CLI::AsSizeValue(false).description(""))
+      ->type_name("SIZE");
+  app.add_option("--disk", options.disk_bytes, "Disk for logs (default: 90% of what is free)")
+      ->transform(CLI::AsSizeValue(false).description(""))
+      ->type_name("SIZE");
+  const std::map<std::string, CopyPolicy> policies = {
+      {"lazy", CopyPolicy::kLazy}, {"eager", CopyPolicy::kEager}, {"never", CopyPolicy::kNever}};
+  app.add_option_function<std::string>(
+         "--copies", [flags, policies](const std::string& name) { flags->options.copies = policies.at(name); },
+         "When logs are copied to another worker (default: lazy)")
+      ->check(CLI::IsMember(policies));
+  app.add_option("--hang-limit", options.hang_limit_s, "Start afresh if one step of a search takes this long")
+      ->type_name("SECONDS")
+      ->check(CLI::Range(2, 86'400))
+      ->capture_default_str();
+  return [flags] { return serve_as_worker(*flags); };
+}
+
+const Command kWorker("worker", Section::kOperate, "Run one worker of a cluster", define_worker);
+
+}  // namespace
+}  // namespace ringcheck::cli

@@ -1,0 +1,86 @@
+#include "worker/blame.h"
+
+#include <unistd.h>
+
+#include <array>
+#include <charconv>
+#include <csignal>
+#include <cstdlib>
+#include <fstream>
+#include <string>
+#include <string_view>
+
+namespace ringcheck::fleet {
+namespace {
+
+constexpr std::string_view kVariable = "RINGCHECK_CRASHED_IN";
+
+// Made beforehand, because a signal handler may not allocate.
+struct Restart {
+  std::vector<std::string> words;
+  std::vector<char*> arguments;
+  std::vector<char*> environment;
+  std::array<char, 64> blame{};
+  std::array<char, 1 << 16> stack{};
+  std::atomic_flag begun;
+};
+Restart* restart = nullptr;
+
+thread_local std::optional<JobId> running_job;
+
+void restart_process(JobId job, std::string_view message) {
+  while (restart->begun.test_and_set()) pause();
+  std::to_chars(restart->blame.begin() + kVariable.size() + 1, restart->blame.end() - 1, job);
+  std::ignore = write(STDERR_FILENO, message.data(), message.size());
+  execve("/proc/self/exe", restart->arguments.data(), restart->environment.data());
+}
+
+void on_fault(int signal) {
+  if (running_job) restart_process(*running_job, "ringcheck: a job crashed this worker, which starts afresh\n");
+  std::ignore = raise(signal);
+}
+
+}  // namespace
+
+std::vector<JobId> restart_after_crashes() {
+  std::vector<JobId> crashed_in;
+  if (const char* blamed = std::getenv(std::string(kVariable).c_str())) {
+    crashed_in.push_back(std::strtoull(blamed, nullptr, 10));
+    unsetenv(std::string(kVariable).c_str());
+  }
+  static Restart prepared;
+  std::ifstream command_line("/proc/self/cmdline");
+  for (std::string word; std::getline(command_line, word, '\0');) prepared.words.push_back(word);
+  for (std::string& word : prepared.words) prepared.arguments.push_back(word.data());
+  prepared.arguments.push_back(nullptr);
+  for (char** entry = environ; *entry != nullptr; ++entry) prepared.environment.push_back(*entry);
+  prepared.blame[kVariable.copy(prepared.blame.data(), kVariable.size())] = '=';
+  prepared.environment.insert(prepared.environment.end(), {prepared.blame.data(), nullptr});
+  restart = &prepared;
+
+  const stack_t stack{.ss_sp = prepared.stack.data(), .ss_size = prepared.stack.size()};
+  sigaltstack(&stack, nullptr);
+  struct sigaction action {};
+  action.sa_handler = on_fault;
+  action.sa_flags = SA_ONSTACK | SA_NODEFER | SA_RESETHAND;
+  for (const int signal : {SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGABRT, SIGTRAP}) sigaction(signal, &action, nullptr);
+  return crashed_in;
+}
+
+void Activity::enter(std::optional<JobId> job) {
+  running_job = job;
+  job_.store(job.value_or(0), std::memory_order_relaxed);
+  inside_.store(job.has_value(), std::memory_order_relaxed);
+  calls_.fetch_add(1, std::memory_order_relaxed);
+}
+
+void Activity::check(uint32_t limit_s) {
+  const uint64_t calls = calls_;
+  stuck_s_ = inside_ && calls == checked_calls_ ? stuck_s_ + 1 : 0;
+  checked_calls_ = calls;
+  if (stuck_s_ < limit_s) return;
+  restart_process(job_, "ringcheck: a job hung this worker, which starts afresh\n");
+  std::abort();
+}
+
+}  // namespace ringcheck::fleet

@@ -1,0 +1,35 @@
+// Keeps a job that crashes or hangs its worker from taking down the fleet. If a thread faults while it runs a
+// job's code, the process starts afresh under the same pid and names that job to the scheduler, which ends
+// the job after a few times. A crash outside any job ends the process as usual.
+#pragma once
+
+#include <atomic>
+#include <optional>
+#include <vector>
+
+#include "scheduler/job.h"
+
+namespace ringcheck::fleet {
+
+// Call it once, before any thread starts. Gives the job, if any, that ended the previous process.
+std::vector<JobId> restart_after_crashes();
+
+// What one thread is doing. That thread calls enter(), and one other thread may call check().
+class Activity {
+ public:
+  // Names the job whose code the thread runs from now on, if any.
+  void enter(std::optional<JobId> job);
+
+  // Call it once a second. Restarts the process as after a crash, once the thread has been in the same call
+  // of a job's code for `limit_s` checks. Counting checks leaves out the time that the process was paused.
+  void check(uint32_t limit_s);
+
+ private:
+  std::atomic<JobId> job_ = 0;
+  std::atomic<bool> inside_ = false;
+  std::atomic<uint64_t> calls_ = 0;
+  uint64_t checked_calls_ = 0;
+  uint32_t stuck_s_ = 0;
+};
+
+}  // namespace ringcheck::fleet

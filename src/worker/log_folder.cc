@@ -1,0 +1,176 @@
+#include "worker/log_folder.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <charconv>
+#include <map>
+
+#include "base/error.h"
+#include "net/handshake.h"
+
+namespace ringcheck::fleet {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kOpenFiles = 64;
+
+std::vector<fs::path> entries_of(const fs::path& dir) {
+  std::vector<fs::path> paths;
+  std::error_code error;
+  for (fs::directory_iterator entry(dir, error); !error && entry != fs::directory_iterator();
+       entry.increment(error)) {
+    paths.push_back(entry->path());
+  }
+  return paths;
+}
+
+uint64_t size_of(const fs::path& file) {
+  std::error_code error;
+  const uint64_t size = fs::file_size(file, error);
+  return error ? 0 : size;
+}
+
+void sync_path(const fs::path& path) {
+  const int file = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  if (file < 0) return;
+  fsync(file);
+  ::close(file);
+}
+
+class FolderDisk final : public MemberDisk {
+ public:
+  FolderDisk(fs::path dir, Helper& helper) : dir_(std::move(dir)), helper_(helper) {}
+  ~FolderDisk() override { close_all(); }
+
+  std::vector<std::string> list() override {
+    std::vector<std::string> names;
+    for (const fs::path& path : entries_of(dir_)) names.push_back(path.filename());
+    return names;
+  }
+
+  uint64_t size_bytes(const std::string& name) override { return size_of(dir_ / name); }
+
+  std::optional<std::string> read(const std::string& name, uint64_t offset, size_t bytes) override {
+    const int file = descriptor(name, 0);
+    const off_t size = lseek(file, 0, SEEK_END);
+    if (size < 0 || offset > static_cast<uint64_t>(size) || bytes > size - offset) return {};
+    std::string data(bytes, '\0');
+    for (size_t done = 0; done < bytes;) {
+      const ssize_t count = pread(file, data.data() + done, bytes - done, static_cast<off_t>(offset + done));
+      if (count <= 0) return {};
+      done += count;
+    }
+    return data;
+  }
+
+  bool append(const std::string& name, std::string_view bytes) override {
+    const int file = descriptor(name, O_CREAT);
+    while (!bytes.empty()) {
+      const ssize_t count = write(file, bytes.data(), bytes.size());
+      if (count <= 0) return false;
+      bytes.remove_prefix(count);
+    }
+    return file >= 0;
+  }
+
+  void start_sync(const std::string& name) override {
+    ++*syncing_;
+    helper_.add([path = dir_ / name, syncing = syncing_] {
+      for (const fs::path& part : {path, path.parent_path(), path.parent_path().parent_path()}) sync_path(part);
+      --*syncing;
+    });
+  }
+
+  bool synced() override { return *syncing_ == 0; }
+
+  // The last close frees the file's blocks, which is slow, so the helper does it.
+  void remove(const std::string& name) override {
+    const int file = descriptor(name, 0);
+    unlink((dir_ / name).c_str());
+    if (files_.erase(name) > 0) helper_.add([file] { ::close(file); });
+  }
+
+ private:
+  int descriptor(const std::string& name, int flags) {
+    if (const auto found = files_.find(name); found != files_.end()) return found->second;
+    if (files_.size() == kOpenFiles) close_all();
+    std::error_code ignored;
+    if (flags == O_CREAT) fs::create_directories(dir_, ignored);
+    const int file = ::open((dir_ / name).c_str(), O_RDWR | O_APPEND | O_CLOEXEC | flags, 0600);
+    if (file >= 0) files_.emplace(name, file);
+    return file;
+  }
+
+  void close_all() {
+    for (const auto& [name, file] : files_) ::close(file);
+    files_.clear();
+  }
+
+  fs::path dir_;
+  Helper& helper_;
+  std::map<std::string, int> files_;
+  std::shared_ptr<std::atomic<uint32_t>> syncing_ = std::make_shared<std::atomic<uint32_t>>(0);
+};
+
+}  // namespace
+
+LogFolder::LogFolder(const fs::path& dir) : logs_(dir / "logs"), trash_(dir / "trash") {
+  std::error_code error;
+  fs::create_directories(logs_, error);
+  if (error) throw InputError(fmt::format("cannot create {}: {}", logs_.string(), error.message()));
+  lock_ = ::open(logs_.c_str(), O_RDONLY | O_CLOEXEC);
+  if (flock(lock_, LOCK_EX | LOCK_NB) != 0) {
+    ::close(lock_);
+    throw InputError(fmt::format("another worker is using {}", dir.string()));
+  }
+  fs::remove_all(trash_, error);
+}
+
+LogFolder::~LogFolder() { ::close(lock_); }
+
+std::vector<JobId> LogFolder::list() const {
+  std::vector<JobId> jobs;
+  for (const fs::path& path : entries_of(logs_)) {
+    const std::string name = path.filename();
+    JobId job = 0;
+    std::from_chars(name.data(), name.data() + name.size(), job);
+    if (std::to_string(job) == name) jobs.push_back(job);
+  }
+  return jobs;
+}
+
+std::unique_ptr<MemberDisk> LogFolder::open(JobId job) {
+  return std::make_unique<FolderDisk>(logs_ / std::to_string(job), helper_);
+}
+
+// The rename is at once, so the job can come back to an empty folder while the old one is being deleted.
+void LogFolder::remove(JobId job) {
+  const fs::path folder = logs_ / std::to_string(job);
+  const fs::path doomed = trash_ / std::to_string(net::random_id());
+  std::error_code error;
+  fs::create_directories(trash_, error);
+  fs::rename(folder, doomed, error);
+  if (error) {  // A full disk can refuse a rename.
+    fs::remove_all(folder, error);
+    return;
+  }
+  helper_.add([doomed] {
+    std::error_code ignored;
+    fs::remove_all(doomed, ignored);
+  });
+}
+
+uint64_t LogFolder::room_bytes() const {
+  uint64_t bytes = fs::space(logs_).available;
+  for (const fs::path& folder : entries_of(logs_)) {
+    for (const fs::path& file : entries_of(folder)) bytes += size_of(file);
+  }
+  return bytes;
+}
+
+}  // namespace ringcheck::fleet

@@ -1,0 +1,70 @@
+#include "worker/peer_links.h"
+
+#include <cstring>
+
+#include "base/error.h"
+#include "net/build_id.h"
+#include "net/loop.h"
+
+namespace ringcheck::fleet {
+namespace {
+
+constexpr int64_t kRedialMs = 200;
+constexpr size_t kPeerQueueBytes = size_t{12} << 20;  // The credits of a large job and two trials.
+
+net::EndpointOptions for_peers(net::EndpointOptions options) {
+  options.frame_limit_bytes = sizeof(Envelope) + kMaxMessageBytes;
+  options.handshake_timeout_ms = 5000;
+  return options;
+}
+
+}  // namespace
+
+PeerLinks::PeerLinks(boost::asio::io_context& io, net::EndpointOptions options, Events events)
+    : events_(std::move(events)), endpoint_(io, for_peers(std::move(options)), *this) {}
+
+void PeerLinks::send(const Peer& peer, const Envelope& envelope, const std::string& message) {
+  auto route = routes_.find(peer.worker);
+  if (route == routes_.end()) {
+    const int64_t now_ms = net::steady_ms();
+    std::erase_if(dialed_ms_, [&](const auto& dial) { return now_ms - dial.second >= kRedialMs; });
+    if (!dialed_ms_.emplace(peer.worker, now_ms).second) return;
+    route = routes_.emplace(peer.worker, endpoint_.dial(net::parse_address(peer.address))).first;
+    workers_.emplace(route->second, peer.worker);
+  }
+  if (endpoint_.queued_bytes(route->second) > kPeerQueueBytes) return;
+  net::Bytes frame;
+  frame.reserve(sizeof envelope + message.size());
+  frame.resize(sizeof envelope);
+  std::memcpy(frame.data(), &envelope, sizeof envelope);
+  frame.insert(frame.end(), message.begin(), message.end());
+  endpoint_.send(route->second, std::move(frame));
+}
+
+// The address may by now belong to a later process, or to another build.
+void PeerLinks::on_open(net::LinkId link, const net::Identity& peer) {
+  if (workers_.emplace(link, peer.node).first->second != peer.node || peer.build != build_id()) {
+    endpoint_.close(link);
+    return on_close(link, "another process");
+  }
+  // A peer dials only when it has no link, so an older one may be dead at its end.
+  routes_[peer.node] = link;
+}
+
+void PeerLinks::on_frame(net::LinkId /*link*/, net::ByteView frame) {
+  Envelope envelope;
+  if (frame.size() < sizeof envelope) throw InputError("a frame with no envelope");
+  std::memcpy(&envelope, frame.data(), sizeof envelope);
+  const auto* body = reinterpret_cast<const char*>(frame.data()) + sizeof envelope;
+  events_.message(envelope, std::make_shared<const std::string>(body, frame.size() - sizeof envelope));
+}
+
+void PeerLinks::on_close(net::LinkId link, const std::string& /*why*/) {
+  const WorkerId worker = workers_.extract(link).mapped();
+  if (const auto route = routes_.find(worker); route != routes_.end() && route->second == link) {
+    routes_.erase(route);
+  }
+  events_.reset(worker);
+}
+
+}  // namespace ringcheck::fleet

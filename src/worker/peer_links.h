@@ -1,0 +1,38 @@
+// A worker's links to other workers: dialed when first needed, used both ways, and shared by all jobs. A
+// message that cannot be sent is dropped, because members repeat what was not confirmed. Not thread-safe.
+#pragma once
+
+#include <functional>
+#include <unordered_map>
+
+#include "net/endpoint.h"
+#include "worker/worker.h"
+
+namespace ringcheck::fleet {
+
+class PeerLinks final : private net::LinkHandler {
+ public:
+  struct Events {
+    std::function<void(const Envelope&, Message)> message;
+    std::function<void(WorkerId)> reset;
+  };
+
+  PeerLinks(boost::asio::io_context& io, net::EndpointOptions options, Events events);
+  ~PeerLinks() override = default;
+
+  uint16_t listen(const net::Address& address) { return endpoint_.listen(address); }
+  void send(const Peer& peer, const Envelope& envelope, const std::string& message);
+
+ private:
+  void on_open(net::LinkId link, const net::Identity& peer) override;
+  void on_frame(net::LinkId link, net::ByteView frame) override;
+  void on_close(net::LinkId link, const std::string& why) override;
+
+  Events events_;
+  std::unordered_map<WorkerId, LinkId> routes_;
+  std::unordered_map<LinkId, WorkerId> workers_;
+  std::unordered_map<WorkerId, int64_t> dialed_ms_;  // The recent dials.
+  net::Endpoint endpoint_;
+};
+
+}  // namespace ringcheck::fleet

@@ -1,0 +1,29 @@
+// The real process around a Worker: sockets, files, threads and the compiler.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "net/address.h"
+#include "search/assignment.h"
+
+namespace ringcheck::fleet {
+
+struct WorkerOptions {
+  std::vector<net::Address> coordinators;
+  std::string secret;
+  std::filesystem::path dir;
+  std::string name;        // Empty for its advertised address.
+  net::Address listen;     // Port 0 for any.
+  net::Address advertise;  // Port 0 for the one that it listens on.
+  uint64_t memory_bytes = 0;  // 0 for most of the machine's.
+  uint64_t disk_bytes = 0;    // 0 for most of what is free.
+  CopyPolicy copies = CopyPolicy::kLazy;
+  uint32_t hang_limit_s = 120;
+};
+
+// Serves until the process is killed, which is safe at any moment. Throws InputError if it cannot start.
+[[noreturn]] void run_worker(const WorkerOptions& options);
+
+}  // namespace ringcheck::fleet

@@ -1,0 +1,158 @@
+#include "worker/run.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "report/result.h"
+
+namespace ringcheck::fleet {
+namespace {
+
+constexpr size_t kEarlyMessages = 16;  // More are dropped, and their senders repeat them.
+// Two trials fit beside a large job.
+constexpr uint64_t kTrialShare = 16;
+constexpr uint64_t kLeastTrialBytes = uint64_t{64} << 20;
+
+}  // namespace
+
+Run::Run(const Start& start, const WorkerConfig& config, WorkerHost& host, std::function<void(Finished)> finish)
+    : job_(start.job),
+      identity_(identity_of(*job_)),
+      self_(start.member),
+      config_(config),
+      host_(host),
+      finish_(std::move(finish)) {}
+
+void Run::compile() {
+  auto made = std::make_shared<std::variant<Compiled, JobResult>>();
+  host_.offload(
+      job_->id, WorkerHost::Urgency::kAwaited,
+      [made, job = job_, &host = host_] {
+        try {
+          *made = host.compile(*job);
+        } catch (const InputError& error) {
+          Result result = make_result(job->variant, {.reason = error.what()});
+          *made = JobResult{std::move(result.json), {}};
+        }
+      },
+      [made, weak = weak_from_this()] {
+        const auto run = weak.lock();
+        if (run == nullptr) return;
+        if (auto* compiled = std::get_if<Compiled>(made.get())) return run->begin(std::move(*compiled));
+        run->finish_({run->job_->id, run->identity_, std::get<JobResult>(std::move(*made))});
+      });
+}
+
+void Run::begin(Compiled compiled) {
+  host_.entering(job_->id);
+  compiled_ = std::move(compiled);
+  disk_ = host_.open_logs(job_->id);
+  begun_us_ = host_.now_us();
+  member_ = std::make_unique<Member>(
+      compiled_.model,
+      MemberConfig{.self = self_,
+                   .identity = identity_,
+                   .limits = {job_->max_states, job_->max_depth},
+                   .memory_bytes = config_.memory_bytes - 2 * (config_.memory_bytes / kTrialShare),
+                   .disk_bytes = config_.disk_bytes,
+                   .copies = config_.copies,
+                   .tuning = config_.tuning},
+      MemberEnvironment{this, disk_.get(), &host_});
+  if (group_ != nullptr) member_->assign(group_->assignment);
+  for (auto& [from, message] : std::exchange(early_, {})) member_->receive(from, std::move(message));
+  host_.entering({});
+}
+
+void Run::assign(std::shared_ptr<const Group> group) {
+  if (group_ != nullptr && group->assignment.term <= group_->assignment.term) return;
+  group_ = std::move(group);
+  assigned_us_ = host_.now_us();
+  peers_.clear();
+  for (const Peer& peer : group_->peers) peers_.emplace(peer.member, peer);
+  if (member_ != nullptr) member_->assign(group_->assignment);
+}
+
+void Run::send(MemberId to, Message message) {
+  if (const auto peer = peers_.find(to); peer != peers_.end()) {
+    host_.send(peer->second, {job_->id, self_, to}, std::move(message));
+  }
+}
+
+void Run::receive(const Envelope& envelope, Message message) {
+  if (envelope.to != self_) return;
+  if (member_ != nullptr) return member_->receive(envelope.from, std::move(message));
+  if (early_.size() < kEarlyMessages) early_.emplace_back(envelope.from, std::move(message));
+}
+
+void Run::link_reset(WorkerId peer) {
+  if (member_ == nullptr || group_ == nullptr) return;
+  const auto found = std::ranges::find(group_->peers, peer, &Peer::worker);
+  if (found != group_->peers.end()) member_->link_reset(found->member);
+}
+
+bool Run::work() {
+  if (member_ == nullptr) return false;
+  host_.entering(job_->id);
+  const bool more = member_->work();
+  host_.entering({});
+  if (member_->outcome() && !std::exchange(describing_, true)) describe();
+  return more;
+}
+
+void Run::describe() {
+  SearchOutcome outcome = *member_->outcome();
+  outcome.recoveries = std::max(outcome.recoveries, group_->recoveries);
+  auto result = std::make_shared<JobResult>();
+  // The result is kept even if the run has been stopped meanwhile.
+  host_.offload(
+      job_->id, WorkerHost::Urgency::kAwaited,
+      [result, describe = compiled_.describe, outcome = std::move(outcome), ms = elapsed_ms()] {
+        *result = describe(outcome, static_cast<double>(ms) / 1000);
+      },
+      [result, finish = finish_, job = job_->id, identity = identity_] {
+        finish({job, identity, std::move(*result)});
+      });
+}
+
+void Run::review() {
+  if (member_ == nullptr) return;
+  status_ = member_->status();
+  // A trial's compiled code may be thrown away within the second.
+  const bool stays = !trial() || host_.now_us() - begun_us_ > config_.trial_us / 5;
+  if (status_.large && stays && !std::exchange(optimising_, true)) {
+    host_.offload(
+        job_->id, WorkerHost::Urgency::kSpare,
+        [weak = std::weak_ptr(compiled_.model)] {
+          if (const auto model = weak.lock()) model->optimise();
+        },
+        [] {});
+  }
+}
+
+bool Run::crowded() const {
+  return trial() && status_.memory_bytes > std::max(config_.memory_bytes / kTrialShare, kLeastTrialBytes);
+}
+
+int64_t Run::elapsed_ms() const {
+  return group_->elapsed_ms + static_cast<int64_t>((host_.now_us() - assigned_us_) / 1000);
+}
+
+RunReport Run::report() const {
+  RunReport report{.job = job_->id, .identity = identity_, .member = self_, .trial = trial()};
+  if (group_ == nullptr) return report;
+  report.term = group_->assignment.term;
+  report.group_size = group_->peers.size();
+  report.leader = group_->assignment.leader == self_;
+  report.recoveries = group_->recoveries;
+  report.elapsed_ms = elapsed_ms();
+  report.compiled = member_ != nullptr;
+  report.status = status_;
+  const bool long_search = status_.phase == MemberPhase::kSearching &&
+                           (status_.states >= config_.trial_states || host_.now_us() - begun_us_ > config_.trial_us);
+  report.outgrown = trial() && (crowded() || (report.leader && long_search) || status_.phase == MemberPhase::kNeedsRoom);
+  return report;
+}
+
+}  // namespace ringcheck::fleet

@@ -1,0 +1,61 @@
+// One job on one worker: it compiles the variant, hosts the Member, and turns its outcome into a result. The
+// slow parts are offloaded, and dropped if the run has ended by then. Not thread-safe.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+#include <unordered_map>
+
+#include "search/member.h"
+#include "worker/worker.h"
+
+namespace ringcheck::fleet {
+
+class Run final : public MemberNetwork, public std::enable_shared_from_this<Run> {
+ public:
+  // `finish` is called at most once, from a later turn of the worker.
+  Run(const Start& start, const WorkerConfig& config, WorkerHost& host, std::function<void(Finished)> finish);
+
+  void compile();
+  void assign(std::shared_ptr<const Group> group);
+  void receive(const Envelope& envelope, Message message);
+  void link_reset(WorkerId peer);
+  // As Member::work.
+  bool work();
+
+  // Looks at the member's status, and acts on it. The calls below tell what was last seen.
+  void review();
+  RunReport report() const;
+  bool trial() const { return group_ == nullptr || group_->trial; }
+  // A trial that has used up the memory set aside for it beside a large job.
+  bool crowded() const;
+
+ private:
+  void send(MemberId to, Message message) override;
+  void begin(Compiled compiled);
+  void describe();
+  int64_t elapsed_ms() const;
+
+  const std::shared_ptr<const JobSpec> job_;
+  const std::string identity_;
+  const MemberId self_;
+  const WorkerConfig& config_;
+  WorkerHost& host_;
+  std::function<void(Finished)> finish_;
+
+  std::shared_ptr<const Group> group_;
+  std::unordered_map<MemberId, Peer> peers_;
+  uint64_t assigned_us_ = 0;
+  uint64_t begun_us_ = 0;
+  std::deque<std::pair<MemberId, Message>> early_;  // What arrived while it compiled.
+
+  Compiled compiled_;
+  std::unique_ptr<MemberDisk> disk_;
+  std::unique_ptr<Member> member_;
+  MemberStatus status_;
+  bool optimising_ = false;
+  bool describing_ = false;
+};
+
+}  // namespace ringcheck::fleet

@@ -1,0 +1,95 @@
+#include "worker/uplink.h"
+
+#include <fmt/core.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/printable.h"
+#include "net/build_id.h"
+
+namespace ringcheck::fleet {
+namespace {
+
+constexpr int64_t kUplinkTickMs = 250;
+constexpr int64_t kUplinkSilenceMs = 6000;
+constexpr int64_t kDialGapMs = 500;
+constexpr int64_t kPulseMs = 1500;
+
+net::EndpointOptions for_control(net::EndpointOptions options) {
+  options.frame_limit_bytes = kControlFrameLimitBytes;
+  return options;
+}
+
+}  // namespace
+
+Uplink::Uplink(const std::vector<net::Address>& coordinators, net::EndpointOptions options, std::string name,
+               Events events)
+    : name_(std::move(name)),
+      events_(std::move(events)),
+      endpoint_(loop_.io(), for_control(std::move(options)), *this),
+      ticker_(loop_.io(), kUplinkTickMs, [this] { tick(); }),
+      seconds_(loop_.io(), 1000, events_.second) {
+  for (const net::Address& address : coordinators) coordinators_.push_back({.address = address, .heard_ms = -kDialGapMs});
+  thread_ = std::jthread([this](const std::stop_token& stop) {
+    tick();
+    while (!stop.stop_requested()) loop_.turn(kUplinkTickMs);
+  });
+}
+
+void Uplink::send(LinkId link, const FromWorker& message) {
+  loop_.post([this, link, frame = encode(message)]() mutable {
+    spoken_link_ = link;
+    spoken_ms_ = net::steady_ms();
+    endpoint_.send(link, std::move(frame));
+  });
+}
+
+void Uplink::tick() {
+  const int64_t now_ms = net::steady_ms();
+  // After a pause of this process, what the coordinators sent meanwhile has not been read yet.
+  const bool paused = now_ms - std::exchange(ticked_ms_, now_ms) > kPulseMs;
+  for (Coordinator& coordinator : coordinators_) {
+    if (coordinator.link != 0 && !paused && now_ms - coordinator.heard_ms > kUplinkSilenceMs) {
+      endpoint_.close(coordinator.link);
+      drop(coordinator, "no answer");
+    }
+    if (coordinator.link == 0 && now_ms - coordinator.heard_ms >= kDialGapMs) {
+      coordinator.link = endpoint_.dial(coordinator.address);
+      coordinator.heard_ms = now_ms;
+      endpoint_.send(coordinator.link, net::Bytes(name_.begin(), name_.end()));
+    }
+  }
+  if (now_ms - spoken_ms_ > kPulseMs) send(spoken_link_, Pulse{});
+}
+
+// Each complaint is logged once, not at every retry.
+void Uplink::drop(Coordinator& coordinator, const std::string& why) {
+  if (coordinator.complaint != why) spdlog::warn("coordinator {}: {}", coordinator.address.text(), printable(why));
+  coordinator.complaint = why;
+  events_.closed(std::exchange(coordinator.link, 0));
+}
+
+Uplink::Coordinator& Uplink::behind(LinkId link) {
+  return *std::ranges::find(coordinators_, link, &Coordinator::link);
+}
+
+void Uplink::on_open(net::LinkId link, const net::Identity& peer) { behind(link).build = peer.build; }
+
+void Uplink::on_frame(net::LinkId link, net::ByteView frame) {
+  Coordinator& coordinator = behind(link);
+  if (coordinator.build != build_id()) return;
+  coordinator.heard_ms = net::steady_ms();
+  coordinator.complaint.clear();
+  events_.message(link, decode_to_worker(frame));
+}
+
+void Uplink::on_close(net::LinkId link, const std::string& why) {
+  Coordinator& coordinator = behind(link);
+  const std::string build = std::exchange(coordinator.build, "");
+  drop(coordinator, build.empty() || build == build_id()
+                        ? why
+                        : fmt::format("it is of another build, {}; this worker is {}", build, build_id()));
+}
+
+}  // namespace ringcheck::fleet
