@@ -60,7 +60,9 @@ Action define_worker(CLI::App& app) {
       ->envname("RINGCHECK_CLUSTER")
       ->type_name("PATH")
       ->required();
-  app.add_option("--dir", options.dir, "A folder of its own, for the logs of searches")->type_name("DIR")->required();
+  app.add_option("--dir", options.dir, "A folder of its own, for the logs of searches")
+      ->type_name("DIR")
+      ->required();
   app.add_option("--name", options.name, "Unique in the cluster (default: its advertised address)");
   app.add_option("--listen", options.listen.host, "The address to listen on for other workers")
       ->type_name("HOST")
@@ -78,7 +80,8 @@ Action define_worker(CLI::App& app) {
   const std::map<std::string, CopyPolicy> policies = {
       {"lazy", CopyPolicy::kLazy}, {"eager", CopyPolicy::kEager}, {"never", CopyPolicy::kNever}};
   app.add_option_function<std::string>(
-         "--copies", [flags, policies](const std::string& name) { flags->options.copies = policies.at(name); },
+         "--copies",
+         [flags, policies](const std::string& name) { flags->options.copies = policies.at(name); },
          "When logs are copied to another worker (default: lazy)")
       ->check(CLI::IsMember(policies));
   app.add_option("--hang-limit", options.hang_limit_s, "Start afresh if one step of a search takes this long")

@@ -1,5 +1,6 @@
 // A node's framed, authenticated TCP links. A link delivers frames in order until it closes, and any fault of
-// one link (a stranger, silence in the handshake, a corrupt or long frame, a full queue) closes only that link.
+// one link (a stranger, silence in the handshake, a corrupt or long frame, a full queue) closes only that
+// link.
 //
 // Not thread-safe: use it on the thread that runs `io`. The handler is never called from inside a call.
 #pragma once

@@ -5,8 +5,8 @@
 //   dialer -> listener   proof: HMAC-SHA256 under the secret, of its role and both hellos
 //   listener -> dialer   proof, the same
 //
-// The nonces stop a replay and the roles a reflection. A stranger gets no proof to study, because the listener
-// gives its own last. Not thread-safe.
+// The nonces stop a replay and the roles a reflection. A stranger gets no proof to study, because the
+// listener gives its own last. Not thread-safe.
 #pragma once
 
 #include <optional>

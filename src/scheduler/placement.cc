@@ -63,7 +63,8 @@ class Placement {
   // Adds up to `count` free workers to the group, those with its logs first, and gives how many.
   uint32_t take(JobEntry& job, uint32_t count, bool only_for_speed = false) {
     if (!job.holders.empty()) {
-      std::ranges::stable_partition(free_, [&](const WorkerEntry* w) { return !w->holds.contains(job.id()); });
+      std::ranges::stable_partition(free_,
+                                    [&](const WorkerEntry* w) { return !w->holds.contains(job.id()); });
     }
     uint32_t taken = 0;
     for (size_t i = free_.size(); i-- > 0 && taken < count;) {
@@ -85,7 +86,9 @@ class Placement {
 
   // Turns an outgrown trial into a large job where it is, if its workers are free.
   bool promote(JobEntry& job) {
-    const auto is_free = [&](const Seat& seat) { return std::ranges::find(free_, seat.worker) != free_.end(); };
+    const auto is_free = [&](const Seat& seat) {
+      return std::ranges::find(free_, seat.worker) != free_.end();
+    };
     if (job.seats.empty() || !std::ranges::all_of(job.seats, is_free)) return false;
     for (const Seat& seat : job.seats) {
       std::erase(free_, seat.worker);
@@ -174,7 +177,8 @@ class Placement {
            state_.now_ms - job.assigned_ms >= gaps * state_.options.resize_gap_ms;
   }
 
-  // A move costs a pause, so a group grows by half or more, and by less only once it has long been left alone.
+  // A move costs a pause, so a group grows by half or more, and by less only once it has long been left
+  // alone.
   void grow_for_speed() {
     std::vector<Sized> order = groups_;
     std::ranges::stable_sort(order, {}, [](const Sized& g) { return 1.0 * g.job->size() / g.target; });
@@ -266,7 +270,8 @@ class Placement {
 
 }  // namespace
 
-void place_large_jobs(State& state, const std::vector<JobEntry*>& waiting, uint32_t usable, LastServed& served) {
+void place_large_jobs(State& state, const std::vector<JobEntry*>& waiting, uint32_t usable,
+                      LastServed& served) {
   Placement(state, usable).run(waiting, served);
 }
 

@@ -122,7 +122,8 @@ void check_suspects(State& state, JobEntry& job) {
   ++job.evictions;
   while (!open.empty()) {
     const Seat& seat = culprit(state, job, open);
-    std::erase_if(open, [&](const Accusation& a) { return a.first == seat.member || a.second == seat.member; });
+    std::erase_if(open,
+                  [&](const Accusation& a) { return a.first == seat.member || a.second == seat.member; });
     state.shun(job, *seat.worker);
     lose_member(state, job, *seat.worker, "it and other members could not reach each other");
   }

@@ -13,7 +13,8 @@ constexpr size_t kLevelSamples = 128;
 
 void sample_level(JobEntry& job, const MemberStatus& status) {
   std::vector<LevelSample>& levels = job.levels;
-  if (status.closed_levels == 0 || (!levels.empty() && status.closed_levels <= levels.back().depth + 1)) return;
+  if (status.closed_levels == 0 || (!levels.empty() && status.closed_levels <= levels.back().depth + 1))
+    return;
   if (levels.size() == kLevelSamples) {  // Drop the sample whose neighbours are closest.
     const auto gap = [&](size_t i) { return levels[i + 1].depth - levels[i - 1].depth; };
     size_t densest = 1;

@@ -55,7 +55,8 @@ struct Scheduler::Parts {
 
   void plan() {
     check_workers(state);
-    std::erase_if(state.other_builds, [&](const auto& e) { return state.now_ms - e.second > kOtherBuildShownMs; });
+    std::erase_if(state.other_builds,
+                  [&](const auto& e) { return state.now_ms - e.second > kOtherBuildShownMs; });
     if (names.size() > 2 * state.workers.size()) {
       std::erase_if(names, [&](const auto& entry) { return worker_on(entry.first) == nullptr; });
     }

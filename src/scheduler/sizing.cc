@@ -23,8 +23,8 @@ uint32_t needed_for_disk(const JobEntry& job) {
 
 // Draining a worker that is away says that it will not come back.
 uint32_t registered(const State& state) {
-  return std::ranges::count_if(state.workers,
-                               [](const auto& entry) { return entry.second.present || !entry.second.draining; });
+  return std::ranges::count_if(
+      state.workers, [](const auto& entry) { return entry.second.present || !entry.second.draining; });
 }
 
 }  // namespace

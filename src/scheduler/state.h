@@ -83,7 +83,7 @@ struct JobEntry {
   std::shared_ptr<const JobSpec> spec;
   std::string identity;
   JobNote note;
-  bool inherited = false;  // It may still be running on workers that are not present.
+  bool inherited = false;           // It may still be running on workers that are not present.
   std::optional<JobResult> result;  // Set while it is being saved.
   std::string waiting;
 
@@ -129,15 +129,15 @@ struct State {
   std::map<std::string, WorkerEntry> workers;
   std::map<std::string, int64_t> other_builds;  // When each such worker last knocked.
   std::map<JobId, JobEntry> jobs;
-  uint32_t present = 0;          // Workers.
-  int64_t registered_ms;         // When a new name last joined the roster.
-  int64_t regrouping_until_ms;   // Until then, many workers may be about to come back.
-  bool urgent = true;            // Something has happened that the next tick should plan for.
+  uint32_t present = 0;         // Workers.
+  int64_t registered_ms;        // When a new name last joined the roster.
+  int64_t regrouping_until_ms;  // Until then, many workers may be about to come back.
+  bool urgent = true;           // Something has happened that the next tick should plan for.
   bool roster_changed = false;
   std::set<JobId> notes_changed;
-  std::set<JobId> ending;             // The jobs with a result to save.
-  std::deque<uint32_t> peak_needs;    // Of the latest large jobs to end.
-  std::deque<int64_t> losses_ms;      // When workers were lately lost.
+  std::set<JobId> ending;           // The jobs with a result to save.
+  std::deque<uint32_t> peak_needs;  // Of the latest large jobs to end.
+  std::deque<int64_t> losses_ms;    // When workers were lately lost.
   std::deque<PastRecovery> recoveries;
   uint64_t recoveries_total = 0;
 

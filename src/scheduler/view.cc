@@ -60,11 +60,14 @@ FleetStatus view_fleet(const State& state) {
   FleetStatus status{.recoveries_total = state.recoveries_total};
   for (const auto& [id, job] : state.jobs) status.jobs.push_back(view_job(state, job));
   for (const auto& [name, worker] : state.workers) {
-    if (worker.present || !state.other_builds.contains(name)) status.workers.push_back(view_worker(state, worker));
+    if (worker.present || !state.other_builds.contains(name))
+      status.workers.push_back(view_worker(state, worker));
   }
   for (const auto& [name, heard_ms] : state.other_builds) {
-    if (const auto known = state.workers.find(name); known != state.workers.end() && known->second.present) continue;
-    status.workers.push_back({.name = name, .state = "other build", .silent_s = in_seconds(state.now_ms - heard_ms)});
+    if (const auto known = state.workers.find(name); known != state.workers.end() && known->second.present)
+      continue;
+    status.workers.push_back(
+        {.name = name, .state = "other build", .silent_s = in_seconds(state.now_ms - heard_ms)});
   }
   for (const PastRecovery& past : state.recoveries) {
     status.recoveries.push_back(past.recovery);

@@ -36,7 +36,8 @@ void restart_process(JobId job, std::string_view message) {
 }
 
 void on_fault(int signal) {
-  if (running_job) restart_process(*running_job, "ringcheck: a job crashed this worker, which starts afresh\n");
+  if (running_job)
+    restart_process(*running_job, "ringcheck: a job crashed this worker, which starts afresh\n");
   std::ignore = raise(signal);
 }
 
@@ -60,10 +61,11 @@ std::vector<JobId> restart_after_crashes() {
 
   const stack_t stack{.ss_sp = prepared.stack.data(), .ss_size = prepared.stack.size()};
   sigaltstack(&stack, nullptr);
-  struct sigaction action {};
+  struct sigaction action{};
   action.sa_handler = on_fault;
   action.sa_flags = SA_ONSTACK | SA_NODEFER | SA_RESETHAND;
-  for (const int signal : {SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGABRT, SIGTRAP}) sigaction(signal, &action, nullptr);
+  for (const int signal : {SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGABRT, SIGTRAP})
+    sigaction(signal, &action, nullptr);
   return crashed_in;
 }
 

@@ -81,7 +81,8 @@ class FolderDisk final : public MemberDisk {
   void start_sync(const std::string& name) override {
     ++*syncing_;
     helper_.add([path = dir_ / name, syncing = syncing_] {
-      for (const fs::path& part : {path, path.parent_path(), path.parent_path().parent_path()}) sync_path(part);
+      for (const fs::path& part : {path, path.parent_path(), path.parent_path().parent_path()})
+        sync_path(part);
       --*syncing;
     });
   }

@@ -50,8 +50,8 @@ class Process final : public WorkerHost {
         .disk_bytes = options.disk_bytes > 0 ? options.disk_bytes : logs_.room_bytes() / 10 * 9,
         .crashed_in = std::move(crashed_in),
         .copies = options.copies};
-    spdlog::info("worker {} of build {} at {}, with {} MiB of memory and {} MiB of disk", config.name, build_id(),
-                 config.address, config.memory_bytes >> 20, config.disk_bytes >> 20);
+    spdlog::info("worker {} of build {} at {}, with {} MiB of memory and {} MiB of disk", config.name,
+                 build_id(), config.address, config.memory_bytes >> 20, config.disk_bytes >> 20);
     worker_.emplace(config, *this);
     uplink_.emplace(options.coordinators, links_, config.name, uplink_events(options.hang_limit_s));
   }
@@ -137,7 +137,8 @@ class Process final : public WorkerHost {
 
 void run_worker(const WorkerOptions& options) {
   net::raise_descriptor_limit();
-  // Batches and small jobs' tables come and go all night; this keeps their pages instead of faulting new ones.
+  // Batches and small jobs' tables come and go all night; this keeps their pages instead of faulting new
+  // ones.
   mallopt(M_MMAP_THRESHOLD, 4 << 20);
   mallopt(M_TRIM_THRESHOLD, 64 << 20);
   Process(options, restart_after_crashes()).run();

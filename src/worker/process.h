@@ -14,9 +14,9 @@ struct WorkerOptions {
   std::vector<net::Address> coordinators;
   std::string secret;
   std::filesystem::path dir;
-  std::string name;        // Empty for its advertised address.
-  net::Address listen;     // Port 0 for any.
-  net::Address advertise;  // Port 0 for the one that it listens on.
+  std::string name;           // Empty for its advertised address.
+  net::Address listen;        // Port 0 for any.
+  net::Address advertise;     // Port 0 for the one that it listens on.
   uint64_t memory_bytes = 0;  // 0 for most of the machine's.
   uint64_t disk_bytes = 0;    // 0 for most of what is free.
   CopyPolicy copies = CopyPolicy::kLazy;

@@ -17,7 +17,8 @@ constexpr uint64_t kLeastTrialBytes = uint64_t{64} << 20;
 
 }  // namespace
 
-Run::Run(const Start& start, const WorkerConfig& config, WorkerHost& host, std::function<void(Finished)> finish)
+Run::Run(const Start& start, const WorkerConfig& config, WorkerHost& host,
+         std::function<void(Finished)> finish)
     : job_(start.job),
       identity_(identity_of(*job_)),
       self_(start.member),
@@ -149,9 +150,11 @@ RunReport Run::report() const {
   report.elapsed_ms = elapsed_ms();
   report.compiled = member_ != nullptr;
   report.status = status_;
-  const bool long_search = status_.phase == MemberPhase::kSearching &&
-                           (status_.states >= config_.trial_states || host_.now_us() - begun_us_ > config_.trial_us);
-  report.outgrown = trial() && (crowded() || (report.leader && long_search) || status_.phase == MemberPhase::kNeedsRoom);
+  const bool long_search =
+      status_.phase == MemberPhase::kSearching &&
+      (status_.states >= config_.trial_states || host_.now_us() - begun_us_ > config_.trial_us);
+  report.outgrown =
+      trial() && (crowded() || (report.leader && long_search) || status_.phase == MemberPhase::kNeedsRoom);
   return report;
 }
 

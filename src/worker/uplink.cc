@@ -30,7 +30,8 @@ Uplink::Uplink(const std::vector<net::Address>& coordinators, net::EndpointOptio
       endpoint_(loop_.io(), for_control(std::move(options)), *this),
       ticker_(loop_.io(), kUplinkTickMs, [this] { tick(); }),
       seconds_(loop_.io(), 1000, events_.second) {
-  for (const net::Address& address : coordinators) coordinators_.push_back({.address = address, .heard_ms = -kDialGapMs});
+  for (const net::Address& address : coordinators)
+    coordinators_.push_back({.address = address, .heard_ms = -kDialGapMs});
   thread_ = std::jthread([this](const std::stop_token& stop) {
     tick();
     while (!stop.stop_requested()) loop_.turn(kUplinkTickMs);
@@ -65,7 +66,8 @@ void Uplink::tick() {
 
 // Each complaint is logged once, not at every retry.
 void Uplink::drop(Coordinator& coordinator, const std::string& why) {
-  if (coordinator.complaint != why) spdlog::warn("coordinator {}: {}", coordinator.address.text(), printable(why));
+  if (coordinator.complaint != why)
+    spdlog::warn("coordinator {}: {}", coordinator.address.text(), printable(why));
   coordinator.complaint = why;
   events_.closed(std::exchange(coordinator.link, 0));
 }

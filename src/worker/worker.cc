@@ -76,7 +76,8 @@ void Worker::obey(const Start& start) {
   const JobId job = start.job->id;
   runs_.erase(job);
   if (std::ranges::find(logs_, job) == logs_.end()) logs_.push_back(job);
-  auto run = std::make_shared<Run>(start, config_, host_, [this](Finished finished) { hold(std::move(finished)); });
+  auto run =
+      std::make_shared<Run>(start, config_, host_, [this](Finished finished) { hold(std::move(finished)); });
   runs_.emplace(job, run).first->second->compile();
 }
 

@@ -47,7 +47,8 @@ class WorkerHost : public MemberClock {
   virtual void delete_logs(JobId job) = 0;
 
   // Runs `task` on any thread, and later `then` on the worker's own, unless the worker is gone.
-  virtual void offload(JobId job, Urgency urgency, std::function<void()> task, std::function<void()> then) = 0;
+  virtual void offload(JobId job, Urgency urgency, std::function<void()> task,
+                       std::function<void()> then) = 0;
   // Called from an offloaded task. Throws InputError if the variant does not compile.
   virtual Compiled compile(const JobSpec& job) = 0;
 

@@ -1,0 +1,60 @@
+// `ringcheck drain`: takes workers out of service without losing any work.
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "base/printable.h"
+#include "cli/options.h"
+#include "cli/terminal.h"
+
+namespace ringcheck::cli {
+namespace {
+
+struct DrainOptions {
+  ClientOptions client;
+  std::vector<std::string> names;
+  bool wait = false;
+  bool undo = false;
+};
+
+std::vector<std::string> not_yet_drained(Client& client, std::vector<std::string> names) {
+  const nlohmann::json fleet = client.get("/workers");
+  for (const nlohmann::json& worker : fleet.at("workers")) {
+    if (worker.at("state") == "drained") std::erase(names, worker.at("name").get<std::string>());
+  }
+  return names;
+}
+
+ExitStatus run_drain(const DrainOptions& options) {
+  Client client(options.client);
+  const nlohmann::json request = {{"workers", options.names}, {"draining", !options.undo}};
+  client.post("/drain", request);
+  ProgressLine progress;
+  while (options.wait) {
+    const std::vector<std::string> left = not_yet_drained(client, options.names);
+    if (left.empty()) break;
+    progress.show(printable(fmt::format("waiting for {} to hand over", fmt::join(left, ", "))));
+    std::this_thread::sleep_for(std::chrono::milliseconds(200));
+    client.post("/drain", request);  // The scheduler may have failed before it saved the last one.
+  }
+  const char* state = options.undo ? "back in service" : options.wait ? "drained" : "draining";
+  for (const std::string& name : options.names)
+    print_output(fmt::format("{} is {}\n", printable(name), state));
+  return ExitStatus::kOk;
+}
+
+Action define_drain(CLI::App& app) {
+  auto options = std::make_shared<DrainOptions>();
+  app.add_option("WORKER", options->names, "The workers' names")->required();
+  CLI::Option* wait =
+      app.add_flag("--wait", options->wait, "Return once they hold nothing and can be stopped");
+  app.add_flag("--undo", options->undo, "Give them work again")->excludes(wait);
+  add_client_options(app, options->client);
+  return [options] { return run_drain(*options); };
+}
+
+const Command kDrain("drain", Section::kOperate, "Move all work off some workers", define_drain);
+
+}  // namespace
+}  // namespace ringcheck::cli
