@@ -119,8 +119,8 @@ RINGCHECK_AVX512 char* encode_avx512(const uint64_t* record, uint64_t* previous,
   for (size_t first = 0; first < words; first += kGroupWords) {
     const uint8_t lanes = group_lanes(words - first);
     const __m512i group = _mm512_maskz_loadu_epi64(lanes, record + first);
-    const __m512i difference = _mm512_xor_si512(group, _mm512_maskz_loadu_epi64(lanes, previous + first));
-    _mm512_mask_storeu_epi64(previous + first, lanes, group);
+    const __m512i difference = _mm512_xor_si512(group, _mm512_loadu_si512(previous + first));
+    _mm512_storeu_si512(previous + first, group);
     const uint8_t present = _mm512_test_epi64_mask(difference, difference);
     const uint64_t masks = _mm512_test_epi8_mask(difference, difference);
     *out++ = static_cast<char>(present);

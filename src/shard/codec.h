@@ -17,7 +17,8 @@ constexpr size_t encoding_room_bytes(size_t words) { return (words + 7) / 8 * 73
 
 struct Codec {
   std::string_view name;
-  // Encodes `record`, copies it to `previous`, and returns the end of the encoding.
+  // Encodes `record`, copies it to `previous`, and returns the end of the encoding. `previous` is padded with
+  // zeros to whole groups.
   char* (*encode)(const uint64_t* record, uint64_t* previous, size_t words, char* out);
   // Decodes one record, and returns the end of its encoding, or null if it names a word past the record's
   // end.

@@ -45,7 +45,7 @@ class Fingerprinter {
  public:
   Fingerprinter(size_t state_words, std::span<const BitField> progress_fields);
 
-  Fingerprint fingerprint(const uint64_t* state) const {
+  [[gnu::always_inline]] Fingerprint fingerprint(const uint64_t* state) const {
     Wide first = 0;
     Wide second = 0;
     const uint64_t* key = keys_.data();

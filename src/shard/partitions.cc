@@ -9,8 +9,7 @@
 namespace ringcheck::shard {
 namespace {
 
-// So many buckets are prefetched before the first of them is probed.
-constexpr size_t kProbesInFlight = 96;
+constexpr size_t kProbesPerRound = 32;
 
 }  // namespace
 
@@ -55,32 +54,42 @@ void Partitions::clear(uint32_t partition) {
   *place = by_number_[partition].get();
 }
 
+// Works in rounds, so that one round's buckets are fetched from memory while the next round is hashed.
 bool Partitions::absorb(std::span<const uint64_t> records, Strays strays) {
-  std::array<Probe, kProbesInFlight> probes;
-  size_t count = 0;
-  const uint64_t* const end = records.data() + records.size();
-  for (const uint64_t* record = records.data(); record != end; record += record_words_) {
-    const uint32_t number = partitioner_.partition_of(record);
-    Partition* partition = by_number_[number].get();
-    if (partition == nullptr) {
-      if (strays == Strays::kRefuse) return false;
-      if (routes_[number] != kRouteNowhere) outbox.add(routes_[number], record);
-      continue;
+  std::array<std::array<Probe, kProbesPerRound>, 2> rounds;
+  std::span<Probe> fetching;
+  const uint64_t* record = records.data();
+  const uint64_t* const end = record + records.size();
+  for (size_t round = 0; record != end || !fetching.empty(); round ^= 1) {
+    size_t count = 0;
+    for (; record != end && count < kProbesPerRound; record += record_words_) {
+      const uint32_t number = partitioner_.partition_of(record);
+      Partition* partition = by_number_[number].get();
+      if (partition == nullptr) {
+        if (strays == Strays::kRefuse) return false;
+        if (routes_[number] != kRouteNowhere) outbox.add(routes_[number], record);
+        continue;
+      }
+      const Progress progress = fingerprinter_.progress(record);
+      if (progress < retired_below_) return false;
+      rounds[round][count++] = {fingerprinter_.fingerprint(record), progress, nullptr, partition, record};
     }
-    const Progress progress = fingerprinter_.progress(record);
-    if (progress < retired_below_) return false;
-    Table* table = partition->visited.table_for(progress);
-    if (table == nullptr) [[unlikely]] {
-      out_of_memory = true;
-      continue;
-    }
-    const Fingerprint fingerprint = fingerprinter_.fingerprint(record);
-    table->prefetch(fingerprint);
-    probes[count++] = {fingerprint, progress, table, partition, record};
-    if (count == probes.size()) run({probes.data(), std::exchange(count, 0)});
+    run(fetching);
+    fetching = prefetch({rounds[round].data(), count});
   }
-  run({probes.data(), count});
   return true;
+}
+
+std::span<Partitions::Probe> Partitions::prefetch(std::span<Probe> probes) {
+  for (Probe& probe : probes) {
+    probe.table = probe.partition->visited.table_for(probe.progress);
+    if (probe.table == nullptr) [[unlikely]] {
+      out_of_memory = true;
+      return {};
+    }
+    probe.table->prefetch(probe.fingerprint);
+  }
+  return probes;
 }
 
 void Partitions::run(std::span<const Probe> probes) {

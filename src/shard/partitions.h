@@ -79,6 +79,7 @@ class Partitions {
   };
 
   void list_owned();
+  std::span<Probe> prefetch(std::span<Probe> probes);
   void run(std::span<const Probe> probes);
 
   size_t record_words_;

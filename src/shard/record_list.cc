@@ -1,5 +1,6 @@
 #include "shard/record_list.h"
 
+#include <bit>
 #include <utility>
 
 #include "base/error.h"
@@ -7,7 +8,7 @@
 namespace ringcheck::shard {
 namespace {
 
-constexpr size_t kFirstBlockRecords = 16;
+constexpr size_t kFirstBlockRecords = 8;
 constexpr size_t kBlockGrowth = 4;
 
 }  // namespace
@@ -15,8 +16,9 @@ constexpr size_t kBlockGrowth = 4;
 bool RecordList::add_block() {
   const size_t record_bytes = record_words_ * sizeof(uint64_t);
   ensure(record_bytes <= kSegmentBytes, "a record is wider than a segment");
-  const size_t bytes = std::min(kSegmentBytes, blocks_.empty() ? kFirstBlockRecords * record_bytes
-                                                               : kBlockGrowth * blocks_.back().bytes);
+  const size_t bytes =
+      std::min(kSegmentBytes, blocks_.empty() ? std::bit_ceil(kFirstBlockRecords * record_bytes)
+                                              : kBlockGrowth * blocks_.back().bytes);
   if (!arena_->has_room(bytes)) return false;
   next_ = static_cast<uint64_t*>(arena_->allocate(bytes));
   end_ = next_ + bytes / record_bytes * record_words_;

@@ -26,6 +26,7 @@ class RecordList {
     }
     uint64_t* record = next_;
     next_ += record_words_;
+    prefetch_ahead(record, end_);
     return record;
   }
 
@@ -39,7 +40,10 @@ class RecordList {
   void for_each(Visit visit) const {
     for (size_t index = 0; index < blocks_.size(); ++index) {
       const std::span<uint64_t> words = block(index);
-      for (size_t at = 0; at < words.size(); at += record_words_) visit(&words[at]);
+      for (size_t at = 0; at < words.size(); at += record_words_) {
+        prefetch_ahead(&words[at], words.data() + words.size());
+        visit(&words[at]);
+      }
     }
   }
 
@@ -54,6 +58,15 @@ class RecordList {
     uint64_t* end;
     size_t bytes;
   };
+
+  // A level is far larger than the caches, and its blocks are too short for the processor to learn the
+  // stride.
+  [[gnu::always_inline]] static void prefetch_ahead(const uint64_t* record, const uint64_t* end) {
+    constexpr ptrdiff_t kAheadWords = 64;
+    if (end - record <= kAheadWords + 8) return;
+    __builtin_prefetch(record + kAheadWords);
+    __builtin_prefetch(record + kAheadWords + 8);
+  }
 
   bool add_block();
 

@@ -17,14 +17,14 @@ namespace ringcheck::shard {
 class RecordWriter {
  public:
   explicit RecordWriter(size_t words, const Codec& codec = usable_codecs().front())
-      : codec_(&codec), previous_(words) {}
+      : codec_(&codec), words_(words), previous_((words + 7) / 8 * 8) {}
 
   void add(const uint64_t* record) {
-    if (buffer_.size() < size_bytes_ + encoding_room_bytes(previous_.size())) [[unlikely]] {
-      buffer_.resize(size_bytes_ * 3 / 2 + encoding_room_bytes(previous_.size()));
+    if (buffer_.size() < size_bytes_ + encoding_room_bytes(words_)) [[unlikely]] {
+      buffer_.resize(size_bytes_ * 3 / 2 + encoding_room_bytes(words_));
     }
     char* start = buffer_.data();
-    size_bytes_ = codec_->encode(record, previous_.data(), previous_.size(), start + size_bytes_) - start;
+    size_bytes_ = codec_->encode(record, previous_.data(), words_, start + size_bytes_) - start;
     ++records_;
   }
 
@@ -35,6 +35,7 @@ class RecordWriter {
 
  private:
   const Codec* codec_;
+  size_t words_;
   std::vector<uint64_t> previous_;
   std::vector<char> buffer_;
   size_t size_bytes_ = 0;

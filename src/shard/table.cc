@@ -1,6 +1,7 @@
 #include "shard/table.h"
 
 #include <algorithm>
+#include <bit>
 #include <cstring>
 #include <utility>
 
@@ -52,16 +53,16 @@ bool Table::make_room(size_t more) {
   const size_t wanted = size_ + more;
   for (const Loads& loads : {loads_for(arena_), kTightestLoads}) {
     // Under the number of slots, so every probe ends at an open bucket.
-    const auto capacity = [&] { return buckets_ * kSlots * loads.most_percent / 100; };
-    if (wanted + holes_ > capacity()) {
-      size_t buckets = std::max(buckets_, wanted * 100 / (kSlots * loads.grown_percent) + 1);
-      if (buckets > kBucketsPerSegment) {
-        buckets = (buckets + kBucketsPerSegment - 1) / kBucketsPerSegment * kBucketsPerSegment;
-      }
+    const auto capacity = [&](size_t buckets) { return buckets * kSlots * loads.most_percent / 100; };
+    if (wanted + holes_ > capacity(buckets_)) {
+      size_t buckets = std::max(buckets_, wanted * 100 / (kSlots * loads.grown_percent));
+      buckets =
+          buckets < kBucketsPerSegment ? std::bit_floor(buckets) : buckets - buckets % kBucketsPerSegment;
+      while (capacity(buckets) < wanted) buckets += std::min(buckets, kBucketsPerSegment);
       if (!arena_.has_room((buckets - buckets_) * sizeof(Bucket))) continue;
       rebuild(buckets);
     }
-    room_ = capacity() - size_ - holes_;
+    room_ = capacity(buckets_) - size_ - holes_;
     return true;
   }
   return false;

@@ -115,7 +115,7 @@ class Table {
   Bucket* new_segment();
 
   std::vector<Bucket*> segments_;
-  size_t buckets_ = 1;  // Under one segment, or a whole number of them.
+  size_t buckets_ = 1;  // A power of two, or a whole number of segments.
   size_t room_ = 0;     // Insertions left before make_room() must look again.
   size_t size_ = 0;
   uint64_t digest_ = 0;

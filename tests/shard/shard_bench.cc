@@ -1,0 +1,98 @@
+// Searches on a group of shards in one thread, and prints what the data plane cost.
+// Usage: shard_bench [members=N] [partitions=N] [pilot=MEMBERS] [sweep=0] [log=1] [budget_mb=N] [length=N]
+#include <fmt/core.h>
+
+#include <chrono>
+#include <map>
+#include <string>
+
+#include "shard/group.h"
+#include "shard/pilot.h"
+#include "support/lanes_model.h"
+
+namespace ringcheck::shard {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+using Settings = std::map<std::string, int64_t>;
+
+double seconds_since(Clock::time_point start) {
+  return std::chrono::duration<double>(Clock::now() - start).count();
+}
+
+Layout layout_for(const Model& model, const Settings& settings) {
+  const auto start = Clock::now();
+  Layout layout = choose_layout(model, settings.at("pilot"), settings.at("partitions"));
+  fmt::print("{} words; pilot {:.3f} s, projection:", model.state_words(), seconds_since(start));
+  for (const Component& component : model.components()) {
+    for (size_t word = 0; word < layout.projection.size(); ++word) {
+      if ((layout.projection[word] & component.mask[word]) == 0) continue;
+      fmt::print(" [{}]", component.name);
+      break;
+    }
+  }
+  fmt::print("\n");
+  return layout;
+}
+
+void measure(const std::shared_ptr<const Model>& model, const Settings& settings) {
+  Group group(model, layout_for(*model, settings), settings.at("members"),
+              {.memory_budget_bytes = static_cast<size_t>(settings.at("budget_mb")) << 20});
+  const auto start = Clock::now();
+  Tally total;
+  uint64_t transitions = 0;
+  uint64_t busiest = 0;
+  uint64_t peak_bytes = 0;
+  uint64_t peak_live = 0;
+  uint64_t state_log_bytes = 0;
+  std::string log;
+  for (LevelSummary level = group.close_level(); level.found.count > 0; level = group.close_level()) {
+    total += level.found;
+    transitions += level.transitions;
+    std::vector<uint64_t> loads(group.members.size());
+    for (const PartitionSummary& part : level.partitions) {
+      loads[group.owners[part.partition]] += part.found.count;
+      if (settings.at("log") == 0) continue;
+      log.clear();
+      group.owner_of(part.partition).encode_frontier(part.partition, log);
+      state_log_bytes += log.size();
+      group.owner_of(part.partition).encode_fingerprints(part.partition, log);
+    }
+    busiest += std::ranges::max(loads);
+    uint64_t bytes = 0;
+    uint64_t live = 0;
+    for (const auto& member : group.members) {
+      bytes += member->memory_bytes();
+      live += member->live_states();
+    }
+    peak_bytes = std::max(peak_bytes, bytes);
+    peak_live = std::max(peak_live, live);
+    if (settings.at("sweep") != 0) group.retire(level.min_progress);
+  }
+  const auto each = [&](auto amount) {
+    return static_cast<double>(amount) / static_cast<double>(total.count);
+  };
+  const double seconds = seconds_since(start);
+  ensure(group.audit() == total, "the audit failed");
+  fmt::print("{} states, digest {:016x}; a state: {:.1f} ns, {:.2f} transitions, {:.3f} remote, ",
+             total.count, total.digest, each(seconds * 1e9), each(transitions), each(group.records_sent));
+  fmt::print("bytes {:.1f} wire, {:.1f} log, {:.1f} memory; {:.1f}% live at most; imbalance {:.2f}\n",
+             each(group.bytes_sent), each(state_log_bytes), each(peak_bytes), each(100 * peak_live),
+             each(busiest * group.members.size()));
+}
+
+}  // namespace
+}  // namespace ringcheck::shard
+
+int main(int argc, char** argv) {
+  ringcheck::shard::Settings settings = {{"members", 1}, {"partitions", 1},    {"pilot", 1},  {"sweep", 1},
+                                         {"log", 0},     {"budget_mb", 30000}, {"length", 11}};
+  for (const std::string argument : std::span(argv + 1, argv + argc)) {
+    const size_t equals = argument.find('=');
+    settings.at(argument.substr(0, equals)) = std::stoll(argument.substr(equals + 1));
+  }
+  const auto length = static_cast<uint32_t>(settings.at("length"));
+  ringcheck::shard::measure(
+      ringcheck::lanes_model({.lanes = 7, .length = length, .progress_lanes = 1, .padding_words = 9}),
+      settings);
+}
