@@ -16,37 +16,6 @@ using rules::Wait;
 
 constexpr uint64_t kMaxChoices = uint64_t{1} << 24;
 
-class StateEnvironment final : public Environment {
- public:
-  StateEnvironment(const Fabric& fabric, const State& state, uint32_t thread)
-      : fabric_(fabric), state_(state), thread_(thread) {}
-  int64_t variable(uint32_t variable, uint32_t element) const override {
-    return state_.threads[thread_].variables[fabric_.offset_of(thread_, variable) + element];
-  }
-  int64_t word(uint32_t address) const override { return state_.memory[address]; }
-
- private:
-  const Fabric& fabric_;
-  const State& state_;
-  uint32_t thread_;
-};
-
-std::optional<Violation> first_broken(const Fabric& fabric, const State& state,
-                                      const std::vector<Property>& properties, ViolationKind kind) {
-  for (const Property& property : properties) {
-    const Evaluation result = rules::evaluate_in(fabric, state, kNone, property.holds);
-    if (result.failure) {
-      return Violation{ViolationKind::kRange, result.failure->message, result.failure->where};
-    }
-    if (result.value == 0) {
-      const bool always = kind == ViolationKind::kInvariant;
-      return Violation{kind, always ? "an invariant is false" : "a final condition is false once all is done",
-                       property.where};
-    }
-  }
-  return std::nullopt;
-}
-
 // An end that has no step of any kind.
 bool idle(const EndState& end) {
   return end.requests.empty() && end.in_flight.empty() && end.placement.empty();
@@ -75,10 +44,6 @@ uint32_t which_limit(const State& state, StepKind kind, EndId id, uint32_t reque
 
 namespace rules {
 
-Evaluation evaluate_in(const Fabric& fabric, const State& state, uint32_t thread, ExprId expr) {
-  return evaluate(fabric.program(), expr, StateEnvironment(fabric, state, thread));
-}
-
 void Move::reach(uint32_t point) const {
   if (observer != nullptr) {
     observer->reached(point);
@@ -105,7 +70,7 @@ std::optional<int64_t> Move::fitted(uint32_t address, int64_t value, std::string
   const std::optional<int64_t> held = fit(type, value);
   if (!held) {
     violate(ViolationKind::kRange,
-            fmt::format("{} of {} does not fit {}, which holds {}", value, source, word_name(fabric, address),
+            fmt::format("{} gives {}, but {} holds {}", source, value, word_name(fabric, address),
                         to_string(type)),
             where);
   } else if (*held != value) {
@@ -272,66 +237,6 @@ void Fabric::list_all(const State& state, std::vector<Step>& steps) const {
       if (!is_of_end(kind) || !idle(state.ends[actor])) {
         list(state, kind, actor, steps);
       }
-    }
-  }
-}
-
-bool Fabric::done(const State& state) const {
-  for (uint32_t thread = 0; thread < program_.threads.size(); ++thread) {
-    if (!program_.threads[thread].is_service && instruction(state, thread).code != Code::kEnd) {
-      return false;
-    }
-  }
-  return std::ranges::equal(state.streams, program_.streams, {}, &StreamState::delivered, &Stream::messages);
-}
-
-bool Fabric::quiet(const State& state) const {
-  std::vector<Step> steps;
-  for (auto kind = StepKind::kCommitStore; !is_fault(kind);
-       kind = static_cast<StepKind>(static_cast<int>(kind) + 1)) {
-    for (uint32_t actor = 0; actor < actors(kind); ++actor) {
-      list(state, kind, actor, steps);
-      if (!steps.empty()) {
-        return false;
-      }
-    }
-  }
-  return true;
-}
-
-std::optional<Violation> Fabric::broken_invariant(const State& state) const {
-  return first_broken(*this, state, program_.invariants, ViolationKind::kInvariant);
-}
-
-std::optional<Violation> Fabric::broken_final(const State& state) const {
-  return first_broken(*this, state, program_.finals, ViolationKind::kFinal);
-}
-
-void Fabric::observe(const State& state, Observer& observer) const {
-  if (done(state)) {
-    observer.reached(Points::kDone);
-  }
-  for (const Property& cover : program_.covers) {
-    if (rules::evaluate_in(*this, state, kNone, cover.holds).value != 0) {
-      observer.reached(cover.point);
-    }
-  }
-  for (uint32_t thread = 0; thread < program_.threads.size(); ++thread) {
-    const Wait wait = rules::thread_wait(*this, state, thread);
-    if (wait == Wait::kForStoreRoom) {
-      observer.reached(Points::kStoresFull);
-    } else if (wait == Wait::kForSendRoom) {
-      observer.reached(program_.points.full(picked(state, thread) / 2, Points::kSendQueue));
-    }
-  }
-  for (EndId end = 0; end < program_.ends(); ++end) {
-    const Wait accepting = rules::accept_wait(*this, state, end);
-    if (accepting == Wait::kForPlacementRoom) {
-      observer.reached(program_.points.full(end / 2, Points::kPlacementQueue));
-    }
-    if (accepting == Wait::kForNoticeRoom ||
-        rules::place_wait(program_, state, end, 0) == Wait::kForNoticeRoom) {
-      observer.reached(program_.points.full(end / 2, Points::kNoticeQueue));
     }
   }
 }

@@ -238,7 +238,8 @@ bool can_acknowledge(const EndState& end, uint32_t word) {
 void acknowledge(Move& move, EndId end, uint32_t word) {
   EndState& requester = move.state.ends[end];
   if (Request& request = requester.requests.front(); has_result(request.verb)) {
-    const auto fitted = move.fitted(request.local + word, request.data[word].value, "a result");
+    const auto fitted = move.fitted(request.local + word, request.data[word].value,
+                                    request.verb == Verb::kRead ? "a read" : "an atomic's result");
     if (!fitted) {
       return;
     }

@@ -3,17 +3,40 @@
 #include "reference/state.h"
 
 #include <algorithm>
+#include <array>
 #include <type_traits>
 
 namespace ringcheck {
 namespace {
 
 constexpr uint64_t kMoreBytes = 0x80;
+constexpr int kMaxNumberBytes = 10;
 
+// Gives the end of what it wrote.
+inline char* write_number(int64_t number, char* to) {
+  const auto bits = static_cast<uint64_t>(number);
+  uint64_t rest = (bits << 1) ^ (0 - (bits >> 63));  // Small negative numbers stay short.
+  for (; rest >= kMoreBytes; rest >>= 7) {
+    *to++ = static_cast<char>(rest | kMoreBytes);
+  }
+  *to++ = static_cast<char>(rest);
+  return to;
+}
+
+// Writes in place, as appending each byte to the string took two fifths of a search's time.
 struct StateWriter {
   template <typename Number>
   void number(const Number& number) {
-    put_number(static_cast<int64_t>(number), bytes);
+    if (end - next < kMaxNumberBytes) [[unlikely]] {
+      grow();
+    }
+    next = write_number(static_cast<int64_t>(number), next);
+  }
+  void grow() {
+    const size_t used = next - bytes.data();
+    bytes.resize(2 * used + 256);
+    next = bytes.data() + used;
+    end = bytes.data() + bytes.size();
   }
   template <typename Item>
   void shape(const std::vector<Item>& items) {
@@ -22,6 +45,8 @@ struct StateWriter {
   void shape(const std::optional<int64_t>& value) { number(value.has_value()); }
 
   std::string& bytes;
+  char* next = bytes.data();
+  char* end = next;
 };
 
 struct StateReader {
@@ -95,12 +120,8 @@ void transfer(Io& io, Part& part) {
 }  // namespace
 
 void put_number(int64_t number, std::string& bytes) {
-  const auto bits = static_cast<uint64_t>(number);
-  uint64_t rest = (bits << 1) ^ (0 - (bits >> 63));  // Small negative numbers stay short.
-  for (; rest >= kMoreBytes; rest >>= 7) {
-    bytes.push_back(static_cast<char>(rest | kMoreBytes));
-  }
-  bytes.push_back(static_cast<char>(rest));
+  std::array<char, kMaxNumberBytes> written;
+  bytes.append(written.data(), write_number(number, written.data()) - written.data());
 }
 
 uint32_t packets_of(const Request& request) { return is_write(request.verb) ? request.data.size() : 1; }
@@ -119,9 +140,9 @@ uint32_t placement_places(const EndState& end) {
 }
 
 void encode(const State& state, std::string& bytes) {
-  bytes.clear();
   StateWriter writer{bytes};
   transfer(writer, state);
+  bytes.resize(writer.next - bytes.data());
 }
 
 void decode(std::string_view bytes, State& state) {

@@ -59,8 +59,8 @@ StepWords words_for_thread(const Fabric& fabric, const State& before, Step step,
       return {"stores " + word(), equals(fabric.operand(before, step.actor, at.value)) +
                                       (fabric.program().tso ? " in its store buffer" : "")};
     case Code::kDeliver:
-      return {"delivers on " + fabric.program().streams[fabric.picked(before, step.actor)].name,
-              fmt::format(": {}", fabric.operand(before, step.actor, at.value))};
+      return {"delivers", fmt::format(" {} on {}", fabric.operand(before, step.actor, at.value),
+                                      fabric.program().streams[fabric.picked(before, step.actor)].name)};
     case Code::kAbort:
       return {"aborts"};
     case Code::kFence:
@@ -99,9 +99,8 @@ StepWords words_for_request(const Fabric& fabric, const State& before, Step step
                                        fabric.program().queue_pair_of(step.actor).name);
   switch (step.kind) {
     case StepKind::kFetch:
-      return {
-          fmt::format("reads, as the source of {}, {}", what, word_name(fabric, request.local + step.which)),
-          equals(before.memory[request.local + step.which])};
+      return {"reads the source " + word_name(fabric, request.local + step.which),
+              fmt::format("{} ({})", equals(before.memory[request.local + step.which]), what)};
     case StepKind::kTransmit:
       return {"transmits " + what,
               packets_of(request) == 1
@@ -111,8 +110,8 @@ StepWords words_for_request(const Fabric& fabric, const State& before, Step step
       if (request.verb == Verb::kFlush) {
         return {"finds all before " + what + " visible"};
       }
-      return {fmt::format("samples, for {}, {}", what, word_name(fabric, request.remote + step.which)),
-              equals(before.memory[request.remote + step.which])};
+      return {"samples " + word_name(fabric, request.remote + step.which),
+              fmt::format("{} ({})", equals(before.memory[request.remote + step.which]), what)};
     case StepKind::kAcknowledge:
       if (has_result(request.verb)) {
         return {fmt::format("gets the result of {}: {}", what, word_name(fabric, request.local + step.which)),
@@ -133,12 +132,11 @@ StepWords words_for_end(const Fabric& fabric, const State& before, Step step, st
       return words_for_accept(fabric, before, step.actor, label);
     case StepKind::kPlace: {
       const Pending& pending = before.ends[step.actor].placement[step.which];
-      const std::string from = fmt::format("{}{}{}", label, label.empty() ? "" : "on ", queue_pair.name);
+      const std::string from = fmt::format(" ({}on {})", label, queue_pair.name);
       if (pending.kind == Pending::kNotice) {
-        return {"raises a notice from " + from, fmt::format(": {}", pending.value)};
+        return {"raises a notice", fmt::format(" of {}{}", pending.value, from)};
       }
-      return {fmt::format("places, from {}, {}", from, word_name(fabric, pending.address)),
-              equals(pending.value)};
+      return {"places " + word_name(fabric, pending.address), equals(pending.value) + from};
     }
     case StepKind::kVanish:
       return {"loses all that is still in flight on " + queue_pair.name};

@@ -33,8 +33,9 @@ class Summary {
     kLostWithAdapter,
     kSourceChanged,
     kAtomicRaced,
-    kLoadedTooSoon,
+    kReadTooSoon,
     kFailure,
+    kSampledLate,
     kOverrun,
     kLastLoad,
   };
@@ -63,9 +64,12 @@ class Summary {
     Sentence overrun;
   };
 
+  void watch_thread(const State& before, const Event& event, uint32_t index, int64_t result);
   void watch_post(const State& before, const Event& event);
   void watch_load(uint32_t address, const Event& event, uint32_t index, int64_t value);
-  void watch_early_load(uint32_t address, const Event& event, uint32_t index, int64_t value);
+  void watch_early_read(const State& before, uint32_t reading, uint32_t address, uint32_t index,
+                        const std::string& read);
+  void watch_sample(const State& before, const Event& event, uint32_t index);
   void watch_fetch(const State& before, const Event& event, uint32_t index);
   void watch_write(const Event& event, uint32_t index, const Event::Write& write);
   void explain_failures(const Narration& narration);
@@ -79,6 +83,7 @@ class Summary {
   std::vector<Facts> facts_;  // By request number.
   std::vector<Reader> readers_;
   std::map<Hazard, Sentence> found_;
+  uint32_t landed_on_newer_ = kNone;  // The request that this hazard tells of.
 };
 
 }  // namespace ringcheck

@@ -90,7 +90,10 @@ class ThreadRun {
         return value(at.value) != 0 ? at.next : at.other;
       case Code::kAssert:
         if (value(at.value) == 0) {
-          move_.violate(ViolationKind::kAssertion, at.text.empty() ? "an assertion is false" : at.text,
+          move_.violate(ViolationKind::kAssertion,
+                        at.text.empty()
+                            ? fmt::format("`{}` fails", statement_at(move_.program.variant, at.where))
+                            : at.text,
                         at.where);
         }
         break;

@@ -16,7 +16,6 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr std::string_view kTraceFormat = "ringcheck-trace";
-constexpr size_t kTraceKeys = 9;
 constexpr size_t kMaxTraceNesting = 8;
 
 [[noreturn]] void reject(std::string_view why) {
@@ -142,8 +141,8 @@ Trace parse_trace(const Json& json) {
   for (const Json& group : json.at("steps").get_ref<const Json::array_t&>()) {
     trace.groups.push_back(parse_steps(group));
   }
-  if (json.size() != kTraceKeys || number_at(json, "depth") != trace.depth() ||
-      json.at("checksum") != checksum_of(body_text(trace))) {
+  // This compares the checksum, and also finds anything that parsing passed over.
+  if (json != Json::parse(write_trace(trace))) {
     reject("its checksum does not match, so it was damaged or edited");
   }
   return trace;

@@ -1,0 +1,1 @@
+ringcheck_test(reference rc_reference rc_expectations)

@@ -1,0 +1,101 @@
+// Every litmus test and field bug, on literal steps.
+#include "support/expectations.h"
+
+#include <gmock/gmock.h>
+
+#include "reference/narration.h"
+#include "reference/simulate.h"
+#include "reference/state_set.h"
+#include "reference/transplant.h"
+#include "reference/variants.h"
+
+namespace ringcheck {
+
+// NOLINTNEXTLINE(misc-use-internal-linkage): GoogleTest finds it by its name.
+inline void PrintTo(const Expectation& expectation, std::ostream* out) { *out << expectation.name(); }
+
+namespace {
+
+// Every state that the steps reach. `visit` may change its copy.
+template <typename Visit>
+void for_each_state(const Semantics& semantics, const Visit& visit) {
+  StateSet seen;
+  std::string bytes;
+  const TransitionVisitor add = [&](const Transition& transition) {
+    if (transition.outcome.ok()) {
+      encode(transition.state, bytes);
+      seen.insert(bytes);
+    }
+  };
+  semantics.start(nullptr, add);
+  State state;
+  for (uint32_t index = 0; index < seen.size(); ++index) {
+    decode(seen[index], state);
+    semantics.expand(state, nullptr, add);
+    visit(state);
+  }
+}
+
+class Expected : public testing::TestWithParam<Expectation> {
+ protected:
+  const Program program_ = build_program(load_variant(GetParam().file, GetParam().defines));
+};
+
+TEST_P(Expected, GivesItsResultWithTracesThatReplay) {
+  const ReferenceResult first = check_literally(program_);
+  ASSERT_EQ(first.verdict, GetParam().safe ? ReferenceResult::kSafe : ReferenceResult::kViolation);
+  if (GetParam().safe) {
+    return;
+  }
+  const ReferenceResult all = check_literally(program_, {.all_kinds = true});
+  EXPECT_EQ(first.traces.at(0).depth(), first.depth);
+  EXPECT_EQ(write_trace(first.traces.at(0)), write_trace(all.traces.at(0)));
+  std::set<ViolationKind> kinds;
+  for (const Trace& found : all.traces) {
+    kinds.insert(found.violation.kind);
+    const Trace trace = read_trace(write_trace(found));
+    const Narration narration = narrate(build_program(trace.variant), trace);
+    EXPECT_EQ(narration.violation.message, found.violation.message);
+    EXPECT_FALSE(narration.summary.empty());
+    EXPECT_EQ(transplant(program_, trace, program_).result, Transplant::kViolates);
+  }
+  if (!GetParam().kinds.empty()) {
+    EXPECT_EQ(kinds, GetParam().kinds);
+  }
+}
+
+TEST_P(Expected, SimulationAgrees) {
+  const Simulation simulation = simulate(program_, {.runs = GetParam().safe ? 50U : 20'000U});
+  ASSERT_EQ(simulation.trace.has_value(), !GetParam().safe);
+  if (simulation.trace) {
+    EXPECT_TRUE(GetParam().allows(narrate(program_, *simulation.trace).violation.kind));
+  }
+}
+
+// Each state that a repaired loss leads to is reached without one too, with at least as much budget left.
+TEST_P(Expected, RepairedLossesAddNoBehaviour) {
+  std::map<std::string, uint32_t> most_loss_left;
+  std::string bytes;
+  const auto loss_left = [&](State& state) {
+    const uint32_t loss = std::exchange(state.loss, 0);
+    encode(state, bytes);
+    return loss;
+  };
+  for_each_state(*literal_semantics(program_), [&](State& state) {
+    const uint32_t loss = loss_left(state);
+    most_loss_left[bytes] = std::max(most_loss_left[bytes], loss);
+  });
+  size_t strangers = 0;
+  for_each_state(*literal_semantics(program_, {.repaired_losses = true}), [&](State& state) {
+    const uint32_t loss = loss_left(state);
+    const auto found = most_loss_left.find(bytes);
+    strangers += found == most_loss_left.end() || found->second < loss ? 1 : 0;
+  });
+  EXPECT_EQ(strangers, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Files, Expected, testing::ValuesIn(all_expectations()),
+                         [](const auto& test) { return test.param.name(); });
+
+}  // namespace
+}  // namespace ringcheck

@@ -1,0 +1,95 @@
+// From a bug to its fix: random runs, and an old trace on a new variant.
+#include <gmock/gmock.h>
+
+#include "reference/narration.h"
+#include "reference/simulate.h"
+#include "reference/transplant.h"
+#include "reference/variants.h"
+
+namespace ringcheck {
+namespace {
+
+using testing::HasSubstr;
+
+// The data goes on q, and the flag on `other`, with `between` between them.
+Program data_then_flag(const std::string& between) {
+  return two_hosts(
+      "", "",
+      "qp other: tx <-> rx;\nprocess p on tx {\nwrite(q, rx.x, 1, signaled = false);\n" + between + R"(
+    write(other, rx.y, 1, signaled = false); }
+    process r on rx { await (y == 1); assert(x == 1); })");
+}
+
+Transplant tried_on(const Program& broken, const Program& other) {
+  return transplant(broken, shortest_trace(broken), other);
+}
+
+TEST(Transplant, SaysWhereAFixBlocksTheOldExecution) {
+  const Transplant result = tried_on(data_then_flag(""), data_then_flag("flush(q); poll(q);"));
+  EXPECT_EQ(result.result, Transplant::kBlocked);
+  EXPECT_THAT(result.explanation, HasSubstr("where r loads rx.x = 0. Now r loads rx.x = 1, at t.ring:10."));
+  EXPECT_EQ(result.where.line, 10);
+}
+
+TEST(Transplant, SeesThroughAFixThatOnlyAddsSteps) {
+  const Program other = data_then_flag("flush(other); poll(other);");
+  const Transplant result = tried_on(data_then_flag(""), other);
+  ASSERT_EQ(result.result, Transplant::kViolates);
+  EXPECT_EQ(replay(other, *result.trace).kind, ViolationKind::kAssertion);
+}
+
+TEST(Transplant, MatchesByNameNotByPosition) {
+  const Program shuffled =
+      program_of(R"(fabric { } host rx { mem y: 0..3; mem x: 0..3; } host tx { mem z: bool; }
+    qp other: rx <-> tx; qp q: rx <-> tx;
+    process r on rx { await (y == 1); assert(x == 1); }
+    process p on tx { z = 1; write(q, rx.x, 1); write(other, rx.y, 1); })");
+  const Program broken = data_then_flag("");
+  const Transplant result = tried_on(broken, shuffled);
+  EXPECT_EQ(result.result, Transplant::kViolates);
+  EXPECT_EQ(result.event, shortest_trace(broken).steps().size());
+}
+
+TEST(Transplant, AFaultThatTheNewFabricLacksBlocks) {
+  const std::string rest = "process p on tx { write(q, rx.x, 1); assert(poll(q) == OK); }";
+  const Transplant result = tried_on(two_hosts("loss = 1;", "", rest), two_hosts("", "", rest));
+  EXPECT_EQ(result.result, Transplant::kBlocked);
+  EXPECT_THAT(result.explanation, HasSubstr("times out on q"));
+}
+
+TEST(Transplant, NoFieldBugSurvivesItsFix) {
+  for (const auto& file : std::filesystem::directory_iterator(RINGCHECK_SOURCE_DIR "/tests/field-bugs")) {
+    const Transplant result = tried_on(program_in(file.path()), program_in(file.path(), {{"FIXED", "1"}}));
+    EXPECT_NE(result.result, Transplant::kViolates) << file;
+  }
+}
+
+TEST(Simulate, FindsABugTooDeepToSearchAndRepeatsItself) {
+  const Program program = program_in("bench/failover-ring.ring",
+                                     {{"SETTLE", "0"}, {"SLOTS", "16"}, {"MESSAGES", "63"}, {"DEPTH", "8"}});
+  const Simulation first = simulate(program, {.seed = 7});
+  ASSERT_TRUE(first.trace);
+  EXPECT_EQ(narrate(program, *first.trace).violation.kind, first.trace->violation.kind);
+  EXPECT_EQ(write_trace(*first.trace), write_trace(*simulate(program, {.seed = 7}).trace));
+}
+
+TEST(Simulate, CountsRunsAndStopsWhenAsked) {
+  const Program program = program_in("bench/failover-ring.ring");
+  int asked = 0;
+  const Simulation result = simulate(program, {.should_stop = [&] { return ++asked > 40; }});
+  EXPECT_FALSE(result.trace);
+  EXPECT_EQ(result.runs, 40);
+  EXPECT_EQ(result.runs_done, 40);
+  EXPECT_TRUE(result.coverage[Points::kLinkFailure]);
+}
+
+TEST(Simulate, WitnessesReuseThatTheStateForgets) {
+  const Program program = two_hosts("", "", R"(process p on tx {
+      write(q, rx.y, 1); for (i in 1..2) { write(q, rx.x, 1); recv(q); } }
+    process r on rx { for (i in 1..2) { await (x == 1); x = 0; send(q, 0); } })");
+  EXPECT_FALSE(check_literally(program).coverage[program.points.overwritten(3)]);
+  EXPECT_THAT(arrays_written_twice(program), testing::ElementsAre(false, false, false, true, false, false));
+}
+
+}  // namespace
+}  // namespace ringcheck

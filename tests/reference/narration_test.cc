@@ -1,0 +1,120 @@
+#include "reference/narration.h"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "reference/merged.h"
+#include "reference/variants.h"
+
+namespace ringcheck {
+namespace {
+
+using testing::HasSubstr;
+
+Narration narration_of(const Program& program) { return narrate(program, shortest_trace(program)); }
+
+std::string summary_of(const Narration& narration) {
+  return fmt::format("{}", fmt::join(narration.summary, " "));
+}
+
+TEST(Narration, TheBlindRetryLosesAnAcknowledgementWithLiteralAndMergedSteps) {
+  const Program program = litmus("blind-retry-ring");
+  for (const auto& semantics : {literal_semantics(program), merged_semantics(program)}) {
+    const Narration narration = narrate(program, check_reference(*semantics).traces.at(0));
+    EXPECT_THAT(
+        summary_of(narration),
+        testing::ContainsRegex("fetch_add.link.0., rx.tail, 1. ran, but its acknowledgement was lost.*"
+                               "The retry on link.1., #[0-9]+, ran it again"));
+    EXPECT_EQ(narration.requests.at(1).fate, Fate::kAcknowledgementLost);
+  }
+}
+
+TEST(Narration, OpensWithTheHazard) {
+  const std::map<std::string, std::string> expected = {
+      {"late-write-after-failover", "failed, but landed late, and replaced rx.x = 2, which #2 wrote, with 1"},
+      {"two-writes-two-queue-pairs", "saw rx.flag = 1 from #2, then loaded rx.data = 0 while sender's #1"},
+      {"source-changed-after-post",
+       "refilled before the adapter read it: sender changed tx.source from 0 to 1"},
+      {"adapter-death-loses-completed-write",
+       "was acknowledged, but rx adapter 0 died before it became visible"},
+      {"atomic-races-with-store", "receiver wrote rx.x after sender's #1 fetch_add(q, rx.x, 1) had read it"},
+      {"atomic-completion-is-not-visibility", "acknowledged, which does not make it visible"},
+      {"early-notice", "a notice can come before the data"},
+      {"forward-read-result", "before the result of"},
+      {"write-passes-read", "had been accepted when #2 wrote rx.x = 1"},
+      {"store-buffering", "still in a store buffer"},
+      {"stuck-on-unpolled-completions", "room in the send queue of q (the bound depth = 2 blocks it)"},
+      {"stuck-behind-heartbeat", "for `await (slot != 0)`; stream messages has delivered 0 of 1"},
+  };
+  for (const auto& [name, words] : expected) {
+    EXPECT_THAT(summary_of(narration_of(litmus(name))), HasSubstr(words)) << name;
+  }
+}
+
+TEST(Narration, GivesEachFailedRequestItsFate) {
+  using enum StepKind;
+  const Program program = two_hosts("loss = 1; cpu = sc;", "", R"(process p on tx {
+    write(q, rx.cell[0], {1, 1}); await (failed(q)); x = 1; }
+    process r on rx { cell[0] = 2; y = 1; } invariant tx.x == 0;)");
+  const auto fate_after = [&](std::vector<Step> middle) {
+    middle.insert(middle.begin(), {{kThread}, {kTransmit}, {kTransmit}});
+    middle.insert(middle.end(), {{kThread}, {kThread}});
+    return narrate(program, make_trace(program, middle, ViolationKind::kInvariant)).requests.at(0).fate;
+  };
+  EXPECT_EQ(fate_after({{kAccept}, {kAccept}, {kTimeOutByLoss}}), Fate::kAcknowledgementLost);
+  EXPECT_EQ(fate_after({{kAccept}, {kTimeOutByLoss}, {kVanish}}), Fate::kRanInPart);
+  EXPECT_EQ(fate_after({{kTimeOutByLoss}, {kVanish}}), Fate::kNeverRan);
+  EXPECT_EQ(fate_after({{kTimeOutByLoss}}), Fate::kStillInFlight);
+  EXPECT_EQ(fate_after({{kTimeOutByLoss}, {kThread, 1}, {kAccept}, {kPlace, 1}}), Fate::kArrivedLate);
+}
+
+TEST(Narration, AStuckTraceRunsOnToTheHang) {
+  const Narration narration = narration_of(two_hosts("", "", R"(process p on tx {
+    write(q, rx.x, 1);
+    poll(q);
+    poll(q); })"));
+  EXPECT_EQ(narration.depth, 0);
+  ASSERT_EQ(narration.events.size(), 6);
+  EXPECT_THAT(narration.events, testing::Each(testing::Field(&Event::continuation, true)));
+  EXPECT_EQ(narration.violation.message,
+            "no progress is possible: p waits at t.ring:8 for a completion on q");
+}
+
+TEST(Narration, UpdatesBuildTheLastState) {
+  const Narration narration = narration_of(litmus("blind-retry-ring"));
+  std::map<std::string, std::string> shown;
+  for (const Event& event : narration.events) {
+    EXPECT_LT(event.lane, narration.lanes.size());
+    EXPECT_NE(event.where.line, 0);
+    for (const Event::Update& update : event.updates) {
+      shown[narration.cells.at(update.cell).owner + ": " + narration.cells[update.cell].name] = update.value;
+    }
+  }
+  EXPECT_EQ(shown["rx: tail"], "2");
+  EXPECT_EQ(shown["producer: active"], "1");
+  EXPECT_EQ(shown["link[0] at tx: completions"], "#2 FLUSHED");
+  EXPECT_EQ(shown["link[1] at tx: send queue"], "#4 write, #5 fetch_add");
+  EXPECT_EQ(shown["fabric: loss"], "0 of 1 left");
+}
+
+TEST(Narration, ALongTraceHoldsOnlyWhatChanges) {
+  const Program program =
+      program_of(R"(fabric { } host tx { } host rx { mem slot[200]: 0..9; } qp q: tx <-> rx;
+    process p on tx { for (i in 1..4000) { write(q, rx.slot[i % 200], i % 9); poll(q); } assert(false); })");
+  std::vector<Step> steps;
+  for (int message = 0; message < 4000; ++message) {
+    steps.insert(steps.end(), {{StepKind::kThread},
+                               {StepKind::kTransmit},
+                               {StepKind::kAccept},
+                               {StepKind::kPlace, 1},
+                               {StepKind::kAcknowledge},
+                               {StepKind::kThread}});
+  }
+  const Narration narration = narrate(program, make_trace(program, steps, ViolationKind::kAssertion));
+  ASSERT_EQ(narration.events.size(), 24'000);
+  EXPECT_THAT(narration.events,
+              testing::Each(testing::Field(&Event::updates, testing::SizeIs(testing::Le(4)))));
+}
+
+}  // namespace
+}  // namespace ringcheck
