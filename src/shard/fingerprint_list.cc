@@ -31,8 +31,9 @@ std::optional<FingerprintRun> read_run(std::string_view& bytes) {
       *count > bytes.size() / kFingerprintBytes) {
     return std::nullopt;
   }
-  const FingerprintRun run = {capped_progress(*progress), *count, bytes.data()};
-  bytes.remove_prefix(*count * kFingerprintBytes);
+  const FingerprintRun run = {capped_progress(*progress), *count,
+                              bytes.substr(0, *count * kFingerprintBytes)};
+  bytes.remove_prefix(run.bytes.size());
   return run;
 }
 

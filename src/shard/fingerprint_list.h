@@ -35,12 +35,12 @@ inline char* write_fingerprint(Fingerprint fingerprint, char* out) {
 struct FingerprintRun {
   Progress progress = 0;
   size_t count = 0;
-  const char* bytes = nullptr;
+  std::string_view bytes;
 
   Fingerprint operator[](size_t index) const {
     Fingerprint fingerprint{};
-    std::memcpy(&fingerprint.high, bytes + index * kFingerprintBytes, 8);
-    std::memcpy(&fingerprint.low, bytes + index * kFingerprintBytes + 8, 4);
+    std::memcpy(&fingerprint.high, &bytes[index * kFingerprintBytes], 8);
+    std::memcpy(&fingerprint.low, &bytes[index * kFingerprintBytes + 8], 4);
     return fingerprint;
   }
 };

@@ -32,7 +32,7 @@ std::optional<std::span<const uint64_t>> RecordReader::next() {
       padded_tail_.assign(bytes_).append(room_bytes, '\0');
       bytes_ = {padded_tail_.data(), bytes_.size()};
     }
-    const char* end = codec_.decode(bytes_.data(), record - stride_words_, words_, record);
+    const char* end = codec_.decode(&bytes_.front(), record - stride_words_, words_, record);
     if (end == nullptr || end > bytes_.data() + bytes_.size()) return std::nullopt;
     bytes_.remove_prefix(end - bytes_.data());
   }

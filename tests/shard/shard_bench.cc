@@ -1,8 +1,8 @@
 // Searches on a group of shards in one thread, and prints what the data plane cost.
 // Usage: shard_bench [members=N] [partitions=N] [pilot=MEMBERS] [sweep=0] [log=1] [budget_mb=N] [length=N]
 #include <fmt/core.h>
+#include <sys/resource.h>
 
-#include <chrono>
 #include <map>
 #include <string>
 
@@ -13,17 +13,19 @@
 namespace ringcheck::shard {
 namespace {
 
-using Clock = std::chrono::steady_clock;
 using Settings = std::map<std::string, int64_t>;
 
-double seconds_since(Clock::time_point start) {
-  return std::chrono::duration<double>(Clock::now() - start).count();
+// Leaves out the kernel's clearing of fresh pages, whose cost on a virtual machine varies tenfold.
+double user_seconds() {
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  return static_cast<double>(usage.ru_utime.tv_sec) + static_cast<double>(usage.ru_utime.tv_usec) / 1e6;
 }
 
 Layout layout_for(const Model& model, const Settings& settings) {
-  const auto start = Clock::now();
+  const double start = user_seconds();
   Layout layout = choose_layout(model, settings.at("pilot"), settings.at("partitions"));
-  fmt::print("{} words; pilot {:.3f} s, projection:", model.state_words(), seconds_since(start));
+  fmt::print("{} words; pilot {:.3f} s, projection:", model.state_words(), user_seconds() - start);
   for (const Component& component : model.components()) {
     for (size_t word = 0; word < layout.projection.size(); ++word) {
       if ((layout.projection[word] & component.mask[word]) == 0) continue;
@@ -38,7 +40,7 @@ Layout layout_for(const Model& model, const Settings& settings) {
 void measure(const std::shared_ptr<const Model>& model, const Settings& settings) {
   Group group(model, layout_for(*model, settings), settings.at("members"),
               {.memory_budget_bytes = static_cast<size_t>(settings.at("budget_mb")) << 20});
-  const auto start = Clock::now();
+  const double start = user_seconds();
   Tally total;
   uint64_t transitions = 0;
   uint64_t busiest = 0;
@@ -72,7 +74,7 @@ void measure(const std::shared_ptr<const Model>& model, const Settings& settings
   const auto each = [&](auto amount) {
     return static_cast<double>(amount) / static_cast<double>(total.count);
   };
-  const double seconds = seconds_since(start);
+  const double seconds = user_seconds() - start;
   ensure(group.audit() == total, "the audit failed");
   fmt::print("{} states, digest {:016x}; a state: {:.1f} ns, {:.2f} transitions, {:.3f} remote, ",
              total.count, total.digest, each(seconds * 1e9), each(transitions), each(group.records_sent));

@@ -93,16 +93,14 @@ class LanesExpander final : public Expander {
   }
 
   void order_for(std::span<const uint64_t> projection) override {
-    std::vector<uint32_t> order(options_.lanes);
-    for (uint32_t lane = 0; lane < options_.lanes; ++lane) order[lane] = lane;
-    std::ranges::stable_partition(order, [&](uint32_t lane) {
-      return !projection.empty() && counter_of(projection.data(), lane) != 0;
-    });
     lower_lanes_.assign(options_.lanes, 0);
     uint64_t lower = 0;
-    for (const uint32_t lane : order) {
-      lower_lanes_[lane] = options_.pruning ? lower : 0;
-      lower |= uint64_t{1} << lane;
+    for (const bool projected : {true, false}) {
+      for (uint32_t lane = 0; lane < options_.lanes; ++lane) {
+        if ((!projection.empty() && counter_of(projection.data(), lane) != 0) != projected) continue;
+        lower_lanes_[lane] = options_.pruning ? lower : 0;
+        lower |= uint64_t{1} << lane;
+      }
     }
   }
 
