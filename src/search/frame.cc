@@ -32,7 +32,7 @@ std::optional<FrameHeader> Framer::open(MemberId from, std::string_view frame) c
     return std::nullopt;
   }
   const FrameHeader header = header_of(frame);
-  if (header.checksum != frame_checksum(frame, job, from, self) || header.kind > FrameKind::kAlive ||
+  if (header.checksum != frame_checksum(frame, job, from, self) || header.kind > FrameKind::kGone ||
       header.lane > Lane::kPieces) {
     return std::nullopt;
   }

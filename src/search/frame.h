@@ -31,7 +31,8 @@ enum class FrameKind : uint8_t {
   kCredit,
   kProbe,   // `sequence` is how many frames have been sent.
   kAnswer,  // Echoes a probe's `sequence`.
-  kAlive,   // Answers a probe of an epoch that the member is not in.
+  kBehind,  // Answers a probe of an epoch that the member has not entered,
+  kGone,    // or has left behind.
 };
 
 struct FrameHeader {

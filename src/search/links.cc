@@ -73,8 +73,9 @@ void Link::accept(const FrameHeader& header, Message frame) {
     accept_data(header.sequence, std::move(frame));
   } else if (header.kind == FrameKind::kProbe) {
     signal(FrameKind::kAnswer, header.sequence);
-  } else if (header.kind == FrameKind::kAnswer || header.kind == FrameKind::kAlive) {
+  } else if (header.kind != FrameKind::kCredit) {
     probing_ = false;
+    links_.deserted_ = links_.deserted_ || header.kind == FrameKind::kGone;
   }
   if (header.kind == FrameKind::kAnswer) {
     const uint64_t oldest = sent_ - unconsumed_.size();

@@ -101,6 +101,8 @@ class Links {
   void reset(MemberId peer);
   void tick(uint64_t now_us);
   void add_suspects(std::vector<MemberId>& suspects) const;
+  // A peer that is waited for has gone on to a newer epoch, and will do no more in this one.
+  bool deserted() const { return deserted_; }
 
  private:
   friend class Link;
@@ -112,6 +114,7 @@ class Links {
   std::array<std::map<MemberId, Link>, kLanes> lanes_;
   std::array<size_t, kLanes> waiting_{};  // Frames in the inboxes of each lane.
   uint64_t next_tick_us_ = 0;
+  bool deserted_ = false;
 };
 
 }  // namespace ringcheck::search

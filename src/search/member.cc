@@ -104,9 +104,12 @@ void Member::Parts::receive(MemberId from, const Message& message) {
   bool taken = false;
   follower.for_each_links([&](Links& links) { taken = links.accept(from, *header, message) || taken; });
   if (!taken && header->kind == FrameKind::kProbe) {
-    const FrameHeader alive{
-        .term = epoch.term, .count = epoch.count, .kind = FrameKind::kAlive, .lane = header->lane};
-    context.environment.network->send(from, framer.seal(from, alive));
+    const bool gone = follower.links() != nullptr && follower.links()->epoch() > epoch;
+    const FrameHeader answer{.term = epoch.term,
+                             .count = epoch.count,
+                             .kind = gone ? FrameKind::kGone : FrameKind::kBehind,
+                             .lane = header->lane};
+    context.environment.network->send(from, framer.seal(from, answer));
   }
 }
 

@@ -38,6 +38,8 @@ void Run::ask_pause() {
 
 bool Run::work() {
   Context& context = setting_.context;
+  setting_.check(!active() || !setting_.links->deserted(), "a peer has left the epoch",
+                 TroubleKind::kDeserted);
   if (setting_.trouble) {
     return false;
   }
