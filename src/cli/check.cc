@@ -1,6 +1,7 @@
 // `ringcheck check`: searches one variant on this machine.
 #include <fmt/core.h>
 #include <sched.h>
+#include <sys/resource.h>
 
 #include <nlohmann/json.hpp>
 
@@ -12,6 +13,7 @@
 #include "reference/checker.h"
 #include "reference/merged.h"
 #include "report/result.h"
+#include "search/free_memory.h"
 #include "search/threads.h"
 
 namespace ringcheck::cli {
@@ -70,29 +72,30 @@ Result check_on_threads(const Program& program, const CheckOptions& options) {
   return make_result(program, outcome, watch.seconds());
 }
 
-// Ends early, at the end of a level, on an interrupt.
+uint64_t peak_memory_bytes() {
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  return static_cast<uint64_t>(usage.ru_maxrss) << 10;
+}
+
 ReferenceResult search_reference(const Semantics& semantics, const CheckOptions& options) {
-  struct Stop {
-    ReferenceResult so_far;
-  };
   const Stopwatch watch;
   const std::atomic<bool>& interrupted = catch_interrupts();
+  // Its tables double, and memory is tested only between levels.
+  const uint64_t memory_bytes =
+      options.memory_bytes > 0 ? options.memory_bytes : search::free_memory_bytes() / 2;
   ProgressLine progress;
-  ReferenceOptions search{.max_states = options.max_states, .all_kinds = options.all_kinds};
-  search.on_level = [&](const ReferenceResult& so_far) {
+  const auto why_stop = [&](const ReferenceResult& so_far) -> std::string {
     progress.show(
         search_progress(so_far.states, so_far.depth, so_far.levels.back(), so_far.states / watch.seconds()));
-    if (!interrupted) return;
-    Stop stop{so_far};
-    stop.so_far.verdict = so_far.traces.empty() ? ReferenceResult::kIncomplete : ReferenceResult::kViolation;
-    stop.so_far.reason = kInterruptedReason;
-    throw Stop(stop);
+    if (interrupted) return kInterruptedReason;
+    if (so_far.depth > options.max_depth)
+      return fmt::format("the search passed its limit of depth {}", options.max_depth);
+    if (peak_memory_bytes() <= memory_bytes) return "";
+    return fmt::format("the search passed its limit of {} MiB of memory", with_commas(memory_bytes >> 20));
   };
-  try {
-    return check_reference(semantics, search);
-  } catch (const Stop& stop) {
-    return stop.so_far;
-  }
+  return check_reference(
+      semantics, {.max_states = options.max_states, .all_kinds = options.all_kinds, .why_stop = why_stop});
 }
 
 // "bug.trace" becomes "bug.corrupt.trace".
@@ -152,13 +155,12 @@ Action define_check(CLI::App& app) {
   add_count_option(app, "--workers", options->workers, kMaxThreads, "Threads (default: all cores)");
   add_count_option(app, "--max-states", options->max_states, UINT64_MAX,
                    "End as incomplete past this many states (default: 1.2e10)");
-  CLI::Option* max_depth = add_count_option(app, "--max-depth", options->max_depth, UINT32_MAX,
-                                            "End as incomplete past this depth (default: 100,000)");
-  CLI::Option* memory =
-      app.add_option("--memory", options->memory_bytes,
-                     "End as incomplete past this much memory, as 8GiB (default: most of what is free)")
-          ->transform(CLI::AsSizeValue(false).description(""))
-          ->type_name("SIZE");
+  add_count_option(app, "--max-depth", options->max_depth, UINT32_MAX,
+                   "End as incomplete past this depth (default: 100,000)");
+  app.add_option("--memory", options->memory_bytes,
+                 "End as incomplete past this much memory, as 8GiB (default: most of what is free)")
+      ->transform(CLI::AsSizeValue(false).description(""))
+      ->type_name("SIZE");
   add_result_options(app, options->show);
   add_trace_options(app, options->show);
   const auto reference_flags = {
@@ -172,7 +174,7 @@ Action define_check(CLI::App& app) {
   CLI::Option* check_pruning = app.add_flag("--check-pruning", options->check_pruning,
                                             "Test in every state that the pruned steps commute")
                                    ->excludes(no_prune);
-  for (CLI::Option* flag : reference_flags) flag->excludes(no_prune, check_pruning, max_depth, memory);
+  for (CLI::Option* flag : reference_flags) flag->excludes(no_prune, check_pruning);
   return [options] { return run_check(*options); };
 }
 

@@ -5,7 +5,7 @@
 
 namespace ringcheck::cli {
 
-inline constexpr const char* kInterruptedReason = "The search was interrupted.";
+inline constexpr const char* kInterruptedReason = "the search was interrupted";
 
 // From now on SIGINT and SIGTERM set the flag. One that comes two seconds or more after the first ends the
 // process.

@@ -15,12 +15,22 @@ namespace {
 
 constexpr std::array<const char*, 3> kHeadings = {"On one machine", "On a cluster", "Running a cluster"};
 
+// Leaves out which options exclude which: a clash gets its own message.
+class BriefFormatter : public CLI::Formatter {
+ public:
+  std::string make_option_opts(const CLI::Option* option) const override {
+    const std::string full = CLI::Formatter::make_option_opts(option);
+    return full.substr(0, full.find(" Excludes:"));
+  }
+};
+
 ExitStatus run(int argc, char** argv) {
   CLI::App app("A model checker for RDMA ring protocols.", "ringcheck");
   app.set_version_flag("--version",
                        [] { return fmt::format("ringcheck {} (build {})", RINGCHECK_VERSION, build_id()); });
   app.footer(
       "Exit status: 0 safe or done, 1 violation, 2 bad input, 3 incomplete, 4 refused or unreachable.");
+  app.formatter(std::make_shared<BriefFormatter>());
   app.require_subcommand(0, 1);
   std::map<const CLI::App*, Action> actions;
   for (const Command* command : commands()) {

@@ -29,6 +29,10 @@ class BreadthFirstSearch {
         result_.reason = fmt::format("the search passed its limit of {} states", options_.max_states);
         break;
       }
+      result_.reason = options_.why_stop ? options_.why_stop(result_) : "";
+      if (!result_.reason.empty()) {
+        break;
+      }
       expand_level();
       const bool goes_deeper = std::ranges::any_of(
           findings_, [&](const auto& finding) { return finding.second.depth > result_.depth; });

@@ -33,6 +33,8 @@ struct ReferenceOptions {
   uint64_t max_states = UINT64_MAX;  // Tested when a level closes, and a violation wins. Also bounds `stuck`.
   bool all_kinds = false;            // Go on past violations, to the end.
   std::function<void(const ReferenceResult&)> on_level;  // Told the counts so far.
+  // Asked before each level is expanded. An answer that is not empty ends the search, and is its reason.
+  std::function<std::string(const ReferenceResult&)> why_stop;
 };
 
 // Every trace in the result has been replayed.

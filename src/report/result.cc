@@ -87,7 +87,7 @@ std::string add_violation(json& result, const Program& program, const FoundViola
   } catch (const ReplayError& error) {
     result["verdict"] = "incomplete";
     result["reason"] = fmt::format(
-        "The search found a violation ({}) at depth {}, but its trace does not replay on the reference "
+        "the search found a violation ({}) at depth {}, but its trace does not replay on the reference "
         "checker, "
         "which is a bug in ringcheck: {}",
         name_of(found.kind), found.depth, error.what());
@@ -159,7 +159,8 @@ Result make_result(const Program& program, const Simulation& simulation, double 
     result["verdict"] = "violation";
     result["violation"] = violation_json(program, *simulation.trace);
   } else {
-    result["reason"] = "No random run met a violation. Only `ringcheck check` can show that there is none.";
+    result["reason"] =
+        "no random run met a violation, but only `ringcheck check` can show that there is none";
   }
   add_grounds(result, program, simulation.coverage);
   return finished(result, simulation.trace ? write_trace(*simulation.trace) : "");

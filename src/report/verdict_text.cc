@@ -22,6 +22,12 @@ std::string plain(const json& value) {
   return value.is_string() ? value.get<std::string>() : value.is_null() ? "" : value.dump();
 }
 
+std::string as_sentence(std::string text) {
+  if (text.empty()) return text;
+  text[0] = static_cast<char>(std::toupper(static_cast<unsigned char>(text[0])));
+  return text.ends_with('.') ? text : text + '.';
+}
+
 uint64_t number_at(const json& object, const char* key) {
   return field(object, key).is_number() ? object.at(key).get<uint64_t>() : 0;
 }
@@ -145,7 +151,7 @@ std::string verdict_text(const json& job, const TextStyle& style) {
   if (!field(job, "job").is_null())
     out += printable(fmt::format(" (job {}, {})", plain(job.at("job")), plain(job.at("user"))));
   out += '\n';
-  if (!field(job, "reason").is_null()) out += style.paragraph("  ", plain(job.at("reason")));
+  if (!field(job, "reason").is_null()) out += style.paragraph("  ", as_sentence(plain(job.at("reason"))));
   if (!field(job, "waiting").is_null() && job.at("waiting") != "")
     out += style.paragraph("  ", plain(job.at("waiting")));
   for (const json& caveat : field(job, "caveats"))
