@@ -1,0 +1,131 @@
+#include "cli/local_cluster.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <spawn.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <fstream>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "base/error.h"
+#include "cli/terminal.h"
+#include "coordinator/durable_file.h"
+
+namespace ringcheck::cli {
+
+namespace fs = std::filesystem;
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalNode, name, role, pid, dir)
+
+namespace {
+
+constexpr double kGentleStopS = 3;
+
+// A dying process loses its command line before it gives up its ports and locks.
+bool has_ended(pid_t pid) {
+  std::string line;
+  std::getline(std::ifstream(fmt::format("/proc/{}/stat", pid)), line);
+  std::error_code error;
+  const bool one_thread = fs::hard_link_count(fmt::format("/proc/{}/task", pid), error) <= 3;
+  return line.empty() || (line.find(") Z ") != std::string::npos && (error || one_thread));
+}
+
+}  // namespace
+
+bool LocalNode::running() const {
+  std::ifstream arguments(fmt::format("/proc/{}/cmdline", pid));
+  std::string previous;
+  for (std::string argument; std::getline(arguments, argument, '\0'); previous = argument) {
+    if (previous == "--dir" && argument == dir) return true;
+  }
+  return false;
+}
+
+CoordinatorAddress coordinator_at(const std::string& host, uint16_t first_port) {
+  return {host, first_port, static_cast<uint16_t>(first_port + 1), static_cast<uint16_t>(first_port + 2)};
+}
+
+LocalCluster::LocalCluster(const fs::path& dir)
+    : dir(fs::canonical(dir)), lock_fd_(open(dir.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)) {
+  if (lock_fd_ < 0 || flock(lock_fd_, LOCK_EX) != 0) {
+    throw InputError(fmt::format("Cannot use the folder {}: {}.", dir.string(), std::strerror(errno)));
+  }
+  if (!fs::exists(file())) return;
+  port = read_cluster_file(file()).coordinators[0].api_port;
+  try {
+    const auto json = nlohmann::json::parse(std::ifstream(file()));
+    nodes = json.at("nodes");
+    worker_memory = json.value("worker_memory", "");
+  } catch (const nlohmann::json::exception&) {
+    throw InputError(fmt::format("{} was not written by `ringcheck up`.", file().string()));
+  }
+}
+
+LocalCluster::~LocalCluster() { close(lock_fd_); }
+
+void LocalCluster::save() const {
+  ClusterFile cluster{.credentials = "credentials"};
+  for (int index = 0; index < kCoordinatorCount; ++index) {
+    cluster.coordinators.push_back(coordinator_at("127.0.0.1", port + index * kPortsOfCoordinator));
+  }
+  nlohmann::json json = cluster;
+  json["nodes"] = nodes;
+  json["worker_memory"] = worker_memory;
+  coordinator::write_durably(file(), json.dump(2) + "\n", 0644);
+}
+
+void LocalCluster::start(LocalNode& node, std::vector<std::string> arguments) const {
+  fs::create_directories(node.dir);
+  fs::create_directories(log(node).parent_path());
+  const std::string program = fs::read_symlink("/proc/self/exe");
+  arguments.insert(arguments.begin(), {program, node.role, "--cluster", file(), "--dir", node.dir});
+  std::vector<char*> pointers(arguments.size() + 1);
+  for (size_t i = 0; i < arguments.size(); ++i) pointers[i] = arguments[i].data();
+
+  posix_spawn_file_actions_t files;
+  posix_spawn_file_actions_init(&files);
+  posix_spawn_file_actions_addopen(&files, 0, "/dev/null", O_RDONLY, 0);
+  posix_spawn_file_actions_addopen(&files, 1, log(node).c_str(), O_WRONLY | O_CREAT | O_APPEND, 0644);
+  posix_spawn_file_actions_adddup2(&files, 1, 2);
+  posix_spawn_file_actions_addclosefrom_np(&files, 3);
+  posix_spawnattr_t attributes;
+  posix_spawnattr_init(&attributes);
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID);
+  const int error = posix_spawn(&node.pid, program.c_str(), &files, &attributes, pointers.data(), environ);
+  posix_spawnattr_destroy(&attributes);
+  posix_spawn_file_actions_destroy(&files);
+  if (error != 0) throw std::system_error(error, std::generic_category(), "Cannot start " + node.name);
+}
+
+void await_end(const LocalNode& node) {
+  const auto dying = [&] {
+    return std::ifstream(fmt::format("/proc/{}/cmdline", node.pid)).peek() == EOF && !has_ended(node.pid);
+  };
+  for (const Stopwatch watch; dying() && watch.seconds() < kGentleStopS;) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+}
+
+size_t stop_nodes(const std::vector<LocalNode>& nodes) {
+  std::vector<LocalNode> left;
+  std::ranges::copy_if(nodes, std::back_inserter(left), &LocalNode::running);
+  const size_t count = left.size();
+  for (const LocalNode& node : left) {
+    kill(node.pid, SIGTERM);
+    kill(node.pid, SIGCONT);
+  }
+  for (const Stopwatch watch; !left.empty(); std::this_thread::sleep_for(std::chrono::milliseconds(10))) {
+    std::erase_if(left, [](const LocalNode& node) { return has_ended(node.pid); });
+    for (const LocalNode& node : left) {
+      if (watch.seconds() > kGentleStopS && node.running()) kill(node.pid, SIGKILL);
+      if (watch.seconds() > 10 * kGentleStopS) throw std::runtime_error(node.name + " does not stop.");
+    }
+  }
+  return count;
+}
+
+}  // namespace ringcheck::cli

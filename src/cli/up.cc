@@ -1,0 +1,192 @@
+// `ringcheck up`: starts a cluster on this machine, or whichever of its nodes are not running.
+#include <fmt/format.h>
+#include <netinet/in.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <fstream>
+#include <nlohmann/json.hpp>
+#include <set>
+#include <thread>
+
+#include "base/error.h"
+#include "cli/command.h"
+#include "cli/http.h"
+#include "cli/local_cluster.h"
+#include "cli/terminal.h"
+#include "coordinator/access.h"
+
+namespace ringcheck::cli {
+namespace {
+
+constexpr int kFirstWorkerPort = kCoordinatorCount * kPortsOfCoordinator;
+constexpr double kUpTimeoutS = 120;
+
+struct UpOptions {
+  std::string dir;
+  int workers = -1;
+  int port = 0;
+  std::string worker_memory;
+  std::string etcd = "etcd";
+};
+
+bool port_is_free(int port) {
+  const int probe = socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
+  const int on = 1;
+  setsockopt(probe, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
+  const sockaddr_in address{AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}};
+  const bool free = bind(probe, reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
+  close(probe);
+  return free;
+}
+
+int first_free_ports(int count) {
+  for (int first = 7400; first + count < 16384; first += 100) {
+    int free = 0;
+    while (free < count && port_is_free(first + free)) ++free;
+    if (free == count) return first;
+  }
+  throw InputError(fmt::format("Found no {} free ports in a row; choose the first with --port.", count));
+}
+
+// Brings the list of nodes in line with the options. A running worker is never dropped from it.
+void plan_nodes(LocalCluster& cluster, const UpOptions& options) {
+  if (options.workers < 0 && cluster.nodes.empty()) throw InputError("A new cluster needs --workers N.");
+  size_t count = options.workers < 0 ? cluster.nodes.size() : kCoordinatorCount + options.workers;
+  for (size_t i = count; i < cluster.nodes.size(); ++i) {
+    if (cluster.nodes[i].running()) count = i + 1;
+  }
+  cluster.nodes.resize(count);
+  for (size_t i = 0; i < count; ++i) {
+    LocalNode& node = cluster.nodes[i];
+    node.role = i < kCoordinatorCount ? "coordinator" : "worker";
+    node.name = fmt::format("{}-{}", node.role, i < kCoordinatorCount ? i : i - kCoordinatorCount);
+    node.dir = cluster.dir / node.name;
+  }
+
+  const int ports = kFirstWorkerPort + static_cast<int>(count) - kCoordinatorCount;
+  const int port = options.port != 0 ? options.port : (cluster.port != 0 ? cluster.port : first_free_ports(ports));
+  if (port != cluster.port && std::ranges::any_of(cluster.nodes, &LocalNode::running)) {
+    throw InputError(fmt::format("This cluster runs on ports from {}; stop it before moving it.", cluster.port));
+  }
+  if (port + ports > 65536) throw InputError(fmt::format("This needs {} ports, so --port is too high.", ports));
+  cluster.port = port;
+  if (!options.worker_memory.empty()) cluster.worker_memory = options.worker_memory;
+}
+
+std::vector<std::string> node_arguments(const LocalCluster& cluster, size_t i, const UpOptions& options) {
+  if (i < kCoordinatorCount) return {"--index", std::to_string(i), "--etcd", options.etcd};
+  const size_t worker = i - kCoordinatorCount;
+  std::vector<std::string> arguments = {"--name", cluster.nodes[i].name, "--port",
+                                        std::to_string(cluster.port + kFirstWorkerPort + worker)};
+  if (!cluster.worker_memory.empty()) arguments.insert(arguments.end(), {"--memory", cluster.worker_memory});
+  return arguments;
+}
+
+std::string last_log_line(const std::filesystem::path& path) {
+  std::ifstream log(path);
+  std::string last;
+  for (std::string line; std::getline(log, line);) {
+    if (!line.empty() && !line.starts_with("Run ")) last = line;
+  }
+  return last;
+}
+
+// What the cluster still lacks; empty once it is ready.
+std::string lacking(const LocalCluster& cluster, const ClusterFile& file, const std::string& token) {
+  const auto get = [&](const CoordinatorAddress& address, const char* target) {
+    const HttpReply reply = http_exchange({address.host, address.api_port, target, token, "", 2});
+    return reply.status == 200 ? nlohmann::json::parse(reply.body) : nlohmann::json();
+  };
+  for (size_t i = 0; i < file.coordinators.size(); ++i) {
+    const nlohmann::json state = get(file.coordinators[i], "/api/v1/cluster");
+    if (state.is_null()) return cluster.nodes[i].name + " does not answer";
+    if (state.at("ready") == false) return state.at("problem");
+    if (state.at("leader").is_null()) return "no scheduler has been elected";
+  }
+  const nlohmann::json fleet = get(file.coordinators[0], "/api/v1/workers");
+  if (fleet.is_null()) return "the scheduler does not answer";
+  std::map<std::string, std::string> states;
+  for (const nlohmann::json& worker : fleet.at("workers")) states[worker.at("name")] = worker.at("state");
+  for (const LocalNode& node : cluster.nodes) {
+    const std::string& state = states[node.name];
+    if (node.role != "worker") continue;
+    if (state == "other build") {
+      throw InputError(fmt::format("{} runs another build than the scheduler; run `ringcheck down` first.", node.name));
+    }
+    if (state.empty() || state == "away" || state == "suspect") return node.name + " has not registered";
+  }
+  return "";
+}
+
+// A node that was killed a moment ago may still look alive, so this goes on starting nodes while it waits.
+void start_and_await(LocalCluster& cluster, const UpOptions& options, std::set<size_t>& started) {
+  cluster.save();
+  const ClusterFile file = read_cluster_file(cluster.file());
+  const std::string token = read_input_file(file.credentials / "token", 4096);
+  for (const Stopwatch watch;; std::this_thread::sleep_for(std::chrono::milliseconds(20))) {
+    const size_t before = started.size();
+    for (size_t i = 0; i < cluster.nodes.size(); ++i) {
+      LocalNode& node = cluster.nodes[i];
+      if (started.contains(i) && waitpid(node.pid, nullptr, WNOHANG) != 0) {
+        throw std::runtime_error(fmt::format("{} ended: {}\nIts log is {}.", node.name,
+                                             last_log_line(cluster.log(node)), cluster.log(node).string()));
+      }
+      if (started.contains(i) || node.running()) continue;
+      await_end(node);
+      cluster.start(node, node_arguments(cluster, i, options));
+      started.insert(i);
+    }
+    if (started.size() != before) cluster.save();
+    const std::string lack = lacking(cluster, file, token.substr(0, token.find('\n')));
+    if (lack.empty()) return;
+    if (watch.seconds() > kUpTimeoutS) {
+      throw std::runtime_error(fmt::format("The cluster is not ready after {} s: {}. The logs are in {}.", kUpTimeoutS,
+                                           lack, (cluster.dir / "logs").string()));
+    }
+  }
+}
+
+ExitStatus run_up(const UpOptions& options) {
+  std::error_code error;
+  std::filesystem::create_directories(options.dir, error);
+  if (error) throw InputError(fmt::format("Cannot make the folder {}: {}.", options.dir, error.message()));
+  LocalCluster cluster(options.dir);
+  plan_nodes(cluster, options);
+  coordinator::make_credentials(cluster.dir / "credentials");
+
+  const bool was_down = std::ranges::none_of(cluster.nodes, &LocalNode::running);
+  std::set<size_t> started;
+  try {
+    start_and_await(cluster, options, started);
+  } catch (const std::exception&) {
+    if (was_down) stop_nodes(cluster.nodes);
+    throw;
+  }
+  print_output(fmt::format(
+      "{} coordinators and {} workers are ready ({} started now).\n"
+      "Clients:   export RINGCHECK_CLUSTER={}\n"
+      "Dashboard: http://127.0.0.1:{}/ with the token in {}\n",
+      kCoordinatorCount, cluster.nodes.size() - kCoordinatorCount, started.size(), cluster.file().string(),
+      cluster.port, (cluster.dir / "credentials" / "token").string()));
+  return ExitStatus::kOk;
+}
+
+Action define_up(CLI::App& app) {
+  auto options = std::make_shared<UpOptions>();
+  app.add_option("--workers", options->workers, "How many workers; the default is as many as last time")
+      ->type_name("N")
+      ->check(CLI::Range(0, 4096).description(""));
+  app.add_option("--dir", options->dir, "The folder for the cluster's files")->type_name("DIR")->required();
+  app.add_option("--port", options->port, "The first of 9 + N ports; the default is the first free ones from 7400")
+      ->type_name("P")
+      ->check(CLI::Range(1, 65535).description(""));
+  app.add_option("--worker-memory", options->worker_memory, "Each worker's memory, as 512M or 4G")->type_name("SIZE");
+  app.add_option("--etcd", options->etcd, "The etcd program")->type_name("PATH");
+  return [options] { return run_up(*options); };
+}
+
+const Command kUp("up", Section::kOperate, "Start a cluster on this machine, or restart its missing nodes", define_up);
+
+}  // namespace
+}  // namespace ringcheck::cli

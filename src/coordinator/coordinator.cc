@@ -1,0 +1,77 @@
+#include "coordinator/coordinator.h"
+
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include <csignal>
+
+#include "coordinator/api.h"
+#include "coordinator/gatekeeper.h"
+#include "net/address.h"
+#include "net/build_id.h"
+
+namespace ringcheck::coordinator {
+namespace {
+
+// Every thread inherits the mask, so these signals reach only sigwait().
+sigset_t prepare_process() {
+  sigset_t endings;
+  sigemptyset(&endings);
+  sigaddset(&endings, SIGTERM);
+  sigaddset(&endings, SIGINT);
+  pthread_sigmask(SIG_BLOCK, &endings, nullptr);
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGCHLD, SIG_DFL);
+
+  rlimit files{};
+  getrlimit(RLIMIT_NOFILE, &files);
+  files.rlim_cur = files.rlim_max;  // Each worker holds a connection.
+  setrlimit(RLIMIT_NOFILE, &files);
+
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("coordinator"));
+  return endings;
+}
+
+}  // namespace
+
+void run_coordinator(const CoordinatorOptions& options) {
+  const sigset_t endings = prepare_process();
+  const ClusterFile cluster = read_cluster_file(options.cluster_file);
+  const CoordinatorAddress& address = cluster.coordinators.at(options.index);
+
+  const Folder folder(options.dir, options.index);
+  EtcdProcess process(options.etcd, folder, options.index, options.store_quota_bytes);
+  const EtcdClient etcd(folder.socket_path(Folder::client_socket()));
+  PeerPort port(options.cluster_file, options.index, options.listen_host, folder);
+  Peers peers(options.index, port);
+  Gatekeeper gate(folder, process, etcd, port);
+  JobLog log(etcd, {[&] { return peers.majority_runs(); }, [&] { return peers.problem(); }});
+  JobStore store(etcd, log, options.store_quota_bytes);
+  const FleetOptions fleet{.listen = net::Address{options.listen_host, address.worker_port}.text(),
+                           .secret = cluster.worker_key(),
+                           .silence_ms = static_cast<int64_t>(options.worker_silence_s * 1000)};
+  Leadership leadership(options.index, fleet, etcd, log, store, peers, port);
+  Api api(cluster.coordinator_key(), options.index, log, store, peers, leadership);
+  HttpServer server(options.listen_host, address.api_port, api);
+
+  spdlog::info("coordinator {} of build {} serves the API on {}:{}", options.index, build_id(), options.listen_host,
+               address.api_port);
+  peers.start([&] {
+    const bool running = process.running();
+    return PeerStatus{true, running, running && log.ready(), leadership.token(), gate.obstacle()};
+  });
+  port.start();
+  log.start();
+  leadership.start();
+  server.start();
+  if (options.index == 0) gate.run_rounds(peers);
+
+  int received = 0;
+  sigwait(&endings, &received);
+  spdlog::info("stopping on signal {}", received);
+  process.kill_and_wait();
+  std::_Exit(0);
+}
+
+}  // namespace ringcheck::coordinator

@@ -1,0 +1,13 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <string_view>
+
+namespace ringcheck::coordinator {
+
+// Replaces a file, so that readers and a power cut see the old one or the new one. Throws std::system_error.
+void write_durably(const std::filesystem::path& path, std::string_view bytes, mode_t mode);
+
+}  // namespace ringcheck::coordinator

@@ -1,0 +1,30 @@
+// Hashes, randomness and encodings, from OpenSSL and zstd. Thread-safe.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+namespace ringcheck::coordinator {
+
+std::string to_hex(std::string_view bytes);
+std::optional<std::string> from_hex(std::string_view hex);
+
+std::string to_base64(std::string_view bytes);
+std::string from_base64(std::string_view text);
+
+// The first 128 bits of SHA-256, in hex.
+std::string content_hash(std::string_view bytes);
+
+// HMAC-SHA-256, as 32 bytes.
+std::string keyed_hash(std::string_view key, std::string_view message);
+
+std::string random_bytes(size_t count);
+uint64_t random_number();
+
+// One zstd frame with a checksum. expand() throws std::runtime_error if the frame is damaged.
+std::string compress(std::string_view bytes);
+std::string expand(std::string_view frame);
+
+}  // namespace ringcheck::coordinator

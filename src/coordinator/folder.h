@@ -1,0 +1,37 @@
+// A coordinator's folder, locked for as long as this object or the etcd that inherits the lock lives.
+// Thread-safe.
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+namespace ringcheck::coordinator {
+
+class Folder {
+ public:
+  // Makes the folder if need be. Throws InputError if it is in use, or is another coordinator's.
+  Folder(const std::filesystem::path& path, int index);
+  ~Folder();
+  Folder(const Folder&) = delete;
+  Folder& operator=(const Folder&) = delete;
+
+  std::filesystem::path data() const { return path_ / "etcd"; }
+  std::filesystem::path damaged_data() const { return path_ / "etcd.damaged"; }
+  std::filesystem::path etcd_log() const { return path_ / "etcd.log"; }
+
+  // The folder of etcd's sockets, which only this user can enter. It is etcd's working directory.
+  int sockets_fd() const { return sockets_fd_; }
+
+  // etcd takes a socket's name for a host and a port, so each name has a colon.
+  static std::string client_socket() { return "client:0"; }
+  static std::string member_socket(int member) { return "member" + std::to_string(member) + ":0"; }
+
+  // A path to one of those sockets that fits a socket address, however long the folder's own path is.
+  std::string socket_path(const std::string& name) const;
+
+ private:
+  std::filesystem::path path_;
+  int sockets_fd_ = -1;
+};
+
+}  // namespace ringcheck::coordinator

@@ -1,0 +1,89 @@
+// The start gate's protocol, free of sockets, disks and clocks.
+//
+// Raft trusts a member's disk. One that comes back with an older disk can join a member that missed a job,
+// outvote the only other copy, and erase it. A member cannot tell that its own disk went back in time, so no
+// member starts etcd by itself. Coordinator 0 runs rounds, each of which needs all three machines:
+//
+//   warm   Two members run. With the third held down they change leader and commit a write, which only both
+//          together can do. Both then hold every entry, so no vote of the third can lose one. It starts.
+//   cold   Fewer than two run. All are stopped and their logs compared. The best log holds every entry that is
+//          left anywhere, and its member votes for no shorter one. The best two start.
+//   first  As cold, but all three disks are empty. All start, as a new cluster.
+//
+// A member draws a new ticket whenever its process starts, its etcd starts or ends, or it is told to stop. It
+// obeys only an order that names its present ticket. So what a round has learnt of a stopped member is still
+// true when that member obeys, and a late order does nothing. A round stores nothing, and any failure ends it.
+#pragma once
+
+#include <array>
+#include <compare>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "base/cluster_file.h"
+
+namespace ringcheck::coordinator {
+
+// What a member's disk holds.
+struct DiskReport {
+  uint64_t cluster = 0;  // etcd's cluster id, or 0 if it is not known.
+  uint64_t term = 0;     // Of the last entry.
+  uint64_t index = 0;
+  bool damaged = false;  // The log cannot be read, or etcd keeps failing on it.
+
+  bool empty() const { return index == 0 && !damaged; }
+  auto operator<=>(const DiskReport&) const = default;
+};
+
+struct GateOrder {
+  enum class Kind : uint8_t { kSurvey, kStop, kBarrier, kStartFirst, kStartCold, kStartWarm };
+  Kind kind = Kind::kSurvey;
+  int member = 0;
+  uint64_t ticket = 0;
+  int partner = 0;    // For kBarrier: the other running member.
+  uint64_t seed = 0;  // For kStartFirst: makes the new cluster's id.
+
+  bool applies_to(uint64_t present_ticket) const { return kind == Kind::kSurvey || ticket == present_ticket; }
+  auto operator<=>(const GateOrder&) const = default;
+};
+
+// A member, after it has obeyed an order.
+struct GateReport {
+  uint64_t ticket = 0;
+  bool running = false;
+  bool leader = false;
+  DiskReport disk;  // Whole after kStop. Otherwise only `cluster` is filled in.
+
+  auto operator<=>(const GateReport&) const = default;
+};
+
+// Why a round that reached everyone still started nobody.
+enum class GateObstacle : uint8_t { kNone, kNoLeaderYet, kMixedClusters, kDamagedDisks };
+
+// One round. Send order() to its member and pass the answer to advance(), until there is no order. If an order
+// fails or its answer is late, drop the round.
+class GateRound {
+ public:
+  GateRound();
+
+  std::optional<GateOrder> order() const;
+  void advance(const GateReport& report);
+  GateObstacle obstacle() const { return obstacle_; }
+
+  auto operator<=>(const GateRound&) const = default;
+
+ private:
+  enum class Phase : uint8_t { kSurvey, kCompare, kLast };
+
+  void plan_after_survey();
+  void plan_cold_start();
+  bool clusters_are_mixed() const;
+
+  Phase phase_ = Phase::kSurvey;
+  GateObstacle obstacle_ = GateObstacle::kNone;
+  std::vector<GateOrder> plan_;
+  std::array<GateReport, kCoordinatorCount> members_{};
+};
+
+}  // namespace ringcheck::coordinator
