@@ -88,6 +88,7 @@ void EtcdProcess::start(std::optional<uint64_t> seed) {
   stop();
   const fs::path socket = folder_.socket_path(Folder::member_socket(member_));
   fs::remove(socket);
+  fs::remove(folder_.socket_path(Folder::client_socket()));
   {
     const std::lock_guard lock(mutex_);
     stopping_ = false;

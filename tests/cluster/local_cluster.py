@@ -1,0 +1,146 @@
+"""A cluster that `ringcheck up` starts, with the means to call it and to harm it."""
+import http.client
+import json
+import os
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[2]
+RINGCHECK = str(Path(os.environ.get("RINGCHECK", ROOT / "build" / "ringcheck")).resolve())
+COORDINATORS = (0, 1, 2)
+
+
+def eventually(condition, timeout_s=60):
+    """The first true value of condition()."""
+    deadline = time.monotonic() + timeout_s
+    while not (value := condition()):
+        assert time.monotonic() < deadline, "the condition never held"
+        time.sleep(0.02)
+    return value
+
+
+def is_alive(pid):
+    """False once every thread of the process has ended."""
+    try:
+        tasks = os.listdir(f"/proc/{pid}/task")
+        return len(tasks) > 1 or ") Z " not in Path(f"/proc/{pid}/stat").read_text()
+    except OSError:
+        return False
+
+
+def litmus_job(name="lost-acknowledgement-retried-adds-twice", note="", **options):
+    """One job of a submission. `note` goes into a comment, to make the text differ."""
+    text = (ROOT / "tests" / "litmus" / f"{name}.ring").read_text() + f"// {note}\n"
+    return {"variant": {"files": [{"name": f"{name}.ring", "text": text}], "defines": {}}, **options}
+
+
+class LocalCluster:
+    def __init__(self, folder, port):
+        self.dir = Path(folder)
+        self.port = port
+        self.file = self.dir / "cluster.json"
+        self.children = []
+
+    def run(self, *arguments, token=None, timeout_s=300):
+        """Runs ringcheck as a client of this cluster."""
+        environment = {**os.environ, "RINGCHECK_CLUSTER": str(self.file), "RINGCHECK_TOKEN": token or ""}
+        return subprocess.run([RINGCHECK, *map(str, arguments)], env=environment, text=True,
+                              capture_output=True, timeout=timeout_s)
+
+    def jobs(self, *arguments, **options):
+        """The objects that a command prints with --json."""
+        done = self.run(*arguments, "--json", **options)
+        assert done.returncode in (0, 1, 3), done.stderr
+        return [json.loads(line) for line in done.stdout.splitlines()]
+
+    def up(self, *arguments):
+        done = self.run("up", "--dir", self.dir, "--port", self.port, *arguments)
+        assert done.returncode == 0, done.stderr
+        return done
+
+    def down(self):
+        if self.file.exists():
+            done = self.run("down", "--dir", self.dir)
+            assert done.returncode == 0, done.stderr
+        for child in self.children:
+            child.kill()
+            child.wait()
+
+    def nodes(self):
+        return {node["name"]: node for node in json.loads(self.file.read_text())["nodes"]}
+
+    def signal(self, name, number):
+        os.kill(self.nodes()[name]["pid"], number)
+
+    def etcd_pids(self, index):
+        tasks = Path(f"/proc/{self.nodes()[f'coordinator-{index}']['pid']}/task")
+        return [int(pid) for children in tasks.glob("*/children") for pid in children.read_text().split()]
+
+    def kill(self, *names):
+        """Kills nodes, by name or by a coordinator's index, and waits until they and their etcds are gone."""
+        pids = [pid for name in names if name in COORDINATORS for pid in self.etcd_pids(name)]
+        for name in names:
+            pids.append(self.nodes()[f"coordinator-{name}" if name in COORDINATORS else name]["pid"])
+            os.kill(pids[-1], signal.SIGKILL)
+        eventually(lambda: not any(map(is_alive, pids)))
+
+    def start_coordinator(self, index, *arguments):
+        """Starts one coordinator, as `up` would, and returns once it listens."""
+        listing = json.loads(self.file.read_text())
+        node = listing["nodes"][index]
+        with open(self.dir / "logs" / f"{node['name']}.log", "a") as log:
+            command = [RINGCHECK, "coordinator", "--cluster", self.file, "--dir", node["dir"], "--index", index]
+            self.children.append(subprocess.Popen([*map(str, command), *arguments], stdout=log, stderr=log))
+        node["pid"] = self.children[-1].pid
+        self.write_listing(listing)
+        eventually(lambda: self.api(index, "/api/v1/cluster")[0] == 200)
+
+    def write_listing(self, listing):
+        self.file.with_suffix(".draft").write_text(json.dumps(listing))
+        self.file.with_suffix(".draft").replace(self.file)
+
+    def address(self, index):
+        return json.loads(self.file.read_text())["coordinators"][index]
+
+    def admin_token(self):
+        return (self.dir / "credentials" / "token").read_text().strip()
+
+    def exchange(self, index, path, body=None, token=None):
+        """The response of one coordinator, and its bytes. A body makes it a POST; token="" sends none."""
+        token = self.admin_token() if token is None else token
+        connection = http.client.HTTPConnection("127.0.0.1", self.address(index)["api_port"], timeout=90)
+        try:
+            data = body if body is None or isinstance(body, bytes) else json.dumps(body).encode()
+            connection.request("GET" if data is None else "POST", path, data,
+                               {"Authorization": f"Bearer {token}"} if token else {})
+            response = connection.getresponse()
+            return response, response.read()
+        finally:
+            connection.close()
+
+    def api(self, index, path, body=None, token=None):
+        """The status and the JSON of an answer, or (0, None) without one."""
+        try:
+            response, data = self.exchange(index, path, body, token)
+        except (OSError, http.client.HTTPException):
+            return 0, None
+        return response.status, json.loads(data)
+
+    def call(self, index, route, body=None, token=None):
+        """The JSON of an answer under /api/v1 that must succeed."""
+        status, answer = self.api(index, "/api/v1" + route, body, token)
+        assert status == 200, answer
+        return answer
+
+    def submit(self, index, *jobs, token=None, **request):
+        return self.call(index, "/jobs", {"jobs": jobs, **request}, token)["jobs"]
+
+    def await_ready(self, *indices):
+        """Waits until these coordinators can save jobs, and agree that one of them schedules. Gives that one."""
+        def leaders():
+            views = [self.call(index, "/cluster") for index in indices or COORDINATORS]
+            seen = {view["leader"] if view["ready"] else None for view in views}
+            return list(seen) if len(seen) == 1 and seen <= set(indices or COORDINATORS) else None
+        return eventually(leaders)[0]

@@ -1,0 +1,206 @@
+"""No acknowledged job is lost when a coordinator comes back with an old, empty or damaged disk."""
+import itertools
+import json
+import os
+import shutil
+import signal
+import struct
+import time
+
+import pytest
+from local_cluster import COORDINATORS, eventually, is_alive, litmus_job
+
+PORT = 26100
+
+
+@pytest.fixture(scope="module")
+def shared(start_shared_cluster):
+    return start_shared_cluster(0)
+
+
+@pytest.fixture
+def cluster(shared):
+    shared.up()
+    return shared
+
+
+def data(cluster, index):
+    return cluster.dir / f"coordinator-{index}" / "etcd"
+
+
+def copy_while_running(cluster, index, target):
+    (etcd,) = cluster.etcd_pids(index)
+    os.kill(etcd, signal.SIGSTOP)
+    shutil.copytree(data(cluster, index), target, ignore=shutil.ignore_patterns("*.tmp"))
+    os.kill(etcd, signal.SIGCONT)
+
+
+def save_job(cluster, *indices):
+    cluster.await_ready(*indices)
+    return cluster.submit(indices[0], litmus_job())[0]
+
+
+def assert_everyone_has(cluster, job):
+    cluster.await_ready()
+    for index in COORDINATORS:
+        assert cluster.call(index, f"/jobs/{job['job']}")["key"] == job["key"]
+
+
+@pytest.mark.parametrize("disk", ["old", "empty"])
+@pytest.mark.parametrize("turn,roles", list(enumerate(itertools.permutations(COORDINATORS))))
+def test_a_job_survives_on_one_disk(cluster, tmp_path, turn, roles, disk):
+    """A and B save a job that C misses. B forgets it. Plain Raft now lets B and C outvote A."""
+    a, b, c = roles
+    if disk == "old":
+        copy_while_running(cluster, b, tmp_path / "old")
+    cluster.kill(c)
+    job = save_job(cluster, a, b)
+    cluster.kill(a, b)
+    shutil.rmtree(data(cluster, b))
+    if disk == "old":
+        shutil.move(tmp_path / "old", data(cluster, b))
+
+    cluster.start_coordinator(b)
+    cluster.start_coordinator(c)
+    for index, body in ((b, {"jobs": [litmus_job()]}), (c, None)):
+        status, answer = cluster.api(index, "/api/v1/jobs", body)
+        assert status == 503
+        assert f"coordinator {a} (127.0.0.1:{PORT + 3 * a}) is unreachable" in answer["error"]["message"]
+        assert cluster.etcd_pids(index) == []
+
+    cluster.start_coordinator(a)
+    if turn > 0:  # The coordinator that runs the gate crashes somewhere in the middle.
+        time.sleep(0.03 * turn * turn)
+        cluster.kill(0)
+        cluster.start_coordinator(0)
+    assert_everyone_has(cluster, job)
+
+
+@pytest.mark.parametrize("index", COORDINATORS)
+def test_an_old_disk_rejoins_a_running_pair(cluster, tmp_path, index):
+    """The leader remembers a longer log of this member's, which makes a plain etcd panic."""
+    others = [other for other in COORDINATORS if other != index]
+    etcds = [cluster.etcd_pids(other) for other in others]
+    copy_while_running(cluster, index, tmp_path / "old")
+    job = save_job(cluster, index, *others)
+    cluster.kill(index)
+    cluster.await_ready(*others)
+    shutil.rmtree(data(cluster, index))
+    shutil.move(tmp_path / "old", data(cluster, index))
+    cluster.start_coordinator(index)
+    status, answer = cluster.api(index, f"/api/v1/jobs/{job['job']}")
+    assert status == 503 or answer["key"] == job["key"]
+    assert_everyone_has(cluster, job)
+    assert [cluster.etcd_pids(other) for other in others] == etcds
+    assert not (data(cluster, index).parent / "etcd.damaged").exists()
+
+
+def log_frames(path):
+    """The offset and size of each record of an etcd log file."""
+    content, frames, offset = path.read_bytes(), [], 0
+    while header := struct.unpack_from("<Q", content, offset)[0]:
+        size = (header & (1 << 56) - 1) + (header >> 56 & 7)
+        frames.append((offset + 8, size))
+        offset += 8 + size
+    return frames
+
+
+def overwrite(path, offset, content):
+    with open(path, "r+b") as file:
+        file.seek(offset)
+        file.write(content)
+
+
+def tear_the_log(folder):
+    path = max(folder.glob("member/wal/*.wal"))
+    offset, size = log_frames(path)[-1]
+    overwrite(path, offset + size, struct.pack("<Q", 4096) + b"\x08\x02\x10\x01\x1a\xf0\x1fthe rest never landed")
+
+
+def flip_a_bit_in_the_log(folder):
+    path = max(folder.glob("member/wal/*.wal"))
+    offset, size = max(log_frames(path), key=lambda frame: frame[1])
+    overwrite(path, offset + size // 2, bytes([path.read_bytes()[offset + size // 2] ^ 1]))
+
+
+def wreck_the_database(folder):
+    overwrite(folder / "member" / "snap" / "db", 0, b"\xff" * 16384)
+
+
+@pytest.mark.parametrize("harm,set_aside",
+                         [(tear_the_log, False), (flip_a_bit_in_the_log, True), (wreck_the_database, True)])
+def test_a_damaged_disk_in_a_full_restart(cluster, harm, set_aside):
+    aside = data(cluster, 0).parent / "etcd.damaged"
+    cluster.kill(2)
+    job = save_job(cluster, 0, 1)
+    cluster.kill(1)
+    time.sleep(0.6)  # If it leads, 0 now gets the longest log, so the gate wants it.
+    cluster.kill(0)
+    harm(data(cluster, 0))
+    cluster.up()
+    assert_everyone_has(cluster, job)
+    assert aside.exists() == set_aside
+    shutil.rmtree(aside, ignore_errors=True)
+
+
+def test_the_gate_stays_shut_if_the_only_copy_may_be_damaged(cluster, tmp_path):
+    cluster.kill(2)
+    job = save_job(cluster, 0, 1)
+    cluster.kill(0, 1)
+    shutil.move(data(cluster, 1), tmp_path / "whole")
+    shutil.move(data(cluster, 0), data(cluster, 0).with_name("gone"))
+    shutil.copytree(tmp_path / "whole", data(cluster, 1))
+    flip_a_bit_in_the_log(data(cluster, 1))
+    for index in COORDINATORS:
+        cluster.start_coordinator(index)
+    eventually(lambda: "damaged" in cluster.call(2, "/cluster")["problem"])
+    assert [cluster.etcd_pids(index) for index in COORDINATORS] == [[], [], []]
+
+    cluster.kill(1)
+    shutil.rmtree(data(cluster, 1))
+    shutil.rmtree(data(cluster, 0).with_name("gone"))
+    shutil.move(tmp_path / "whole", data(cluster, 1))
+    cluster.start_coordinator(1)
+    assert_everyone_has(cluster, job)
+
+
+def test_etcd_is_started_again_through_the_gate(cluster):
+    job = save_job(cluster, *COORDINATORS)
+    (etcd,) = cluster.etcd_pids(1)
+    os.kill(etcd, signal.SIGKILL)
+    eventually(lambda: not is_alive(etcd) and cluster.etcd_pids(1) not in ([], [etcd]))
+    eventually(lambda: cluster.api(1, "/api/v1/summary")[0] == 200)
+    assert_everyone_has(cluster, job)
+
+
+def test_an_empty_replacement_at_a_new_address_ends_the_wait(start_cluster):
+    cluster = start_cluster(0, port_offset=20)
+    job = save_job(cluster, *COORDINATORS)
+    cluster.kill(0, 1)
+    shutil.rmtree(cluster.dir / "coordinator-0")
+    cluster.start_coordinator(1)
+    assert "coordinator 0" in cluster.call(1, "/cluster")["problem"]
+
+    nodes = json.loads(cluster.file.read_text())["nodes"]
+    addresses = f"localhost:{PORT + 40},127.0.0.1:{PORT + 23},127.0.0.1:{PORT + 26}"
+    copy = cluster.dir / "copy"
+    shutil.copytree(cluster.dir / "credentials", copy / "credentials")
+    assert cluster.run("credentials", "--dir", copy, "--coordinators", addresses).returncode == 0
+    assert (copy / "credentials" / "token").read_text().strip() == cluster.admin_token()
+    cluster.write_listing({**json.loads((copy / "cluster.json").read_text()), "nodes": nodes})
+    cluster.start_coordinator(0)
+    assert_everyone_has(cluster, job)
+
+
+def test_a_folder_of_another_cluster_or_coordinator_is_refused(cluster, start_cluster):
+    other = start_cluster(0, port_offset=20)
+    other.kill(1, 2)
+    done = other.run("coordinator", "--index", 1, "--dir", other.dir / "coordinator-2")
+    assert done.returncode == 2 and "is the folder of coordinator 2" in done.stderr
+
+    shutil.rmtree(data(other, 2))
+    copy_while_running(cluster, 2, data(other, 2))
+    other.start_coordinator(1)
+    other.start_coordinator(2)
+    eventually(lambda: "different clusters" in (other.call(1, "/cluster")["problem"] or ""))
+    assert other.etcd_pids(2) == []
