@@ -8,7 +8,8 @@ namespace {
 
 Action define_coordinator(CLI::App& app) {
   auto options = std::make_shared<coordinator::CoordinatorOptions>();
-  app.add_option("--cluster", options->cluster_file, "The cluster.json that holds its ports and its peers' addresses")
+  app.add_option("--cluster", options->cluster_file,
+                 "The cluster.json that holds its ports and its peers' addresses")
       ->type_name("PATH")
       ->envname("RINGCHECK_CLUSTER")
       ->required();
@@ -16,15 +17,19 @@ Action define_coordinator(CLI::App& app) {
       ->type_name("N")
       ->check(CLI::Range(0, kCoordinatorCount - 1).description(""))
       ->required();
-  app.add_option("--dir", options->dir, "The folder for its copy of the job store")->type_name("DIR")->required();
-  app.add_option("--listen", options->listen_host, "The address to listen on; 0.0.0.0 for all (default 127.0.0.1)")
+  app.add_option("--dir", options->dir, "The folder for its copy of the job store")
+      ->type_name("DIR")
+      ->required();
+  app.add_option("--listen", options->listen_host,
+                 "The address to listen on; 0.0.0.0 for all (default 127.0.0.1)")
       ->type_name("HOST");
   app.add_option("--etcd", options->etcd, "The etcd program (default: etcd on PATH)")->type_name("PATH");
   app.add_option("--store-quota", options->store_quota_bytes, "The job store's size limit (default 8G)")
       ->transform(CLI::AsSizeValue(false).description(""))
       ->check(CLI::Range(uint64_t{1} << 20, uint64_t{1} << 40).description(""))
       ->type_name("SIZE");
-  app.add_option("--worker-timeout", options->worker_silence_s, "A worker silent for this long is lost (default 8)")
+  app.add_option("--worker-timeout", options->worker_silence_s,
+                 "A worker silent for this long is lost (default 8)")
       ->type_name("SECONDS")
       ->check(CLI::Range(1.0, 3600.0).description(""));
   return [options]() -> ExitStatus { coordinator::run_coordinator(*options); };

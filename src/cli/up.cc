@@ -65,11 +65,14 @@ void plan_nodes(LocalCluster& cluster, const UpOptions& options) {
   }
 
   const int ports = kFirstWorkerPort + static_cast<int>(count) - kCoordinatorCount;
-  const int port = options.port != 0 ? options.port : (cluster.port != 0 ? cluster.port : first_free_ports(ports));
+  const int port =
+      options.port != 0 ? options.port : (cluster.port != 0 ? cluster.port : first_free_ports(ports));
   if (port != cluster.port && std::ranges::any_of(cluster.nodes, &LocalNode::running)) {
-    throw InputError(fmt::format("This cluster runs on ports from {}; stop it before moving it.", cluster.port));
+    throw InputError(
+        fmt::format("This cluster runs on ports from {}; stop it before moving it.", cluster.port));
   }
-  if (port + ports > 65536) throw InputError(fmt::format("This needs {} ports, so --port is too high.", ports));
+  if (port + ports > 65536)
+    throw InputError(fmt::format("This needs {} ports, so --port is too high.", ports));
   cluster.port = port;
   if (!options.worker_memory.empty()) cluster.worker_memory = options.worker_memory;
 }
@@ -112,7 +115,8 @@ std::string lacking(const LocalCluster& cluster, const ClusterFile& file, const 
     const std::string& state = states[node.name];
     if (node.role != "worker") continue;
     if (state == "other build") {
-      throw InputError(fmt::format("{} runs another build than the scheduler; run `ringcheck down` first.", node.name));
+      throw InputError(
+          fmt::format("{} runs another build than the scheduler; run `ringcheck down` first.", node.name));
     }
     if (state.empty() || state == "away" || state == "suspect") return node.name + " has not registered";
   }
@@ -141,8 +145,8 @@ void start_and_await(LocalCluster& cluster, const UpOptions& options, std::set<s
     const std::string lack = lacking(cluster, file, token.substr(0, token.find('\n')));
     if (lack.empty()) return;
     if (watch.seconds() > kUpTimeoutS) {
-      throw std::runtime_error(fmt::format("The cluster is not ready after {} s: {}. The logs are in {}.", kUpTimeoutS,
-                                           lack, (cluster.dir / "logs").string()));
+      throw std::runtime_error(fmt::format("The cluster is not ready after {} s: {}. The logs are in {}.",
+                                           kUpTimeoutS, lack, (cluster.dir / "logs").string()));
     }
   }
 }
@@ -163,12 +167,12 @@ ExitStatus run_up(const UpOptions& options) {
     if (was_down) stop_nodes(cluster.nodes);
     throw;
   }
-  print_output(fmt::format(
-      "{} coordinators and {} workers are ready ({} started now).\n"
-      "Clients:   export RINGCHECK_CLUSTER={}\n"
-      "Dashboard: http://127.0.0.1:{}/ with the token in {}\n",
-      kCoordinatorCount, cluster.nodes.size() - kCoordinatorCount, started.size(), cluster.file().string(),
-      cluster.port, (cluster.dir / "credentials" / "token").string()));
+  print_output(
+      fmt::format("{} coordinators and {} workers are ready ({} started now).\n"
+                  "Clients:   export RINGCHECK_CLUSTER={}\n"
+                  "Dashboard: http://127.0.0.1:{}/ with the token in {}\n",
+                  kCoordinatorCount, cluster.nodes.size() - kCoordinatorCount, started.size(),
+                  cluster.file().string(), cluster.port, (cluster.dir / "credentials" / "token").string()));
   return ExitStatus::kOk;
 }
 
@@ -178,15 +182,18 @@ Action define_up(CLI::App& app) {
       ->type_name("N")
       ->check(CLI::Range(0, 4096).description(""));
   app.add_option("--dir", options->dir, "The folder for the cluster's files")->type_name("DIR")->required();
-  app.add_option("--port", options->port, "The first of 9 + N ports; the default is the first free ones from 7400")
+  app.add_option("--port", options->port,
+                 "The first of 9 + N ports; the default is the first free ones from 7400")
       ->type_name("P")
       ->check(CLI::Range(1, 65535).description(""));
-  app.add_option("--worker-memory", options->worker_memory, "Each worker's memory, as 512M or 4G")->type_name("SIZE");
+  app.add_option("--worker-memory", options->worker_memory, "Each worker's memory, as 512M or 4G")
+      ->type_name("SIZE");
   app.add_option("--etcd", options->etcd, "The etcd program")->type_name("PATH");
   return [options] { return run_up(*options); };
 }
 
-const Command kUp("up", Section::kOperate, "Start a cluster on this machine, or restart its missing nodes", define_up);
+const Command kUp("up", Section::kOperate, "Start a cluster on this machine, or restart its missing nodes",
+                  define_up);
 
 }  // namespace
 }  // namespace ringcheck::cli

@@ -1,5 +1,5 @@
-// Credentials and users' tokens. A token names its user and is signed with coordinator.key, so making one needs
-// no running cluster, and checking one needs no table. Thread-safe.
+// Credentials and users' tokens. A token names its user and is signed with coordinator.key, so making one
+// needs no running cluster, and checking one needs no table. Thread-safe.
 #pragma once
 
 #include <cstdint>

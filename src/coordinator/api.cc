@@ -23,7 +23,9 @@ constexpr std::chrono::microseconds kRequestCost{500};
 constexpr Duration kRequestBurst = 2s;
 constexpr size_t kMaxWorkersInRequest = 4096;
 
-bool needs_token(const Request& request) { return request.path.starts_with("/api/") || request.path == "/metrics"; }
+bool needs_token(const Request& request) {
+  return request.path.starts_with("/api/") || request.path == "/metrics";
+}
 
 Refusal no_such_route(const Request& request) {
   return {kNotFound, printable(fmt::format("there is no route {} {:.200}", request.method, request.path))};
@@ -39,7 +41,8 @@ Response dashboard_file(const Request& request) {
   const auto type = kTypes.find(std::filesystem::path(name).extension());
   const std::string_view bytes = web_file(name);
   if (request.method != "GET" || type == kTypes.end() || bytes.empty()) throw no_such_route(request);
-  return {.content_type = type->second, .body = std::string(bytes), .sandboxed = name.ends_with(".frame.html")};
+  return {
+      .content_type = type->second, .body = std::string(bytes), .sandboxed = name.ends_with(".frame.html")};
 }
 
 void require_admin(const Caller& caller) {
@@ -72,7 +75,8 @@ void Api::admit(Request& request, std::string_view authorization) {
 }
 
 void Api::check_not_revoked(const Caller& caller) const {
-  if (caller.issued_ms < log_.read([&](const JobIndex& index) { return index.revoked_before_ms(caller.user); })) {
+  if (caller.issued_ms <
+      log_.read([&](const JobIndex& index) { return index.revoked_before_ms(caller.user); })) {
     throw Refusal(kUnauthorized, "this token was revoked");
   }
 }
@@ -131,7 +135,8 @@ Response Api::drain(const Request& request) {
   const json names = fields.texts("workers", kMaxWorkersInRequest);
   const bool draining = fields.flag("draining").value_or(true);
   const json unknown = ask_scheduler({{"ask", "drain"}, {"workers", names}, {"draining", draining}});
-  if (!unknown.empty()) throw Refusal(kNotFound, fmt::format("there is no worker {:.200}", unknown[0].dump()));
+  if (!unknown.empty())
+    throw Refusal(kNotFound, fmt::format("there is no worker {:.200}", unknown[0].dump()));
   return json_response({{"workers", names}, {"draining", draining}});
 }
 
@@ -177,7 +182,8 @@ Response Api::metrics(const Request&) {
     summary = log_.read([&](const JobIndex& index) { return JobQuery().summary(index, running); });
   }
   const json fleet = leadership_.ask({{"ask", "workers"}}).value_or(json());
-  return {.content_type = "text/plain; version=0.0.4", .body = metrics_text(cluster_object(), summary, fleet)};
+  return {.content_type = "text/plain; version=0.0.4",
+          .body = metrics_text(cluster_object(), summary, fleet)};
 }
 
 }  // namespace ringcheck::coordinator

@@ -47,9 +47,10 @@ Response Api::submit(const Request& request) {
     return json_response({{"jobs", views_.objects(views_.known(ids), views_.last_live())}});
   } catch (const Refusal& refusal) {
     if (!saved && refusal.kind != kFateUnknown) throw;
-    Refusal unknown(kFateUnknown,
-                    fmt::format("fate unknown: the submission may yet be saved, so retry with the same key{} ({})",
-                                keys.size() == 1 ? ", " + json(keys[0]).dump() : "s", refusal.what()));
+    Refusal unknown(
+        kFateUnknown,
+        fmt::format("fate unknown: the submission may yet be saved, so retry with the same key{} ({})",
+                    keys.size() == 1 ? ", " + json(keys[0]).dump() : "s", refusal.what()));
     unknown.keys = std::move(keys);
     return refusal_response(unknown);
   }
@@ -80,7 +81,8 @@ Response Api::summary(const Request& request) {
   return json_response(log_.read([&](const JobIndex& index) { return query.summary(index, running); }));
 }
 
-Response Api::once_finished(const std::vector<JobId>& jobs, size_t how_many, Duration hold, bool finished_only) {
+Response Api::once_finished(const std::vector<JobId>& jobs, size_t how_many, Duration hold,
+                            bool finished_only) {
   const auto later = [=, this] {
     const LiveJobs live = finished_only ? views_.last_live() : views_.live();
     std::vector<Job> records = views_.fresh(jobs);
@@ -93,7 +95,8 @@ Response Api::once_finished(const std::vector<JobId>& jobs, size_t how_many, Dur
     const uint64_t length = log_.length();
     if (std::exchange(seen, length) == length) return false;
     return log_.read([&](const JobIndex& index) {
-      const auto finished = std::ranges::count_if(jobs, [&](JobId id) { return !index.unfinished().contains(id); });
+      const auto finished =
+          std::ranges::count_if(jobs, [&](JobId id) { return !index.unfinished().contains(id); });
       return static_cast<size_t>(finished) >= how_many;
     });
   };
@@ -104,7 +107,8 @@ Response Api::wait(const Request& request) {
   const json body = parse_body(request.body);
   const Fields fields(body, {"jobs", "timeout_s", "finished_only"});
   const std::vector<JobId> jobs = fields.job_ids("jobs");
-  const Duration hold(std::llround(std::min(fields.seconds("timeout_s").value_or(0), kMaxHoldSeconds) * 1000));
+  const Duration hold(
+      std::llround(std::min(fields.seconds("timeout_s").value_or(0), kMaxHoldSeconds) * 1000));
   if (hold > 0ms) views_.fresh(jobs);  // An unknown job is refused before the wait.
   return once_finished(jobs, 1, hold, fields.flag("finished_only").value_or(false));
 }
@@ -133,8 +137,9 @@ Response Api::about_job(const std::string& rest_of_path) {
     throw Refusal(kNotFound, fmt::format("a job has no {}", printable(part.substr(0, 64))));
   }
   if (!job.ending || job.ending->trace.empty()) {
-    throw Refusal(kNotFound, fmt::format("job {} has no trace: {}", id,
-                                         job.ending ? "its verdict is " + job.ending->verdict : "it has not finished"));
+    throw Refusal(kNotFound,
+                  fmt::format("job {} has no trace: {}", id,
+                              job.ending ? "its verdict is " + job.ending->verdict : "it has not finished"));
   }
   std::string trace = store_.blobs().load_one(job.ending->trace);
   if (part == "/trace") return {.content_type = "application/json", .body = std::move(trace)};

@@ -25,7 +25,8 @@ void Blobs::save(const BlobBatch& batch) const {
   Transaction transaction;
   size_t bytes = 0;
   const auto flush = [&] {
-    if (!transaction.puts.empty()) log_.persist([&](Duration timeout) { etcd_.commit(transaction, timeout); });
+    if (!transaction.puts.empty())
+      log_.persist([&](Duration timeout) { etcd_.commit(transaction, timeout); });
     transaction.puts.clear();
     bytes = 0;
   };
@@ -33,9 +34,11 @@ void Blobs::save(const BlobBatch& batch) const {
     if (log_.read([&name = name](const JobIndex& index) { return index.has_blob(name); })) continue;
     for (size_t offset = 0; offset < frame.size(); offset += kChunkBytes) {
       std::string chunk = frame.substr(offset, kChunkBytes);
-      if (bytes + chunk.size() > kMaxTransactionBytes || transaction.puts.size() == kMaxTransactionKeys) flush();
+      if (bytes + chunk.size() > kMaxTransactionBytes || transaction.puts.size() == kMaxTransactionKeys)
+        flush();
       bytes += chunk.size();
-      transaction.puts.push_back({fmt::format("{}{:04}", chunks_of(name).first, offset / kChunkBytes), std::move(chunk)});
+      transaction.puts.push_back(
+          {fmt::format("{}{:04}", chunks_of(name).first, offset / kChunkBytes), std::move(chunk)});
     }
   }
   flush();
@@ -55,7 +58,8 @@ std::vector<std::string> Blobs::load(const std::vector<std::string>& names) cons
         std::string& frame = frames.emplace_back();
         for (const KeyValue& chunk : chunks) frame += chunk.value;
         // A member that was refilled under a running coordinator is behind the index for a while.
-        if (content_hash(frame) != names.at(first + frames.size() - 1)) throw EtcdError("a blob is not whole");
+        if (content_hash(frame) != names.at(first + frames.size() - 1))
+          throw EtcdError("a blob is not whole");
       }
       for (const std::string& frame : frames) blobs.push_back(expand(frame));
     });

@@ -55,8 +55,8 @@ void run_coordinator(const CoordinatorOptions& options) {
   Api api(cluster.coordinator_key(), options.index, log, store, peers, leadership);
   HttpServer server(options.listen_host, address.api_port, api);
 
-  spdlog::info("coordinator {} of build {} serves the API on {}:{}", options.index, build_id(), options.listen_host,
-               address.api_port);
+  spdlog::info("coordinator {} of build {} serves the API on {}:{}", options.index, build_id(),
+               options.listen_host, address.api_port);
   peers.start([&] {
     const bool running = process.running();
     return PeerStatus{true, running, running && log.ready(), leadership.token(), gate.obstacle()};

@@ -1,4 +1,5 @@
-// One coordinator: its etcd behind the start gate, the job log, the scheduler when it is elected, and the API.
+// One coordinator: its etcd behind the start gate, the job log, the scheduler when it is elected, and the
+// API.
 #pragma once
 
 #include <cstdint>
@@ -19,8 +20,8 @@ struct CoordinatorOptions {
   double worker_silence_s = 8;
 };
 
-// Serves until SIGTERM or SIGINT, and then ends the process. Nothing is left to flush, so stopping and crashing
-// are the same. Call it before any other thread exists. Throws InputError if it cannot start.
+// Serves until SIGTERM or SIGINT, and then ends the process. Nothing is left to flush, so stopping and
+// crashing are the same. Call it before any other thread exists. Throws InputError if it cannot start.
 [[noreturn]] void run_coordinator(const CoordinatorOptions& options);
 
 }  // namespace ringcheck::coordinator

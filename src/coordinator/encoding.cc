@@ -18,7 +18,9 @@ namespace {
 
 constexpr uint64_t kMaxExpandedBytes = uint64_t{1} << 30;
 
-const unsigned char* octets(std::string_view text) { return reinterpret_cast<const unsigned char*>(text.data()); }
+const unsigned char* octets(std::string_view text) {
+  return reinterpret_cast<const unsigned char*>(text.data());
+}
 unsigned char* writable_octets(std::string& text) { return reinterpret_cast<unsigned char*>(text.data()); }
 
 }  // namespace
@@ -68,7 +70,8 @@ std::string keyed_hash(std::string_view key, std::string_view message) {
 
 std::string random_bytes(size_t count) {
   std::string bytes(count, '\0');
-  ensure(RAND_bytes(writable_octets(bytes), static_cast<int>(count)) == 1, "the system gives no random bytes");
+  ensure(RAND_bytes(writable_octets(bytes), static_cast<int>(count)) == 1,
+         "the system gives no random bytes");
   return bytes;
 }
 

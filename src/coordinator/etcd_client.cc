@@ -46,10 +46,12 @@ std::vector<std::vector<KeyValue>> range_results(const json& answer) {
 json conditions_of(const Transaction& transaction) {
   json conditions = json::array();
   for (const std::string& key : transaction.if_absent) {
-    conditions.push_back({{"key", to_base64(key)}, {"target", "VERSION"}, {"result", "EQUAL"}, {"version", 0}});
+    conditions.push_back(
+        {{"key", to_base64(key)}, {"target", "VERSION"}, {"result", "EQUAL"}, {"version", 0}});
   }
   for (const std::string& key : transaction.if_present) {
-    conditions.push_back({{"key", to_base64(key)}, {"target", "VERSION"}, {"result", "GREATER"}, {"version", 0}});
+    conditions.push_back(
+        {{"key", to_base64(key)}, {"target", "VERSION"}, {"result", "GREATER"}, {"version", 0}});
   }
   for (const auto& [key, value] : transaction.if_equal) {
     conditions.push_back(
@@ -58,7 +60,9 @@ json conditions_of(const Transaction& transaction) {
   return conditions;
 }
 
-json delete_operation(const std::string& key) { return {{"request_delete_range", {{"key", to_base64(key)}}}}; }
+json delete_operation(const std::string& key) {
+  return {{"request_delete_range", {{"key", to_base64(key)}}}};
+}
 
 }  // namespace
 
@@ -87,9 +91,10 @@ TransactionResult EtcdClient::commit(const Transaction& transaction, Duration ti
   for (const std::string& key : transaction.deletes) success.push_back(delete_operation(key));
   const json reads = range_operations(transaction.reads);
   success.insert(success.end(), reads.begin(), reads.end());
-  const json answer = post(
-      "/v3/kv/txn", {{"compare", conditions_of(transaction)}, {"success", std::move(success)}, {"failure", reads}},
-      timeout);
+  const json answer =
+      post("/v3/kv/txn",
+           {{"compare", conditions_of(transaction)}, {"success", std::move(success)}, {"failure", reads}},
+           timeout);
   return {answer.value("succeeded", false), range_results(answer)};
 }
 
@@ -105,7 +110,7 @@ EtcdStatus EtcdClient::status(Duration timeout) const {
           .leader = gateway_number(header, "member_id") == gateway_number(answer, "leader"),
           .term = gateway_number(answer, "raftTerm"),
           .used_bytes = gateway_number(answer, "dbSizeInUse"),
- .alarmed = answer.contains("errors")};
+          .alarmed = answer.contains("errors")};
 }
 
 void EtcdClient::hand_leadership_to(int member, Duration timeout) const {

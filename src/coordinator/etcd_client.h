@@ -58,8 +58,8 @@ class EtcdClient {
  public:
   explicit EtcdClient(std::string socket_path) : socket_path_(std::move(socket_path)) {}
 
-  // Always goes through the Raft log, even with nothing to write. So it succeeds only with a majority, and its
-  // reads are never stale, which etcd 3.4.23 does not ensure for a plain read.
+  // Always goes through the Raft log, even with nothing to write. So it succeeds only with a majority, and
+  // its reads are never stale, which etcd 3.4.23 does not ensure for a plain read.
   TransactionResult commit(const Transaction& transaction, Duration timeout) const;
 
   // What this member has applied so far: only committed data, but perhaps not the latest.

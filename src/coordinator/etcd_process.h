@@ -1,6 +1,6 @@
 // The etcd that a coordinator owns. It listens only on sockets in the coordinator's folder, and the kernel
-// kills it when the coordinator dies. running() and failures() are thread-safe; the rest needs one caller at a
-// time.
+// kills it when the coordinator dies. running() and failures() are thread-safe; the rest needs one caller at
+// a time.
 #pragma once
 
 #include <atomic>

@@ -29,7 +29,8 @@ JobId parse_job_id(const std::string& text) {
 }
 
 Fields::Fields(const json& object, std::initializer_list<std::string_view> known) : object_(object) {
-  if (!object.is_object()) throw Refusal(kBadRequest, fmt::format("expected an object with {}", fmt::join(known, ", ")));
+  if (!object.is_object())
+    throw Refusal(kBadRequest, fmt::format("expected an object with {}", fmt::join(known, ", ")));
   for (const auto& field : object.items()) {
     if (std::ranges::find(known, field.key()) != known.end()) continue;
     throw Refusal(kBadRequest, fmt::format("unknown field `{}`; the fields here are {}",
@@ -77,7 +78,8 @@ std::optional<bool> Fields::flag(const char* name) const {
 
 const json& Fields::list(const char* name, size_t max_size) const {
   const json* value = find(name);
-  if (value == nullptr || !value->is_array() || value->empty()) refuse_field(name, "a list that is not empty");
+  if (value == nullptr || !value->is_array() || value->empty())
+    refuse_field(name, "a list that is not empty");
   if (value->size() > max_size) {
     throw Refusal(kTooLarge, fmt::format("`{}` may list {} at most", name, max_size));
   }

@@ -25,7 +25,8 @@ Folder::Folder(const fs::path& path, int index) : path_(fs::absolute(path)) {
   // The etcd of a coordinator that was just killed takes a moment to die.
   const auto deadline = Clock::now() + 3s;
   while (flock(sockets_fd_, LOCK_EX | LOCK_NB) != 0) {
-    if (Clock::now() > deadline) throw InputError(fmt::format("another coordinator is using {}", path_.string()));
+    if (Clock::now() > deadline)
+      throw InputError(fmt::format("another coordinator is using {}", path_.string()));
     std::this_thread::sleep_for(10ms);
   }
 
@@ -34,8 +35,9 @@ Folder::Folder(const fs::path& path, int index) : path_(fs::absolute(path)) {
   if (!(std::ifstream(path_ / "index") >> owner)) {
     std::ofstream(path_ / "index") << index << '\n';
   } else if (owner != index) {
-    throw InputError(fmt::format("{} is the folder of coordinator {}; give coordinator {} its own, or an empty one",
-                                 path_.string(), owner, index));
+    throw InputError(
+        fmt::format("{} is the folder of coordinator {}; give coordinator {} its own, or an empty one",
+                    path_.string(), owner, index));
   }
 }
 

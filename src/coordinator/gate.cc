@@ -30,7 +30,8 @@ void GateRound::advance(const GateReport& report) {
 }
 
 bool GateRound::clusters_are_mixed() const {
-  const uint64_t cluster = std::max({members_[0].disk.cluster, members_[1].disk.cluster, members_[2].disk.cluster});
+  const uint64_t cluster =
+      std::max({members_[0].disk.cluster, members_[1].disk.cluster, members_[2].disk.cluster});
   return std::ranges::any_of(
       members_, [&](const GateReport& one) { return one.disk.cluster != 0 && one.disk.cluster != cluster; });
 }

@@ -6,13 +6,15 @@
 //
 //   warm   Two members run. With the third held down they change leader and commit a write, which only both
 //          together can do. Both then hold every entry, so no vote of the third can lose one. It starts.
-//   cold   Fewer than two run. All are stopped and their logs compared. The best log holds every entry that is
+//   cold   Fewer than two run. All are stopped and their logs compared. The best log holds every entry that
+//   is
 //          left anywhere, and its member votes for no shorter one. The best two start.
 //   first  As cold, but all three disks are empty. All start, as a new cluster.
 //
 // A member draws a new ticket whenever its process starts, its etcd starts or ends, or it is told to stop. It
 // obeys only an order that names its present ticket. So what a round has learnt of a stopped member is still
-// true when that member obeys, and a late order does nothing. A round stores nothing, and any failure ends it.
+// true when that member obeys, and a late order does nothing. A round stores nothing, and any failure ends
+// it.
 #pragma once
 
 #include <array>
@@ -61,8 +63,8 @@ struct GateReport {
 // Why a round that reached everyone still started nobody.
 enum class GateObstacle : uint8_t { kNone, kNoLeaderYet, kMixedClusters, kDamagedDisks };
 
-// One round. Send order() to its member and pass the answer to advance(), until there is no order. If an order
-// fails or its answer is late, drop the round.
+// One round. Send order() to its member and pass the answer to advance(), until there is no order. If an
+// order fails or its answer is late, drop the round.
 class GateRound {
  public:
   GateRound();

@@ -77,8 +77,8 @@ void Gatekeeper::start_etcd(const GateOrder& order) {
   }
   const bool first = order.kind == GateOrder::Kind::kStartFirst;
   spdlog::info("the gate opens ({}); this disk's log ends at term {}, index {}",
-               first ? "first" : (order.kind == GateOrder::Kind::kStartCold ? "cold" : "warm"), self_.disk.term,
-               self_.disk.index);
+               first ? "first" : (order.kind == GateOrder::Kind::kStartCold ? "cold" : "warm"),
+               self_.disk.term, self_.disk.index);
   self_ = {.ticket = random_number(), .running = true, .disk = {.cluster = self_.disk.cluster}};
   started_at_ = Clock::now();
   process_.start(first ? std::optional(order.seed) : std::nullopt);

@@ -1,5 +1,5 @@
-// One coordinator's part in the start gate (gate.h): it obeys orders for its own etcd, and on coordinator 0 it
-// also runs the rounds. Thread-safe.
+// One coordinator's part in the start gate (gate.h): it obeys orders for its own etcd, and on coordinator 0
+// it also runs the rounds. Thread-safe.
 #pragma once
 
 #include <atomic>

@@ -52,7 +52,8 @@ void check_json_shape(std::string_view text) {
 }  // namespace
 
 Response json_response(const json& body) {
-  return {.content_type = "application/json", .body = body.dump(-1, ' ', false, json::error_handler_t::replace) + "\n"};
+  return {.content_type = "application/json",
+          .body = body.dump(-1, ' ', false, json::error_handler_t::replace) + "\n"};
 }
 
 Response refusal_response(const Refusal& refusal) {

@@ -83,7 +83,8 @@ void check_read(const boost::system::error_code& error) {
 }
 
 awaitable<void> send_response(tcp_stream& stream, Response response, bool keep_alive) {
-  http::response<http::string_body> message(static_cast<http::status>(response.status), 11, std::move(response.body));
+  http::response<http::string_body> message(static_cast<http::status>(response.status), 11,
+                                            std::move(response.body));
   message.set(http::field::content_type, response.content_type);
   message.set(http::field::cache_control, "no-store");
   message.set("Content-Security-Policy", response.sandboxed ? kSandboxPolicy : kPagePolicy);
@@ -158,7 +159,8 @@ class HttpServer::Impl {
     std::optional<LoadShare> share;
     if (!request.caller.user.empty()) {
       seat.reset();
-      share.emplace(loads_[request.caller.user], parser.is_done() ? 0 : parser.content_length().value_or(kMaxBodyBytes));
+      share.emplace(loads_[request.caller.user],
+                    parser.is_done() ? 0 : parser.content_length().value_or(kMaxBodyBytes));
     } else if (!parser.is_done()) {
       throw Refusal(kUnauthorized, "a request with a body needs a token");
     }

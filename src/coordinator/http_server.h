@@ -1,5 +1,5 @@
-// The API's port. One thread serves all sockets and handlers run on pools, so a slow, huge or malformed request
-// costs only its own connection. docs/api.md lists the limits.
+// The API's port. One thread serves all sockets and handlers run on pools, so a slow, huge or malformed
+// request costs only its own connection. docs/api.md lists the limits.
 #pragma once
 
 #include <memory>
@@ -16,7 +16,8 @@ class HttpService {
   // network's thread, so it must not wait.
   virtual void admit(Request& request, std::string_view authorization) = 0;
 
-  // Whether the request may compute for long. Those have threads of their own, so that they hold up no others.
+  // Whether the request may compute for long. Those have threads of their own, so that they hold up no
+  // others.
   virtual bool is_heavy(const Request& request) const = 0;
 
   // Runs on many threads at once. Throws Refusal or InputError.

@@ -6,7 +6,9 @@ namespace ringcheck::coordinator {
 namespace {
 
 // Neither a user's name nor an identity has a line break.
-std::string paired(const std::string& first, std::string_view second) { return (first + '\n').append(second); }
+std::string paired(const std::string& first, std::string_view second) {
+  return (first + '\n').append(second);
+}
 
 }  // namespace
 

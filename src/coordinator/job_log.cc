@@ -17,17 +17,21 @@ constexpr Duration kPollInterval = 30ms;
 constexpr Duration kHeartbeatInterval = 500ms;
 constexpr Duration kPatience = 3s;
 
-// A proposal that was sent to a dying leader vanishes, so the first try is short. A slow disk needs a long one.
+// A proposal that was sent to a dying leader vanishes, so the first try is short. A slow disk needs a long
+// one.
 constexpr std::array<Duration, 3> kTries = {500ms, 1s, 3s};
 
 constexpr std::string_view kLostEntries =
-    "the job log has lost entries that this coordinator saw, so two disks were lost at once; restart it to go on "
+    "the job log has lost entries that this coordinator saw, so two disks were lost at once; restart it to "
+    "go on "
     "from what is left";
 
 std::string entry_key(uint64_t number) { return fmt::format("log/{:012}", number); }
 
 // A range with no end would make etcd walk all later keys.
-KeyRange entries_after(uint64_t length) { return {entry_key(length + 1), entry_key(length + 1 + kEntriesAtOnce)}; }
+KeyRange entries_after(uint64_t length) {
+  return {entry_key(length + 1), entry_key(length + 1 + kEntriesAtOnce)};
+}
 
 Transaction reading_after(uint64_t length) {
   Transaction transaction{.reads = {entries_after(length)}};
@@ -67,7 +71,8 @@ void JobLog::follow(const std::stop_token& stop) {
   size_t failures = 0;
   while (!stop.stop_requested()) {
     std::unique_lock lock(sync_mutex_);
-    const bool asked = changed_.wait_for(lock, stop, kPollInterval, [&] { return syncs_wanted_ > syncs_done_; });
+    const bool asked =
+        changed_.wait_for(lock, stop, kPollInterval, [&] { return syncs_wanted_ > syncs_done_; });
     const uint64_t serving = syncs_wanted_;
     lock.unlock();
     const auto began = Clock::now();

@@ -1,8 +1,9 @@
 // The job log: numbered entries in etcd that are only ever appended, and this coordinator's index of them.
 //
 // Entry N is written only if it does not exist, by a writer who has applied entries 1 to N-1. So whatever the
-// writer decided from its index (that a key is new, that a job has no result, that its token is the newest) is
-// true at the moment of the write, however stale its reads were. Nothing rests on watches, leases or revisions.
+// writer decided from its index (that a key is new, that a job has no result, that its token is the newest)
+// is true at the moment of the write, however stale its reads were. Nothing rests on watches, leases or
+// revisions.
 //
 // The index holds only committed entries, and never goes back. Thread-safe.
 #pragma once

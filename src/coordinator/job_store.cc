@@ -21,13 +21,15 @@ Change plan_submission(const JobIndex& index, const std::vector<JobStore::NewJob
   for (size_t i = 0; i < jobs.size(); ++i) {
     const Submission& job = jobs[i].submission;
     const Job* saved = index.find_by_key(job.user, job.key);
-    const Submission* earlier = saved != nullptr ? &saved->submission : in_request.emplace(job.key, &job).first->second;
+    const Submission* earlier =
+        saved != nullptr ? &saved->submission : in_request.emplace(job.key, &job).first->second;
     if (earlier->identity != job.identity || earlier->workers != job.workers || earlier->reuse != job.reuse) {
-      throw Refusal(kKeyConflict,
-                    fmt::format("the key {} belongs to {}, which has another text, parameters or options",
-                                json(job.key).dump(),
-                                saved != nullptr ? fmt::format("job {}", earlier->job) : "another job of this request"),
-                    i);
+      throw Refusal(
+          kKeyConflict,
+          fmt::format("the key {} belongs to {}, which has another text, parameters or options",
+                      json(job.key).dump(),
+                      saved != nullptr ? fmt::format("job {}", earlier->job) : "another job of this request"),
+          i);
     }
     if (earlier != &job) continue;
 
@@ -82,9 +84,10 @@ std::vector<JobId> JobStore::submit(std::vector<NewJob> jobs) {
 // The last quarter of the quota is kept for the results of jobs that were acknowledged.
 void JobStore::check_room(const JobIndex& index, size_t new_jobs) const {
   if (log_.used_bytes() > quota_bytes_ / 4 * 3) {
-    throw Refusal(kStoreFull, fmt::format("the job store holds {} MiB of its {} MiB and takes no more jobs; restart "
-                                          "the coordinators with a larger --store-quota",
-                                          log_.used_bytes() >> 20, quota_bytes_ >> 20));
+    throw Refusal(kStoreFull,
+                  fmt::format("the job store holds {} MiB of its {} MiB and takes no more jobs; restart "
+                              "the coordinators with a larger --store-quota",
+                              log_.used_bytes() >> 20, quota_bytes_ >> 20));
   }
   if (index.unfinished().size() + new_jobs > kMaxUnfinishedJobs) {
     throw Refusal(kBusy, fmt::format("{} jobs are unfinished, and the limit is {}", index.unfinished().size(),
@@ -155,7 +158,8 @@ void JobStore::save_results(const std::vector<std::pair<JobId, JobResult>>& resu
 // A late copy of one of these writes can bring back an older value, or a note of a job that has ended. The
 // scheduler takes both as hints only, and load_fleet() ignores such a note.
 void JobStore::save_for_scheduler(const std::string& key, const std::string& value, uint32_t token) {
-  const Transaction transaction{.if_equal = {{kTokenKey, std::to_string(token)}}, .puts = {{key, compress(value)}}};
+  const Transaction transaction{.if_equal = {{kTokenKey, std::to_string(token)}},
+                                .puts = {{key, compress(value)}}};
   log_.persist([&](Duration timeout) {
     if (!etcd_.commit(transaction, timeout).succeeded) throw Deposed();
   });

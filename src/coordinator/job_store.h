@@ -1,5 +1,5 @@
-// Every change to the job log, as a user or the scheduler means it. Each call returns once its change is on the
-// disks of two coordinators, may be repeated, and throws Refusal. Thread-safe.
+// Every change to the job log, as a user or the scheduler means it. Each call returns once its change is on
+// the disks of two coordinators, may be repeated, and throws Refusal. Thread-safe.
 #pragma once
 
 #include <optional>
@@ -33,7 +33,8 @@ class JobStore {
   std::vector<JobId> submit(std::vector<NewJob> jobs);
 
   // `owner`, if given, must own them all. The scheduler then ends them.
-  void cancel(const std::vector<JobId>& jobs, const std::string& user, const std::optional<std::string>& owner);
+  void cancel(const std::vector<JobId>& jobs, const std::string& user,
+              const std::optional<std::string>& owner);
 
   void revoke(const Revocation& revocation);
 

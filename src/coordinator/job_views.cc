@@ -14,11 +14,13 @@ using nlohmann::json;
 constexpr Duration kLiveFor = 100ms;
 
 json unfinished_object(const json& status) {
-  json object = {{"state", "queued"}, {"verdict", nullptr}, {"reason", nullptr},      {"violation", nullptr},
-                 {"digest", nullptr}, {"states", 0},        {"depth", 0},             {"seconds", 0},
-                 {"workers", 0},      {"recoveries", 0},    {"states_per_second", 0}, {"waiting", nullptr}};
+  json object = {{"state", "queued"},    {"verdict", nullptr},     {"reason", nullptr},
+                 {"violation", nullptr}, {"digest", nullptr},      {"states", 0},
+                 {"depth", 0},           {"seconds", 0},           {"workers", 0},
+                 {"recoveries", 0},      {"states_per_second", 0}, {"waiting", nullptr}};
   if (status.is_null()) return object;
-  for (const char* key : {"states", "depth", "seconds", "workers", "recoveries"}) object[key] = status.at(key);
+  for (const char* key : {"states", "depth", "seconds", "workers", "recoveries"})
+    object[key] = status.at(key);
   object["states_per_second"] = status.at("states_per_s");
   if (status.at("running") == true) {
     object["state"] = "running";
@@ -76,7 +78,8 @@ LiveJobs JobViews::last_live() const {
 
 std::vector<Job> JobViews::fresh(const std::vector<JobId>& jobs) const {
   const bool all_finished = log_.read([&](const JobIndex& index) {
-    return std::ranges::all_of(jobs, [&](JobId id) { return index.find(id) != nullptr && index.find(id)->ending; });
+    return std::ranges::all_of(jobs,
+                               [&](JobId id) { return index.find(id) != nullptr && index.find(id)->ending; });
   });
   if (!all_finished || !log_.caught_up()) log_.sync();
   return known(jobs);
@@ -102,8 +105,9 @@ json JobViews::objects(const std::vector<Job>& jobs, const LiveJobs& live) const
   auto result = results.begin();
   json objects = json::array();
   for (const Job& job : jobs) {
-    objects.push_back(job.ending ? json::parse(*result++)
-                                 : unfinished_object(live->value(std::to_string(job.submission.job), json())));
+    objects.push_back(job.ending
+                          ? json::parse(*result++)
+                          : unfinished_object(live->value(std::to_string(job.submission.job), json())));
     add_record(objects.back(), job);
   }
   return objects;
@@ -123,7 +127,8 @@ json JobViews::progress(JobId id) const {
     for (const json& width : source.at("levels")) levels.push_back({levels.size(), width});
   }
   json progress = {{"job", std::to_string(id)}, {"levels", std::move(levels)}};
-  for (const char* key : {"state", "states", "depth", "seconds", "states_per_second", "workers", "recoveries"}) {
+  for (const char* key :
+       {"state", "states", "depth", "seconds", "states_per_second", "workers", "recoveries"}) {
     progress[key] = source.at(key);
   }
   return progress;

@@ -2,8 +2,8 @@
 //
 // A coordinator claims the next token when its etcd leads and the holder has not been seen scheduling for a
 // while. Only etcd's leader claims, so two coordinators that cannot see each other do not take turns. The
-// holder gives up when it loses its majority, which sends its workers to look for a new one. Timing decides only
-// who tries: the token in every write is what keeps a deposed scheduler out.
+// holder gives up when it loses its majority, which sends its workers to look for a new one. Timing decides
+// only who tries: the token in every write is what keeps a deposed scheduler out.
 //
 // Thread-safe.
 #pragma once

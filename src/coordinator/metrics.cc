@@ -62,7 +62,8 @@ void add_fleet_metrics(MetricsPage& page, const json& fleet) {
 
 std::string metrics_text(const json& cluster, const json& summary, const json& fleet) {
   MetricsPage page;
-  std::map<std::string, uint64_t> coordinators = {{"ready", 0}, {"catching up", 0}, {"at the gate", 0}, {"unreachable", 0}};
+  std::map<std::string, uint64_t> coordinators = {
+      {"ready", 0}, {"catching up", 0}, {"at the gate", 0}, {"unreachable", 0}};
   for (const json& one : cluster.at("coordinators")) ++coordinators[one.at("state")];
   page.add("ready", "1 if this coordinator can save a job.", cluster.at("ready") == true ? 1 : 0);
   page.add("scheduling", "1 if this coordinator runs the scheduler.",
@@ -70,11 +71,13 @@ std::string metrics_text(const json& cluster, const json& summary, const json& f
   page.add("coordinators", "Coordinators, as this one sees them.", "state", coordinators);
   page.add("elections_total", "Schedulers elected so far.", cluster.at("token"));
   page.add("store_bytes", "Size of the job store.", cluster.at("store_bytes"));
-  page.add("store_quota_bytes", "New jobs are refused at three quarters of this.", cluster.at("store_quota_bytes"));
+  page.add("store_quota_bytes", "New jobs are refused at three quarters of this.",
+           cluster.at("store_quota_bytes"));
   if (!summary.is_null()) {
     page.add("jobs", "Unfinished jobs.", "state", picked(summary, {"queued", "running"}));
     page.add("jobs_submitted_total", "Jobs saved.", summary.at("jobs"));
-    page.add("jobs_finished_total", "Results saved.", "verdict", picked(summary, {"safe", "violation", "incomplete"}));
+    page.add("jobs_finished_total", "Results saved.", "verdict",
+             picked(summary, {"safe", "violation", "incomplete"}));
     page.add("states_total", "States of the finished jobs.", summary.at("states"));
   }
   if (!fleet.is_null()) add_fleet_metrics(page, fleet);

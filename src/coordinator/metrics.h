@@ -7,8 +7,9 @@
 
 namespace ringcheck::coordinator {
 
-// `cluster`, `summary` and `fleet` are the answers of the routes cluster, summary and workers. The last two may
-// be null, and their metrics are then left out.
-std::string metrics_text(const nlohmann::json& cluster, const nlohmann::json& summary, const nlohmann::json& fleet);
+// `cluster`, `summary` and `fleet` are the answers of the routes cluster, summary and workers. The last two
+// may be null, and their metrics are then left out.
+std::string metrics_text(const nlohmann::json& cluster, const nlohmann::json& summary,
+                         const nlohmann::json& fleet);
 
 }  // namespace ringcheck::coordinator

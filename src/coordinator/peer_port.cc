@@ -33,7 +33,8 @@ int link_key_slot() {
 }
 
 unsigned copy_link_key(SSL* ssl, unsigned char* key, unsigned room) {
-  const auto* secret = static_cast<const std::string*>(SSL_CTX_get_ex_data(SSL_get_SSL_CTX(ssl), link_key_slot()));
+  const auto* secret =
+      static_cast<const std::string*>(SSL_CTX_get_ex_data(SSL_get_SSL_CTX(ssl), link_key_slot()));
   return secret->copy(reinterpret_cast<char*>(key), room);
 }
 
@@ -41,18 +42,19 @@ unsigned copy_link_key(SSL* ssl, unsigned char* key, unsigned room) {
 asio::ssl::context make_link_context(std::string& key) {
   asio::ssl::context context(asio::ssl::context::tlsv12);
   SSL_CTX* handle = context.native_handle();
-  ensure(SSL_CTX_set_cipher_list(handle, "ECDHE-PSK-CHACHA20-POLY1305") == 1, "OpenSSL lacks the links' cipher");
+  ensure(SSL_CTX_set_cipher_list(handle, "ECDHE-PSK-CHACHA20-POLY1305") == 1,
+         "OpenSSL lacks the links' cipher");
   SSL_CTX_set_options(handle, SSL_OP_NO_TICKET);
   SSL_CTX_set_session_cache_mode(handle, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_ex_data(handle, link_key_slot(), &key);
   SSL_CTX_set_psk_server_callback(handle, [](SSL* ssl, const char*, unsigned char* out, unsigned room) {
     return copy_link_key(ssl, out, room);
   });
-  SSL_CTX_set_psk_client_callback(
-      handle, [](SSL* ssl, const char*, char* identity, unsigned identity_room, unsigned char* out, unsigned room) {
-        std::snprintf(identity, identity_room, "coordinator");
-        return copy_link_key(ssl, out, room);
-      });
+  SSL_CTX_set_psk_client_callback(handle, [](SSL* ssl, const char*, char* identity, unsigned identity_room,
+                                             unsigned char* out, unsigned room) {
+    std::snprintf(identity, identity_room, "coordinator");
+    return copy_link_key(ssl, out, room);
+  });
   return context;
 }
 
@@ -83,9 +85,11 @@ awaitable<void> pump(std::shared_ptr<EtcdPipe> pipe, From& from, To& to) {
   std::vector<char> bytes(64 << 10);
   boost::system::error_code error;
   while (!error) {
-    const size_t size = co_await from.async_read_some(asio::buffer(bytes), asio::redirect_error(use_awaitable, error));
+    const size_t size =
+        co_await from.async_read_some(asio::buffer(bytes), asio::redirect_error(use_awaitable, error));
     if (error) break;
-    co_await asio::async_write(to, asio::buffer(bytes.data(), size), asio::redirect_error(use_awaitable, error));
+    co_await asio::async_write(to, asio::buffer(bytes.data(), size),
+                               asio::redirect_error(use_awaitable, error));
   }
   pipe->link.next_layer().close();
   error = pipe->etcd.close(error);
@@ -104,7 +108,10 @@ void join_pipe(PeerLink link, EtcdSocket etcd) {
 class PeerAddress {
  public:
   PeerAddress(const std::filesystem::path& cluster_file, int member)
-      : cluster_file_(cluster_file), member_(member), address_(listed()), thread_([this](const std::stop_token& stop) { keep_fresh(stop); }) {}
+      : cluster_file_(cluster_file),
+        member_(member),
+        address_(listed()),
+        thread_([this](const std::stop_token& stop) { keep_fresh(stop); }) {}
 
   CoordinatorAddress address() const {
     const std::lock_guard lock(mutex_);
@@ -148,12 +155,14 @@ class PeerAddress {
 
 class PeerPort::Impl {
  public:
-  Impl(const std::filesystem::path& cluster_file, int index, const std::string& listen_host, const Folder& folder)
+  Impl(const std::filesystem::path& cluster_file, int index, const std::string& listen_host,
+       const Folder& folder)
       : index_(index),
         own_etcd_(folder.socket_path(Folder::member_socket(index))),
         key_(keyed_hash(read_cluster_file(cluster_file).coordinator_key(), "peer links")),
         tls_(make_link_context(key_)) {
-    for (int member = 0; member < kCoordinatorCount; ++member) addresses_.at(member).emplace(cluster_file, member);
+    for (int member = 0; member < kCoordinatorCount; ++member)
+      addresses_.at(member).emplace(cluster_file, member);
     asio::co_spawn(io_,
                    accept_forever(listen_on(io_, listen_host, address(index).peer_port),
                                   [this](tcp::socket socket) { return serve(std::move(socket)); }),
@@ -162,10 +171,11 @@ class PeerPort::Impl {
       if (member == index) continue;
       const std::string path = folder.socket_path(Folder::member_socket(member));
       std::filesystem::remove(path);
-      asio::co_spawn(io_,
-                     accept_forever(asio::local::stream_protocol::acceptor(io_, path),
-                                    [this, member](EtcdSocket etcd) { return carry(std::move(etcd), member); }),
-                     asio::detached);
+      asio::co_spawn(
+          io_,
+          accept_forever(asio::local::stream_protocol::acceptor(io_, path),
+                         [this, member](EtcdSocket etcd) { return carry(std::move(etcd), member); }),
+          asio::detached);
     }
   }
 
@@ -219,7 +229,9 @@ class PeerPort::Impl {
     join_pipe(std::move(link), std::move(etcd));
   }
 
-  awaitable<json> run_handler(json message) { co_return handlers.at(message.at("call"))(message.at("request")); }
+  awaitable<json> run_handler(json message) {
+    co_return handlers.at(message.at("call"))(message.at("request"));
+  }
 
   awaitable<void> serve(tcp::socket socket) {
     socket.set_option(tcp::no_delay(true));
@@ -253,17 +265,21 @@ class PeerPort::Impl {
   std::thread thread_;
 };
 
-PeerPort::PeerPort(const std::filesystem::path& cluster_file, int index, const std::string& listen_host, const Folder& folder)
+PeerPort::PeerPort(const std::filesystem::path& cluster_file, int index, const std::string& listen_host,
+                   const Folder& folder)
     : impl_(std::make_unique<Impl>(cluster_file, index, listen_host, folder)) {}
 
 PeerPort::~PeerPort() { stop(); }
 
-void PeerPort::handle(const std::string& name, Handler handler) { impl_->handlers[name] = std::move(handler); }
+void PeerPort::handle(const std::string& name, Handler handler) {
+  impl_->handlers[name] = std::move(handler);
+}
 CoordinatorAddress PeerPort::address(int member) const { return impl_->address(member); }
 void PeerPort::start() { impl_->start(); }
 void PeerPort::stop() { impl_->stop(); }
 
-std::optional<json> PeerPort::call(int member, const std::string& name, const json& request, Duration timeout) {
+std::optional<json> PeerPort::call(int member, const std::string& name, const json& request,
+                                   Duration timeout) {
   return impl_->call(member, name, request, timeout);
 }
 

@@ -2,7 +2,8 @@
 //
 // Each etcd knows its peers only as sockets in its own folder. What it sends there is carried to the peer's
 // port and handed to the etcd behind it. So etcd has no port of its own, and never learns an address that
-// could change. Links are TLS with a key that is derived from coordinator.key; both ends prove that they have it.
+// could change. Links are TLS with a key that is derived from coordinator.key; both ends prove that they have
+// it.
 //
 // Thread-safe.
 #pragma once
@@ -25,7 +26,8 @@ class PeerPort {
   using Handler = std::function<nlohmann::json(const nlohmann::json& request)>;
 
   // Listens at once. Throws InputError if it cannot.
-  PeerPort(const std::filesystem::path& cluster_file, int index, const std::string& listen_host, const Folder& folder);
+  PeerPort(const std::filesystem::path& cluster_file, int index, const std::string& listen_host,
+           const Folder& folder);
   ~PeerPort();
 
   // Set every handler before start(), and keep them valid until stop() has returned.

@@ -43,8 +43,8 @@ PeerStatus Peers::status(int member) const {
 }
 
 bool Peers::majority_runs() const {
-  return status(index_).running &&
-         (status((index_ + 1) % kCoordinatorCount).running || status((index_ + 2) % kCoordinatorCount).running);
+  return status(index_).running && (status((index_ + 1) % kCoordinatorCount).running ||
+                                    status((index_ + 2) % kCoordinatorCount).running);
 }
 
 std::string Peers::problem() const {
@@ -60,7 +60,8 @@ std::string Peers::problem() const {
   }
   if (missing.empty()) return fmt::format("coordinator {} is still catching up with the others", index_);
 
-  const char* advice = someone_waits ? "; a restarted coordinator counts only once all three are in touch" : "";
+  const char* advice =
+      someone_waits ? "; a restarted coordinator counts only once all three are in touch" : "";
   if (status(0).obstacle == GateObstacle::kMixedClusters) {
     advice = "; their folders come from different clusters, so empty the one that does not belong";
   } else if (status(0).obstacle == GateObstacle::kDamagedDisks) {

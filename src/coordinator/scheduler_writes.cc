@@ -10,7 +10,10 @@ constexpr size_t kResultsAtOnce = 256;
 }  // namespace
 
 SchedulerWrites::SchedulerWrites(JobStore& store, uint32_t token, Post post)
-    : store_(store), token_(token), post_(std::move(post)), writer_([this](const std::stop_token& stop) { run(stop); }) {}
+    : store_(store),
+      token_(token),
+      post_(std::move(post)),
+      writer_([this](const std::stop_token& stop) { run(stop); }) {}
 
 void SchedulerWrites::save_result(JobId job, const JobResult& result, Done done) {
   const std::lock_guard lock(mutex_);
@@ -34,7 +37,8 @@ void SchedulerWrites::enqueue(QueuedHint hint) {
 
 void SchedulerWrites::run(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
-  while (queued_.wait(lock, stop, [&] { return !results_.empty() || !hints_.empty(); }) && !stop.stop_requested()) {
+  while (queued_.wait(lock, stop, [&] { return !results_.empty() || !hints_.empty(); }) &&
+         !stop.stop_requested()) {
     std::vector<std::pair<JobId, JobResult>> results;
     std::vector<Done> dones;
     for (; !results_.empty() && results.size() < kResultsAtOnce; results_.pop_front()) {
