@@ -56,6 +56,7 @@ class FingerprintListWriter {
     Group& group = groups_[progress % groups_.size()];
     if (group.progress != progress) write(group);
     group.progress = progress;
+    if (group.fingerprints.capacity() == 0) group.fingerprints.reserve(kFirstGroupSize);
     group.fingerprints.push_back(fingerprint);
   }
 
@@ -64,6 +65,8 @@ class FingerprintListWriter {
   }
 
  private:
+  static constexpr size_t kFirstGroupSize = 64;
+
   struct Group {
     Progress progress = 0;
     std::vector<Fingerprint> fingerprints;

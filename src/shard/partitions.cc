@@ -1,8 +1,6 @@
 #include "shard/partitions.h"
 
 #include <algorithm>
-#include <cstring>
-#include <utility>
 
 #include "base/error.h"
 
@@ -98,26 +96,22 @@ void Partitions::run(std::span<const Probe> probes) {
     ++partition.probes;
     const Insertion insertion = probe.table->insert(probe.fingerprint);
     if (insertion == Insertion::kPresent) continue;
-    uint64_t* copy = insertion == Insertion::kNew ? partition.found_records.append() : nullptr;
-    if (copy == nullptr) [[unlikely]] {
-      if (insertion == Insertion::kNew) probe.table->erase(probe.fingerprint);
-      out_of_memory = true;
-      return;
+    if (insertion == Insertion::kNew) [[likely]] {
+      if (partition.found.add(probe.record, probe.fingerprint, probe.progress)) continue;
+      probe.table->erase(probe.fingerprint);
     }
-    std::memcpy(copy, probe.record, record_words_ * sizeof(uint64_t));
-    partition.found += probe.fingerprint.tally(probe.progress);
-    partition.min_progress = std::min(partition.min_progress, probe.progress);
-    partition.max_progress = std::max(partition.max_progress, probe.progress);
+    out_of_memory = true;
+    return;
   }
 }
 
-void Partitions::erase(Partition& partition, const RecordList& records) const {
-  records.for_each([&](const uint64_t* state) {
-    const Progress progress = fingerprinter_.progress(state);
+void Partitions::erase(Partition& partition, LevelStates& states) const {
+  states.for_each_fingerprint([&](Progress progress, Fingerprint fingerprint) {
     Table* table = progress < retired_below_ ? nullptr : partition.visited.table_for(progress);
-    ensure(table != nullptr && table->erase(fingerprinter_.fingerprint(state)),
+    ensure(table != nullptr && table->erase(fingerprint),
            "a state to be forgotten is not in the visited set");
   });
+  states.clear();
 }
 
 void Partitions::retire(Progress below) {

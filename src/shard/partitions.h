@@ -11,29 +11,25 @@
 #include "shard/arena.h"
 #include "shard/fingerprint.h"
 #include "shard/layout.h"
+#include "shard/level_states.h"
 #include "shard/outbox.h"
-#include "shard/record_list.h"
 #include "shard/visited_set.h"
 
 namespace ringcheck::shard {
 
 struct Partition {
   Partition(uint32_t number, Arena& arena, size_t record_words)
-      : number(number), found_records(arena, record_words), visited(arena), frontier(arena, record_words) {}
+      : number(number), found(arena, record_words), visited(arena), frontier(arena, record_words) {}
 
   uint32_t number;
 
-  // The open level. Exactly the states of found_records have been added to `visited` in it.
-  Progress min_progress = UINT32_MAX;
-  Progress max_progress = 0;
+  // The open level. Exactly the states of `found` have been added to `visited` in it.
   uint64_t probes = 0;
   uint64_t expanded = 0;
-  Tally found;
-  RecordList found_records;
+  LevelStates found;
 
   VisitedSet visited;
-  RecordList frontier;
-  Tally frontier_tally;
+  LevelStates frontier;
 };
 
 // What to do with a record whose partition is not here.
@@ -54,8 +50,8 @@ class Partitions {
   // progress has been retired.
   bool absorb(std::span<const uint64_t> records, Strays strays);
 
-  // Takes these records' states out of the partition's visited set.
-  void erase(Partition& partition, const RecordList& records) const;
+  // Takes the states out of the partition's visited set, and clears them.
+  void erase(Partition& partition, LevelStates& states) const;
 
   void retire(Progress below);
   Progress retired_below() const { return retired_below_; }

@@ -19,17 +19,18 @@ class RecordList {
   RecordList(const RecordList&) = delete;
   RecordList& operator=(const RecordList&) = delete;
 
-  // Where to write one more record, or null if the budget forbids it.
+  // Makes room for one more record. False if the budget forbids it.
+  bool reserve() { return next_ != end_ || add_block(); }
+
+  // After reserve(). Where to write the record.
   uint64_t* append() {
-    if (next_ == end_ && !add_block()) [[unlikely]] {
-      return nullptr;
-    }
     uint64_t* record = next_;
     next_ += record_words_;
     prefetch_ahead(record, end_);
     return record;
   }
 
+  size_t record_words() const { return record_words_; }
   size_t block_count() const { return blocks_.size(); }
   std::span<uint64_t> block(size_t index) const {
     const Block& block = blocks_[index];

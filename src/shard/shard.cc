@@ -27,7 +27,7 @@ double collision_probability(uint64_t states) {
 }
 
 std::strong_ordering StateFinding::operator<=>(const StateFinding& other) const {
-  if (is_of_state(kind) != is_of_state(other.kind)) return is_of_state(other.kind) <=> is_of_state(kind);
+  if ((step == 0) != (other.step == 0)) return step <=> other.step;
   return std::tie(state, kind, step) <=> std::tie(other.state, other.kind, other.step);
 }
 
@@ -40,8 +40,9 @@ std::span<const uint64_t> Shard::Impl::next_records(size_t max_states) {
   for (;; cursor_ = {cursor_.partition + 1}) {
     ensure(cursor_.partition < partitions.all().size(), "the frontier is shorter than its count");
     Partition& partition = *partitions.all()[cursor_.partition];
-    if (cursor_.block == partition.frontier.block_count()) continue;
-    const std::span<const uint64_t> rest = partition.frontier.block(cursor_.block).subspan(cursor_.word);
+    if (cursor_.block == partition.frontier.records().block_count()) continue;
+    const std::span<const uint64_t> rest =
+        partition.frontier.records().block(cursor_.block).subspan(cursor_.word);
     const size_t count = std::min(max_states, rest.size() / partitions.record_words());
     const std::span<const uint64_t> records = rest.first(count * partitions.record_words());
     cursor_.word += records.size();
@@ -88,11 +89,8 @@ void Shard::Impl::expand_records(std::span<const uint64_t> records) {
 
 void Shard::Impl::start_level() {
   for (Partition* partition : partitions.all()) {
-    partition->min_progress = UINT32_MAX;
-    partition->max_progress = 0;
     partition->probes = 0;
     partition->expanded = 0;
-    partition->found = {};
   }
   level_started = false;
   frontier_expanded = 0;
@@ -110,7 +108,7 @@ void Shard::set_routes(std::span<const Route> routes) {
   impl_->partitions.set_routes(routes);
   impl_->frontier_states = 0;
   for (const Partition* partition : impl_->partitions.all()) {
-    impl_->frontier_states += partition->frontier_tally.count;
+    impl_->frontier_states += partition->frontier.tally().count;
   }
 }
 
@@ -148,12 +146,12 @@ LevelSummary Shard::summary() const {
   LevelSummary summary = impl_->level;
   for (const Partition* partition : impl_->partitions.all()) {
     if (partition->probes == 0 && partition->expanded == 0) continue;
-    summary.partitions.push_back({partition->number, partition->found, partition->max_progress,
-                                  partition->expanded, partition->probes});
-    if (partition->found.count == 0) continue;
-    summary.found += partition->found;
-    summary.min_progress = std::min<uint64_t>(summary.min_progress, partition->min_progress);
-    summary.max_progress = std::max<uint64_t>(summary.max_progress, partition->max_progress);
+    summary.partitions.push_back({partition->number, partition->found.tally(),
+                                  partition->found.max_progress(), partition->expanded, partition->probes});
+    if (partition->found.tally().count == 0) continue;
+    summary.found += partition->found.tally();
+    summary.min_progress = std::min<uint64_t>(summary.min_progress, partition->found.min_progress());
+    summary.max_progress = std::max<uint64_t>(summary.max_progress, partition->found.max_progress());
   }
   return summary;
 }
@@ -162,7 +160,7 @@ void Shard::clear_skip_masks() {
   impl_->ensure_between_levels();
   const size_t mask_word = impl_->partitions.state_words();
   for (Partition* partition : impl_->partitions.all()) {
-    partition->frontier.for_each([&](uint64_t* record) { record[mask_word] = 0; });
+    partition->frontier.records().for_each([&](uint64_t* record) { record[mask_word] = 0; });
   }
 }
 
@@ -172,18 +170,15 @@ void Shard::advance() {
   ensure(!out_of_memory(), "a level was closed after it ran out of memory");
   impl_->frontier_states = 0;
   for (Partition* partition : impl_->partitions.all()) {
-    if (partition->frontier_tally.count == 0 && partition->found.count == 0) continue;
-    partition->frontier.take(partition->found_records);
-    partition->frontier_tally = partition->found;
-    impl_->frontier_states += partition->found.count;
+    partition->frontier.take(partition->found);
+    impl_->frontier_states += partition->frontier.tally().count;
   }
   impl_->start_level();
 }
 
 void Shard::abandon_level() {
   for (Partition* partition : impl_->partitions.all()) {
-    impl_->partitions.erase(*partition, partition->found_records);
-    partition->found_records.clear();
+    impl_->partitions.erase(*partition, partition->found);
   }
   impl_->partitions.outbox.clear();
   impl_->partitions.out_of_memory = false;
@@ -204,14 +199,14 @@ Tally Shard::tally(uint32_t partition) const {
 
 Tally Shard::audit(uint32_t partition) const { return impl_->partitions.at(partition).visited.audit(); }
 Tally Shard::frontier_tally(uint32_t partition) const {
-  return impl_->partitions.at(partition).frontier_tally;
+  return impl_->partitions.at(partition).frontier.tally();
 }
 
 size_t Shard::memory_bytes() const { return impl_->partitions.arena.used_bytes(); }
 
 size_t Shard::memory_bytes(uint32_t partition) const {
   const Partition& here = impl_->partitions.at(partition);
-  return here.visited.bytes() + here.frontier.bytes() + here.found_records.bytes();
+  return here.visited.bytes() + here.frontier.bytes() + here.found.bytes();
 }
 
 uint64_t Shard::live_states() const {

@@ -51,8 +51,8 @@ struct Batch {
   std::string bytes;
 };
 
-// A finding with its state. They order as reported: a violation of a state before one of a step, then by the
-// state's words, the kind and the step.
+// A finding with its state. They order as reported: a violation of a state (step 0) before one of a step,
+// then by the state's words, the kind and the step.
 struct StateFinding {
   std::vector<uint64_t> state;
   ViolationKind kind = ViolationKind::kAssertion;

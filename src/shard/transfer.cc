@@ -1,6 +1,4 @@
 // A Shard's partitions as bytes, for logs, moves and recovery.
-#include <algorithm>
-
 #include "shard/fingerprint_list.h"
 #include "shard/record_stream.h"
 #include "shard/shard_impl.h"
@@ -64,16 +62,15 @@ std::optional<Tally> Shard::expand_encoded(std::string_view bytes) {
 
 void Shard::encode_frontier(uint32_t partition, std::string& out) const {
   shard::RecordWriter writer(impl_->partitions.state_words());
-  impl_->partitions.at(partition).frontier.for_each([&](const uint64_t* state) { writer.add(state); });
+  impl_->partitions.at(partition).frontier.records().for_each(
+      [&](const uint64_t* state) { writer.add(state); });
   out += writer.bytes();
 }
 
 void Shard::encode_fingerprints(uint32_t partition, std::string& out) const {
-  const shard::Fingerprinter& fingerprinter = impl_->partitions.fingerprinter();
   shard::FingerprintListWriter writer(out);
-  impl_->partitions.at(partition).frontier.for_each([&](const uint64_t* state) {
-    writer.add(fingerprinter.progress(state), fingerprinter.fingerprint(state));
-  });
+  impl_->partitions.at(partition).frontier.for_each_fingerprint(
+      [&](shard::Progress progress, shard::Fingerprint fingerprint) { writer.add(progress, fingerprint); });
   writer.finish();
 }
 
@@ -104,22 +101,17 @@ std::optional<Tally> Shard::import_frontier(uint32_t partition, std::string_view
   impl_->ensure_between_levels();
   Partitions& partitions = impl_->partitions;
   Partition& here = partitions.at(partition);
-  impl_->frontier_states -= here.frontier_tally.count;
+  impl_->frontier_states -= here.frontier.tally().count;
   here.frontier.clear();
-  const auto add = [&](const uint64_t* record, shard::Fingerprint /*fingerprint*/) {
-    if (partitions.fingerprinter().progress(record) < partitions.retired_below()) return false;
-    uint64_t* copy = here.frontier.append();
-    if (copy == nullptr) {
-      partitions.out_of_memory = true;
-      return false;
-    }
-    std::copy_n(record, partitions.record_words(), copy);
-    return true;
+  const auto add = [&](const uint64_t* record, shard::Fingerprint fingerprint) {
+    const shard::Progress progress = partitions.fingerprinter().progress(record);
+    if (progress < partitions.retired_below()) return false;
+    partitions.out_of_memory |= !here.frontier.add(record, fingerprint, progress);
+    return !partitions.out_of_memory;
   };
   const std::optional<Tally> tally = read_partition_states(partitions, partition, bytes, add);
   if (!tally) here.frontier.clear();
-  here.frontier_tally = tally.value_or(Tally{});
-  impl_->frontier_states += here.frontier_tally.count;
+  impl_->frontier_states += here.frontier.tally().count;
   return tally;
 }
 
@@ -132,8 +124,6 @@ void Shard::forget_frontier() {
   impl_->ensure_between_levels();
   for (Partition* partition : impl_->partitions.all()) {
     impl_->partitions.erase(*partition, partition->frontier);
-    partition->frontier.clear();
-    partition->frontier_tally = {};
   }
   impl_->frontier_states = 0;
 }

@@ -94,7 +94,7 @@ TEST(Shard, ReportsFindingsInTheLevelThatExpandsThem) {
 
 TEST(Shard, OrdersFindings) {
   const std::vector<StateFinding> ascending = {{{1, 9}, ViolationKind::kStuck, 0},
-                                               {{2, 0}, ViolationKind::kInvariant, 0},
+                                               {{2, 0}, ViolationKind::kRange, 0},
                                                {{0, 0}, ViolationKind::kSkipped, 7},
                                                {{0, 0}, ViolationKind::kCorrupt, 3},
                                                {{0, 0}, ViolationKind::kCorrupt, 4}};

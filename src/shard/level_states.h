@@ -1,0 +1,73 @@
+// One partition's states in one level, with their fingerprints.
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <cstdint>
+#include <cstring>
+#include <utility>
+
+#include "shard/fingerprint.h"
+#include "shard/record_list.h"
+
+namespace ringcheck::shard {
+
+// One thread at a time. The arena must outlive it.
+class LevelStates {
+ public:
+  LevelStates(Arena& arena, size_t record_words) : records_(arena, record_words), fingerprints_(arena, 2) {}
+
+  // False, and nothing is added, if the budget forbids it.
+  bool add(const uint64_t* record, Fingerprint fingerprint, Progress progress) {
+    if (!records_.reserve() || !fingerprints_.reserve()) [[unlikely]] {
+      return false;
+    }
+    std::memcpy(records_.append(), record, records_.record_words() * sizeof(uint64_t));
+    uint64_t* words = fingerprints_.append();
+    words[0] = fingerprint.high;
+    words[1] = uint64_t{progress} << 32 | fingerprint.low;
+    totals_.tally += fingerprint.tally(progress);
+    totals_.min_progress = std::min(totals_.min_progress, progress);
+    totals_.max_progress = std::max(totals_.max_progress, progress);
+    return true;
+  }
+
+  template <typename Visit>
+  void for_each_fingerprint(Visit visit) const {
+    fingerprints_.for_each([&](const uint64_t* words) {
+      visit(static_cast<Progress>(words[1] >> 32), Fingerprint{words[0], static_cast<uint32_t>(words[1])});
+    });
+  }
+
+  const RecordList& records() const { return records_; }
+  const Tally& tally() const { return totals_.tally; }
+  Progress min_progress() const { return totals_.min_progress; }
+  Progress max_progress() const { return totals_.max_progress; }
+  size_t bytes() const { return records_.bytes() + fingerprints_.bytes(); }
+
+  void clear() {
+    records_.clear();
+    fingerprints_.clear();
+    totals_ = {};
+  }
+
+  // Moves the states of `other` here, in place of these.
+  void take(LevelStates& other) {
+    records_.take(other.records_);
+    fingerprints_.take(other.fingerprints_);
+    totals_ = std::exchange(other.totals_, {});
+  }
+
+ private:
+  struct Totals {
+    Tally tally;
+    Progress min_progress = UINT32_MAX;
+    Progress max_progress = 0;
+  };
+
+  Totals totals_;
+  RecordList records_;
+  RecordList fingerprints_;
+};
+
+}  // namespace ringcheck::shard
