@@ -3,13 +3,15 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <utility>
 
 namespace ringcheck::search {
 namespace {
 
 // Once not every level fits on the shelf, few are kept: packing them all would slow a safe search.
 constexpr uint32_t kLeastShelfStride = 32;
+
+// As Member::work() asks of its host, with some slack.
+constexpr uint64_t kLongestIdleUs = 25'000;
 
 bool has_new_points(std::span<const uint8_t> reached, const std::vector<uint8_t>& known) {
   return reached.size() != known.size() || !std::ranges::equal(reached, known, std::less_equal{});
@@ -24,7 +26,7 @@ Explorer::Explorer(Setting& setting, Exchange& exchange)
       share_(*context_.share),
       shard_(share_.shard),
       pacer_(setting),
-      copier_(setting) {
+      checkpoints_(setting) {
   shard_.set_routes(exchange.routes(setting.plan.owners));
   context_.gauge.work.assign(share_.layout.partitions, 0);
   context_.gauge.busy_us = 0;
@@ -43,20 +45,23 @@ Explorer::Explorer(Setting& setting, Exchange& exchange)
 
 bool Explorer::work() {
   const uint64_t start_us = context_.now_us();
-  const bool was_auditing = auditing_;
-  const bool worked = work_on_round();
+  const bool measured = !auditing_;
+  bool worked = work_on_round();
   if (const std::optional<RoundReport> all = setting_.trouble ? std::nullopt : exchange_.take_result()) {
     close_round(*all);
-  } else if (!worked) {
-    return exchange_.closed_rounds() > 0 && copier_.work();
+    worked = true;
   }
-  if (!was_auditing) {
-    context_.gauge.busy_us += context_.now_us() - start_us;
+  // Until the first round has closed, the lane of pieces is the loaders'.
+  worked = (exchange_.closed_rounds() > 0 && checkpoints_.work()) || worked;
+
+  // Time away counts too if there was work to do, or if it is more than an idle host may take: the host was
+  // then moving this member's messages, serving another job, or not running at all.
+  const uint64_t end_us = context_.now_us();
+  if (measured) {
+    context_.gauge.busy_us += (worked ? end_us - start_us : 0) + (start_us - std::min(start_us, due_us_));
   }
-  if (exchange_.closed_rounds() > 0) {
-    copier_.work();
-  }
-  return true;
+  due_us_ = end_us + (worked ? 0 : kLongestIdleUs);
+  return worked;
 }
 
 bool Explorer::work_on_round() {
@@ -103,10 +108,8 @@ RoundReport Explorer::make_report() {
       .total_busy_us = context_.gauge.busy_us,
       .most_busy_us = context_.gauge.busy_us,
       .total_memory_bytes = context_.memory_bytes(),
-      .most_memory_permille = static_cast<uint32_t>(context_.memory_bytes() / (budget_bytes / 1000 + 1)),
-      .keep_from = std::min(durable_, copier_.copying_level().value_or(kNoLevel)),
-      .copied = copier_.copied_level(),
-      .most_uncopied_bytes = copier_.uncopied_bytes()};
+      .most_memory_permille = static_cast<uint32_t>(context_.memory_bytes() / (budget_bytes / 1000 + 1))};
+  checkpoints_.add_to(report);
   const uint64_t shelf_room_bytes = context_.shelf_stride == 1
                                         ? context_.config.tuning.keep_all_bytes / setting_.plan.members
                                         : budget_bytes;
@@ -136,7 +139,7 @@ void Explorer::close_round(const RoundReport& all) {
     return;
   }
   merge_coverage(knowledge.coverage, all.coverage);
-  keep_log(all);
+  checkpoints_.closed_round(all);
   pausing_ = pausing_ || (all.orders & kPause) != 0;
   if (auditing_) {
     close_audit(all);
@@ -248,38 +251,8 @@ void Explorer::follow_orders(const RoundReport& all) {
   }
   if ((all.orders & kCheckpoint) != 0) {
     const uint64_t start_us = context_.now_us();
-    const uint64_t floor = context_.knowledge.ledger.floor_at(share_.level);
-    const auto manifests = share_.recorder.checkpoint(shard_, share_.partitions, share_.level, floor);
-    copier_.checkpoint(share_.level, manifests, (all.orders & kCopy) != 0);
-    if (manifests.size() == share_.partitions.size()) {
-      uncommitted_ = share_.level;
-    }
+    checkpoints_.take((all.orders & kCopy) != 0);
     pacer_.checkpoint_took(context_.now_us() - start_us);
-  }
-}
-
-// A checkpoint is given up only once every member has a later one on its device, and a later one is copied.
-void Explorer::keep_log(const RoundReport& all) {
-  uint32_t& copied_level = context_.knowledge.history.copied_level;
-  copied_level = all.copied > 0 ? all.copied : copied_level;
-  Log* log = setting_.log();
-  if (log == nullptr) {
-    return;
-  }
-  if (syncing_ && log->committed()) {
-    durable_ = *std::exchange(syncing_, std::nullopt);
-  }
-  if (uncommitted_) {
-    log->commit(context_.knowledge);
-    syncing_ = std::exchange(uncommitted_, std::nullopt);
-  }
-  uint32_t keep_from = std::min(all.keep_from, copied_level > 0 ? copied_level : kNoLevel);
-  if (log->bytes() > context_.config.disk_bytes / 4 * 3) {
-    keep_from = std::max(keep_from, durable_);
-  }
-  if (keep_from > collected_) {
-    log->collect(keep_from, share_.recorder.segment_ids());
-    collected_ = keep_from;
   }
 }
 

@@ -8,8 +8,8 @@
 #include <cstdint>
 #include <optional>
 
+#include "search/checkpoints.h"
 #include "search/context.h"
-#include "search/copier.h"
 #include "search/pacer.h"
 
 namespace ringcheck::search {
@@ -33,7 +33,6 @@ class Explorer {
   void advance();
   std::optional<Ending> ending_after(const RoundReport& all) const;
   void follow_orders(const RoundReport& all);
-  void keep_log(const RoundReport& all);
 
   Setting& setting_;
   Context& context_;
@@ -41,7 +40,9 @@ class Explorer {
   Share& share_;
   Shard& shard_;
   Pacer pacer_;
-  Copier copier_;
+  Checkpoints checkpoints_;
+
+  uint64_t due_us_ = 0;  // When the next call of work() is due.
 
   bool auditing_ = true;
   size_t audited_ = 0;  // Partitions.
@@ -56,12 +57,6 @@ class Explorer {
   uint64_t unprobed_ = 0;
   uint64_t transitions_ = 0;
   bool undecided_ = false;
-
-  // Checkpoints: one that waits for its row, one on its way to the device, and the last that is there.
-  std::optional<uint32_t> uncommitted_;
-  std::optional<uint32_t> syncing_;
-  uint32_t durable_ = 0;
-  uint32_t collected_ = 0;
 };
 
 }  // namespace ringcheck::search

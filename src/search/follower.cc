@@ -6,7 +6,7 @@ namespace ringcheck::search {
 namespace {
 
 // A speed measured over less time is noise.
-constexpr uint64_t kLeastMeasuredUs = 10'000;
+constexpr uint64_t kLeastMeasuredUs = 2'000;
 
 }  // namespace
 

@@ -65,6 +65,16 @@ Link& Loader::link_to(uint32_t participant) const {
 }
 
 bool Loader::work() {
+  // A fingerprint is loaded in about a tenth of the time that its state took to find.
+  const uint64_t stop_bytes = handled_bytes_ + uint64_t{128} * context_.config.tuning.slice_states;
+  bool worked = false;
+  while (handled_bytes_ < stop_bytes && !setting_.trouble && handle_next()) {
+    worked = true;
+  }
+  return worked;
+}
+
+bool Loader::handle_next() {
   const bool sent = !remote_.partitions.empty() &&
                     !link_to(plan_.owners[remote_.partitions.front()]).blocked() && send_next(remote_);
   const bool received = !setting_.trouble && receive_next();
@@ -125,6 +135,7 @@ void Loader::deliver(const Piece& piece) {
   if (owner == setting_.self) {
     take(piece.label, piece.bytes);
   } else {
+    handled_bytes_ += piece.bytes.size();
     link_to(owner).send(encode(PieceMessage::kMoved, piece.label), piece.bytes);
   }
 }
@@ -157,6 +168,7 @@ void Loader::take(const PieceLabel& label, std::string_view bytes) {
     return;
   }
   Arrival& arrival = found->second;
+  handled_bytes_ += bytes.size();
   if (plan_.tracing) {
     shelve(bytes);
   } else if (label.kind == PieceKind::kManifest) {

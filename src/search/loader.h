@@ -39,6 +39,7 @@ class Loader {
 
   void prepare_share();
   bool in_memory(uint32_t partition) const;
+  bool handle_next();
   bool send_next(Queue& queue);
   bool open_from_log(Queue& queue);
   void deliver(const Piece& piece);
@@ -54,6 +55,7 @@ class Loader {
   const Plan& plan_;
   uint64_t stamp_;
   std::vector<uint32_t> held_;  // The partitions that were in memory.
+  uint64_t handled_bytes_ = 0;
   Queue remote_;
   Queue local_;
   std::map<uint32_t, Arrival> arrivals_;

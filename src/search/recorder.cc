@@ -142,6 +142,9 @@ Snapshot Recorder::snapshot(const Shard& shard, uint32_t partition, uint32_t lev
 std::set<uint64_t> Recorder::segment_ids() const {
   std::set<uint64_t> ids;
   for (const auto& [partition, chain] : chains_) {
+    if (!is_whole(chain)) {
+      continue;
+    }
     for (const Segment& segment : chain.segments) {
       ids.insert(segment.id);
     }

@@ -1,0 +1,131 @@
+// Changes to a healthy group: none may rewind the search.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "search/answers.h"
+#include "search/test_group.h"
+
+namespace ringcheck {
+namespace {
+
+using testing::ElementsAre;
+
+class Moves : public testing::Test {
+ protected:
+  void start(size_t members, uint32_t level) {
+    group.max_delay_us = 1'000;
+    group.add_members(members);
+    group.assign();
+    ASSERT_TRUE(group.run_to_level(level));
+  }
+
+  void expect_to_finish_without_rewinding() {
+    uint32_t reached = 0;
+    ASSERT_TRUE(group.run_until([&] {
+      const MemberStatus status = group.leader().status();
+      EXPECT_GE(status.level, reached);
+      reached = status.level;
+      return HasFailure();
+    }));
+    const SearchOutcome outcome = group.finish();
+    expect_same_answer(outcome, on_one_thread(deep_lanes()));
+    EXPECT_EQ(outcome.recoveries, 0);
+  }
+
+  TestGroup group{lanes_model(deep_lanes()), small_config()};
+};
+
+TEST_F(Moves, GrowingTwiceInQuickSuccession) {
+  start(2, 20);
+  for (int times = 0; times < 4; ++times) {
+    group.add_members(1);
+    group.assign();
+    group.run_for(3'000);
+  }
+  expect_to_finish_without_rewinding();
+  EXPECT_EQ(group.finish().workers, 6);
+}
+
+TEST_F(Moves, ALoneMemberTakesItsRealLayoutBeforeItGrows) {
+  start(1, 25);
+  group.add_members(3);
+  group.assign();
+  expect_to_finish_without_rewinding();
+}
+
+TEST_F(Moves, TheLeaderIsDrainedAndReplacedByANewcomer) {
+  start(3, 20);
+  const MemberId old_leader = group.assignment.leader;
+  group.unlist(old_leader);
+  group.assignment.leaving = {old_leader};
+  group.add_members(1);
+  group.assignment.leader = group.assignment.members.back();
+  group.assign();
+  ASSERT_TRUE(group.run_until([&] { return !group.leader().status().released.empty(); }));
+  EXPECT_THAT(group.leader().status().released, ElementsAre(old_leader));
+  EXPECT_LT(group.leader().status().level, 30);
+  EXPECT_EQ(group.member(old_leader).status().memory_bytes, 0);
+  group.kill(old_leader);
+  group.assign();
+  expect_to_finish_without_rewinding();
+  EXPECT_EQ(group.leader().status().term, group.assignment.term);
+}
+
+uint64_t time_with_slow_member(uint64_t balance_gap_us, std::vector<MemberId>& reported) {
+  MemberConfig config = small_config();
+  config.tuning.balance_gap_us = balance_gap_us;
+  config.tuning.partitions = 64;
+  config.tuning.slice_states = 4;
+  TestGroup group(lanes_model({.lanes = 3, .length = 40}), config);
+  group.add_members(4);
+  group.assign();
+  group.slow_down(group.assignment.members[2], 10);
+  EXPECT_EQ(group.finish().states, 64'000);
+  reported = group.leader().status().slow;
+  std::ranges::replace(reported, group.assignment.members[2], 2);
+  return group.now_us;
+}
+
+TEST(Balance, ASlowMemberDoesNotSetThePace) {
+  std::vector<MemberId> slow;
+  const uint64_t unbalanced_us = time_with_slow_member(1'000'000'000, slow);
+  EXPECT_LT(time_with_slow_member(500'000, slow), unbalanced_us / 3);
+  EXPECT_THAT(slow, ElementsAre(2));
+}
+
+TEST(Room, AFullGroupWaitsForMoreMembers) {
+  MemberConfig config = small_config();
+  config.memory_bytes = 3 << 20;
+  config.tuning = {.large_states = 1'000, .partitions = 16};
+  TestGroup group(lanes_model({.lanes = 4, .length = 30}), config);
+  group.add_members(1);
+  group.assign();
+  while (group.run_until([&] { return group.leader().status().phase == MemberPhase::kNeedsRoom; }) &&
+         !group.leader().outcome()) {
+    const uint32_t needed = group.leader().status().needed_members;
+    ASSERT_GT(needed, group.assignment.members.size());
+    group.add_members(needed - group.assignment.members.size());
+    group.assign();
+    group.tick();
+  }
+  const SearchOutcome outcome = group.finish();
+  EXPECT_EQ(outcome.verdict, Verdict::kSafe);
+  EXPECT_EQ(outcome.states, 810'000);
+  EXPECT_GT(outcome.workers, 2);
+}
+
+TEST(LargeGroup, RoutesInTwoHopsWithFewMessagesALevel) {
+  MemberConfig config = small_config();
+  config.tuning.probe_after_us = 100'000;
+  TestGroup group(lanes_model(violating_lanes()), config);
+  group.add_members(150);
+  group.assign();
+  ASSERT_TRUE(group.run_to_level(2));
+  const uint64_t before = group.messages;
+  ASSERT_TRUE(group.run_to_level(4));
+  EXPECT_LT((group.messages - before) / 2 / 150, 30);
+  expect_same_answer(group.finish(), on_one_thread(violating_lanes()));
+}
+
+}  // namespace
+}  // namespace ringcheck
