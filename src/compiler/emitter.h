@@ -1,0 +1,134 @@
+// A small language for writing native code in C++ syntax, over LLVM's IR builder.
+//
+// Every value is a 64-bit integer. Constants fold as code is written, and a branch on a constant writes only the
+// side that is taken, so code for features that a variant does not use costs nothing. Not thread-safe.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <utility>
+#include <vector>
+
+struct LLVMOpaqueValue;
+struct LLVMOpaqueBasicBlock;
+struct LLVMOpaqueBuilder;
+struct LLVMOpaqueModule;
+struct LLVMOpaqueType;
+
+namespace ringcheck::compiler {
+
+class Emitter;
+
+struct Value {
+  Value(int64_t number = 0) : constant(number) {}  // Implicit, so that numbers mix with values.
+  Value(Emitter* owner, LLVMOpaqueValue* value) : emitter(owner), llvm(value) {}
+
+  bool is_constant() const { return llvm == nullptr; }
+  bool is(int64_t number) const { return is_constant() && constant == number; }
+
+  Emitter* emitter = nullptr;
+  LLVMOpaqueValue* llvm = nullptr;
+  int64_t constant = 0;
+};
+
+// Comparisons are signed and give 0 or 1. >> fills with zeros; / and % are unsigned. && and || evaluate both sides.
+Value operator+(Value a, Value b);
+Value operator-(Value a, Value b);
+Value operator*(Value a, Value b);
+Value operator/(Value a, Value b);
+Value operator%(Value a, Value b);
+Value operator&(Value a, Value b);
+Value operator|(Value a, Value b);
+Value operator^(Value a, Value b);
+Value operator<<(Value a, Value b);
+Value operator>>(Value a, Value b);
+Value operator==(Value a, Value b);
+Value operator!=(Value a, Value b);
+Value operator<(Value a, Value b);
+Value operator<=(Value a, Value b);
+Value operator>(Value a, Value b);
+Value operator>=(Value a, Value b);
+Value operator&&(Value a, Value b);
+Value operator||(Value a, Value b);
+Value operator!(Value a);
+Value operator~(Value a);
+Value below(Value a, Value b);  // Unsigned <.
+Value shift_signed(Value a, Value b);
+Value divide_signed(Value a, Value b);  // Rounds towards zero.
+Value select(Value condition, Value if_true, Value if_false);
+
+// A local variable of the function being written. It starts at 0.
+class Cell {
+ public:
+  Cell(Emitter& emitter, LLVMOpaqueValue* address) : emitter_(&emitter), address_(address) {}
+  Value get() const;
+  void set(Value value) const;
+
+ private:
+  Emitter* emitter_;
+  LLVMOpaqueValue* address_;
+};
+
+using Block = LLVMOpaqueBasicBlock*;
+using Function = LLVMOpaqueValue*;
+
+// Every function has this type. `other` is a second array of words, which only some use.
+using NativeFunction = int64_t (*)(uint64_t* state, uint8_t* coverage, int64_t argument, uint64_t* other);
+
+class Emitter {
+ public:
+  using Body = std::function<void()>;
+
+  explicit Emitter(LLVMOpaqueModule* module);
+  ~Emitter();
+  Emitter(const Emitter&) = delete;
+  Emitter& operator=(const Emitter&) = delete;
+
+  // Writes a function, even in the middle of another. One with no name is private to the module. A function that
+  // runs off its end returns 0.
+  Function define(const std::string& name, const Body& body);
+  Value call(Function function, Value argument = 0);
+  void leave(Value result);
+
+  Value argument();
+  Value state_word(Value index);
+  void set_state_word(Value index, Value value);
+  void set_other_word(Value index, Value value);
+  void copy_other_to_state(size_t words);
+  void reach(uint32_t point);
+  void reach_if(Value condition, uint32_t point);
+  Value table(const std::vector<uint64_t>& entries, Value index);
+
+  Cell cell();
+  Cell cell(Value initial);
+
+  void when(Value condition, const Body& then, const Body& otherwise = {});
+  void leave_if(Value condition, Value result);
+  void repeat_while(const std::function<Value()>& condition, const Body& body);
+  void for_range(Value first, Value end, const std::function<void(Value)>& body);
+
+  Block block();
+  void enter(Block block);
+  void jump(Block block);
+  void branch(Value condition, Block if_true, Block if_false);
+  void dispatch(Value value, const std::vector<std::pair<int64_t, Block>>& cases, Block otherwise);
+
+  // For the operators.
+  LLVMOpaqueBuilder* builder() const { return builder_; }
+  LLVMOpaqueType* word_type() const { return word_; }
+  LLVMOpaqueValue* wide(Value value);
+  LLVMOpaqueValue* truth(Value value);
+
+ private:
+  LLVMOpaqueValue* element(unsigned parameter, LLVMOpaqueType* type, Value index);
+
+  LLVMOpaqueModule* module_;
+  LLVMOpaqueBuilder* builder_;
+  LLVMOpaqueType* word_;
+  LLVMOpaqueType* byte_;
+  LLVMOpaqueType* signature_;
+  Function function_ = nullptr;
+};
+
+}  // namespace ringcheck::compiler

@@ -1,0 +1,72 @@
+// Takes single steps with a kernel. For one thread at a time.
+#pragma once
+
+#include <bit>
+#include <span>
+#include <vector>
+
+#include "base/error.h"
+#include "compiler/context.h"
+#include "compiler/kernel.h"
+
+namespace ringcheck::compiler {
+
+inline constexpr uint32_t kMaxChoices = 1U << 24U;
+
+inline ViolationKind violation_of(int64_t status) { return static_cast<ViolationKind>((status & kStatusMask) - kFirstViolation); }
+
+class Stepper {
+ public:
+  Stepper(const ActionTable& table, size_t state_words, size_t points)
+      : words(state_words), coverage(points), candidates((table.actions.size() + 63) / 64), actions_(table.actions) {}
+
+  int64_t run(NativeFunction function, const uint64_t* state) {
+    return function(const_cast<uint64_t*>(state), coverage.data(), 0, candidates.data());
+  }
+
+  // Gives the ScanFlags, and fills `candidates`.
+  int64_t scan(const uint64_t* state) { return run(kernel->scan, state); }
+
+  template <typename Visit>
+  void for_each_candidate(const Visit& visit) const {
+    for (size_t word = 0; word < candidates.size(); ++word) {
+      for (uint64_t bits = candidates[word]; bits != 0; bits &= bits - 1) {
+        visit(static_cast<uint32_t>(word * 64 + std::countr_zero(bits)));
+      }
+    }
+  }
+
+  int64_t take(uint32_t action, uint32_t choice, const uint64_t* from, uint64_t* to) {
+    return kernel->actions[action](to, coverage.data(), choice, const_cast<uint64_t*>(from));
+  }
+
+  // Tries each choice of a candidate. `room()` says where to write the next successor, and `visit(status, choice)`
+  // is told of each choice that is enabled.
+  template <typename Room, typename Visit>
+  void take_all(uint32_t action, const uint64_t* from, const Room& room, const Visit& visit) {
+    const Action& declared = actions_[action];
+    for (uint32_t choice = declared.choice;; ++choice) {
+      const int64_t status = take(action, choice, from, room());
+      if (status == kNotEnabled || status == kNoMoreChoices) {
+        return;
+      }
+      visit(status, choice);
+      if (!declared.more_choices) {
+        return;
+      }
+      if (choice == kMaxChoices) {
+        throw InputError("error: an `any` has more than 16,777,216 values");
+      }
+    }
+  }
+
+  const Kernel* kernel = nullptr;
+  size_t words;
+  std::vector<uint8_t> coverage;
+  std::vector<uint64_t> candidates;
+
+ private:
+  std::span<const Action> actions_;
+};
+
+}  // namespace ringcheck::compiler

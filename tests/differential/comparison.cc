@@ -1,0 +1,171 @@
+#include "differential/comparison.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+#include <stdexcept>
+
+#include "compiler/compile.h"
+#include "reference/checker.h"
+#include "reference/merged.h"
+
+namespace ringcheck {
+namespace {
+
+using Words = std::vector<uint64_t>;
+
+template <typename... Arguments>
+void expect(bool holds, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  if (!holds) {
+    throw std::logic_error(fmt::format(format, std::forward<Arguments>(arguments)...));
+  }
+}
+
+std::set<std::string_view> kinds_of(const ReferenceResult& result) {
+  std::set<std::string_view> kinds;
+  for (const Trace& trace : result.traces) {
+    kinds.insert(name_of(trace.violation.kind));
+  }
+  return kinds;
+}
+
+// Which bounds wait, and whether an unread word is overwritten, depend on the steps. The other points do not.
+template <typename Flags>
+void expect_same_points(const Program& program, const std::vector<bool>& literal, const Flags& other,
+                        std::string_view name) {
+  std::vector<uint32_t> points = {Points::kDone, Points::kAborted, Points::kDrainedTrue, Points::kNicFailure};
+  std::ranges::transform(program.points.statements, std::back_inserter(points), &Points::Statement::point);
+  std::ranges::transform(program.points.goals, std::back_inserter(points), &Points::Goal::point);
+  for (const uint32_t point : points) {
+    expect(literal[point] == (other[point] != 0), "{} steps differ on coverage point {}", name, point);
+  }
+}
+
+// A plain search over whole packed states, with the reference checker's rules for depth.
+class NativeSearch {
+ public:
+  NativeSearch(const Model& model, const Words& projection) : expander_(model.expander()), words_(model.state_words()) {
+    expander_->order_for(projection);
+    kind = model.initial_violation();
+    Words frontier(model.initial_state().begin(), model.initial_state().end());
+    parents_[frontier] = {};
+    frontier.push_back(0);
+    levels.push_back(kind ? 0 : 1);
+    while (!kind && !frontier.empty()) {
+      frontier = expand(frontier);
+    }
+  }
+
+  std::span<const uint8_t> coverage() const { return expander_->coverage(); }
+
+  std::vector<uint64_t> levels;
+  std::optional<ViolationKind> kind;
+  std::vector<StepId> path;
+
+ private:
+  Words state_at(std::span<const uint64_t> records, size_t index) const {
+    const auto state = records.subspan(index * (words_ + 1), words_);
+    return {state.begin(), state.end()};
+  }
+
+  Words expand(const Words& frontier) {
+    Words next;
+    std::optional<std::pair<Finding, Words>> least;
+    for (size_t first = 0; first < frontier.size(); first += words_ + 1) {
+      const Words parent = state_at(frontier, first / (words_ + 1));
+      const Expansion expansion = expander_->expand(std::span(frontier).subspan(first, words_ + 1));
+      expect(!expansion.stuck_undecided, "a search for progress was undecided");
+      for (const Finding& finding : expansion.findings) {
+        if (!least || (finding.step == 0 && least->first.step != 0)) {
+          least = {finding, parent};
+        }
+      }
+      for (size_t index = 0; index < expansion.records.size() / (words_ + 1); ++index) {
+        if (parents_.try_emplace(state_at(expansion.records, index), parent).second) {
+          std::ranges::copy(expansion.records.subspan(index * (words_ + 1), words_ + 1), std::back_inserter(next));
+        }
+      }
+    }
+    if (least ? least->first.step != 0 : !next.empty()) {
+      levels.push_back(next.size() / (words_ + 1));
+    }
+    if (least) {
+      kind = least->first.kind;
+      walk_back(least->second, least->first.step);
+    }
+    return next;
+  }
+
+  void walk_back(Words state, StepId failing) {
+    if (failing != 0) {
+      path.push_back(failing);
+    }
+    for (; !parents_.at(state).empty(); state = parents_.at(state)) {
+      const std::vector<Successor> successors = expander_->successors(parents_.at(state));
+      path.push_back(std::ranges::find(successors, state, &Successor::state)->step);
+    }
+    std::ranges::reverse(path);
+  }
+
+  std::unique_ptr<Expander> expander_;
+  size_t words_;
+  std::map<Words, Words> parents_;
+};
+
+void compare_native(const Program& program, const Semantics& semantics, const ReferenceResult& merged,
+                    const Model& model, const Words& projection, std::string_view name) {
+  const NativeSearch native(model, projection);
+  expect(native.levels == merged.levels, "{} native code has the levels {}, not {}", name, native.levels, merged.levels);
+  expect(native.kind.has_value() == !merged.traces.empty(), "{} native code gives another verdict", name);
+  if (native.kind) {
+    make_trace(semantics, native.path, *native.kind);
+  } else {
+    expect_same_points(program, merged.coverage, native.coverage(), name);
+  }
+}
+
+void compare_all(const Program& program, uint64_t max_states, bool optimise, Comparison& comparison) {
+  const ReferenceOptions all_kinds{.max_states = max_states, .all_kinds = true};
+  const ReferenceResult literal = check_reference(*literal_semantics(program), all_kinds);
+  const std::unique_ptr<Semantics> semantics = merged_semantics(program);
+  const ReferenceResult merged = check_reference(*semantics, {.max_states = max_states});
+  comparison = {{}, literal.reason.empty(), merged.verdict == ReferenceResult::kSafe, literal.states, merged.states};
+  expect(!comparison.safe || literal.traces.empty(), "merged steps miss {}", kinds_of(literal));
+  if (comparison.judged) {
+    expect(merged.verdict == literal.verdict, "merged steps give another verdict");
+    const ReferenceResult kept = check_reference(*merged_semantics(program, {.keep_all_kinds = true}), all_kinds);
+    expect(kinds_of(kept) == kinds_of(literal), "merged steps reach {}, not {}", kinds_of(kept), kinds_of(literal));
+    expect_same_points(program, literal.coverage, kept.coverage, "partly merged");
+    if (comparison.safe) {
+      expect_same_points(program, literal.coverage, merged.coverage, "merged");
+    }
+  }
+  if (merged.verdict == ReferenceResult::kIncomplete) {
+    return;
+  }
+  compare_native(program, *semantics, merged, *compile(program, {Pruning::kOff}), {}, "unpruned");
+  const std::shared_ptr<const Model> model = compile(program, {Pruning::kChecked});
+  compare_native(program, *semantics, merged, *model, {}, "pruned");
+  if (optimise) {
+    model->optimise();
+  }
+  const std::span<const Component> components = model->components();
+  const Words projection = components.empty() ? Words() : components[merged.states % components.size()].mask;
+  compare_native(program, *semantics, merged, *model, projection, "reordered");
+}
+
+}  // namespace
+
+Comparison compare_engines(const Program& program, uint64_t max_states, bool optimise) {
+  Comparison comparison;
+  try {
+    compare_all(program, max_states, optimise, comparison);
+  } catch (const std::exception& error) {
+    comparison.disagreement = error.what();
+  }
+  return comparison;
+}
+
+}  // namespace ringcheck

@@ -1,0 +1,25 @@
+// Holds the engines against each other on one variant.
+//
+// The literal steps are the judge. Merged steps must give the same verdict, reach the same statements, and with no
+// eager thread steps reach the same kinds of violation. Native code must then give the merged steps' count in every
+// level: without pruning, with pruning while commutation is checked in every state, and optimised in another order.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "language/program.h"
+
+namespace ringcheck {
+
+struct Comparison {
+  std::string disagreement;  // Empty if there is none.
+  bool judged = false;       // The literal search ended within the limit.
+  bool safe = false;
+  uint64_t literal_states = 0;
+  uint64_t merged_states = 0;
+};
+
+Comparison compare_engines(const Program& program, uint64_t max_states, bool optimise);
+
+}  // namespace ringcheck

@@ -1,0 +1,50 @@
+#include <gtest/gtest.h>
+
+#include <filesystem>
+
+#include "differential/comparison.h"
+#include "language/frontend.h"
+#include "random/generator.h"
+
+namespace ringcheck {
+namespace {
+
+constexpr uint64_t kMaxStates = 20'000;
+
+TEST(Differential, EnginesAgreeOnTheLitmusTestsAndFieldBugs) {
+  int files = 0;
+  for (const char* folder : {"/tests/litmus", "/tests/field-bugs"}) {
+    for (const auto& file : std::filesystem::directory_iterator(RINGCHECK_SOURCE_DIR + std::string(folder))) {
+      const Program program = build_program(load_variant(file.path()));
+      EXPECT_EQ(compare_engines(program, kMaxStates, ++files % 8 == 0).disagreement, "") << file.path();
+    }
+  }
+  EXPECT_GT(files, 140);
+}
+
+TEST(Differential, EnginesAgreeOnRandomVariants) {
+  constexpr int kSeeds = 120;
+  int judged = 0;
+  int safe = 0;
+  for (int seed = 0; seed < kSeeds; ++seed) {
+    const std::string text = random_variant(seed);
+    const Comparison result = compare_engines(build_program(Variant{{{"random.ring", text}}, {}}), kMaxStates, seed % 8 == 0);
+    EXPECT_EQ(result.disagreement, "") << "seed " << seed << "\n" << text;
+    judged += result.judged ? 1 : 0;
+    safe += result.safe ? 1 : 0;
+  }
+  EXPECT_GT(judged, kSeeds / 2);
+  EXPECT_GT(safe, kSeeds / 5);
+}
+
+TEST(Differential, TheBenchmarkHasFewerStatesThanItsHandMergedTwin) {
+  constexpr uint64_t kHandMergedStates = 14'946;
+  const Program program = build_program(load_variant(RINGCHECK_SOURCE_DIR "/bench/failover-ring.ring"));
+  const Comparison result = compare_engines(program, kMaxStates, true);
+  EXPECT_EQ(result.disagreement, "");
+  EXPECT_TRUE(result.safe);
+  EXPECT_LT(result.merged_states, kHandMergedStates);
+}
+
+}  // namespace
+}  // namespace ringcheck
