@@ -9,7 +9,8 @@
 namespace ringcheck::compiler {
 namespace {
 
-void add_thread_actions(const Plan& plan, const Layout& layout, uint32_t thread, std::vector<Action>& actions) {
+void add_thread_actions(const Plan& plan, const Layout& layout, uint32_t thread,
+                        std::vector<Action>& actions) {
   const Thread& code = plan.program.threads[thread];
   for (const Pc pc : layout.threads[thread].rests) {
     const Instruction& at = code.code[pc];
@@ -17,7 +18,8 @@ void add_thread_actions(const Plan& plan, const Layout& layout, uint32_t thread,
     for (uint32_t arm = 0; arm < arms; ++arm) {
       actions.push_back({ActionKind::kThread, thread, pc, 2 * arm, at.code == Code::kAny});
       if (std::ranges::any_of(first_steps(code, actions.back()), [&](Pc first) {
-            return is_test(code.code[first].code) && !plan.usage.waits[thread][first] && can_hasten(plan, code.code[first]);
+            return is_test(code.code[first].code) && !plan.usage.waits[thread][first] &&
+                   can_hasten(plan, code.code[first]);
           })) {
         actions.push_back({ActionKind::kThread, thread, pc, 2 * arm + 1});
       }
@@ -40,7 +42,8 @@ void add_direction_actions(const Plan& plan, const Layout& layout, EndId end, st
     }
     return words;
   };
-  // The first choice is an action of its own, because it is the same step in every state that it is skipped in.
+  // The first choice is an action of its own, because it is the same step in every state that it is skipped
+  // in.
   const auto add = [&](ActionKind kind, bool exists, bool has_choices) {
     if (exists) {
       actions.push_back({kind, end});
@@ -58,7 +61,8 @@ void add_direction_actions(const Plan& plan, const Layout& layout, EndId end, st
   add(ActionKind::kPlace, true, !in_order && written > (queue_pair.placement == Placement::kAny ? 0 : 1));
   add(ActionKind::kSample, reads || (timing != Timing::kEager && state.due_kinds.has(Due::kFlush)), true);
   add(ActionKind::kAcknowledge, timing != Timing::kEager, false);
-  add(ActionKind::kReturn, state.due_kinds.has(Due::kResult) || state.due_kinds.has(Due::kReply), longest({Verb::kRead}) > 1);
+  add(ActionKind::kReturn, state.due_kinds.has(Due::kResult) || state.due_kinds.has(Due::kReply),
+      longest({Verb::kRead}) > 1);
   add(ActionKind::kVanish, timing == Timing::kExplicit && plan.can_fail[end], false);
   const auto add_time_out = [&](ActionKind kind, bool exists) {
     if (exists) {
@@ -68,7 +72,8 @@ void add_direction_actions(const Plan& plan, const Layout& layout, EndId end, st
   add_time_out(ActionKind::kTimeOut, plan.can_fail[peer_of(end)]);
   add_time_out(ActionKind::kTimeOutByLoss, !queue_pair.reliable && program.loss > 0);
   add_time_out(ActionKind::kTimeOutByLinkFailure, !queue_pair.reliable && program.link_failures > 0);
-  add_time_out(ActionKind::kTimeOutOnFailedPath, !queue_pair.reliable && program.link_failures + program.nic_failures > 0);
+  add_time_out(ActionKind::kTimeOutOnFailedPath,
+               !queue_pair.reliable && program.link_failures + program.nic_failures > 0);
 }
 
 // In the order of a message's life, as far as the declarations show it: each thread, then what it posts on.
@@ -103,7 +108,8 @@ void assign_slots(std::vector<Action>& actions, const std::vector<Footprint>& fo
       continue;
     }
     const bool shares = share && action.kind == ActionKind::kThread;
-    const uint32_t slot = shares ? shared.try_emplace({action.actor, action.choice}, used).first->second : used;
+    const uint32_t slot =
+        shares ? shared.try_emplace({action.actor, action.choice}, used).first->second : used;
     used += slot == used ? 1 : 0;
     action.slot = slot < kSlots ? slot : kNone;
   }
@@ -121,7 +127,8 @@ ActionTable::ActionTable(const Plan& plan, const Layout& layout) : actions(list_
   std::vector<uint64_t> conflicts(kSlots);
   for (size_t a = 0; a < actions.size(); ++a) {
     for (size_t b = 0; actions[a].slot != kNone && b < actions.size(); ++b) {
-      if (actions[b].slot != kNone && (a == b || conflict(actions[a], footprints[a], actions[b], footprints[b]))) {
+      if (actions[b].slot != kNone &&
+          (a == b || conflict(actions[a], footprints[a], actions[b], footprints[b]))) {
         conflicts[actions[a].slot] |= uint64_t{1} << actions[b].slot;
       }
     }

@@ -23,9 +23,9 @@ States after(const ActionTable& table, Stepper& stepper, const States& from, uin
     stepper.scan(state.data());
     stepper.for_each_candidate([&](uint32_t action) {
       if (table.actions[action].slot == slot) {
-        stepper.take_all(action, state.data(), [&] { return next.data(); }, [&](int64_t status, uint32_t) {
-          to.insert(status == kTaken ? next : std::vector<uint64_t>());
-        });
+        stepper.take_all(
+            action, state.data(), [&] { return next.data(); },
+            [&](int64_t status, uint32_t) { to.insert(status == kTaken ? next : std::vector<uint64_t>()); });
       }
     });
   }
@@ -59,7 +59,8 @@ void check_commutation(const ActionTable& table, Stepper& stepper, const uint64_
     for (const auto& [b, after_b] : enabled) {
       const uint32_t slot_of_b = table.actions[b].slot;
       if (a < b && !after_a.empty() && !after_b.empty() && (table.commutes[a] >> slot_of_b & 1U) != 0 &&
-          after(table, stepper, after_a, slot_of_b) != after(table, stepper, after_b, table.actions[a].slot)) {
+          after(table, stepper, after_a, slot_of_b) !=
+              after(table, stepper, after_b, table.actions[a].slot)) {
         throw std::logic_error(fmt::format("the actions {} and {} were taken to commute, but do not",
                                            describe(table.actions[a]), describe(table.actions[b])));
       }

@@ -18,7 +18,8 @@ NativeModel::NativeModel(Program checked, const CompileOptions& chosen)
       current_(&quick_),
       initial_state_(layout.blank_state(program)),
       initial_coverage_(program.points.count) {
-  if (const int64_t status = quick_.start(initial_state_.data(), initial_coverage_.data(), 0, nullptr); status != kTaken) {
+  if (const int64_t status = quick_.start(initial_state_.data(), initial_coverage_.data(), 0, nullptr);
+      status != kTaken) {
     initial_violation_ = violation_of(status);
   }
   std::ranges::copy_if(layout.components, std::back_inserter(components_), [](const Component& component) {
@@ -39,7 +40,9 @@ void NativeModel::optimise() const {
 
 }  // namespace compiler
 
-void check_state_width(const Program& program) { [[maybe_unused]] const compiler::Layout layout(Plan(program, {})); }
+void check_state_width(const Program& program) {
+  [[maybe_unused]] const compiler::Layout layout(Plan(program, {}));
+}
 
 std::shared_ptr<const Model> compile(const Program& program, const CompileOptions& options) {
   return std::make_shared<compiler::NativeModel>(program, options);

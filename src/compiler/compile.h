@@ -14,8 +14,7 @@ inline constexpr size_t kMaxStateBytes = 4096;
 enum class Pruning : uint8_t {
   kOn,
   kOff,
-  kChecked,  // On, and every state is used to test that the actions taken to commute really do. Aborts if
-             // not.
+  kChecked,  // On, and tests in every state that actions taken to commute do. Throws if they do not.
 };
 
 struct CompileOptions {

@@ -11,8 +11,11 @@ Context::Context(const Plan& checked, const Layout& packed, Emitter& emitter)
   }
   for (EndId end = 0; end < program.ends(); ++end) {
     const Direction& direction = plan.directions[end];
-    const bool moves_notices = direction.eager_notices && layout.directions[end].item_kinds.has(Item::kNotice);
-    wakes_.push_back(direction.used && (direction.timing == Timing::kEager || moves_notices || plan.can_fail[end]) ? 1 : 0);
+    const bool moves_notices =
+        direction.eager_notices && layout.directions[end].item_kinds.has(Item::kNotice);
+    wakes_.push_back(
+        direction.used && (direction.timing == Timing::kEager || moves_notices || plan.can_fail[end]) ? 1
+                                                                                                      : 0);
   }
   constexpr int64_t kFirstBit = 8;
   constexpr int64_t kBits = 55;
@@ -49,7 +52,8 @@ void Context::for_word(const AddressSpace& space, Value address,
 
 Value Context::load(const AddressSpace& space, Value address) const {
   const Cell loaded = code.cell();
-  for_word(space, address, [&](uint32_t array, Value index) { loaded.set(layout.memory[array].get(code, index)); });
+  for_word(space, address,
+           [&](uint32_t array, Value index) { loaded.set(layout.memory[array].get(code, index)); });
   return loaded.get();
 }
 

@@ -21,8 +21,8 @@ enum Status : uint8_t {
 
 constexpr int64_t status_of(ViolationKind kind) { return kFirstViolation + static_cast<int64_t>(kind); }
 
-// With kTaken, the bits above the status are a wake set: the threads and directions that may now have an eager
-// step. In a large program several share a bit.
+// With kTaken, the bits above the status are a wake set: the threads and directions that may now have an
+// eager step. In a large program several share a bit.
 inline constexpr int64_t kStatusMask = 0xff;
 
 class Context {
@@ -35,10 +35,12 @@ class Context {
   int64_t wake_threads(const ThreadSet& threads) const;
 
   // Runs `body` for the array and index that an address stands for.
-  void for_word(const AddressSpace& space, Value address, const std::function<void(uint32_t, Value)>& body) const;
+  void for_word(const AddressSpace& space, Value address,
+                const std::function<void(uint32_t, Value)>& body) const;
   Value load(const AddressSpace& space, Value address) const;
 
-  // What a word of type `to` holds once given a value from `from`. Leaves with a range violation if it does not fit.
+  // What a word of type `to` holds once given a value from `from`. Leaves with a range violation if it does
+  // not fit.
   Value fit(Value value, const Range& from, const Type& to) const;
 
   // Reads an element of a thread's variable.

@@ -57,9 +57,11 @@ void DirectionCode::push_items(const Post& post, const PostOperands& operands, V
   } else if (post.verb == Verb::kFetchAdd) {
     push(Item::kAdd, true, {target(0), {Part::kValue, operands.values[0]}});
   } else if (post.verb == Verb::kCompareSwap) {
-    push(Item::kSwap, true, {target(0), {Part::kValue, operands.values[1]}, {Part::kExpected, operands.values[0]}});
+    push(Item::kSwap, true,
+         {target(0), {Part::kValue, operands.values[1]}, {Part::kExpected, operands.values[0]}});
   } else if (post.notice != kNone) {
-    push(post.verb == Verb::kSend ? Item::kNotice : Item::kImmediate, true, {{Part::kValue, operands.notice}});
+    push(post.verb == Verb::kSend ? Item::kNotice : Item::kImmediate, true,
+         {{Part::kValue, operands.notice}});
   }
 }
 
@@ -86,8 +88,8 @@ void DirectionCode::post(const Post& post, PostOperands operands) const {
   code_.leave_if(queue_pair_.overflows ? !has_room() : 0, status_of(ViolationKind::kOverflow));
   for (uint32_t word = 0; post.verb == Verb::kWrite && word < post.words; ++word) {
     const Type& from = program.exprs[post.values[word]].range;
-    operands.values[word] =
-        context_.fit(operands.values[word], Range(from.low, from.high), program.arrays[post.remote.array].type);
+    operands.values[word] = context_.fit(operands.values[word], Range(from.low, from.high),
+                                         program.arrays[post.remote.array].type);
   }
   state_.places.add(code_, 1);
   const auto join_queue = [&] {
@@ -97,7 +99,8 @@ void DirectionCode::post(const Post& post, PostOperands operands) const {
         replies_due.set(replies_due.get() + (due(index, Part::kLast) && !due_is(index, Due::kNothing)));
       });
     });
-    code_.when(!(plan_.drops_packets && responder_error()), [&] { push_items(post, operands, replies_due.get()); });
+    code_.when(!(plan_.drops_packets && responder_error()),
+               [&] { push_items(post, operands, replies_due.get()); });
     push_dues(post, operands);
   };
   code_.when(!error(), join_queue, [&] {
@@ -109,7 +112,8 @@ void DirectionCode::post(const Post& post, PostOperands operands) const {
 std::pair<Value, Value> DirectionCode::take_completion() const {
   const Queue& completions = state_.completions;
   const Value id = completions.get(code_, 0, Part::kId);
-  const Value failed = context_.plan.can_fail[end_] ? completions.size(code_) == state_.failures.get(code_) : 0;
+  const Value failed =
+      context_.plan.can_fail[end_] ? completions.size(code_) == state_.failures.get(code_) : 0;
   const Value retry_exceeded = state_.retry_exceeded.get(code_);
   state_.places.add(code_, 0 - completions.get(code_, 0, Part::kPlaces));
   state_.failures.add(code_, 0 - failed);

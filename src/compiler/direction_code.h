@@ -1,7 +1,7 @@
 // Writes the code for one direction of a queue pair: all that happens to what one end posts.
 //
-// Transmitting is not written at all: an item is in flight unless it, or one before it, is an unread source word or
-// waits for a fence. Methods that are steps leave the function being written with their Status.
+// Transmitting is not written at all: an item is in flight unless it, or one before it, is an unread source
+// word or waits for a fence. Methods that are steps leave the function being written with their Status.
 #pragma once
 
 #include <map>
@@ -62,7 +62,9 @@ class DirectionCode {
   Value drained() const { return error() && state_.items.size(code_) == 0; }
   Value item(Value index, Part part) const { return state_.items.get(code_, index, part); }
   Value item_is(Value index, Item kind) const { return state_.item_kinds.is(item(index, Part::kKind), kind); }
-  Value item_is_atomic(Value index) const { return item_is(index, Item::kAdd) || item_is(index, Item::kSwap); }
+  Value item_is_atomic(Value index) const {
+    return item_is(index, Item::kAdd) || item_is(index, Item::kSwap);
+  }
   Value source_of(Value index) const { return item(index, Part::kValue) - state_.items.low(Part::kValue); }
   bool lazy() const { return plan_.timing == Timing::kLazy; }
 

@@ -39,7 +39,8 @@ void DirectionCode::responder_fails() const {
 }
 
 void DirectionCode::lose_placement_queue() {
-  code_.repeat_while([&] { return placing() != 0; }, [&] { call(Routine::kRemoveItem, 0, [&] { remove_item(0); }); });
+  code_.repeat_while([&] { return placing() != 0; },
+                     [&] { call(Routine::kRemoveItem, 0, [&] { remove_item(0); }); });
 }
 
 void DirectionCode::forget_dead_completions() const {
@@ -51,7 +52,8 @@ void DirectionCode::forget_dead_completions() const {
   }
   code_.when(dead, [&] {
     state_.completions.truncate(code_, 0);
-    for (const Column* count : {&state_.failures, &state_.retry_exceeded, &state_.unsignaled, &state_.places}) {
+    for (const Column* count :
+         {&state_.failures, &state_.retry_exceeded, &state_.unsignaled, &state_.places}) {
       count->set(code_, 0);
     }
   });

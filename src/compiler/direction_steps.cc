@@ -88,16 +88,17 @@ void DirectionCode::accept() {
   wait_if((state_.has_long_requests ? state_.placing_requests.get(code_) : at) >= queue_pair_.depth,
           Points::kPlacementQueue);
   const Cell last = code_.cell(item(at, Part::kLast));
-  code_.when(state_.item_kinds.has(Item::kImmediate) ? !last.get() && item_is(at + 1, Item::kImmediate) : 0, [&] {
-    if (queue_pair_.early_notice) {
-      raise_early(at + 1);
-      state_.items.set(code_, at, Part::kLast, 1);
-    } else {
-      state_.items.set(code_, at + 1, Part::kKind, state_.item_kinds.code(Item::kNotice));
-      state_.placing.add(code_, 1);
-    }
-    last.set(1);
-  });
+  code_.when(state_.item_kinds.has(Item::kImmediate) ? !last.get() && item_is(at + 1, Item::kImmediate) : 0,
+             [&] {
+               if (queue_pair_.early_notice) {
+                 raise_early(at + 1);
+                 state_.items.set(code_, at, Part::kLast, 1);
+               } else {
+                 state_.items.set(code_, at + 1, Part::kKind, state_.item_kinds.code(Item::kNotice));
+                 state_.placing.add(code_, 1);
+               }
+               last.set(1);
+             });
   code_.when(plan_.lazy_sources && unread, [&] { fetch_item(at); });
   state_.placing.add(code_, 1);
   code_.when(state_.has_long_requests ? last.get() : 1, [&] {
@@ -128,16 +129,18 @@ void DirectionCode::run_atomic() {
   const Value adds = item_is(0, Item::kAdd);
   const auto queue_update = [&](uint32_t array, Value /*index*/) {
     const Value update = item(0, Part::kValue) + select(adds, old, 0);
-    state_.items.replace(code_, 0,
-                         {{Part::kKind, state_.item_kinds.code(Item::kUpdate)},
-                          {Part::kLast, 1},
-                          {Part::kAddress, address},
-                          {Part::kValue, context_.fit(update, Range(INT64_MIN, INT64_MAX), program.arrays[array].type)}});
+    state_.items.replace(
+        code_, 0,
+        {{Part::kKind, state_.item_kinds.code(Item::kUpdate)},
+         {Part::kLast, 1},
+         {Part::kAddress, address},
+         {Part::kValue, context_.fit(update, Range(INT64_MIN, INT64_MAX), program.arrays[array].type)}});
     state_.placing.add(code_, 1);
     state_.placing_requests.add(code_, 1);
   };
   code_.when(
-      adds || old == item(0, Part::kExpected), [&] { context_.for_word(state_.targets, address, queue_update); },
+      adds || old == item(0, Part::kExpected),
+      [&] { context_.for_word(state_.targets, address, queue_update); },
       [&] { state_.items.remove(code_, 0); });
   code_.when(!error(), [&] {
     const Value index = state_.accepted.get(code_);
@@ -209,7 +212,8 @@ void DirectionCode::place(Value index) {
 }
 
 void DirectionCode::finish_flush(Value index) const {
-  state_.requests.set(code_, index, Part::kKind, state_.due_kinds.code(plan_.fences ? Due::kReply : Due::kNothing));
+  state_.requests.set(code_, index, Part::kKind,
+                      state_.due_kinds.code(plan_.fences ? Due::kReply : Due::kNothing));
 }
 
 void DirectionCode::sample(Value choice) {
@@ -221,7 +225,8 @@ void DirectionCode::sample(Value choice) {
     code_.leave_if(due(index, Part::kAhead), kNoMoreChoices);  // A later request waits for no less.
     code_.when(due_is(index, Due::kFlush), [&] { finish_flush(index); });
     code_.when(due_is(index, Due::kSample), [&] {
-      state_.requests.set(code_, index, Part::kValue, context_.load(state_.sampled, due(index, Part::kAddress)));
+      state_.requests.set(code_, index, Part::kValue,
+                          context_.load(state_.sampled, due(index, Part::kAddress)));
       state_.requests.set(code_, index, Part::kAddress, 0);
       state_.requests.set(code_, index, Part::kKind, state_.due_kinds.code(Due::kResult));
     });
@@ -271,7 +276,8 @@ void DirectionCode::return_result(Value choice) {
     context_.for_word(state_.results, due(choice, Part::kLocal), [&](uint32_t array, Value word) {
       const Value result = due(choice, Part::kValue);
       context_.layout.memory[array].set(
-          code_, word, context_.fit(result, state_.requests.range(Part::kValue), context_.program.arrays[array].type));
+          code_, word,
+          context_.fit(result, state_.requests.range(Part::kValue), context_.program.arrays[array].type));
     });
   });
   code_.when(
@@ -303,9 +309,10 @@ void DirectionCode::take_eager_steps() {
     again.set(0);
     if (plan_.timing == Timing::kEager) {
       code_.when(try_accept(), [&] { took(queue_pair_.early_notice ? wake_receivers() : 0); });
-      code_.for_range(0, state_.due_kinds.has(Due::kFlush) ? state_.accepted.get(code_) : 0, [&](Value index) {
-        code_.when(due_is(index, Due::kFlush) && !due(index, Part::kAhead), [&] { finish_flush(index); });
-      });
+      code_.for_range(
+          0, state_.due_kinds.has(Due::kFlush) ? state_.accepted.get(code_) : 0, [&](Value index) {
+            code_.when(due_is(index, Due::kFlush) && !due(index, Part::kAhead), [&] { finish_flush(index); });
+          });
       code_.when(try_acknowledge(), [&] { took(wake_senders()); });
     }
     code_.when(moves_notices() && placing() != 0 && item_is(0, Item::kNotice), [&] {

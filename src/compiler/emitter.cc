@@ -8,7 +8,13 @@
 namespace ringcheck::compiler {
 namespace {
 
-enum Parameter : unsigned { kStateParameter, kCoverageParameter, kArgumentParameter, kOtherParameter, kParameters };
+enum Parameter : unsigned {
+  kStateParameter,
+  kCoverageParameter,
+  kArgumentParameter,
+  kOtherParameter,
+  kParameters
+};
 
 void add_attribute(Function function, unsigned index, std::string_view name) {
   LLVMContextRef context = LLVMGetModuleContext(LLVMGetGlobalParent(function));
@@ -18,7 +24,9 @@ void add_attribute(Function function, unsigned index, std::string_view name) {
 
 }  // namespace
 
-Value Cell::get() const { return {emitter_, LLVMBuildLoad2(emitter_->builder(), emitter_->word_type(), address_, "")}; }
+Value Cell::get() const {
+  return {emitter_, LLVMBuildLoad2(emitter_->builder(), emitter_->word_type(), address_, "")};
+}
 
 void Cell::set(Value value) const { LLVMBuildStore(emitter_->builder(), emitter_->wide(value), address_); }
 
@@ -27,7 +35,8 @@ Emitter::Emitter(LLVMModuleRef module)
       builder_(LLVMCreateBuilderInContext(LLVMGetModuleContext(module))),
       word_(LLVMInt64TypeInContext(LLVMGetModuleContext(module))),
       byte_(LLVMInt8TypeInContext(LLVMGetModuleContext(module))) {
-  std::array parameters = {LLVMPointerType(word_, 0), LLVMPointerType(byte_, 0), word_, LLVMPointerType(word_, 0)};
+  std::array parameters = {LLVMPointerType(word_, 0), LLVMPointerType(byte_, 0), word_,
+                           LLVMPointerType(word_, 0)};
   signature_ = LLVMFunctionType(word_, parameters.data(), parameters.size(), 0);
 }
 
@@ -35,7 +44,8 @@ Emitter::~Emitter() { LLVMDisposeBuilder(builder_); }
 
 Function Emitter::define(const std::string& name, const Body& body) {
   Block outer_block = LLVMGetInsertBlock(builder_);
-  Function outer = std::exchange(function_, LLVMAddFunction(module_, name.empty() ? "part" : name.c_str(), signature_));
+  Function outer =
+      std::exchange(function_, LLVMAddFunction(module_, name.empty() ? "part" : name.c_str(), signature_));
   LLVMSetLinkage(function_, name.empty() ? LLVMInternalLinkage : LLVMExternalLinkage);
   add_attribute(function_, LLVMAttributeFunctionIndex, "nounwind");
   for (const Parameter pointer : {kStateParameter, kCoverageParameter, kOtherParameter}) {
@@ -131,7 +141,8 @@ Value Emitter::table(const std::vector<uint64_t>& entries, Value index) {
   LLVMSetGlobalConstant(global, 1);
   LLVMSetLinkage(global, LLVMInternalLinkage);
   std::array path = {wide(0), wide(index)};
-  LLVMValueRef address = LLVMBuildInBoundsGEP2(builder_, LLVMTypeOf(contents), global, path.data(), path.size(), "");
+  LLVMValueRef address =
+      LLVMBuildInBoundsGEP2(builder_, LLVMTypeOf(contents), global, path.data(), path.size(), "");
   return {this, LLVMBuildLoad2(builder_, word_, address, "")};
 }
 

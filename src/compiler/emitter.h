@@ -1,7 +1,7 @@
 // A small language for writing native code in C++ syntax, over LLVM's IR builder.
 //
-// Every value is a 64-bit integer. Constants fold as code is written, and a branch on a constant writes only the
-// side that is taken, so code for features that a variant does not use costs nothing. Not thread-safe.
+// Every value is a 64-bit integer. Constants fold as code is written, and a branch on a constant writes only
+// the side that is taken, so code for features that a variant does not use costs nothing. Not thread-safe.
 #pragma once
 
 #include <cstdint>
@@ -32,7 +32,8 @@ struct Value {
   int64_t constant = 0;
 };
 
-// Comparisons are signed and give 0 or 1. >> fills with zeros; / and % are unsigned. && and || evaluate both sides.
+// Comparisons are signed and give 0 or 1. >> fills with zeros; / and % are unsigned. && and || evaluate both
+// sides.
 Value operator+(Value a, Value b);
 Value operator-(Value a, Value b);
 Value operator*(Value a, Value b);
@@ -85,8 +86,8 @@ class Emitter {
   Emitter(const Emitter&) = delete;
   Emitter& operator=(const Emitter&) = delete;
 
-  // Writes a function, even in the middle of another. One with no name is private to the module. A function that
-  // runs off its end returns 0.
+  // Writes a function, even in the middle of another. One with no name is private to the module. A function
+  // that runs off its end returns 0.
   Function define(const std::string& name, const Body& body);
   Value call(Function function, Value argument = 0);
   void leave(Value result);

@@ -87,8 +87,9 @@ void add_run(const Plan& plan, const Layout& layout, uint32_t id, Pc start, std:
     }
     for (const uint32_t picked : at.pick.ids) {
       const bool receives = at.code == Code::kRecv || at.code == Code::kHasNotice;
-      changes.insert(at.code == Code::kDeliver ? layout.stream_component(picked)
-                                               : layout.direction_component(receives ? peer_of(picked) : picked));
+      changes.insert(at.code == Code::kDeliver
+                         ? layout.stream_component(picked)
+                         : layout.direction_component(receives ? peer_of(picked) : picked));
     }
     for (const Pc next : following(at)) {
       if ((plan.eager[id][next] || !is_step(thread.code[next].code)) && seen.insert(next).second) {
@@ -102,7 +103,8 @@ void add_run(const Plan& plan, const Layout& layout, uint32_t id, Pc start, std:
 
 std::vector<Pc> first_steps(const Thread& thread, const Action& action) {
   const Instruction& at = thread.code[action.pc];
-  return at.code == Code::kChoose ? next_steps(thread, at.arms[action.choice / 2], true) : std::vector{action.pc};
+  return at.code == Code::kChoose ? next_steps(thread, at.arms[action.choice / 2], true)
+                                  : std::vector{action.pc};
 }
 
 std::vector<EndId> unreliable_ends_of_adapter(const Program& program, EndId end) {
@@ -135,8 +137,9 @@ bool conflict(const Action& a, const Footprint& of_a, const Action& b, const Foo
   if (a.kind <= ActionKind::kCommitStore && b.kind <= ActionKind::kCommitStore && a.actor == b.actor) {
     return a.kind == b.kind;  // A thread cannot tell whether its own store has reached memory.
   }
-  return overlap(of_a.writes, of_b.writes) || overlap(of_a.writes, of_b.reads) || overlap(of_a.reads, of_b.writes) ||
-         overlap(of_a.ends, of_b.ends) || overlap(of_a.streams, of_b.streams) || overlap(of_a.adapter, of_b.adapter) ||
+  return overlap(of_a.writes, of_b.writes) || overlap(of_a.writes, of_b.reads) ||
+         overlap(of_a.reads, of_b.writes) || overlap(of_a.ends, of_b.ends) ||
+         overlap(of_a.streams, of_b.streams) || overlap(of_a.adapter, of_b.adapter) ||
          overlap(of_a.hastens, of_b.spoiled_by_hastening) || overlap(of_a.spoiled_by_hastening, of_b.hastens);
 }
 

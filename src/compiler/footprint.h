@@ -1,7 +1,8 @@
-// What the first step of an action reads and writes. Two actions that are both enabled commute unless these clash.
+// What the first step of an action reads and writes. Two actions that are both enabled commute unless these
+// clash.
 //
-// Queues need no entry: a push and a pop commute, and two actions that each hasten lazy steps end with the same
-// ones taken in either order.
+// Queues need no entry: a push and a pop commute, and two actions that each hasten lazy steps end with the
+// same ones taken in either order.
 #pragma once
 
 #include <set>
@@ -11,7 +12,7 @@
 namespace ringcheck::compiler {
 
 struct Footprint {
-  bool opaque = false;  // Taken to clash with everything.
+  bool opaque = false;       // Taken to clash with everything.
   std::set<uint32_t> reads;  // Arrays.
   std::set<uint32_t> writes;
   std::set<EndId> ends;  // Used by a thread.

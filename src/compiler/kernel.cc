@@ -12,7 +12,11 @@ namespace {
 class KernelWriter {
  public:
   KernelWriter(const Context& context, const ActionTable& table)
-      : context_(context), code_(context.code), program_(context.program), layout_(context.layout), table_(table) {
+      : context_(context),
+        code_(context.code),
+        program_(context.program),
+        layout_(context.layout),
+        table_(table) {
     for (EndId end = 0; end < program_.ends(); ++end) {
       directions_.emplace_back(context, end);
     }
@@ -47,7 +51,8 @@ class KernelWriter {
  private:
   void leave_unless_taken(Value result) { code_.leave_if(result & kStatusMask, result); }
 
-  // The argument is the wake set. The order is that of the reference checker, so that both meet the same violation.
+  // The argument is the wake set. The order is that of the reference checker, so that both meet the same
+  // violation.
   void take_eager_steps() {
     const Cell wakes = code_.cell(code_.argument());
     const auto take_one_round = [&] {
@@ -66,11 +71,14 @@ class KernelWriter {
       };
       for (uint32_t thread = 0; thread < threads_.size(); ++thread) {
         const Value position = layout_.threads[thread].position.get(code_);
-        const Value eager = rests_where(context_, thread, [&](Pc pc) { return context_.plan.eager[thread][pc]; });
-        run(context_.wake_thread(thread), eager, [&] { return code_.call(threads_[thread], entry_to_resume(position)); });
+        const Value eager =
+            rests_where(context_, thread, [&](Pc pc) { return context_.plan.eager[thread][pc]; });
+        run(context_.wake_thread(thread), eager,
+            [&] { return code_.call(threads_[thread], entry_to_resume(position)); });
       }
       for (DirectionCode& direction : directions_) {
-        run(direction.wake_self(), 1, [&] { return code_.call(code_.define("", [&] { direction.take_eager_steps(); })); });
+        run(direction.wake_self(), 1,
+            [&] { return code_.call(code_.define("", [&] { direction.take_eager_steps(); })); });
       }
       wakes.set(wakes.get() & every_wake());
     };
@@ -93,7 +101,8 @@ class KernelWriter {
     const auto choice = [&] { return action.more_choices ? code_.argument() : action.choice; };
     const Value result =
         action.kind == ActionKind::kThread
-            ? code_.call(threads_[action.actor], entry_to_step(layout_.threads[action.actor].position_of(action.pc), choice()))
+            ? code_.call(threads_[action.actor],
+                         entry_to_step(layout_.threads[action.actor].position_of(action.pc), choice()))
             : code_.call(code_.define("", [&] { write_fabric_step(action, choice()); }), choice());
     code_.leave_if(result == kTaken || (result & kStatusMask), result);
     code_.leave(code_.call(take_eager_steps_, result));
@@ -101,16 +110,18 @@ class KernelWriter {
 
   void commit_store(uint32_t thread) {
     const ThreadLayout& state = layout_.threads[thread];
-    context_.for_word(state.stored, state.stores.get(code_, 0, Part::kAddress), [&](uint32_t array, Value index) {
-      layout_.memory[array].set(code_, index, state.stores.get(code_, 0, Part::kValue));
-    });
+    context_.for_word(state.stored, state.stores.get(code_, 0, Part::kAddress),
+                      [&](uint32_t array, Value index) {
+                        layout_.memory[array].set(code_, index, state.stores.get(code_, 0, Part::kValue));
+                      });
     state.stores.remove(code_, 0);
     code_.leave(context_.wake_thread(thread));
   }
 
   void time_out(const Action& action, Value acknowledgements) {
     DirectionCode& direction = directions_[action.actor];
-    code_.for_range(0, acknowledgements, [&](Value) { code_.leave_if(!direction.try_acknowledge(), kNoMoreChoices); });
+    code_.for_range(0, acknowledgements,
+                    [&](Value) { code_.leave_if(!direction.try_acknowledge(), kNoMoreChoices); });
     code_.leave_if(!direction.has_requests(), kNoMoreChoices);
     if (action.kind == ActionKind::kTimeOutByLoss) {
       layout_.loss.add(code_, -1);
@@ -144,7 +155,8 @@ class KernelWriter {
       case ActionKind::kFetch:
         return direction.fetch(choice);
       case ActionKind::kAccept:
-        return code_.leave(select(direction.try_accept(), direction.wake_self() | direction.wake_receivers(), kNotEnabled));
+        return code_.leave(
+            select(direction.try_accept(), direction.wake_self() | direction.wake_receivers(), kNotEnabled));
       case ActionKind::kAtomic:
         return direction.run_atomic();
       case ActionKind::kPlace:
@@ -152,7 +164,8 @@ class KernelWriter {
       case ActionKind::kSample:
         return direction.sample(choice);
       case ActionKind::kAcknowledge:
-        return code_.leave(select(direction.try_acknowledge(), direction.wake_on_accept() | direction.wake_senders(), kNotEnabled));
+        return code_.leave(select(direction.try_acknowledge(),
+                                  direction.wake_on_accept() | direction.wake_senders(), kNotEnabled));
       case ActionKind::kReturn:
         return direction.return_result(choice);
       case ActionKind::kVanish:

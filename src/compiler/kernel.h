@@ -1,4 +1,5 @@
-// The native functions of one variant. Immutable, and they keep no state of their own, so threads may share them.
+// The native functions of one variant. Immutable, and they keep no state of their own, so threads may share
+// them.
 #pragma once
 
 #include <vector>
@@ -12,7 +13,8 @@ namespace ringcheck::compiler {
 enum ScanFlag : uint16_t {
   kMayBeQuiet = 1 << 8,
   kDone = 1 << 9,
-  // A store is about to overwrite a source word that is read lazily. Actions here do not commute as they usually do.
+  // A store is about to overwrite a source word that is read lazily. Actions here do not commute as they
+  // usually do.
   kSourceAtRisk = 1 << 10,
 };
 

@@ -78,7 +78,8 @@ uint32_t add_dues(const Plan& plan, EndId end, const Post& post, DirectionLayout
   return due == Due::kSample ? post.words : 1;
 }
 
-void lay_out_direction(const Plan& plan, EndId end, DirectionLayout& layout, Packer& packer, size_t component) {
+void lay_out_direction(const Plan& plan, EndId end, DirectionLayout& layout, Packer& packer,
+                       size_t component) {
   const QueuePair& queue_pair = plan.program.queue_pair_of(end);
   const uint32_t depth = plan.directions[end].used ? queue_pair.depth : 0;
   uint32_t longest = 1;
@@ -87,7 +88,9 @@ void lay_out_direction(const Plan& plan, EndId end, DirectionLayout& layout, Pac
     longest = std::max(longest, add_items(plan.program, *post, layout));
     most_dues = std::max(most_dues, add_dues(plan, end, *post, layout));
   }
-  const auto counter = [&](Column& column, int64_t highest) { place_counter(column, highest, packer, component); };
+  const auto counter = [&](Column& column, int64_t highest) {
+    place_counter(column, highest, packer, component);
+  };
   const bool can_fail = plan.can_fail[end];
   counter(layout.error, can_fail ? 1 : 0);
 
@@ -239,34 +242,39 @@ Layout::Layout(const Plan& plan)
   };
   for (size_t index = 0; index < memory.size(); ++index) {
     const Array& array = program.arrays[index];
-    memory[index] = Column(plan.usage.arrays[index].read ? range_of(array.type) : Range(array.initial, array.initial),
-                           array.size);
+    memory[index] =
+        Column(plan.usage.arrays[index].read ? range_of(array.type) : Range(array.initial, array.initial),
+               array.size);
     packer.add(memory[index], component(program.hosts[array.host] + "." + array.name));
   }
   for (uint32_t thread = 0; thread < threads.size(); ++thread) {
     lay_out_thread(plan, thread, threads[thread], packer, component(program.threads[thread].name));
   }
   for (EndId end = 0; end < directions.size(); ++end) {
-    lay_out_direction(plan, end, directions[end], packer,
-                      component(program.queue_pair_of(end).name + " from " + program.hosts[program.host_of(end)]));
+    lay_out_direction(
+        plan, end, directions[end], packer,
+        component(program.queue_pair_of(end).name + " from " + program.hosts[program.host_of(end)]));
   }
   for (size_t index = 0; index < streams.size(); ++index) {
     const Stream& stream = program.streams[index];
     place_counter(streams[index].delivered, stream.messages, packer, component(stream.name));
-    packer.add(streams[index].seen = Column(Range(0, 1), stream.ordered ? 0 : stream.messages), components.size() - 1);
+    packer.add(streams[index].seen = Column(Range(0, 1), stream.ordered ? 0 : stream.messages),
+               components.size() - 1);
   }
   const size_t faults = component("faults");
   place_counter(loss, program.loss, packer, faults);
   place_counter(link_failures, program.link_failures, packer, faults);
   place_counter(nic_failures, program.nic_failures, packer, faults);
-  failed_paths = Column(Range(0, program.link_failures + program.nic_failures > 0 ? 1 : 0), program.paths.size());
+  failed_paths =
+      Column(Range(0, program.link_failures + program.nic_failures > 0 ? 1 : 0), program.paths.size());
   packer.add(failed_paths, faults);
 
   words = packer.pack(components, kMaxStateBytes / sizeof(uint64_t));
   if (words * sizeof(uint64_t) > kMaxStateBytes) {
-    throw InputError(fmt::format(
-        "{}:1: error: a state of this variant is wider than the limit of {} bytes; use smaller arrays, types or depths",
-        file_and_line(program.variant, {0, 1, 1}), kMaxStateBytes));
+    throw InputError(
+        fmt::format("{}:1: error: a state of this variant is wider than the limit of {} bytes; use smaller "
+                    "arrays, types or depths",
+                    file_and_line(program.variant, {0, 1, 1}), kMaxStateBytes));
   }
 }
 

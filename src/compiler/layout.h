@@ -62,7 +62,8 @@ enum class Due : uint8_t {
   kResult,  // kValue, once accepted, to be returned to kLocal.
 };
 
-// All that an end has posted, up to its peer's notice queue. In both queues kLast marks a request's last entry.
+// All that an end has posted, up to its peer's notice queue. In both queues kLast marks a request's last
+// entry.
 struct DirectionLayout {
   Column error;  // Of the requester.
 
@@ -135,7 +136,8 @@ struct Layout {
 };
 
 inline bool same_adapter(const Program& program, EndId a, EndId b) {
-  return program.host_of(a) == program.host_of(b) && program.queue_pair_of(a).path == program.queue_pair_of(b).path;
+  return program.host_of(a) == program.host_of(b) &&
+         program.queue_pair_of(a).path == program.queue_pair_of(b).path;
 }
 
 // What a request of this post is due at first.

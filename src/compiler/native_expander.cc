@@ -43,7 +43,8 @@ class NativeExpander final : public Expander {
     return {{successors_.data(), written_}, findings_, undecided_};
   }
 
-  std::vector<uint32_t> predecessors(std::span<const uint64_t> records, std::span<const uint64_t> state) override {
+  std::vector<uint32_t> predecessors(std::span<const uint64_t> records,
+                                     std::span<const uint64_t> state) override {
     std::vector<uint32_t> found;
     for (uint32_t record = 0; record < records.size() / stride_; ++record) {
       for_each_successor(&records[record * stride_], [&](StepId) {
@@ -84,11 +85,13 @@ class NativeExpander final : public Expander {
     stepper_.kernel = &model_.kernel();
     stepper_.scan(state);
     stepper_.for_each_candidate([&](uint32_t action) {
-      stepper_.take_all(action, state, [&] { return scratch_.data(); }, [&](int64_t status, uint32_t choice) {
-        if (status == kTaken) {
-          visit(step_of(action, choice));
-        }
-      });
+      stepper_.take_all(
+          action, state, [&] { return scratch_.data(); },
+          [&](int64_t status, uint32_t choice) {
+            if (status == kTaken) {
+              visit(step_of(action, choice));
+            }
+          });
     });
   }
 

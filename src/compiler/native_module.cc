@@ -17,7 +17,8 @@ namespace {
 constexpr const char* kQuickPasses = "function(simplifycfg,mem2reg)";
 constexpr const char* kThoroughPasses =
     "function(simplifycfg,sroa,early-cse<memssa>,instcombine,simplifycfg),"
-    "cgscc(inline,function(sroa,early-cse<memssa>,jump-threading,simplifycfg,instcombine,gvn,dse,adce,simplifycfg)),"
+    "cgscc(inline,function(sroa,early-cse<memssa>,jump-threading,simplifycfg,instcombine,gvn,dse,adce,"
+    "simplifycfg)),"
     "globaldce";
 
 void check(LLVMErrorRef error) {
@@ -38,10 +39,12 @@ LLVMTargetMachineRef host_machine(Effort effort) {
   const Message cpu(LLVMGetHostCPUName(), LLVMDisposeMessage);
   const Message features(LLVMGetHostCPUFeatures(), LLVMDisposeMessage);
   LLVMTargetRef target = nullptr;
-  ensure(LLVMGetTargetFromTriple(triple.get(), &target, nullptr) == 0, "LLVM can generate code for this machine");
-  return LLVMCreateTargetMachine(target, triple.get(), cpu.get(), features.get(),
-                                 effort == Effort::kQuickToRun ? LLVMCodeGenLevelDefault : LLVMCodeGenLevelNone,
-                                 LLVMRelocPIC, LLVMCodeModelSmall);
+  ensure(LLVMGetTargetFromTriple(triple.get(), &target, nullptr) == 0,
+         "LLVM can generate code for this machine");
+  return LLVMCreateTargetMachine(
+      target, triple.get(), cpu.get(), features.get(),
+      effort == Effort::kQuickToRun ? LLVMCodeGenLevelDefault : LLVMCodeGenLevelNone, LLVMRelocPIC,
+      LLVMCodeModelSmall);
 }
 
 }  // namespace
@@ -53,12 +56,13 @@ NativeModule::NativeModule(Effort effort, const std::function<void(Emitter&)>& w
   check(LLVMOrcCreateLLJIT(&jit_, builder));
   LLVMOrcJITDylibRef library = LLVMOrcLLJITGetMainJITDylib(jit_);
   LLVMOrcDefinitionGeneratorRef process_symbols = nullptr;  // For memcpy and memset.
-  check(LLVMOrcCreateDynamicLibrarySearchGeneratorForProcess(&process_symbols, LLVMOrcLLJITGetGlobalPrefix(jit_),
-                                                             nullptr, nullptr));
+  check(LLVMOrcCreateDynamicLibrarySearchGeneratorForProcess(
+      &process_symbols, LLVMOrcLLJITGetGlobalPrefix(jit_), nullptr, nullptr));
   LLVMOrcJITDylibAddGenerator(library, process_symbols);
 
   LLVMOrcThreadSafeContextRef context = LLVMOrcCreateNewThreadSafeContext();
-  LLVMModuleRef module = LLVMModuleCreateWithNameInContext("variant", LLVMOrcThreadSafeContextGetContext(context));
+  LLVMModuleRef module =
+      LLVMModuleCreateWithNameInContext("variant", LLVMOrcThreadSafeContextGetContext(context));
   LLVMSetDataLayout(module, LLVMOrcLLJITGetDataLayoutStr(jit_));
   LLVMSetTarget(module, LLVMOrcLLJITGetTripleString(jit_));
   {
@@ -67,7 +71,8 @@ NativeModule::NativeModule(Effort effort, const std::function<void(Emitter&)>& w
   }
   LLVMTargetMachineRef machine = host_machine(effort);
   LLVMPassBuilderOptionsRef options = LLVMCreatePassBuilderOptions();
-  check(LLVMRunPasses(module, effort == Effort::kQuickToRun ? kThoroughPasses : kQuickPasses, machine, options));
+  check(LLVMRunPasses(module, effort == Effort::kQuickToRun ? kThoroughPasses : kQuickPasses, machine,
+                      options));
   LLVMDisposePassBuilderOptions(options);
   LLVMDisposeTargetMachine(machine);
   check(LLVMOrcLLJITAddLLVMIRModule(jit_, library, LLVMOrcCreateNewThreadSafeModule(module, context)));

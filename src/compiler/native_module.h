@@ -1,4 +1,5 @@
-// Native code for this machine, made in memory by LLVM's ORC. Making one is thread-safe, and so is running it.
+// Native code for this machine, made in memory by LLVM's ORC. Making one is thread-safe, and so is running
+// it.
 #pragma once
 
 #include <functional>

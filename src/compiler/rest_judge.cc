@@ -17,11 +17,16 @@ constexpr size_t kBytesOfOverhead = 80;
 }  // namespace
 
 RestJudge::RestJudge(const Plan& plan, const ActionTable& table, size_t words)
-    : stepper_(table, words, plan.program.points.count), actions_(table.actions), rest_(words), here_(words), next_(words) {
+    : stepper_(table, words, plan.program.points.count),
+      actions_(table.actions),
+      rest_(words),
+      here_(words),
+      next_(words) {
   for (const Action& action : actions_) {
     uint32_t tier = 1;
     if (action.kind == ActionKind::kThread) {
-      const bool delivers = std::ranges::any_of(plan.usage.deliverers, [&](const ThreadSet& threads) { return threads.contains(action.actor); });
+      const bool delivers = std::ranges::any_of(
+          plan.usage.deliverers, [&](const ThreadSet& threads) { return threads.contains(action.actor); });
       tier = delivers ? 0 : plan.program.threads[action.actor].is_service ? 3 : 2;
     }
     rank_.push_back(is_fault(action.kind) ? kNone : tier * actions_.size() + rank_.size());
@@ -33,7 +38,8 @@ bool RestJudge::is_quiet() {
   bool quiet = true;
   stepper_.for_each_candidate([&](uint32_t action) {
     if (quiet && actions_[action].kind != ActionKind::kThread && !is_fault(actions_[action].kind)) {
-      stepper_.take_all(action, rest_.data(), [&] { return next_.data(); }, [&](int64_t, uint32_t) { quiet = false; });
+      stepper_.take_all(
+          action, rest_.data(), [&] { return next_.data(); }, [&](int64_t, uint32_t) { quiet = false; });
     }
   });
   return quiet;
@@ -78,7 +84,8 @@ RestJudge::Answer RestJudge::search() {
   std::unordered_set<std::string> seen;
   std::vector<const std::string*> stack;
   const auto push = [&](const std::vector<uint64_t>& state) {
-    if (const auto [entry, is_new] = seen.emplace(reinterpret_cast<const char*>(state.data()), bytes); is_new) {
+    if (const auto [entry, is_new] = seen.emplace(reinterpret_cast<const char*>(state.data()), bytes);
+        is_new) {
       stack.push_back(&*entry);
     }
   };
@@ -91,10 +98,12 @@ RestJudge::Answer RestJudge::search() {
     bool progress = (stepper_.scan(here_.data()) & kStatusMask) != kTaken;
     const size_t before = stack.size();
     for (const uint32_t action : ranked_candidates()) {
-      stepper_.take_all(action, here_.data(), [&] { return next_.data(); }, [&](int64_t status, uint32_t) {
-        progress = progress || is_progress(status, next_.data());
-        push(next_);
-      });
+      stepper_.take_all(
+          action, here_.data(), [&] { return next_.data(); },
+          [&](int64_t status, uint32_t) {
+            progress = progress || is_progress(status, next_.data());
+            push(next_);
+          });
     }
     if (progress) {
       return Answer::kProgress;
@@ -106,11 +115,9 @@ RestJudge::Answer RestJudge::search() {
 
 RestJudge::Verdict RestJudge::judge(const Kernel& kernel, const uint64_t* state, bool done) {
   stepper_.kernel = &kernel;
-  if (done) {
-    const int64_t status = stepper_.run(kernel.check_finals, state);
-    if (status == kTaken) {
-      return {};
-    }
+  const int64_t finals = done ? stepper_.run(kernel.check_finals, state) : int64_t{kTaken};
+  if (done && finals == kTaken) {
+    return {};
   }
   std::copy_n(state, rest_.size(), rest_.begin());
   stepper_.run(kernel.come_to_rest, rest_.data());
@@ -118,14 +125,15 @@ RestJudge::Verdict RestJudge::judge(const Kernel& kernel, const uint64_t* state,
     return {};
   }
   if (done) {
-    return {violation_of(stepper_.run(kernel.check_finals, state))};
+    return {violation_of(finals)};
   }
   progress_ = stepper_.run(kernel.progress, state);
   if (is_progress(stepper_.run(kernel.finish, rest_.data()), rest_.data()) || walks_to_progress()) {
     return {};
   }
   const Answer answer = search();
-  return {answer == Answer::kStuck ? std::optional(ViolationKind::kStuck) : std::nullopt, answer == Answer::kUndecided};
+  return {answer == Answer::kStuck ? std::optional(ViolationKind::kStuck) : std::nullopt,
+          answer == Answer::kUndecided};
 }
 
 }  // namespace ringcheck::compiler

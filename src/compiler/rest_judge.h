@@ -1,7 +1,7 @@
 // Asks `final` and `stuck` of a state, if it is quiet once its lazy steps are taken.
 //
-// `stuck` is answered by a depth-first search for progress with no faults. Its order and its limit are fixed, so the
-// answer is a function of the state. For one thread at a time.
+// `stuck` is answered by a depth-first search for progress with no faults. Its order and its limit are fixed,
+// so the answer is a function of the state. For one thread at a time.
 #pragma once
 
 #include <optional>
@@ -32,7 +32,8 @@ class RestJudge {
 
   Stepper stepper_;
   std::span<const Action> actions_;
-  std::vector<uint32_t> rank_;  // For each action. Those likeliest to lead to a delivery come first; faults have kNone.
+  std::vector<uint32_t>
+      rank_;  // For each action. Those likeliest to lead to a delivery come first; faults have kNone.
   int64_t progress_ = 0;
   std::vector<uint32_t> ranked_;
   std::vector<uint64_t> rest_;

@@ -14,7 +14,9 @@ Value progress_made(const Context& context) {
   }
   for (uint32_t id = 0; id < context.program.threads.size(); ++id) {
     const Thread& thread = context.program.threads[id];
-    progress = progress + rests_where(context, id, [&](Pc pc) { return !thread.is_service && thread.code[pc].code == Code::kEnd; });
+    progress = progress + rests_where(context, id, [&](Pc pc) {
+                 return !thread.is_service && thread.code[pc].code == Code::kEnd;
+               });
   }
   return progress;
 }
@@ -36,10 +38,15 @@ void check_properties(const Context& context, const std::vector<Property>& prope
 class ScanWriter {
  public:
   ScanWriter(const Context& context, const std::vector<DirectionCode>& directions)
-      : context_(context), code_(context.code), program_(context.program), layout_(context.layout), directions_(directions) {}
+      : context_(context),
+        code_(context.code),
+        program_(context.program),
+        layout_(context.layout),
+        directions_(directions) {}
 
   void write(const ActionTable& table) {
-    Value flags = code_.call(code_.define("", [&] { check_properties(context_, program_.invariants, ViolationKind::kInvariant); }));
+    Value flags = code_.call(code_.define(
+        "", [&] { check_properties(context_, program_.invariants, ViolationKind::kInvariant); }));
     for (const Property& cover : program_.covers) {
       code_.call(code_.define("", [&] { code_.reach_if(context_.evaluate(cover.holds, {}), cover.point); }));
     }
@@ -48,7 +55,10 @@ class ScanWriter {
       flags = flags | select(at_risk_[end], kSourceAtRisk, 0);
     }
     for (size_t first = 0; first < table.actions.size(); first += 64) {
-      code_.set_other_word(first / 64, candidates(std::span(table.actions).subspan(first, std::min<size_t>(64, table.actions.size() - first))));
+      code_.set_other_word(
+          first / 64,
+          candidates(
+              std::span(table.actions).subspan(first, std::min<size_t>(64, table.actions.size() - first))));
     }
     const Value done = progress_made(context_) == progress_when_done(program_);
     code_.reach_if(done, Points::kDone);
@@ -83,8 +93,9 @@ class ScanWriter {
     }
     for (EndId end = 0; end < program_.ends(); ++end) {
       const DirectionCode& direction = directions_[end];
-      const Value arrives = direction.placing() != 0 || (direction.has_packets() && !direction.error() &&
-                                                         !direction.responder_error() && !direction.item(0, Part::kFence));
+      const Value arrives =
+          direction.placing() != 0 || (direction.has_packets() && !direction.error() &&
+                                       !direction.responder_error() && !direction.item(0, Part::kFence));
       const bool only_words = !layout_.directions[end].item_kinds.has(Item::kNotice);
       busy = busy || (arrives && (only_words || !direction.notices_full()) &&
                       (direction.placing() != 0 || !direction.item_is(0, Item::kProbe)));
@@ -109,22 +120,28 @@ class ScanWriter {
     const Cell at_risk = code_.cell(0);
     for (uint32_t id = 0; id < program_.threads.size(); ++id) {
       const ThreadLayout& thread = layout_.threads[id];
-      at_risk.set(at_risk.get() || (rests_where(context_, id, [&](Pc pc) {
-                                      const Instruction& at = program_.threads[id].code[pc];
-                                      return !program_.tso && at.code == Code::kStore && state.sources.has(at.word.array);
-                                    }) && direction.has_packets()));
-      if (std::ranges::none_of(thread.stored.arrays(), [&](uint32_t array) { return state.sources.has(array); })) {
+      at_risk.set(at_risk.get() || (rests_where(context_, id,
+                                                [&](Pc pc) {
+                                                  const Instruction& at = program_.threads[id].code[pc];
+                                                  return !program_.tso && at.code == Code::kStore &&
+                                                         state.sources.has(at.word.array);
+                                                }) &&
+                                    direction.has_packets()));
+      if (std::ranges::none_of(thread.stored.arrays(),
+                               [&](uint32_t array) { return state.sources.has(array); })) {
         continue;
       }
       code_.when(thread.stores.size(code_) && direction.has_packets(), [&] {
-        context_.for_word(thread.stored, thread.stores.get(code_, 0, Part::kAddress), [&](uint32_t array, Value word) {
-          if (state.sources.has(array)) {
-            code_.for_range(direction.placing(), state.items.size(code_), [&](Value index) {
-              at_risk.set(at_risk.get() || (direction.item_is(index, Item::kSource) &&
-                                            direction.source_of(index) == word + state.sources.base(array)));
-            });
-          }
-        });
+        context_.for_word(thread.stored, thread.stores.get(code_, 0, Part::kAddress),
+                          [&](uint32_t array, Value word) {
+                            if (state.sources.has(array)) {
+                              code_.for_range(direction.placing(), state.items.size(code_), [&](Value index) {
+                                at_risk.set(at_risk.get() ||
+                                            (direction.item_is(index, Item::kSource) &&
+                                             direction.source_of(index) == word + state.sources.base(array)));
+                              });
+                            }
+                          });
       });
     }
     return at_risk.get();
@@ -138,7 +155,8 @@ class ScanWriter {
     const Value path_failed = layout_.failed_paths.get(code_, program_.queue_pair_of(action.actor).path);
     const Column& budget = action.kind == ActionKind::kTimeOutByLoss ? layout_.loss : layout_.link_failures;
     return direction.has_requests() && !direction.responder_error() &&
-           (action.kind == ActionKind::kTimeOutOnFailedPath ? path_failed : !path_failed && budget.get(code_));
+           (action.kind == ActionKind::kTimeOutOnFailedPath ? path_failed
+                                                            : !path_failed && budget.get(code_));
   }
 
   // A lazy step is offered by itself only where a step of another kind could cut it off.
@@ -204,10 +222,12 @@ Value rests_where(const Context& context, uint32_t thread, const std::function<b
                           : context.code.table(bits, position >> 6) >> (position & 63) & 1;
 }
 
-void define_checks(const Context& context, const std::vector<DirectionCode>& directions, const ActionTable& table) {
+void define_checks(const Context& context, const std::vector<DirectionCode>& directions,
+                   const ActionTable& table) {
   context.code.define("scan", [&] { ScanWriter(context, directions).write(table); });
   context.code.define("progress", [&] { context.code.leave(progress_made(context)); });
-  context.code.define("check_finals", [&] { check_properties(context, context.program.finals, ViolationKind::kFinal); });
+  context.code.define("check_finals",
+                      [&] { check_properties(context, context.program.finals, ViolationKind::kFinal); });
 }
 
 }  // namespace ringcheck::compiler

@@ -6,7 +6,8 @@
 
 namespace ringcheck::compiler {
 
-void define_checks(const Context& context, const std::vector<DirectionCode>& directions, const ActionTable& table);
+void define_checks(const Context& context, const std::vector<DirectionCode>& directions,
+                   const ActionTable& table);
 
 // Whether the thread rests at a pc for which `holds` is true.
 Value rests_where(const Context& context, uint32_t thread, const std::function<bool(Pc)>& holds);

@@ -13,12 +13,17 @@ namespace ringcheck::compiler {
 
 inline constexpr uint32_t kMaxChoices = 1U << 24U;
 
-inline ViolationKind violation_of(int64_t status) { return static_cast<ViolationKind>((status & kStatusMask) - kFirstViolation); }
+inline ViolationKind violation_of(int64_t status) {
+  return static_cast<ViolationKind>((status & kStatusMask) - kFirstViolation);
+}
 
 class Stepper {
  public:
   Stepper(const ActionTable& table, size_t state_words, size_t points)
-      : words(state_words), coverage(points), candidates((table.actions.size() + 63) / 64), actions_(table.actions) {}
+      : words(state_words),
+        coverage(points),
+        candidates((table.actions.size() + 63) / 64),
+        actions_(table.actions) {}
 
   int64_t run(NativeFunction function, const uint64_t* state) {
     return function(const_cast<uint64_t*>(state), coverage.data(), 0, candidates.data());
@@ -40,8 +45,8 @@ class Stepper {
     return kernel->actions[action](to, coverage.data(), choice, const_cast<uint64_t*>(from));
   }
 
-  // Tries each choice of a candidate. `room()` says where to write the next successor, and `visit(status, choice)`
-  // is told of each choice that is enabled.
+  // Tries each choice of a candidate. `room()` says where to write the next successor, and `visit(status,
+  // choice)` is told of each choice that is enabled.
   template <typename Room, typename Visit>
   void take_all(uint32_t action, const uint64_t* from, const Room& room, const Visit& visit) {
     const Action& declared = actions_[action];

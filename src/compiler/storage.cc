@@ -15,7 +15,9 @@ void Range::include(int64_t lowest, int64_t highest) {
   *this = empty ? Range(lowest, highest) : Range(std::min(low, lowest), std::max(high, highest));
 }
 
-uint32_t Range::bits() const { return std::bit_width(static_cast<uint64_t>(high) - static_cast<uint64_t>(low)); }
+uint32_t Range::bits() const {
+  return std::bit_width(static_cast<uint64_t>(high) - static_cast<uint64_t>(low));
+}
 
 uint32_t Column::elements_in(uint32_t word) const { return std::min(per_word(), size_ - word * per_word()); }
 
@@ -57,7 +59,8 @@ void Column::set(Emitter& code, Value index, Value value) const {
 }
 
 void Column::set_all(Emitter& code, const std::vector<std::pair<const Column*, Value>>& columns) {
-  std::map<uint32_t, std::pair<int64_t, Value>> changes;  // For each word, the bits that change and their values.
+  std::map<uint32_t, std::pair<int64_t, Value>>
+      changes;  // For each word, the bits that change and their values.
   for (const auto& [column, value] : columns) {
     if (column->words() != 0) {
       auto& [mask, bits] = changes[column->word_];
@@ -97,19 +100,22 @@ void Column::remove(Emitter& code, Value index) const {
 
 void Column::truncate(Emitter& code, Value size) const {
   for (uint32_t word = 0; word < words(); ++word) {
-    code.set_state_word(word_ + word, code.state_word(word_ + word) & (mask_below(word, size) | ~mask_of(word)));
+    code.set_state_word(word_ + word,
+                        code.state_word(word_ + word) & (mask_below(word, size) | ~mask_of(word)));
   }
 }
 
 void Column::initialise(std::vector<uint64_t>& state, int64_t value) const {
   for (uint32_t index = 0; bits_ != 0 && index < size_; ++index) {
-    state[word_ + index / per_word()] |= (static_cast<uint64_t>(value) - low_) << (shift_ + index % per_word() * bits_);
+    state[word_ + index / per_word()] |= (static_cast<uint64_t>(value) - low_)
+                                         << (shift_ + index % per_word() * bits_);
   }
 }
 
 size_t Packer::pack(std::vector<Component>& components, size_t max_words) {
   // Columns of several words go first. Each other one takes the tightest gap, the widest first.
-  std::ranges::stable_sort(columns_, std::greater(), [](const auto& entry) { return entry.first->total_bits(); });
+  std::ranges::stable_sort(columns_, std::greater(),
+                           [](const auto& entry) { return entry.first->total_bits(); });
   std::vector<uint32_t> used_bits;
   for (const auto& [column, component] : columns_) {
     if (column->words() == 0 || used_bits.size() > max_words) {

@@ -1,7 +1,7 @@
 // Where values lie among the bits of a state, and the code that reaches them.
 //
-// A value is stored less the lowest of its range, in as few bits as the range needs, and never across two words.
-// Whatever is not in use is all zeros, so that equal states have equal bits.
+// A value is stored less the lowest of its range, in as few bits as the range needs, and never across two
+// words. Whatever is not in use is all zeros, so that equal states have equal bits.
 #pragma once
 
 #include <array>
@@ -69,8 +69,8 @@ class Packer {
   // The column must stay where it is until pack().
   void add(Column& column, size_t component) { columns_.emplace_back(&column, component); }
 
-  // Gives the width of a state in words, and fills in the mask of each component. Past `max_words` it gives up, and
-  // gives the width so far.
+  // Gives the width of a state in words, and fills in the mask of each component. Past `max_words` it gives
+  // up, and gives the width so far.
   size_t pack(std::vector<Component>& components, size_t max_words);
 
  private:
@@ -78,7 +78,19 @@ class Packer {
 };
 
 // The parts that an entry of a queue can have.
-enum class Part : uint8_t { kKind, kLast, kAddress, kValue, kExpected, kFence, kSignaled, kId, kLocal, kAhead, kPlaces };
+enum class Part : uint8_t {
+  kKind,
+  kLast,
+  kAddress,
+  kValue,
+  kExpected,
+  kFence,
+  kSignaled,
+  kId,
+  kLocal,
+  kAhead,
+  kPlaces
+};
 inline constexpr size_t kParts = 11;
 
 // A bounded queue, oldest first. A part that is given no range takes no bits.

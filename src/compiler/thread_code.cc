@@ -82,7 +82,8 @@ void ThreadWriter::write_entries() {
     code_.enter(block);
     for (uint32_t variable = 0; variable < scalars_.size(); ++variable) {
       if (state_.scalar_of[variable] != kNone && live(pc, variable)) {
-        set(variable, state_.scalars[state_.scalar_of[variable]].get(code_) + thread_.variables[variable].type.low);
+        set(variable,
+            state_.scalars[state_.scalar_of[variable]].get(code_) + thread_.variables[variable].type.low);
       }
     }
     chosen_.set(entry % 2);
@@ -196,7 +197,8 @@ void ThreadWriter::write_local(Pc pc) {
 bool can_hasten(const Plan& plan, const Instruction& instruction) {
   const Code code = instruction.code;
   return std::ranges::any_of(instruction.pick.ids, [&](EndId end) {
-    const bool for_room = (code == Code::kPost || code == Code::kHasRoom) && !plan.program.queue_pair_of(end).overflows;
+    const bool for_room =
+        (code == Code::kPost || code == Code::kHasRoom) && !plan.program.queue_pair_of(end).overflows;
     return (for_room || code == Code::kPoll || code == Code::kHasCompletion || code == Code::kDrained) &&
            plan.directions[end].timing == Timing::kLazy;
   });

@@ -1,5 +1,5 @@
-// Writes one thread as one function. It is entered where the thread rests, runs on through local instructions and
-// eager steps, and returns a Status once the thread rests again.
+// Writes one thread as one function. It is entered where the thread rests, runs on through local instructions
+// and eager steps, and returns a Status once the thread rests again.
 #pragma once
 
 #include "compiler/direction_code.h"
@@ -10,7 +10,9 @@ namespace ringcheck::compiler {
 inline constexpr int64_t kChoiceShift = 24;
 inline Value entry_to_start(const ThreadLayout& thread) { return 2 * std::ssize(thread.rests); }
 inline Value entry_to_resume(Value position) { return position * 2; }  // Takes eager steps only.
-inline Value entry_to_step(int64_t position, Value choice) { return (choice << kChoiceShift) + (position * 2 + 1); }
+inline Value entry_to_step(int64_t position, Value choice) {
+  return (choice << kChoiceShift) + (position * 2 + 1);
+}
 
 // Whether the step can need lazy steps before it can go ahead, or give true.
 bool can_hasten(const Plan& plan, const Instruction& instruction);

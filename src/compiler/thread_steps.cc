@@ -16,11 +16,12 @@ void ThreadWriter::wait_if(Value blocked, Pc pc) const {
 void ThreadWriter::hasten(Pc pc, EndId end, const std::function<Value()>& ready) const {
   DirectionCode& direction = directions_[end];
   code_.when(direction.lazy() && (context_.plan.eager[id_][pc] ? chosen_.get() : 1), [&] {
-    code_.repeat_while([&] { return !ready(); },
-                       [&] {
-                         code_.leave_if(!direction.try_acknowledge(), kNotEnabled);
-                         wake(direction.wake_on_accept() | (direction.wake_senders() & ~context_.wake_thread(id_)));
-                       });
+    code_.repeat_while(
+        [&] { return !ready(); },
+        [&] {
+          code_.leave_if(!direction.try_acknowledge(), kNotEnabled);
+          wake(direction.wake_on_accept() | (direction.wake_senders() & ~context_.wake_thread(id_)));
+        });
   });
 }
 
@@ -30,7 +31,8 @@ void ThreadWriter::write_load(const Instruction& at) const {
   if (state_.stored.has(at.word.array)) {
     const Queue& stores = state_.stores;
     code_.for_range(0, stores.size(code_), [&](Value entry) {
-      const Value matches = stores.get(code_, entry, Part::kAddress) == index + state_.stored.base(at.word.array);
+      const Value matches =
+          stores.get(code_, entry, Part::kAddress) == index + state_.stored.base(at.word.array);
       loaded.set(select(matches, stores.get(code_, entry, Part::kValue), loaded.get()));
     });
   }
@@ -56,7 +58,8 @@ void ThreadWriter::write_delivery(const Instruction& at, uint32_t stream) const 
   code_.leave_if(!below(index, declared.messages), status_of(ViolationKind::kCorrupt));
   if (declared.ordered) {
     const Value next = state.delivered.get(code_);
-    code_.leave_if(index != next, select(index < next, status_of(ViolationKind::kDuplicate), status_of(ViolationKind::kSkipped)));
+    code_.leave_if(index != next, select(index < next, status_of(ViolationKind::kDuplicate),
+                                         status_of(ViolationKind::kSkipped)));
   } else {
     code_.leave_if(state.seen.get(code_, index), status_of(ViolationKind::kDuplicate));
     state.seen.set(code_, index, 1);
@@ -75,8 +78,9 @@ void ThreadWriter::write_post(Pc pc, EndId end) const {
     });
   }
   const Post& post = thread_.code[pc].post;
-  PostOperands operands{value(post.remote.index), value(post.local.index), {},           value(post.notice),
-                        value(post.signaled),     value(post.fence),       value(post.id)};
+  PostOperands operands{
+      value(post.remote.index), value(post.local.index), {}, value(post.notice), value(post.signaled),
+      value(post.fence),        value(post.id)};
   for (const ExprId each : post.values) {
     operands.values.push_back(value(each));
   }

@@ -22,9 +22,10 @@ int compare_file(const std::vector<std::string>& arguments) {
     const size_t equals = arguments[index].find('=');
     defines[arguments[index].substr(0, equals)] = arguments[index].substr(equals + 1);
   }
-  const Comparison result = compare_engines(build_program(load_variant(arguments[0], defines)), kMaxFileStates, true);
-  fmt::print("{}: {} literal states, {} merged; {}\n", arguments[0], result.literal_states, result.merged_states,
-             result.disagreement.empty() ? "the engines agree" : result.disagreement);
+  const Comparison result =
+      compare_engines(build_program(load_variant(arguments[0], defines)), kMaxFileStates, true);
+  fmt::print("{}: {} literal states, {} merged; {}\n", arguments[0], result.literal_states,
+             result.merged_states, result.disagreement.empty() ? "the engines agree" : result.disagreement);
   return result.disagreement.empty() ? 0 : 1;
 }
 
@@ -43,7 +44,8 @@ int compare_seeds(uint64_t first, uint64_t count) {
       std::fflush(stdout);
     }
   }
-  fmt::print("{} variants, {} judged by literal steps, {} safe, {} disagreements\n", count, judged, safe, failed);
+  fmt::print("{} variants, {} judged by literal steps, {} safe, {} disagreements\n", count, judged, safe,
+             failed);
   return failed == 0 ? 0 : 1;
 }
 

@@ -46,7 +46,8 @@ void expect_same_points(const Program& program, const std::vector<bool>& literal
 // A plain search over whole packed states, with the reference checker's rules for depth.
 class NativeSearch {
  public:
-  NativeSearch(const Model& model, const Words& projection) : expander_(model.expander()), words_(model.state_words()) {
+  NativeSearch(const Model& model, const Words& projection)
+      : expander_(model.expander()), words_(model.state_words()) {
     expander_->order_for(projection);
     kind = model.initial_violation();
     Words frontier(model.initial_state().begin(), model.initial_state().end());
@@ -84,7 +85,8 @@ class NativeSearch {
       }
       for (size_t index = 0; index < expansion.records.size() / (words_ + 1); ++index) {
         if (parents_.try_emplace(state_at(expansion.records, index), parent).second) {
-          std::ranges::copy(expansion.records.subspan(index * (words_ + 1), words_ + 1), std::back_inserter(next));
+          std::ranges::copy(expansion.records.subspan(index * (words_ + 1), words_ + 1),
+                            std::back_inserter(next));
         }
       }
     }
@@ -117,7 +119,8 @@ class NativeSearch {
 void compare_native(const Program& program, const Semantics& semantics, const ReferenceResult& merged,
                     const Model& model, const Words& projection, std::string_view name) {
   const NativeSearch native(model, projection);
-  expect(native.levels == merged.levels, "{} native code has the levels {}, not {}", name, native.levels, merged.levels);
+  expect(native.levels == merged.levels, "{} native code has the levels {}, not {}", name, native.levels,
+         merged.levels);
   expect(native.kind.has_value() == !merged.traces.empty(), "{} native code gives another verdict", name);
   if (native.kind) {
     make_trace(semantics, native.path, *native.kind);
@@ -131,12 +134,15 @@ void compare_all(const Program& program, uint64_t max_states, bool optimise, Com
   const ReferenceResult literal = check_reference(*literal_semantics(program), all_kinds);
   const std::unique_ptr<Semantics> semantics = merged_semantics(program);
   const ReferenceResult merged = check_reference(*semantics, {.max_states = max_states});
-  comparison = {{}, literal.reason.empty(), merged.verdict == ReferenceResult::kSafe, literal.states, merged.states};
+  comparison = {
+      {}, literal.reason.empty(), merged.verdict == ReferenceResult::kSafe, literal.states, merged.states};
   expect(!comparison.safe || literal.traces.empty(), "merged steps miss {}", kinds_of(literal));
   if (comparison.judged) {
     expect(merged.verdict == literal.verdict, "merged steps give another verdict");
-    const ReferenceResult kept = check_reference(*merged_semantics(program, {.keep_all_kinds = true}), all_kinds);
-    expect(kinds_of(kept) == kinds_of(literal), "merged steps reach {}, not {}", kinds_of(kept), kinds_of(literal));
+    const ReferenceResult kept =
+        check_reference(*merged_semantics(program, {.keep_all_kinds = true}), all_kinds);
+    expect(kinds_of(kept) == kinds_of(literal), "merged steps reach {}, not {}", kinds_of(kept),
+           kinds_of(literal));
     expect_same_points(program, literal.coverage, kept.coverage, "partly merged");
     if (comparison.safe) {
       expect_same_points(program, literal.coverage, merged.coverage, "merged");

@@ -28,7 +28,8 @@ TEST(Differential, EnginesAgreeOnRandomVariants) {
   int safe = 0;
   for (int seed = 0; seed < kSeeds; ++seed) {
     const std::string text = random_variant(seed);
-    const Comparison result = compare_engines(build_program(Variant{{{"random.ring", text}}, {}}), kMaxStates, seed % 8 == 0);
+    const Comparison result =
+        compare_engines(build_program(Variant{{{"random.ring", text}}, {}}), kMaxStates, seed % 8 == 0);
     EXPECT_EQ(result.disagreement, "") << "seed " << seed << "\n" << text;
     judged += result.judged ? 1 : 0;
     safe += result.safe ? 1 : 0;
