@@ -1,0 +1,209 @@
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "scheduler/model_fleet.h"
+
+namespace ringcheck::fleet {
+namespace {
+
+// One large job on four of six workers, ten seconds in.
+class Faults : public testing::Test {
+ protected:
+  Faults() {
+    fleet.run_for(10);
+    group = fleet.group_of(job);
+  }
+
+  bool advances_within(double seconds) {
+    const double before = search().states;
+    return fleet.run_until([&] { return search().states > before; }, seconds);
+  }
+  ModelFleet::Search& search() { return fleet.searches[job]; }
+  void expect_safe_with_no_work_repeated() {
+    ASSERT_TRUE(fleet.finish(300));
+    EXPECT_EQ(search().result, "safe");
+    EXPECT_NEAR(search().searched, search().job.states, 1);
+  }
+
+  ModelFleet fleet{6};
+  JobId job = fleet.submit({.states = 7e8, .workers = 4});
+  std::vector<size_t> group;
+};
+
+TEST_F(Faults, ACrashedMemberIsReplacedWithinFiveSeconds) {
+  for (size_t i = 0; i < 2; ++i) {
+    fleet.kill(group[i]);
+    EXPECT_TRUE(advances_within(5));
+    EXPECT_EQ(fleet.group_of(job).size(), 4);
+  }
+  EXPECT_EQ(fleet.scheduler->status().recoveries_total, 2);
+}
+
+TEST_F(Faults, ARestartedMemberGetsItsPlaceBack) {
+  fleet.restart(group[1]);
+  EXPECT_TRUE(advances_within(5));
+  EXPECT_EQ(fleet.group_of(job), group);
+}
+
+TEST_F(Faults, ASilentMemberIsReplacedWithinFifteenSeconds) {
+  fleet.nodes[group[0]].audible = false;
+  fleet.kill(group[0]);
+  EXPECT_TRUE(advances_within(15));
+}
+
+TEST_F(Faults, ALeaderThatComesBackIsStopped) {
+  fleet.nodes[group[0]].audible = false;
+  fleet.run_for(12);
+  fleet.nodes[group[0]].audible = true;
+  fleet.run_for(4);
+  EXPECT_TRUE(fleet.nodes[group[0]].runs.empty());
+  EXPECT_TRUE(fleet.nodes[group[0]].logs.empty());
+  expect_safe_with_no_work_repeated();
+}
+
+TEST_F(Faults, AResetLinkCostsNothing) {
+  for (const size_t node : group) fleet.reset_link(node);
+  expect_safe_with_no_work_repeated();
+  EXPECT_EQ(search().rewinds, 0);
+}
+
+TEST_F(Faults, AMemberThatIsCutOffFromTheOthersIsTheOneToGo) {
+  fleet.cuts = {{group[0], group[1]}, {group[0], group[2]}, {group[0], group[3]}};
+  EXPECT_TRUE(advances_within(15));
+  EXPECT_THAT(fleet.group_of(job), testing::IsSupersetOf({group[1], group[2], group[3]}));
+}
+
+TEST_F(Faults, ANewSchedulerAdoptsTheSearch) {
+  fleet.stop_scheduler();
+  EXPECT_TRUE(advances_within(1));
+  fleet.start_scheduler();
+  fleet.run_for(1);
+  EXPECT_EQ(fleet.group_of(job), group);
+  expect_safe_with_no_work_repeated();
+  EXPECT_EQ(search().rewinds, 0);
+}
+
+TEST_F(Faults, ASchedulerThatWasCutOffAdoptsTheSearchAgain) {
+  for (auto& node : fleet.nodes) node.audible = false;
+  fleet.run_for(20);
+  for (auto& node : fleet.nodes) {
+    node.audible = true;
+    fleet.run_for(0.5);
+  }
+  expect_safe_with_no_work_repeated();
+  EXPECT_EQ(search().rewinds, 0);
+}
+
+TEST_F(Faults, AfterAPowerCutTheGroupFormsOnItsLogs) {
+  fleet.stop_scheduler();
+  for (size_t node = 0; node < fleet.nodes.size(); ++node) fleet.kill(node);
+  fleet.start_scheduler();
+  fleet.run_for(30);
+  for (size_t node = fleet.nodes.size(); node-- > 0;) {
+    fleet.restart(node);
+    fleet.run_for(2);
+  }
+  EXPECT_EQ(fleet.group_of(job), group);
+  expect_safe_with_no_work_repeated();
+}
+
+TEST_F(Faults, AResultIsHeldUntilItIsSaved) {
+  fleet.fate = WriteFate::kUnknown;
+  EXPECT_FALSE(fleet.finish(120));
+  fleet.start_scheduler();
+  fleet.fate = WriteFate::kSaved;
+  expect_safe_with_no_work_repeated();
+}
+
+TEST_F(Faults, ANewerTokenDeposesTheScheduler) {
+  fleet.fate = WriteFate::kDeposed;
+  fleet.submit({});
+  EXPECT_TRUE(fleet.run_until([&] { return fleet.scheduler->deposed(); }, 2));
+}
+
+TEST(Budget, AJobThatCrashesItsWorkersEndsAndHarmsNoOther) {
+  ModelFleet fleet(2);
+  const JobId good = fleet.submit({.states = 1e8});
+  fleet.run_for(3);
+  const JobId bad = fleet.submit({.states = 1e9, .poison = true});
+  ASSERT_TRUE(fleet.finish(100));
+  EXPECT_THAT(*fleet.searches[bad].result, testing::HasSubstr("crashed or hung a worker 3 times"));
+  EXPECT_EQ(fleet.searches[good].result, "safe");
+}
+
+TEST(Budget, AJobThatKillsItsWorkersEndsBeforeTheFleetDoes) {
+  ModelFleet fleet(40);
+  fleet.crashes_restart = false;
+  const JobId bad = fleet.submit({.states = 1e9, .poison = true});
+  ASSERT_TRUE(fleet.finish(200));
+  EXPECT_THAT(*fleet.searches[bad].result, testing::HasSubstr("lost a worker 13 times"));
+}
+
+TEST(Budget, AJobWaitsForAbsentWorkersThatItNeedsAndLetsOthersRun) {
+  ModelFleet fleet(4);
+  fleet.nodes[3].audible = false;
+  const JobId big = fleet.submit({.states = 7e8});
+  fleet.run_for(200);
+  const JobId other = fleet.submit({.states = 3e8});
+  fleet.run_for(3600);
+  EXPECT_EQ(fleet.searches[other].result, "safe");
+  EXPECT_THAT(fleet.scheduler->status(big)->waiting, testing::HasSubstr("more than 3 workers"));
+  fleet.nodes[3].audible = true;
+  ASSERT_TRUE(fleet.finish(200));
+  EXPECT_EQ(fleet.searches[big].result, "safe");
+}
+
+void inject_fault(ModelFleet& fleet, std::mt19937& random) {
+  const size_t node = random() % fleet.nodes.size();
+  switch (random() % 8) {
+    case 0:
+      return fleet.kill(node);
+    case 1:
+    case 2:
+      return fleet.restart(node);
+    case 3:
+      fleet.nodes[node].audible = !fleet.nodes[node].audible;
+      return;
+    case 4:
+      return fleet.reset_link(node);
+    case 5:
+      fleet.cuts = {{node, (node + 1) % fleet.nodes.size()}};
+      return;
+    case 6:
+      fleet.scheduler->drain(ModelFleet::name_of(node), random() % 2 == 0);
+      return;
+    default:
+      fleet.fate = random() % 2 == 0 ? WriteFate::kSaved : WriteFate::kUnknown;
+      if (random() % 2 == 0) fleet.start_scheduler();
+  }
+}
+
+TEST(Chaos, EveryJobEndsSafeOnceTheFaultsStop) {
+  for (uint32_t seed = 1; seed <= 60; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    ModelFleet fleet(4 + seed % 9);
+    for (int round = 0; round < 60; ++round) {
+      if (round % 5 == 0) {
+        fleet.submit({.states = 1e5 * (1 << random() % 12), .workers = random() % 4 == 0 ? 3U : 0U});
+      }
+      inject_fault(fleet, random);
+      fleet.run_for(static_cast<double>(random() % 60) / 20);
+    }
+    fleet.cuts.clear();
+    fleet.fate = WriteFate::kSaved;
+    for (size_t node = 0; node < fleet.nodes.size(); ++node) {
+      fleet.nodes[node].audible = true;
+      if (!fleet.nodes[node].alive) fleet.restart(node);
+      fleet.scheduler->drain(ModelFleet::name_of(node), false);
+    }
+    ASSERT_TRUE(fleet.finish(600));
+    fleet.run_for(2);
+    for (const auto& [id, search] : fleet.searches) EXPECT_EQ(search.result, "safe");
+    for (const auto& node : fleet.nodes) EXPECT_TRUE(node.runs.empty() && node.logs.empty());
+  }
+}
+
+}  // namespace
+}  // namespace ringcheck::fleet

@@ -1,0 +1,333 @@
+#include "scheduler/model_fleet.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <chrono>
+#include <cmath>
+#include <cstdlib>
+#include <utility>
+
+namespace ringcheck::fleet {
+namespace {
+
+constexpr int64_t kStepMs = 50;
+constexpr double kLevels = 700;
+constexpr double kMovedStatesPerSecond = 1.5e7;  // For each worker that sends or receives.
+constexpr double kUsefulWidth = 20'000;          // For each member.
+
+// Levels widen over the first tenth of a search's states, and narrow over the last.
+double width_of(const ModelFleet::Search& search) {
+  const double done = search.states / search.job.states;
+  return 1.2 * search.job.states / kLevels * std::clamp(std::sqrt(10 * std::min(done, 1 - done)), 0.02, 1.0);
+}
+
+double live_states(const ModelFleet::Search& search) {
+  return std::min(search.states, search.job.live_share * search.job.states);
+}
+
+// A level costs its work, more as more of it crosses the network, and a batch and a barrier for each peer.
+double rate_of(const ModelFleet::Search& search) {
+  const auto members = static_cast<double>(search.active);
+  const double width = width_of(search);
+  const double work_s = width / members / ModelFleet::kStatesPerSecond * (1 + 0.07 * std::log2(members));
+  return width / (work_s + (members > 1 ? 500e-6 + 62e-6 * std::min(members, 128.0) : 0));
+}
+
+}  // namespace
+
+ModelFleet::ModelFleet(size_t workers) {
+  for (size_t i = 0; i < workers; ++i) add_node();
+  start_scheduler();
+  run_for(0.2);
+}
+
+void ModelFleet::add_node() {
+  nodes.emplace_back();
+  restart(nodes.size() - 1);
+}
+
+JobId ModelFleet::submit(const ModelJob& job) {
+  const JobSpec spec{.id = searches.size() + 1,
+                     .user = job.user,
+                     .variant = {{{"model.ring", ""}}, {}},
+                     .workers = job.workers};
+  searches[spec.id] = {.job = job, .spec = spec, .identity = identity_of(spec), .submitted_ms = now_ms_};
+  if (scheduler) scheduler->add(spec);
+  return spec.id;
+}
+
+void ModelFleet::run_for(double seconds) {
+  run_until([] { return false; }, seconds);
+}
+
+bool ModelFleet::run_until(const std::function<bool()>& done, double limit_s) {
+  const int64_t end_ms = now_ms_ + static_cast<int64_t>(limit_s * 1000);
+  while (!done() && now_ms_ < end_ms) step();
+  return done();
+}
+
+bool ModelFleet::finish(double limit_s) {
+  const auto saved = [](const auto& entry) { return entry.second.result.has_value(); };
+  return run_until([&] { return std::ranges::all_of(searches, saved); }, limit_s);
+}
+
+void ModelFleet::reset_link(size_t node) {
+  const LinkId link = nodes[node].link;
+  close(link);
+  if (scheduler && nodes[node].audible) scheduler->closed(link);
+}
+
+void ModelFleet::kill(size_t node) {
+  reset_link(node);
+  nodes[node].alive = false;
+  nodes[node].runs.clear();
+  nodes[node].results.clear();
+}
+
+void ModelFleet::restart(size_t node) {
+  kill(node);
+  nodes[node].alive = true;
+  nodes[node].id = ++last_id_;
+  processes_[last_id_] = node;
+}
+
+void ModelFleet::stop_scheduler() {
+  scheduler.reset();
+  for (const Node& node : nodes) close(node.link);
+}
+
+void ModelFleet::start_scheduler() {
+  stop_scheduler();
+  StoredFleet stored{.token = ++token_, .roster = roster_};
+  for (const auto& [id, search] : searches) {
+    if (!search.result) stored.jobs.push_back({search.spec, search.note});
+  }
+  scheduler.emplace(std::move(stored), static_cast<SchedulerStore&>(*this), static_cast<SchedulerHost&>(*this));
+}
+
+std::vector<size_t> ModelFleet::group_of(JobId job) const {
+  std::vector<size_t> group;
+  for (size_t i = 0; i < nodes.size(); ++i) {
+    if (nodes[i].runs.contains(job)) group.push_back(i);
+  }
+  return group;
+}
+
+void ModelFleet::timed(const std::function<void()>& call) {
+  const auto start = std::chrono::steady_clock::now();
+  call();
+  scheduler_cpu_s += std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count();
+}
+
+void ModelFleet::step() {
+  now_ms_ += kStepMs;
+  for (const auto& complete : std::exchange(writes_, {})) complete();
+  for (Node& node : nodes) {
+    for (; node.audible && !node.inbox.empty(); node.inbox.pop_front()) obey(node, node.inbox.front());
+  }
+  std::map<JobId, std::pair<std::shared_ptr<const Group>, size_t>> leaders;
+  for (size_t i = 0; i < nodes.size(); ++i) {
+    for (const auto& [id, run] : nodes[i].runs) {
+      if (run.group == nullptr || run.group->assignment.leader != run.member) continue;
+      auto& [group, leader] = leaders[id];
+      if (group == nullptr || group->assignment.term < run.group->assignment.term) {
+        group = run.group;
+        leader = i;
+      }
+    }
+  }
+  for (const auto& [id, leader] : leaders) advance(id, *leader.first, leader.second);
+  if (!scheduler) return;
+  for (size_t i = 0; i < nodes.size(); ++i) speak(i);
+  timed([&] { scheduler->tick(); });
+}
+
+void ModelFleet::obey(Node& node, const ToWorker& order) {
+  ++node.orders_seen;
+  node.reported_ms = -kBeatMs;
+  if (const auto* start = std::get_if<Start>(&order)) {
+    node.runs[start->job->id] = {.member = start->member};
+  } else if (const auto* assign = std::get_if<Assign>(&order)) {
+    node.runs.at(assign->job).group = assign->group;
+  } else if (const auto* stop = std::get_if<Stop>(&order)) {
+    node.runs.erase(stop->job);
+  } else if (const auto* forget = std::get_if<Forget>(&order)) {
+    node.runs.erase(forget->job);
+    node.logs.erase(forget->job);
+    node.results.erase(forget->job);
+  }
+}
+
+// A planned change costs the move. A lost member costs a rewind, to the start if no logs are left.
+void ModelFleet::regroup(Search& search, const Group& group, const std::map<MemberId, size_t>& members) {
+  const JobId id = search.spec.id;
+  const auto kept = [&](const auto& member) { return members.contains(member.first); };
+  if (std::ranges::none_of(members, [&](const auto& m) { return nodes[m.second].logs.contains(id); })) {
+    search.states = 0;
+    search.status = {};
+    search.pause_s = 0.1;
+    search.active = 0;
+  } else if (!std::ranges::all_of(search.members, kept)) {
+    ++search.rewinds;
+    search.pause_s += 2;
+  }
+  const size_t size = group.assignment.members.size();
+  if (search.active > 0 && size != search.active) {
+    const auto [few, many] = std::minmax(size, search.active);
+    ++search.moves;
+    search.pause_s += 0.1 + live_states(search) / static_cast<double>(many) *
+                                std::max(1.0, static_cast<double>(many - few) / static_cast<double>(few)) /
+                                kMovedStatesPerSecond;
+  }
+  search.members = members;
+  for (const MemberId member : group.assignment.leaving) search.members.erase(member);
+  for (const auto& [member, node] : members) nodes[node].logs.insert(id);
+  search.active = size;
+  search.peak_members = std::max(search.peak_members, size);
+  search.status.term = group.assignment.term;
+  search.status.released.clear();
+}
+
+void ModelFleet::advance(JobId id, const Group& group, size_t leader) {
+  Search& search = searches.at(id);
+  std::map<MemberId, size_t> members;
+  double share = 1;
+  for (const Peer& peer : group.peers) {
+    const size_t index = processes_.at(peer.worker);
+    const auto run = nodes[index].runs.find(id);
+    if (run == nodes[index].runs.end() || run->second.member != peer.member) return;
+    members[peer.member] = index;
+    const auto others = static_cast<double>(nodes[index].runs.size() - 1);
+    if (others > 0) share = std::min(share, group.trial ? 0.9 / others : 0.1);
+  }
+  const auto inside = [&](size_t node) { return nodes[node].runs.contains(id); };
+  if (std::ranges::any_of(cuts, [&](const auto& cut) { return inside(cut.first) && inside(cut.second); })) {
+    blocked_since_ms_.try_emplace(id, now_ms_);
+    return;
+  }
+  blocked_since_ms_.erase(id);
+  if (group.assignment.term > search.status.term) regroup(search, group, members);
+
+  MemberStatus& status = search.status;
+  const double paused_s = std::min(search.pause_s, kStepMs / 1000.0);
+  search.pause_s -= paused_s;
+  if (search.pause_s > 0) return;
+  status.released = group.assignment.leaving;
+  const bool full = live_states(search) > kStatesPerWorker * static_cast<double>(search.active);
+  const double gained = full ? 0 : share * rate_of(search) * (kStepMs / 1000.0 - paused_s);
+  const double before = std::exchange(search.states, std::min(search.job.states, search.states + gained));
+  search.searched += search.states - before;
+  if (search.job.poison && search.states >= 1e5) {
+    search.states = 0;
+    crashes_restart ? restart(leader) : kill(leader);
+    nodes[leader].crashed_in = {id};
+    return;
+  }
+  status.phase = full ? MemberPhase::kNeedsRoom : MemberPhase::kSearching;
+  status.states = static_cast<uint64_t>(search.states);
+  status.closed_levels = static_cast<uint32_t>(kLevels * std::sqrt(search.states / search.job.states));
+  status.width = static_cast<uint64_t>(width_of(search));
+  status.needed_members = static_cast<uint32_t>(1 + 1.25 * live_states(search) / kStatesPerWorker);
+  status.useful_members = std::max(status.needed_members, static_cast<uint32_t>(width_of(search) / kUsefulWidth));
+  if (search.states == search.job.states) {
+    status.phase = MemberPhase::kFinished;
+    nodes[leader].results.insert(id);
+  }
+}
+
+Report ModelFleet::report_of(size_t index) {
+  const Node& node = nodes[index];
+  Report report{.orders_seen = node.orders_seen};
+  for (const auto& [id, run] : node.runs) {
+    const Search& search = searches.at(id);
+    const Group& group = *run.group;
+    RunReport told{.job = id,
+                   .identity = search.identity,
+                   .member = run.member,
+                   .term = group.assignment.term,
+                   .group_size = static_cast<uint32_t>(group.peers.size()),
+                   .leader = group.assignment.leader == run.member,
+                   .trial = group.trial,
+                   .compiled = true};
+    if (told.leader && node.logs.contains(id)) told.status = search.status;
+    told.outgrown = told.trial && told.status.states >= 2'000'000;
+    if (blocked_since_ms_.contains(id) && now_ms_ - blocked_since_ms_[id] >= 5000) {
+      for (const Peer& peer : group.peers) {
+        const size_t other = processes_.at(peer.worker);
+        if (cuts.contains({index, other}) || cuts.contains({other, index})) {
+          told.status.suspects.push_back(peer.member);
+        }
+      }
+    }
+    report.runs.push_back(std::move(told));
+  }
+  for (const JobId id : node.logs) {
+    if (!node.runs.contains(id)) report.logs.push_back(id);
+  }
+  return report;
+}
+
+void ModelFleet::speak(size_t index) {
+  Node& node = nodes[index];
+  if (!node.alive || !node.audible) return;
+  const bool leads = std::ranges::any_of(
+      node.runs, [](const auto& run) { return run.second.group->assignment.leader == run.second.member; });
+  if (node.link == 0) {
+    node.link = ++last_id_;
+    node.orders_seen = 0;
+    links_[node.link] = index;
+    scheduler->receive(node.link, Hello{node.id, name_of(index), name_of(index) + ":1", uint64_t{3} << 30,
+                                        uint64_t{7} << 30, std::exchange(node.crashed_in, {}), report_of(index)});
+  } else if (now_ms_ - node.reported_ms >= (leads ? 250 : 1000)) {
+    const std::vector<uint8_t> bytes = encode(FromWorker(report_of(index)));
+    timed([&] { scheduler->receive(node.link, decode_from_worker(bytes)); });
+    node.reported_ms = now_ms_;
+  }
+  for (const JobId id : node.results) {
+    scheduler->receive(node.link, Finished{id, searches.at(id).identity, {"safe", ""}});
+  }
+}
+
+void ModelFleet::send(LinkId link, const ToWorker& message) {
+  if (links_.contains(link)) nodes[links_[link]].inbox.push_back(message);
+}
+
+void ModelFleet::close(LinkId link) {
+  if (const auto entry = links_.extract(link)) {
+    nodes[entry.mapped()].link = 0;
+    nodes[entry.mapped()].inbox.clear();
+  }
+}
+
+void ModelFleet::log(const std::string& line) {
+  if (std::getenv("RINGCHECK_TEST_LOG") != nullptr) fmt::print("{:8} ms  {}\n", now_ms_, line);
+}
+
+void ModelFleet::write(std::function<void()> effect, Done done) {
+  writes_.emplace_back([this, token = token_, effect = std::move(effect), done = std::move(done)] {
+    const WriteFate outcome = token == token_ ? fate : WriteFate::kDeposed;
+    if (outcome == WriteFate::kSaved) effect();
+    done(outcome);
+  });
+}
+
+void ModelFleet::save_result(JobId job, const JobResult& result, Done done) {
+  const auto effect = [this, job, json = result.json] {
+    Search& search = searches.at(job);
+    if (search.result) return;
+    search.result = json;
+    search.saved_ms = now_ms_;
+  };
+  write(effect, std::move(done));
+}
+
+void ModelFleet::save_note(JobId job, const std::string& note, Done done) {
+  write([this, job, note] { searches.at(job).note = note; }, std::move(done));
+}
+
+void ModelFleet::save_roster(const std::string& roster, Done done) {
+  write([this, roster] { roster_ = roster; }, std::move(done));
+}
+
+}  // namespace ringcheck::fleet

@@ -1,0 +1,120 @@
+// The real Scheduler, with a model of everything around it: the store, the workers and their searches. A
+// search is a number of states that grows at a rate, so a night on 1,000 workers takes seconds.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "scheduler/scheduler.h"
+
+namespace ringcheck::fleet {
+
+struct ModelJob {
+  double states = 1e5;
+  std::string user = "ada";
+  double live_share = 1;  // The most of its states that it holds in memory at once.
+  uint32_t workers = 0;
+  bool poison = false;  // It crashes its leader on reaching 1e5 states.
+};
+
+class ModelFleet final : private SchedulerHost, private SchedulerStore {
+ public:
+  static constexpr double kStatesPerSecond = 4.5e6;  // On one worker.
+  static constexpr double kStatesPerWorker = 2e8;    // In memory.
+
+  struct Run {
+    MemberId member = 0;
+    std::shared_ptr<const Group> group;
+  };
+  struct Node {
+    WorkerId id = 0;
+    LinkId link = 0;
+    bool alive = true;
+    bool audible = true;  // To the scheduler, both ways.
+    uint64_t orders_seen = 0;
+    int64_t reported_ms = 0;
+    std::map<JobId, Run> runs;
+    std::set<JobId> logs;
+    std::set<JobId> results;
+    std::vector<JobId> crashed_in;
+    std::deque<ToWorker> inbox;
+  };
+  struct Search {
+    ModelJob job;
+    JobSpec spec;
+    std::string identity;
+    MemberStatus status;
+    double states = 0;
+    double searched = 0;  // With what was searched again.
+    double pause_s = 0;
+    std::map<MemberId, size_t> members;  // With the node of each.
+    size_t active = 0;
+    size_t peak_members = 0;
+    uint32_t rewinds = 0;
+    uint32_t moves = 0;
+    int64_t submitted_ms = 0;
+    int64_t saved_ms = 0;
+    std::optional<std::string> result;  // As saved: "safe", or the JSON of an incomplete job.
+    std::string note;
+  };
+
+  explicit ModelFleet(size_t workers);
+
+  JobId submit(const ModelJob& job);
+  void run_for(double seconds);
+  // False if `limit_s` passes first.
+  bool run_until(const std::function<bool()>& done, double limit_s);
+  bool finish(double limit_s);
+
+  void add_node();
+  void kill(size_t node);
+  void restart(size_t node);  // With its logs.
+  void reset_link(size_t node);
+  void stop_scheduler();
+  void start_scheduler();  // With a new token, from the store.
+  std::vector<size_t> group_of(JobId job) const;
+  static std::string name_of(size_t node) { return "w" + std::to_string(node); }
+
+  int64_t now_ms() override { return now_ms_; }
+
+  std::optional<Scheduler> scheduler;
+  std::deque<Node> nodes;
+  std::map<JobId, Search> searches;
+  std::set<std::pair<size_t, size_t>> cuts;  // What the first node sends to the second is lost.
+  WriteFate fate = WriteFate::kSaved;
+  bool crashes_restart = true;
+  double scheduler_cpu_s = 0;
+
+ private:
+  void step();
+  void obey(Node& node, const ToWorker& order);
+  void advance(JobId id, const Group& group, size_t leader);
+  void regroup(Search& search, const Group& group, const std::map<MemberId, size_t>& members);
+  void speak(size_t index);
+  Report report_of(size_t index);
+  void timed(const std::function<void()>& call);
+
+  void send(LinkId link, const ToWorker& message) override;
+  void close(LinkId link) override;
+  void log(const std::string& line) override;
+  void save_result(JobId job, const JobResult& result, Done done) override;
+  void save_note(JobId job, const std::string& note, Done done) override;
+  void save_roster(const std::string& roster, Done done) override;
+  void write(std::function<void()> effect, Done done);
+
+  int64_t now_ms_ = 0;
+  uint32_t token_ = 0;
+  uint64_t last_id_ = 0;
+  std::string roster_;
+  std::map<LinkId, size_t> links_;
+  std::map<WorkerId, size_t> processes_;
+  std::vector<std::function<void()>> writes_;
+  std::map<JobId, int64_t> blocked_since_ms_;
+};
+
+}  // namespace ringcheck::fleet
