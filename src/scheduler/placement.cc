@@ -26,7 +26,7 @@ class Placement {
     });
     for (auto& [id, job] : state.jobs) {
       if (job.seats.empty() || job.trial) continue;
-      groups_.push_back({&job, workers_needed(state, job, usable)});
+      groups_.push_back({&job, workers_needed(job, usable)});
       job.note.peak_need = std::max(job.note.peak_need, groups_.back().need);
       for (const Seat& seat : job.seats) coming_ += seat.leaving && !seat.worker->draining ? 1 : 0;
     }
@@ -103,7 +103,7 @@ class Placement {
   bool start(JobEntry& job, uint32_t need) {
     if (!promote(job)) {
       if (!job.seats.empty()) state_.requeue(job);
-      if (free_.size() < need) return false;
+      if (free_.size() < need + reserved_) return false;
       job.trial = false;
       if (take(job, need) == 0) return false;
     }
@@ -139,7 +139,7 @@ class Placement {
     while (std::deque<JobEntry*>* queue = starved ? nullptr : turns.next()) {
       JobEntry& job = *queue->front();
       queue->pop_front();
-      const uint32_t need = std::max(workers_needed(state_, job, usable_), job.note.too_few + 1);
+      const uint32_t need = std::max(workers_needed(job, usable_), job.note.too_few + 1);
       promised += likely_peak(job, need);
       if (promised > usable_ && busy + need > usable_) break;
       busy += std::max(need, job.note.peak_need);
@@ -225,7 +225,7 @@ class Placement {
   void make_room() {
     for (size_t i = 0; i < groups_.size(); ++i) {
       const Sized group = groups_[i];
-      if (!stalled(state_, *group.job)) continue;
+      if (!stalled(*group.job)) continue;
       while (group.need > group.job->size() + coming_ && groups_.size() > i + 1) {
         JobEntry& youngest = *groups_.back().job;
         state_.host.log(fmt::format("job {} makes room for job {}", youngest.id(), group.job->id()));

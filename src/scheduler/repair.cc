@@ -86,12 +86,13 @@ void refund_loss(State& state, WorkerId worker) {
   }
 }
 
-void charge_crash(State& state, JobEntry& job, const std::string& what) {
+void charge_crash(State& state, JobEntry& job) {
   state.notes_changed.insert(job.id());
   if (++job.note.crashes >= state.options.crash_budget) {
-    state.give_up(job, fmt::format("{} {} times in a row without closing a new level. This is a fault in "
-                                   "ringcheck or in the machines; the workers' logs say more.",
-                                   what, job.note.crashes));
+    state.give_up(job,
+                  fmt::format("It crashed or hung a worker {} times in a row without closing a new level. "
+                              "This is a fault in ringcheck or in the machines; the workers' logs say more.",
+                              job.note.crashes));
   }
 }
 

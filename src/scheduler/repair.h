@@ -16,7 +16,7 @@ void lose_worker(State& state, WorkerEntry& worker, Loss loss, const std::string
 void lose_member(State& state, JobEntry& job, WorkerEntry& worker, const std::string& cause);
 // A process that was taken for dead is alive.
 void refund_loss(State& state, WorkerId worker);
-void charge_crash(State& state, JobEntry& job, const std::string& what);
+void charge_crash(State& state, JobEntry& job);
 
 // Loses the workers whose time is up, and strikes long absent ones off the roster.
 void check_workers(State& state);

@@ -38,7 +38,7 @@ void take_progress(State& state, JobEntry& job, const MemberStatus& status) {
   state.urgent |= status.needed_members > job.progress.needed_members || status.phase != job.progress.phase;
   job.progress = status;
   sample_level(job, status);
-  if (status.term != job.term || job.changed) return;
+  if (job.progress_term != job.term || job.changed) return;
   for (const MemberId member : status.released) {
     if (const Seat* seat = job.seat_of(member); seat != nullptr && seat->leaving) {
       WorkerEntry& worker = *seat->worker;
@@ -51,12 +51,12 @@ void take_progress(State& state, JobEntry& job, const MemberStatus& status) {
 
 void take_seated(State& state, JobEntry& job, Seat& seat, const RunReport& run) {
   if (!seat.run.compiled) seat.compiled_ms = state.now_ms;
-  const bool failed_check = run.status.failed_checks > seat.run.status.failed_checks;
+
   state.urgent |= run.outgrown && !seat.run.outgrown;
   seat.run = run;
   if (!run.leader || seat.member != job.leader || !run.compiled) return;
+  job.progress_term = run.term;
   take_progress(state, job, run.status);
-  if (failed_check) charge_crash(state, job, "Its counts failed to add up");
 }
 
 void take_run(State& state, WorkerEntry& worker, const RunReport& run) {
@@ -124,7 +124,7 @@ WorkerEntry* take_hello(State& state, LinkId link, const Hello& hello) {
     refund_loss(state, worker.id);
   }
   for (const JobId id : hello.crashed_in) {
-    if (JobEntry* job = state.find(id)) charge_crash(state, *job, "It crashed or hung a worker");
+    if (JobEntry* job = state.find(id)) charge_crash(state, *job);
   }
   resume_seats(state, worker, hello.report);
   take_report(state, worker, hello.report);

@@ -9,7 +9,7 @@ namespace ringcheck::fleet {
 namespace {
 
 constexpr double kDiskFill = 0.7;
-constexpr int64_t kTakeEffectMs = 5000;
+
 constexpr int64_t kAbsencePatienceMs = 60'000;
 
 uint32_t needed_for_disk(const JobEntry& job) {
@@ -31,21 +31,21 @@ uint32_t registered(const State& state) {
 
 bool settled(const JobEntry& job) { return !job.changed && job.progress.term == job.term; }
 
-bool stalled(const State& state, const JobEntry& job) {
-  if (job.seats.empty() || job.changed || job.progress.phase != MemberPhase::kNeedsRoom) return false;
-  return settled(job) || state.now_ms - job.assigned_ms > kTakeEffectMs;
+bool stalled(const JobEntry& job) {
+  return !job.seats.empty() && !job.changed && job.progress_term == job.term &&
+         job.progress.phase == MemberPhase::kNeedsRoom;
 }
 
-uint32_t workers_needed(const State& state, const JobEntry& job, uint32_t usable) {
+uint32_t workers_needed(const JobEntry& job, uint32_t usable) {
   uint32_t need = std::max(job.progress.needed_members, needed_for_disk(job));
-  if (stalled(state, job)) need = std::max(need, job.size() + 1);
+  if (stalled(job)) need = std::max(need, job.size() + 1);
   if (job.spec->workers > 0) need = job.spec->workers;
   return std::clamp(need, 1U, std::max(usable, 1U));
 }
 
 void check_fit(State& state, JobEntry& job, uint32_t usable) {
   uint32_t too_few = job.seats.empty() ? job.note.too_few : 0;
-  if (stalled(state, job)) {
+  if (stalled(job)) {
     too_few = std::ranges::count(job.seats, false, &Seat::leaving);
     if (!job.stalled_ms) job.stalled_ms = state.now_ms;
   } else {

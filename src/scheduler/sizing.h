@@ -9,10 +9,10 @@ namespace ringcheck::fleet {
 bool settled(const JobEntry& job);
 
 // Whether the search stands still for want of memory.
-bool stalled(const State& state, const JobEntry& job);
+bool stalled(const JobEntry& job);
 
 // To hold it in memory and on disk, or the size that its user fixed. At least 1, and at most `usable`.
-uint32_t workers_needed(const State& state, const JobEntry& job, uint32_t usable);
+uint32_t workers_needed(const JobEntry& job, uint32_t usable);
 
 // Ends a job that no registered workers can hold, and requeues one that waits for absent workers, so that it
 // does not keep the others idle.

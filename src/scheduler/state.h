@@ -103,7 +103,8 @@ struct JobEntry {
   uint32_t evictions = 0;  // Of suspects, since a new level last closed.
   uint32_t peak_workers = 0;
 
-  MemberStatus progress;  // The leader's latest.
+  MemberStatus progress;       // The leader's latest,
+  uint64_t progress_term = 0;  // and the latest term that it had been told of then.
   std::vector<LevelSample> levels;
 
   JobId id() const { return spec->id; }

@@ -62,7 +62,7 @@ void Run::begin(Compiled compiled) {
                    .tuning = config_.tuning},
       MemberEnvironment{this, disk_.get(), &host_});
   if (group_ != nullptr) member_->assign(group_->assignment);
-  for (auto& [from, message] : std::exchange(early_, {})) member_->receive(from, std::move(message));
+  for (const auto& [from, message] : std::exchange(early_, {})) member_->receive(from, message);
   host_.entering({});
 }
 
@@ -72,7 +72,9 @@ void Run::assign(std::shared_ptr<const Group> group) {
   assigned_us_ = host_.now_us();
   peers_.clear();
   for (const Peer& peer : group_->peers) peers_.emplace(peer.member, peer);
-  if (member_ != nullptr) member_->assign(group_->assignment);
+  if (member_ == nullptr) return;
+  member_->assign(group_->assignment);
+  review();
 }
 
 void Run::send(MemberId to, Message message) {
@@ -83,7 +85,7 @@ void Run::send(MemberId to, Message message) {
 
 void Run::receive(const Envelope& envelope, Message message) {
   if (envelope.to != self_) return;
-  if (member_ != nullptr) return member_->receive(envelope.from, std::move(message));
+  if (member_ != nullptr) return member_->receive(envelope.from, message);
   if (early_.size() < kEarlyMessages) early_.emplace_back(envelope.from, std::move(message));
 }
 
@@ -119,7 +121,9 @@ void Run::describe() {
 
 void Run::review() {
   if (member_ == nullptr) return;
-  status_ = member_->status();
+  const MemberStatus before = std::exchange(status_, member_->status());
+  if (status_.last_trouble != before.last_trouble)
+    host_.log(fmt::format("job {}: {}", job_->id, status_.last_trouble));
   // A trial's compiled code may be thrown away within the second.
   const bool stays = !trial() || host_.now_us() - begun_us_ > config_.trial_us / 5;
   if (status_.large && stays && !std::exchange(optimising_, true)) {

@@ -14,7 +14,6 @@ namespace {
 constexpr int64_t kStepMs = 50;
 constexpr double kLevels = 700;
 constexpr double kMovedStatesPerSecond = 1.5e7;  // For each worker that sends or receives.
-constexpr double kUsefulWidth = 20'000;          // For each member.
 
 // Levels widen over the first tenth of a search's states, and narrow over the last.
 double width_of(const ModelFleet::Search& search) {
@@ -103,7 +102,8 @@ void ModelFleet::start_scheduler() {
   for (const auto& [id, search] : searches) {
     if (!search.result) stored.jobs.push_back({search.spec, search.note});
   }
-  scheduler.emplace(std::move(stored), static_cast<SchedulerStore&>(*this), static_cast<SchedulerHost&>(*this));
+  scheduler.emplace(std::move(stored), static_cast<SchedulerStore&>(*this),
+                    static_cast<SchedulerHost&>(*this));
 }
 
 std::vector<size_t> ModelFleet::group_of(JobId job) const {
@@ -187,6 +187,7 @@ void ModelFleet::regroup(Search& search, const Group& group, const std::map<Memb
   search.peak_members = std::max(search.peak_members, size);
   search.status.term = group.assignment.term;
   search.status.released.clear();
+  search.status.phase = MemberPhase::kForming;
 }
 
 void ModelFleet::advance(JobId id, const Group& group, size_t leader) {
@@ -228,8 +229,9 @@ void ModelFleet::advance(JobId id, const Group& group, size_t leader) {
   status.states = static_cast<uint64_t>(search.states);
   status.closed_levels = static_cast<uint32_t>(kLevels * std::sqrt(search.states / search.job.states));
   status.width = static_cast<uint64_t>(width_of(search));
-  status.needed_members = static_cast<uint32_t>(1 + 1.25 * live_states(search) / kStatesPerWorker);
-  status.useful_members = std::max(status.needed_members, static_cast<uint32_t>(width_of(search) / kUsefulWidth));
+  status.needed_members = static_cast<uint32_t>(1 + live_states(search) / kStatesPerWorker / 0.65);
+  status.useful_members = std::max(status.needed_members,
+                                   static_cast<uint32_t>(std::min(std::sqrt(width_of(search) / 310), 256.0)));
   if (search.states == search.job.states) {
     status.phase = MemberPhase::kFinished;
     nodes[leader].results.insert(id);
@@ -277,8 +279,9 @@ void ModelFleet::speak(size_t index) {
     node.link = ++last_id_;
     node.orders_seen = 0;
     links_[node.link] = index;
-    scheduler->receive(node.link, Hello{node.id, name_of(index), name_of(index) + ":1", uint64_t{3} << 30,
-                                        uint64_t{7} << 30, std::exchange(node.crashed_in, {}), report_of(index)});
+    scheduler->receive(
+        node.link, Hello{node.id, name_of(index), name_of(index) + ":1", uint64_t{3} << 30, uint64_t{7} << 30,
+                         std::exchange(node.crashed_in, {}), report_of(index)});
   } else if (now_ms_ - node.reported_ms >= (leads ? 250 : 1000)) {
     const std::vector<uint8_t> bytes = encode(FromWorker(report_of(index)));
     timed([&] { scheduler->receive(node.link, decode_from_worker(bytes)); });

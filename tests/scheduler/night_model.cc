@@ -22,7 +22,8 @@ std::vector<ModelJob> make_night(bool worst, double live_share, uint32_t seed) {
   const auto add = [&](int count, double low, double high) {
     for (int i = 0; i < count; ++i) {
       const size_t user = random() % 5 < 4 ? random() % 3 : 3 + random() % 37;
-      jobs.push_back({between(low, high), "u" + std::to_string(user), std::min(1.0, live_share * between(0.5, 2))});
+      jobs.push_back(
+          {between(low, high), "u" + std::to_string(user), std::min(1.0, live_share * between(0.5, 2))});
     }
   };
   if (worst) {
