@@ -12,11 +12,15 @@ namespace ringcheck::fleet {
 namespace {
 
 constexpr int64_t kSlowMs = 120'000;
+constexpr int64_t kYoungMs =
+    5000;  // Until then, a job's levels say little about the workers that it can use.
+// A move stops the search while memory crosses the network, so a fuller group waits longer between moves.
+constexpr int64_t kBytesPerMsOfGap = 80'000;
 
 // One round of decisions.
 class Placement {
  public:
-  Placement(State& state, uint32_t usable) : state_(state), usable_(usable) {
+  Placement(State& state, uint32_t usable) : state_(state), usable_(usable), forecast_(make_forecast(state)) {
     for (auto& [name, worker] : state.workers) {
       if (worker.resident == nullptr && state.ready(worker) && !awaited(worker)) free_.push_back(&worker);
     }
@@ -50,6 +54,20 @@ class Placement {
     uint32_t target = 0;
   };
 
+  static Forecast make_forecast(const State& state) {
+    std::vector<Peak> peaks;
+    for (const auto& [id, job] : state.jobs) {
+      if (job.note.large && !job.result && job.spec->workers == 0)
+        peaks.push_back({job.note.peak_need, false});
+    }
+    for (const uint32_t need : state.peak_needs) peaks.push_back({need, true});
+    return Forecast(std::move(peaks));
+  }
+
+  double likely_peak(const JobEntry& job, uint32_t need) const {
+    return job.spec->workers > 0 ? need : forecast_.peak_from(std::max(need, job.note.peak_need));
+  }
+
   bool slow(const WorkerEntry& worker) const { return state_.now_ms < worker.slow_until_ms; }
 
   // Whether a job that is gathering its holders counts on this one.
@@ -80,7 +98,12 @@ class Placement {
   void meet_needs() {
     for (const Sized& group : groups_) {
       const uint32_t lack = group.need - std::min(group.need, group.job->size());
-      if (lack > 0) lacking_ += lack - take(*group.job, lack);
+      if (lack == 0) continue;
+      JobEntry& job = *group.job;
+      // A job that has outgrown its memory once will again, so it grows by half. Replacing a member does not.
+      const bool outgrew = job.spec->workers == 0 && group.need > job.note.group_size;
+      const uint32_t step = std::max(lack, outgrew ? job.size() / 2 : 0);
+      lacking_ += lack - std::min(lack, take(job, step));
     }
   }
 
@@ -115,19 +138,15 @@ class Placement {
   // Admits jobs while the peaks that they are likely to reach fit together, or workers would else be idle.
   void admit(const std::vector<JobEntry*>& waiting, LastServed& served) {
     if (waiting.empty()) return;
-    std::vector<uint32_t> peaks(state_.peak_needs.begin(), state_.peak_needs.end());
-    for (const Sized& group : groups_) peaks.push_back(group.job->note.peak_need);
-    std::ranges::sort(peaks);
-    const auto likely_peak = [&](const JobEntry& job, uint32_t need) {
-      return job.spec->workers > 0 ? need : forecast(std::max(need, job.note.peak_need), peaks);
-    };
+
     Turns turns(served);
     double promised = 0;
-    uint64_t busy = 0;
+    double busy = 0;
     for (const Sized& group : groups_) {
       turns.charge(*group.job, group.need);
       promised += likely_peak(*group.job, group.need);
-      busy += most(group);
+      const bool young = state_.now_ms - group.job->formed_ms < kYoungMs;
+      busy += std::max<double>(most(group), young ? likely_peak(*group.job, group.need) : 0);
     }
     for (JobEntry* job : waiting) {
       const bool fits = job->note.too_few < usable_;
@@ -142,7 +161,7 @@ class Placement {
       const uint32_t need = std::max(workers_needed(job, usable_), job.note.too_few + 1);
       promised += likely_peak(job, need);
       if (promised > usable_ && busy + need > usable_) break;
-      busy += std::max(need, job.note.peak_need);
+      busy += likely_peak(job, need);
       if (start(job, need)) {
         turns.serve(state_, job, need);
       } else {  // Its workers are claimed now, and it starts once they are free.
@@ -162,19 +181,27 @@ class Placement {
     return std::max(group.need, job.progress.useful_members);
   }
 
+  // Each job gets its likely peak at once, while moves are cheap. A level's width goes as the square of the
+  // workers that it keeps busy, and the rest is shared by width, so that long jobs end with the short ones.
   void set_targets() {
     std::vector<Claim> claims;
     claims.reserve(groups_.size());
+    double promised = 0;
+    for (const Sized& group : groups_) promised += likely_peak(*group.job, group.need);
+    const double scale = std::min(1.0, (usable_ - std::min(usable_, reserved_)) / std::max(promised, 1.0));
     for (const Sized& group : groups_) {
-      claims.push_back({group.job->spec->user, group.need, most(group), std::sqrt(most(group))});
+      const auto likely = static_cast<uint32_t>(likely_peak(*group.job, group.need) * scale);
+      const uint32_t least = std::clamp(likely, group.need, most(group));
+      claims.push_back({group.job->spec->user, least, most(group), std::pow(most(group), 2)});
     }
     const std::vector<uint32_t> shares = divide(claims, usable_ - std::min(usable_, reserved_));
     for (size_t i = 0; i < groups_.size(); ++i) groups_[i].target = shares[i];
   }
 
   bool may_resize(const JobEntry& job, int64_t gaps = 1) const {
+    const auto move_ms = static_cast<int64_t>(job.progress.memory_bytes / kBytesPerMsOfGap);
     return settled(job) && job.progress.phase == MemberPhase::kSearching &&
-           state_.now_ms - job.assigned_ms >= gaps * state_.options.resize_gap_ms;
+           state_.now_ms - job.assigned_ms >= gaps * (state_.options.resize_gap_ms + move_ms);
   }
 
   // A move costs a pause, so a group grows by half or more, and by less only once it has long been left
@@ -260,6 +287,7 @@ class Placement {
 
   State& state_;
   const uint32_t usable_;
+  const Forecast forecast_;
   std::vector<WorkerEntry*> free_;
   std::vector<Sized> groups_;  // The admitted jobs, oldest first.
   uint32_t coming_ = 0;        // Workers that are leaving their groups.

@@ -1,8 +1,6 @@
 #include "scheduler/shares.h"
 
 #include <algorithm>
-#include <map>
-#include <numeric>
 #include <set>
 
 namespace ringcheck::fleet {
@@ -35,10 +33,20 @@ std::vector<uint32_t> divide(std::span<const Claim> claims, uint32_t workers) {
   return shares;
 }
 
-double forecast(uint32_t need, std::span<const uint32_t> peaks) {
-  const auto first = std::ranges::lower_bound(peaks, need);
-  if (first == peaks.end()) return need;
-  return std::accumulate(first, peaks.end(), 0.0) / static_cast<double>(peaks.end() - first);
+Forecast::Forecast(std::vector<Peak> peaks) {
+  std::ranges::sort(peaks, std::greater(),
+                    [](const Peak& peak) { return std::pair(peak.need, !peak.ended); });
+  double sum = 0;
+  double count = 0;
+  for (const Peak& peak : peaks) {
+    sum += peak.ended || count == 0 ? peak.need : sum / count;
+    means_[peak.need] = sum / ++count;
+  }
+}
+
+double Forecast::peak_from(uint32_t need) const {
+  const auto mean = means_.lower_bound(need);
+  return mean == means_.end() ? need : mean->second;
 }
 
 }  // namespace ringcheck::fleet

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -18,8 +19,21 @@ struct Claim {
 // Each spare worker goes to the user who has the fewest, and there to the job with the fewest for its weight.
 std::vector<uint32_t> divide(std::span<const Claim> claims, uint32_t workers);
 
-// What a job that needs `need` workers now is likely to need at its peak: the mean of the peaks that other
-// jobs reached, among those that came at least as far. `peaks` ascends.
-double forecast(uint32_t need, std::span<const uint32_t> peaks);
+// The most workers that a job has needed: in all if it has ended, and otherwise so far.
+struct Peak {
+  uint32_t need = 1;
+  bool ended = false;
+};
+
+// What a job is likely to need at its peak, going by the jobs that came at least as far. One that has not
+// ended counts as the mean of those above it, as in a Kaplan-Meier estimate.
+class Forecast {
+ public:
+  explicit Forecast(std::vector<Peak> peaks);
+  double peak_from(uint32_t need) const;
+
+ private:
+  std::map<uint32_t, double> means_;  // Of the peaks from each need up.
+};
 
 }  // namespace ringcheck::fleet

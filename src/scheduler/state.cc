@@ -187,7 +187,7 @@ void State::end(JobEntry& job, JobResult result) {
   job.result = std::move(result);
   ending.insert(job.id());
   while (!job.seats.empty()) unseat(job, *job.seats.back().worker);
-  if (!job.note.large) return;
+  if (!job.note.large || job.spec->workers > 0) return;
   peak_needs.push_back(job.note.peak_need);
   if (peak_needs.size() > kPeakNeedsKept) peak_needs.pop_front();
 }

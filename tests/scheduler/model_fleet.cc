@@ -228,6 +228,7 @@ void ModelFleet::advance(JobId id, const Group& group, size_t leader) {
   status.phase = full ? MemberPhase::kNeedsRoom : MemberPhase::kSearching;
   status.states = static_cast<uint64_t>(search.states);
   status.closed_levels = static_cast<uint32_t>(kLevels * std::sqrt(search.states / search.job.states));
+  status.memory_bytes = static_cast<uint64_t>(16 * live_states(search)) / search.active;
   status.width = static_cast<uint64_t>(width_of(search));
   status.needed_members = static_cast<uint32_t>(1 + live_states(search) / kStatesPerWorker / 0.65);
   status.useful_members = std::max(status.needed_members,

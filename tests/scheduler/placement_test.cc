@@ -21,10 +21,14 @@ TEST(Shares, NeedsComeFirstAndWhatOneCannotUseGoesToOthers) {
 }
 
 TEST(Shares, ForecastLooksOnlyAtJobsThatCameAsFar) {
-  const std::vector<uint32_t> peaks = {1, 1, 10, 20};
-  EXPECT_EQ(forecast(1, peaks), 8);
-  EXPECT_EQ(forecast(2, peaks), 15);
-  EXPECT_EQ(forecast(30, peaks), 30);
+  const Forecast forecast({{1, true}, {1, true}, {10, true}, {20, true}});
+  EXPECT_EQ(forecast.peak_from(1), 8);
+  EXPECT_EQ(forecast.peak_from(2), 15);
+  EXPECT_EQ(forecast.peak_from(30), 30);
+}
+
+TEST(Shares, YoungJobsDoNotLowerTheForecast) {
+  EXPECT_EQ(Forecast({{1, false}, {1, false}, {2, false}, {9, false}}).peak_from(1), 9);
 }
 
 TEST(Placement, ASmallJobRunsOnOneWorkerAndLeavesNoLogs) {
