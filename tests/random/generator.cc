@@ -14,6 +14,8 @@ namespace {
 
 constexpr size_t kLeastStates = 100;
 constexpr size_t kMostObservations = 48;
+constexpr size_t kEffortOfDraft = 10;
+constexpr size_t kPatience = 30'000;  // The effort after which a wish gives up one of its features.
 
 // What the variant should turn out to be.
 enum class Aim : uint8_t { kSafe, kRareObservation, kOwnViolation };
@@ -48,7 +50,10 @@ class Probe {
     }
     const int words = place_ == kThread ? 0 : terms_.empty() ? dice_.between(2, 3) : dice_.between(0, 2);
     for (int i = 0; i < words; ++i) {
-      terms_.push_back(world.touched.empty() ? "a.x" : dice_.among(world.touched));
+      const std::string word = world.touched.empty() ? "a.x" : dice_.among(world.touched);
+      if (std::ranges::count(terms_, word) == 0) {
+        terms_.push_back(word);
+      }
     }
   }
 
@@ -141,6 +146,35 @@ class Probe {
   std::vector<std::string> endings_;
 };
 
+// What one seed asks of its variant. Without `features`, the simple drafts, which are refused least often,
+// would crowd out the others.
+struct Wish {
+  Aim aim = Aim::kSafe;
+  bool is_free_form = true;
+  size_t max_states = 0;
+  std::vector<std::string_view> features;  // Pieces of text.
+};
+
+Wish draw_wish(Dice& dice) {
+  // clang-format off
+  const std::vector<std::string_view> features = {
+      "write_from(", "read(", "fetch_add(", "compare_swap(", "flush(", "recv(", "imm =", "fence =", "words =",
+      " for j ", "var id", "signaled = r", "close(", "close(", "settle(", "settle(", "drained(", "drained(",
+      "failed(", "failed(", "has_room(", "has_notice(", "has_completion(", "q[lane]", "loop {", "loop {", "while (",
+      "for (", "choose", "await (", "any(", "abort;", "deliver(", "mfence", "+= 1", "fn f", "v[", "host d",
+      "= overflow", "= early", "= any;", "= word;", "depth = 1", "loss = 1", "loss = 2", "link_failures = 1",
+      "nic_failures = 1", "nic_failures = 1", "send(c, b.x", "var taken"};
+  // clang-format on
+  Wish wish;
+  wish.aim = dice.chance(48) ? Aim::kSafe : dice.chance(72) ? Aim::kRareObservation : Aim::kOwnViolation;
+  wish.is_free_form = dice.chance(55);
+  wish.max_states = dice.one_of({1'500, 3'000, 3'000, 8'000, 8'000, 20'000, 50'000});
+  for (int count = dice.one_of({0, 1, 1, 2, 2, 2}); count > 0; --count) {
+    wish.features.push_back(dice.among(features));
+  }
+  return wish;
+}
+
 void draft(World& world, bool is_free_form) { (is_free_form ? draft_free_form : draft_skeleton)(world); }
 
 // Mostly the least likely one.
@@ -154,13 +188,20 @@ Observation rare_observation(Dice& dice, const std::map<Observation, double>& li
   return ranked[dice.chance(55) ? 0 : dice.between(0, (static_cast<int>(ranked.size()) - 1) * 2 / 3)].second;
 }
 
-// Gives nothing if this draft does not suit the aim.
-std::optional<std::string> attempt(Dice& dice, Aim aim, bool is_free_form, size_t max_states) {
+// Gives nothing if this draft does not suit the wish. Adds what it cost to `effort`, counted in states.
+std::optional<std::string> attempt(Dice& dice, const Wish& wish, size_t& effort) {
+  const Aim aim = wish.aim;
   World world(dice);
-  draft(world, is_free_form);
+  draft(world, wish.is_free_form);
   const Probe probe(world);
   const std::string text = aim == Aim::kOwnViolation ? probe.bare() : probe.for_survey();
-  Survey found = survey(build_program({{{"draft.ring", text}}, {}}), probe.at_rest(), max_states);
+  effort += kEffortOfDraft;
+  if (!std::ranges::all_of(wish.features,
+                           [&](std::string_view each) { return text.find(each) != std::string::npos; })) {
+    return std::nullopt;
+  }
+  Survey found = survey(build_program({{{"draft.ring", text}}, {}}), probe.at_rest(), wish.max_states);
+  effort += found.states;
   if (found.too_large || found.states < kLeastStates) {
     return std::nullopt;
   }
@@ -183,20 +224,23 @@ std::optional<std::string> attempt(Dice& dice, Aim aim, bool is_free_form, size_
   if (observations > kMostObservations) {
     return std::nullopt;
   }
-  return dice.chance(10) ? probe.bare() : probe.allowing_only(found.likelihood);
+  return dice.chance(5) ? probe.bare() : probe.allowing_only(found.likelihood);
 }
 
 }  // namespace
 }  // namespace generator
 
 std::string random_variant(uint64_t seed) {
-  using generator::Aim;
   generator::Dice dice(seed);
-  const Aim aim = dice.chance(48) ? Aim::kSafe : dice.chance(72) ? Aim::kRareObservation : Aim::kOwnViolation;
-  const bool is_free_form = dice.chance(55);
-  const size_t max_states = dice.one_of({1'500, 3'000, 3'000, 8'000, 8'000, 20'000, 50'000});
+  generator::Wish wish = generator::draw_wish(dice);
+  size_t effort = 0;
   while (true) {
-    if (const std::optional<std::string> text = generator::attempt(dice, aim, is_free_form, max_states)) {
+    if (effort > generator::kPatience + wish.max_states && !wish.features.empty()) {
+      wish.features.pop_back();
+      wish.is_free_form = dice.chance(50);
+      effort = 0;
+    }
+    if (const std::optional<std::string> text = generator::attempt(dice, wish, effort)) {
       return fmt::format("// Random variant {}.\n{}", seed, *text);
     }
   }

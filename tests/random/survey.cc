@@ -81,7 +81,8 @@ Survey survey(const Program& program, bool at_rest, size_t max_states) {
       finished.push_back(id);
     }
     if (!at_rest || (fabric.done(state) && fabric.quiet(state))) {
-      result.likelihood[observation_of(program, state)] += mass[id];
+      double& likelihood = result.likelihood[observation_of(program, state)];
+      likelihood = std::max(likelihood, mass[id]);
     }
     steps.clear();
     fabric.list_all(state, steps);

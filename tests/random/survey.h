@@ -18,7 +18,7 @@ struct Survey {
   bool too_large = false;
   std::optional<ViolationKind> violation;  // That a step met. The survey stops there.
   bool may_hang = false;  // Some state leads to no done state and no abort: the draft is likely `stuck`.
-  // How likely each observation is, roughly, if every step is drawn at random.
+  // For each observation, how likely its likeliest state is, roughly, if every step is drawn at random.
   std::map<Observation, double> likelihood;
 };
 
