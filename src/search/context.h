@@ -33,11 +33,13 @@ struct Gauge {
   uint64_t work_per_second = 0;  // As last measured; 0 if never.
 };
 
-// The group as of the last round, for MemberStatus.
+// The group as of the last round.
 struct Vitals {
   uint32_t level = 0;
   double states_per_second = 0;
   uint64_t group_memory_bytes = 0;
+  double last_waste = 0;  // That the last move was meant to mend.
+  double patience = 1;
 };
 
 struct Context {

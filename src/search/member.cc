@@ -53,6 +53,7 @@ class Member::Parts {
   MemberPhase phase() const;
 
   Assignment assignment_;
+  std::vector<MemberId> listed_;            // Its workers, ascending.
   std::unique_ptr<search::Leader> leader_;  // Of the newest epoch, if this member began it.
   bool regroup_ = false;                    // The assignment has changed since then.
   bool alarm_ = false;
@@ -82,9 +83,10 @@ void Member::Parts::assign(const Assignment& newer) {
   const search::Run* run = own_run();
   const bool same = run != nullptr && run->established() && leads() && newer.leader == assignment_.leader &&
                     std::ranges::is_permutation(newer.members, assignment_.members) &&
-                    std::ranges::includes(search::listed_in(assignment_), search::listed_in(newer));
+                    std::ranges::includes(listed_, search::listed_in(newer));
   regroup_ = regroup_ || !same;
   assignment_ = newer;
+  listed_ = search::listed_in(newer);
   context.losses_per_worker_hour = newer.losses_per_worker_hour;
 }
 
@@ -130,11 +132,7 @@ bool Member::Parts::wants_epoch() const {
     return true;
   }
   // Partitions that are on their way would be lost, so a change that can wait for them does.
-  const auto listed = [&](MemberId participant) {
-    return std::ranges::count(assignment_.members, participant) +
-               std::ranges::count(assignment_.leaving, participant) >
-           0;
-  };
+  const auto listed = [&](MemberId participant) { return std::ranges::binary_search(listed_, participant); };
   return regroup_ && (run == nullptr || run->established() ||
                       !std::ranges::all_of(run->setting().plan.participants, listed));
 }
@@ -230,9 +228,7 @@ MemberStatus Member::Parts::status() const {
       std::max(status.needed_members,
                search::useful_members(context, std::max(partitions, context.config.tuning.partitions)));
   follower.for_each_links([&](const Links& links) { links.add_suspects(status.suspects); });
-  std::erase_if(status.suspects, [&](MemberId peer) {
-    return std::ranges::count(assignment_.members, peer) + std::ranges::count(assignment_.leaving, peer) == 0;
-  });
+  std::erase_if(status.suspects, [&](MemberId peer) { return !std::ranges::binary_search(listed_, peer); });
   std::ranges::sort(status.suspects);
   status.suspects.erase(std::ranges::unique(status.suspects).begin(), status.suspects.end());
   if (leader_) {

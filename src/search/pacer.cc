@@ -1,6 +1,7 @@
 #include "search/pacer.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace ringcheck::search {
 namespace {
@@ -13,10 +14,20 @@ constexpr double kCopyUsPerByte = 0.008;
 // To take one byte of a member's memory to another member, and to pause at all.
 constexpr double kMoveUsPerByte = 0.006;
 constexpr double kPauseUs = 5'000;
-constexpr double kTolerableImbalance = 1.12;
+constexpr double kPauseUsPerMember = 500;
+constexpr double kTolerableWaste = 0.1;
 constexpr uint32_t kCrowdedPermille = 800;
 constexpr uint32_t kCrowdingStepPermille = 50;
 constexpr uint64_t kRateWindowUs = 250'000;
+
+// The part of the busiest member's time that the average member spends waiting.
+double wasted_share(const RoundReport& all, uint32_t members) {
+  return all.most_busy_us == 0
+             ? 0
+             : 1 - static_cast<double>(all.total_busy_us) / members / static_cast<double>(all.most_busy_us);
+}
+
+bool is_like(double waste, double before) { return waste > 0.7 * before && waste < 1.5 * before; }
 
 }  // namespace
 
@@ -33,6 +44,13 @@ Pacer::Pacer(Setting& setting)
 void Pacer::closed_round(const RoundReport& all) {
   const uint64_t now_us = context_.now_us();
   context_.knowledge.history.elapsed_us += now_us - now_us_;
+  // Some imbalance cannot be mended. Each move that leaves it as it was doubles the wait for the next.
+  if (Vitals& vitals = context_.vitals;
+      (all.orders & kPause) != 0 && !std::exchange(paused_, true) && wants_move()) {
+    const double waste = wasted_share(last_, setting_.plan.members);
+    vitals.patience = is_like(waste, vitals.last_waste) ? 2 * vitals.patience : 2;
+    vitals.last_waste = waste;
+  }
   now_us_ = now_us;
   last_ = all;
   if (rounds_++ == 0) {
@@ -124,17 +142,16 @@ bool Pacer::wants_move() const {
       std::max(kCrowdedPermille, first_memory_permille_ + kCrowdingStepPermille)) {
     return true;
   }
-  const double members = setting_.plan.members;
-  const double mean_us = static_cast<double>(last_.total_busy_us) / members;
-  const auto most_us = static_cast<double>(last_.most_busy_us);
-  if (now_us_ - started_us_ < tuning_.balance_gap_us || most_us <= kTolerableImbalance * mean_us) {
-    return false;
-  }
   // Move once waiting for the busiest member has cost well over what moving its excess would.
-  const double excess_bytes =
-      (1 - mean_us / most_us) * static_cast<double>(last_.total_memory_bytes) / members;
-  const double pause_us = kPauseUs + 200 * members + static_cast<double>(checkpoint_cost_us_);
-  return most_us - mean_us >= std::min(4 * pause_us + kMoveUsPerByte * excess_bytes, mean_us);
+  const double members = setting_.plan.members;
+  const double waste = wasted_share(last_, setting_.plan.members);
+  const double excess_bytes = waste * static_cast<double>(last_.total_memory_bytes) / members;
+  const double move_us = kPauseUs + kPauseUsPerMember * members + static_cast<double>(checkpoint_cost_us_) +
+                         kMoveUsPerByte * excess_bytes;
+  const auto elapsed_us = static_cast<double>(now_us_ - started_us_);
+  const double patience = is_like(waste, context_.vitals.last_waste) ? context_.vitals.patience : 1;
+  return waste > kTolerableWaste && elapsed_us >= patience * static_cast<double>(tuning_.balance_gap_us) &&
+         waste * elapsed_us >= patience * 4 * move_us;
 }
 
 }  // namespace ringcheck::search

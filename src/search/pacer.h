@@ -31,6 +31,7 @@ class Pacer {
 
   RoundReport last_;
   uint64_t rounds_ = 0;
+  bool paused_ = false;
   uint32_t first_memory_permille_ = 0;
   uint64_t started_us_;
   uint64_t now_us_;
