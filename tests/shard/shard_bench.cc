@@ -1,14 +1,18 @@
 // Searches on a group of shards in one thread, and prints what the data plane cost.
-// Usage: shard_bench [members=N] [partitions=N] [pilot=MEMBERS] [sweep=0] [log=1] [budget_mb=N] [length=N]
+// Usage: shard_bench FILE.ring [PARAMETER=VALUE]... [members=N] [partitions=N] [budget_mb=N]
+//   pilot=N  chooses the projection for a group of N; without it, the whole state is hashed
+//   sweep=0  retires nothing
+//   log=1    also encodes each level's states and fingerprints
 #include <fmt/core.h>
 #include <sys/resource.h>
 
 #include <map>
 #include <string>
 
+#include "compiler/compile.h"
+#include "language/frontend.h"
 #include "shard/group.h"
 #include "shard/pilot.h"
-#include "support/lanes_model.h"
 
 namespace ringcheck::shard {
 namespace {
@@ -87,14 +91,21 @@ void measure(const std::shared_ptr<const Model>& model, const Settings& settings
 }  // namespace ringcheck::shard
 
 int main(int argc, char** argv) {
-  ringcheck::shard::Settings settings = {{"members", 1}, {"partitions", 1},    {"pilot", 1},  {"sweep", 1},
-                                         {"log", 0},     {"budget_mb", 30000}, {"length", 11}};
-  for (const std::string argument : std::span(argv + 1, argv + argc)) {
-    const size_t equals = argument.find('=');
-    settings.at(argument.substr(0, equals)) = std::stoll(argument.substr(equals + 1));
+  using namespace ringcheck;
+  if (argc < 2) return 2;
+  shard::Settings settings = {{"members", 1}, {"partitions", 1}, {"pilot", 1},
+                              {"sweep", 1},   {"log", 0},        {"budget_mb", 30000}};
+  std::map<std::string, std::string> defines;
+  for (const std::string argument : std::span(argv + 2, argv + argc)) {
+    const std::string name = argument.substr(0, argument.find('='));
+    const std::string value = argument.substr(argument.find('=') + 1);
+    if (settings.contains(name)) {
+      settings[name] = std::stoll(value);
+    } else {
+      defines[name] = value;
+    }
   }
-  const auto length = static_cast<uint32_t>(settings.at("length"));
-  ringcheck::shard::measure(
-      ringcheck::lanes_model({.lanes = 7, .length = length, .progress_lanes = 1, .padding_words = 9}),
-      settings);
+  const auto model = compile(build_program(load_variant(argv[1], defines)));
+  model->optimise();
+  shard::measure(model, settings);
 }
