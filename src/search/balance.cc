@@ -120,7 +120,7 @@ std::vector<uint32_t> balance(std::span<const Seat> seats, std::span<const Burde
       homeless.push_back(burden);
     }
   }
-  std::ranges::stable_sort(homeless, std::greater{}, [&](uint32_t burden) { return burdens[burden].work; });
+  std::ranges::sort(homeless, {}, [&](uint32_t burden) { return std::pair(-burdens[burden].work, burden); });
   for (const uint32_t burden : homeless) {
     scales.put(burden, scales.roomiest());
   }

@@ -138,10 +138,12 @@ bool Leader::work() {
     return inventory.trouble && inventory.trouble->kind == TroubleKind::kFailedCheck;
   });
   const bool failed_check = failed != census_.inventories.end();
-  if (!failed_check && (wanted_members_ = members_to_fit()) > 0) {
+  wanted_members_ = failed_check ? 0 : members_to_fit();
+  if (wanted_members_ > 0) {
     return true;
   }
-  if (failed_check && ++history.failed_checks >= kChecksToGiveUp) {
+  history.failed_checks += failed_check ? 1 : 0;
+  if (failed_check && history.failed_checks >= kChecksToGiveUp) {
     knowledge.ending = {knowledge.ledger.size(), fmt::format("the search failed its own checks {} times: {}",
                                                              history.failed_checks, failed->trouble->what)};
     return true;

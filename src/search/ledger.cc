@@ -29,9 +29,13 @@ bool Ledger::record(uint32_t level, Row row) {
 
 bool Ledger::extend(uint32_t first_level, std::span<const Row> rows) {
   uint32_t level = first_level;
-  return std::ranges::all_of(rows, [&](const Row& row) {
-    return level <= size() && row.chain == chain_of(level, row) && record(level++, row);
-  });
+  for (const Row& row : rows) {
+    if (level > size() || row.chain != chain_of(level, row) || !record(level, row)) {
+      return false;
+    }
+    ++level;
+  }
+  return true;
 }
 
 News Knowledge::news_from(uint32_t level) const {
