@@ -6,6 +6,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -47,9 +48,10 @@ class Summary {
     uint32_t written = kNone;  // The event that last wrote it.
     uint32_t request = kNone;  // Which did so, if a request did.
     std::string writer;
-    uint32_t loads = 0;             // Since then.
-    std::string overran;            // What that write replaced before anything had read it.
-    std::vector<uint32_t> awaited;  // Posted requests that have yet to write it.
+    uint32_t loads = 0;   // Since then.
+    std::string overran;  // What that write replaced before anything had read it.
+    // The posted requests that have yet to write it, with their values where these are known.
+    std::map<uint32_t, std::optional<int64_t>> awaited;
   };
   struct Facts {
     uint32_t ran = kNone;         // The event in which its first packet was accepted.

@@ -30,7 +30,7 @@ void Summary::watch(const State& before, const Event& event, uint32_t index, con
     facts_[event.request].notifies = packet.notice.has_value();
     if (packet.verb == Verb::kFetchAdd ||
         (packet.verb == Verb::kCompareSwap && before.memory[packet.address] == packet.expected)) {
-      words_[packet.address].awaited.push_back(event.request);
+      words_[packet.address].awaited[event.request] = std::nullopt;
     }
   } else if (step.kind == StepKind::kKillAdapter && !event.lost.empty()) {
     const uint32_t number = event.lost.front();
@@ -76,7 +76,9 @@ void Summary::watch_post(const State& before, const Event& event) {
     const uint32_t first = is_write(post.verb) ? fabric_.address(before, thread, post.remote) : local;
     const size_t count = post.verb == Verb::kWrite ? post.values.size() : post.words;
     for (size_t word = 0; word < count; ++word) {
-      words_[first + word].awaited.push_back(event.request);
+      words_[first + word].awaited[event.request] =
+          post.verb == Verb::kWrite ? std::optional(fabric_.operand(before, thread, post.values[word]))
+                                    : std::nullopt;
     }
   }
 }
@@ -112,10 +114,10 @@ void Summary::watch_early_read(const State& before, uint32_t reading, uint32_t a
                              program.threads[other].name)};
     }
   }
-  for (const uint32_t number : words_[address].awaited) {
+  for (const auto& [number, value] : words_[address].awaited) {
     const RequestStory& story = history_.story(number);
     std::string text;
-    if (story.failed != kNone || story.lost_with_adapter) {
+    if (story.failed != kNone || story.lost_with_adapter || value == before.memory[address]) {
       continue;
     }
     if (program.host_of(story.end) == program.threads[reading].host) {
@@ -152,7 +154,9 @@ std::string Summary::why_overtaken(uint32_t earlier, uint32_t later) const {
 
 void Summary::watch_fetch(const State& before, const Event& event, uint32_t index) {
   const EndState& end = before.ends[event.step.actor];
-  const uint32_t address = end.requests[rules::next_to_transmit(end)].local + event.step.which;
+  const Request& request = end.requests[rules::next_to_transmit(end)];
+  const uint32_t address = request.local + event.step.which;
+  words_[request.remote + event.step.which].awaited[event.request] = before.memory[address];
   const int64_t posted = facts_[event.request].source[event.step.which];
   ++words_[address].loads;
   watch_early_read(
@@ -210,7 +214,7 @@ void Summary::watch_write(const Event& event, uint32_t index, const Event::Write
     }
   }
   if (is_of_end(event.step.kind)) {
-    std::erase(word.awaited, number);
+    word.awaited.erase(number);
   }
   word.written = index;
   word.request = event.step.kind == StepKind::kPlace ? number : kNone;

@@ -1,10 +1,11 @@
 // The old trace becomes a list of events in words, and the new variant is searched for a run that has the
 // same events in the same order.
 //
-// A fix usually adds steps, such as a flush and the poll for it, so the run may take others in between: any
-// that is no fault, and is not an event that the old trace has yet to reach. Events that only poll or carry a
-// request along may be left out. The search always goes on from the furthest event that it has matched, and
-// backs up only when that fails.
+// A fix usually adds steps, such as a flush and the poll for it, so the run may take others in between. These
+// may not be faults, or events that the old trace has yet to reach. Nor may they be further posts, stores or
+// deliveries by a statement that the old trace ran, or the run could get round a fix by working through other
+// messages. Events that only poll or carry a request along may be left out. The search always goes on from
+// the furthest event that it has matched, and backs up only when that fails.
 #include "reference/transplant.h"
 
 #include <fmt/format.h>
@@ -12,6 +13,7 @@
 #include <algorithm>
 #include <deque>
 #include <map>
+#include <set>
 #include <unordered_map>
 
 #include "language/frontend.h"
@@ -30,7 +32,8 @@ struct Deed {
   std::string actor;
   StepWords words;
   bool optional = false;
-  Location where;  // Only for a thread's step.
+  Location where;    // Only for a thread's step.
+  std::string work;  // For a post, a store or a delivery: the thread and the text of its statement.
 
   std::string text() const { return actor + " " + words.action + words.detail; }
 };
@@ -58,6 +61,11 @@ Deed perform(const Fabric& fabric, const State& before, Step step, State& after,
     const Instruction& at = fabric.instruction(before, step.actor);
     deed.optional = at.in_guard || at.code == Code::kChoose || at.code == Code::kFence;
     deed.where = at.where;
+    if (at.code == Code::kPost || at.code == Code::kStore || at.code == Code::kDeliver) {
+      const std::string line = source_line(fabric.program().variant, at.where);
+      const size_t start = std::min<size_t>(at.where.column - 1, line.size());
+      deed.work = deed.actor + " " + line.substr(start, line.find(';', start) - start);
+    }
   }
   return deed;
 }
@@ -73,6 +81,9 @@ class Matcher {
     for (const Step step : trace.steps()) {
       deeds_.push_back(perform(old, state, step, next, outcome));
       std::swap(state, next);
+      if (!deeds_.back().work.empty()) {
+        old_work_.insert(deeds_.back().work);
+      }
       if (!deeds_.back().optional) {
         last_due_[deeds_.back().text()] = deeds_.size() - 1;
       }
@@ -138,7 +149,8 @@ class Matcher {
       }
       const auto last = last_due_.find(text);
       const bool comes_later = !deed.optional && last != last_due_.end() && last->second >= node.matched;
-      if (!matches && (is_fault(step.kind) || comes_later)) {
+      const bool works_ahead = due != nullptr && old_work_.contains(deed.work);
+      if (!matches && (is_fault(step.kind) || comes_later || works_ahead)) {
         continue;
       }
       const Node child{index, step, node.matched + (matches ? 1 : 0)};
@@ -249,6 +261,7 @@ class Matcher {
   ProgressSearch progress_;
   std::vector<Deed> deeds_;
   std::unordered_map<std::string, uint32_t> last_due_;  // The last event with this text that is not optional.
+  std::set<std::string> old_work_;
   StateSet seen_;
   std::vector<Node> nodes_;                        // By index in seen_.
   std::map<uint32_t, std::deque<uint32_t>> open_;  // Nodes to expand, by Node::matched.
