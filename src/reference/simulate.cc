@@ -1,6 +1,7 @@
 // Uniform choices almost never hold one packet back while a whole protocol runs past it, and spend their
 // faults in the first few steps. So each run draws a speed for every kind of step of every actor, over a wide
-// range, redraws them now and then, and has a fault rate of its own.
+// range, redraws them now and then, and has a fault rate of its own. After a time-out, what the failed end
+// leaves behind is held for a random time, so that it can land on a later lap of a ring.
 #include "reference/simulate.h"
 
 #include <algorithm>
@@ -16,6 +17,7 @@ namespace {
 constexpr uint64_t kStepsAfterDone = 200;  // Services may yet misbehave.
 constexpr uint64_t kFirstPatience = 256;   // Steps without progress before asking whether the run is stuck.
 constexpr uint64_t kStuckStates = 20'000;  // That one such question may visit.
+constexpr uint64_t kHeldSlowdown = 1 << 16;
 constexpr uint64_t kWitnessRuns = 8;
 constexpr uint64_t kWitnessSteps =
     4'000;  // For each run, though a run that makes progress may use up the rest.
@@ -30,11 +32,13 @@ class Scheduler {
     change_odds_ = uint64_t{8} << below(8);
     speeds_.resize(kStepNames.size() * actors_);
     change_speeds();
+    held_until_.assign(speeds_.size(), 0);
   }
 
   // `steps` is in the order of Fabric::list_all(), and is not empty. With `calming`, threads and faults go
   // last.
   Step pick(std::span<const Step> steps, bool calming) {
+    ++now_;
     if (below(change_odds_) == 0) {
       change_speeds();
     }
@@ -52,7 +56,8 @@ class Scheduler {
         return step.kind == steps[first].kind && step.actor == steps[first].actor;
       };
       end = std::find_if_not(steps.begin() + first, steps.end(), same_actor) - steps.begin();
-      const uint64_t speed = speeds_[static_cast<size_t>(steps[first].kind) * actors_ + steps[first].actor];
+      const size_t index = index_of(steps[first].kind, steps[first].actor);
+      const uint64_t speed = held_until_[index] > now_ ? 1 : speeds_[index] * kHeldSlowdown;
       total += speed;
       if (below(total) < speed) {
         chosen = steps[first + below(end - first)];
@@ -61,7 +66,17 @@ class Scheduler {
     return chosen;
   }
 
+  // Holds back either the packets of an end that has just timed out, or the placing of them.
+  void hold_leftovers(EndId end) {
+    const uint64_t until = now_ + below(uint64_t{16} << below(9));
+    held_until_[index_of(StepKind::kVanish, end)] = below(4) == 0 ? 0 : UINT64_MAX;
+    held_until_[below(2) == 0 ? index_of(StepKind::kAccept, end) : index_of(StepKind::kPlace, peer_of(end))] =
+        until;
+  }
+
  private:
+  size_t index_of(StepKind kind, uint32_t actor) const { return static_cast<size_t>(kind) * actors_ + actor; }
+
   // The standard distributions differ between libraries; the generator does not.
   uint64_t below(uint64_t bound) { return random_() % bound; }
 
@@ -74,6 +89,8 @@ class Scheduler {
   std::mt19937_64 random_;
   size_t actors_;
   std::vector<uint64_t> speeds_;
+  std::vector<uint64_t> held_until_;
+  uint64_t now_ = 0;  // Counts steps.
   uint64_t fault_odds_ = 1;
   uint64_t change_odds_ = 1;
 };
@@ -148,6 +165,9 @@ class Simulator {
       path_.push_back(scheduler_.pick(steps_, idle >= patience));
       outcome = fabric_.apply(state_, path_.back(), &coverage_);
       idle = outcome.progress ? 0 : idle + 1;
+      if (is_time_out(path_.back().kind)) {
+        scheduler_.hold_leftovers(path_.back().actor);
+      }
     }
     result_.runs_aborted += outcome.kind == Outcome::kAborted ? 1 : 0;
     return outcome.kind == Outcome::kViolation ? std::optional(outcome.violation.kind) : std::nullopt;

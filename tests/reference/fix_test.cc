@@ -50,6 +50,16 @@ TEST(Transplant, MatchesByNameNotByPosition) {
   EXPECT_EQ(result.event, shortest_trace(broken).steps().size());
 }
 
+TEST(Transplant, DoesNotWorkAheadToReachAnOldEvent) {
+  const auto counting_from = [](const std::string& first) {
+    return two_hosts("", "", "process p on tx {\nfor (i in " + first + R"(..2) {
+      write(q, rx.x, i, signaled = false); } } invariant rx.x != 2;)");
+  };
+  const Transplant result = tried_on(counting_from("2"), counting_from("1"));
+  EXPECT_EQ(result.result, Transplant::kBlocked);
+  EXPECT_THAT(result.explanation, HasSubstr("Now p posts write(q, rx.x, 1)"));
+}
+
 TEST(Transplant, AFaultThatTheNewFabricLacksBlocks) {
   const std::string rest = "process p on tx { write(q, rx.x, 1); assert(poll(q) == OK); }";
   const Transplant result = tried_on(two_hosts("loss = 1;", "", rest), two_hosts("", "", rest));
@@ -64,9 +74,9 @@ TEST(Transplant, NoFieldBugSurvivesItsFix) {
   }
 }
 
-TEST(Simulate, FindsABugTooDeepToSearchAndRepeatsItself) {
-  const Program program = program_in("bench/failover-ring.ring",
-                                     {{"SETTLE", "0"}, {"SLOTS", "16"}, {"MESSAGES", "63"}, {"DEPTH", "8"}});
+TEST(Simulate, FindsALateWriteAndRepeatsItself) {
+  const Program program =
+      program_in("bench/failover-ring.ring", {{"SETTLE", "0"}, {"SLOTS", "2"}, {"MESSAGES", "30"}});
   const Simulation first = simulate(program, {.seed = 7});
   ASSERT_TRUE(first.trace);
   EXPECT_EQ(narrate(program, *first.trace).violation.kind, first.trace->violation.kind);

@@ -51,6 +51,14 @@ TEST(Narration, OpensWithTheHazard) {
   }
 }
 
+TEST(Narration, DoesNotBlameAPendingWriteOfTheValueThatWasRead) {
+  const Program program = program_in("bench/failover-ring.ring", {{"SETTLE", "0"}});
+  const std::string summary =
+      summary_of(narrate(program, check_reference(*merged_semantics(program)).traces.at(0)));
+  EXPECT_THAT(summary, HasSubstr("landed"));
+  EXPECT_THAT(summary, testing::Not(HasSubstr("not yet visible")));
+}
+
 TEST(Narration, GivesEachFailedRequestItsFate) {
   using enum StepKind;
   const Program program = two_hosts("loss = 1; cpu = sc;", "", R"(process p on tx {
