@@ -98,7 +98,7 @@ def test_an_old_disk_rejoins_a_running_pair(cluster, tmp_path, index):
 def log_frames(path):
     """The offset and size of each record of an etcd log file."""
     content, frames, offset = path.read_bytes(), [], 0
-    while header := struct.unpack_from("<Q", content, offset)[0]:
+    while header := int.from_bytes(content[offset:offset + 8], "little"):
         size = (header & (1 << 56) - 1) + (header >> 56 & 7)
         frames.append((offset + 8, size))
         offset += 8 + size

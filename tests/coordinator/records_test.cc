@@ -1,0 +1,70 @@
+#include <gtest/gtest.h>
+
+#include <nlohmann/json.hpp>
+
+#include "coordinator/access.h"
+#include "coordinator/encoding.h"
+#include "coordinator/job_index.h"
+
+namespace ringcheck::coordinator {
+namespace {
+
+// Stores in use hold entries like this one, so it must stay readable for as long as the format is 1.
+constexpr const char* kSavedEntry = R"({"format": 1, "id": 18446744073709551615, "previous": 3, "change": {
+  "submissions": [{"job": 1, "user": "ada", "key": "k", "file": "a.ring", "text": "t", "defines": {"N": "2"},
+    "params": "{\"N\":2}", "tags": {}, "max_states": 5, "max_depth": 6, "workers": 0, "reuse": true,
+    "identity": "i", "submitted_ms": 7, "night": "2027-01-04"}],
+  "endings": [{"job": 1, "verdict": "safe", "states": 4, "result": "r", "trace": "", "build": "b",
+    "reused_from": 0, "finished_ms": 8}],
+  "cancellations": [{"job": 1, "user": "ada"}], "tenures": [{"token": 2, "coordinator": 1, "process": 9}],
+  "revocations": [{"user": "bob", "before_ms": 10}]}})";
+
+TEST(Records, KeepTheirStoredForm) {
+  const LogEntry entry = decode_entry(compress(kSavedEntry));
+  EXPECT_EQ(nlohmann::json::parse(expand(encode_entry(entry))), nlohmann::json::parse(kSavedEntry));
+}
+
+TEST(Records, RefuseAnotherFormatAndDamage) {
+  nlohmann::json newer = nlohmann::json::parse(kSavedEntry);
+  newer["format"] = 2;
+  EXPECT_THROW(decode_entry(compress(newer.dump())), std::runtime_error);
+  std::string bytes = compress(kSavedEntry);
+  bytes[bytes.size() / 2] ^= 4;
+  EXPECT_THROW(decode_entry(bytes), std::runtime_error);
+}
+
+TEST(Records, ANightRunsFromNoonToNoon) {
+  setenv("TZ", "UTC", 1);
+  tzset();
+  constexpr int64_t kNoonOfNewYear2027 = 1798804800000;
+  EXPECT_EQ(night_of(kNoonOfNewYear2027 - 1), "2026-12-31");
+  EXPECT_EQ(night_of(kNoonOfNewYear2027), "2027-01-01");
+}
+
+TEST(JobIndex, KeepsTheFirstResultAndReusesOnlyVerdictsOfTheSameBuild) {
+  JobIndex index;
+  index.apply({.submissions = {{.job = 1, .key = "1", .identity = "x"}, {.job = 2, .key = "2", .identity = "x"}}});
+  index.apply({.endings = {{.job = 1, .verdict = "incomplete", .build = "b"}, {.job = 1, .verdict = "safe", .build = "b"}}});
+  EXPECT_EQ(index.find(1)->ending->verdict, "incomplete");
+  EXPECT_EQ(index.reusable("x", "b"), nullptr);
+  index.apply({.endings = {{.job = 2, .verdict = "safe", .build = "b"}}});
+  EXPECT_EQ(index.reusable("x", "b")->job, 2U);
+  EXPECT_EQ(index.reusable("x", "other"), nullptr);
+}
+
+TEST(Tokens, FailAfterAnyChange) {
+  const std::string token = make_token("key", {"zoë.b", false, 5});
+  const auto caller = read_token("key", token);
+  ASSERT_TRUE(caller);
+  EXPECT_EQ(std::tuple(caller->user, caller->admin, caller->issued_ms), std::tuple("zoë.b", false, 5));
+  EXPECT_FALSE(read_token("another key", token));
+  for (size_t i = 0; i < token.size(); ++i) {
+    std::string changed = token;
+    changed[i] ^= 1;
+    EXPECT_FALSE(read_token("key", changed));
+    EXPECT_FALSE(read_token("key", token.substr(0, i)));
+  }
+}
+
+}  // namespace
+}  // namespace ringcheck::coordinator

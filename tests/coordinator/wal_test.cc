@@ -1,0 +1,107 @@
+#include "coordinator/wal.h"
+
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include <boost/crc.hpp>
+#include <fstream>
+
+namespace ringcheck::coordinator {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::string varint(uint64_t value) {
+  std::string bytes;
+  for (; value >= 0x80; value >>= 7) bytes += static_cast<char>(value | 0x80);
+  return bytes + static_cast<char>(value);
+}
+std::string number_field(int field, uint64_t value) { return varint(field << 3) + varint(value); }
+std::string bytes_field(int field, const std::string& bytes) {
+  return varint(field << 3 | 2) + varint(bytes.size()) + bytes;
+}
+
+class Wal : public testing::Test {
+ protected:
+  Wal() { begin_file(); }
+  ~Wal() override { fs::remove_all(folder_); }
+
+  void record(int type, const std::string& data) {
+    crc_.process_bytes(data.data(), data.size());
+    std::string frame = number_field(1, type) + number_field(2, crc_.checksum()) + bytes_field(3, data);
+    const uint64_t padding = -frame.size() % 8;
+    const uint64_t header = frame.size() | (padding == 0 ? 0 : (0x80 | padding) << 56);
+    files_.back().append(reinterpret_cast<const char*>(&header), 8).append(frame).append(padding, '\0');
+  }
+  void begin_file() {
+    files_.emplace_back();
+    record(4, "");
+    record(1, number_field(1, 5) + number_field(2, 77));
+  }
+  void entry(uint64_t term, uint64_t index) {
+    record(2, number_field(2, term) + number_field(3, index) + bytes_field(4, std::string(1500, 'x')));
+  }
+
+  DiskReport read() const {
+    fs::create_directories(folder_ / "member" / "wal");
+    for (size_t i = 0; i < files_.size(); ++i) {
+      std::ofstream(folder_ / "member" / "wal" / (std::to_string(i) + ".wal")) << files_[i];
+    }
+    return read_disk(folder_);
+  }
+
+  const fs::path folder_ = fs::temp_directory_path() / ("ringcheck-wal-" + std::to_string(getpid()));
+  boost::crc_optimal<32, 0x1EDC6F41, 0xFFFFFFFF, 0xFFFFFFFF, true, true> crc_;
+  std::vector<std::string> files_;
+};
+
+TEST_F(Wal, IsEmptyWithoutEntries) {
+  EXPECT_TRUE(read_disk(folder_).empty());
+  EXPECT_TRUE(read().empty());
+}
+
+TEST_F(Wal, EndsAtTheEntryWrittenLast) {
+  entry(2, 8);
+  entry(2, 9);
+  begin_file();
+  entry(3, 8);  // A new leader overwrote the two.
+  begin_file();
+  files_.back().append(4096, '\0');
+  EXPECT_EQ(read(), (DiskReport{77, 3, 8}));
+}
+
+TEST_F(Wal, CountsASnapshotOnlyOnceItIsCommitted) {
+  entry(2, 8);
+  record(5, number_field(1, 500) + number_field(2, 4));
+  EXPECT_EQ(read(), (DiskReport{77, 2, 8}));
+  record(3, number_field(1, 4) + number_field(3, 500));
+  EXPECT_EQ(read(), (DiskReport{77, 4, 500}));
+}
+
+TEST_F(Wal, DropsATornLastRecord) {
+  entry(2, 8);
+  const size_t whole = files_[0].size();
+  entry(2, 9);
+  const std::string full = files_[0];
+  for (size_t size = whole; size < full.size() - 8; size += 97) {
+    files_[0] = full.substr(0, size);
+    EXPECT_EQ(read(), (DiskReport{77, 2, 8})) << size;
+  }
+  files_[0] = full;
+  files_[0].replace(2048, 512, 512, '\0');
+  EXPECT_EQ(read(), (DiskReport{77, 2, 8}));
+}
+
+TEST_F(Wal, IsDamagedByAFlippedBitOrATearInAnEarlierFile) {
+  entry(2, 8);
+  entry(2, 9);
+  files_[0][700] ^= 1;
+  EXPECT_TRUE(read().damaged);
+  files_[0][700] ^= 1;
+  begin_file();
+  files_[0].replace(2048, 512, 512, '\0');
+  EXPECT_TRUE(read().damaged);
+}
+
+}  // namespace
+}  // namespace ringcheck::coordinator
