@@ -36,7 +36,7 @@ struct Member {
 struct World {
   std::array<Member, 3> members;
   Log committed = 0;
-  uint32_t round = 0;  // Its number in Explorer::rounds_.
+  uint32_t round = 0;                   // Its number in Explorer::rounds_.
   GateOrder::Kind late_kind = kSurvey;  // An order still on its way; kSurvey for none.
   uint8_t late_member = 0;
   uint8_t faults = 0;
@@ -78,7 +78,8 @@ bool replicate(World& world, int from, int to) {
 
 class Explorer {
  public:
-  Explorer(Mutant mutant, int max_term, int max_faults) : mutant_(mutant), max_term_(max_term), max_faults_(max_faults) {
+  Explorer(Mutant mutant, int max_term, int max_faults)
+      : mutant_(mutant), max_term_(max_term), max_faults_(max_faults) {
     number_of(GateRound());
   }
 
@@ -154,7 +155,8 @@ class Explorer {
   }
 
   bool has_ticket(const World& world, const GateOrder& order) const {
-    return mutant_ == Mutant::kIgnoreTickets || order.applies_to(world.members.at(order.member).round_has_ticket ? 1 : 2);
+    return mutant_ == Mutant::kIgnoreTickets ||
+           order.applies_to(world.members.at(order.member).round_has_ticket ? 1 : 2);
   }
 
   bool deliver_next(World& world) {
@@ -256,7 +258,8 @@ TEST(GateModel, NeedsEachOfItsParts) {
 }
 
 // The members that a round starts when all are stopped and have these disks.
-std::vector<int> started(const std::array<DiskReport, 3>& disks, GateObstacle obstacle = GateObstacle::kNone) {
+std::vector<int> started(const std::array<DiskReport, 3>& disks,
+                         GateObstacle obstacle = GateObstacle::kNone) {
   std::vector<int> members;
   GateRound round;
   while (const auto order = round.order()) {

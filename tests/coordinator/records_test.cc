@@ -43,8 +43,10 @@ TEST(Records, ANightRunsFromNoonToNoon) {
 
 TEST(JobIndex, KeepsTheFirstResultAndReusesOnlyVerdictsOfTheSameBuild) {
   JobIndex index;
-  index.apply({.submissions = {{.job = 1, .key = "1", .identity = "x"}, {.job = 2, .key = "2", .identity = "x"}}});
-  index.apply({.endings = {{.job = 1, .verdict = "incomplete", .build = "b"}, {.job = 1, .verdict = "safe", .build = "b"}}});
+  index.apply(
+      {.submissions = {{.job = 1, .key = "1", .identity = "x"}, {.job = 2, .key = "2", .identity = "x"}}});
+  index.apply({.endings = {{.job = 1, .verdict = "incomplete", .build = "b"},
+                           {.job = 1, .verdict = "safe", .build = "b"}}});
   EXPECT_EQ(index.find(1)->ending->verdict, "incomplete");
   EXPECT_EQ(index.reusable("x", "b"), nullptr);
   index.apply({.endings = {{.job = 2, .verdict = "safe", .build = "b"}}});
