@@ -120,8 +120,11 @@ void prefer_lost_acknowledgements(const Fabric& fabric, Trace& trace) {
       if (std::optional<Groups> other = with_arrivals_first(trace.groups, group, found - steps.begin())) {
         trace.groups.swap(*other);
         const Ending ending = run_steps(fabric, trace.steps());
-        if (!ending.obstacle.empty() || ending.state != original.state ||
-            ending.outcome.kind != original.outcome.kind) {
+        // A step that fails in the same words needs no more: the rest of its state is never looked at.
+        const bool same_end = original.outcome.kind == Outcome::kViolation
+                                  ? ending.outcome.violation.message == original.outcome.violation.message
+                                  : ending.state == original.state;
+        if (!ending.obstacle.empty() || !same_end || ending.outcome.kind != original.outcome.kind) {
           trace.groups.swap(*other);
         }
       }
