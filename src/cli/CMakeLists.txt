@@ -11,6 +11,3 @@ file(GLOB layers CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR}/src ${PROJECT_
 foreach(layer IN LISTS layers)
   target_link_libraries(ringcheck PRIVATE $<TARGET_NAME_IF_EXISTS:rc_${layer}>)
 endforeach()
-
-# Until every layer has its bodies, the commands whose layers do can already be linked and run.
-target_link_options(ringcheck PRIVATE -Wl,--unresolved-symbols=ignore-all)

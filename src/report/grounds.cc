@@ -45,13 +45,31 @@ json unreached_statements(const Program& program, const std::vector<bool>& reach
   return list;
 }
 
-// For each array that some verb writes remotely, by name: whether one of its words was written twice.
+std::set<uint32_t> arrays_that_are_read(const Program& program) {
+  std::set<uint32_t> read;
+  for (const Thread& thread : program.threads) {
+    for (const Instruction& step : thread.code) {
+      if (step.code == Code::kLoad) read.insert(step.word.array);
+      if (step.code != Code::kPost) continue;
+      if (has_result(step.post.verb)) read.insert(step.post.remote.array);
+      if (step.post.verb == Verb::kWriteFrom) read.insert(step.post.local.array);
+    }
+  }
+  for (const Expr& expr : program.exprs) {
+    if (expr.op == Op::kWord) read.insert(expr.value);
+  }
+  return read;
+}
+
+// For each array that some verb writes remotely: whether one of its words was written twice. An array that
+// nothing reads holds no slot, and the fast engine does not keep its values.
 json remote_targets(const Program& program, const std::vector<bool>& reached, bool complete) {
+  const std::set<uint32_t> read = arrays_that_are_read(program);
   std::set<uint32_t> targets;
   for (const Thread& thread : program.threads) {
     for (const Instruction& step : thread.code) {
       const bool writes = step.code == Code::kPost && (is_write(step.post.verb) || is_atomic(step.post.verb));
-      if (writes) targets.insert(step.post.remote.array);
+      if (writes && read.contains(step.post.remote.array)) targets.insert(step.post.remote.array);
     }
   }
   const auto seen = [&](uint32_t array) { return reached[program.points.overwritten(array)]; };

@@ -152,8 +152,8 @@ std::string verdict_text(const json& job, const TextStyle& style) {
     out += printable(fmt::format(" (job {}, {})", plain(job.at("job")), plain(job.at("user"))));
   out += '\n';
   if (!field(job, "reason").is_null()) out += style.paragraph("  ", as_sentence(plain(job.at("reason"))));
-  if (!field(job, "waiting").is_null() && job.at("waiting") != "")
-    out += style.paragraph("  ", plain(job.at("waiting")));
+  if (const std::string why = plain(field(job, "waiting")); !why.empty())
+    out += style.paragraph("  ", "Waiting: " + why);
   for (const json& caveat : field(job, "caveats"))
     out += style.paragraph("  ! ", plain(caveat), TextStyle::kYellow);
   if (!violation.is_null()) {

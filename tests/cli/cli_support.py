@@ -1,0 +1,52 @@
+"""Runs the ringcheck executable as a user would."""
+import json
+import os
+import subprocess
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[2]
+BINARY = os.path.abspath(os.environ.get("RINGCHECK", ROOT / "build/ringcheck"))
+LITMUS = ROOT / "tests/litmus"
+BLIND_RETRY = LITMUS / "blind-retry-ring.ring"
+LANES = ROOT / "examples/lanes.ring"
+WEAK_SAFE = ROOT / "tests/cli/weak-safe.ring"
+LONG_TRACE = ROOT / "tests/cli/long-trace.ring"
+
+RESULT_KEYS = {
+    "job", "user", "file", "params", "state", "verdict", "reason", "states", "depth", "digest", "transitions",
+    "seconds", "workers", "recoveries", "collision_probability", "fingerprint_bits", "violation",
+    "done_reached", "aborts_reached", "bounds", "assumptions", "coverage", "format",
+}
+
+# Markup in a message and in a comment, and a terminal escape in the file's name.
+MARKUP = "</script><img src=x id=injected> <!-- & {{data}}"
+MARKUP_NAME = "a\x1b[2J<b>'.ring"
+MARKUP_VARIANT = f"""fabric {{ }}
+host h {{ mem x: 0..1; }}
+process p on h {{
+  x = 1;  // {MARKUP}
+  assert(x == 0, "{MARKUP}");
+}}
+"""
+
+
+def environment():
+    return {name: value for name, value in os.environ.items() if not name.startswith("RINGCHECK_")}
+
+
+def run(*arguments, status, cwd=None):
+    """Runs a command, and checks its exit status."""
+    done = subprocess.run([BINARY, *map(str, arguments)], capture_output=True, text=True, timeout=120,
+                          cwd=cwd, env=environment())
+    assert done.returncode == status, done.stdout + done.stderr
+    return done
+
+
+def run_json(*arguments, status, cwd=None):
+    """The objects that a command prints with --json, which must be all that it prints."""
+    lines = run(*arguments, "--json", status=status, cwd=cwd).stdout.splitlines()
+    return [json.loads(line) for line in lines]
+
+
+def one_line(text):
+    return " ".join(text.split())

@@ -1,0 +1,142 @@
+"""The client commands and `nightly` against a real cluster."""
+import json
+import shutil
+from xml.etree import ElementTree
+
+import pytest
+from cli_support import (BLIND_RETRY, LANES, MARKUP, MARKUP_NAME, MARKUP_VARIANT, RESULT_KEYS, WEAK_SAFE,
+                         one_line, run, run_json)
+
+PORT = 27100
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("cluster")
+    try:
+        run("up", "--workers", 2, "--dir", folder, "--port", PORT, status=0)
+        yield f"--cluster={folder / 'cluster.json'}"
+    finally:
+        run("down", "--dir", folder, status=0)
+        shutil.rmtree(folder)
+
+
+def test_a_sweep_gives_the_answers_of_check(cluster):
+    jobs = run_json("submit", LANES, "-DLANES=2,3", "-DSTATES=4,5", "--user=ada", "--wait", cluster, status=0)
+    assert [job["states"] for job in jobs] == [16, 25, 64, 125]
+    assert all(RESULT_KEYS <= job.keys() and job["user"] == "ada" for job in jobs)
+    [local] = run_json("check", LANES, "-DLANES=3", "-DSTATES=5", status=0)
+    for key in ("params", "digest", "coverage", "bounds", "assumptions"):
+        assert jobs[3][key] == local[key]
+    listed = run_json("status", "--user=ada", cluster, status=0)
+    assert [job["job"] for job in listed] == [job["job"] for job in jobs]
+    assert "LANES=3" in run("status", cluster, status=0).stdout
+
+
+def test_a_bad_file_harms_no_other(cluster, tmp_path):
+    (tmp_path / "bad.ring").write_text("fabric {")
+    done = run("submit", tmp_path / "bad.ring", BLIND_RETRY, LANES, cluster, status=2)
+    assert "bad.ring:1:" in done.stderr
+    jobs = run_json("wait", *done.stdout.split(), cluster, status=1)
+    assert [job["verdict"] for job in jobs] == ["violation", "safe"]
+
+
+def test_keys_and_reuse(cluster):
+    command = ["submit", LANES, "-DSTATES=6", "--wait", cluster]
+    [first] = run_json(*command, "--key=same", status=0)
+    assert run_json(*command, "--key=same", status=0)[0]["job"] == first["job"]
+    assert f"reused from job {first['job']}" in one_line(run(*command, status=0).stdout)
+    assert run_json(*command, "--no-reuse", status=0)[0]["reused_from"] is None
+    run(*command, "--key=same", "-DLANES=2", status=2)
+
+
+def test_trace(cluster, tmp_path):
+    job = run("submit", BLIND_RETRY, cluster, status=0).stdout.strip()
+    assert "acknowledgement was lost" in one_line(run("wait", job, cluster, status=1).stdout)
+    assert "Trace of" in run("trace", job, cluster, status=0).stdout
+    run("trace", job, "--trace-out=there", "--html=page", cluster, status=0, cwd=tmp_path)
+    run("check", BLIND_RETRY, "--trace-out=here", status=1, cwd=tmp_path)
+    assert (tmp_path / "there").read_bytes() == (tmp_path / "here").read_bytes()
+    assert (tmp_path / "page").read_text().startswith("<!DOCTYPE html>")
+
+
+def test_cancel_and_the_order_of_statuses(cluster):
+    large = run("submit", LANES, "-DLANES=5", "-DSTATES=100", "--user=bo", cluster, status=0).stdout.strip()
+    assert large in run("status", large, cluster, status=0).stdout
+    run("cancel", large, "--user=cy", cluster, status=4)
+    run("cancel", large, "--user=bo", cluster, status=0)
+    [job] = run_json("wait", large, cluster, status=3)
+    assert RESULT_KEYS <= job.keys() and "cancel" in job["reason"].lower()
+    assert "no trace" in run("trace", large, cluster, status=2).stderr
+    buggy = run("submit", BLIND_RETRY, cluster, status=0).stdout.strip()
+    run("wait", large, buggy, cluster, status=1)
+    assert len(run_json("wait", large, 999999, buggy, cluster, status=2)) == 2
+
+
+def test_required_covers(cluster):
+    job = run("submit", WEAK_SAFE, cluster, status=0).stdout.strip()
+    assert "third slot" in run("wait", job, cluster, status=0).stdout
+    run("wait", job, "--require-covers", cluster, status=3)
+
+
+def write_manifest(folder, name, jobs):
+    (folder / f"{name}.json").write_text("\ufeff// A comment.\r\n" + json.dumps({"jobs": jobs}))
+    return folder / f"{name}.json"
+
+
+def test_two_nights(cluster, tmp_path):
+    shutil.copy(LANES, tmp_path)
+    manifest = write_manifest(tmp_path, "rings", [
+        {"file": "lanes.ring", "params": {"LANES": [1, 2]}},
+        {"file": str(BLIND_RETRY), "expect": "violation corrupt|duplicate|stuck"},
+    ])
+    first = ["nightly", manifest, "--night=2027-01-01", cluster]
+    ids = run(*first, status=0).stdout
+    assert len(ids.split()) == 3 and run(*first, status=0).stdout == ids
+    assert "3 variants: 3 as expected." in run(*first, "--wait", status=0).stdout
+
+    (tmp_path / "lanes.ring").write_text(LANES.read_text().replace("REPEAT = false", "REPEAT = LANES == 2"))
+    run("nightly", manifest, "--night=2027-01-02", "--wait", cluster, status=1)
+    text = one_line(run("report", "rings", "--junit=j.xml", cluster, status=1, cwd=tmp_path).stdout)
+    changed = text.split("Changed since the night of 2027-01-01:")[1].split("Unexpected:")[0]
+    assert changed.count("safe -> violation (duplicate)") == changed.count("->") == 1 and "LANES=2" in changed
+    suite = ElementTree.parse(tmp_path / "j.xml").find("testsuite")
+    assert (suite.get("tests"), suite.get("failures"), len(suite.findall("*/failure"))) == ("3", "1", 1)
+    run("report", manifest, "--night=2027-01-01", cluster, status=0)
+
+    # Mended on the same night, the file's new jobs take the place of its old ones.
+    (tmp_path / "lanes.ring").write_text(LANES.read_text() + "// Mended.\n")
+    run("nightly", manifest, "--night=2027-01-02", "--wait", cluster, status=0)
+    rows = run_json("report", "rings", cluster, status=0)
+    assert len(rows) == 3 and all(row["job_before"] and not row["changed"] for row in rows)
+    assert run("report", cluster, status=1).stdout.startswith("Night of ")
+
+
+def test_a_night_with_troubles(cluster, tmp_path):
+    (tmp_path / MARKUP_NAME).write_text(MARKUP_VARIANT)
+    manifest = write_manifest(tmp_path, "troubles", [
+        {"file": "absent.ring"}, {"file": MARKUP_NAME}, {"file": str(LANES), "max_states": 10},
+        {"file": str(WEAK_SAFE), "require_covers": True},
+    ])
+    done = run("nightly", manifest, "--junit=j.xml", "--html=p.html", cluster, status=2, cwd=tmp_path)
+    assert "0 as expected, 1 unexpected, 2 undecided, 1 not submitted" in done.stdout
+    assert "\x1b" not in done.stdout + done.stderr
+    suite = ElementTree.parse(tmp_path / "j.xml").find("testsuite")
+    assert suite.get("errors") == "3" and MARKUP in suite.find("*/failure").text
+    assert "<img" not in (tmp_path / "p.html").read_text()
+
+
+@pytest.mark.parametrize("text, message", [
+    ('{"jobs": [', "line 1"),
+    ("[" * 100_000, "nested"),
+    ("[]", "jobs"),
+    ('{"jobs": [{"file": "a", "expects": "safe"}]}', "jobs[0].expects"),
+    ('{"jobs": [{"file": "a", "expect": "violation dupe"}]}', "jobs[0].expect"),
+    ('{"jobs": [{"file": "a", "expect": "safe", "expect": "violation"}]}', "twice"),
+    ('{"jobs": [{"file": "a", "params": {"N": []}}]}', "jobs[0].params.N"),
+    ('{"jobs": [{"file": "a", "params": {"N": [1, 1]}}]}', "twice"),
+    ('{"max_states": -1, "jobs": [{"file": "a"}]}', "max_states"),
+], ids=range(9))
+def test_a_bad_manifest(text, message, tmp_path):
+    (tmp_path / "m.json").write_text(text)
+    assert message in run("nightly", tmp_path / "m.json", "--dry-run", status=2).stderr

@@ -1,0 +1,107 @@
+"""The client commands against scripted coordinators, which fail at moments that real ones rarely do."""
+import json
+import threading
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+from cli_support import LANES, ROOT, run, run_json
+
+RESULT = json.loads((ROOT / "tests/report/golden/safe.json").read_text())
+
+
+class Coordinators:
+    """Three ports that share one store. Each request takes the next fault of `script`, and then `always`."""
+
+    def __init__(self):
+        self.script, self.always, self.jobs = [], None, {}
+
+    def answer(self, path, body):
+        fault = self.script.pop(0) if self.script else self.always
+        if fault in (401, 503):
+            return fault, {"error": {"code": "refused", "message": f"refusal {fault}"}}
+        if path.endswith("/wait"):
+            state = {"state": "running", "verdict": None} if fault == "running" else {}
+            jobs = [{**RESULT, "job": job, **state} for job in body["jobs"]]
+        else:
+            jobs = [self.jobs.setdefault(entry["key"], {**RESULT, "job": str(len(self.jobs) + 1)})
+                    for entry in body["jobs"]]
+        if fault == 504:
+            return fault, {"error": {"code": "fate_unknown", "message": "no commit yet"}}
+        return (None, None) if fault == "hang up" else (200, {"jobs": jobs})
+
+
+class Handler(BaseHTTPRequestHandler):
+    def do_POST(self):
+        body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+        status, answer = self.server.coordinators.answer(self.path, body)
+        if status is not None:
+            self.send_response(status)
+            self.end_headers()
+            self.wfile.write(json.dumps(answer).encode())
+
+    def log_message(self, *_):
+        pass
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    coordinators = Coordinators()
+    coordinators.servers = [ThreadingHTTPServer(("127.0.0.1", 0), Handler) for _ in range(3)]
+    for server in coordinators.servers:
+        server.coordinators = coordinators
+        threading.Thread(target=server.serve_forever, args=(0.01,)).start()
+    addresses = [{"host": "127.0.0.1", "api_port": port, "worker_port": port, "peer_port": port}
+                 for port in (server.server_port for server in coordinators.servers)]
+    (tmp_path / "token").write_text("t" * 40)
+    (tmp_path / "c.json").write_text(json.dumps({"format": 1, "credentials": ".", "coordinators": addresses}))
+    coordinators.option = f"--cluster={tmp_path / 'c.json'}"
+    yield coordinators
+    for server in coordinators.servers:
+        server.shutdown()
+        server.server_close()
+
+
+def test_a_retry_makes_no_second_job(cluster):
+    cluster.script = ["hang up", 504, 503, "hang up"]
+    assert run("submit", LANES, "-DLANES=1,2", cluster.option, status=0).stdout == "1\n2\n"
+    assert len(cluster.jobs) == 2 and cluster.script == []
+
+
+@pytest.mark.parametrize("fault", ["hang up", 504])
+def test_an_unknown_fate_gives_the_key(cluster, fault):
+    cluster.script, cluster.always = [fault], 503
+    done = run("submit", LANES, "-DLANES=1,2", "--json", "--patience=0.2", cluster.option, status=4)
+    assert done.stdout == "" and "unknown" in done.stderr and "Nothing was saved" not in done.stderr
+    key = done.stderr.split("--key ")[1].split()[0]
+    cluster.always = None
+    assert run("submit", LANES, "-DLANES=1,2", "--key", key, cluster.option, status=0).stdout == "1\n2\n"
+
+
+@pytest.mark.parametrize("refusal", [401, 503])
+def test_a_refusal_says_that_nothing_was_saved(cluster, refusal):
+    cluster.always = refusal
+    message = run("submit", LANES, "--patience=0.2", cluster.option, status=4).stderr
+    assert f"refusal {refusal}" in message and "Nothing was saved" in message and "unknown" not in message
+
+
+def test_a_sweep_that_fails_midway_resumes(cluster):
+    values = ",".join(map(str, range(3, 153)))
+    command = ["submit", LANES, f"-DSTATES={values}", "--key=k", "--patience=0.2", cluster.option]
+    cluster.script, cluster.always = [None], 503
+    assert "Only the first 100 jobs were saved" in run(*command, status=4).stderr
+    cluster.always = None
+    assert run(*command, status=0).stdout.split() == [str(job) for job in range(1, 151)]
+
+
+def test_wait_rides_out_an_outage(cluster):
+    cluster.script = ["running", "hang up", *[503] * 9, "hang up", "running"]
+    jobs = run_json("wait", 7, 5, cluster.option, status=0)
+    assert [(job["job"], job["verdict"]) for job in jobs] == [("7", "safe"), ("5", "safe")]
+
+
+def test_unreachable(cluster):
+    for server in cluster.servers:
+        server.shutdown()
+        server.server_close()
+    for command in (["wait", 1], ["submit", LANES]):
+        assert run(*command, "--patience=0.2", cluster.option, status=4).stderr.count("refused") == 3

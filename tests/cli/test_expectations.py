@@ -1,0 +1,37 @@
+"""Every litmus test and field bug gives its `// expect` result through `check`, on both engines."""
+import re
+
+import pytest
+from cli_support import RESULT_KEYS, ROOT, run, run_json
+
+FILES = sorted([*ROOT.glob("tests/litmus/*.ring"), *ROOT.glob("tests/field-bugs/*.ring")])
+EXPECT = re.compile(r"^// expect(?: with ([^:]+))?: (safe|violation)(?: (\S+))?", re.MULTILINE)
+
+
+def test_the_files_are_there():
+    assert len(FILES) > 130
+
+
+@pytest.mark.parametrize("path", FILES, ids=lambda path: path.stem)
+def test_expected_result(path, tmp_path):
+    text = path.read_text()
+    expectations = EXPECT.findall(text)
+    assert len(expectations) == text.count("// expect") > 0
+    trace = tmp_path / "found.trace"
+    for settings, verdict, kinds in expectations:
+        command = ["check", path, *(f"-D{setting}" for setting in settings.split())]
+        status = 0 if verdict == "safe" else 1
+        [reference] = run_json(*command, "--reference", status=status)
+        [fast] = run_json(*command, "--workers", 2, "--trace-out", trace, status=status)
+        for result in (reference, fast):
+            assert RESULT_KEYS <= result.keys()
+            assert result["verdict"] == verdict
+        for key in ("states", "depth", "levels"):
+            assert fast[key] == reference[key], key
+        if verdict == "safe":
+            assert fast["caveats"] == reference["caveats"]
+            continue
+        for result in (reference, fast):
+            assert result["violation"]["kind"] in kinds.split("|") or not kinds
+        assert fast["violation"]["depth"] == reference["violation"]["depth"]
+        run("replay", trace, status=1)

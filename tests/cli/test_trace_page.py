@@ -1,0 +1,106 @@
+"""The page of a trace, in headless Chromium."""
+import os
+import shutil
+
+import pytest
+from cli_support import BLIND_RETRY, LITMUS, LONG_TRACE, MARKUP, MARKUP_NAME, MARKUP_VARIANT, run
+from selenium import webdriver
+from selenium.webdriver.chrome.service import Service
+from selenium.webdriver.common.by import By
+from selenium.webdriver.common.keys import Keys
+
+
+@pytest.fixture(scope="module")
+def browser(tmp_path_factory):
+    options = webdriver.ChromeOptions()
+    options.binary_location = shutil.which("chromium")
+    flags = ["headless", "disable-gpu", "disable-quic", "no-first-run", "disable-background-networking",
+             "disable-component-update", "disable-sync", "window-size=1400,900",
+             f"user-data-dir={tmp_path_factory.mktemp('profile')}"]
+    for flag in flags + (["no-sandbox"] if os.geteuid() == 0 else []):
+        options.add_argument(f"--{flag}")
+    with webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options) as driver:
+        yield driver
+
+
+class Page:
+    def __init__(self, browser, folder):
+        self.browser, self.file = browser, folder / "trace.html"
+
+    def open(self, variant, *options):
+        run("check", variant, "--reference", *options, "--html", self.file, status=1)
+        self.browser.get(self.file.as_uri())
+
+    def all(self, selector):
+        return self.browser.find_elements(By.CSS_SELECTOR, selector)
+
+    def texts(self, selector):
+        return [element.get_attribute("textContent") for element in self.all(selector)]
+
+    def press(self, key):
+        self.all("body")[0].send_keys(key)
+
+
+@pytest.fixture
+def page(browser, tmp_path):
+    yield Page(browser, tmp_path)
+    assert browser.get_log("browser") == []
+    assert browser.execute_script("return performance.getEntriesByType('resource').length") == 0
+
+
+def test_a_lost_acknowledgement(page):
+    page.open(BLIND_RETRY)
+    assert "acknowledgement was lost" in page.texts("#summary")[0]
+    assert page.texts(".lane.process") == ["producer", "consumer"]
+    assert len(page.all(".lane.memory")) == 2 and len(page.all(".lane.adapter")) >= 4
+    assert page.texts(".wire.lost.acknowledgement .label") == ["acknowledgement of #2 lost"]
+
+
+def test_a_lost_packet(page):
+    page.open(LITMUS / "stuck-lost-message.ring")
+    assert page.texts(".wire.lost title") == ["#1 lost"]
+    assert page.all(".wire.packet") == []
+
+
+def test_a_late_arrival(page):
+    page.open(LITMUS / "late-write-after-failover.ring")
+    assert len(page.all(".wire.late")) == 1 and page.all(".wire.lost") == []
+
+
+def test_stepping_shows_the_source_the_slots_and_the_queues(page):
+    page.open(BLIND_RETRY)
+    page.press(Keys.HOME)
+    assert page.texts("#memory .slot") == ["0", "0", "[0]0", "[1]0", "0"]
+    page.press(Keys.RIGHT + Keys.RIGHT)
+    assert "write(link[active], rx.slot[sent % SLOTS]" in page.texts(".listing .here")[0]
+    assert "#1 write" in page.texts("#state .changed")
+    page.all("#fault")[0].click()
+    assert "times out on link[0]" in page.texts("#event")[0]
+    assert "in error" in page.texts("#state .changed")
+    page.all("#last")[0].click()
+    assert page.texts("#memory .slot")[2:] == ["[0]1", "[1]0", "2"]
+    assert "deliver(" in page.texts(".listing .here")[0] and page.all("#event .alarm")
+    page.all("#diagram .event circle")[19].click()
+    assert page.texts("#position")[0].startswith("event 20 of ")
+
+
+def test_a_long_trace_draws_only_what_is_near(page):
+    page.open(LONG_TRACE)
+    assert page.all(".wire.late") == []
+    page.press(Keys.END)
+    assert len(page.all(".wire.late")) == 1 and len(page.all("#diagram .event")) < 400
+
+
+def test_a_trace_without_events(page, tmp_path):
+    (tmp_path / "at-once.ring").write_text("fabric { }\nhost h { mem x: 0..1; }\ninvariant h.x == 1;\n")
+    page.open(tmp_path / "at-once.ring")
+    assert page.texts("#position") == ["event 0 of 0"] and "invariant" in page.texts("#event .alarm")[0]
+
+
+def test_users_text_stays_text(page, tmp_path):
+    (tmp_path / MARKUP_NAME).write_text(MARKUP_VARIANT)
+    page.open(tmp_path / MARKUP_NAME)
+    page.press(Keys.END)
+    assert page.all("#injected") == [] and page.all("#title b") == []
+    for selector in ("#summary", "#event", "#source"):
+        assert MARKUP in page.texts(selector)[0]

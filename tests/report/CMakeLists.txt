@@ -1,0 +1,1 @@
+ringcheck_test(report rc_report)

@@ -1,0 +1,135 @@
+#include "report/result.h"
+
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+
+#include "language/frontend.h"
+#include "reference/checker.h"
+#include "reference/merged.h"
+#include "report/verdict_text.h"
+#include "search/outcome.h"
+
+namespace ringcheck {
+namespace {
+
+using nlohmann::json;
+using testing::Contains;
+using testing::HasSubstr;
+using testing::Not;
+
+Program program_of(const std::string& text) { return build_program(Variant{{{"t.ring", text}}, {}}); }
+
+json checked(const std::string& text) {
+  const Program program = program_of(text);
+  return json::parse(make_result(program, check_reference(*merged_semantics(program)), "reference", 0).json);
+}
+
+std::vector<std::string> caveats_of(const std::string& text) {
+  const json result = checked(text);
+  EXPECT_EQ(result.at("verdict"), "safe");
+  return result.at("caveats");
+}
+
+constexpr const char* kDeliversTwice = R"(
+  fabric { } host h { } stream s: 2;
+  process p on h { for (i in 1..2) { deliver(s, 1); } })";
+
+// Follows the only run of a program to its violation.
+SearchOutcome outcome_of_only_run(const Program& program) {
+  const auto semantics = merged_semantics(program);
+  FoundViolation found;
+  State state;
+  semantics->start(nullptr, [&](const Transition& start) { state = start.state; });
+  for (bool ok = true; ok; ++found.depth) {
+    semantics->expand(State(state), nullptr, [&](const Transition& step) {
+      found.path.push_back(step.id);
+      found.kind = step.outcome.violation.kind;
+      state = step.state;
+      ok = step.outcome.ok();
+    });
+  }
+  return {.verdict = Verdict::kViolation, .violation = found};
+}
+
+TEST(Result, AViolationComesWithATraceThatReplays) {
+  const Program program = program_of(kDeliversTwice);
+  const Result result = make_result(program, outcome_of_only_run(program), 1);
+  EXPECT_EQ(json::parse(result.json).at("violation").at("kind"), "duplicate");
+  EXPECT_EQ(replay(program, read_trace(result.trace)).kind, ViolationKind::kDuplicate);
+}
+
+TEST(Result, APathThatDoesNotReplayIsIncompleteAndKept) {
+  const Program program = program_of(kDeliversTwice);
+  const std::vector<void (*)(FoundViolation&)> damages = {
+      [](FoundViolation& found) { found.kind = ViolationKind::kCorrupt; },
+      [](FoundViolation& found) { found.path.pop_back(); },
+      [](FoundViolation& found) { found.path[0] = UINT64_MAX; },
+      [](FoundViolation& found) { ++found.depth; }};
+  for (const auto damage : damages) {
+    SearchOutcome outcome = outcome_of_only_run(program);
+    damage(*outcome.violation);
+    const json result = json::parse(make_result(program, outcome, 1).json);
+    EXPECT_EQ(result.at("verdict"), "incomplete");
+    EXPECT_THAT(result.at("reason").get<std::string>(), HasSubstr("does not replay"));
+    EXPECT_EQ(result.at("unreplayed").at("path").size(), outcome.violation->path.size());
+  }
+}
+
+TEST(Result, AnUndecidedSearchKeepsItsDeeperViolation) {
+  const Program program = program_of(kDeliversTwice);
+  SearchOutcome outcome = outcome_of_only_run(program);
+  outcome.verdict = Verdict::kIncomplete;
+  outcome.reason = "undecided";
+  const Result result = make_result(program, outcome, 1);
+  EXPECT_EQ(json::parse(result.json).at("verdict"), "incomplete");
+  EXPECT_FALSE(result.trace.empty());
+}
+
+TEST(Result, AStoppedJobHasEveryKey) {
+  const json whole = checked("fabric { }");
+  for (const char* text : {kDeliversTwice, "not a variant"}) {
+    const json stopped = json::parse(make_result(Variant{{{"t.ring", text}}, {}}, Stopped{"cancelled"}).json);
+    for (const auto& item : whole.items()) EXPECT_TRUE(stopped.contains(item.key())) << item.key();
+    EXPECT_THAT(verdict_text(stopped, {}) + grounds_text(stopped, {}), HasSubstr("Cancelled."));
+  }
+}
+
+TEST(Caveats, AVariantWithoutAFabricEarnsNone) {
+  EXPECT_THAT(caveats_of("fabric { } host h { mem x: 0..1; } process p on h { x = 1; }"), testing::IsEmpty());
+}
+
+TEST(Caveats, EveryRunAborts) {
+  const auto caveats =
+      caveats_of("fabric { } host a { } host b { } qp q: a <-> b; process p on a { close(q); abort; }");
+  EXPECT_THAT(caveats, Contains(HasSubstr("No run finished")));
+  EXPECT_THAT(caveats, Contains(HasSubstr("`abort`")));
+  EXPECT_THAT(caveats, Contains(HasSubstr("are all 0")));
+}
+
+TEST(Caveats, ARewrittenTailDoesNotHideFreshSlots) {
+  const std::string text = R"(
+    fabric { } host a { } host b { mem slot[2]: 0..9; mem tail: 0..9; } qp q: a <-> b;
+    invariant b.slot[0] + b.tail < 9;
+    process p on a { for (i in 1..N) { write(q, b.slot[i % 2], i); write(q, b.tail, i); poll(q); poll(q); } })";
+  EXPECT_THAT(caveats_of("param N = 2;" + text), Contains(HasSubstr("No slot of b.slot was reused")));
+  EXPECT_THAT(caveats_of("param N = 3;" + text), Not(Contains(HasSubstr("No slot"))));
+}
+
+TEST(Caveats, ASlotThatIsClearedBetweenUsesIsReused) {
+  EXPECT_THAT(caveats_of(R"(
+    fabric { } host a { } host b { mem slot[1]: 0..1; } qp q: a <-> b;
+    process p on a { for (i in 1..2) { write(q, b.slot[0], 1); poll(q); recv(q); } }
+    process c on b { for (i in 1..2) { await (slot[0] == 1); slot[0] = 0; send(q, 0); poll(q); } })"),
+              Not(Contains(HasSubstr("No slot"))));
+}
+
+TEST(Caveats, DrainedIsAnAssumption) {
+  const json result = checked(
+      "fabric { } host a { } host b { } qp q: a <-> b; process p on a { close(q); await (drained(q)); }");
+  for (const char* key : {"caveats", "assumptions"})
+    EXPECT_THAT(result.at(key).dump(), HasSubstr("`drained`"));
+}
+
+}  // namespace
+}  // namespace ringcheck
