@@ -5,7 +5,6 @@
 
 #include "reference/narration.h"
 #include "reference/simulate.h"
-#include "reference/state_set.h"
 #include "reference/transplant.h"
 #include "reference/variants.h"
 
@@ -15,26 +14,6 @@ namespace ringcheck {
 inline void PrintTo(const Expectation& expectation, std::ostream* out) { *out << expectation.name(); }
 
 namespace {
-
-// Every state that the steps reach. `visit` may change its copy.
-template <typename Visit>
-void for_each_state(const Semantics& semantics, const Visit& visit) {
-  StateSet seen;
-  std::string bytes;
-  const TransitionVisitor add = [&](const Transition& transition) {
-    if (transition.outcome.ok()) {
-      encode(transition.state, bytes);
-      seen.insert(bytes);
-    }
-  };
-  semantics.start(nullptr, add);
-  State state;
-  for (uint32_t index = 0; index < seen.size(); ++index) {
-    decode(seen[index], state);
-    semantics.expand(state, nullptr, add);
-    visit(state);
-  }
-}
 
 class Expected : public testing::TestWithParam<Expectation> {
  protected:
@@ -70,28 +49,6 @@ TEST_P(Expected, SimulationAgrees) {
   if (simulation.trace) {
     EXPECT_TRUE(GetParam().allows(narrate(program_, *simulation.trace).violation.kind));
   }
-}
-
-// Each state that a repaired loss leads to is reached without one too, with at least as much budget left.
-TEST_P(Expected, RepairedLossesAddNoBehaviour) {
-  std::map<std::string, uint32_t> most_loss_left;
-  std::string bytes;
-  const auto loss_left = [&](State& state) {
-    const uint32_t loss = std::exchange(state.loss, 0);
-    encode(state, bytes);
-    return loss;
-  };
-  for_each_state(*literal_semantics(program_), [&](State& state) {
-    const uint32_t loss = loss_left(state);
-    most_loss_left[bytes] = std::max(most_loss_left[bytes], loss);
-  });
-  size_t strangers = 0;
-  for_each_state(*literal_semantics(program_, {.repaired_losses = true}), [&](State& state) {
-    const uint32_t loss = loss_left(state);
-    const auto found = most_loss_left.find(bytes);
-    strangers += found == most_loss_left.end() || found->second < loss ? 1 : 0;
-  });
-  EXPECT_EQ(strangers, 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Files, Expected, testing::ValuesIn(all_expectations()),

@@ -3,7 +3,10 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "random/generator.h"
 #include "reference/merged.h"
+#include "reference/simulate.h"
+#include "reference/transplant.h"
 #include "reference/variants.h"
 
 namespace ringcheck {
@@ -103,6 +106,26 @@ TEST(Narration, UpdatesBuildTheLastState) {
   EXPECT_EQ(shown["link[0] at tx: completions"], "#2 FLUSHED");
   EXPECT_EQ(shown["link[1] at tx: send queue"], "#4 write, #5 fetch_add");
   EXPECT_EQ(shown["fabric: loss"], "0 of 1 left");
+}
+
+// The narration's own queues must keep in step with the state's, whatever the run.
+TEST(Narration, TellsRandomRunsOfRandomVariants) {
+  int told = 0;
+  for (uint64_t seed = 0; seed < 300; ++seed) {
+    const Program program = program_of(random_draft(seed) + "\nfinal false;");
+    if (const std::optional<Trace> trace =
+            simulate(program, {.seed = seed, .runs = 3, .max_steps = 500}).trace) {
+      const Narration narration = narrate(program, read_trace(write_trace(*trace)));
+      for (const Event& event : narration.events) {
+        if (event.queue_pair != kNone && event.request != kNone) {
+          EXPECT_EQ(narration.requests.at(event.request - 1).end / 2, event.queue_pair) << seed;
+        }
+      }
+      EXPECT_EQ(transplant(program, *trace, program).result, Transplant::kViolates) << seed;
+      ++told;
+    }
+  }
+  EXPECT_GT(told, 150);
 }
 
 TEST(Narration, ALongTraceHoldsOnlyWhatChanges) {
