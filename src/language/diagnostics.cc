@@ -3,13 +3,17 @@
 #include <algorithm>
 #include <cctype>
 
+#include "base/printable.h"
 #include "language/frontend.h"
 #include "language/limits.h"
 #include "language/text.h"
 
 namespace ringcheck {
 
-std::string source_line(const Variant& variant, Location where) {
+namespace language {
+namespace {
+
+std::string_view raw_line(const Variant& variant, Location where) {
   if (where.file >= variant.files.size() || where.line == 0) {
     return {};
   }
@@ -21,40 +25,31 @@ std::string source_line(const Variant& variant, Location where) {
     }
     text.remove_prefix(end + 1);
   }
-  return language::printable(language::normalized(text.substr(0, text.find_first_of("\r\n"))));
+  return text.substr(0, text.find_first_of("\r\n"));
 }
 
-std::string file_and_line(const Variant& variant, Location where) {
-  const std::string name =
-      where.file < variant.files.size() ? language::printable(variant.files[where.file].name) : "?";
-  return where.line == 0 ? name : fmt::format("{}:{}", name, where.line);
+// Where the character in this column starts.
+size_t offset_of_column(std::string_view line, size_t column) {
+  size_t offset = 0;
+  while (offset < line.size() && (continues_character(line[offset]) || --column > 0)) {
+    ++offset;
+  }
+  return offset;
 }
-
-namespace language {
-namespace {
 
 // The line and a caret under `column`. A long line is cut to the part around the caret.
-std::string excerpt(std::string_view line, uint32_t column) {
-  constexpr uint32_t kReach = 120;
-  const uint32_t first = column > kReach ? column - kReach / 2 : 1;
-  std::string shown = first > 1 ? "..." : "";
-  std::string indent(shown.size(), ' ');
-  uint32_t at = 0;
-  for (const char byte : line) {
-    const bool starts = !continues_character(byte);
-    at += starts ? 1 : 0;
-    if (at > column + kReach) {
-      shown += "...";
-      break;
-    }
-    if (at >= first) {
-      shown += byte;
-      if (starts && at < column) {
-        indent += byte == '\t' ? '\t' : ' ';
-      }
-    }
+std::string excerpt(std::string_view line, size_t column) {
+  constexpr size_t kReach = 120;
+  const size_t first = column > kReach ? offset_of_column(line, column - kReach / 2) : 0;
+  const size_t caret = offset_of_column(line, column);
+  const size_t end = offset_of_column(line, column + kReach);
+  const std::string before = (first > 0 ? "..." : "") + printable_lines(line.substr(first, caret - first));
+  std::string indent;
+  for (const char byte : before) {
+    indent += continues_character(byte) ? "" : byte == '\t' ? "\t" : " ";
   }
-  return fmt::format("{}\n{}^", shown, indent);
+  return fmt::format("{}{}{}\n{}^", before, printable_lines(line.substr(caret, end - caret)),
+                     end < line.size() ? "..." : "", indent);
 }
 
 // Edits that turn one word into the other, ignoring case; swapping two neighbours is one edit.
@@ -90,7 +85,7 @@ std::string render(const Variant& variant, const SourceError& error) {
     return fmt::format("{}: error: {}", file_and_line(variant, where), cause);
   }
   return fmt::format("{}:{}: error: {}\n{}", file_and_line(variant, where), where.column, cause,
-                     excerpt(source_line(variant, where), where.column));
+                     excerpt(raw_line(variant, where), where.column));
 }
 
 std::string suggestion(std::string_view name, const std::vector<std::string>& candidates) {
@@ -126,4 +121,15 @@ std::string suggestion_or_list(std::string_view name, const std::vector<std::str
 }
 
 }  // namespace language
+
+std::string source_line(const Variant& variant, Location where) {
+  return printable_lines(language::raw_line(variant, where));
+}
+
+std::string file_and_line(const Variant& variant, Location where) {
+  const std::string name =
+      where.file < variant.files.size() ? printable(variant.files[where.file].name) : "?";
+  return where.line == 0 ? name : fmt::format("{}:{}", name, where.line);
+}
+
 }  // namespace ringcheck

@@ -25,18 +25,21 @@ class Importer {
  private:
   void admit(uint32_t file, Location blame) {
     std::string& text = files_[file].text;
-    bytes_ += std::ssize(text);
-    if (bytes_ > limits::kSourceBytes) {
-      refuse(blame, "the variant is larger than the limit of {} bytes, imports included",
-             limits::kSourceBytes);
-    }
     if (file >= limits::kFiles) {
       refuse(blame, "the variant has more than the limit of {} files", limits::kFiles);
     }
     if (text.starts_with("\xff\xfe") || text.starts_with("\xfe\xff")) {
       refuse({.file = file}, "this file is UTF-16; save it as UTF-8");
     }
-    text = normalized(text);
+    // A file that is too large may have been cut short, so it must not shrink to within the limit.
+    if (std::ssize(text) <= limits::kSourceBytes) {
+      text = normalized(text);
+    }
+    bytes_ += std::ssize(text);
+    if (bytes_ > limits::kSourceBytes) {
+      refuse(blame, "the variant is larger than the limit of {} bytes, imports included",
+             limits::kSourceBytes);
+    }
   }
 
   uint32_t resolve(const Name& import) {

@@ -4,6 +4,7 @@
 #include <array>
 #include <charconv>
 
+#include "base/printable.h"
 #include "language/diagnostics.h"
 #include "language/limits.h"
 #include "language/text.h"
@@ -112,9 +113,6 @@ class Lexer {
     }
     const std::string_view character(rest_.begin(),
                                      std::find_if_not(rest_.begin() + 1, rest_.end(), continues_character));
-    if (printable(character) != character) {
-      refuse(where, "unexpected control character 0x{:02x}", static_cast<uint8_t>(character[0]));
-    }
     refuse(where, "unexpected character '{}'{}", character,
            character.size() > 1 ? "; only comments and strings may hold characters outside ASCII" : "");
   }

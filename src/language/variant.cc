@@ -5,11 +5,11 @@
 #include <system_error>
 
 #include "base/error.h"
+#include "base/printable.h"
 #include "language/diagnostics.h"
 #include "language/frontend.h"
 #include "language/imports.h"
 #include "language/limits.h"
-#include "language/text.h"
 
 namespace ringcheck {
 namespace {
@@ -31,9 +31,9 @@ Variant load_variant(const std::filesystem::path& path, std::map<std::string, st
   std::error_code error;
   std::string text = read_source(path, error);
   if (error) {
-    throw InputError(fmt::format("cannot read {}: {}", language::printable(path.native()), error.message()));
+    throw InputError(fmt::format("cannot read {}: {}", printable(path.native()), error.message()));
   }
-  Variant variant{{{language::printable(path.filename().native()), std::move(text)}}, std::move(defines)};
+  Variant variant{{{printable(path.filename().native()), std::move(text)}}, std::move(defines)};
   try {
     language::gather_declarations(variant, [&](const std::string& name, Location import) {
       const std::filesystem::path imported = path.parent_path() / name;

@@ -5,8 +5,9 @@
 #include <algorithm>
 
 #include "language/frontend.h"
+#include "random/contrasts.h"
 #include "random/drafts.h"
-#include "random/survey.h"
+#include "random/probe.h"
 
 namespace ringcheck {
 namespace generator {
@@ -14,137 +15,11 @@ namespace {
 
 constexpr size_t kLeastStates = 100;
 constexpr size_t kMostObservations = 48;
-constexpr size_t kEffortOfDraft = 10;
+constexpr size_t kEffortOfDraft = 5;
 constexpr size_t kPatience = 30'000;  // The effort after which a wish gives up one of its features.
 
 // What the variant should turn out to be.
 enum class Aim : uint8_t { kSafe, kRareObservation, kOwnViolation };
-
-// What a property looks at, and when. A thread's own check leaves the merges most free, since no property
-// then reads memory.
-class Probe {
- public:
-  enum Place : uint8_t { kThread, kFinal, kInvariant };
-
-  explicit Probe(World& world) : world_(world), dice_(world.dice), endings_(world.actors.size()) {
-    std::vector<size_t> observers;
-    for (size_t i = 0; i < world.actors.size(); ++i) {
-      if (world.actors[i].ends && world.actors[i].observations > 0) {
-        observers.push_back(i);
-      }
-    }
-    place_ = observers.empty()
-                 ? dice_.one_of({kFinal, kInvariant})
-                 : dice_.one_of({kThread, kThread, kThread, kThread, kFinal, kFinal, kInvariant});
-    if (place_ == kThread) {
-      // Of two, the one that observed more.
-      thread_ = std::ranges::max({dice_.among(observers), dice_.among(observers)}, {},
-                                 [&](size_t i) { return world.actors[i].observations; });
-      observers = {thread_};
-    }
-    for (const size_t i : observers) {
-      if (place_ == kThread || dice_.chance(place_ == kFinal ? 75 : 30)) {
-        terms_.push_back(fmt::format("{}.seen{}", world.actors[i].host, i));
-        endings_[i] = fmt::format("{} = {};", terms_.back(), registers_of(i));
-      }
-    }
-    const int words = place_ == kThread ? 0 : terms_.empty() ? dice_.between(2, 3) : dice_.between(0, 2);
-    for (int i = 0; i < words; ++i) {
-      const std::string word = world.touched.empty() ? "a.x" : dice_.among(world.touched);
-      if (std::ranges::count(terms_, word) == 0) {
-        terms_.push_back(word);
-      }
-    }
-  }
-
-  bool at_rest() const { return place_ == kFinal; }
-
-  // The draft, with each term as a cover.
-  std::string for_survey() const {
-    std::string covers;
-    for (const std::string& term : terms_) {
-      covers += fmt::format("cover \"{0}\": {0};\n", term);
-    }
-    return world_.render(endings_, covers);
-  }
-
-  // The draft with nothing added.
-  std::string bare() const { return world_.render(std::vector<std::string>(endings_.size()), ""); }
-
-  // Leaves out the states in which the thread has not yet reached its check.
-  void discard_unfinished(std::map<Observation, double>& likelihood) const {
-    if (place_ == kThread) {
-      likelihood.erase(Observation{0});
-    }
-  }
-
-  std::string forbidding(const Observation& rare) const { return requiring("!(" + matches(rare) + ")", ""); }
-
-  // Each observation is also a cover, so that an engine which loses one can be caught on a safe variant.
-  std::string allowing_only(const std::map<Observation, double>& possible) const {
-    std::vector<std::string> alternatives;
-    std::string covers;
-    const bool has_covers = place_ == kThread || (place_ == kInvariant && dice_.chance(50));
-    for (const auto& [observation, likelihood] : possible) {
-      alternatives.push_back(matches(observation));
-      if (has_covers) {
-        covers += fill(place_ == kThread ? "if ($2) { cover(\"saw $1\"); }\n  " : "cover \"saw $1\": $2;\n",
-                       {fmt::format("{}", fmt::join(observation, " ")), alternatives.back()});
-      }
-    }
-    return requiring(fmt::format("{}", fmt::join(alternatives, " || ")), covers);
-  }
-
- private:
-  // A thread's registers as one number from 1 to 64.
-  std::string registers_of(size_t thread) const {
-    std::string code = "1";
-    for (int i = 0; i < std::min(world_.actors[thread].observations, kRegisters); ++i) {
-      code += fmt::format(" + {} * (r{} - {})", 1 << (2 * i), i, world_.low);
-    }
-    return code;
-  }
-
-  std::string matches(const Observation& observation) const {
-    std::vector<std::string> parts;
-    if (place_ == kThread) {
-      for (int i = 0; i < std::min(world_.actors[thread_].observations, kRegisters); ++i) {
-        parts.push_back(fmt::format("r{} == {}", i, world_.low + ((observation[0] - 1) >> (2 * i) & 3)));
-      }
-    } else {
-      for (size_t i = 0; i < terms_.size(); ++i) {
-        parts.push_back(fmt::format("{} == {}", terms_[i], observation[i]));
-      }
-    }
-    return fmt::format("{}", fmt::join(parts, " && "));
-  }
-
-  std::string requiring(const std::string& holds, const std::string& covers) const {
-    if (place_ != kThread) {
-      return world_.render(endings_, fill("$1$2 $3;\n", {covers, at_rest() ? "final" : "invariant", holds}));
-    }
-    const bool must_end = !world_.actors[thread_].is_service;
-    const char* check =
-        dice_.one_of({"assert($1);", "assert($1);", "assert($1);", "assert($1, \"observed\");",
-                      "var fits: 1..1 = $1;", "if (!($1)) { loop { } }"});
-    if (must_end && dice_.chance(30)) {
-      check = dice_.one_of(
-          {"await ($1);", "await ($1);", "while (!($1)) { mfence; }", "choose { when ($1) { } }"});
-    } else if (dice_.chance(8)) {
-      check = "if (!($1)) { abort; }";
-    }
-    std::vector<std::string> endings(endings_.size());
-    endings[thread_] = covers + fill(check, {holds});
-    return world_.render(endings, "");
-  }
-
-  World& world_;
-  Dice& dice_;
-  Place place_ = kThread;
-  size_t thread_ = 0;
-  std::vector<std::string> terms_;
-  std::vector<std::string> endings_;
-};
 
 // What one seed asks of its variant. Without `features`, the simple drafts, which are refused least often,
 // would crowd out the others.
@@ -153,6 +28,7 @@ struct Wish {
   bool is_free_form = true;
   size_t max_states = 0;
   std::vector<std::string_view> features;  // Pieces of text.
+  const Contrast* contrast = nullptr;      // A rule that the verdict must depend on.
 };
 
 Wish draw_wish(Dice& dice) {
@@ -169,6 +45,13 @@ Wish draw_wish(Dice& dice) {
   wish.aim = dice.chance(48) ? Aim::kSafe : dice.chance(72) ? Aim::kRareObservation : Aim::kOwnViolation;
   wish.is_free_form = dice.chance(55);
   wish.max_states = dice.one_of({1'500, 3'000, 3'000, 8'000, 8'000, 20'000, 50'000});
+  if (wish.aim != Aim::kOwnViolation && dice.chance(35)) {
+    wish.contrast = &contrasts()[dice.between(0, static_cast<int>(contrasts().size()) - 1)];
+    wish.features = wish.contrast->features;
+    wish.is_free_form = dice.chance(25);
+    wish.max_states = 1'000;
+    return wish;
+  }
   for (int count = dice.one_of({0, 1, 1, 2, 2, 2}); count > 0; --count) {
     wish.features.push_back(dice.among(features));
   }
@@ -178,7 +61,7 @@ Wish draw_wish(Dice& dice) {
 void draft(World& world, bool is_free_form) { (is_free_form ? draft_free_form : draft_skeleton)(world); }
 
 // Mostly the least likely one.
-Observation rare_observation(Dice& dice, const std::map<Observation, double>& likelihood) {
+Observation rare_observation(Dice& dice, const Likelihoods& likelihood) {
   std::vector<std::pair<double, Observation>> ranked;
   ranked.reserve(likelihood.size());
   for (const auto& [observation, odds] : likelihood) {
@@ -186,6 +69,18 @@ Observation rare_observation(Dice& dice, const std::map<Observation, double>& li
   }
   std::ranges::sort(ranked);
   return ranked[dice.chance(55) ? 0 : dice.between(0, (static_cast<int>(ranked.size()) - 1) * 2 / 3)].second;
+}
+
+// A variant that tells the real fabric from the changed one, if their observations differ.
+std::optional<std::string> aim_at_difference(const Probe& probe, Aim aim, const Likelihoods& real,
+                                             const Likelihoods& changed) {
+  const auto lost =
+      std::ranges::find_if(real, [&](const auto& each) { return !changed.contains(each.first); });
+  if (real.empty() || (lost == real.end() && real.size() == changed.size())) {
+    return std::nullopt;
+  }
+  const bool by_verdict = lost != real.end() && (aim == Aim::kRareObservation || probe.at_rest());
+  return by_verdict ? probe.forbidding(lost->first) : probe.allowing_only(real);
 }
 
 // Gives nothing if this draft does not suit the wish. Adds what it cost to `effort`, counted in states.
@@ -200,9 +95,10 @@ std::optional<std::string> attempt(Dice& dice, const Wish& wish, size_t& effort)
                            [&](std::string_view each) { return text.find(each) != std::string::npos; })) {
     return std::nullopt;
   }
-  Survey found = survey(build_program({{{"draft.ring", text}}, {}}), probe.at_rest(), wish.max_states);
+  Program program = build_program({{{"draft.ring", text}}, {}});
+  Survey found = survey(program, probe.at_rest(), wish.max_states);
   effort += found.states;
-  if (found.too_large || found.states < kLeastStates) {
+  if (found.too_large || found.states < (wish.contrast != nullptr ? kLeastStates / 4 : kLeastStates)) {
     return std::nullopt;
   }
   if (aim == Aim::kOwnViolation) {
@@ -215,14 +111,23 @@ std::optional<std::string> attempt(Dice& dice, const Wish& wish, size_t& effort)
   }
   probe.discard_unfinished(found.likelihood);
   const size_t observations = found.likelihood.size();
-  if (found.violation || found.may_hang || observations < (dice.chance(75) ? 3U : 2U)) {
+  if (found.violation || found.may_hang || observations > kMostObservations) {
+    return std::nullopt;
+  }
+  if (wish.contrast != nullptr) {
+    wish.contrast->change(program);
+    Survey changed = survey(program, probe.at_rest(), 4 * wish.max_states);
+    effort += changed.states;
+    probe.discard_unfinished(changed.likelihood);
+    return changed.too_large || changed.violation
+               ? std::nullopt
+               : aim_at_difference(probe, aim, found.likelihood, changed.likelihood);
+  }
+  if (observations < (dice.chance(75) ? 3U : 2U)) {
     return std::nullopt;
   }
   if (aim == Aim::kRareObservation) {
     return probe.forbidding(rare_observation(dice, found.likelihood));
-  }
-  if (observations > kMostObservations) {
-    return std::nullopt;
   }
   return dice.chance(5) ? probe.bare() : probe.allowing_only(found.likelihood);
 }
@@ -235,8 +140,10 @@ std::string random_variant(uint64_t seed) {
   generator::Wish wish = generator::draw_wish(dice);
   size_t effort = 0;
   while (true) {
-    if (effort > generator::kPatience + wish.max_states && !wish.features.empty()) {
+    if (effort > generator::kPatience * (wish.contrast != nullptr ? 4 : 1) + wish.max_states &&
+        !wish.features.empty()) {
       wish.features.pop_back();
+      wish.contrast = nullptr;
       wish.is_free_form = dice.chance(50);
       effort = 0;
     }

@@ -4,6 +4,7 @@
 // that behaviour. So a draft is first explored with literal steps, to learn which combinations of values its
 // threads can observe. It is then given a property that forbids either one rare combination that does occur,
 // or all those that do not.
+// Some seeds also insist that the combination depends on a given rule of the fabric.
 //
 // The same seed always gives the same text. Both functions are thread-safe.
 #pragma once

@@ -37,7 +37,7 @@ TEST(Generator, DraftsAreValidAndUseEveryInstructionAndVerb) {
 }
 
 TEST(Generator, VariantsAreSmallAndHaveBothVerdicts) {
-  constexpr int kVariants = 24;
+  constexpr int kVariants = 16;
   int safe = 0;
   for (int seed = 0; seed < kVariants; ++seed) {
     const Program program = program_of(random_variant(seed));

@@ -13,13 +13,15 @@ namespace ringcheck::generator {
 // The values, in one state, of the program's `cover` expressions.
 using Observation = std::vector<int64_t>;
 
+// For each observation, how likely its likeliest state is, roughly, if every step is drawn at random.
+using Likelihoods = std::map<Observation, double>;
+
 struct Survey {
   size_t states = 0;
   bool too_large = false;
   std::optional<ViolationKind> violation;  // That a step met. The survey stops there.
   bool may_hang = false;  // Some state leads to no done state and no abort: the draft is likely `stuck`.
-  // For each observation, how likely its likeliest state is, roughly, if every step is drawn at random.
-  std::map<Observation, double> likelihood;
+  Likelihoods likelihood;
 };
 
 // With `at_rest`, only the states that `final` is asked of are observed.

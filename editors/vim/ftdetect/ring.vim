@@ -1,0 +1,1 @@
+autocmd BufRead,BufNewFile *.ring set filetype=ring

@@ -1,0 +1,41 @@
+" Vim syntax file for ringcheck variants.
+if exists('b:current_syntax')
+  finish
+endif
+
+syntax keyword ringDeclaration import param const enum require fabric host mem qp stream process service fn var
+syntax keyword ringDeclaration invariant final on unordered
+syntax keyword ringConditional if else choose when await
+syntax keyword ringRepeat while loop for in
+syntax keyword ringStatement break continue return abort mfence cover
+syntax keyword ringType bool mod
+syntax keyword ringConstant true false OK RETRY_EXC FLUSHED
+
+" These words are free for use as names, so they are matched only where they have their meaning.
+syntax match ringCall '\v<(write|write_from|read|fetch_add|compare_swap|flush|send|poll|recv|close|settle)\ze\s*\('
+syntax match ringCall '\v<(has_completion|has_notice|has_room|failed|drained|deliver|assert|any|min|max)\ze\s*\('
+syntax match ringSetting '\v<(loss|link_failures|nic_failures|cpu|stores|path|reliable|depth)\ze\s*\=\=@!'
+syntax match ringSetting '\v<(when_full|placement|notice|signaled|fence|id|imm|words)\ze\s*\=\=@!'
+syntax match ringConstant '\v<(tso|sc|wait|overflow|message|word|any|ordered|early)\ze\s*;'
+
+syntax match ringNumber '\v<(0[xX]\x+|\d+)>'
+syntax region ringString start='"' skip='\\.' end='"' oneline
+syntax keyword ringTodo TODO FIXME contained
+syntax region ringComment start='//' end='$' contains=ringTodo,@Spell
+syntax region ringComment start='/\*' end='\*/' contains=ringTodo,@Spell
+syntax sync ccomment ringComment
+
+highlight default link ringDeclaration Keyword
+highlight default link ringConditional Conditional
+highlight default link ringRepeat Repeat
+highlight default link ringStatement Statement
+highlight default link ringType Type
+highlight default link ringConstant Constant
+highlight default link ringCall Function
+highlight default link ringSetting Special
+highlight default link ringNumber Number
+highlight default link ringString String
+highlight default link ringTodo Todo
+highlight default link ringComment Comment
+
+let b:current_syntax = 'ring'

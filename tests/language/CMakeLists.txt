@@ -1,0 +1,1 @@
+ringcheck_test(language rc_generator)

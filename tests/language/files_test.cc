@@ -1,0 +1,124 @@
+#include <gmock/gmock.h>
+
+#include <cstdlib>
+#include <fstream>
+#include <nlohmann/json.hpp>
+#include <regex>
+
+#include "language/build.h"
+
+namespace ringcheck::language_test {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+
+class Files : public testing::Test {
+ protected:
+  void SetUp() override {
+    std::string pattern = testing::TempDir() + "ringcheck-language-XXXXXX";
+    ASSERT_NE(mkdtemp(pattern.data()), nullptr);
+    folder_ = pattern;
+  }
+  void TearDown() override { fs::remove_all(folder_); }
+
+  fs::path save(const std::string& name, const std::string& text) {
+    fs::create_directories((folder_ / name).parent_path());
+    std::ofstream(folder_ / name, std::ios::binary) << text;
+    return folder_ / name;
+  }
+  static std::string load_error(const fs::path& path) {
+    return refusal_of([&] { build_program(load_variant(path)); });
+  }
+
+  fs::path folder_;
+};
+
+TEST_F(Files, ReadTheSameHoweverTheyWereSaved) {
+  const std::string clean = "// A comment.\n" + in_process("\n  x = 1;  // Another.\n  assert(x == 1);\n");
+  const std::string expected = dump(build(clean));
+  const auto replaced = [&](const char* from, const char* to) {
+    return std::regex_replace(clean, std::regex(from), to);
+  };
+  for (const std::string& saved : {"\xef\xbb\xbf" + clean, replaced("\n", "\r\n"), replaced("\n", "\r"),
+                                   replaced(" ", "\t"), replaced("Another.", "Déjà vu, 環."),
+                                   replaced("Another.", "Latin-1: d\xe9j\xe0"), replaced("\n$", "")}) {
+    const Variant variant = load_variant(save("t.ring", saved));
+    EXPECT_EQ(dump(build_program(variant)), expected) << saved;
+    EXPECT_EQ(dump(build(saved)), expected) << saved;
+    EXPECT_EQ(nlohmann::json::parse(nlohmann::json(variant).dump()).get<Variant>(), variant);
+  }
+}
+
+TEST_F(Files, AreImportedOnceAndThenNeedNoDisk) {
+  save("lib/sizes.ring", "import \"../rings/shared.ring\"; import \"hosts.ring\"; param N = BASE + 1;");
+  save("lib/hosts.ring", "import \"./sizes.ring\"; host h { }");
+  save("rings/shared.ring", "const BASE = 2;");
+  const Variant variant = load_variant(
+      save("rings/main.ring",
+           R"(import "shared.ring"; import "../lib/sizes.ring"; import "main.ring"; fabric { loss = N; })"));
+  fs::remove_all(folder_);
+  EXPECT_EQ(variant.files[0].name, "main.ring");
+  EXPECT_EQ(build_program(variant).loss, 3);
+}
+
+TEST_F(Files, AreNamedInErrors) {
+  save("lib/bad.ring", "\nconst A = B;");
+  EXPECT_THAT(load_error(save("a.ring", "import \"lib/bad.ring\";")), HasSubstr("lib/bad.ring:2:11: error"));
+  EXPECT_THAT(load_error(save("b.ring", "import \"none.ring\";")),
+              HasSubstr("b.ring:1:8: error: cannot read"));
+  EXPECT_THAT(load_error(save("c.ring", "import \"lib\";")), HasSubstr("not a regular file"));
+  EXPECT_THAT(load_error(save("d.ring", std::string("\xff\xfe/\0/\0", 6))), HasSubstr("UTF-16"));
+  EXPECT_THAT(load_error(folder_ / "none.ring"), HasSubstr("No such file"));
+  EXPECT_THAT(load_error(folder_), HasSubstr("Is a directory"));
+}
+
+TEST_F(Files, PastALimitAreRefusedAndNeverCutShort) {
+  EXPECT_THAT(load_error(save("t.ring", "fabric { }" + repeated("\r\n", 600'000) + "invariant false;")),
+              HasSubstr("larger than the limit"));
+  for (int i = 0; i < 70; ++i) {
+    save(std::to_string(i), "import \"" + std::to_string(i + 1) + "\";");
+  }
+  EXPECT_THAT(load_error(folder_ / "0"), HasSubstr("limit of 64 files"));
+}
+
+TEST_F(Files, OnDiskAreOutOfReachOfASubmittedVariant) {
+  const std::string path = save("secret.ring", "fabric { }");
+  EXPECT_THAT(error_of("import \"" + path + "\";"), HasSubstr("does not hold the file"));
+}
+
+TEST(VariantJson, IsRefusedWhenMalformed) {
+  for (const char* text :
+       {"7", "{}", R"({"files": []})", R"({"files": [1]})", R"({"files": [{"name": "a"}]})",
+        R"({"files": [{"name": "a", "text": ""}], "defines": []})",
+        R"({"files": [{"name": "a", "text": ""}], "defines": {"N": 1.5}})"}) {
+    EXPECT_THAT(refusal_of([&] { nlohmann::json::parse(text).get<Variant>(); }),
+                HasSubstr("malformed variant"));
+  }
+}
+
+TEST(SourceLine, IsEmptyOutsideTheVariant) {
+  const Variant variant = variant_of("one\ntwo");
+  EXPECT_EQ(source_line(variant, {0, 2, 1}), "two");
+  EXPECT_EQ(source_line(variant, {0, 3, 1}), "");
+  EXPECT_EQ(source_line(variant, {1, 1, 1}), "");
+}
+
+TEST(Manual, HasExamplesThatAreSafe) {
+  std::ifstream page(RINGCHECK_SOURCE_DIR "/docs/language.md");
+  int examples = 0;
+  for (std::string line; std::getline(page, line);) {
+    if (line == "```ring") {
+      std::string text;
+      while (std::getline(page, line) && line != "```") {
+        text += line + "\n";
+      }
+      EXPECT_EQ(verdict_of(text), "safe") << text;
+      ++examples;
+    }
+  }
+  EXPECT_GE(examples, 2);
+}
+
+}  // namespace
+}  // namespace ringcheck::language_test
