@@ -24,7 +24,7 @@ enum class Control : uint8_t {
   kAlarm,  // The sender has given up the epoch.
 };
 
-enum class TroubleKind : uint8_t { kDeserted, kDamagedLog, kOutOfMemory, kFailedCheck };
+enum class TroubleKind : uint8_t { kDeserted, kDamagedLog, kOutOfMemory, kBadVariant, kFailedCheck };
 
 struct Trouble {
   TroubleKind kind = TroubleKind::kFailedCheck;

@@ -92,6 +92,15 @@ void Leader::halt_the_stranded() {
   }
 }
 
+const Trouble* Leader::trouble_of_kind(TroubleKind kind) const {
+  for (const Inventory& inventory : census_.inventories) {
+    if (inventory.trouble && inventory.trouble->kind == kind) {
+      return &*inventory.trouble;
+    }
+  }
+  return nullptr;
+}
+
 // 0 if the present members will do.
 uint32_t Leader::members_to_fit() const {
   double used_bytes = 0;
@@ -134,18 +143,17 @@ bool Leader::work() {
     return true;
   }
   History& history = knowledge.history;
-  const auto failed = std::ranges::find_if(census_.inventories, [](const Inventory& inventory) {
-    return inventory.trouble && inventory.trouble->kind == TroubleKind::kFailedCheck;
-  });
-  const bool failed_check = failed != census_.inventories.end();
-  wanted_members_ = failed_check ? 0 : members_to_fit();
-  if (wanted_members_ > 0) {
-    return true;
-  }
+  const Trouble* failed = trouble_of_kind(TroubleKind::kFailedCheck);
+  const bool failed_check = failed != nullptr;
   history.failed_checks += failed_check ? 1 : 0;
-  if (failed_check && history.failed_checks >= kChecksToGiveUp) {
+  if (const Trouble* refused = trouble_of_kind(TroubleKind::kBadVariant)) {
+    knowledge.ending = {knowledge.ledger.size(), refused->what};
+  } else if (failed_check && history.failed_checks >= kChecksToGiveUp) {
     knowledge.ending = {knowledge.ledger.size(), fmt::format("the search failed its own checks {} times: {}",
-                                                             history.failed_checks, failed->trouble->what)};
+                                                             history.failed_checks, failed->what)};
+  }
+  wanted_members_ = failed_check ? 0 : members_to_fit();
+  if (knowledge.settled() || wanted_members_ > 0) {
     return true;
   }
   const Plan plan =

@@ -60,7 +60,7 @@ struct Trail {
 };
 void fields(Like<Trail> auto& it, auto& io) { io(it.kind, it.level, it.state, it.steps); }
 
-// Made only after the audit has passed, unless the audit is the reason.
+// Made only after the audit has passed, unless it gives a reason.
 struct Ending {
   uint32_t levels = 0;  // How many the outcome covers.
   std::string reason;   // Empty unless the search stopped short.

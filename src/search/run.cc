@@ -1,6 +1,9 @@
 #include "search/run.h"
 
 #include <algorithm>
+#include <new>
+
+#include "base/error.h"
 
 namespace ringcheck::search {
 
@@ -37,6 +40,17 @@ void Run::ask_pause() {
 }
 
 bool Run::work() {
+  try {
+    return advance();
+  } catch (const InputError& error) {
+    setting_.check(false, error.what(), TroubleKind::kBadVariant);
+  } catch (const std::bad_alloc&) {
+    setting_.check(false, "out of memory", TroubleKind::kOutOfMemory);
+  }
+  return true;
+}
+
+bool Run::advance() {
   Context& context = setting_.context;
   setting_.check(!active() || !setting_.links->deserted(), "a peer has left the epoch",
                  TroubleKind::kDeserted);

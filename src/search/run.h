@@ -32,6 +32,7 @@ class Run {
   }
 
  private:
+ bool advance();
   Setting setting_;
   std::optional<Loader> loader_;
   std::optional<Exchange> exchange_;
