@@ -60,6 +60,8 @@ LocalCluster::LocalCluster(const fs::path& dir)
     const auto json = nlohmann::json::parse(std::ifstream(file()));
     nodes = json.at("nodes");
     worker_memory = json.value("worker_memory", "");
+    memory_bytes = json.value("memory_bytes", memory_bytes);
+    disk_bytes = json.value("disk_bytes", disk_bytes);
   } catch (const nlohmann::json::exception&) {
     throw InputError(fmt::format("{} was not written by `ringcheck up`.", file().string()));
   }
@@ -75,6 +77,8 @@ void LocalCluster::save() const {
   nlohmann::json json = cluster;
   json["nodes"] = nodes;
   json["worker_memory"] = worker_memory;
+  json["memory_bytes"] = memory_bytes;
+  json["disk_bytes"] = disk_bytes;
   coordinator::write_durably(file(), json.dump(2) + "\n", 0644);
 }
 

@@ -39,7 +39,9 @@ class LocalCluster {
 
   const std::filesystem::path dir;
   uint16_t port = 0;  // The first one; 0 for a new cluster.
-  std::string worker_memory;
+  std::string worker_memory;  // As the user gave it; if empty, the workers share `memory_bytes`.
+  uint64_t memory_bytes = 0;
+  uint64_t disk_bytes = 0;  // For all workers together.
   std::vector<LocalNode> nodes;
 
  private:

@@ -15,11 +15,13 @@
 #include "cli/local_cluster.h"
 #include "cli/terminal.h"
 #include "coordinator/access.h"
+#include "search/free_memory.h"
 
 namespace ringcheck::cli {
 namespace {
 
 constexpr int kFirstWorkerPort = kCoordinatorCount * kPortsOfCoordinator;
+constexpr uint64_t kLeastShareBytes = 64 << 20;
 constexpr double kUpTimeoutS = 120;
 
 struct UpOptions {
@@ -80,10 +82,21 @@ void plan_nodes(LocalCluster& cluster, const UpOptions& options) {
 std::vector<std::string> node_arguments(const LocalCluster& cluster, size_t i, const UpOptions& options) {
   if (i < kCoordinatorCount) return {"--index", std::to_string(i), "--etcd", options.etcd};
   const size_t worker = i - kCoordinatorCount;
-  std::vector<std::string> arguments = {"--name", cluster.nodes[i].name, "--port",
-                                        std::to_string(cluster.port + kFirstWorkerPort + worker)};
-  if (!cluster.worker_memory.empty()) arguments.insert(arguments.end(), {"--memory", cluster.worker_memory});
-  return arguments;
+  const auto share = [&](uint64_t bytes) {
+    return std::to_string(std::max(bytes / (cluster.nodes.size() - kCoordinatorCount), kLeastShareBytes));
+  };
+  return {"--name",   cluster.nodes[i].name,
+          "--port",   std::to_string(cluster.port + kFirstWorkerPort + worker),
+          "--memory", cluster.worker_memory.empty() ? share(cluster.memory_bytes) : cluster.worker_memory,
+          "--disk",   share(cluster.disk_bytes)};
+}
+
+// Left alone, each worker would take the whole machine for its own. What searches hold now is not free, so a
+// restarted worker keeps its earlier share.
+void measure_machine(LocalCluster& cluster, bool was_down) {
+  if (was_down) cluster.memory_bytes = search::free_memory_bytes() / 5 * 4;
+  cluster.disk_bytes =
+      std::max<uint64_t>(cluster.disk_bytes, std::filesystem::space(cluster.dir).available / 5 * 4);
 }
 
 std::string last_log_line(const std::filesystem::path& path) {
@@ -160,6 +173,7 @@ ExitStatus run_up(const UpOptions& options) {
   coordinator::make_credentials(cluster.dir / "credentials");
 
   const bool was_down = std::ranges::none_of(cluster.nodes, &LocalNode::running);
+  measure_machine(cluster, was_down);
   std::set<size_t> started;
   try {
     start_and_await(cluster, options, started);
@@ -186,7 +200,8 @@ Action define_up(CLI::App& app) {
                  "The first of 9 + N ports; the default is the first free ones from 7400")
       ->type_name("P")
       ->check(CLI::Range(1, 65535).description(""));
-  app.add_option("--worker-memory", options->worker_memory, "Each worker's memory, as 512M or 4G")
+  app.add_option("--worker-memory", options->worker_memory,
+                 "Each worker's memory, as 512M or 4G; by default they share 80% of what is free")
       ->type_name("SIZE");
   app.add_option("--etcd", options->etcd, "The etcd program")->type_name("PATH");
   return [options] { return run_up(*options); };

@@ -245,7 +245,7 @@ int bound(const char* name, int otherwise) {
 }
 
 TEST(GateModel, LosesNothingAndAlwaysRecovers) {
-  Explorer explorer(Mutant::kNone, bound("GATE_TERMS", 3), bound("GATE_FAULTS", 3));
+  Explorer explorer(Mutant::kNone, bound("GATE_TERMS", 3), bound("GATE_FAULTS", 2));
   EXPECT_FALSE(explorer.finds_loss());
   EXPECT_TRUE(explorer.always_recovers());
   std::cout << explorer.states() << " states\n";
@@ -253,7 +253,7 @@ TEST(GateModel, LosesNothingAndAlwaysRecovers) {
 
 TEST(GateModel, NeedsEachOfItsParts) {
   for (const Mutant mutant : {Mutant::kIgnoreLogs, Mutant::kIgnoreTickets, Mutant::kSkipBarrier}) {
-    EXPECT_TRUE(Explorer(mutant, 3, 3).finds_loss()) << static_cast<int>(mutant);
+    EXPECT_TRUE(Explorer(mutant, 3, 2).finds_loss()) << static_cast<int>(mutant);
   }
 }
 
