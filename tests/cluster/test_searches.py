@@ -1,0 +1,76 @@
+"""Verdicts on a cluster, which must not depend on the size of a job's group."""
+import re
+
+import pytest
+from local_cluster import ROOT, eventually
+
+PORT = 25100
+LANES = ROOT / "examples" / "lanes.ring"
+RING = ROOT / "bench" / "failover-ring.ring"
+EXPECT = re.compile(r"^// expect(?: with (.*))?: (safe|violation) ?(.*)$", re.MULTILINE)
+
+
+@pytest.fixture(scope="module")
+def cluster(start_shared_cluster):
+    return start_shared_cluster(16, "--worker-memory", "512M")
+
+
+def define_flags(defines):
+    return [word for define in defines.split() for word in ("-D", define)]
+
+
+def test_every_litmus_and_field_bug_file_gives_its_expected_result(cluster):
+    files = sorted([*ROOT.glob("tests/litmus/*.ring"), *ROOT.glob("tests/field-bugs/*.ring")])
+    assert len(files) > 140
+    cases = {}
+    for file in files:
+        lines = EXPECT.findall(file.read_text())
+        assert lines, file
+        for defines, verdict, kinds in lines:
+            cases.setdefault(defines, []).append((file, verdict, kinds))
+    for defines, expected in cases.items():
+        jobs = cluster.jobs("submit", *[case[0] for case in expected], *define_flags(defines), "--wait")
+        results = {job["file"].split("/")[-1]: job for job in jobs}
+        for file, verdict, kinds in expected:
+            result = results[file.name]
+            assert result["verdict"] == verdict, (file, defines, result["reason"])
+            assert not kinds or result["violation"]["kind"] in kinds.split("|"), (file, defines)
+
+
+@pytest.mark.parametrize("file, defines, verdict", [
+    (RING, "SLOTS=4 MESSAGES=10 DEPTH=4", "safe"),
+    (RING, "SLOTS=4 MESSAGES=10 DEPTH=4 SETTLE=0", "violation"),
+    (LANES, "LANES=5 STATES=20", "safe"),
+    (LANES, "LANES=4 STATES=80 REPEAT=1", "violation"),
+], ids=["ring", "broken-ring", "lanes", "broken-lanes"])
+def test_count_digest_and_trace_are_the_same_for_any_group(cluster, tmp_path, file, defines, verdict):
+    answers = set()
+    for workers in (1, 3, 16):
+        [job] = cluster.jobs("submit", file, *define_flags(defines), "--workers", workers, "--no-reuse", "--wait")
+        assert (job["verdict"], job["workers"]) == (verdict, workers)
+        trace = tmp_path / f"{workers}.trace"
+        if verdict == "violation":
+            cluster.run("trace", job["job"], "--trace-out", trace)
+            assert cluster.run("replay", trace).returncode == 1
+        answers.add((job["states"], job["depth"], job["digest"], verdict == "safe" or trace.read_bytes()))
+    assert len(answers) == 1
+
+
+def test_a_limit_gives_incomplete(cluster):
+    [job] = cluster.jobs("submit", LANES, "-D", "STATES=50", "--max-states", 1000, "--wait")
+    assert job["verdict"] == "incomplete"
+    assert 1000 <= job["states"] < 50 ** 3
+
+
+def test_a_wide_job_grows_and_small_jobs_pass_it(cluster):
+    [large] = cluster.jobs("submit", LANES, "-D", "LANES=6", "-D", "STATES=45")
+    eventually(lambda: cluster.jobs("status", large["job"])[0]["workers"] == 16)
+    [small] = cluster.jobs("submit", LANES, "-D", "STATES=17", "--wait")
+    assert (small["verdict"], small["states"]) == ("safe", 17 ** 3)
+    [cancelled] = cluster.jobs("cancel", large["job"])
+    assert cancelled["verdict"] == "incomplete"
+
+
+def test_logs_are_deleted_once_results_are_saved(cluster):
+    cluster.jobs("submit", LANES, "-D", "LANES=4", "-D", "STATES=40", "--workers", 4, "--wait")
+    eventually(lambda: not [*cluster.dir.glob("worker-*/logs/*"), *cluster.dir.glob("worker-*/trash/*")])

@@ -1,0 +1,160 @@
+"""Workers that die, pause, drain or do not belong. Lanes give the exact count of states to expect."""
+import json
+import os
+import signal
+import socket
+import subprocess
+from pathlib import Path
+
+import pytest
+from local_cluster import COORDINATORS, RINGCHECK, ROOT, eventually, is_alive
+
+PORT = 25200
+LANES = ROOT / "examples" / "lanes.ring"
+STATES = 28 ** 5
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(start_shared_cluster):
+    return start_shared_cluster(3, "--worker-memory", "1G")
+
+
+@pytest.fixture
+def cluster(shared_cluster):
+    shared_cluster.up("--workers", 3, "--worker-memory", "1G")
+    eventually(lambda: [worker["state"] for worker in workers(shared_cluster).values()].count("idle") == 3)
+    return shared_cluster
+
+
+def workers(cluster):
+    status, answer = cluster.api(0, "/api/v1/workers")
+    return {worker["name"]: worker for worker in answer["workers"]} if status == 200 else {}
+
+
+def start_job(cluster, size):
+    """A job that is well under way, and its workers."""
+    [job] = cluster.jobs("submit", LANES, "-D", "LANES=5", "-D", "STATES=28", "--workers", size, "--no-reuse")
+    eventually(lambda: (cluster.call(0, f"/jobs/{job['job']}")["states"] or 0) > STATES / 10)
+    return job["job"], [name for name, worker in workers(cluster).items() if job["job"] in worker["jobs"]]
+
+
+def finish(cluster, job):
+    [result] = cluster.jobs("wait", job)
+    assert (result["verdict"], result["states"]) == ("safe", STATES), result["reason"]
+    return result
+
+
+def start_worker(cluster, program, *flags, file=None):
+    command = [program, "worker", "--cluster", file or cluster.file, "--port", "0", *flags]
+    cluster.children.append(subprocess.Popen(command, stderr=subprocess.PIPE, text=True))
+    return cluster.children[-1]
+
+
+def await_line(worker, text):
+    assert any(text in line for line in worker.stderr)
+
+
+@pytest.mark.parametrize("size, victim", [(2, 0), (2, 1), (1, 0)])
+def test_a_killed_worker_is_replaced(cluster, size, victim):
+    job, group = start_job(cluster, size)
+    cluster.kill(group[victim])
+    assert finish(cluster, job)["recoveries"] >= 1
+
+
+def test_a_paused_worker_is_replaced_and_comes_back(cluster):
+    job, group = start_job(cluster, 2)
+    cluster.signal(group[0], signal.SIGSTOP)
+    try:
+        eventually(lambda: job not in workers(cluster)[group[0]]["jobs"])
+    finally:
+        cluster.signal(group[0], signal.SIGCONT)
+    finish(cluster, job)
+    eventually(lambda: workers(cluster)[group[0]]["state"] == "idle")
+
+
+def test_a_drained_worker_can_be_stopped_at_no_cost(cluster):
+    job, [name] = start_job(cluster, 1)
+    assert cluster.run("drain", name, "--wait").stdout == f"{name} is drained\n"
+    cluster.kill(name)
+    assert finish(cluster, job)["recoveries"] == 0
+    assert cluster.run("drain", name, "--undo").returncode == 0
+    assert cluster.run("drain", "nobody").returncode == 2
+
+
+def test_a_search_goes_on_without_coordinators(cluster):
+    job, _ = start_job(cluster, 2)
+    cluster.kill(*COORDINATORS)
+    cluster.up("--workers", 3, "--worker-memory", "1G")
+    assert finish(cluster, job)["recoveries"] == 0
+
+
+def test_a_job_goes_on_after_every_node_is_killed(cluster):
+    job, _ = start_job(cluster, 2)
+    cluster.kill(*COORDINATORS, *workers(cluster))
+    cluster.up("--workers", 3, "--worker-memory", "1G")
+    finish(cluster, job)
+
+
+def test_a_crash_inside_a_job_restarts_the_worker_in_place(cluster):
+    job, [name] = start_job(cluster, 1)
+    pid = cluster.nodes()[name]["pid"]
+    log = cluster.dir / "logs" / f"{name}.log"
+    cluster.signal(name, signal.SIGSEGV)
+    # The signal may land between two steps of the search, and is then no job's fault.
+    eventually(lambda: "a job crashed this worker" in log.read_text() or not is_alive(pid))
+    assert finish(cluster, job)["recoveries"] >= 1
+    assert is_alive(pid) == ("a job crashed this worker" in log.read_text())
+
+
+def test_a_job_too_big_for_the_workers_is_incomplete(start_cluster):
+    small = start_cluster(2, "--worker-memory", "16M", port_offset=20)
+    [job] = small.jobs("submit", LANES, "-D", "LANES=12", "-D", "STATES=6", "--wait")
+    assert job["verdict"] == "incomplete"
+    assert "does not fit in the memory of the 2 registered" in job["reason"]
+
+
+def test_a_worker_of_another_build_gets_no_work(cluster, tmp_path):
+    build = cluster.call(0, "/cluster")["build"].encode()
+    program = tmp_path / "ringcheck"
+    program.write_bytes(Path(RINGCHECK).read_bytes().replace(build, b"0" * len(build)))
+    program.chmod(0o755)
+    worker = start_worker(cluster, program, "--dir", tmp_path / "dir", "--name", "odd")
+    await_line(worker, "it is of another build")
+    eventually(lambda: workers(cluster).get("odd", {}).get("state") == "other build")
+    [job] = cluster.jobs("submit", LANES, "--workers", 4, "--no-reuse", "--wait")
+    assert (job["verdict"], job["workers"]) == ("safe", 3)
+    worker.kill()
+    program.unlink()
+
+
+def test_a_worker_with_another_secret_is_turned_away(cluster, tmp_path):
+    made = cluster.run("credentials", "--dir", tmp_path, "--coordinators", "127.0.0.1,127.0.0.2,127.0.0.3")
+    assert made.returncode == 0, made.stderr
+    listing = json.loads((tmp_path / "cluster.json").read_text())
+    listing["coordinators"] = json.loads(cluster.file.read_text())["coordinators"]
+    (tmp_path / "cluster.json").write_text(json.dumps(listing))
+    worker = start_worker(cluster, RINGCHECK, "--dir", tmp_path / "dir", "--name", "stranger",
+                          file=tmp_path / "cluster.json")
+    await_line(worker, "is the cluster secret the same?")
+    assert "stranger" not in workers(cluster)
+    worker.kill()
+
+
+def test_two_workers_cannot_share_a_name_or_a_folder(cluster, tmp_path):
+    worker = start_worker(cluster, RINGCHECK, "--dir", tmp_path, "--name", "worker-0")
+    await_line(worker, "has the same name")
+    second = start_worker(cluster, RINGCHECK, "--dir", tmp_path)
+    await_line(second, "another worker is using")
+    assert second.wait() == 2
+    worker.kill()
+
+
+def test_garbage_costs_only_its_own_connection(cluster):
+    job, group = start_job(cluster, 2)
+    ports = [int(workers(cluster)[name]["address"].split(":")[1]) for name in group]
+    for port in ports + [cluster.address(index)["worker_port"] for index in COORDINATORS]:
+        for garbage in (b"\xff" * 64, b"GET / HTTP/1.1\r\n\r\n", b"\x08\0\0\0" + os.urandom(16)):
+            with socket.create_connection(("127.0.0.1", port), timeout=30) as stranger:
+                stranger.sendall(garbage)
+                assert len(stranger.makefile("rb").read()) < 200
+    assert finish(cluster, job)["recoveries"] == 0

@@ -1,0 +1,1 @@
+ringcheck_test(net rc_net)

@@ -1,0 +1,111 @@
+#include "net/endpoint.h"
+
+#include <gmock/gmock.h>
+#include <netinet/in.h>
+#include <unistd.h>
+
+#include "base/error.h"
+#include "net/loop.h"
+
+namespace ringcheck::net {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+struct Node : LinkHandler {
+  Node(Loop& loop, EndpointOptions options) : endpoint(loop.io(), std::move(options), *this) {}
+
+  void on_open(LinkId /*link*/, const Identity& peer) override { peers.push_back(peer); }
+  void on_frame(LinkId /*link*/, ByteView frame) override { frames.emplace_back(frame.begin(), frame.end()); }
+  void on_close(LinkId /*link*/, const std::string& why) override { closes.push_back(why); }
+
+  Endpoint endpoint;
+  std::vector<Identity> peers;
+  std::vector<Bytes> frames;
+  std::vector<std::string> closes;
+};
+
+class Links : public testing::Test {
+ protected:
+  void run_until(const std::function<bool()>& done) {
+    for (const int64_t end_ms = steady_ms() + 30'000; !done(); loop.turn(10)) ASSERT_LT(steady_ms(), end_ms);
+  }
+
+  // A socket that connects and then says nothing.
+  static int connect_silently(uint16_t port) {
+    const int stranger = socket(AF_INET, SOCK_STREAM, 0);
+    const sockaddr_in to{
+        .sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}};
+    EXPECT_EQ(connect(stranger, reinterpret_cast<const sockaddr*>(&to), sizeof to), 0);
+    return stranger;
+  }
+
+  void await_hang_up(int stranger) {
+    std::array<char, 256> buffer{};
+    run_until([&] { return recv(stranger, buffer.data(), buffer.size(), MSG_DONTWAIT) == 0; });
+    close(stranger);
+  }
+
+  Loop loop;
+  Node server{loop, {.secret = "s", .self = {"old", 1}, .frame_limit_bytes = 4 << 20, .stranger_limit = 2}};
+  Address address{"127.0.0.1", server.endpoint.listen({"127.0.0.1", 0})};
+  Node client{loop, {.secret = "s", .self = {"new", 2}, .queue_limit_bytes = 64 << 20}};
+};
+
+TEST_F(Links, CarryFramesOfAllSizesInOrder) {
+  const LinkId link = client.endpoint.dial(address);
+  std::vector<Bytes> sent;
+  for (size_t i = 0; i < 400; ++i) {
+    sent.emplace_back(i % 50 == 49 ? 3 << 20 : i * 37, static_cast<uint8_t>(i));
+    client.endpoint.send(link, sent.back());
+  }
+  run_until([&] { return server.frames.size() == sent.size(); });
+  EXPECT_TRUE(server.frames == sent);
+  EXPECT_EQ(client.endpoint.queued_bytes(link), 0);
+  EXPECT_EQ(server.peers.at(0).build, "new");
+  EXPECT_EQ(client.peers.at(0).node, 1);
+}
+
+TEST_F(Links, AnotherSecretGetsNothingThrough) {
+  Node stranger(loop, {.secret = "t"});
+  stranger.endpoint.send(stranger.endpoint.dial(address), {1});
+  run_until([&] { return !stranger.closes.empty(); });
+  EXPECT_THAT(stranger.closes, ElementsAre(HasSubstr("secret")));
+  EXPECT_TRUE(server.peers.empty() && server.frames.empty() && server.closes.empty());
+}
+
+TEST_F(Links, AnOversizedFrameClosesOnlyItsOwnLink) {
+  const LinkId good = client.endpoint.dial(address);
+  client.endpoint.send(client.endpoint.dial(address), Bytes((4 << 20) + 1));
+  run_until([&] { return !server.closes.empty(); });
+  client.endpoint.send(good, {1});
+  run_until([&] { return !server.frames.empty(); });
+  EXPECT_THAT(server.closes, ElementsAre(HasSubstr("over the limit")));
+}
+
+TEST_F(Links, AFullQueueClosesTheLink) {
+  const LinkId link = client.endpoint.dial(address);
+  for (int i = 0; i < 65; ++i) client.endpoint.send(link, Bytes(1 << 20));
+  run_until([&] { return !client.closes.empty(); });
+  EXPECT_THAT(client.closes, ElementsAre(HasSubstr("does not keep up")));
+}
+
+TEST_F(Links, SilentStrangersMakeWayForANodeWithTheSecret) {
+  const int oldest = connect_silently(address.port);
+  const int other = connect_silently(address.port);
+  client.endpoint.send(client.endpoint.dial(address), {1});
+  run_until([&] { return !server.frames.empty(); });
+  await_hang_up(oldest);
+  close(other);
+}
+
+TEST_F(Links, ASilentStrangerIsDroppedInTime) {
+  Node impatient(loop, {.secret = "s", .handshake_timeout_ms = 20});
+  await_hang_up(connect_silently(impatient.endpoint.listen({"127.0.0.1", 0})));
+}
+
+TEST_F(Links, ATakenPortIsAnError) { EXPECT_THROW(client.endpoint.listen(address), InputError); }
+
+}  // namespace
+}  // namespace ringcheck::net

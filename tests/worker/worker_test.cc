@@ -1,0 +1,145 @@
+#include "worker/worker.h"
+
+#include <gmock/gmock.h>
+
+#include <deque>
+#include <set>
+
+#include "base/error.h"
+#include "support/lanes_model.h"
+
+namespace ringcheck::fleet {
+namespace {
+
+using testing::ElementsAre;
+
+// One worker, with the test as its scheduler. A job's max_depth doubles as the length of its three lanes.
+class OneWorker : public testing::Test, public WorkerHost {
+ protected:
+  uint64_t now_us() override { return clock_us += 100; }
+  void send(LinkId link, FromWorker message) override { sent.emplace_back(link, std::move(message)); }
+  void send(const Peer&, const Envelope&, Message) override {}
+  std::vector<JobId> list_logs() override { return {folders.begin(), folders.end()}; }
+  std::unique_ptr<MemberDisk> open_logs(JobId job) override {
+    folders.insert(job);
+    return nullptr;
+  }
+  void delete_logs(JobId job) override { folders.erase(job); }
+  void offload(JobId, Urgency, std::function<void()> task, std::function<void()> then) override {
+    tasks.push_back(std::move(task));
+    tasks.push_back(std::move(then));
+  }
+  Compiled compile(const JobSpec& job) override {
+    if (job.max_depth == 0) throw InputError("it is too wide");
+    return {lanes_model({.length = job.max_depth / 3}), [](const SearchOutcome& outcome, double) {
+              return JobResult{std::to_string(outcome.states), ""};
+            }};
+  }
+  void entering(std::optional<JobId>) override {}
+  void log(const std::string&) override {}
+
+  void start(LinkId link, JobId job, uint32_t length, bool trial = true) {
+    const JobSpec spec{job, "ada", {{{"lanes.ring", ""}}, {}}, UINT64_MAX, 3 * length};
+    const Group group{{.term = 1, .leader = job, .members = {job}}, {{job, 1, "w:1"}}, trial};
+    worker.receive(link, Start{std::make_shared<JobSpec>(spec), job});
+    worker.receive(link, Assign{job, std::make_shared<Group>(group)});
+  }
+
+  void run(int turns) {
+    for (int turn = 0; turn < turns; ++turn) {
+      for (; !tasks.empty(); tasks.pop_front()) tasks.front()();
+      if (!worker.work()) clock_us += 10'000;
+    }
+  }
+
+  template <typename T>
+  std::vector<T> sent_on(LinkId link) const {
+    std::vector<T> found;
+    for (const auto& [to, message] : sent) {
+      if (to == link && std::holds_alternative<T>(message)) found.push_back(std::get<T>(message));
+    }
+    return found;
+  }
+
+  uint64_t clock_us = 0;
+  std::set<JobId> folders = {99};
+  std::deque<std::function<void()>> tasks;
+  std::vector<std::pair<LinkId, FromWorker>> sent;
+  Worker worker{{.id = 1, .name = "w", .trial_states = 5000}, *this};
+};
+
+TEST_F(OneWorker, HoldsAResultUntilItIsToldToForget) {
+  worker.receive(1, Beat{1});
+  start(1, 7, 10);
+  worker.closed(1);
+  run(1000);
+  for (const LinkId link : {2, 3}) {
+    worker.receive(link, Beat{static_cast<uint32_t>(link)});
+    EXPECT_EQ(sent_on<Finished>(link).at(0).result.json, "1000");
+    worker.receive(link, Stop{7});
+  }
+  worker.receive(3, Forget{7});
+  worker.receive(4, Beat{4});
+  EXPECT_TRUE(sent_on<Finished>(4).empty());
+  EXPECT_THAT(sent_on<Hello>(4).at(0).report.logs, ElementsAre(99));
+  EXPECT_THAT(folders, ElementsAre(99));
+}
+
+TEST_F(OneWorker, IgnoresADeposedScheduler) {
+  worker.receive(1, Beat{1});
+  worker.receive(2, Beat{2});
+  worker.receive(1, Beat{1});
+  worker.receive(1, Forget{99});
+  EXPECT_EQ(sent_on<Hello>(1).size(), 1);
+  EXPECT_THAT(folders, ElementsAre(99));
+  worker.receive(2, Forget{99});
+  EXPECT_TRUE(folders.empty());
+}
+
+TEST_F(OneWorker, JoinsAWipedClusterInTheEnd) {
+  worker.receive(1, Beat{9});
+  worker.closed(1);
+  worker.receive(2, Beat{1});
+  EXPECT_TRUE(sent_on<Hello>(2).empty());
+  clock_us += 20'000'000;
+  worker.receive(2, Beat{1});
+  EXPECT_EQ(sent_on<Hello>(2).size(), 1);
+}
+
+TEST_F(OneWorker, ATrialEndsBeforeTheLargeJobBesideIt) {
+  worker.receive(1, Beat{1});
+  start(1, 7, 40, false);
+  start(1, 8, 40);
+  run(5000);
+  const std::vector<Finished> finished = sent_on<Finished>(1);
+  ASSERT_EQ(finished.size(), 2);
+  EXPECT_EQ(finished[0].job, 8);
+  EXPECT_EQ(finished[1].result.json, "64000");
+}
+
+TEST_F(OneWorker, SaysWhenATrialIsOutgrown) {
+  worker.receive(1, Beat{1});
+  start(1, 7, 60);
+  run(5000);
+  const auto outgrown = [](const Report& report) { return report.runs.at(0).outgrown; };
+  EXPECT_THAT(sent_on<Report>(1), testing::Contains(testing::Truly(outgrown)));
+}
+
+TEST_F(OneWorker, AVariantThatDoesNotCompileIsIncomplete) {
+  worker.receive(1, Beat{1});
+  start(1, 7, 0);
+  run(1);
+  EXPECT_THAT(sent_on<Finished>(1).at(0).result.json, testing::HasSubstr("it is too wide"));
+}
+
+TEST_F(OneWorker, AJobThatIsForgottenWhileItCompilesLeavesNothing) {
+  worker.receive(1, Beat{1});
+  start(1, 7, 10);
+  worker.receive(1, Forget{7});
+  run(100);
+  EXPECT_TRUE(worker.idle());
+  EXPECT_THAT(folders, ElementsAre(99));
+}
+
+}  // namespace
+}  // namespace ringcheck::fleet
