@@ -159,6 +159,15 @@ class ScanWriter {
                                                             : !path_failed && budget.get(code_));
   }
 
+  Value can_time_out(EndId end) const {
+    Value can = may_time_out({ActionKind::kTimeOut, end});
+    for (const ActionKind kind :
+         {ActionKind::kTimeOutByLoss, ActionKind::kTimeOutByLinkFailure, ActionKind::kTimeOutOnFailedPath}) {
+      can = can || (!program_.queue_pair_of(end).reliable && may_time_out({kind, end}));
+    }
+    return can;
+  }
+
   // A lazy step is offered by itself only where a step of another kind could cut it off.
   Value may_be_enabled(const Action& action) const {
     if (action.kind == ActionKind::kCommitStore) {
@@ -174,9 +183,10 @@ class ScanWriter {
       case ActionKind::kFetch:
         return context_.plan.directions[end].lazy_sources ? at_risk_[end] : direction.has_packets();
       case ActionKind::kAccept:
-        return direction.has_packets() && (always() || (direction.error() && direction.notices_full()) ||
-                                           a_thread_rests_at(Code::kClose, peer_of(end)) ||
-                                           a_thread_rests_at(Code::kBeginSettle, peer_of(end)));
+        return direction.has_packets() &&
+               (always() || (direction.error() && direction.notices_full()) || can_time_out(peer_of(end)) ||
+                a_thread_rests_at(Code::kClose, peer_of(end)) ||
+                a_thread_rests_at(Code::kBeginSettle, peer_of(end)));
       case ActionKind::kAtomic:
         return direction.placing() == 0 && direction.has_packets() &&
                (direction.item_is_atomic(0) || direction.item_is(0, Item::kProbe));

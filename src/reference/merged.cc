@@ -12,6 +12,12 @@ namespace {
 
 using merged::Run;
 
+constexpr std::pair<StepKind, ActionKind> kTimeOuts[] = {
+    {StepKind::kTimeOut, ActionKind::kTimeOut},
+    {StepKind::kTimeOutByLoss, ActionKind::kTimeOutByLoss},
+    {StepKind::kTimeOutByLinkFailure, ActionKind::kTimeOutByLinkFailure},
+    {StepKind::kTimeOutOnFailedPath, ActionKind::kTimeOutOnFailedPath}};
+
 // Lists the merged steps out of one state.
 class MergedSteps {
  public:
@@ -146,6 +152,11 @@ class MergedSteps {
     return false;
   }
 
+  bool can_time_out(EndId end) const {
+    return std::ranges::any_of(
+        kTimeOuts, [&](const auto& kinds) { return fabric_.enabled(state_, {kinds.first, end}); });
+  }
+
   bool a_source_is_at_risk(EndId end) const {
     for (uint32_t thread = 0; thread < state_.threads.size(); ++thread) {
       const Instruction& at = fabric_.instruction(state_, thread);
@@ -181,8 +192,9 @@ class MergedSteps {
       }
     }
     const bool notices_block = state_.ends[end].error && state_.ends[peer].notices.size() >= queue_pair.depth;
-    if (always || (lazy(end) && (notices_block || a_thread_rests_at(Code::kClose, peer) ||
-                                 a_thread_rests_at(Code::kBeginSettle, peer)))) {
+    if (always ||
+        (lazy(end) && (notices_block || can_time_out(peer) || a_thread_rests_at(Code::kClose, peer) ||
+                       a_thread_rests_at(Code::kBeginSettle, peer)))) {
       offer(ActionKind::kAccept, end, 0, [&](Run& run) { return run.accept(end); });
     }
     if (always || (lazy(end) && a_thread_rests_at(Code::kClose, end))) {
@@ -246,11 +258,6 @@ class MergedSteps {
   }
 
   void list_time_outs(EndId end) const {
-    constexpr std::pair<StepKind, ActionKind> kTimeOuts[] = {
-        {StepKind::kTimeOut, ActionKind::kTimeOut},
-        {StepKind::kTimeOutByLoss, ActionKind::kTimeOutByLoss},
-        {StepKind::kTimeOutByLinkFailure, ActionKind::kTimeOutByLinkFailure},
-        {StepKind::kTimeOutOnFailedPath, ActionKind::kTimeOutOnFailedPath}};
     for (const auto& [literal, kind] : kTimeOuts) {
       const Step time_out{literal, end};
       if (!fabric_.enabled(state_, time_out)) {
