@@ -22,8 +22,9 @@ const std::vector<std::string>& builtin_names() {
   return kNames;
 }
 
-void Context::spend_term(Location where) {
-  if (++terms_ > limits::kTerms) {
+void Context::spend_term(Location where, int64_t count) {
+  terms_ += count;
+  if (terms_ > limits::kTerms) {
     refuse(where,
            "with its arrays expanded and its routines inlined, the variant is past the limit of {} terms",
            limits::kTerms);

@@ -24,7 +24,7 @@ class Context {
   explicit Context(Program& target) : program(target) {}
 
   // Counts one node of the syntax tree, or one instruction, against its limit.
-  void spend_term(Location where);
+  void spend_term(Location where, int64_t count = 1);
   void spend_instruction(Location where);
 
   // The value of a K.

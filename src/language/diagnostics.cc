@@ -94,10 +94,15 @@ std::string suggestion(std::string_view name, const std::vector<std::string>& ca
   }
   size_t least = std::min<size_t>((name.size() + 1) / 3, 3) + 1;
   const std::string* best = nullptr;
+  int64_t cells_left = 10'000'000;  // Keeps a refusal quick among thousands of long names.
   for (const std::string& candidate : candidates) {
     const size_t gap = std::max(name.size(), candidate.size()) - std::min(name.size(), candidate.size());
     if (gap >= least || candidate == name) {
       continue;
+    }
+    cells_left -= std::ssize(name) * std::ssize(candidate);
+    if (cells_left < 0) {
+      break;
     }
     if (const size_t edits = distance(name, candidate); edits < least) {
       least = edits;

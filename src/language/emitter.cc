@@ -75,6 +75,7 @@ uint32_t Emitter::temporary() { return variable("", kEverything); }
 
 Pc Emitter::append(Instruction instruction) {
   context_.spend_instruction(instruction.where);
+  context_.spend_term(instruction.where, std::ssize(instruction.pick.ids));
   instruction.in_guard = in_guard;
   thread_.code.push_back(std::move(instruction));
   return static_cast<Pc>(thread_.code.size() - 1);

@@ -23,7 +23,8 @@ inline constexpr int64_t kStores = 255;
 inline constexpr int64_t kFaults = 255;  // Of each kind.
 inline constexpr int64_t kMessages = 1'000'000'000;
 inline constexpr int64_t kUnorderedMessages = 16'384;
-inline constexpr int64_t kArms = 255;  // Of one `choose`.
+inline constexpr int64_t kArms = 255;           // Of one `choose`.
+inline constexpr int64_t kAnyValues = 1 << 24;  // Checked here only if both bounds are constant.
 
 // These two count all threads, with routines inlined.
 inline constexpr int64_t kInstructions = 100'000;

@@ -2,6 +2,7 @@
 #include <array>
 
 #include "language/diagnostics.h"
+#include "language/limits.h"
 #include "language/lowering.h"
 
 namespace ringcheck::language {
@@ -159,6 +160,11 @@ ExprId Lowering::any(const Node& call) {
   const Location where = call.where;
   const ExprId first = out_.keep(value(call.children[0]), sets_variable(call.children[1]));
   const ExprId last = value(call.children[1]);
+  const std::optional<int64_t> low = out_.constant_of(first);
+  const std::optional<int64_t> high = out_.constant_of(last);
+  if (low && high && __int128{*high} - *low >= limits::kAnyValues) {
+    refuse(where, "this 'any' has more than the limit of {} values", limits::kAnyValues);
+  }
   const Pc filled = out_.label(where);
   const Pc empty = out_.label(where);
   out_.branch(out_.operation(Op::kLe, where, first, last), filled, empty, where);

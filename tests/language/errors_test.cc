@@ -198,6 +198,7 @@ TEST(Limits, RefuseLargeSizes) {
            hosts + "process p[2] on a { var v[10000]: bool; }",
            hosts + "stream s: 1 << 20 unordered;",
            in_process("write(link, rx.slot[0], {0 for i in -1 << 63..0x7fffffffffffffff});"),
+           in_process("x = any(0, 1 << 24);"),
            in_process("choose {" + repeated("when (true) { }", 256) + "}"),
        }) {
     EXPECT_THAT(error_of(text), HasSubstr("the limit of")) << text.substr(0, 80);

@@ -9,8 +9,8 @@ namespace {
 using testing::ElementsAre;
 using testing::Pair;
 
-void expect_verdict(const char* verdict, std::initializer_list<const char*> bodies) {
-  for (const char* body : bodies) {
+void expect_verdict(const char* verdict, const std::vector<std::string>& bodies) {
+  for (const std::string& body : bodies) {
     EXPECT_EQ(verdict_of(in_process(body)), verdict) << body;
   }
 }
@@ -19,8 +19,8 @@ TEST(Meaning, OfControlFlowAndScopes) {
   expect_verdict(
       "safe",
       {
-          "var n: 0..99; for (i in 1..5) { if (i == 2) { continue; } if (i == 4) { break; } n += i; } "
-          "assert(n == 4);",
+          "var n: 0..9; for (i in 1..5) { if (i == 2) { continue; } n += i % 2 + 1; } assert(n == 7);",
+          "var n: 0..9; for (i in 1..5) { if (i == 4) { break; } n += i; } assert(n == 6);",
           "var n: 0..9 = 3; var rounds: 0..9; for (i in 1..n) { n = 9; rounds += 1; } assert(rounds == 3);",
           "for (i in 1..x) { assert(false); }",
           "var n: 0..2; for (i in 0x7ffffffffffffffe..0x7fffffffffffffff - x) { n += 1; } assert(n == 2);",
@@ -115,6 +115,10 @@ TEST(Meaning, OfAQueuePairsDefaultForSignaled) {
     assert(first == (i % 3 == 1 ? 1 : 2));)",
                                   "qp mixed[i in 5]: tx <-> rx { signaled = i % 3 == 1; }")),
             "safe");
+}
+
+TEST(Meaning, OfAnIndexThatRangesDecide) {
+  expect_verdict("safe", {"var i: 0..1 = 1; close(lane[i]); assert(failed(lane[1]) && !failed(lane[0]));"});
 }
 
 TEST(Meaning, OfHasRoom) {
