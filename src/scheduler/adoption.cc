@@ -53,4 +53,16 @@ bool adopt(State& state, JobEntry& job) {
   return true;
 }
 
+void readmit_holders(State& state, JobEntry& job) {
+  if (job.seats.empty() || job.trial || job.holders.empty()) return;
+  if (uint64_t{10} * job.progress.level >= uint64_t{9} * job.note.best_levels) return;
+  for (const auto& [name, holder] : std::map(job.holders)) {
+    WorkerEntry& worker = *holder.worker;
+    if (worker.resident != nullptr || !state.ready(worker) || state.shuns(job, worker)) continue;
+    const bool surplus = job.spec->workers > 0 && job.size() >= job.spec->workers;
+    state.seat(job, worker);
+    job.seats.back().leaving = surplus;
+  }
+}
+
 }  // namespace ringcheck::fleet

@@ -11,4 +11,7 @@ namespace ringcheck::fleet {
 // For a job with no group. Returns false if it must wait for more holders, and so must not start afresh.
 bool adopt(State& state, JobEntry& job);
 
+// For a group that is searching again what it lost: takes back the holders that have turned up since.
+void readmit_holders(State& state, JobEntry& job);
+
 }  // namespace ringcheck::fleet

@@ -28,7 +28,7 @@ void visit_fields(T& m, Visit visit) {
           m.needed_members, m.useful_members, m.suspects, m.slow, m.released);
   } else if constexpr (std::is_same_v<Plain, RunReport>) {
     visit(m.job, m.identity, m.member, m.term, m.group_size, m.leader, m.trial, m.recoveries, m.elapsed_ms,
-          m.compiled, m.outgrown, m.status);
+          m.idle_ms, m.compiled, m.outgrown, m.status);
   } else if constexpr (std::is_same_v<Plain, Report>) {
     visit(m.orders_seen, m.runs, m.logs);
   } else if constexpr (std::is_same_v<Plain, Hello>) {

@@ -38,6 +38,7 @@ struct RunReport {
   bool trial = false;
   uint32_t recoveries = 0;
   int64_t elapsed_ms = 0;
+  int64_t idle_ms = 0;    // Since its member last had anything to do.
   bool compiled = false;  // Until then, `status` is blank.
   bool outgrown = false;  // A trial that has proved too large to share a worker.
   MemberStatus status;

@@ -12,6 +12,8 @@ constexpr size_t kLossesKept = 10'000;
 constexpr int64_t kSuspicionMs = 1200;  // For the other members' reports to arrive.
 constexpr int64_t kWarmUpMs = 2000;     // For suspicion of a member that was still compiling to clear.
 
+constexpr int64_t kDeadlockMs = 20'000;
+
 void charge_loss(State& state, JobEntry& job, const WorkerEntry& worker) {
   if (2 * state.present < state.workers.size()) return;
   job.note.losses.push_back(worker.id);
@@ -26,10 +28,12 @@ using Accusation = std::pair<MemberId, MemberId>;  // Who suspects whom.
 std::vector<Accusation> accusations(const State& state, JobEntry& job) {
   std::vector<Accusation> found;
   for (const Seat& seat : job.seats) {
-    if (seat.run.term != job.term) continue;
+    if (seat.run.term != job.term || state.quiet(*seat.worker)) continue;
     for (const MemberId member : seat.run.status.suspects) {
       const Seat* suspect = job.seat_of(member);
-      if (suspect != nullptr && suspect->run.compiled && state.now_ms - suspect->compiled_ms > kWarmUpMs) {
+      if (suspect == nullptr) continue;
+      if (state.quiet(*suspect->worker) ||
+          (suspect->run.compiled && state.now_ms - suspect->compiled_ms > kWarmUpMs)) {
         found.emplace_back(seat.member, member);
       }
     }
@@ -47,7 +51,7 @@ Seat& culprit(const State& state, JobEntry& job, const std::vector<Accusation>& 
   }
   const auto blame = [&](const Seat& seat) {
     const uint32_t weight = weights[seat.member];
-    return std::tuple(weight, weight > 0 && !state.ready(*seat.worker), seat.member != job.leader);
+    return std::tuple(weight, weight > 0 && state.quiet(*seat.worker), seat.member != job.leader);
   };
   return *std::ranges::max_element(job.seats, {}, blame);
 }
@@ -128,6 +132,16 @@ void check_suspects(State& state, JobEntry& job) {
     state.shun(job, *seat.worker);
     lose_member(state, job, *seat.worker, "it and other members could not reach each other");
   }
+}
+
+void check_deadlock(State& state, JobEntry& job) {
+  const auto waits = [&](const Seat& seat) {
+    return seat.run.term == job.term && seat.run.status.suspects.empty() && !state.quiet(*seat.worker) &&
+           seat.run.idle_ms > kDeadlockMs << std::min(job.evictions, 6U);
+  };
+  if (job.progress.phase == MemberPhase::kNeedsRoom || !std::ranges::all_of(job.seats, waits)) return;
+  job.evictions += job.seats.empty() ? 0 : 1;
+  while (!job.seats.empty()) lose_member(state, job, *job.seats.back().worker, "the whole group stood still");
 }
 
 }  // namespace ringcheck::fleet

@@ -22,5 +22,7 @@ void charge_crash(State& state, JobEntry& job);
 void check_workers(State& state);
 // If members cannot reach each other, takes out as few as will end that.
 void check_suspects(State& state, JobEntry& job);
+// Dissolves a group whose members all wait for each other and blame nobody. It forms again from its logs.
+void check_deadlock(State& state, JobEntry& job);
 
 }  // namespace ringcheck::fleet

@@ -68,6 +68,8 @@ struct Scheduler::Parts {
     for (auto& [id, job] : state.jobs) {
       if (job.result) continue;
       check_suspects(state, job);
+      check_deadlock(state, job);
+      readmit_holders(state, job);
       if (job.seats.empty() && !adopt(state, job)) {
         job.waiting = "the workers that ran it to come back";
         continue;

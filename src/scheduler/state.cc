@@ -55,8 +55,10 @@ uint64_t State::next_number() {
   return uint64_t{token} << 32 | ++counter_;
 }
 
+bool State::quiet(const WorkerEntry& worker) const { return now_ms - worker.reported_ms >= kQuietMs; }
+
 bool State::ready(const WorkerEntry& worker) const {
-  return worker.present && worker.link != 0 && !worker.draining && now_ms - worker.reported_ms < kQuietMs;
+  return worker.present && worker.link != 0 && !worker.draining && !quiet(worker);
 }
 
 bool State::shuns(const JobEntry& job, const WorkerEntry& worker) const {

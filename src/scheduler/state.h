@@ -100,7 +100,7 @@ struct JobEntry {
   int64_t gathering_ms = 0;  // When its first holder appeared.
   std::optional<int64_t> suspicion_ms;
   std::optional<int64_t> stalled_ms;
-  uint32_t evictions = 0;  // Of suspects, since a new level last closed.
+  uint32_t evictions = 0;  // Of suspects or of all, since a new level last closed.
   uint32_t peak_workers = 0;
 
   MemberStatus progress;       // The leader's latest,
@@ -145,6 +145,8 @@ struct State {
   JobEntry* find(JobId job);
   // Higher than any that this scheduler or an earlier one has given: for terms, members and turns.
   uint64_t next_number();
+  // Whether its reports are overdue.
+  bool quiet(const WorkerEntry& worker) const;
   // Whether it can be given work now.
   bool ready(const WorkerEntry& worker) const;
   bool shuns(const JobEntry& job, const WorkerEntry& worker) const;

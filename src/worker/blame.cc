@@ -28,16 +28,16 @@ Restart* restart = nullptr;
 
 thread_local std::optional<JobId> running_job;
 
-void restart_process(JobId job, std::string_view message) {
+void restart_process(std::optional<JobId> job, std::string_view message) {
   while (restart->begun.test_and_set()) pause();
-  std::to_chars(restart->blame.begin() + kVariable.size() + 1, restart->blame.end() - 1, job);
+  if (job) std::to_chars(restart->blame.begin() + kVariable.size() + 1, restart->blame.end() - 1, *job);
   std::ignore = write(STDERR_FILENO, message.data(), message.size());
   execve("/proc/self/exe", restart->arguments.data(), restart->environment.data());
 }
 
 void on_fault(int signal) {
   if (running_job)
-    restart_process(*running_job, "ringcheck: a job crashed this worker, which starts afresh\n");
+    restart_process(running_job, "ringcheck: a job crashed this worker, which starts afresh\n");
   std::ignore = raise(signal);
 }
 
@@ -46,7 +46,7 @@ void on_fault(int signal) {
 std::vector<JobId> restart_after_crashes() {
   std::vector<JobId> crashed_in;
   if (const char* blamed = std::getenv(std::string(kVariable).c_str())) {
-    crashed_in.push_back(std::strtoull(blamed, nullptr, 10));
+    if (*blamed != '\0') crashed_in.push_back(std::strtoull(blamed, nullptr, 10));
     unsetenv(std::string(kVariable).c_str());
   }
   static Restart prepared;
@@ -78,10 +78,11 @@ void Activity::enter(std::optional<JobId> job) {
 
 void Activity::check(uint32_t limit_s) {
   const uint64_t calls = calls_;
-  stuck_s_ = inside_ && calls == checked_calls_ ? stuck_s_ + 1 : 0;
+  stuck_s_ = (endless_ || inside_) && calls == checked_calls_ ? stuck_s_ + 1 : 0;
   checked_calls_ = calls;
   if (stuck_s_ < limit_s) return;
-  restart_process(job_, "ringcheck: a job hung this worker, which starts afresh\n");
+  restart_process(inside_ ? std::optional(job_.load()) : std::nullopt,
+                  "ringcheck: this worker hung, and starts afresh\n");
   std::abort();
 }
 

@@ -17,14 +17,18 @@ std::vector<JobId> restart_after_crashes();
 // What one thread is doing. That thread calls enter(), and one other thread may call check().
 class Activity {
  public:
+  // An endless activity is stuck whenever enter() is not called, and any other only inside a job.
+  explicit Activity(bool endless = false) : endless_(endless) {}
+
   // Names the job whose code the thread runs from now on, if any.
   void enter(std::optional<JobId> job);
 
-  // Call it once a second. Restarts the process as after a crash, once the thread has been in the same call
-  // of a job's code for `limit_s` checks. Counting checks leaves out the time that the process was paused.
+  // Call it once a second. Restarts the process as after a crash, once the thread has been stuck for
+  // `limit_s` checks. Counting checks leaves out the time that the process was paused.
   void check(uint32_t limit_s);
 
  private:
+  const bool endless_;
   std::atomic<JobId> job_ = 0;
   std::atomic<bool> inside_ = false;
   std::atomic<uint64_t> calls_ = 0;

@@ -58,6 +58,7 @@ class Process final : public WorkerHost {
 
   [[noreturn]] void run() {
     while (true) {
+      searching_.enter({});
       const bool more = worker_->work();
       loop_.turn(more ? 0 : worker_->idle() ? kIdleWaitMs : kBusyWaitMs);
     }
@@ -126,7 +127,7 @@ class Process final : public WorkerHost {
   LogFolder logs_;
   net::EndpointOptions links_;
   PeerLinks peers_;
-  Activity searching_;
+  Activity searching_{true};
   std::array<uint32_t, 3> queued_{};
   std::array<Lane, 3> lanes_;
   std::optional<Worker> worker_;

@@ -50,7 +50,7 @@ void Run::begin(Compiled compiled) {
   host_.entering(job_->id);
   compiled_ = std::move(compiled);
   disk_ = host_.open_logs(job_->id);
-  begun_us_ = host_.now_us();
+  busy_us_ = begun_us_ = host_.now_us();
   member_ = std::make_unique<Member>(
       compiled_.model,
       MemberConfig{.self = self_,
@@ -69,7 +69,7 @@ void Run::begin(Compiled compiled) {
 void Run::assign(std::shared_ptr<const Group> group) {
   if (group_ != nullptr && group->assignment.term <= group_->assignment.term) return;
   group_ = std::move(group);
-  assigned_us_ = host_.now_us();
+  busy_us_ = assigned_us_ = host_.now_us();
   peers_.clear();
   for (const Peer& peer : group_->peers) peers_.emplace(peer.member, peer);
   if (member_ == nullptr) return;
@@ -96,16 +96,23 @@ void Run::link_reset(WorkerId peer) {
 }
 
 bool Run::work() {
-  if (member_ == nullptr) return false;
+  if (member_ == nullptr || broken_) return false;
   host_.entering(job_->id);
-  const bool more = member_->work();
+  bool more = false;
+  try {
+    more = member_->work();
+  } catch (const InputError& error) {
+    broken_ = true;
+    describe(member_->partial_outcome(error.what()));
+  }
   host_.entering({});
-  if (member_->outcome() && !std::exchange(describing_, true)) describe();
+  worked_ |= more;
+  if (member_->outcome() && !describing_) describe(*member_->outcome());
   return more;
 }
 
-void Run::describe() {
-  SearchOutcome outcome = *member_->outcome();
+void Run::describe(SearchOutcome outcome) {
+  describing_ = true;
   outcome.recoveries = std::max(outcome.recoveries, group_->recoveries);
   auto result = std::make_shared<JobResult>();
   // The result is kept even if the run has been stopped meanwhile.
@@ -121,6 +128,7 @@ void Run::describe() {
 
 void Run::review() {
   if (member_ == nullptr) return;
+  if (std::exchange(worked_, false) || describing_) busy_us_ = host_.now_us();
   const MemberStatus before = std::exchange(status_, member_->status());
   if (status_.last_trouble != before.last_trouble)
     host_.log(fmt::format("job {}: {}", job_->id, status_.last_trouble));
@@ -153,6 +161,7 @@ RunReport Run::report() const {
   report.recoveries = group_->recoveries;
   report.elapsed_ms = elapsed_ms();
   report.compiled = member_ != nullptr;
+  report.idle_ms = report.compiled ? static_cast<int64_t>((host_.now_us() - busy_us_) / 1000) : 0;
   report.status = status_;
   const bool long_search =
       status_.phase == MemberPhase::kSearching &&

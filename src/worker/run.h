@@ -34,7 +34,7 @@ class Run final : public MemberNetwork, public std::enable_shared_from_this<Run>
  private:
   void send(MemberId to, Message message) override;
   void begin(Compiled compiled);
-  void describe();
+  void describe(SearchOutcome outcome);
   int64_t elapsed_ms() const;
 
   const std::shared_ptr<const JobSpec> job_;
@@ -48,6 +48,8 @@ class Run final : public MemberNetwork, public std::enable_shared_from_this<Run>
   std::unordered_map<MemberId, Peer> peers_;
   uint64_t assigned_us_ = 0;
   uint64_t begun_us_ = 0;
+  uint64_t busy_us_ = 0;  // When a review last found that the member had worked.
+  bool worked_ = false;
   std::deque<std::pair<MemberId, Message>> early_;  // What arrived while it compiled.
 
   Compiled compiled_;
@@ -56,6 +58,7 @@ class Run final : public MemberNetwork, public std::enable_shared_from_this<Run>
   MemberStatus status_;
   bool optimising_ = false;
   bool describing_ = false;
+  bool broken_ = false;  // The model threw, so the member is fit only to be destroyed.
 };
 
 }  // namespace ringcheck::fleet

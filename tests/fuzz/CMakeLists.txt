@@ -24,3 +24,4 @@ function(ringcheck_fuzz name)
 endfunction()
 
 ringcheck_fuzz(variant rc_generator)
+ringcheck_fuzz(frame rc_scheduler)

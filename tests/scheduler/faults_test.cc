@@ -74,6 +74,26 @@ TEST_F(Faults, AMemberThatIsCutOffFromTheOthersIsTheOneToGo) {
   EXPECT_THAT(fleet.group_of(job), testing::IsSupersetOf({group[1], group[2], group[3]}));
 }
 
+TEST_F(Faults, AGroupThatStandsStillFormsAgainOnItsLogs) {
+  search().job.deadlocked = true;
+  EXPECT_TRUE(advances_within(30));
+  expect_safe_with_no_work_repeated();
+}
+
+TEST(Holders, OneThatReturnsLateHandsOverItsLogs) {
+  ModelFleet fleet(2);
+  const JobId job = fleet.submit({.states = 1.9e8, .workers = 1});
+  fleet.run_for(30);
+  const size_t node = fleet.group_of(job).at(0);
+  fleet.kill(node);
+  fleet.run_for(6);
+  ASSERT_THAT(fleet.group_of(job), testing::ElementsAre(1 - node));
+  fleet.restart(node);
+  EXPECT_TRUE(fleet.run_until([&] { return fleet.group_of(job).size() == 2; }, 1));
+  fleet.run_for(3);
+  EXPECT_THAT(fleet.group_of(job), testing::ElementsAre(1 - node));
+}
+
 TEST_F(Faults, ANewSchedulerAdoptsTheSearch) {
   fleet.stop_scheduler();
   EXPECT_TRUE(advances_within(1));

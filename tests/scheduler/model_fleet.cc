@@ -147,6 +147,7 @@ void ModelFleet::obey(Node& node, const ToWorker& order) {
   ++node.orders_seen;
   node.reported_ms = -kBeatMs;
   if (const auto* start = std::get_if<Start>(&order)) {
+    searches.at(start->job->id).job.deadlocked = false;
     node.runs[start->job->id] = {.member = start->member};
   } else if (const auto* assign = std::get_if<Assign>(&order)) {
     node.runs.at(assign->job).group = assign->group;
@@ -203,7 +204,8 @@ void ModelFleet::advance(JobId id, const Group& group, size_t leader) {
     if (others > 0) share = std::min(share, group.trial ? 0.9 / others : 0.1);
   }
   const auto inside = [&](size_t node) { return nodes[node].runs.contains(id); };
-  if (std::ranges::any_of(cuts, [&](const auto& cut) { return inside(cut.first) && inside(cut.second); })) {
+  if (search.job.deadlocked ||
+      std::ranges::any_of(cuts, [&](const auto& cut) { return inside(cut.first) && inside(cut.second); })) {
     blocked_since_ms_.try_emplace(id, now_ms_);
     return;
   }
@@ -228,6 +230,7 @@ void ModelFleet::advance(JobId id, const Group& group, size_t leader) {
   status.phase = full ? MemberPhase::kNeedsRoom : MemberPhase::kSearching;
   status.states = static_cast<uint64_t>(search.states);
   status.closed_levels = static_cast<uint32_t>(kLevels * std::sqrt(search.states / search.job.states));
+  status.level = status.closed_levels;
   status.memory_bytes = static_cast<uint64_t>(16 * live_states(search)) / search.active;
   status.width = static_cast<uint64_t>(width_of(search));
   status.needed_members = static_cast<uint32_t>(1 + live_states(search) / kStatesPerWorker / 0.65);
@@ -254,6 +257,7 @@ Report ModelFleet::report_of(size_t index) {
                    .trial = group.trial,
                    .compiled = true};
     if (told.leader && node.logs.contains(id)) told.status = search.status;
+    if (blocked_since_ms_.contains(id)) told.idle_ms = now_ms_ - blocked_since_ms_[id];
     told.outgrown = told.trial && told.status.states >= 2'000'000;
     if (blocked_since_ms_.contains(id) && now_ms_ - blocked_since_ms_[id] >= 5000) {
       for (const Peer& peer : group.peers) {

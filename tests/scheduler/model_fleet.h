@@ -19,7 +19,8 @@ struct ModelJob {
   std::string user = "ada";
   double live_share = 1;  // The most of its states that it holds in memory at once.
   uint32_t workers = 0;
-  bool poison = false;  // It crashes its leader on reaching 1e5 states.
+  bool deadlocked = false;  // Its members all wait, until they are started afresh.
+  bool poison = false;      // It crashes its leader on reaching 1e5 states.
 };
 
 class ModelFleet final : private SchedulerHost, private SchedulerStore {
