@@ -1,1 +1,6 @@
 ringcheck_test(search THREADED rc_search rc_lanes_model)
+
+find_package(CLI11 REQUIRED)
+add_executable(group_bench EXCLUDE_FROM_ALL group_bench.cc)
+target_include_directories(group_bench PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(group_bench PRIVATE rc_search rc_compiler rc_language CLI11::CLI11)

@@ -1,0 +1,222 @@
+// Projects how long one job takes on a group of one-core workers, using one core itself.
+//
+// Real members search a real variant. Each has a clock of its own, which advances by the processor time that it
+// really uses, plus a stated cost for each message; the member whose clock is earliest runs next. So the result
+// includes imbalance, barriers, logs and recovery, and hardly depends on what else the machine is doing. Disks
+// are in memory, and the scheduler replaces a lost worker after a fixed delay.
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <algorithm>
+#include <ctime>
+#include <limits>
+#include <map>
+#include <random>
+#include <utility>
+
+#include "compiler/compile.h"
+#include "language/frontend.h"
+#include "search/member.h"
+#include "search/memory_disk.h"
+
+namespace ringcheck {
+namespace {
+
+// Each end pays half of a message's 31 us and 3.5 ns a byte.
+constexpr double kEndUs = 15.5;
+constexpr double kEndUsPerByte = 0.00175;
+constexpr double kLatencyUs = 100;
+constexpr double kIdleUs = 20'000;
+
+struct BenchOptions {
+  uint32_t members = 8;
+  MemberConfig config;
+  bool disks = true;
+  double loss_gap_s = 0;
+  bool hint = false;
+  double replace_s = 0.02;
+  double slowness = 1;
+  double spread = 1;
+  uint64_t seed = 1;
+};
+
+double processor_us() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return static_cast<double>(time.tv_sec) * 1e6 + static_cast<double>(time.tv_nsec) / 1e3;
+}
+
+class TimedGroup {
+ public:
+  TimedGroup(std::shared_ptr<const Model> model, const BenchOptions& options)
+      : model_(std::move(model)), options_(options), random_(options.seed) {}
+
+  void run() {
+    for (uint32_t member = 0; member < options_.members; ++member) {
+      start(0, member == 1 ? options_.slowness : 1 + (options_.spread - 1) * member / options_.members);
+    }
+    if (options_.hint && options_.loss_gap_s > 0) {
+      assignment_.losses_per_worker_hour = 3600 / options_.loss_gap_s / options_.members;
+    }
+    assign();
+    double next_loss_us = draw_loss_gap_us();
+    while (!nodes_[assignment_.leader]->member->outcome()) {
+      Node& node = *std::ranges::min_element(nodes_, {}, [](const auto& it) { return it.second->due_us; })->second;
+      if (node.due_us >= next_loss_us) {
+        replace_one(next_loss_us);
+        next_loss_us += draw_loss_gap_us();
+      } else {
+        step(node);
+      }
+    }
+    print();
+  }
+
+ private:
+  struct Node : MemberNetwork, MemberClock {
+    void send(MemberId to, Message message) override { group->carry(*this, to, std::move(message)); }
+    uint64_t now_us() override { return static_cast<uint64_t>(settle()); }
+    double settle() {
+      const double used_us = processor_us();
+      return clock_us += (used_us - std::exchange(counted_us, used_us)) * slowness;
+    }
+
+    TimedGroup* group = nullptr;
+    MemberId id = 0;
+    double slowness = 1;
+    double clock_us = 0;
+    double counted_us = 0;
+    double due_us = 0;
+    std::multimap<double, std::pair<MemberId, Message>> inbox;
+    MemoryDisk disk;
+    std::unique_ptr<Member> member;
+  };
+
+  double draw_loss_gap_us() {
+    return options_.loss_gap_s == 0 ? std::numeric_limits<double>::infinity()
+                                    : std::exponential_distribution(1e-6 / options_.loss_gap_s)(random_);
+  }
+
+  void start(double at_us, double slowness) {
+    MemberConfig config = options_.config;
+    config.self = random_() | 1;
+    Node& node = *(nodes_[config.self] = std::make_unique<Node>());
+    node.group = this;
+    node.id = config.self;
+    node.slowness = slowness;
+    node.due_us = node.clock_us = at_us;
+    node.member = std::make_unique<Member>(model_, config,
+                                           MemberEnvironment{&node, options_.disks ? &node.disk : nullptr, &node});
+    assignment_.members.push_back(config.self);
+  }
+
+  void assign() {
+    ++assignment_.term;
+    assignment_.leader = assignment_.members.front();
+    for (const auto& [id, node] : nodes_) {
+      node->member->assign(assignment_);
+    }
+  }
+
+  void replace_one(double at_us) {
+    const MemberId victim = assignment_.members[random_() % assignment_.members.size()];
+    start(at_us + options_.replace_s * 1e6, nodes_[victim]->slowness);
+    nodes_.erase(victim);
+    std::erase(assignment_.members, victim);
+    ++losses_;
+    assign();
+  }
+
+  static double end_us(const Message& message) { return kEndUs + kEndUsPerByte * static_cast<double>(message->size()); }
+
+  void carry(Node& from, MemberId to, Message message) {
+    from.clock_us += end_us(message) * from.slowness;
+    ++messages_;
+    wire_bytes_ += message->size();
+    if (const auto found = nodes_.find(to); found != nodes_.end()) {
+      Node& node = *found->second;
+      const double arrival_us = from.settle() + kLatencyUs;
+      node.inbox.emplace(arrival_us, std::pair{from.id, std::move(message)});
+      node.due_us = std::max(node.clock_us, std::min(node.due_us, arrival_us));
+    }
+  }
+
+  void step(Node& node) {
+    const double start_us = node.clock_us = node.due_us;
+    node.counted_us = processor_us();
+    while (!node.inbox.empty() && node.inbox.begin()->first <= start_us) {
+      const auto [from, message] = std::move(node.inbox.extract(node.inbox.begin()).mapped());
+      node.clock_us += end_us(message) * node.slowness;
+      node.member->receive(from, message);
+    }
+    const bool more = node.member->work();
+    busy_us_ += node.settle() - start_us;
+    const double arrival_us = node.inbox.empty() ? node.clock_us + kIdleUs : node.inbox.begin()->first;
+    node.due_us = more ? node.clock_us : std::clamp(arrival_us, node.clock_us, node.clock_us + kIdleUs);
+  }
+
+  void print() {
+    const Node& leader = *nodes_[assignment_.leader];
+    const SearchOutcome& outcome = *leader.member->outcome();
+    const auto states = static_cast<double>(outcome.states);
+    fmt::print(
+        "{:.3f} s; {} states, depth {}, digest {:016x}; {:.0f} ns and {:.1f} wire bytes a state; busy {:.0f}%; "
+        "{} messages; {} losses\n",
+        leader.clock_us / 1e6, outcome.states, outcome.depth, outcome.digest, busy_us_ * 1e3 / states,
+        static_cast<double>(wire_bytes_) / states, 100 * busy_us_ / leader.clock_us / options_.members, messages_,
+        losses_);
+  }
+
+  std::shared_ptr<const Model> model_;
+  BenchOptions options_;
+  std::mt19937_64 random_;
+  Assignment assignment_;
+  std::map<MemberId, std::unique_ptr<Node>> nodes_;
+  double busy_us_ = 0;
+  uint64_t messages_ = 0;
+  uint64_t wire_bytes_ = 0;
+  uint32_t losses_ = 0;
+};
+
+int bench(int argc, char** argv) {
+  BenchOptions options;
+  SearchTuning& tuning = options.config.tuning;
+  std::string file;
+  std::map<std::string, std::string> defines;
+  const std::map<std::string, CopyPolicy> policies = {
+      {"lazy", CopyPolicy::kLazy}, {"eager", CopyPolicy::kEager}, {"never", CopyPolicy::kNever}};
+  CLI::App app("Projects the time of one job on a group of one-core workers.");
+  app.add_option("file", file)->required();
+  app.add_option("-D", defines, "NAME=VALUE")->delimiter('=');
+  app.add_option("--members", options.members)->check(CLI::PositiveNumber);
+  app.add_option("--max-states", options.config.limits.max_states);
+  app.add_option("--copies", options.config.copies)->transform(CLI::CheckedTransformer(policies));
+  app.add_flag("!--no-disks", options.disks, "Keep no logs");
+  app.add_option("--loss-gap-s", options.loss_gap_s, "Mean time between losses of a worker with its disk");
+  app.add_flag("--hint", options.hint, "The scheduler knows that rate from the start");
+  app.add_option("--replace-s", options.replace_s);
+  app.add_option("--slowness", options.slowness, "Of one member");
+  app.add_option("--spread", options.spread, "The others range from 1 to so many times slower");
+  app.add_option("--checkpoint-gap-us", tuning.checkpoint_gap_us);
+  app.add_option("--balance-gap-us", tuning.balance_gap_us);
+  app.add_option("--partitions", tuning.partitions);
+  app.add_option("--direct-members", tuning.direct_members);
+  app.add_option("--seed", options.seed);
+  CLI11_PARSE(app, argc, argv);
+  const std::shared_ptr<const Model> model = compile(build_program(load_variant(file, defines)));
+  model->optimise();
+  TimedGroup(model, options).run();
+  return 0;
+}
+
+}  // namespace
+}  // namespace ringcheck
+
+int main(int argc, char** argv) {
+  try {
+    return ringcheck::bench(argc, argv);
+  } catch (const std::exception& error) {
+    std::fputs(error.what(), stderr);
+    return 2;
+  }
+}
