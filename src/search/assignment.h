@@ -26,7 +26,7 @@ struct SearchTuning {
   uint64_t large_states = 1'000'000;       // A search is large from here on: see MemberStatus::large.
   uint64_t keep_all_bytes = 8 << 20;       // Every level is kept for the trace until they fill this.
   uint64_t segment_bytes = 16 << 20;       // Fingerprints wait in memory until there are this many bytes.
-  uint32_t partitions = 1024;  // Of a large job, or 8 for each member that it starts with if that is more.
+  uint32_t partitions = 128;  // Of a large job, or 8 for each member that it starts with if that is more.
   uint32_t batch_bytes = 56 << 10;
   uint32_t direct_members = 128;   // Larger groups route in two hops.
   uint32_t slice_states = 16'384;  // About how many states one call of work() expands.

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "search/balance.h"
+#include "search/sizing.h"
 #include "shard/pilot.h"
 
 namespace ringcheck::search {
@@ -79,7 +80,8 @@ Start choose_start(const Context& context, const Census& census, bool afresh) {
   for (const Layout& layout : layouts_in(census, context.model->state_words())) {
     Start start = latest_start(census, layout, end_level, ending.has_value());
     const bool suits = layout.partitions > 1 || !shared;
-    const bool fine_enough = start.level > 0 || layout.partitions >= 2 * census.members;
+    const bool fine_enough =
+        ending || layout.partitions == 1 || !outgrows(context, layout.partitions, census.members);
     if (suits && fine_enough && (!best || start.level > best->level)) {
       best = std::move(start);
     }

@@ -32,7 +32,7 @@ class Run {
   }
 
  private:
- bool advance();
+  bool advance();
   Setting setting_;
   std::optional<Loader> loader_;
   std::optional<Exchange> exchange_;

@@ -1,9 +1,9 @@
 // Projects how long one job takes on a group of one-core workers, using one core itself.
 //
-// Real members search a real variant. Each has a clock of its own, which advances by the processor time that it
-// really uses, plus a stated cost for each message; the member whose clock is earliest runs next. So the result
-// includes imbalance, barriers, logs and recovery, and hardly depends on what else the machine is doing. Disks
-// are in memory, and the scheduler replaces a lost worker after a fixed delay.
+// Real members search a real variant. Each has a clock of its own, which advances by the processor time that
+// it really uses, plus a stated cost for each message; the member whose clock is earliest runs next. So the
+// result includes imbalance, barriers, logs and recovery, and hardly depends on what else the machine is
+// doing. Disks are in memory, and the scheduler replaces a lost worker after a fixed delay.
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
@@ -61,7 +61,8 @@ class TimedGroup {
     assign();
     double next_loss_us = draw_loss_gap_us();
     while (!nodes_[assignment_.leader]->member->outcome()) {
-      Node& node = *std::ranges::min_element(nodes_, {}, [](const auto& it) { return it.second->due_us; })->second;
+      Node& node =
+          *std::ranges::min_element(nodes_, {}, [](const auto& it) { return it.second->due_us; })->second;
       if (node.due_us >= next_loss_us) {
         replace_one(next_loss_us);
         next_loss_us += draw_loss_gap_us();
@@ -105,8 +106,8 @@ class TimedGroup {
     node.id = config.self;
     node.slowness = slowness;
     node.due_us = node.clock_us = at_us;
-    node.member = std::make_unique<Member>(model_, config,
-                                           MemberEnvironment{&node, options_.disks ? &node.disk : nullptr, &node});
+    node.member = std::make_unique<Member>(
+        model_, config, MemberEnvironment{&node, options_.disks ? &node.disk : nullptr, &node});
     assignment_.members.push_back(config.self);
   }
 
@@ -127,7 +128,9 @@ class TimedGroup {
     assign();
   }
 
-  static double end_us(const Message& message) { return kEndUs + kEndUsPerByte * static_cast<double>(message->size()); }
+  static double end_us(const Message& message) {
+    return kEndUs + kEndUsPerByte * static_cast<double>(message->size());
+  }
 
   void carry(Node& from, MemberId to, Message message) {
     from.clock_us += end_us(message) * from.slowness;
@@ -160,11 +163,12 @@ class TimedGroup {
     const SearchOutcome& outcome = *leader.member->outcome();
     const auto states = static_cast<double>(outcome.states);
     fmt::print(
-        "{:.3f} s; {} states, depth {}, digest {:016x}; {:.0f} ns and {:.1f} wire bytes a state; busy {:.0f}%; "
+        "{:.3f} s; {} states, depth {}, digest {:016x}; {:.0f} ns and {:.1f} wire bytes a state; busy "
+        "{:.0f}%; "
         "{} messages; {} losses\n",
         leader.clock_us / 1e6, outcome.states, outcome.depth, outcome.digest, busy_us_ * 1e3 / states,
-        static_cast<double>(wire_bytes_) / states, 100 * busy_us_ / leader.clock_us / options_.members, messages_,
-        losses_);
+        static_cast<double>(wire_bytes_) / states, 100 * busy_us_ / leader.clock_us / options_.members,
+        messages_, losses_);
   }
 
   std::shared_ptr<const Model> model_;

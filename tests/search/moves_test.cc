@@ -14,6 +14,7 @@ class Moves : public testing::Test {
  protected:
   void start(size_t members, uint32_t level) {
     group.max_delay_us = 1'000;
+    group.config.tuning.partitions = 32;
     group.add_members(members);
     group.assign();
     ASSERT_TRUE(group.run_to_level(level));
@@ -69,6 +70,18 @@ TEST_F(Moves, TheLeaderIsDrainedAndReplacedByANewcomer) {
   group.assign();
   expect_to_finish_without_rewinding();
   EXPECT_EQ(group.leader().status().term, group.assignment.term);
+}
+
+TEST_F(Moves, AGroupThatOutgrowsItsLayoutEarlyStartsAgainWithAFinerOne) {
+  start(2, 20);
+  group.add_members(38);
+  group.assign();
+  ASSERT_TRUE(group.run_until([&] { return group.leader().status().level < 20; }));
+  ASSERT_TRUE(group.run_to_level(25));
+  for (const MemberId id : group.assignment.members) {
+    EXPECT_GT(group.member(id).status().memory_bytes, 0);
+  }
+  expect_to_finish_without_rewinding();
 }
 
 uint64_t time_with_slow_member(uint64_t balance_gap_us, std::vector<MemberId>& reported) {
