@@ -2,7 +2,7 @@
 //
 // A state is state_words() 64-bit words, and two states are the same exactly if their words are. A record is
 // a state followed by one more word, its skip mask: the actions that need not be tried from it. A mask of 0
-// is always right. A Model is immutable and may be shared by threads; each thread makes an Expander of its
+// is always right, and so is the union of masks that a state is given from the level before its own. A Model is immutable and may be shared by threads; each thread makes an Expander of its
 // own.
 #pragma once
 

@@ -17,19 +17,20 @@ class LevelStates {
  public:
   LevelStates(Arena& arena, size_t record_words) : records_(arena, record_words), fingerprints_(arena, 2) {}
 
-  // False, and nothing is added, if the budget forbids it.
-  bool add(const uint64_t* record, Fingerprint fingerprint, Progress progress) {
+  // Returns the copy of the record. Null, and nothing is added, if the budget forbids it.
+  uint64_t* add(const uint64_t* record, Fingerprint fingerprint, Progress progress) {
     if (!records_.reserve() || !fingerprints_.reserve()) [[unlikely]] {
-      return false;
+      return nullptr;
     }
-    std::memcpy(records_.append(), record, records_.record_words() * sizeof(uint64_t));
+    uint64_t* copy = records_.append();
+    std::memcpy(copy, record, records_.record_words() * sizeof(uint64_t));
     uint64_t* words = fingerprints_.append();
     words[0] = fingerprint.high;
     words[1] = uint64_t{progress} << 32 | fingerprint.low;
     totals_.tally += fingerprint.tally(progress);
     totals_.min_progress = std::min(totals_.min_progress, progress);
     totals_.max_progress = std::max(totals_.max_progress, progress);
-    return true;
+    return copy;
   }
 
   template <typename Visit>

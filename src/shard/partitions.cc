@@ -7,7 +7,7 @@
 namespace ringcheck::shard {
 namespace {
 
-constexpr size_t kProbesPerRound = 32;
+constexpr size_t kProbesPerRound = 64;
 
 }  // namespace
 
@@ -70,12 +70,37 @@ bool Partitions::absorb(std::span<const uint64_t> records, Strays strays) {
       }
       const Progress progress = fingerprinter_.progress(record);
       if (progress < retired_below_) return false;
-      rounds[round][count++] = {fingerprinter_.fingerprint(record), progress, nullptr, partition, record};
+      const Fingerprint fingerprint = fingerprinter_.fingerprint(record);
+      recent_.prefetch(fingerprint);
+      ++partition->probes;
+      rounds[round][count++] = {fingerprint, progress, nullptr, partition, record};
     }
     run(fetching);
-    fetching = prefetch({rounds[round].data(), count});
+    fetching = prefetch(without_repeats({rounds[round].data(), count}));
   }
   return true;
+}
+
+// Sorts them out without a branch, since none could be predicted.
+std::span<Partitions::Probe> Partitions::without_repeats(std::span<Probe> probes) {
+  struct Repeat {
+    const uint64_t* record;
+    Fingerprint fingerprint;
+  };
+  std::array<Repeat, kProbesPerRound> repeats;
+  size_t repeated = 0;
+  size_t kept = 0;
+  for (const Probe probe : probes) {
+    const auto is_repeat = static_cast<size_t>(recent_.holds(probe.fingerprint));
+    repeats[repeated] = {probe.record, probe.fingerprint};
+    probes[kept] = probe;
+    repeated += is_repeat;
+    kept += 1 - is_repeat;
+  }
+  for (const auto& [record, fingerprint] : std::span(repeats).first(repeated)) {
+    recent_.skip_mask(fingerprint) |= record[state_words()];
+  }
+  return probes.first(kept);
 }
 
 std::span<Partitions::Probe> Partitions::prefetch(std::span<Probe> probes) {
@@ -92,12 +117,18 @@ std::span<Partitions::Probe> Partitions::prefetch(std::span<Probe> probes) {
 
 void Partitions::run(std::span<const Probe> probes) {
   for (const Probe& probe : probes) {
-    Partition& partition = *probe.partition;
-    ++partition.probes;
     const Insertion insertion = probe.table->insert(probe.fingerprint);
-    if (insertion == Insertion::kPresent) continue;
+    if (insertion == Insertion::kPresent) {
+      // Its first may have been in the same round.
+      if (recent_.holds(probe.fingerprint))
+        recent_.skip_mask(probe.fingerprint) |= probe.record[state_words()];
+      continue;
+    }
     if (insertion == Insertion::kNew) [[likely]] {
-      if (partition.found.add(probe.record, probe.fingerprint, probe.progress)) continue;
+      if (uint64_t* copy = probe.partition->found.add(probe.record, probe.fingerprint, probe.progress)) {
+        recent_.add(probe.fingerprint, copy + state_words());
+        continue;
+      }
       probe.table->erase(probe.fingerprint);
     }
     out_of_memory = true;
@@ -112,6 +143,14 @@ void Partitions::erase(Partition& partition, LevelStates& states) const {
            "a state to be forgotten is not in the visited set");
   });
   states.clear();
+}
+
+void Partitions::start_level(size_t frontier_states) {
+  for (Partition* partition : owned_) {
+    partition->probes = 0;
+    partition->expanded = 0;
+  }
+  recent_.start_level(frontier_states);
 }
 
 void Partitions::retire(Progress below) {

@@ -13,6 +13,7 @@
 #include "shard/layout.h"
 #include "shard/level_states.h"
 #include "shard/outbox.h"
+#include "shard/recent_states.h"
 #include "shard/visited_set.h"
 
 namespace ringcheck::shard {
@@ -53,6 +54,9 @@ class Partitions {
   // Takes the states out of the partition's visited set, and clears them.
   void erase(Partition& partition, LevelStates& states) const;
 
+  // Clears the counters of the open level, whose states must have been taken away.
+  void start_level(size_t frontier_states);
+
   void retire(Progress below);
   Progress retired_below() const { return retired_below_; }
 
@@ -75,12 +79,14 @@ class Partitions {
   };
 
   void list_owned();
+  std::span<Probe> without_repeats(std::span<Probe> probes);
   std::span<Probe> prefetch(std::span<Probe> probes);
   void run(std::span<const Probe> probes);
 
   size_t record_words_;
   Fingerprinter fingerprinter_;
   Partitioner partitioner_;
+  RecentStates recent_;
   Progress retired_below_ = 0;
   std::vector<Route> routes_;
   std::vector<std::unique_ptr<Partition>> by_number_;

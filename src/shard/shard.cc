@@ -88,10 +88,7 @@ void Shard::Impl::expand_records(std::span<const uint64_t> records) {
 }
 
 void Shard::Impl::start_level() {
-  for (Partition* partition : partitions.all()) {
-    partition->probes = 0;
-    partition->expanded = 0;
-  }
+  partitions.start_level(frontier_states);
   level_started = false;
   frontier_expanded = 0;
   level = {};

@@ -106,7 +106,7 @@ std::optional<Tally> Shard::import_frontier(uint32_t partition, std::string_view
   const auto add = [&](const uint64_t* record, shard::Fingerprint fingerprint) {
     const shard::Progress progress = partitions.fingerprinter().progress(record);
     if (progress < partitions.retired_below()) return false;
-    partitions.out_of_memory |= !here.frontier.add(record, fingerprint, progress);
+    partitions.out_of_memory |= here.frontier.add(record, fingerprint, progress) == nullptr;
     return !partitions.out_of_memory;
   };
   const std::optional<Tally> tally = read_partition_states(partitions, partition, bytes, add);

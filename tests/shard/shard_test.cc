@@ -6,6 +6,7 @@
 #include <random>
 
 #include "shard/group.h"
+#include "shard/record_stream.h"
 #include "support/lanes_model.h"
 
 namespace ringcheck::shard {
@@ -77,6 +78,25 @@ TEST(Shard, SummarisesALevel) {
   EXPECT_EQ(total.found, summary.found);
   EXPECT_EQ(total.expanded, 6);
   EXPECT_EQ(total.probes, 15);
+}
+
+TEST(Shard, UnitesTheSkipMasksOfRepeats) {
+  const LanesOptions options = {.lanes = 3, .length = 3};
+  const auto record = [&](uint64_t skip_mask) {
+    RecordWriter writer(2);
+    writer.add(std::array{lanes_state(options, {1, 1, 1})[0], skip_mask}.data());
+    return std::string(writer.bytes());
+  };
+  Shard shard(lanes_model(options), {});
+  shard.set_routes(std::vector{kRouteHere});
+  shard.receive(record(0b100));
+  shard.abandon_level();
+  shard.receive(record(0b001));
+  shard.receive(record(0b010));
+  shard.advance();
+  shard.receive(record(0b100));  // Not from the level before the state's own.
+  shard.expand(1);
+  EXPECT_EQ(shard.summary().transitions, 1);
 }
 
 TEST(Shard, ReportsFindingsInTheLevelThatExpandsThem) {

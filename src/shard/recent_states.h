@@ -1,0 +1,65 @@
+// A small cache of the states met lately in the open level.
+//
+// Most repeats of a state come soon after it, from the other side of a diamond. Finding one here saves a trip
+// to memory. It also tells where the first one's skip mask is, so that the two can be united. That is sound,
+// because the argument for skipping an action needs only one way into the state from the level before, and
+// each bit comes with its own. Missing a repeat costs only time.
+#pragma once
+
+#include <algorithm>
+#include <bit>
+#include <cstddef>
+#include <cstdint>
+#include <vector>
+
+#include "base/error.h"
+#include "shard/fingerprint.h"
+
+namespace ringcheck::shard {
+
+// One thread at a time.
+class RecentStates {
+ public:
+  // Forgets everything, and makes room for a level of about so many states.
+  void start_level(size_t states) {
+    ensure(++level_ != 0, "too many levels");
+    const size_t size = std::bit_ceil(std::min(4 * states, kMostEntries));
+    if (size > entries_.size()) entries_.assign(size, {});
+    index_mask_ = entries_.size() - 1;
+  }
+
+  // `skip_mask` must last as long as the level.
+  void add(Fingerprint fingerprint, uint64_t* skip_mask) {
+    entries_[fingerprint.low & index_mask_] = {fingerprint.high, tag_of(fingerprint), skip_mask};
+  }
+
+  [[gnu::always_inline]] void prefetch(Fingerprint fingerprint) const {
+    __builtin_prefetch(&entry(fingerprint));
+  }
+
+  bool holds(Fingerprint fingerprint) const {
+    const Entry& here = entry(fingerprint);
+    return ((here.high ^ fingerprint.high) | (here.tag ^ tag_of(fingerprint))) == 0;
+  }
+
+  // Only if holds().
+  uint64_t& skip_mask(Fingerprint fingerprint) const { return *entry(fingerprint).skip_mask; }
+
+ private:
+  static constexpr size_t kMostEntries = 16384;
+
+  struct alignas(32) Entry {
+    uint64_t high = 0;
+    uint64_t tag = 0;
+    uint64_t* skip_mask = nullptr;
+  };
+
+  const Entry& entry(Fingerprint fingerprint) const { return entries_[fingerprint.low & index_mask_]; }
+  uint64_t tag_of(Fingerprint fingerprint) const { return uint64_t{level_} << 32 | fingerprint.low; }
+
+  std::vector<Entry> entries_{1};
+  size_t index_mask_ = 0;
+  uint32_t level_ = 1;
+};
+
+}  // namespace ringcheck::shard
