@@ -2,7 +2,7 @@
 //
 // Remote steps. Pruning leaves a state little but its highest entering action, and order_for() puts the
 // actions that change the projection lowest. So a state arrives from afar when all of its entering steps
-// change the projection.
+// change the projection, and also by each step that changes it and is never pruned, such as a fault.
 //
 // Imbalance. If two states of a level share their projection with probability q, the load of one of M members
 // has a relative variance of M q, and the busiest lies about sqrt(2 ln M) deviations above the mean. The
@@ -48,14 +48,12 @@ class CostEstimator {
  private:
   double remote_share(PartSet projection) const {
     double remote = 0;
-    double all = 0;
-    for (const shard::Entrances& entrances : sample_.entrances) {
-      all += static_cast<double>(entrances.states);
-      if (std::ranges::all_of(entrances.steps, [&](PartSet step) { return (step & projection) != 0; })) {
-        remote += static_cast<double>(entrances.states);
+    for (const shard::Rivals& rivals : sample_.rivals) {
+      if (std::ranges::all_of(rivals.steps, [&](PartSet step) { return (step & projection) != 0; })) {
+        remote += rivals.per_state;
       }
     }
-    return remote / all * (1 - 1 / members_);
+    return remote * (1 - 1 / members_);
   }
 
   double imbalance(PartSet projection) {
@@ -107,8 +105,8 @@ class CostEstimator {
 // single parts.
 std::set<PartSet> moves_of(const PilotSample& sample) {
   std::set<PartSet> moves;
-  for (const shard::Entrances& entrances : sample.entrances) {
-    moves.insert(entrances.steps.begin(), entrances.steps.end());
+  for (const shard::Rivals& rivals : sample.rivals) {
+    moves.insert(rivals.steps.begin(), rivals.steps.end());
   }
   for (size_t part = 0; part < sample.masks.size(); ++part) moves.insert(PartSet{1} << part);
   return moves;

@@ -47,7 +47,7 @@ std::vector<PilotLevel> search_first_levels(const Model& model) {
 class Sampler {
  public:
   explicit Sampler(const Model& model)
-      : model_(model), words_(model.state_words()), fingerprinter_(words_, {}) {
+      : expander_(model.expander()), words_(model.state_words()), fingerprinter_(words_, {}) {
     const size_t components = model.components().size();
     masks_.assign(std::min(components, kMaxParts), std::vector<uint64_t>(words_));
     for (size_t index = 0; index < components; ++index) {
@@ -84,33 +84,53 @@ class Sampler {
     return sample;
   }
 
-  std::vector<Entrances> entrances(const PilotLevel& before, const PilotLevel& level) const {
+  // A step that no mask can skip has no rival. Other steps into one state are taken to be all rivals.
+  std::vector<Rivals> rivals(const PilotLevel& before, const PilotLevel& level) {
     std::unordered_map<uint64_t, std::vector<PartSet>> steps_into;
     for (const auto& [key, state] : pick(level)) steps_into[key];
-    const std::unique_ptr<Expander> expander = model_.expander();
+    std::map<PartSet, size_t> unskippable;
     const std::vector<uint64_t> parents = decode_states(before.states, words_).value();
-    std::vector<uint64_t> parent(words_ + 1);
     for (size_t at = 0; at < parents.size(); at += words_) {
-      std::copy_n(&parents[at], words_, parent.begin());
-      const std::span<const uint64_t> children = expander->expand(parent).records;
-      for (size_t child = 0; child < children.size(); child += words_ + 1) {
-        const auto found = steps_into.find(fingerprinter_.fingerprint(&children[child]).high);
-        if (found != steps_into.end())
-          found->second.push_back(changed_parts(parent.data(), &children[child]));
-      }
+      const uint64_t* parent = &parents[at];
+      std::vector<uint64_t> forced;
+      for_each_child(parent, ~uint64_t{0}, [&](uint64_t key, const uint64_t* child) {
+        forced.push_back(key);
+        ++unskippable[changed_parts(parent, child)];
+      });
+      for_each_child(parent, 0, [&](uint64_t key, const uint64_t* child) {
+        const auto found = steps_into.find(key);
+        if (found != steps_into.end() && std::ranges::count(forced, key) == 0) {
+          found->second.push_back(changed_parts(parent, child));
+        }
+      });
     }
     std::map<std::vector<PartSet>, size_t> counts;
     for (auto& [key, steps] : steps_into) {
       std::ranges::sort(steps);
-      ++counts[steps];
+      if (!steps.empty()) ++counts[steps];
     }
-    std::vector<Entrances> entrances;
-    entrances.reserve(counts.size());
-    for (const auto& [steps, states] : counts) entrances.push_back({steps, states});
-    return entrances;
+    std::vector<Rivals> rivals;
+    rivals.reserve(counts.size() + unskippable.size());
+    for (const auto& [steps, count] : counts) rivals.push_back({steps, ratio(count, steps_into.size())});
+    for (const auto& [step, count] : unskippable) rivals.push_back({{step}, ratio(count, before.width)});
+    return rivals;
   }
 
  private:
+  static double ratio(size_t part, size_t whole) {
+    return static_cast<double>(part) / static_cast<double>(whole);
+  }
+
+  template <typename Visit>
+  void for_each_child(const uint64_t* state, uint64_t skip_mask, Visit visit) {
+    record_.assign(state, state + words_);
+    record_.push_back(skip_mask);
+    const std::span<const uint64_t> children = expander_->expand(record_).records;
+    for (size_t at = 0; at < children.size(); at += words_ + 1) {
+      visit(fingerprinter_.fingerprint(&children[at]).high, &children[at]);
+    }
+  }
+
   PartSet changed_parts(const uint64_t* from, const uint64_t* to) const {
     PartSet parts = 0;
     for (size_t word = 0; word < words_; ++word) {
@@ -122,7 +142,8 @@ class Sampler {
     return parts;
   }
 
-  const Model& model_;
+  std::unique_ptr<Expander> expander_;
+  std::vector<uint64_t> record_;
   size_t words_;
   Fingerprinter fingerprinter_;
   std::vector<std::vector<uint64_t>> masks_;
@@ -135,9 +156,9 @@ PilotSample take_pilot_sample(const Model& model) {
   const auto wide = std::ranges::max_element(levels, {}, &PilotLevel::width);
   auto narrow = wide;
   while (narrow != levels.begin() && narrow->width * kNarrowingFactor > wide->width) --narrow;
-  const Sampler sampler(model);
+  Sampler sampler(model);
   PilotSample sample = {sampler.masks(), sampler.sample(*wide), sampler.sample(*narrow)};
-  if (wide != levels.begin()) sample.entrances = sampler.entrances(*(wide - 1), *wide);
+  if (wide != levels.begin()) sample.rivals = sampler.rivals(*(wide - 1), *wide);
   return sample;
 }
 

@@ -18,17 +18,17 @@ struct LevelSample {
   std::vector<std::vector<uint64_t>> hashes;  // For each part, a hash of it in each sampled state.
 };
 
-// So many sampled states are entered by steps that change just these sets of parts.
-struct Entrances {
+// Steps into one state, of which pruning will leave one, as the sets of parts that they change.
+struct Rivals {
   std::vector<PartSet> steps;
-  size_t states = 0;
+  double per_state = 0;  // How often just these sets occur.
 };
 
 struct PilotSample {
   std::vector<std::vector<uint64_t>> masks;  // Of each part.
   LevelSample wide;                          // The widest level that was reached.
   LevelSample narrow;                        // One on the way to it.
-  std::vector<Entrances> entrances;          // Into `wide`. Empty if that is level 0.
+  std::vector<Rivals> rivals;                // Of the steps into `wide`.
 };
 
 // A function of the model alone. Thread-safe.
