@@ -9,6 +9,8 @@ namespace {
 using testing::ElementsAre;
 using testing::Pair;
 
+// A long case is wrapped as adjacent literals.
+// NOLINTBEGIN(bugprone-suspicious-missing-comma)
 void expect_verdict(const char* verdict, const std::vector<std::string>& bodies) {
   for (const std::string& body : bodies) {
     EXPECT_EQ(verdict_of(in_process(body)), verdict) << body;
@@ -43,8 +45,7 @@ TEST(Meaning, OfRoutines) {
   expect_verdict("safe",
                  {
                      "fn twice(v: 0..3) -> mod 4 { v += 0; return 2 * v; } x = twice(3); assert(x == 2);",
-                     "fn find() -> 0..9 { for (i in 0..9) { if (i == 4) { return i; } } } var v: 0..9 = "
-                     "find(); assert(v == 4);",
+                     "fn f() -> 0..3 { for (i in 2..3) { return i; } } x = f(); assert(x == 2);",
                      "var n: 0..3; fn bump() { n += 1; } bump(); if (true) { var n: bool; bump(); "
                      "assert(!n); } assert(n == 2);",
                      "var i: 0..1; fn f(q: qp) { i = 1; close(q); } f(lane[i]); assert(failed(lane[0]) && "
@@ -94,6 +95,8 @@ TEST(Meaning, OfRangeViolations) {
                               "var m[2][3]: bool; m[1][-1] = 1;",
                           });
 }
+
+// NOLINTEND(bugprone-suspicious-missing-comma)
 
 TEST(Meaning, OfTwoDimensionsAndComputedLists) {
   EXPECT_EQ(verdict_of(R"(

@@ -11,4 +11,7 @@ void draft_free_form(World& world);
 // A protocol with its choices made at random, so that it is right or subtly wrong, and then mutated.
 void draft_skeleton(World& world);
 
+// Traffic both ways on one queue pair that can fail.
+void draft_duplex(World& world);
+
 }  // namespace ringcheck::generator

@@ -21,11 +21,17 @@ constexpr size_t kPatience = 30'000;  // The effort after which a wish gives up 
 // What the variant should turn out to be.
 enum class Aim : uint8_t { kSafe, kRareObservation, kOwnViolation };
 
+using Drafter = void (*)(World& world);
+
+Drafter draw_drafter(Dice& dice, int free_form_percent) {
+  return dice.chance(free_form_percent) ? draft_free_form : dice.chance(60) ? draft_skeleton : draft_duplex;
+}
+
 // What one seed asks of its variant. Without `features`, the simple drafts, which are refused least often,
 // would crowd out the others.
 struct Wish {
   Aim aim = Aim::kSafe;
-  bool is_free_form = true;
+  Drafter draft = nullptr;
   size_t max_states = 0;
   std::vector<std::string_view> features;  // Pieces of text.
   const Contrast* contrast = nullptr;      // A rule that the verdict must depend on.
@@ -43,12 +49,16 @@ Wish draw_wish(Dice& dice) {
   // clang-format on
   Wish wish;
   wish.aim = dice.chance(48) ? Aim::kSafe : dice.chance(72) ? Aim::kRareObservation : Aim::kOwnViolation;
-  wish.is_free_form = dice.chance(55);
+  wish.draft = draw_drafter(dice, 45);
   wish.max_states = dice.one_of({1'500, 3'000, 3'000, 8'000, 8'000, 20'000, 50'000});
-  if (wish.aim != Aim::kOwnViolation && dice.chance(35)) {
+  if (wish.draft == draft_duplex) {
+    wish.max_states = std::max<size_t>(wish.max_states, 8'000);
+    return wish;
+  }
+  if (wish.aim != Aim::kOwnViolation && dice.chance(40)) {
     wish.contrast = &contrasts()[dice.between(0, static_cast<int>(contrasts().size()) - 1)];
     wish.features = wish.contrast->features;
-    wish.is_free_form = dice.chance(25);
+    wish.draft = dice.chance(25) ? draft_free_form : draft_skeleton;
     wish.max_states = 1'000;
     return wish;
   }
@@ -57,8 +67,6 @@ Wish draw_wish(Dice& dice) {
   }
   return wish;
 }
-
-void draft(World& world, bool is_free_form) { (is_free_form ? draft_free_form : draft_skeleton)(world); }
 
 // Mostly the least likely one.
 Observation rare_observation(Dice& dice, const Likelihoods& likelihood) {
@@ -87,7 +95,7 @@ std::optional<std::string> aim_at_difference(const Probe& probe, Aim aim, const 
 std::optional<std::string> attempt(Dice& dice, const Wish& wish, size_t& effort) {
   const Aim aim = wish.aim;
   World world(dice);
-  draft(world, wish.is_free_form);
+  wish.draft(world);
   const Probe probe(world);
   const std::string text = aim == Aim::kOwnViolation ? probe.bare() : probe.for_survey();
   effort += kEffortOfDraft;
@@ -144,7 +152,7 @@ std::string random_variant(uint64_t seed) {
         !wish.features.empty()) {
       wish.features.pop_back();
       wish.contrast = nullptr;
-      wish.is_free_form = dice.chance(50);
+      wish.draft = generator::draw_drafter(dice, 45);
       effort = 0;
     }
     if (const std::optional<std::string> text = generator::attempt(dice, wish, effort)) {
@@ -156,7 +164,7 @@ std::string random_variant(uint64_t seed) {
 std::string random_draft(uint64_t seed) {
   generator::Dice dice(seed);
   generator::World world(dice);
-  generator::draft(world, dice.chance(55));
+  generator::draw_drafter(dice, 45)(world);
   return generator::Probe(world).for_survey();
 }
 
