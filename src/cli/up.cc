@@ -112,6 +112,10 @@ std::string last_log_line(const std::filesystem::path& path) {
 std::string lacking(const LocalCluster& cluster, const ClusterFile& file, const std::string& token) {
   const auto get = [&](const CoordinatorAddress& address, const char* target) {
     const HttpReply reply = http_exchange({address.host, address.api_port, target, token, "", 2});
+    if (reply.status == 401 && reply.body.find("revoked") != std::string::npos) {
+      throw InputError(fmt::format("The token in {} was revoked; delete it to get a new one.",
+                                   (file.credentials / "token").string()));
+    }
     return reply.status == 200 ? nlohmann::json::parse(reply.body) : nlohmann::json();
   };
   for (size_t i = 0; i < file.coordinators.size(); ++i) {

@@ -16,7 +16,11 @@ void write_durably(const std::filesystem::path& path, std::string_view bytes, mo
   close(file);
   if (!written) throw std::system_error(error, std::generic_category(), "cannot write " + path.string());
   std::filesystem::rename(draft, path);
-  const int folder = open(std::filesystem::absolute(path).parent_path().c_str(), O_RDONLY | O_CLOEXEC);
+  sync_folder(std::filesystem::absolute(path).parent_path());
+}
+
+void sync_folder(const std::filesystem::path& path) {
+  const int folder = open(path.c_str(), O_RDONLY | O_CLOEXEC);
   fsync(folder);
   close(folder);
 }

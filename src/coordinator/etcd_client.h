@@ -36,6 +36,7 @@ struct Transaction {
   std::vector<std::string> if_absent;
   std::vector<std::string> if_present;
   std::vector<KeyValue> if_equal;
+  std::vector<KeyValue> if_below;  // The key's value sorts before this one.
   std::vector<KeyValue> puts;
   std::vector<std::string> deletes;
   std::vector<KeyRange> reads;  // Made last, whether or not the conditions hold.

@@ -13,6 +13,7 @@
 
 #include "base/error.h"
 #include "coordinator/clock.h"
+#include "coordinator/durable_file.h"
 
 namespace ringcheck::coordinator {
 namespace {
@@ -86,6 +87,12 @@ std::vector<std::string> EtcdProcess::arguments(std::optional<uint64_t> seed) co
 
 void EtcdProcess::start(std::optional<uint64_t> seed) {
   stop();
+  // etcd syncs its files and their folder, but not the folders that lead to it.
+  if (fs::create_directories(folder_.data() / "member")) {
+    fs::permissions(folder_.data(), fs::perms::owner_all);
+    for (fs::path path = folder_.data(); path.has_relative_path(); path = path.parent_path())
+      sync_folder(path);
+  }
   const fs::path socket = folder_.socket_path(Folder::member_socket(member_));
   fs::remove(socket);
   fs::remove(folder_.socket_path(Folder::client_socket()));

@@ -32,6 +32,7 @@ void JobIndex::add(Submission submission) {
   by_key_.emplace(paired(submission.user, submission.key), submission.job);
   blobs_.insert(submission.text);
   unfinished_.insert(submission.job);
+  unfinished_text_bytes_ += submission.text_bytes;
   jobs_.push_back({std::move(submission)});
 }
 
@@ -39,6 +40,7 @@ void JobIndex::end(Ending ending) {
   if (unfinished_.erase(ending.job) == 0) return;
   cancelled_.erase(ending.job);
   Job& job = jobs_[ending.job - 1];
+  unfinished_text_bytes_ -= job.submission.text_bytes;
   if (ending.verdict == "safe" || ending.verdict == "violation") {
     by_identity_.emplace(paired(job.submission.identity, ending.build), ending.job);
   }

@@ -34,6 +34,7 @@ class JobIndex {
 
   bool has_blob(const std::string& name) const { return blobs_.contains(name); }
   const std::set<JobId>& unfinished() const { return unfinished_; }
+  uint64_t unfinished_text_bytes() const { return unfinished_text_bytes_; }
 
   // The unfinished jobs that were cancelled, and by whom.
   const std::map<JobId, std::string>& cancelled() const { return cancelled_; }
@@ -50,6 +51,7 @@ class JobIndex {
   std::unordered_map<std::string, JobId> by_identity_;
   std::unordered_set<std::string> blobs_;  // Texts and traces, which many jobs share.
   std::set<JobId> unfinished_;
+  uint64_t unfinished_text_bytes_ = 0;
   std::map<JobId, std::string> cancelled_;
   std::map<std::string, int64_t> revoked_;
   Tenure tenure_;

@@ -49,6 +49,7 @@ Transaction appending_after(uint64_t length, const LogEntry& entry, uint32_t tok
   if (token != 0) transaction.if_equal = {{kTokenKey, std::to_string(token)}};
   for (const Tenure& tenure : entry.change.tenures) {
     transaction.puts.push_back({kTokenKey, std::to_string(tenure.token)});
+    transaction.puts.push_back({kSerialKey, serial_text(0)});
   }
   for (const Ending& ending : entry.change.endings) {
     if (ending.reused_from == 0) transaction.deletes.push_back(note_key(ending.job));
@@ -57,6 +58,8 @@ Transaction appending_after(uint64_t length, const LogEntry& entry, uint32_t tok
 }
 
 }  // namespace
+
+std::string serial_text(uint64_t serial) { return fmt::format("{:020}", serial); }
 
 std::string note_key(JobId job) { return fmt::format("{}{}", kNotePrefix, job); }
 
@@ -75,15 +78,14 @@ void JobLog::follow(const std::stop_token& stop) {
         changed_.wait_for(lock, stop, kPollInterval, [&] { return syncs_wanted_ > syncs_done_; });
     const uint64_t serving = syncs_wanted_;
     lock.unlock();
-    const auto began = Clock::now();
     try {
-      if (!asked && failures == 0 && began - synced_at_.load() < kHeartbeatInterval) {
+      if (!asked && failures == 0 && Clock::now() - synced_at_.load() < kHeartbeatInterval) {
         read_on(kTries[0]);
         continue;
       }
       catch_up(kTries.at(failures % kTries.size()));
       failures = 0;
-      failing_since_ = Clock::time_point::max();
+      failing_ = false;
       synced_at_ = Clock::now();
       if (!caught_up_.exchange(true)) spdlog::info("caught up, at entry {} of the job log", length());
       lock.lock();
@@ -93,7 +95,7 @@ void JobLog::follow(const std::stop_token& stop) {
       look_after_space();
     } catch (const EtcdError&) {
       ++failures;
-      failing_since_ = std::min(failing_since_.load(), began);
+      failing_ = true;
       rest(stop, 10ms);
     }
   }
@@ -154,10 +156,9 @@ void JobLog::sync() {
   std::unique_lock lock(sync_mutex_);
   const uint64_t mine = ++syncs_wanted_;
   changed_.notify_all();
-  while (!changed_.wait_for(lock, 200ms, [&] { return syncs_done_ >= mine; })) {
+  while (!changed_.wait_for(lock, 50ms, [&] { return syncs_done_ >= mine; })) {
     lock.unlock();
-    const bool failing = failing_since_.load() < began;
-    if (Clock::now() - began > kPatience || (failing && !outlook_.majority_runs())) {
+    if (Clock::now() - began > kPatience || (failing_ && !outlook_.majority_runs())) {
       throw Refusal(kUnavailable, outlook_.problem());
     }
     lock.lock();

@@ -21,9 +21,11 @@
 namespace ringcheck::coordinator {
 
 inline constexpr const char* kTokenKey = "token";
+inline constexpr const char* kSerialKey = "serial";
 inline constexpr const char* kRosterKey = "roster";
 inline constexpr std::string_view kNotePrefix = "note/";
 std::string note_key(JobId job);
+std::string serial_text(uint64_t serial);  // Sorts as the numbers do.
 
 class JobLog {
  public:
@@ -89,7 +91,7 @@ class JobLog {
   uint64_t syncs_wanted_ = 0;
   uint64_t syncs_done_ = 0;
   std::atomic<Clock::time_point> synced_at_{};
-  std::atomic<Clock::time_point> failing_since_ = Clock::time_point::max();
+  std::atomic<bool> failing_ = false;
   std::atomic<bool> caught_up_ = false;
 
   Clock::time_point space_checked_at_;

@@ -54,6 +54,7 @@ std::vector<JobId> JobStore::submit(std::vector<NewJob> jobs) {
     // The jobs of a sweep share one text.
     const std::string files = json(Variant{variant.files, {}}).dump();
     job.text = texts.add(files);
+    job.text_bytes = files.size();
     job.defines = variant.defines;
     job.identity = content_hash(json{files, job.defines, job.max_states, job.max_depth}.dump());
     job.submitted_ms = now_ms;
@@ -61,7 +62,7 @@ std::vector<JobId> JobStore::submit(std::vector<NewJob> jobs) {
   }
   const auto plan = [&](const JobIndex& index) {
     Change change = plan_submission(index, jobs);
-    if (!change.empty()) check_room(index, change.submissions.size() - change.endings.size());
+    if (!change.empty()) check_room(index, change);
     return change;
   };
 
@@ -82,16 +83,20 @@ std::vector<JobId> JobStore::submit(std::vector<NewJob> jobs) {
 }
 
 // The last quarter of the quota is kept for the results of jobs that were acknowledged.
-void JobStore::check_room(const JobIndex& index, size_t new_jobs) const {
+void JobStore::check_room(const JobIndex& index, const Change& change) const {
   if (log_.used_bytes() > quota_bytes_ / 4 * 3) {
     throw Refusal(kStoreFull,
                   fmt::format("the job store holds {} MiB of its {} MiB and takes no more jobs; restart "
                               "the coordinators with a larger --store-quota",
                               log_.used_bytes() >> 20, quota_bytes_ >> 20));
   }
-  if (index.unfinished().size() + new_jobs > kMaxUnfinishedJobs) {
-    throw Refusal(kBusy, fmt::format("{} jobs are unfinished, and the limit is {}", index.unfinished().size(),
-                                     kMaxUnfinishedJobs));
+  uint64_t text_bytes = index.unfinished_text_bytes();
+  for (const Submission& job : change.submissions) text_bytes += job.text_bytes;
+  const size_t jobs = index.unfinished().size() + change.submissions.size() - change.endings.size();
+  if (jobs > kMaxUnfinishedJobs || text_bytes > kMaxUnfinishedTextBytes) {
+    throw Refusal(kBusy,
+                  fmt::format("the queue is full: it holds up to {} unfinished jobs, with {} MiB of text",
+                              kMaxUnfinishedJobs, kMaxUnfinishedTextBytes >> 20));
   }
 }
 
@@ -155,11 +160,13 @@ void JobStore::save_results(const std::vector<std::pair<JobId, JobResult>>& resu
       token);
 }
 
-// A late copy of one of these writes can bring back an older value, or a note of a job that has ended. The
-// scheduler takes both as hints only, and load_fleet() ignores such a note.
+// A try that got no answer can commit after a later write. The serial keeps it from bringing back an older
+// value.
 void JobStore::save_for_scheduler(const std::string& key, const std::string& value, uint32_t token) {
+  const uint64_t serial = ++serial_;
   const Transaction transaction{.if_equal = {{kTokenKey, std::to_string(token)}},
-                                .puts = {{key, compress(value)}}};
+                                .if_below = {{kSerialKey, serial_text(serial + 1)}},
+                                .puts = {{key, compress(value)}, {kSerialKey, serial_text(serial)}}};
   log_.persist([&](Duration timeout) {
     if (!etcd_.commit(transaction, timeout).succeeded) throw Deposed();
   });

@@ -14,6 +14,7 @@
 namespace ringcheck::coordinator {
 
 inline constexpr size_t kMaxUnfinishedJobs = 20000;
+inline constexpr uint64_t kMaxUnfinishedTextBytes = 512 << 20;  // The scheduler holds each job's text.
 
 // The write named a token that is no longer the newest.
 struct Deposed : std::runtime_error {
@@ -26,7 +27,8 @@ class JobStore {
       : etcd_(etcd), log_(log), blobs_(etcd, log), quota_bytes_(quota_bytes) {}
 
   struct NewJob {
-    Submission submission;  // The store fills in job, text, defines, identity, submitted_ms and night.
+    Submission
+        submission;  // The store fills in job, text, text_bytes, defines, identity, submitted_ms and night.
     Variant variant;
   };
   // Saves all or none, and gives their ids. Every job has a key.
@@ -41,7 +43,7 @@ class JobStore {
   // True if `tenure`, whose token must be one above the newest, is now in force.
   bool claim(const Tenure& tenure);
 
-  // These three also throw Deposed.
+  // These three also throw Deposed. One thread at a time may call them.
   void save_results(const std::vector<std::pair<JobId, JobResult>>& results, uint32_t token);
   void save_note(JobId job, const std::string& note, uint32_t token);
   void save_roster(const std::string& roster, uint32_t token);
@@ -55,12 +57,13 @@ class JobStore {
 
  private:
   void save_for_scheduler(const std::string& key, const std::string& value, uint32_t token);
-  void check_room(const JobIndex& index, size_t new_jobs) const;
+  void check_room(const JobIndex& index, const Change& change) const;
 
   const EtcdClient& etcd_;
   JobLog& log_;
   const Blobs blobs_;
   const uint64_t quota_bytes_;
+  std::atomic<uint64_t> serial_ = 0;
 };
 
 }  // namespace ringcheck::coordinator

@@ -58,7 +58,12 @@ std::string Peers::problem() const {
                                   peer.reachable ? "waits at the start gate" : "is unreachable"));
     someone_waits = someone_waits || peer.reachable;
   }
-  if (missing.empty()) return fmt::format("coordinator {} is still catching up with the others", index_);
+  if (missing.empty()) {
+    return fmt::format(
+        "coordinator {} is in touch with the others but cannot write yet: it is catching up, an election is "
+        "under way, or a disk has stalled",
+        index_);
+  }
 
   const char* advice =
       someone_waits ? "; a restarted coordinator counts only once all three are in touch" : "";

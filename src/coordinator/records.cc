@@ -8,8 +8,8 @@
 
 namespace ringcheck::coordinator {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Submission, job, user, key, file, text, defines, params, tags, max_states,
-                                   max_depth, workers, reuse, identity, submitted_ms, night)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Submission, job, user, key, file, text, text_bytes, defines, params, tags,
+                                   max_states, max_depth, workers, reuse, identity, submitted_ms, night)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Ending, job, verdict, states, result, trace, build, reused_from,
                                    finished_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Cancellation, job, user)

@@ -20,6 +20,7 @@ struct Submission {
   std::string key;
   std::string file;
   std::string text;  // The blob that holds its files.
+  uint64_t text_bytes = 0;
   std::map<std::string, std::string> defines;
   std::string params;  // JSON: the value of every parameter.
   std::map<std::string, std::string> tags;

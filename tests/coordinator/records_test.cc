@@ -13,7 +13,7 @@ namespace {
 constexpr const char* kSavedEntry = R"({"format": 1, "id": 18446744073709551615, "previous": 3, "change": {
   "submissions": [{"job": 1, "user": "ada", "key": "k", "file": "a.ring", "text": "t", "defines": {"N": "2"},
     "params": "{\"N\":2}", "tags": {}, "max_states": 5, "max_depth": 6, "workers": 0, "reuse": true,
-    "identity": "i", "submitted_ms": 7, "night": "2027-01-04"}],
+    "text_bytes": 11, "identity": "i", "submitted_ms": 7, "night": "2027-01-04"}],
   "endings": [{"job": 1, "verdict": "safe", "states": 4, "result": "r", "trace": "", "build": "b",
     "reused_from": 0, "finished_ms": 8}],
   "cancellations": [{"job": 1, "user": "ada"}], "tenures": [{"token": 2, "coordinator": 1, "process": 9}],
