@@ -95,6 +95,15 @@ def test_an_old_disk_rejoins_a_running_pair(cluster, tmp_path, index):
     assert not (data(cluster, index).parent / "etcd.damaged").exists()
 
 
+def test_one_disk_refills_two_empty_ones(cluster):
+    job = save_job(cluster, 2, 0, 1)
+    cluster.kill(0, 1)
+    for index in (0, 1):
+        shutil.rmtree(data(cluster, index).parent)
+    cluster.up()
+    assert_everyone_has(cluster, job)
+
+
 def log_frames(path):
     """The offset and size of each record of an etcd log file."""
     content, frames, offset = path.read_bytes(), [], 0
