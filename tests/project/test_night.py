@@ -1,0 +1,77 @@
+"""bench/night draws the nights that it promises, notices wrong answers, and runs on a real cluster."""
+
+import json
+import subprocess
+
+import pytest
+
+from harness import local, plan
+from harness.calibration import TABLE, Shape, read_table
+from harness.judge import Finished, wrong_answers
+
+
+def planner(seed=1):
+    return plan.Planner(read_table(TABLE), plan.TUNED + plan.HELD_OUT, seed, share=1, size=1, exact=True)
+
+
+def test_a_shape_is_exact_only_once_a_count_was_predicted():
+    shape = Shape("ring", {"RINGS": 2})
+    for count in [5, 70, 3 * 9 + 100, 3 * 16 + 100, 3 * 25 + 100]:
+        shape.record(count)
+        assert not shape.exact
+    shape.record(3 * 36 + 100)
+    assert shape.exact
+    assert (shape.states(2), shape.states(1000)) == (70, 3_000_100)
+
+
+def test_the_seed_fixes_the_night():
+    assert planner(7).ordinary() == planner(7).ordinary() != planner(8).ordinary()
+
+
+def test_the_ordinary_night():
+    jobs = planner().ordinary()
+    verdicts = [job.verdict for job in jobs]
+    assert (len(jobs), verdicts.count("violation"), verdicts.count("incomplete")) == (300, 75, 3)
+    total = sum(job.states for job in jobs)
+    assert 7e10 < total < 11e10
+    assert 140 <= sum(job.states < 1e6 for job in jobs) <= 160
+    assert 0.75 < sum(job.states for job in jobs if job.user in plan.USERS[:3]) / total < 0.85
+
+
+def test_the_worst_night():
+    jobs = planner().worst()
+    assert len(jobs) == 300 and len({job.family for job in jobs}) == 6
+    assert all(job.verdict == "safe" and 3.9e9 < job.states < 6.4e9 for job in jobs)
+    assert sum(job.states for job in jobs) == pytest.approx(1.5e12, rel=0.03)
+
+
+@pytest.mark.parametrize("change, complaint", [
+    ({}, None),
+    ({"verdict": "incomplete"}, "not safe"),
+    ({"states": 7}, "not 8"),
+    ({"digest": "b"}, "twin"),
+    ({"reused_from": "1"}, "reused"),
+])
+def test_wrong_answers_are_noticed(change, complaint):
+    job = plan.Job("lanes", {}, "safe", 8, exact=True)
+    right = {"job": "1", "verdict": "safe", "states": 8, "digest": "a", "reason": None, "violation": None,
+             "reused_from": None}
+    wrong = wrong_answers([Finished(job, right, 0, 1), Finished(job, {**right, **change}, 0, 1)], {})
+    assert complaint in wrong[0] if complaint else wrong == []
+
+
+def test_a_small_night_on_a_cluster(tmp_path):
+    def run(*command):
+        subprocess.run(command, check=True, timeout=900)
+
+    table, saved = tmp_path / "table.json", tmp_path / "night.json"
+    run(local.BENCH / "calibrate", "--most-states", "1e5", "--cores", "4", "--out", table)
+    run(local.RINGCHECK, "up", "--workers", "2", "--dir", tmp_path, "--port", "28300")
+    try:
+        run(local.BENCH / "night", "ordinary", "--share", "0.1", "--size", "1e-4", "--probe-every", "0.5",
+            "--table", table, "--cluster", tmp_path / "cluster.json", "--out", saved)
+    finally:
+        run(local.RINGCHECK, "down", "--dir", tmp_path)
+    night = json.loads(saved.read_text())
+    assert night["wrong"] == [] and night["workers"] == 2
+    assert {row["result"]["verdict"] for row in night["jobs"]} == {"safe", "violation", "incomplete"}
