@@ -132,7 +132,8 @@ class BreadthFirstSearch {
 
   ReferenceResult conclude() {
     std::vector<std::pair<ViolationKind, Found>> ordered(findings_.begin(), findings_.end());
-    std::ranges::stable_sort(ordered, {}, [](const auto& finding) { return finding.second.depth; });
+    std::ranges::sort(ordered, {},
+                      [](const auto& finding) { return std::pair(finding.second.depth, finding.first); });
     if (!options_.all_kinds && !ordered.empty()) {
       ordered.resize(1);
     }

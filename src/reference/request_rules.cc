@@ -195,8 +195,9 @@ void note_departure(State& state, EndId end, uint32_t item) {
     request.ahead -= item < request.ahead ? 1 : 0;
   }
   for (ThreadState& thread : state.threads) {
-    if (thread.settle_end == end && item < thread.settle_ahead && --thread.settle_ahead == 0) {
-      thread.settle_end = 0;
+    if (thread.settle_end == end && item < thread.settle_ahead) {
+      --thread.settle_ahead;
+      thread.settle_end = thread.settle_ahead == 0 ? 0 : end;
     }
   }
 }

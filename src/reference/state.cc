@@ -23,7 +23,7 @@ inline char* write_number(int64_t number, char* to) {
   return to;
 }
 
-// Writes in place, as appending each byte to the string took two fifths of a search's time.
+// Writes in place, which is cheaper than appending each byte.
 struct StateWriter {
   template <typename Number>
   void number(const Number& number) {

@@ -78,7 +78,7 @@ void Summary::explain_failures(const Narration& narration) {
       continue;
     }
     const bool counts = is_atomic(story.verb) || facts_[number].notifies;
-    if (counts || !counts_twice) {
+    if (counts || (!counts_twice && story.repeats != landed_on_newer_)) {
       counts_twice = counts;
       const bool second = facts_[number].ran > facts_[story.repeats].ran;
       found_[Hazard::kRanTwice] = {history_.story(story.repeats).failed,
@@ -102,18 +102,14 @@ std::vector<std::string> Summary::sentences(const Narration& narration) {
     found_[Hazard::kOverrun] = reader.overrun;
     found_[Hazard::kLastLoad] = reader.last_load;
   }
-  std::vector<Sentence> kept;
+  std::multimap<uint32_t, std::string> kept;  // In the order of the run.
   for (const auto& [hazard, sentence] : found_) {
     if (!sentence.text.empty() && kept.size() < kMaxHazards) {
-      kept.push_back(sentence);
+      kept.emplace(sentence.event, sentence.text);
     }
   }
-  std::ranges::stable_sort(kept, {}, &Sentence::event);
   std::vector<std::string> texts;
-  texts.reserve(kept.size() + 1);
-  for (Sentence& sentence : kept) {
-    texts.push_back(std::move(sentence.text));
-  }
+  std::ranges::transform(kept, std::back_inserter(texts), [](const auto& entry) { return entry.second; });
   const std::string_view message = violation.message;
   const std::string stated = fmt::format("{}{}", message, message.ends_with('.') ? "" : ".");
   if (violation.kind == ViolationKind::kStuck) {

@@ -25,3 +25,4 @@ endfunction()
 
 ringcheck_fuzz(variant rc_generator)
 ringcheck_fuzz(frame rc_scheduler)
+ringcheck_fuzz(trace rc_generator rc_reference)
