@@ -5,6 +5,8 @@
 
 #include "compiler/footprint.h"
 #include "compiler/thread_code.h"
+#include "compiler/usual_changes.h"
+#include "compiler/view_code.h"
 
 namespace ringcheck::compiler {
 namespace {
@@ -97,50 +99,74 @@ std::vector<Action> list_actions(const Plan& plan, const Layout& layout) {
   return actions;
 }
 
-// Each action gets a slot of its own if there are enough. Else a thread's actions share one for each arm.
+// Threads come lowest, since a writer's successor shows at no cost whether it changed a loader's view.
+// Actions that are seldom skipped come last. A direction's time-outs share a slot, and if slots are short, so
+// do a thread's actions for each arm.
 void assign_slots(std::vector<Action>& actions, const std::vector<Footprint>& footprints) {
-  const bool share = std::ranges::count(footprints, false, &Footprint::opaque) > kSlots;
-  std::map<std::pair<uint32_t, uint32_t>, uint32_t> shared;
-  uint32_t used = 0;
-  for (size_t index = 0; index < actions.size(); ++index) {
-    Action& action = actions[index];
-    if (footprints[index].opaque) {
-      continue;
+  const bool short_of_slots = actions.size() > kSlots;
+  std::map<std::tuple<ActionKind, uint32_t, uint32_t, Pc>, uint32_t> slots;
+  for (int tier = 0; tier < 4; ++tier) {
+    for (size_t index = 0; index < actions.size(); ++index) {
+      Action& action = actions[index];
+      const Footprint& footprint = footprints[index];
+      if (tier == (action.kind == ActionKind::kThread ? 0
+                   : footprint.watches.empty()        ? 1
+                   : footprint.cuts.empty()           ? 2
+                                                      : 3)) {
+        const bool times_out = action.kind >= ActionKind::kTimeOut && action.kind != ActionKind::kKillAdapter;
+        const std::tuple key(times_out ? ActionKind::kTimeOut : action.kind, action.actor, action.choice,
+                             short_of_slots ? 0 : action.pc);
+        const uint32_t slot = slots.try_emplace(key, slots.size()).first->second;
+        action.slot = slot < kSlots ? slot : kNone;
+      }
     }
-    const bool shares = share && action.kind == ActionKind::kThread;
-    const uint32_t slot =
-        shares ? shared.try_emplace({action.actor, action.choice}, used).first->second : used;
-    used += slot == used ? 1 : 0;
-    action.slot = slot < kSlots ? slot : kNone;
   }
 }
 
 }  // namespace
 
-ActionTable::ActionTable(const Plan& plan, const Layout& layout) : actions(list_actions(plan, layout)) {
+ActionTable::ActionTable(const Plan& plan, const Layout& layout)
+    : actions(list_actions(plan, layout)), skips(kSlots), in_slot(kSlots) {
   std::vector<Footprint> footprints;
   for (Action& action : actions) {
+    action.viewed = action.kind == ActionKind::kThread ? viewed_load(plan, action) : kNone;
     footprints.push_back(footprint_of(plan, layout, action));
-    action.changes = usual_changes(plan, layout, action);
+    action.changes = usual_changes(plan, layout, action, footprints.back());
   }
   assign_slots(actions, footprints);
-  std::vector<uint64_t> conflicts(kSlots);
-  for (size_t a = 0; a < actions.size(); ++a) {
-    for (size_t b = 0; actions[a].slot != kNone && b < actions.size(); ++b) {
-      if (actions[b].slot != kNone &&
-          (a == b || conflict(actions[a], footprints[a], actions[b], footprints[b]))) {
-        conflicts[actions[a].slot] |= uint64_t{1} << actions[b].slot;
-      }
+  for (uint32_t action = 0; action < actions.size(); ++action) {
+    if (actions[action].slot != kNone) {
+      in_slot[actions[action].slot].push_back(action);
     }
   }
-  for (const Action& action : actions) {
-    commutes.push_back(action.slot == kNone ? 0 : ~conflicts[action.slot]);
+  for (uint32_t first = 0; first < kSlots; ++first) {
+    for (uint32_t second = 0; second < kSlots; ++second) {
+      Independence worst = Independence::kAlways;
+      bool first_loads = false;
+      bool second_loads = false;
+      for (const uint32_t a : in_slot[first]) {
+        for (const uint32_t b : in_slot[second]) {
+          const Independence found = independence(actions[a], footprints[a], actions[b], footprints[b]);
+          worst = std::max(worst, found);
+          (actions[a].viewed != kNone ? first_loads : second_loads) |= found == Independence::kUnlessSeen;
+        }
+      }
+      const uint64_t bit = uint64_t{1} << second;
+      if (worst == Independence::kAlways) {
+        skips[first].always |= bit;
+      } else if (worst == Independence::kUnlessSeen && !first_loads) {
+        skips[first].loaders |= bit;
+      } else if (worst == Independence::kUnlessSeen && !second_loads && in_slot[second].size() == 1 &&
+                 !actions[in_slot[second][0]].more_choices) {
+        skips[first].writers |= bit;
+      }
+    }
   }
 }
 
 PruningOrder::PruningOrder(const ActionTable& table, std::span<const Component> components,
                            std::span<const uint64_t> projection)
-    : actions(table.actions.size()), prunes(table.actions.size()) {
+    : actions(table.actions.size()), skips(table.actions.size()) {
   std::vector<bool> moves(kSlots);
   for (const Action& action : table.actions) {
     for (const size_t component : action.changes) {
@@ -157,7 +183,8 @@ PruningOrder::PruningOrder(const ActionTable& table, std::span<const Component> 
   uint64_t lower = 0;
   for (const uint32_t action : actions) {
     if (const uint32_t slot = table.actions[action].slot; slot != kNone) {
-      prunes[action] = lower & table.commutes[action];
+      const Skips& any_order = table.skips[slot];
+      skips[action] = {any_order.always & lower, any_order.loaders & lower, any_order.writers & lower};
       lower |= uint64_t{1} << slot;
     }
   }

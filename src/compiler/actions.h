@@ -22,27 +22,35 @@ struct Action {
   Pc pc = kNone;  // Where the thread rests, for kThread.
   uint32_t choice = 0;
   bool more_choices = false;  // It also stands for each later choice.
-  // Its bit in a skip mask, which actions that are never enabled together may share. With kNone it is never
-  // skipped and causes no skipping.
+  Pc viewed = kNone;          // See view_code.h.
+  // Its bit in a skip mask, which it may share. With kNone it is never skipped, and causes no skipping.
   uint32_t slot = kNone;
   std::vector<size_t> changes;  // The components that it usually changes.
+};
+
+// The slots that a successor made by an action may skip, if they were enabled in its parent.
+struct Skips {
+  uint64_t always = 0;
+  uint64_t loaders = 0;  // If the action left their view as it was.
+  uint64_t writers =
+      0;  // If they would leave the action's view as it was. Each is the slot of just one action.
 };
 
 struct ActionTable {
   ActionTable(const Plan& plan, const Layout& layout);
 
   std::vector<Action> actions;
-  std::vector<uint64_t>
-      commutes;  // For each action, the slots whose every action commutes with its own slot's.
+  std::vector<Skips> skips;                    // For each slot, whatever the order.
+  std::vector<std::vector<uint32_t>> in_slot;  // The actions of each slot.
 };
 
-// An order on the actions, lowest first, and for each action the slots that it lets a successor skip.
+// An order on the actions, lowest first, and for each action the lower slots that it lets a successor skip.
 struct PruningOrder {
   PruningOrder(const ActionTable& table, std::span<const Component> components,
                std::span<const uint64_t> projection);
 
   std::vector<uint32_t> actions;
-  std::vector<uint64_t> prunes;
+  std::vector<Skips> skips;
 };
 
 }  // namespace ringcheck::compiler

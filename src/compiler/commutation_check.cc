@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <map>
 #include <set>
 #include <stdexcept>
@@ -9,7 +10,7 @@
 namespace ringcheck::compiler {
 namespace {
 
-// A step that meets a violation or aborts leads to the empty vector.
+// A step that meets a violation leads to the empty vector.
 using States = std::set<std::vector<uint64_t>>;
 
 States after(const ActionTable& table, Stepper& stepper, const States& from, uint32_t slot) {
@@ -25,7 +26,11 @@ States after(const ActionTable& table, Stepper& stepper, const States& from, uin
       if (table.actions[action].slot == slot) {
         stepper.take_all(
             action, state.data(), [&] { return next.data(); },
-            [&](int64_t status, uint32_t) { to.insert(status == kTaken ? next : std::vector<uint64_t>()); });
+            [&](int64_t status, uint32_t) {
+              if (status != kAborted) {
+                to.insert(status == kTaken ? next : std::vector<uint64_t>());
+              }
+            });
       }
     });
   }
@@ -43,26 +48,33 @@ void check_commutation(const ActionTable& table, Stepper& stepper, const uint64_
   if ((stepper.scan(state) & kSourceAtRisk) != 0) {
     return;
   }
-  std::map<uint32_t, States> enabled;
+  std::map<uint32_t, States> by_slot;
   stepper.for_each_candidate([&](uint32_t action) {
     if (table.actions[action].slot != kNone) {
-      enabled[action];
+      by_slot[table.actions[action].slot];
     }
   });
-  for (auto& [action, successors] : enabled) {
-    successors = after(table, stepper, {{state, state + stepper.words}}, table.actions[action].slot);
+  uint64_t enabled = 0;
+  for (auto& [slot, successors] : by_slot) {
+    successors = after(table, stepper, {{state, state + stepper.words}}, slot);
     if (successors.contains({})) {
       return;  // The search ends with this level.
     }
+    enabled |= static_cast<uint64_t>(!successors.empty()) << slot;
   }
-  for (const auto& [a, after_a] : enabled) {
-    for (const auto& [b, after_b] : enabled) {
-      const uint32_t slot_of_b = table.actions[b].slot;
-      if (a < b && !after_a.empty() && !after_b.empty() && (table.commutes[a] >> slot_of_b & 1U) != 0 &&
-          after(table, stepper, after_a, slot_of_b) !=
-              after(table, stepper, after_b, table.actions[a].slot)) {
-        throw std::logic_error(fmt::format("the actions {} and {} were taken to commute, but do not",
-                                           describe(table.actions[a]), describe(table.actions[b])));
+  for (const auto& [first, successors] : by_slot) {
+    for (const std::vector<uint64_t>& successor : successors) {
+      const uint64_t mask = stepper.skip_mask(first, table.skips[first], enabled, state, successor.data());
+      for (const auto& [second, other_way] : by_slot) {
+        if ((mask >> second & 1U) == 0) {
+          continue;
+        }
+        const States skipped = after(table, stepper, {successor}, second);
+        if (skipped.empty() || !std::ranges::includes(after(table, stepper, other_way, first), skipped)) {
+          throw std::logic_error(fmt::format("the actions {} and {} were taken to commute, but do not",
+                                             describe(table.actions[table.in_slot[first][0]]),
+                                             describe(table.actions[table.in_slot[second][0]])));
+        }
       }
     }
   }

@@ -5,8 +5,8 @@
 
 namespace ringcheck::compiler {
 
-// Throws std::logic_error if two actions that the table takes to commute are both enabled, and the two orders
-// of taking them do not lead to the same states.
+// Throws std::logic_error if, under some order, a successor would skip an action that is not enabled there,
+// or that leads to a state which taking the two actions the other way round does not.
 void check_commutation(const ActionTable& table, Stepper& stepper, const uint64_t* state);
 
 }  // namespace ringcheck::compiler

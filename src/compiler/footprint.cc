@@ -11,23 +11,70 @@ bool overlap(const std::set<uint32_t>& a, const std::set<uint32_t>& b) {
   return std::ranges::any_of(a, [&](uint32_t member) { return b.contains(member); });
 }
 
+bool overlap(const Spans& a, const Spans& b) {
+  return std::ranges::any_of(a, [&](const auto& one) {
+    return std::ranges::any_of(
+        b, [&](const auto& other) { return one.first <= other.second && other.first <= one.second; });
+  });
+}
+
+// Words that nothing reads are left out.
+void add_span(const Plan& plan, const WordRef& start, uint32_t words, Spans& spans) {
+  const Array& array = plan.program.arrays[start.array];
+  const Type index = start.index == kNone ? Type() : plan.program.exprs[start.index].range;
+  const auto address = [&](int64_t element) {
+    return array.first + std::clamp<int64_t>(element, 0, array.size - words);
+  };
+  if (plan.usage.arrays[start.array].read) {
+    spans.emplace(address(index.low), address(index.high) + words - 1);
+  }
+}
+
+void isolate(uint32_t queue_pair, Footprint& footprint) {
+  footprint.reaches.insert(queue_pair);
+  footprint.watches.insert(queue_pair);
+  footprint.cuts.insert(queue_pair);
+}
+
 void add_thread_step(const Plan& plan, uint32_t thread, Pc pc, Footprint& footprint) {
   const Instruction& at = plan.program.threads[thread].code[pc];
-  // These can tell whether another action's eager steps have been taken, or can cut those off.
-  footprint.opaque |= at.code == Code::kAbort || at.code == Code::kClose || at.code == Code::kBeginSettle ||
-                      at.code == Code::kDrained || (is_test(at.code) && !plan.usage.waits[thread][pc]);
-  if (at.code == Code::kLoad) {
-    footprint.reads.insert(at.word.array);
-  } else if (at.code == Code::kStore && !plan.program.tso) {
-    footprint.writes.insert(at.word.array);
+  if (at.code == Code::kLoad || (at.code == Code::kStore && !plan.program.tso)) {
+    add_span(plan, at.word, 1, at.code == Code::kLoad ? footprint.reads : footprint.writes);
   }
-  for (const uint32_t id : at.pick.ids) {
-    (at.code == Code::kDeliver ? footprint.streams : footprint.ends).insert(id);
+  if (at.code == Code::kDeliver) {
+    footprint.streams.insert(at.pick.ids.begin(), at.pick.ids.end());
+    return;
+  }
+  // These can tell whether another action's eager steps have been taken, or can cut those off.
+  const bool timed = at.code == Code::kClose || at.code == Code::kBeginSettle || at.code == Code::kDrained ||
+                     (is_test(at.code) && !plan.usage.waits[thread][pc]);
+  for (const EndId end : at.pick.ids) {
+    footprint.ends.insert(end);
+    footprint.reaches.insert(end / 2);
+    // How much it hastens depends on what else has completed, and on other threads' eager polls and posts.
     if (can_hasten(plan, at)) {
-      // How much it hastens depends on what else has completed, and on other threads' eager polls and posts.
-      footprint.hastens.insert(id);
-      footprint.spoiled_by_hastening.insert(id);
-      footprint.opaque |= has_other(plan.usage.ends[id].senders(), thread);
+      footprint.hastens.insert(end);
+      footprint.spoiled_by_hastening.insert(end);
+    }
+    if (timed || (can_hasten(plan, at) && has_other(plan.usage.ends[end].senders(), thread))) {
+      isolate(end / 2, footprint);
+    }
+  }
+}
+
+void add_memory(const Plan& plan, const Action& action, Footprint& footprint) {
+  for (const Post* post : plan.usage.ends[action.actor].posts) {
+    const bool atomic = post->verb == Verb::kFetchAdd || post->verb == Verb::kCompareSwap;
+    const bool writes = post->verb == Verb::kWrite || post->verb == Verb::kWriteFrom;
+    if (action.kind == ActionKind::kFetch && post->verb == Verb::kWriteFrom) {
+      add_span(plan, post->local, post->words, footprint.reads);
+    } else if ((action.kind == ActionKind::kAtomic && atomic) ||
+               (action.kind == ActionKind::kSample && post->verb == Verb::kRead)) {
+      add_span(plan, post->remote, post->words, footprint.reads);
+    } else if (action.kind == ActionKind::kPlace && (atomic || writes)) {
+      add_span(plan, post->remote, post->words, footprint.writes);
+    } else if (action.kind == ActionKind::kReturn && (atomic || post->verb == Verb::kRead)) {
+      add_span(plan, post->local, post->words, footprint.writes);
     }
   }
 }
@@ -35,68 +82,72 @@ void add_thread_step(const Plan& plan, uint32_t thread, Pc pc, Footprint& footpr
 void add_fabric_step(const Plan& plan, const Layout& layout, const Action& action, Footprint& footprint) {
   const EndId end = action.actor;
   const Direction& direction = plan.directions[end];
-  const DirectionLayout& state = layout.directions[end];
   const bool lazy = direction.timing == Timing::kLazy;
-  const auto add = [](std::set<uint32_t>& to, const AddressSpace& space) {
-    to.insert(space.arrays().begin(), space.arrays().end());
-  };
-  footprint.opaque = action.more_choices;
+  add_memory(plan, action, footprint);
+  footprint.reaches.insert(end / 2);
+  if (action.more_choices) {
+    footprint.watches.insert(end / 2);
+  }
   // Hastening can raise a notice that was the next thing to place, so that placing means something else.
-  const bool raises_notices = lazy && direction.eager_notices && state.item_kinds.has(Item::kNotice);
+  const bool raises_notices =
+      lazy && direction.eager_notices && layout.directions[end].item_kinds.has(Item::kNotice);
   if (raises_notices || (lazy && action.kind == ActionKind::kReturn)) {
     footprint.hastens.insert(end);
   }
-  switch (action.kind) {
-    case ActionKind::kFetch:
-      footprint.opaque |= direction.lazy_sources;
-      return add(footprint.reads, state.sources);
-    case ActionKind::kAccept:
-    case ActionKind::kAcknowledge:
-      footprint.opaque |= lazy;
-      return;
-    case ActionKind::kAtomic:
-      for (EndId other = 0; other < plan.program.ends(); ++other) {
-        if (same_adapter(plan.program, other, peer_of(end))) {
-          footprint.adapter.insert(other);
-        }
-      }
-      return add(footprint.reads, state.targets);
-    case ActionKind::kPlace:
-      if (raises_notices) {
-        footprint.spoiled_by_hastening.insert(end);
-      }
-      return add(footprint.writes, state.targets);
-    case ActionKind::kSample:
-      return add(footprint.reads, state.sampled);
-    case ActionKind::kReturn:
-      return add(footprint.writes, state.results);
-    default:
-      footprint.opaque = true;
+  if (raises_notices && action.kind == ActionKind::kPlace) {
+    footprint.spoiled_by_hastening.insert(end);
+  }
+  for (EndId other = 0; action.kind == ActionKind::kAtomic && other < plan.program.ends(); ++other) {
+    if (same_adapter(plan.program, other, peer_of(end))) {
+      footprint.adapter.insert(other);
+    }
+  }
+  const bool offered_lazily =
+      action.kind == ActionKind::kFetch
+          ? direction.lazy_sources
+          : lazy && (action.kind == ActionKind::kAccept || action.kind == ActionKind::kAcknowledge);
+  if (offered_lazily || action.kind >= ActionKind::kVanish) {
+    isolate(end / 2, footprint);
+    footprint.watches_faults = true;
+  }
+  footprint.spends_fault = is_fault(action.kind);
+  if (action.kind == ActionKind::kKillAdapter) {
+    for (const EndId killed : unreliable_ends_of_adapter(plan.program, end)) {
+      isolate(killed / 2, footprint);
+    }
   }
 }
 
-// The components that a thread changes from the step at `pc` up to its next one that is not eager.
-void add_run(const Plan& plan, const Layout& layout, uint32_t id, Pc start, std::set<size_t>& changes) {
-  const Thread& thread = plan.program.threads[id];
-  std::set<Pc> seen = {start};
-  for (std::vector<Pc> work = {start}; !work.empty();) {
-    const Instruction& at = thread.code[work.back()];
-    work.pop_back();
-    if (at.code == Code::kStore && !plan.program.tso) {
-      changes.insert(at.word.array);
-    }
-    for (const uint32_t picked : at.pick.ids) {
-      const bool receives = at.code == Code::kRecv || at.code == Code::kHasNotice;
-      changes.insert(at.code == Code::kDeliver
-                         ? layout.stream_component(picked)
-                         : layout.direction_component(receives ? peer_of(picked) : picked));
-    }
-    for (const Pc next : following(at)) {
-      if ((plan.eager[id][next] || !is_step(thread.code[next].code)) && seen.insert(next).second) {
-        work.push_back(next);
+// A change to a queue pair can let a thread take an eager step there, and go on to others.
+void follow_eager_steps(const Plan& plan, const Action& action, std::set<uint32_t>& reaches) {
+  std::vector<std::set<uint32_t>> eager_on(plan.program.threads.size());
+  for (uint32_t thread = 0; thread < eager_on.size(); ++thread) {
+    const std::vector<Instruction>& code = plan.program.threads[thread].code;
+    for (Pc pc = 0; pc < code.size(); ++pc) {
+      for (const EndId end : code[pc].pick.ids) {
+        if (plan.eager[thread][pc] && code[pc].code != Code::kDeliver) {
+          eager_on[thread].insert(end / 2);
+        }
       }
     }
   }
+  if (action.kind <= ActionKind::kCommitStore) {
+    reaches.merge(eager_on[action.actor]);
+  }
+  for (size_t before = 0; before != reaches.size();) {
+    before = reaches.size();
+    for (const std::set<uint32_t>& queue_pairs : eager_on) {
+      if (overlap(queue_pairs, reaches)) {
+        reaches.insert(queue_pairs.begin(), queue_pairs.end());
+      }
+    }
+  }
+}
+
+// The clashes that have no direction.
+bool disturbs(const Footprint& a, const Footprint& b) {
+  return overlap(a.hastens, b.spoiled_by_hastening) || overlap(a.cuts, b.reaches) ||
+         (a.spends_fault && b.watches_faults);
 }
 
 }  // namespace
@@ -124,46 +175,40 @@ Footprint footprint_of(const Plan& plan, const Layout& layout, const Action& act
       add_thread_step(plan, action.actor, pc, footprint);
     }
   } else if (action.kind == ActionKind::kCommitStore) {
-    const std::vector<uint32_t>& stored = layout.threads[action.actor].stored.arrays();
-    footprint.writes.insert(stored.begin(), stored.end());
+    for (const Instruction& instruction : plan.program.threads[action.actor].code) {
+      if (instruction.code == Code::kStore) {
+        add_span(plan, instruction.word, 1, footprint.writes);
+      }
+    }
   } else {
     add_fabric_step(plan, layout, action, footprint);
   }
-  std::erase_if(footprint.writes, [&](uint32_t array) { return !plan.usage.arrays[array].read; });
+  follow_eager_steps(plan, action, footprint.reaches);
   return footprint;
 }
 
-bool conflict(const Action& a, const Footprint& of_a, const Action& b, const Footprint& of_b) {
-  if (a.kind <= ActionKind::kCommitStore && b.kind <= ActionKind::kCommitStore && a.actor == b.actor) {
-    return a.kind == b.kind;  // A thread cannot tell whether its own store has reached memory.
+Independence independence(const Action& first, const Footprint& of_first, const Action& second,
+                          const Footprint& of_second) {
+  const bool same_actor = first.actor == second.actor;
+  const bool one_thread =
+      same_actor && first.kind <= ActionKind::kCommitStore && second.kind <= ActionKind::kCommitStore;
+  if ((same_actor && first.kind == second.kind) || disturbs(of_first, of_second) ||
+      disturbs(of_second, of_first) || overlap(of_second.watches, of_first.reaches)) {
+    return Independence::kNever;
   }
-  return overlap(of_a.writes, of_b.writes) || overlap(of_a.writes, of_b.reads) ||
-         overlap(of_a.reads, of_b.writes) || overlap(of_a.ends, of_b.ends) ||
-         overlap(of_a.streams, of_b.streams) || overlap(of_a.adapter, of_b.adapter) ||
-         overlap(of_a.hastens, of_b.spoiled_by_hastening) || overlap(of_a.spoiled_by_hastening, of_b.hastens);
-}
-
-std::vector<size_t> usual_changes(const Plan& plan, const Layout& layout, const Action& action) {
-  const std::set<uint32_t> writes = footprint_of(plan, layout, action).writes;
-  std::set<size_t> changes(writes.begin(), writes.end());
-  if (action.kind > ActionKind::kCommitStore) {
-    changes.insert(layout.direction_component(action.actor));
-    return {changes.begin(), changes.end()};
+  if (one_thread) {
+    return Independence::kAlways;  // A thread cannot tell whether its own store has reached memory.
   }
-  const Thread& thread = plan.program.threads[action.actor];
-  changes.insert(layout.thread_component(action.actor));
-  if (action.kind == ActionKind::kThread) {
-    add_run(plan, layout, action.actor, action.pc, changes);
-    for (const Pc pc : first_steps(thread, action)) {
-      add_run(plan, layout, action.actor, pc, changes);
-    }
+  if (overlap(of_first.writes, of_second.writes) || overlap(of_first.ends, of_second.ends) ||
+      overlap(of_first.streams, of_second.streams) || overlap(of_first.adapter, of_second.adapter)) {
+    return Independence::kNever;
   }
-  for (Pc pc = 0; action.kind == ActionKind::kCommitStore && pc < thread.code.size(); ++pc) {
-    if (thread.code[pc].code == Code::kStore) {
-      add_run(plan, layout, action.actor, pc, changes);
-    }
+  const bool first_sees = overlap(of_first.reads, of_second.writes);
+  const bool second_sees = overlap(of_second.reads, of_first.writes);
+  if (!first_sees && !second_sees) {
+    return Independence::kAlways;
   }
-  return {changes.begin(), changes.end()};
+  return (first_sees ? first : second).viewed != kNone ? Independence::kUnlessSeen : Independence::kNever;
 }
 
 }  // namespace ringcheck::compiler

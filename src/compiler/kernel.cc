@@ -5,9 +5,20 @@
 #include "compiler/footprint.h"
 #include "compiler/scan_code.h"
 #include "compiler/thread_code.h"
+#include "compiler/view_code.h"
 
 namespace ringcheck::compiler {
 namespace {
+
+std::vector<const Action*> viewers(const ActionTable& table, uint32_t slot) {
+  std::vector<const Action*> found;
+  for (const uint32_t action : table.in_slot[slot]) {
+    if (table.actions[action].viewed != kNone) {
+      found.push_back(&table.actions[action]);
+    }
+  }
+  return found;
+}
 
 class KernelWriter {
  public:
@@ -43,6 +54,11 @@ class KernelWriter {
       }
     });
     define_checks(context_, directions_, table_);
+    for (uint32_t slot = 0; slot < kSlots; ++slot) {
+      if (const std::vector<const Action*> actions = viewers(table_, slot); !actions.empty()) {
+        code_.define(fmt::format("view{}", slot), [&] { write_view(context_, actions); });
+      }
+    }
     for (size_t index = 0; index < table_.actions.size(); ++index) {
       code_.define(fmt::format("action{}", index), [&] { write_action(table_.actions[index]); });
     }
@@ -199,6 +215,9 @@ Kernel::Kernel(const Plan& plan, const Layout& layout, const ActionTable& table,
       check_finals(module.find("check_finals")) {
   for (size_t index = 0; index < table.actions.size(); ++index) {
     actions.push_back(module.find(fmt::format("action{}", index)));
+  }
+  for (uint32_t slot = 0; slot < kSlots; ++slot) {
+    views.push_back(viewers(table, slot).empty() ? nullptr : module.find(fmt::format("view{}", slot)));
   }
 }
 

@@ -29,6 +29,8 @@ struct Kernel {
   NativeFunction scan;
   // For each action: writes to `state` what the choice in `argument` makes of `other`, and gives a Status.
   std::vector<NativeFunction> actions;
+  // For each slot that has an action with a view; else null.
+  std::vector<NativeFunction> views;
   // Takes all the lazy steps that can be taken, but lets late packets vanish.
   NativeFunction come_to_rest;
   // Takes all eager steps, and gives a Status.

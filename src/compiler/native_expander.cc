@@ -121,7 +121,8 @@ class NativeExpander final : public Expander {
 
   // Lower actions have been taken, so it is known which of them are enabled.
   void take(uint32_t action, const uint64_t* records) {
-    const uint64_t prunes = order_.prunes[action];
+    const Skips skips = order_.skips[action];
+    const uint32_t slot = actions_[action].slot;
     const uint64_t slot_bit = slot_bits_[action];
     const auto room = [&] {
       if (written_ + stride_ > successors_.size()) [[unlikely]] {
@@ -130,11 +131,14 @@ class NativeExpander final : public Expander {
       return &successors_[written_];
     };
     for (const uint32_t record : takers_[action]) {
-      stepper_.take_all(action, records + record * stride_, room, [&](int64_t status, uint32_t choice) {
+      const uint64_t* state = records + record * stride_;
+      stepper_.take_all(action, state, room, [&](int64_t status, uint32_t choice) {
         if (status == kTaken) [[likely]] {
           Parent& parent = parents_[record];
+          uint64_t* successor = &successors_[written_];
+          successor[stride_ - 1] =
+              stepper_.skip_mask(slot, skips, parent.enabled & parent.may_prune, state, successor);
           written_ += stride_;
-          successors_[written_ - 1] = parent.enabled & prunes & parent.may_prune;
           parent.enabled |= slot_bit;
         } else if (status != kAborted) {
           findings_.push_back({record, violation_of(status), step_of(action, choice)});

@@ -23,7 +23,8 @@ class Stepper {
       : words(state_words),
         coverage(points),
         candidates((table.actions.size() + 63) / 64),
-        actions_(table.actions) {}
+        table_(table),
+        scratch_(state_words) {}
 
   int64_t run(NativeFunction function, const uint64_t* state) {
     return function(const_cast<uint64_t*>(state), coverage.data(), 0, candidates.data());
@@ -49,7 +50,7 @@ class Stepper {
   // choice)` is told of each choice that is enabled.
   template <typename Room, typename Visit>
   void take_all(uint32_t action, const uint64_t* from, const Room& room, const Visit& visit) {
-    const Action& declared = actions_[action];
+    const Action& declared = table_.actions[action];
     for (uint32_t choice = declared.choice;; ++choice) {
       const int64_t status = take(action, choice, from, room());
       if (status == kNotEnabled || status == kNoMoreChoices) {
@@ -65,13 +66,35 @@ class Stepper {
     }
   }
 
+  // The skip mask of a successor made by an action of `slot`, given the slots that are enabled in its parent.
+  uint64_t skip_mask(uint32_t slot, const Skips& skips, uint64_t enabled, const uint64_t* parent,
+                     const uint64_t* successor) {
+    uint64_t mask = enabled & skips.always;
+    for (uint64_t loaders = enabled & skips.loaders; loaders != 0; loaders &= loaders - 1) {
+      const int loader = std::countr_zero(loaders);
+      mask |= static_cast<uint64_t>(same_view(loader, parent, successor)) << loader;
+    }
+    for (uint64_t writers = enabled & skips.writers; writers != 0; writers &= writers - 1) {
+      const int writer = std::countr_zero(writers);
+      const uint32_t action = table_.in_slot[writer][0];
+      const bool taken = take(action, table_.actions[action].choice, parent, scratch_.data()) == kTaken;
+      mask |= static_cast<uint64_t>(taken && same_view(slot, parent, scratch_.data())) << writer;
+    }
+    return mask;
+  }
+
   const Kernel* kernel = nullptr;
   size_t words;
   std::vector<uint8_t> coverage;
   std::vector<uint64_t> candidates;
 
  private:
-  std::span<const Action> actions_;
+  bool same_view(uint32_t slot, const uint64_t* a, const uint64_t* b) {
+    return run(kernel->views[slot], a) == run(kernel->views[slot], b);
+  }
+
+  const ActionTable& table_;
+  std::vector<uint64_t> scratch_;
 };
 
 }  // namespace ringcheck::compiler

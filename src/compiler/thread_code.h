@@ -20,6 +20,9 @@ bool can_hasten(const Plan& plan, const Instruction& instruction);
 // Whether a merged step starts at this pc.
 bool starts_step(const Plan& plan, uint32_t thread, Pc pc);
 
+// The word as the thread sees it, through its store buffer.
+Value load_word(const Context& context, uint32_t thread, uint32_t array, Value index);
+
 Function define_thread(const Context& context, std::vector<DirectionCode>& directions, uint32_t thread);
 
 }  // namespace ringcheck::compiler

@@ -25,18 +25,17 @@ void ThreadWriter::hasten(Pc pc, EndId end, const std::function<Value()>& ready)
   });
 }
 
-void ThreadWriter::write_load(const Instruction& at) const {
-  const Value index = value(at.word.index);
-  const Cell loaded = code_.cell(context_.layout.memory[at.word.array].get(code_, index));
-  if (state_.stored.has(at.word.array)) {
-    const Queue& stores = state_.stores;
-    code_.for_range(0, stores.size(code_), [&](Value entry) {
-      const Value matches =
-          stores.get(code_, entry, Part::kAddress) == index + state_.stored.base(at.word.array);
-      loaded.set(select(matches, stores.get(code_, entry, Part::kValue), loaded.get()));
+Value load_word(const Context& context, uint32_t thread, uint32_t array, Value index) {
+  Emitter& code = context.code;
+  const ThreadLayout& state = context.layout.threads[thread];
+  const Cell loaded = code.cell(context.layout.memory[array].get(code, index));
+  if (state.stored.has(array)) {
+    code.for_range(0, state.stores.size(code), [&](Value entry) {
+      const Value matches = state.stores.get(code, entry, Part::kAddress) == index + state.stored.base(array);
+      loaded.set(select(matches, state.stores.get(code, entry, Part::kValue), loaded.get()));
     });
   }
-  set(at.variable, loaded.get());
+  return loaded.get();
 }
 
 void ThreadWriter::write_store(Pc pc) const {
@@ -157,7 +156,7 @@ void ThreadWriter::write_step(Pc pc) {
   }
   switch (at.code) {
     case Code::kLoad:
-      write_load(at);
+      set(at.variable, load_word(context_, id_, at.word.array, value(at.word.index)));
       break;
     case Code::kStore:
       write_store(pc);

@@ -25,7 +25,7 @@ class ThreadWriter {
   void write_step(Pc pc);
   void wait_if(Value blocked, Pc pc) const;
   void hasten(Pc pc, EndId end, const std::function<Value()>& ready) const;
-  void write_load(const Instruction& at) const;
+
   void write_store(Pc pc) const;
   void write_delivery(const Instruction& at, uint32_t stream) const;
   void write_post(Pc pc, EndId end) const;

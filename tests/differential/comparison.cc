@@ -8,6 +8,7 @@
 #include <stdexcept>
 
 #include "compiler/compile.h"
+#include "differential/situations.h"
 #include "reference/checker.h"
 #include "reference/merged.h"
 
@@ -129,6 +130,15 @@ void compare_native(const Program& program, const Semantics& semantics, const Re
   }
 }
 
+void compare_situations(const Program& program, MergeOptions options, const ReferenceOptions& all_kinds) {
+  const SituationRecorder literal(literal_semantics(program), program, options);
+  const SituationRecorder merged(merged_semantics(program, options), program, options);
+  check_reference(literal, all_kinds);
+  check_reference(merged, all_kinds);
+  expect(literal.situations() == merged.situations(), "merged steps reach {} situations, not {}",
+         merged.situations().size(), literal.situations().size());
+}
+
 void compare_all(const Program& program, uint64_t max_states, bool optimise, Comparison& comparison) {
   const ReferenceOptions all_kinds{.max_states = max_states, .all_kinds = true};
   const ReferenceResult literal = check_reference(*literal_semantics(program), all_kinds);
@@ -144,6 +154,7 @@ void compare_all(const Program& program, uint64_t max_states, bool optimise, Com
     expect(kinds_of(kept) == kinds_of(literal), "merged steps reach {}, not {}", kinds_of(kept),
            kinds_of(literal));
     expect_same_points(program, literal.coverage, kept.coverage, "partly merged");
+    compare_situations(program, {.keep_all_kinds = !comparison.safe}, all_kinds);
     if (comparison.safe) {
       expect_same_points(program, literal.coverage, merged.coverage, "merged");
     }

@@ -1,0 +1,45 @@
+#include "differential/situations.h"
+
+#include <algorithm>
+
+#include "reference/merged_run.h"
+
+namespace ringcheck {
+
+// Merged steps never rest between a `choose` and the first step of a guard.
+bool SituationRecorder::has_only_picked_an_arm(const State& state) const {
+  for (uint32_t id = 0; id < state.threads.size(); ++id) {
+    const Thread& thread = plan_.program.threads[id];
+    for (const Instruction& instruction : thread.code) {
+      for (const Pc arm : instruction.arms) {
+        if (std::ranges::count(next_steps(thread, arm, true), state.threads[id].pc) != 0) {
+          return true;
+        }
+      }
+    }
+  }
+  return false;
+}
+
+void SituationRecorder::expand(const State& state, Observer* observer, const TransitionVisitor& visit) const {
+  inner_->expand(state, observer, visit);
+  merged::Run run{plan_, fabric(), nullptr, state};
+  run.finish();
+  if (!run.outcome.ok() || has_only_picked_an_arm(run.state)) {
+    return;
+  }
+  for (uint32_t address = 0; address < state.memory.size(); ++address) {
+    run.state.memory[address] *= plan_.usage.arrays[fabric().array_of(address)].read ? 1 : 0;
+  }
+  for (EndState& end : run.state.ends) {
+    end = {.error = end.error};
+  }
+  for (ThreadState& thread : run.state.threads) {
+    thread.settle_ahead = thread.settle_end = 0;
+  }
+  std::string bytes;
+  encode(run.state, bytes);
+  situations_.insert(std::move(bytes));
+}
+
+}  // namespace ringcheck
