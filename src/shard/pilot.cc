@@ -1,22 +1,21 @@
-// A projection costs time in two ways, and both are estimated from the sample without searching again.
+// A projection decides how many steps pruning leaves, how many of those change owner, and how even the load
+// is. The first two are measured (see pilot_trial.h).
 //
-// Remote steps. Pruning leaves a state little but its highest entering action, and order_for() puts the
-// actions that change the projection lowest. So a state arrives from afar when all of its entering steps
-// change the projection, and also by each step that changes it and is never pruned, such as a fault.
-//
-// Imbalance. If two states of a level share their projection with probability q, the load of one of M members
-// has a relative variance of M q, and the busiest lies about sqrt(2 ln M) deviations above the mean. The
-// pilot sees only narrow levels, so it extends the fall of q with width to the levels that such a group will
-// meet.
+// As for the load: if two states of a level share their projection with probability q, the load of one of M
+// members has a relative variance of M q, and the busiest lies about sqrt(2 ln M) deviations above the mean.
+// The pilot sees only narrow levels, so it extends the fall of q with width to the levels that such a group
+// will meet.
 #include "shard/pilot.h"
 
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <limits>
 #include <map>
 #include <set>
 
 #include "shard/pilot_sample.h"
+#include "shard/pilot_trial.h"
 
 namespace ringcheck {
 namespace {
@@ -25,37 +24,40 @@ using shard::LevelSample;
 using shard::PartSet;
 using shard::PilotSample;
 
-constexpr double kRemoteCost = 1.5;  // Of sending a state, over that of making and probing it.
+// Where a state's own cost, to check and store it, is 1.
+constexpr double kTransitionCost = 1;
+constexpr double kSendingCost = 2;
+
 constexpr double kStatesPerMemberInALevel = 10'000;
 constexpr size_t kLeastTellingWidth = 1'000;  // Narrower levels say too little about wide ones.
-constexpr size_t kMaxEstimates = 4'000;
+constexpr size_t kMaxTrials = 400;
+constexpr size_t kStepMoves = 16;
 
 class CostEstimator {
  public:
-  CostEstimator(const PilotSample& sample, uint32_t members) : sample_(sample), members_(members) {}
+  CostEstimator(const PilotSample& sample, shard::PilotTrial& trial, uint32_t members)
+      : sample_(sample), trial_(trial), members_(members) {}
 
-  // For a state, where 1 is the cost on one member.
   double cost(PartSet projection) {
     const auto [entry, is_new] = known_.try_emplace(projection);
-    if (is_new) entry->second = (1 + kRemoteCost * remote_share(projection)) * imbalance(projection);
+    if (is_new) {
+      const shard::Traffic traffic = trial_.traffic(projection);
+      const double sent = traffic.moving * (1 - 1 / members_);
+      entry->second =
+          (1 + kTransitionCost * traffic.transitions + kSendingCost * sent) * imbalance(projection);
+      least_transitions_ = std::min(least_transitions_, traffic.transitions);
+    }
     return entry->second;
   }
 
-  // What cost() would be with perfect balance. It is far quicker.
-  double least_cost(PartSet projection) const { return 1 + kRemoteCost * remote_share(projection); }
-  bool exhausted() const { return known_.size() >= kMaxEstimates; }
-
- private:
-  double remote_share(PartSet projection) const {
-    double remote = 0;
-    for (const shard::Rivals& rivals : sample_.rivals) {
-      if (std::ranges::all_of(rivals.steps, [&](PartSet step) { return (step & projection) != 0; })) {
-        remote += rivals.per_state;
-      }
-    }
-    return remote * (1 - 1 / members_);
+  // False if its imbalance alone all but rules it out, or the trials are used up.
+  bool may_beat(PartSet projection, double cost) {
+    return known_.contains(projection) ||
+           (known_.size() < kMaxTrials &&
+            (1 + kTransitionCost * least_transitions_) * imbalance(projection) < cost);
   }
 
+ private:
   double imbalance(PartSet projection) {
     const auto wide = static_cast<double>(sample_.wide.width);
     const auto narrow = static_cast<double>(sample_.narrow.width);
@@ -95,33 +97,34 @@ class CostEstimator {
   };
 
   const PilotSample& sample_;
+  shard::PilotTrial& trial_;
   double members_;
+  double least_transitions_ = std::numeric_limits<double>::infinity();
   std::map<PartSet, double> known_;
   std::vector<uint64_t> sums_;
   std::vector<Count> counts_;
 };
 
-// A step stays local only if all the parts that it changes are left out, so those sets are moves, as are
-// single parts.
-std::set<PartSet> moves_of(const PilotSample& sample) {
+// Single parts, and what the commonest steps change: a step stays local only if all of that is left out.
+std::set<PartSet> moves_of(const std::map<PartSet, size_t>& changes) {
+  std::multimap<size_t, PartSet, std::greater<>> by_count;
+  for (const auto& [parts, count] : changes) by_count.emplace(count, parts);
   std::set<PartSet> moves;
-  for (const shard::Rivals& rivals : sample.rivals) {
-    moves.insert(rivals.steps.begin(), rivals.steps.end());
+  size_t rank = 0;
+  for (const auto& [count, parts] : by_count) {
+    if (rank++ < kStepMoves) moves.insert(parts);
+    for (PartSet left = parts; left != 0; left &= left - 1) moves.insert(left & -left);
   }
-  for (size_t part = 0; part < sample.masks.size(); ++part) moves.insert(PartSet{1} << part);
   return moves;
 }
 
 // Takes the best move, adding or removing, until none helps.
 PartSet descend(PartSet start, const std::set<PartSet>& moves, CostEstimator& estimator) {
   for (PartSet best = start;; start = best) {
-    double best_cost = estimator.cost(start);
     for (const PartSet move : moves) {
       for (const PartSet next : {start & ~move, start | move}) {
-        if (estimator.exhausted()) return best;
-        if (estimator.least_cost(next) >= best_cost || estimator.cost(next) >= best_cost) continue;
-        best = next;
-        best_cost = estimator.cost(next);
+        const double cost = estimator.cost(best);
+        if (estimator.may_beat(next, cost) && estimator.cost(next) < cost) best = next;
       }
     }
     if (best == start) return best;
@@ -135,23 +138,18 @@ Layout choose_layout(const Model& model, uint32_t members, uint32_t partitions) 
   if (members < 2 || partitions < 2 || model.components().size() < 2 || model.initial_violation())
     return layout;
   const PilotSample sample = shard::take_pilot_sample(model);
-  if (sample.wide.width < kLeastTellingWidth) return layout;
+  if (sample.wide.width < kLeastTellingWidth || sample.trial_states.empty()) return layout;
 
-  CostEstimator estimator(sample, members);
-  const std::set<PartSet> moves = moves_of(sample);
+  shard::PilotTrial trial(model, sample);
+  CostEstimator estimator(sample, trial, members);
+  const std::set<PartSet> moves = moves_of(trial.step_changes());
   const PartSet whole = ~PartSet{0} >> (64 - sample.masks.size());
   PartSet best = whole;
   for (const PartSet start : {whole, PartSet{0}}) {
     const PartSet found = descend(start, moves, estimator);
     if (estimator.cost(found) < estimator.cost(best)) best = found;
   }
-  if (best == whole) return layout;
-
-  layout.projection.resize(model.state_words());
-  for (PartSet left = best; left != 0; left &= left - 1) {
-    const std::vector<uint64_t>& mask = sample.masks[std::countr_zero(left)];
-    for (size_t word = 0; word < mask.size(); ++word) layout.projection[word] |= mask[word];
-  }
+  if (best != whole) layout.projection = sample.mask_of(best);
   return layout;
 }
 

@@ -1,5 +1,5 @@
-// What the pilot learns from a short search: how the parts of a state vary within a level, and which parts
-// the steps into a state change.
+// What the pilot keeps of a short search: how the parts of a state vary within a level, and a few states on
+// which to try out a pruning order.
 #pragma once
 
 #include <cstddef>
@@ -18,17 +18,15 @@ struct LevelSample {
   std::vector<std::vector<uint64_t>> hashes;  // For each part, a hash of it in each sampled state.
 };
 
-// Steps into one state, of which pruning will leave one, as the sets of parts that they change.
-struct Rivals {
-  std::vector<PartSet> steps;
-  double per_state = 0;  // How often just these sets occur.
-};
-
 struct PilotSample {
   std::vector<std::vector<uint64_t>> masks;  // Of each part.
   LevelSample wide;                          // The widest level that was reached.
   LevelSample narrow;                        // One on the way to it.
-  std::vector<Rivals> rivals;                // Of the steps into `wide`.
+  std::vector<uint64_t> trial_states;        // Some of `wide`, one after another.
+  std::vector<uint64_t> trial_parents;  // The records of the level before that have a step to one of them.
+
+  std::vector<uint64_t> mask_of(PartSet parts) const;
+  PartSet changed_parts(const uint64_t* from, const uint64_t* to) const;
 };
 
 // A function of the model alone. Thread-safe.

@@ -1,0 +1,52 @@
+#include "shard/pilot_trial.h"
+
+namespace ringcheck::shard {
+
+PilotTrial::PilotTrial(const Model& model, const PilotSample& sample)
+    : sample_(sample), words_(model.state_words()), fingerprinter_(words_, {}), expander_(model.expander()) {
+  for (size_t at = 0; at < sample.trial_states.size(); at += words_) {
+    const uint64_t* state = &sample.trial_states[at];
+    records_.insert(records_.end(), state, state + words_);
+    skip_mask_at_[fingerprinter_.fingerprint(state).high] = records_.size();
+    records_.push_back(0);
+  }
+}
+
+// It leaves the skip masks at zero.
+template <typename Visit>
+void PilotTrial::for_each_step(Visit visit) {
+  for (size_t at = 0; at < records_.size(); at += words_ + 1) {
+    const std::span<const uint64_t> next = expander_->expand({&records_[at], words_ + 1}).records;
+    for (size_t child = 0; child < next.size(); child += words_ + 1) visit(&records_[at], &next[child]);
+    records_[at + words_] = 0;
+  }
+}
+
+Traffic PilotTrial::traffic(PartSet projection) {
+  const std::vector<uint64_t> mask = sample_.mask_of(projection);
+  expander_->order_for(mask);
+  const std::span<const uint64_t> arrivals = expander_->expand(sample_.trial_parents).records;
+  for (size_t at = 0; at < arrivals.size(); at += words_ + 1) {
+    if (arrivals[at + words_] == 0) continue;
+    const auto found = skip_mask_at_.find(fingerprinter_.fingerprint(&arrivals[at]).high);
+    if (found != skip_mask_at_.end()) records_[found->second] |= arrivals[at + words_];
+  }
+  Traffic traffic;
+  const double share = 1 / static_cast<double>(skip_mask_at_.size());
+  for_each_step([&](const uint64_t* from, const uint64_t* to) {
+    uint64_t moved = 0;
+    for (size_t word = 0; word < words_; ++word) moved |= (from[word] ^ to[word]) & mask[word];
+    traffic.transitions += share;
+    traffic.moving += moved != 0 ? share : 0;
+  });
+  return traffic;
+}
+
+std::map<PartSet, size_t> PilotTrial::step_changes() {
+  std::map<PartSet, size_t> changes;
+  for_each_step(
+      [&](const uint64_t* from, const uint64_t* to) { ++changes[sample_.changed_parts(from, to)]; });
+  return changes;
+}
+
+}  // namespace ringcheck::shard

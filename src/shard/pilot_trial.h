@@ -1,0 +1,46 @@
+// Measures what pruning leaves under a projection, by giving the sample's trial states their skip masks and
+// expanding them.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <unordered_map>
+#include <vector>
+
+#include "compiler/model.h"
+#include "shard/fingerprint.h"
+#include "shard/pilot_sample.h"
+
+namespace ringcheck::shard {
+
+// Both for one state.
+struct Traffic {
+  double transitions = 0;
+  double moving = 0;  // Those that change the projection.
+};
+
+// One thread at a time. The sample must outlive it, and have trial states.
+class PilotTrial {
+ public:
+  PilotTrial(const Model& model, const PilotSample& sample);
+
+  Traffic traffic(PartSet projection);
+
+  // The sets of parts that the trial states' steps change, unpruned, and how many steps change each.
+  std::map<PartSet, size_t> step_changes();
+
+ private:
+  template <typename Visit>
+  void for_each_step(Visit visit);
+
+  const PilotSample& sample_;
+  size_t words_;
+  Fingerprinter fingerprinter_;
+  std::unique_ptr<Expander> expander_;
+  std::vector<uint64_t> records_;
+  std::unordered_map<uint64_t, size_t> skip_mask_at_;  // From a trial state's fingerprint, into records_.
+};
+
+}  // namespace ringcheck::shard
