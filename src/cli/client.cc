@@ -21,6 +21,7 @@ constexpr double kRefusalPatienceS = 4;
 constexpr double kUnknownFatePatienceS = 15;
 constexpr double kOutagePatienceS = 3600;
 // A paused coordinator takes connections and never answers. The limit doubles each round, for a slow one.
+constexpr double kProbeTimeoutS = 1;
 constexpr double kFirstTimeoutS = 3;
 constexpr double kLastTimeoutS = 24;
 
@@ -78,8 +79,24 @@ double Client::patience_s(const Call& request, bool fate_unknown) const {
   return fate_unknown && !request.body.empty() ? kUnknownFatePatienceS : kRefusalPatienceS;
 }
 
+// Asks all of them for the dashboard's page, which needs nothing of the others. A paused coordinator then
+// costs no time-out, and is not left holding a write whose fate would be unknown.
+void Client::find_a_live_coordinator() {
+  const size_t count = cluster_.coordinators.size();
+  std::vector<HttpRequest> probes;
+  for (size_t i = 0; i < count; ++i) {
+    const CoordinatorAddress& address = cluster_.coordinators[(current_ + i) % count];
+    probes.push_back(
+        {.host = address.host, .port = address.api_port, .target = "/", .timeout_s = kProbeTimeoutS});
+  }
+  const std::vector<HttpReply> replies = http_race(probes);
+  const auto first = std::ranges::find_if(replies, &HttpReply::status);
+  current_ = (current_ + (first - replies.begin())) % count;
+}
+
 std::string Client::call(const Call& request) {
   const Stopwatch watch;
+  if (!ever_answered_) find_a_live_coordinator();
   const size_t count = cluster_.coordinators.size();
   std::vector<std::string> problems(count);
   bool fate_unknown = false;
@@ -87,8 +104,9 @@ std::string Client::call(const Call& request) {
   for (double timeout_s = kFirstTimeoutS;; timeout_s = std::min(2 * timeout_s, kLastTimeoutS)) {
     for (size_t tried = 0; tried < count; ++tried, current_ = (current_ + 1) % count) {
       const CoordinatorAddress& address = cluster_.coordinators[current_];
-      HttpReply reply = http_exchange({address.host, address.api_port, "/api/v1" + request.target, token_,
-                                       request.body, timeout_s + request.hold_s});
+      const HttpRequest attempt{address.host, address.api_port, "/api/v1" + request.target,
+                                token_,       request.body,     timeout_s + request.hold_s};
+      HttpReply reply = http_exchange(attempt);
       ever_answered_ |= reply.status != 0;
       if (reply.status / 100 == 2) return std::move(reply.body);
       if (!worth_retrying(reply.status)) {

@@ -49,6 +49,7 @@ class Client {
     double hold_s = 0;
     bool outwait = false;
   };
+  void find_a_live_coordinator();
   std::string call(const Call& request);
   double patience_s(const Call& request, bool fate_unknown) const;
 

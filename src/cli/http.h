@@ -1,8 +1,9 @@
-// One HTTP exchange on a connection of its own, within a time limit. Thread-safe.
+// HTTP exchanges, each on a connection of its own and within a time limit. Thread-safe.
 #pragma once
 
 #include <cstdint>
 #include <string>
+#include <vector>
 
 namespace ringcheck::cli {
 
@@ -22,5 +23,8 @@ struct HttpReply {
 };
 
 HttpReply http_exchange(const HttpRequest& request);
+
+// Sends them all at once, and returns as soon as one is answered or all have failed.
+std::vector<HttpReply> http_race(const std::vector<HttpRequest>& requests);
 
 }  // namespace ringcheck::cli

@@ -138,12 +138,14 @@ Jobs fetch_jobs(Client& client, const std::vector<std::string>& ids, ExitStatus&
 JobList list_jobs(Client& client, const std::string& filters, uint64_t limit) {
   JobList list;
   std::string page;
+  ProgressLine progress;
   while (list.jobs.size() < limit) {
     json answer = client.get(fmt::format(
         "/jobs?limit={}{}{}", std::min<uint64_t>(limit - list.jobs.size(), kMostIdsARequest), filters, page));
     if (page.empty()) list.total = answer.at("total");
     std::ranges::move(answer.at("jobs"), std::back_inserter(list.jobs));
     if (answer.at("next").is_null()) break;
+    progress.show(fmt::format("read {} of {}", with_commas(list.jobs.size()), counted(list.total, "job")));
     page = "&before=" + url_encoded(answer.at("next").get<std::string>());
   }
   std::ranges::reverse(list.jobs);

@@ -32,6 +32,7 @@ class Coordinators:
 
 class Handler(BaseHTTPRequestHandler):
     def do_POST(self):
+        self.server.posts += 1
         body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
         status, answer = self.server.coordinators.answer(self.path, body)
         if status is not None:
@@ -48,7 +49,7 @@ def cluster(tmp_path):
     coordinators = Coordinators()
     coordinators.servers = [ThreadingHTTPServer(("127.0.0.1", 0), Handler) for _ in range(3)]
     for server in coordinators.servers:
-        server.coordinators = coordinators
+        server.coordinators, server.posts = coordinators, 0
         threading.Thread(target=server.serve_forever, args=(0.01,)).start()
     addresses = [{"host": "127.0.0.1", "api_port": port, "worker_port": port, "peer_port": port}
                  for port in (server.server_port for server in coordinators.servers)]
@@ -97,6 +98,19 @@ def test_wait_rides_out_an_outage(cluster):
     cluster.script = ["running", "hang up", *[503] * 9, "hang up", "running"]
     jobs = run_json("wait", 7, 5, cluster.option, status=0)
     assert [(job["job"], job["verdict"]) for job in jobs] == [("7", "safe"), ("5", "safe")]
+
+
+def test_a_paused_coordinator_is_sent_no_write(cluster):
+    paused = cluster.servers[0]
+    paused.shutdown()  # Its port still takes connections.
+    paused.socket.listen(64)
+    for _ in range(12):
+        run("submit", LANES, cluster.option, status=0)
+    paused.daemon_threads, paused.timeout = False, 0
+    for _ in range(24):
+        paused.handle_request()
+    paused.server_close()
+    assert paused.posts == 0 and len(cluster.jobs) == 12
 
 
 def test_unreachable(cluster):
