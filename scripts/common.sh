@@ -6,8 +6,9 @@ cd "$(dirname "${BASH_SOURCE[0]}")/.."
 
 # The Debian 12 packages that the project uses, by purpose.
 declare -A packages=(
-  [build]="g++ cmake ninja-build pkg-config mold llvm-14-dev zlib1g-dev libboost1.81-dev libcli11-dev libfmt-dev
-           libspdlog-dev libssl-dev libxxhash-dev nlohmann-json3-dev libgtest-dev libgmock-dev etcd-server"
+  [build]="g++ cmake ninja-build pkg-config mold llvm-14-dev libboost1.81-dev libcli11-dev libcpp-httplib-dev
+           libfmt-dev libspdlog-dev libssl-dev libxxhash-dev libzstd-dev nlohmann-json3-dev libgtest-dev
+           libgmock-dev etcd-server"
   [lint]="git clang-format-19 clang-tidy-19 flake8 mypy shellcheck eslint"
   [test]="python3 python3-pytest python3-pytest-xdist python3-selenium chromium chromium-driver etcd-client"
   [package]="dpkg-dev file"

@@ -22,13 +22,13 @@ class Shape:
     """A correct design with all its parameters but MESSAGES."""
 
     family: str
-    defines: dict[str, int]
+    defines: local.Defines
     counts: list[int] = field(default_factory=list)  # At MESSAGES = 1, 2, ...
     exact: bool = False  # The last count was predicted by those before it.
 
     @property
     def degree(self) -> int:
-        return self.defines.get("RINGS", 1)
+        return int(self.defines.get("RINGS", 1))
 
     def states(self, messages: int) -> int:
         """Measured, or else on the polynomial through the last counts, by Newton's forward differences."""

@@ -4,6 +4,8 @@ import re
 from dataclasses import dataclass
 from pathlib import Path
 
+from harness import local
+
 EXPECT = re.compile(r"^// expect(?: with ([^:]+))?: (safe|violation)(?: (\S+))?$", re.MULTILINE)
 
 
@@ -15,5 +17,5 @@ class Expectation:
 
 
 def expectations(file: Path) -> list[Expectation]:
-    return [Expectation(dict(pair.split("=") for pair in defines.split()), verdict, re.findall(r"\w+", kinds))
+    return [Expectation(local.parse_defines(defines.split()), verdict, re.findall(r"\w+", kinds))
             for defines, verdict, kinds in EXPECT.findall(file.read_text())]

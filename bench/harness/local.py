@@ -12,7 +12,6 @@ from typing import Any, Mapping, Sequence
 
 BENCH = Path(__file__).resolve().parents[1]
 EXAMPLES = BENCH.parent / "examples"
-BENCHMARK_FILE = BENCH / "failover-ring.ring"
 RINGCHECK = os.environ.get("RINGCHECK", str(BENCH.parent / "build" / "ringcheck"))
 
 Json = dict[str, Any]
@@ -33,9 +32,8 @@ def describe(defines: Defines) -> str:
     return " ".join(f"{name}={value}" for name, value in defines.items())
 
 
-def benchmark_defines(size: str) -> dict[str, int]:
-    """The benchmark file's parameters, from "SLOTS,MESSAGES,DEPTH"."""
-    return dict(zip(["SLOTS", "MESSAGES", "DEPTH"], map(int, size.split(",")), strict=True))
+def parse_defines(pairs: Sequence[str]) -> dict[str, str]:
+    return dict(pair.split("=") for pair in pairs)
 
 
 def version() -> str:
