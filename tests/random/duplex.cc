@@ -36,7 +36,9 @@ std::string look_afterwards(Dice& dice, Actions& actions, char here) {
   if (dice.chance(20)) {
     return wait + fill("if (has_notice(q[0])) { $1 }", {actions.observe("recv(q[0])")});
   }
-  return wait + actions.observe(here + std::string(dice.one_of({".x", ".x", ".x", ".m[0]", ".y"})));
+  // Only a second look can tell that a word changed after the error.
+  const std::string word = here + std::string(dice.one_of({".x", ".x", ".x", ".x", ".m[0]", ".y"}));
+  return fill("$1$2 $3", {wait, actions.observe(word), dice.chance(60) ? actions.observe(word) : ""});
 }
 
 }  // namespace
@@ -57,7 +59,7 @@ void draft_duplex(World& world) {
       actor->lines.push_back(duplex_post(world, here, here == 'a' ? 'b' : 'a', signaled));
     }
     actor = dice.chance(15) ? &world.add_actor(here) : actor;
-    for (int rounds = dice.one_of({0, 1, 1, 1, 2}); rounds > 0; --rounds) {
+    for (int rounds = dice.one_of({0, 1, 1, 1, 1, 2}); rounds > 0; --rounds) {
       actor->lines.push_back(meet_error(dice, actions.of(*actor), unpolled-- > 0));
       actor->lines.push_back(dice.chance(75) ? look_afterwards(dice, actions, here) : "");
     }
