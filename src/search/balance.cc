@@ -7,8 +7,6 @@
 namespace ringcheck::search {
 namespace {
 
-// A seat this close to its fair share is left alone.
-constexpr double kTolerance = 1.03;
 // Memory matters only for a seat that is fuller than this, or than the average.
 constexpr double kRoomyFill = 0.65;
 
@@ -43,8 +41,8 @@ class Scales {
   uint32_t roomiest() const { return by_room_.begin()->second; }
 
   // Moves one burden off the most strained seat that can be helped. False once none is over its share.
-  bool relieve() {
-    if (by_strain_.empty() || by_strain_.rbegin()->first <= kTolerance) {
+  bool relieve(double tolerance) {
+    if (by_strain_.empty() || by_strain_.rbegin()->first <= tolerance) {
       return false;
     }
     const auto [worst, from] = *by_strain_.rbegin();
@@ -110,7 +108,8 @@ class Scales {
 
 }  // namespace
 
-std::vector<uint32_t> balance(std::span<const Seat> seats, std::span<const Burden> burdens) {
+std::vector<uint32_t> balance(std::span<const Seat> seats, std::span<const Burden> burdens,
+                              double tolerance) {
   Scales scales(seats, burdens);
   std::vector<uint32_t> homeless;
   for (uint32_t burden = 0; burden < burdens.size(); ++burden) {
@@ -124,7 +123,7 @@ std::vector<uint32_t> balance(std::span<const Seat> seats, std::span<const Burde
   for (const uint32_t burden : homeless) {
     scales.put(burden, scales.roomiest());
   }
-  for (size_t tries = 2 * (burdens.size() + seats.size()); tries > 0 && scales.relieve(); --tries) {
+  for (size_t tries = 2 * (burdens.size() + seats.size()); tries > 0 && scales.relieve(tolerance); --tries) {
   }
   return scales.owners();
 }

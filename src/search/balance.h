@@ -20,7 +20,7 @@ struct Burden {
   std::optional<uint32_t> seat;  // Where it is now, if it may stay there.
 };
 
-// The seat for each burden.
-std::vector<uint32_t> balance(std::span<const Seat> seats, std::span<const Burden> burdens);
+// The seat for each burden. Nothing is taken from a seat that has at most `tolerance` times its fair share.
+std::vector<uint32_t> balance(std::span<const Seat> seats, std::span<const Burden> burdens, double tolerance);
 
 }  // namespace ringcheck::search

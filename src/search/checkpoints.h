@@ -24,6 +24,7 @@ class Checkpoints {
 
   // Moves copies along. Returns true if it did anything.
   bool work() { return copier_.work(); }
+  bool urgent() const { return copier_.urgent(); }
 
  private:
   void collect(Log& log, uint32_t keep_from);

@@ -83,7 +83,7 @@ void fields(Like<Inventory> auto& it, auto& io) {
 }
 
 struct Plan {
-  // The members that search, ascending, and then those that only hand over what they hold.
+  // The members that search, and then those that only hand over what they hold.
   std::vector<MemberId> participants;
   uint32_t members = 0;
   MemberId leader = 0;

@@ -67,6 +67,8 @@ void Copier::handle(Link& link, std::string_view payload) {
     }
   } else if (message == PieceMessage::kAllSent) {
     link.send(encode(PieceMessage::kAllKept));
+    link.await(false);
+    kept_any_ = true;
   } else if (message == PieceMessage::kAllKept && copying_) {
     copied_ = *copying_;
     copying_.reset();
@@ -88,6 +90,8 @@ void Copier::answer_offer(Link& link, const std::vector<Manifest>& manifests) {
     }
   }
   link.send(encode(PieceMessage::kWant, lacking));
+  link.await(true);
+  keeping_ = true;
 }
 
 }  // namespace ringcheck::search

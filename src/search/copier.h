@@ -24,6 +24,10 @@ class Copier {
   // Returns true if it did anything.
   bool work();
 
+  // The epoch's first copy is under way, to or from this member. Until it is done one more loss could cost
+  // the whole search, so it goes before the search's own work.
+  bool urgent() const { return (sending_ && copied_ == 0) || (keeping_ && !kept_any_); }
+
   std::optional<uint32_t> copying_level() const { return copying_; }
   uint32_t copied_level() const { return copied_; }  // 0 if none in this epoch.
   // What copying the last checkpoint would send.
@@ -38,6 +42,8 @@ class Copier {
   std::optional<uint32_t> copying_;
   uint32_t copied_ = 0;
   bool sending_ = false;
+  bool keeping_ = false;
+  bool kept_any_ = false;
   std::deque<uint64_t> wanted_;
   std::set<uint64_t> offered_;  // The pieces of the last checkpoint that was copied.
   uint64_t uncopied_bytes_ = 0;

@@ -68,7 +68,8 @@ bool Explorer::work_on_round() {
   if (auditing_ && audit_next_partition()) {
     return true;
   }
-  const bool expands = !auditing_ && shard_.unexpanded() > 0 && exchange_.has_credit();
+  const bool expands =
+      !auditing_ && shard_.unexpanded() > 0 && exchange_.has_credit() && !checkpoints_.urgent();
   if (expands) {
     shard_.expand(context_.config.tuning.slice_states);
   }

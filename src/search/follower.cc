@@ -33,8 +33,9 @@ void Follower::obey(MemberId from, Control control, std::string_view bytes) {
 
 void Follower::take_survey(Survey survey) {
   if (run_) {
+    const auto listed = [&](MemberId member) { return std::ranges::binary_search(survey.listed, member); };
     const bool all_entered = run_->established() || run_->setting().links->epoch() == survey.established;
-    if (all_entered && std::ranges::includes(survey.listed, last_members_)) {
+    if (all_entered && std::ranges::all_of(last_members_, listed)) {
       run_->ask_pause();
       if (run_->active()) {
         const Standing standing{run_->setting().links->epoch(), run_->setting().plan.members};

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <utility>
+#include <set>
 
 namespace ringcheck::search {
 namespace {
@@ -13,6 +13,27 @@ constexpr uint32_t kChecksToStartAfresh = 2;
 constexpr uint32_t kChecksToGiveUp = 4;
 constexpr double kFullFill = 0.92;
 constexpr double kSlowSpeed = 1.0 / 3;
+
+// Members keep their order, and newcomers take the places of those that have gone. So most keep their keeper,
+// and a replacement gets the one that already has copies of its partitions.
+std::vector<MemberId> seated_like(const std::vector<MemberId>& previous,
+                                  const std::vector<MemberId>& members) {
+  const std::set<MemberId> present(members.begin(), members.end());
+  std::set<MemberId> newcomers = present;
+  for (const MemberId member : previous) {
+    newcomers.erase(member);
+  }
+  std::vector<MemberId> seated;
+  for (const MemberId member : previous) {
+    if (present.contains(member)) {
+      seated.push_back(member);
+    } else if (!newcomers.empty()) {
+      seated.push_back(newcomers.extract(newcomers.begin()).value());
+    }
+  }
+  seated.insert(seated.end(), newcomers.begin(), newcomers.end());
+  return seated;
+}
 
 }  // namespace
 
@@ -26,8 +47,7 @@ std::vector<MemberId> listed_in(const Assignment& assignment) {
 Leader::Leader(Context& context, Links& links, const Assignment& assignment, Epoch established,
                const std::vector<MemberId>& previous)
     : context_(context), links_(links), established_(established) {
-  std::vector<MemberId>& participants = census_.participants = assignment.members;
-  std::ranges::sort(participants);
+  std::vector<MemberId>& participants = census_.participants = seated_like(previous, assignment.members);
   census_.members = participants.size();
   participants.insert(participants.end(), assignment.leaving.begin(), assignment.leaving.end());
   census_.inventories.resize(participants.size());

@@ -66,7 +66,7 @@ Link& Loader::link_to(uint32_t participant) const {
 
 bool Loader::work() {
   // A fingerprint is loaded in about a tenth of the time that its state took to find.
-  const uint64_t stop_bytes = handled_bytes_ + uint64_t{128} * context_.config.tuning.slice_states;
+  const uint64_t stop_bytes = handled_bytes_ + uint64_t{256} * context_.config.tuning.slice_states;
   bool worked = false;
   while (handled_bytes_ < stop_bytes && !setting_.trouble && handle_next()) {
     worked = true;

@@ -78,8 +78,11 @@ uint32_t Pacer::orders() const {
     return 0;
   }
   uint32_t orders = 0;
-  if (wants_checkpoint()) {
-    orders |= kCheckpoint | (wants_copy() ? kCopy : 0U);
+  // A checkpoint that is to be copied waits for the last copy to finish, though not for ever.
+  const bool copying = rounds_ > 0 && last_.copied < copy_level_;
+  const bool copy = wants_copy();
+  if (wants_checkpoint(copy && copying ? 4 : 1)) {
+    orders |= kCheckpoint | (copy && !copying ? kCopy : 0U);
   }
   if (now_us_ - aged_us_ >= 4 * tuning_.balance_gap_us) {
     orders |= kAgeGauge;
@@ -96,7 +99,7 @@ double Pacer::losses_per_us() const {
                   history.losses / static_cast<double>(history.elapsed_us + 1));
 }
 
-bool Pacer::wants_checkpoint() const {
+bool Pacer::wants_checkpoint(double gaps) const {
   if (!setting_.plan.logging) {
     return false;
   }
@@ -106,15 +109,14 @@ bool Pacer::wants_checkpoint() const {
   const auto cost_us = static_cast<double>(checkpoint_cost_us_);
   const double calm_us = std::max(static_cast<double>(tuning_.checkpoint_gap_us), 30 * cost_us);
   const double gap_us = std::min(calm_us, std::max(0.1 / losses_per_us(), 8 * cost_us));
-  return static_cast<double>(now_us_ - checkpoint_us_) >= gap_us;
+  return static_cast<double>(now_us_ - checkpoint_us_) >= gaps * gap_us;
 }
 
 // Leaving T of work uncopied for another dT risks losing rate * T * dT. A copy is due once that has added up,
 // to rate * T * T / 2, to the cost of making it.
 bool Pacer::wants_copy() const {
   const CopyPolicy policy = context_.config.copies;
-  if (policy == CopyPolicy::kNever || setting_.plan.members < 2 ||
-      (rounds_ > 0 && last_.copied < copy_level_)) {
+  if (policy == CopyPolicy::kNever || setting_.plan.members < 2) {
     return false;
   }
   const Knowledge& knowledge = context_.knowledge;

@@ -21,7 +21,7 @@ class Pacer {
 
  private:
   double losses_per_us() const;
-  bool wants_checkpoint() const;
+  bool wants_checkpoint(double gaps) const;
   bool wants_copy() const;
   bool wants_move() const;
 

@@ -137,7 +137,10 @@ void place_partitions(const Census& census, const Start& start, Plan& plan) {
   for (uint32_t member = 0; member < census.members; ++member) {
     seats.push_back({speeds[member], static_cast<double>(census.inventories[member].budget_bytes) + 1});
   }
-  plan.owners = balance(seats, burdens);
+  // A partition that moves has no copy for a while, so a group that has just had a loss moves few.
+  const bool recovering =
+      std::ranges::any_of(census.inventories, [](const auto& it) { return it.halted.has_value(); });
+  plan.owners = balance(seats, burdens, recovering ? 1.2 : 1.03);
   for (uint32_t partition = 0; partition < start.holders.size(); ++partition) {
     const std::vector<uint32_t>& holders = start.holders[partition];
     const bool at_hand = std::ranges::find(holders, plan.owners[partition]) != holders.end();
