@@ -71,20 +71,21 @@ bool JobLog::ready() const { return caught_up_ && Clock::now() - synced_at_.load
 
 // One thread syncs for everyone, so that many requests share a trip through Raft.
 void JobLog::follow(const std::stop_token& stop) {
-  size_t failures = 0;
+  size_t timeouts = 0;
   while (!stop.stop_requested()) {
     std::unique_lock lock(sync_mutex_);
     const bool asked =
         changed_.wait_for(lock, stop, kPollInterval, [&] { return syncs_wanted_ > syncs_done_; });
     const uint64_t serving = syncs_wanted_;
     lock.unlock();
+    const auto began = Clock::now();
     try {
-      if (!asked && failures == 0 && Clock::now() - synced_at_.load() < kHeartbeatInterval) {
+      if (!asked && !failing_ && began - synced_at_.load() < kHeartbeatInterval) {
         read_on(kTries[0]);
         continue;
       }
-      catch_up(kTries.at(failures % kTries.size()));
-      failures = 0;
+      catch_up(kTries.at(timeouts % kTries.size()));
+      timeouts = 0;
       failing_ = false;
       synced_at_ = Clock::now();
       if (!caught_up_.exchange(true)) spdlog::info("caught up, at entry {} of the job log", length());
@@ -94,7 +95,7 @@ void JobLog::follow(const std::stop_token& stop) {
       changed_.notify_all();
       look_after_space();
     } catch (const EtcdError&) {
-      ++failures;
+      if (Clock::now() - began >= kTries[0]) ++timeouts;
       failing_ = true;
       rest(stop, 10ms);
     }

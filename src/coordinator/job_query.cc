@@ -4,6 +4,7 @@
 
 #include <charconv>
 #include <nlohmann/json.hpp>
+#include <ranges>
 
 #include "base/printable.h"
 #include "coordinator/fields.h"
@@ -59,9 +60,13 @@ struct JobCounts {
     ++(verdict == "safe" ? safe : (verdict == "violation" ? violation : incomplete));
     states += job.ending->states;
   }
-
-  NLOHMANN_DEFINE_TYPE_INTRUSIVE(JobCounts, jobs, queued, running, safe, violation, incomplete, states)
 };
+
+void to_json(json& object, const JobCounts& counts) {
+  object = {{"jobs", counts.jobs},    {"queued", counts.queued},       {"running", counts.running},
+            {"safe", counts.safe},    {"violation", counts.violation}, {"incomplete", counts.incomplete},
+            {"states", counts.states}};
+}
 
 }  // namespace
 
@@ -120,12 +125,12 @@ std::string JobQuery::wanted_night(const JobIndex& index) const {
 JobQuery::Page JobQuery::page(const JobIndex& index, const RunningJobs& running) const {
   const std::string night = wanted_night(index);
   Page page;
-  for (auto job = index.jobs().rbegin(); job != index.jobs().rend(); ++job) {
-    if (!matches_time(*job, night) || !matches_apart_from_time(*job, running)) continue;
+  for (const Job& job : std::views::reverse(index.jobs())) {
+    if (!matches_time(job, night) || !matches_apart_from_time(job, running)) continue;
     ++page.total;
-    if (job->submission.job >= before_) continue;
+    if (job.submission.job >= before_) continue;
     page.more = page.jobs.size() == limit_;
-    if (!page.more) page.jobs.push_back(job->submission.job);
+    if (!page.more) page.jobs.push_back(job.submission.job);
   }
   return page;
 }

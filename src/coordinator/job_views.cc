@@ -24,7 +24,7 @@ json unfinished_object(const json& status) {
   object["states_per_second"] = status.at("states_per_s");
   if (status.at("running") == true) {
     object["state"] = "running";
-  } else if (status.at("waiting") != "") {
+  } else if (!status.at("waiting").get<std::string>().empty()) {
     object["waiting"] = status.at("waiting");
   }
   return object;

@@ -34,7 +34,7 @@ class JobViews {
   std::vector<Job> known(const std::vector<JobId>& jobs) const;
 
   nlohmann::json objects(const std::vector<Job>& jobs, const LiveJobs& live) const;
-  nlohmann::json progress(JobId job) const;
+  nlohmann::json progress(JobId id) const;
 
  private:
   JobLog& log_;

@@ -91,8 +91,8 @@ class LocalCluster:
         listing = json.loads(self.file.read_text())
         node = listing["nodes"][index]
         with open(self.dir / "logs" / f"{node['name']}.log", "a") as log:
-            command = [RINGCHECK, "coordinator", "--cluster", self.file, "--dir", node["dir"], "--index", index]
-            self.children.append(subprocess.Popen([*map(str, command), *arguments], stdout=log, stderr=log))
+            flags = ["--cluster", self.file, "--dir", node["dir"], "--index", str(index), *arguments]
+            self.children.append(subprocess.Popen([RINGCHECK, "coordinator", *flags], stdout=log, stderr=log))
         node["pid"] = self.children[-1].pid
         self.write_listing(listing)
         eventually(lambda: self.api(index, "/api/v1/cluster")[0] == 200)
@@ -138,7 +138,7 @@ class LocalCluster:
         return self.call(index, "/jobs", {"jobs": jobs, **request}, token)["jobs"]
 
     def await_ready(self, *indices):
-        """Waits until these coordinators can save jobs, and agree that one of them schedules. Gives that one."""
+        """Waits until these coordinators can save jobs and agree that one of them schedules; gives it."""
         def leaders():
             views = [self.call(index, "/cluster") for index in indices or COORDINATORS]
             seen = {view["leader"] if view["ready"] else None for view in views}

@@ -38,7 +38,8 @@ def test_any_coordinator_knows_a_job_as_soon_as_it_is_acknowledged(cluster):
 
 def test_racing_submissions_of_a_key_make_one_job(cluster):
     def submit(turn):
-        return turn // 6, cluster.submit(turn % 3, litmus_job(key=f"race {turn // 6}"), user="racer")[0]["job"]
+        key = f"race {turn // 6}"
+        return key, cluster.submit(turn % 3, litmus_job(key=key), user="racer")[0]["job"]
 
     with ThreadPoolExecutor(12) as pool:
         pairs = set(pool.map(submit, range(120)))
@@ -138,8 +139,10 @@ def test_data_needs_a_valid_token(cluster):
     ("/jobs", b"[" * 100_000, 413), ("/jobs", b"[" + b"0," * 600_000 + b"0]", 413),
     ("/jobs", {"jobs": []}, 400), ("/jobs", {"jobs": [7]}, 400), ("/jobs", {"jobs": [{}] * 1001}, 413),
     ("/jobs", {"jobs": [{"variant": 7}]}, 400), ("/jobs", {"jobs": [{"variant": {"files": []}}]}, 400),
-    ("/jobs", {"jobs": [litmus_job(max_state=5)]}, 400), ("/jobs", {"jobs": [litmus_job(max_states=-1)]}, 400),
-    ("/jobs", {"jobs": [litmus_job(tags=[1])]}, 400), ("/jobs", {"jobs": [litmus_job()], "user": "a\x1b"}, 400),
+    ("/jobs", {"jobs": [litmus_job(max_state=5)]}, 400),
+    ("/jobs", {"jobs": [litmus_job(max_states=-1)]}, 400),
+    ("/jobs", {"jobs": [litmus_job(tags=[1])]}, 400),
+    ("/jobs", {"jobs": [litmus_job()], "user": "a\x1b"}, 400),
     ("/wait", {"jobs": [1]}, 400), ("/wait", {"jobs": ["99999"], "timeout_s": 60}, 404),
     ("/cancel", {"jobs": ["0"]}, 404), ("/drain", {"workers": ["nobody"]}, 404),
     ("/jobs?limit=0", None, 400), ("/jobs?colour=red", None, 400), ("/jobs?user=%zz", None, 400),

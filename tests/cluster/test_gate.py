@@ -123,7 +123,7 @@ def overwrite(path, offset, content):
 def tear_the_log(folder):
     path = max(folder.glob("member/wal/*.wal"))
     offset, size = log_frames(path)[-1]
-    overwrite(path, offset + size, struct.pack("<Q", 4096) + b"\x08\x02\x10\x01\x1a\xf0\x1fthe rest never landed")
+    overwrite(path, offset + size, struct.pack("<Q", 4096) + b"\x08\x02\x10\x01\x1a\xf0\x1fand no more")
 
 
 def flip_a_bit_in_the_log(folder):

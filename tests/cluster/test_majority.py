@@ -2,6 +2,7 @@
 import base64
 import os
 import random
+import re
 import shutil
 import signal
 import socket
@@ -30,7 +31,7 @@ def test_without_a_majority_a_refusal_is_final_and_names_the_missing(start_clust
     cluster.kill(1, 2)
     status, answer = cluster.api(0, "/api/v1/jobs", {"jobs": [litmus_job(key="refused")]})
     assert status == 503
-    eventually(lambda: all(f"coordinator {i}" in (cluster.call(0, "/cluster")["problem"] or "") for i in (1, 2)))
+    eventually(lambda: re.search("coordinator 1.*coordinator 2", cluster.call(0, "/cluster")["problem"] or ""))
     assert cluster.call(0, f"/jobs/{cancelled['job']}") == result
     assert cluster.api(0, f"/api/v1/jobs/{queued['job']}")[0] == 503
     assert cluster.api(0, "/api/v1/jobs/3")[0] == 503
@@ -137,7 +138,8 @@ def listening_ports(pid):
 def test_only_loopback_is_open_and_a_peer_needs_the_key(start_cluster):
     cluster = start_cluster(0)
     assert listening_ports(cluster.etcd_pids(0)[0]) == set()
-    assert listening_ports(cluster.nodes()["coordinator-0"]["pid"]) == {f"0100007F:{PORT + i:04X}" for i in range(3)}
+    pid = cluster.nodes()["coordinator-0"]["pid"]
+    assert listening_ports(pid) == {f"0100007F:{PORT + i:04X}" for i in range(3)}
     private = [*(cluster.dir / "credentials").iterdir(), cluster.dir / "coordinator-0" / "sockets"]
     assert [path.stat().st_mode & 0o77 for path in private] == [0] * 4
 
@@ -162,7 +164,8 @@ def test_up_restarts_only_what_is_missing_and_down_leaves_nothing(start_cluster)
         cluster.signal(name, signal.SIGKILL)
     cluster.up("--workers", 3)
     after = cluster.nodes()
-    assert {name for name in after if after[name] != before.get(name)} == {"coordinator-1", "worker-0", "worker-2"}
+    started = {name for name in after if after[name] != before.get(name)}
+    assert started == {"coordinator-1", "worker-0", "worker-2"}
 
     pids = [node["pid"] for node in after.values()] + [cluster.etcd_pids(index)[0] for index in COORDINATORS]
     cluster.signal("coordinator-0", signal.SIGSTOP)
@@ -188,8 +191,8 @@ def test_an_identical_job_reuses_its_result_also_after_a_restart(start_cluster):
     cluster.down()
     cluster.up()
 
-    same, *different = cluster.submit(2, litmus_job(), litmus_job(reuse=False), litmus_job(max_states=10**6),
-                                      litmus_job(note="edited"), user="bob")
+    same, *different = cluster.submit(2, litmus_job(), litmus_job(reuse=False),
+                                      litmus_job(max_states=10**6), litmus_job(note="edited"), user="bob")
     assert (same["user"], same["reused_from"], same["digest"]) == ("bob", job["job"], first["digest"])
     assert cluster.exchange(0, f"/api/v1/jobs/{same['job']}/trace")[1] == trace
     assert [one["reused_from"] for one in different] == [None] * 3
