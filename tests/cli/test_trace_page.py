@@ -3,7 +3,7 @@ import os
 import shutil
 
 import pytest
-from cli_support import BLIND_RETRY, LITMUS, LONG_TRACE, MARKUP, MARKUP_NAME, MARKUP_VARIANT, run
+from cli_support import BLIND_RETRY, LITMUS, LONG_TRACE, MARKUP, MARKUP_NAME, MARKUP_VARIANT, ROOT, run
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
@@ -89,6 +89,15 @@ def test_a_long_trace_draws_only_what_is_near(page):
     assert page.all(".wire.late") == []
     page.press(Keys.END)
     assert len(page.all(".wire.late")) == 1 and len(page.all("#diagram .event")) < 400
+
+
+def test_every_event_of_every_field_bug_can_be_shown(page):
+    step_through = """for (const next = document.getElementById("next"); !next.disabled;) next.click();
+                      return document.getElementById("diagram").outerHTML;"""
+    for variant in [*ROOT.glob("tests/field-bugs/*.ring"), *LITMUS.glob("adapter-death-loses-*")]:
+        page.open(variant)
+        drawing = page.browser.execute_script(step_through)
+        assert "NaN" not in drawing and "undefined" not in drawing and page.all("#event .alarm"), variant
 
 
 def test_a_trace_without_events(page, tmp_path):
