@@ -1,14 +1,14 @@
 #include "shard/fingerprint.h"
 
 #include "base/error.h"
-#include "shard/keys.h"
 
 namespace ringcheck::shard {
 
-Fingerprinter::Fingerprinter(size_t state_words, std::span<const BitField> progress_fields)
-    : words_(state_words), keys_((state_words + 1) / 2 * 4) {
-  KeyStream stream(1);
-  for (uint64_t& key : keys_) key = stream.next();
+Fingerprinter::Fingerprinter(size_t state_words, std::span<const BitField> progress_fields,
+                             const Layout& layout)
+    : words_(state_words), partitions_(layout.partitions) {
+  ensure(is_valid(layout, state_words), "the layout does not fit the model");
+  keys_ = make_sum_keys(state_words, layout.projection);
   for (const BitField& field : progress_fields) {
     if (field.bits == 0) continue;
     ensure(field.word < state_words && field.shift + field.bits <= 64, "a progress field is not in one word");

@@ -1,9 +1,7 @@
-// A state's 96-bit fingerprint, and its progress.
+// A state's 96-bit fingerprint, its partition and its progress.
 //
-// The fingerprint is two 48-bit hashes with independent keys. Each is NH (Black and others, "UMAC", 1999):
-// the sum of the 128-bit products (a + key)(b + key') over pairs of words. Over the choice of keys, any two
-// states have the same sum with probability at most 2^-64, however alike they are. The sum is then mixed down
-// to 48 bits. Only integer arithmetic is used, so every machine gives the same fingerprint.
+// The fingerprint is two 48-bit halves, each mixed down from two of the sums in word_sums.h. Only integer
+// arithmetic is used, so every machine gives the same one.
 #pragma once
 
 #include <algorithm>
@@ -13,7 +11,9 @@
 #include <vector>
 
 #include "compiler/model.h"
+#include "shard/layout.h"
 #include "shard/tally.h"
+#include "shard/word_sums.h"
 
 namespace ringcheck::shard {
 
@@ -43,22 +43,30 @@ inline Progress capped_progress(uint64_t progress) {
 // Immutable.
 class Fingerprinter {
  public:
-  Fingerprinter(size_t state_words, std::span<const BitField> progress_fields);
+  // The layout must be valid.
+  Fingerprinter(size_t state_words, std::span<const BitField> progress_fields, const Layout& layout = {});
 
-  [[gnu::always_inline]] Fingerprint fingerprint(const uint64_t* state) const {
-    Wide first = 0;
-    Wide second = 0;
-    const uint64_t* key = keys_.data();
-    const auto add_pair = [&](uint64_t a, uint64_t b) {
-      first += Wide{a + key[0]} * (b + key[1]);
-      second += Wide{a + key[2]} * (b + key[3]);
-      key += 4;
-    };
-    for (const uint64_t* end = state + words_ / 2 * 2; state != end; state += 2) add_pair(state[0], state[1]);
-    if (words_ % 2 != 0) add_pair(state[0], 0);
-    const uint64_t x = mix_to_48_bits(first);
-    const uint64_t y = mix_to_48_bits(second);
+  // Of out.size() states, which start `stride` words apart.
+  void sum(const uint64_t* states, size_t stride, std::span<WordSums> out) const {
+    summer_.sum(keys_.data(), states, words_, stride, out);
+  }
+
+  WordSums sums_of(const uint64_t* state) const {
+    WordSums sums;
+    sum(state, 0, {&sums, 1});
+    return sums;
+  }
+
+  static Fingerprint fingerprint(const WordSums& sums) {
+    const uint64_t x = mix_to_48_bits(sums.whole[0], sums.whole[1]);
+    const uint64_t y = mix_to_48_bits(sums.whole[2], sums.whole[3]);
     return {x << 16 | y >> 32, static_cast<uint32_t>(y)};
+  }
+  Fingerprint fingerprint(const uint64_t* state) const { return fingerprint(sums_of(state)); }
+
+  uint32_t partition(const WordSums& sums) const {
+    const uint64_t mixed = (sums.projected ^ (sums.projected >> 29)) * 0x9e3779b97f4a7c15;
+    return static_cast<uint32_t>(((mixed >> 32) * partitions_) >> 32);
   }
 
   Progress progress(const uint64_t* state) const {
@@ -76,16 +84,16 @@ class Fingerprinter {
     uint64_t mask;
   };
 
-  static uint64_t mix_to_48_bits(Wide sum) {
-    const auto low = static_cast<uint64_t>(sum);
-    const auto high = static_cast<uint64_t>(sum >> 64);
+  static uint64_t mix_to_48_bits(uint64_t high, uint64_t low) {
     const uint64_t word = (high ^ (high >> 32)) * 0xbf58476d1ce4e5b9 + low;
     const Wide product = Wide{word ^ (word >> 29)} * 0x94d049bb133111eb;
     return (static_cast<uint64_t>(product) ^ static_cast<uint64_t>(product >> 64)) >> 16;
   }
 
   size_t words_;
-  std::vector<uint64_t> keys_;
+  uint64_t partitions_;
+  Summer summer_ = usable_summers().front();
+  std::vector<SumKeys> keys_;
   std::vector<Field> fields_;
 };
 

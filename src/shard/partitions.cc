@@ -1,6 +1,7 @@
 #include "shard/partitions.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/error.h"
 
@@ -15,8 +16,7 @@ Partitions::Partitions(const Model& model, const Layout& layout, const ShardOpti
     : arena(options.memory_budget_bytes),
       outbox(model.state_words() + 1, options.batch_bytes),
       record_words_(model.state_words() + 1),
-      fingerprinter_(model.state_words(), model.progress_fields()),
-      partitioner_(layout, model.state_words()),
+      fingerprinter_(model.state_words(), model.progress_fields(), layout),
       routes_(layout.partitions, kRouteNowhere),
       by_number_(layout.partitions) {}
 
@@ -55,13 +55,17 @@ void Partitions::clear(uint32_t partition) {
 // Works in rounds, so that one round's buckets are fetched from memory while the next round is hashed.
 bool Partitions::absorb(std::span<const uint64_t> records, Strays strays) {
   std::array<std::array<Probe, kProbesPerRound>, 2> rounds;
+  std::array<WordSums, kProbesPerRound> all_sums;
   std::span<Probe> fetching;
-  const uint64_t* record = records.data();
-  const uint64_t* const end = record + records.size();
-  for (size_t round = 0; record != end || !fetching.empty(); round ^= 1) {
+  const uint64_t* next = records.data();
+  for (size_t round = 0, left = records.size() / record_words_; left > 0 || !fetching.empty(); round ^= 1) {
+    const std::span<WordSums> round_sums = std::span(all_sums).first(std::min(left, kProbesPerRound));
+    fingerprinter_.sum(next, record_words_, round_sums);
+    left -= round_sums.size();
     size_t count = 0;
-    for (; record != end && count < kProbesPerRound; record += record_words_) {
-      const uint32_t number = partitioner_.partition_of(record);
+    for (const WordSums& sums : round_sums) {
+      const uint64_t* record = std::exchange(next, next + record_words_);
+      const uint32_t number = fingerprinter_.partition(sums);
       Partition* partition = by_number_[number].get();
       if (partition == nullptr) {
         if (strays == Strays::kRefuse) return false;
@@ -70,7 +74,7 @@ bool Partitions::absorb(std::span<const uint64_t> records, Strays strays) {
       }
       const Progress progress = fingerprinter_.progress(record);
       if (progress < retired_below_) return false;
-      const Fingerprint fingerprint = fingerprinter_.fingerprint(record);
+      const Fingerprint fingerprint = Fingerprinter::fingerprint(sums);
       recent_.prefetch(fingerprint);
       ++partition->probes;
       rounds[round][count++] = {fingerprint, progress, nullptr, partition, record};

@@ -63,7 +63,6 @@ class Partitions {
   size_t state_words() const { return record_words_ - 1; }
   size_t record_words() const { return record_words_; }
   const Fingerprinter& fingerprinter() const { return fingerprinter_; }
-  const Partitioner& partitioner() const { return partitioner_; }
 
   Arena arena;
   Outbox outbox;
@@ -85,7 +84,6 @@ class Partitions {
 
   size_t record_words_;
   Fingerprinter fingerprinter_;
-  Partitioner partitioner_;
   RecentStates recent_;
   Progress retired_below_ = 0;
   std::vector<Route> routes_;

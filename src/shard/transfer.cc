@@ -21,9 +21,9 @@ std::optional<Tally> read_partition_states(const Partitions& partitions, uint32_
   const auto take_each = [&](std::span<const uint64_t> records) {
     for (size_t at = 0; at < records.size(); at += stride) {
       const uint64_t* record = &records[at];
-      const shard::Fingerprint fingerprint = partitions.fingerprinter().fingerprint(record);
-      if (partitions.partitioner().partition_of(record) != partition || !take(record, fingerprint))
-        return false;
+      const shard::WordSums sums = partitions.fingerprinter().sums_of(record);
+      const shard::Fingerprint fingerprint = shard::Fingerprinter::fingerprint(sums);
+      if (partitions.fingerprinter().partition(sums) != partition || !take(record, fingerprint)) return false;
       tally += fingerprint.tally(partitions.fingerprinter().progress(record));
     }
     return true;

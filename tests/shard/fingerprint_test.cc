@@ -4,6 +4,7 @@
 
 #include <cmath>
 #include <functional>
+#include <random>
 
 namespace ringcheck::shard {
 namespace {
@@ -56,6 +57,27 @@ TEST(Fingerprint, NearlyEmptyStatesHashLikeRandomBits) {
     }
   }
   expect_random_collisions(fingerprints);
+}
+
+TEST(Fingerprint, AllImplementationsAgree) {
+  std::mt19937_64 random(1);
+  for (const size_t words : {1, 3, 4, 5, 8, 9, 16, 23, 512}) {
+    std::vector<uint64_t> projection(words);
+    std::vector<uint64_t> records(2 * words + 1);  // Two states, with a skip mask between them.
+    std::ranges::generate(projection, std::ref(random));
+    std::ranges::generate(records, std::ref(random));
+    const std::vector<SumKeys> keys = make_sum_keys(words, projection);
+    std::array<WordSums, 2> expected{};
+    usable_summers().back().sum(keys.data(), records.data(), words, words + 1, expected);
+    for (const Summer& summer : usable_summers()) {
+      std::array<WordSums, 2> sums{};
+      summer.sum(keys.data(), records.data(), words, words + 1, sums);
+      for (const size_t index : {0, 1}) {
+        EXPECT_EQ(sums[index].whole, expected[index].whole) << summer.name << words;
+        EXPECT_EQ(sums[index].projected, expected[index].projected) << summer.name << words;
+      }
+    }
+  }
 }
 
 TEST(Fingerprint, ProgressIsTheCappedSumOfItsFields) {
