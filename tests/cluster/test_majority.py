@@ -6,6 +6,7 @@ import re
 import shutil
 import signal
 import socket
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -31,7 +32,7 @@ def test_without_a_majority_a_refusal_is_final_and_names_the_missing(start_clust
     cluster.kill(1, 2)
     status, answer = cluster.api(0, "/api/v1/jobs", {"jobs": [litmus_job(key="refused")]})
     assert status == 503
-    eventually(lambda: re.search("coordinator 1.*coordinator 2", cluster.call(0, "/cluster")["problem"] or ""))
+    eventually(lambda: re.search("coordinator 1.*coordinator 2", str(cluster.call(0, "/cluster")["problem"])))
     assert cluster.call(0, f"/jobs/{cancelled['job']}") == result
     assert cluster.api(0, f"/api/v1/jobs/{queued['job']}")[0] == 503
     assert cluster.api(0, "/api/v1/jobs/3")[0] == 503
@@ -143,7 +144,13 @@ def test_only_loopback_is_open_and_a_peer_needs_the_key(start_cluster):
     private = [*(cluster.dir / "credentials").iterdir(), cluster.dir / "coordinator-0" / "sockets"]
     assert [path.stat().st_mode & 0o77 for path in private] == [0] * 4
 
+    token = cluster.admin_token()
+
+    def third_is_unreachable():
+        return cluster.call(0, "/cluster", token=token)["coordinators"][2]["state"] == "unreachable"
+
     cluster.kill(2)
+    eventually(third_is_unreachable)
     stranger = cluster.dir / "stranger"
     addresses = ",".join(f"127.0.0.1:{PORT + 3 * index}" for index in COORDINATORS)
     assert cluster.run("credentials", "--dir", stranger, "--coordinators", addresses).returncode == 0
@@ -152,8 +159,9 @@ def test_only_loopback_is_open_and_a_peer_needs_the_key(start_cluster):
     cluster.start_coordinator(2)
     status, answer = cluster.api(2, "/api/v1/jobs")
     assert status == 503 and answer["error"]["message"].count("is unreachable") == 2
-    token = (cluster.dir / "true credentials" / "token").read_text().strip()
-    assert cluster.call(0, "/cluster", token=token)["coordinators"][2]["state"] == "unreachable"
+    for _ in range(20):  # Each side calls the other about as often.
+        assert third_is_unreachable() and cluster.etcd_pids(2) == []
+        time.sleep(0.05)
 
 
 def test_up_restarts_only_what_is_missing_and_down_leaves_nothing(start_cluster):
@@ -197,6 +205,7 @@ def test_an_identical_job_reuses_its_result_also_after_a_restart(start_cluster):
     assert cluster.exchange(0, f"/api/v1/jobs/{same['job']}/trace")[1] == trace
     assert [one["reused_from"] for one in different] == [None] * 3
     response, page = cluster.exchange(1, f"/api/v1/jobs/{same['job']}/trace.html")
-    assert b"<html" in page and response.headers["Content-Security-Policy"].startswith("sandbox allow-scripts;")
+    assert b"<html" in page
+    assert response.headers["Content-Security-Policy"].startswith("sandbox allow-scripts;")
     levels = cluster.call(1, f"/jobs/{job['job']}/progress")["levels"]
     assert sum(width for _, width in levels) == first["states"]
