@@ -252,6 +252,7 @@ class Endpoint::Impl : public std::enable_shared_from_this<Impl> {
 
 Endpoint::Endpoint(asio::io_context& io, EndpointOptions options, LinkHandler& handler)
     : impl_(std::make_shared<Impl>(io, std::move(options), handler)) {}
+// NOLINTNEXTLINE(bugprone-exception-escape): cancelling a timer is declared to throw, but never does.
 Endpoint::~Endpoint() { impl_->stop(); }
 uint16_t Endpoint::listen(const Address& address) { return impl_->listen(address); }
 LinkId Endpoint::dial(const Address& address) { return impl_->dial(address); }

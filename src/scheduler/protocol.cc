@@ -87,7 +87,7 @@ class Encoder {
       put(*value);
     } else if constexpr (requires { value.index(); }) {
       put(static_cast<uint8_t>(value.index()));
-      std::visit([this](const auto& chosen) { put(chosen); }, value);
+      std::visit([this](const auto& chosen) { this->put(chosen); }, value);
     } else {
       visit_fields(value, [&](const auto&... fields) { (put(fields), ...); });
     }

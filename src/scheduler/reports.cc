@@ -65,7 +65,7 @@ void take_run(State& state, WorkerEntry& worker, const RunReport& run) {
     if (job == nullptr || job->seat_of(worker) == nullptr) state.order(worker, Forget{run.job});
   } else if (Seat* seat = job->seat_of(worker)) {
     if (seat->member == run.member) take_seated(state, *job, *seat, run);
-  } else if (job->seats.empty() && !job->result) {
+  } else if (job->seats.empty() && !job->result && !job->suspended) {
     state.add_holder(*job, worker, run);
   } else {
     state.order(worker, Stop{run.job});

@@ -3,10 +3,11 @@
 #include <algorithm>
 #include <unordered_map>
 
+#include "scheduler/admission.h"
 #include "scheduler/adoption.h"
-#include "scheduler/placement.h"
 #include "scheduler/repair.h"
 #include "scheduler/reports.h"
+#include "scheduler/resizing.h"
 #include "scheduler/saver.h"
 #include "scheduler/sizing.h"
 #include "scheduler/trials.h"
@@ -70,7 +71,7 @@ struct Scheduler::Parts {
       check_suspects(state, job);
       check_deadlock(state, job);
       readmit_holders(state, job);
-      if (job.seats.empty() && !adopt(state, job)) {
+      if (job.seats.empty() && !job.suspended && !adopt(state, job)) {
         job.waiting = "the workers that ran it to come back";
         continue;
       }
@@ -83,9 +84,13 @@ struct Scheduler::Parts {
         fresh.push_back(&job);
       }
     }
-    // A job that has lost its whole group keeps its turn.
-    std::ranges::stable_partition(waiting, [](const JobEntry* job) { return job->admitted != 0; });
-    place_large_jobs(state, waiting, usable, admitted);
+    Round round(state, usable);
+    meet_needs(round);
+    admit(round, waiting, admitted);
+    share_out(round);
+    make_room(round);
+    give_way(round, waiting);
+    shed_workers(round);
     trials.start(state, fresh);
     for (auto& [id, job] : state.jobs) state.publish(job);
   }

@@ -52,9 +52,9 @@ class Scheduler {
 
   // As in fleet.h.
   void add(JobSpec job);
-  void cancel(JobId job, const std::string& reason);
-  bool drain(const std::string& worker, bool draining);
-  std::optional<JobStatus> status(JobId job) const;
+  void cancel(JobId id, const std::string& reason);
+  bool drain(const std::string& name, bool draining);
+  std::optional<JobStatus> status(JobId id) const;
   FleetStatus status() const;
 
  private:

@@ -43,6 +43,7 @@ State::State(SchedulerHost& host, const SchedulerOptions& options, uint32_t toke
       token(token),
       now_ms(host.now_ms()),
       registered_ms(now_ms),
+      turn_ms(now_ms),
       regrouping_until_ms(now_ms + options.gather_ms) {}
 
 JobEntry* State::find(JobId job) {

@@ -90,7 +90,8 @@ struct JobEntry {
   std::vector<Seat> seats;  // Empty while it is queued.
   std::map<std::string, Holder> holders;
   std::map<std::string, Shun> shunned;
-  bool trial = true;  // Whether its seats are trials, or residents.
+  bool suspended = false;  // It gave way to another user, and its holders keep its logs meanwhile.
+  bool trial = true;       // Whether its seats are trials, or residents.
   MemberId leader = 0;
   uint64_t term = 0;
   bool changed = false;   // The group has yet to be told.
@@ -132,6 +133,7 @@ struct State {
   std::map<JobId, JobEntry> jobs;
   uint32_t present = 0;         // Workers.
   int64_t registered_ms;        // When a new name last joined the roster.
+  int64_t turn_ms;              // When a large job was last admitted or suspended.
   int64_t regrouping_until_ms;  // Until then, many workers may be about to come back.
   bool urgent = true;           // Something has happened that the next tick should plan for.
   bool roster_changed = false;

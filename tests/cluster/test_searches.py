@@ -46,7 +46,8 @@ def test_every_litmus_and_field_bug_file_gives_its_expected_result(cluster):
 def test_count_digest_and_trace_are_the_same_for_any_group(cluster, tmp_path, file, defines, verdict):
     answers = set()
     for workers in (1, 3, 16):
-        [job] = cluster.jobs("submit", file, *define_flags(defines), "--workers", workers, "--no-reuse", "--wait")
+        flags = [*define_flags(defines), "--workers", workers, "--no-reuse", "--wait"]
+        [job] = cluster.jobs("submit", file, *flags)
         assert (job["verdict"], job["workers"]) == (verdict, workers)
         trace = tmp_path / f"{workers}.trace"
         if verdict == "violation":

@@ -206,7 +206,9 @@ TEST(Chaos, EveryJobEndsSafeOnceTheFaultsStop) {
     ModelFleet fleet(4 + seed % 9);
     for (int round = 0; round < 60; ++round) {
       if (round % 5 == 0) {
-        fleet.submit({.states = 1e5 * (1 << random() % 12), .workers = random() % 4 == 0 ? 3U : 0U});
+        fleet.submit({.states = 1e5 * (1 << random() % 12),
+                      .user = random() % 4 == 0 ? "bob" : "ada",
+                      .workers = random() % 4 == 0 ? 3U : 0U});
       }
       inject_fault(fleet, random);
       fleet.run_for(static_cast<double>(random() % 60) / 20);

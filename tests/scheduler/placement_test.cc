@@ -72,6 +72,27 @@ TEST(Placement, ALateUserIsAdmittedBeforeAnotherUsersBacklog) {
   EXPECT_TRUE(fleet.run_until([&] { return fleet.searches[late].result.has_value(); }, 60));
 }
 
+TEST(Placement, ALongJobGivesWayToAnotherUserAndLosesNoWork) {
+  ModelFleet fleet(2);
+  for (int i = 0; i < 3; ++i) fleet.submit({.states = 2e9, .user = "ada", .live_share = 0.01});
+  fleet.run_for(60);
+  const JobId late = fleet.submit({.states = 2e7, .user = "bob"});
+  EXPECT_TRUE(fleet.run_until([&] { return fleet.searches[late].result.has_value(); }, 10));
+  ASSERT_TRUE(fleet.finish(1000));
+  for (const auto& [id, search] : fleet.searches) EXPECT_LT(search.searched, search.job.states + 1e7);
+}
+
+TEST(Placement, ASlowMemberIsReplacedWithoutARewind) {
+  ModelFleet fleet(4);
+  const JobId job = fleet.submit({.states = 3e8, .workers = 3});
+  fleet.run_for(5);
+  const size_t node = fleet.group_of(job).at(0);
+  fleet.searches[job].status.slow = {fleet.nodes[node].runs[job].member};
+  fleet.run_for(5);
+  EXPECT_THAT(fleet.group_of(job), testing::AllOf(testing::SizeIs(3), testing::Not(testing::Contains(node))));
+  EXPECT_EQ(fleet.searches[job].rewinds, 0);
+}
+
 TEST(Placement, AWideGroupShrinksForANewcomer) {
   ModelFleet fleet(16);
   const JobId first = fleet.submit({.states = 1e10, .user = "ada", .live_share = 0.02});
