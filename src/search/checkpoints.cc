@@ -10,7 +10,7 @@ void Checkpoints::take(bool copy) {
   // A crowded disk first gives up what the others may still want, and then even its own last checkpoint.
   for (const uint32_t keep_from : {durable_, share.level}) {
     if (Log* log = setting_.log(); log != nullptr && log->bytes() > context_.config.disk_bytes / 4 * 3) {
-      collect(*log, keep_from);
+      collect(*log, keep_from, keep_from);
     }
   }
   const uint64_t floor = context_.knowledge.ledger.floor_at(share.level);
@@ -42,14 +42,13 @@ void Checkpoints::closed_round(const RoundReport& all) {
     log->commit(context_.knowledge);
     syncing_ = written_;
   }
-  if (const uint32_t keep_from = std::min(all.keep_from, copied_level > 0 ? copied_level : kNoLevel);
-      keep_from > collected_) {
-    collect(*log, keep_from);
+  if (all.keep_from > collected_) {
+    collect(*log, all.keep_from, copied_level);
   }
 }
 
-void Checkpoints::collect(Log& log, uint32_t keep_from) {
-  log.collect(keep_from, context_.share->recorder.segment_ids());
+void Checkpoints::collect(Log& log, uint32_t keep_from, uint32_t keep_level) {
+  log.collect(keep_from, keep_level, context_.share->recorder.segment_ids());
   collected_ = std::max(collected_, keep_from);
 }
 

@@ -1,6 +1,5 @@
 // The life of a member's checkpoints in one epoch. One is taken, committed once the ledger has its row,
-// perhaps copied, and dropped when every member has a later one on its device and, if any is copied, a later
-// one is.
+// perhaps copied, and dropped when every member has a later one on its device, unless it is the last copied.
 #pragma once
 
 #include <cstdint>
@@ -27,7 +26,7 @@ class Checkpoints {
   bool urgent() const { return copier_.urgent(); }
 
  private:
-  void collect(Log& log, uint32_t keep_from);
+  void collect(Log& log, uint32_t keep_from, uint32_t keep_level);
 
   Setting& setting_;
   Context& context_;

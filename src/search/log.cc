@@ -215,8 +215,10 @@ void Log::commit(const Knowledge& knowledge) {
   open_files_.clear();
 }
 
-void Log::collect(uint32_t keep_from, std::set<uint64_t> pinned) {
-  manifests_.erase(manifests_.begin(), manifests_.lower_bound({keep_from, 0}));
+void Log::collect(uint32_t keep_from, uint32_t keep_level, std::set<uint64_t> pinned) {
+  std::erase_if(manifests_, [&](const auto& entry) {
+    return entry.first.first < keep_from && entry.first.first != keep_level;
+  });
   for (const auto& [slot, entry] : manifests_) {
     const std::vector<uint64_t> ids = entry.second.piece_ids();
     pinned.insert(ids.begin(), ids.end());

@@ -46,9 +46,9 @@ class Log {
   void commit(const Knowledge& knowledge);
   bool committed() { return disk_.synced(); }
 
-  // Drops the checkpoints before `keep_from`, and the segments that only they need. Their frontiers stay, for
-  // traces, while there is room. Pieces in `pinned` stay too.
-  void collect(uint32_t keep_from, std::set<uint64_t> pinned);
+  // Drops the checkpoints before `keep_from`, but for that of `keep_level`, and the segments that only they
+  // need. Their frontiers stay, for traces, while there is room. Pieces in `pinned` stay too.
+  void collect(uint32_t keep_from, uint32_t keep_level, std::set<uint64_t> pinned);
 
   uint64_t bytes() const { return bytes_; }
 

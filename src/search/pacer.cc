@@ -132,8 +132,10 @@ bool Pacer::wants_copy() const {
   const double at_risk = states_before(context_.share->level) - states_before(copied_level);
   const double rate = context_.vitals.states_per_second;
   const double at_risk_us = rate > 0 ? at_risk / rate * 1e6 : static_cast<double>(now_us_ - started_us_);
-  return losses_per_us() * at_risk_us * at_risk_us / 2 >=
-         kCopyUsPerByte * static_cast<double>(last_.most_uncopied_bytes + 1);
+  // Before the first checkpoint, a member's memory stands in for the size of its log.
+  const uint64_t bytes =
+      last_.most_uncopied_bytes > 0 ? last_.most_uncopied_bytes : context_.memory_bytes() / 2;
+  return losses_per_us() * at_risk_us * at_risk_us / 2 >= kCopyUsPerByte * static_cast<double>(bytes + 1);
 }
 
 bool Pacer::wants_move() const {

@@ -147,6 +147,23 @@ TEST_F(Recovery, RetiredSegmentsLeaveTheDisk) {
   EXPECT_GE(resume(), kFaultLevel - 8);
 }
 
+TEST_F(Recovery, AnOldCopyKeepsOnlyItsOwnCheckpoint) {
+  group.assignment.losses_per_worker_hour = 100'000;
+  group.add_members(4);
+  group.assign();
+  ASSERT_TRUE(group.run_to_level(15));
+  group.assignment.losses_per_worker_hour = 0;
+  group.assign();
+  ASSERT_TRUE(group.run_to_level(kFaultLevel + 10));
+  size_t segment_files = 0;
+  for (const auto& [name, file] : group.disk(group.assignment.leader).files) {
+    segment_files += name.starts_with("pieces") && file.bytes[4] == 0 ? 1 : 0;
+  }
+  EXPECT_LE(segment_files, 5);
+  restart(group.any_member(), wipe);
+  EXPECT_THAT(resume(), testing::AllOf(testing::Gt(0), testing::Lt(20)));
+}
+
 TEST_F(Recovery, AOneWayCutClosesNoLevelAndIsReported) {
   start(CopyPolicy::kEager);
   const MemberId mute = group.assignment.members[0];
