@@ -8,17 +8,19 @@
 namespace ringcheck::shard {
 namespace {
 
-// How full a table may get, and how full it is after growing.
+// How full a table may get, how full it is after growing, and how many buckets past its home a probe often
+// goes.
 struct Loads {
   size_t most_percent;
   size_t grown_percent;
+  size_t reach;
 };
 
-constexpr Loads kTightestLoads = {90, 81};
+constexpr Loads kTightestLoads = {90, 81, 4};
 
 Loads loads_for(const Arena& arena) {
-  if (arena.used_bytes() < arena.budget_bytes() / 4) return {76, 38};
-  if (arena.used_bytes() < arena.budget_bytes() / 2) return {82, 58};
+  if (arena.used_bytes() < arena.budget_bytes() / 4) return {66, 33, 1};
+  if (arena.used_bytes() < arena.budget_bytes() / 2) return {82, 58, 2};
   return kTightestLoads;
 }
 
@@ -63,6 +65,7 @@ bool Table::make_room(size_t more) {
       rebuild(buckets);
     }
     room_ = capacity(buckets_) - size_ - holes_;
+    reach_ = loads.reach;
     return true;
   }
   return false;

@@ -27,9 +27,12 @@ class Table {
 
   // Unless it is inlined at once, g++ takes it for a function without effects, and drops the call.
   [[gnu::always_inline]] void prefetch(Fingerprint fingerprint) const {
-    const size_t index = home(fingerprint);
+    size_t index = home(fingerprint);
     __builtin_prefetch(&bucket(index), 1);
-    __builtin_prefetch(&bucket(after(index)), 1);
+    for (size_t more = 0; more < reach_; ++more) {
+      index = after(index);
+      __builtin_prefetch(&bucket(index), 1);
+    }
   }
 
   Insertion insert(Fingerprint fingerprint) {
@@ -117,6 +120,7 @@ class Table {
   std::vector<Bucket*> segments_;
   size_t buckets_ = 1;  // A power of two, or a whole number of segments.
   size_t room_ = 0;     // Insertions left before make_room() must look again.
+  size_t reach_ = 1;    // Buckets to prefetch past the home.
   size_t size_ = 0;
   uint64_t digest_ = 0;
   size_t holes_ = 0;  // At least the slots that erase() has left unusable.
