@@ -19,7 +19,7 @@ constexpr size_t kPilotStates = 400'000;
 constexpr size_t kPilotLevels = 5'000;
 
 constexpr size_t kSampledStates = 2'048;
-constexpr size_t kTrialStates = 128;
+constexpr size_t kTrialStates = 384;
 constexpr size_t kNarrowingFactor = 8;
 constexpr size_t kMaxParts = 64;
 
