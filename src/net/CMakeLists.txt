@@ -13,3 +13,8 @@ add_custom_command(
 
 ringcheck_layer(net rc_base Boost::headers OpenSSL::Crypto PkgConfig::XXHASH)
 target_sources(rc_net PRIVATE ${build_id_source})
+
+# Asio's fences repeat what its locks already give, and GCC warns that ThreadSanitizer cannot see them.
+if(RINGCHECK_SANITIZE MATCHES "thread")
+  target_compile_options(rc_net PUBLIC $<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>)
+endif()
