@@ -82,7 +82,7 @@ bool Explorer::work_on_round() {
   const bool pumped = exchange_.pump(auditing_ ? nullptr : &shard_, expands && !exchange_.finished());
   setting_.check_memory(shard_);
   setting_.check(!exchange_.broken(), "what arrived in a level is not what was sent");
-  return expands || pumped;
+  return expands || pumped || record_frontier();
 }
 
 // Before a verdict every table entry is read. Elsewhere the tables' running totals will do.
@@ -132,6 +132,7 @@ RoundReport Explorer::make_report() {
 }
 
 void Explorer::close_round(const RoundReport& all) {
+  record_frontier();
   Knowledge& knowledge = context_.knowledge;
   const Row row{all.frontier, all.min_progress, undecided_, transitions_};
   if (!setting_.check(all.unprobed == 0, "a level's successors were not all looked up") ||
@@ -197,7 +198,7 @@ void Explorer::close_level(const RoundReport& all) {
 }
 
 void Explorer::advance() {
-  const LevelSummary summary = shard_.summary();
+  LevelSummary summary = shard_.summary();
   shard_.advance();
   frontier_ = summary.found;
   min_progress_ = summary.min_progress;
@@ -206,14 +207,23 @@ void Explorer::advance() {
     unprobed_ -= part.probes;
     context_.gauge.work[part.partition] += part.expanded + part.probes;
   }
-  if (ending_) {
-    return;
+  if (!ending_) {
+    unrecorded_ = std::move(summary);
   }
-  share_.recorder.record_level(shard_, summary, share_.level);
+}
+
+// Left until this member waits for the others, if it does, since it then costs the group nothing.
+bool Explorer::record_frontier() {
+  if (!unrecorded_) {
+    return false;
+  }
+  share_.recorder.record_level(shard_, *unrecorded_, share_.level);
+  unrecorded_.reset();
   if (!setting_.plan.logging && share_.level % context_.shelf_stride == 0) {
     context_.shelf.keep(share_.level, shard_, share_.partitions);
     shard_.set_memory_budget(context_.shard_options().memory_budget_bytes);
   }
+  return true;
 }
 
 std::optional<Ending> Explorer::ending_after(const RoundReport& all) const {
@@ -252,6 +262,7 @@ void Explorer::follow_orders(const RoundReport& all) {
   }
   if ((all.orders & kCheckpoint) != 0) {
     const uint64_t start_us = context_.now_us();
+    record_frontier();
     checkpoints_.take((all.orders & kCopy) != 0);
     pacer_.checkpoint_took(context_.now_us() - start_us);
   }

@@ -31,6 +31,7 @@ class Explorer {
   void close_audit(const RoundReport& all);
   void close_level(const RoundReport& all);
   void advance();
+  bool record_frontier();
   std::optional<Ending> ending_after(const RoundReport& all) const;
   void follow_orders(const RoundReport& all);
 
@@ -53,6 +54,7 @@ class Explorer {
 
   // What the round that found the frontier gave: this member's part, and then the group's.
   Tally frontier_;
+  std::optional<LevelSummary> unrecorded_;
   uint64_t min_progress_ = kNoProgress;
   uint64_t unprobed_ = 0;
   uint64_t transitions_ = 0;

@@ -154,7 +154,8 @@ bool Pacer::wants_move() const {
                          kMoveUsPerByte * excess_bytes;
   const auto elapsed_us = static_cast<double>(now_us_ - started_us_);
   const double patience = is_like(waste, context_.vitals.last_waste) ? context_.vitals.patience : 1;
-  return waste > kTolerableWaste && elapsed_us >= patience * static_cast<double>(tuning_.balance_gap_us) &&
+  return waste > kTolerableWaste &&
+         elapsed_us >= patience * (1 - waste) * static_cast<double>(tuning_.balance_gap_us) &&
          waste * elapsed_us >= patience * 4 * move_us;
 }
 

@@ -52,7 +52,11 @@ void Recorder::adopt(const Manifest& manifest) {
   }
 }
 
-void Recorder::forget(uint32_t partition) { chains_.erase(partition); }
+void Recorder::forget(uint32_t partition) {
+  if (const auto chain = chains_.extract(partition)) {
+    open_bytes_ -= chain.mapped().open_bytes.size();
+  }
+}
 
 void Recorder::record_level(const Shard& shard, const LevelSummary& summary, uint32_t level) {
   if (log_ == nullptr) {
@@ -70,27 +74,29 @@ void Recorder::record_level(const Shard& shard, const LevelSummary& summary, uin
     chain.open.max_progress = std::max(chain.open.max_progress, part.max_progress);
     chain.max_progress = std::max(chain.max_progress, part.max_progress);
   }
-  if (open_bytes_ >= segment_bytes_) {
-    write_segments(level);
+  // A little at each level: the whole group would wait for a member that wrote everything at once.
+  while (open_bytes_ > segment_bytes_) {
+    auto next = chains_.upper_bound(last_written_);
+    auto& [partition, chain] = next == chains_.end() ? *chains_.begin() : *next;
+    write_segment(partition, chain, level);
+    last_written_ = partition;
   }
 }
 
-void Recorder::write_segments(uint32_t level) {
-  for (auto& [partition, chain] : chains_) {
-    if (chain.open_bytes.empty()) {
-      continue;
-    }
-    PieceLabel label{PieceKind::kSegment, partition, level};
-    label.id = chain.open.id = piece_id(label, chain.open_bytes, stamp_);
-    log_->put(label, chain.open_bytes);
-    chain.segments.push_back(std::exchange(chain.open, {}));
-    // The buffer is used again, unless the partition has cooled down.
-    if (chain.open_bytes.size() < chain.open_bytes.capacity() / 4) {
-      std::string().swap(chain.open_bytes);
-    }
-    chain.open_bytes.clear();
+void Recorder::write_segment(uint32_t partition, Chain& chain, uint32_t level) {
+  if (chain.open_bytes.empty()) {
+    return;
   }
-  open_bytes_ = 0;
+  PieceLabel label{PieceKind::kSegment, partition, level};
+  label.id = chain.open.id = piece_id(label, chain.open_bytes, stamp_);
+  log_->put(label, chain.open_bytes);
+  chain.segments.push_back(std::exchange(chain.open, {}));
+  open_bytes_ -= chain.open_bytes.size();
+  // The buffer is used again, unless the partition has cooled down.
+  if (chain.open_bytes.size() < chain.open_bytes.capacity() / 4) {
+    std::string().swap(chain.open_bytes);
+  }
+  chain.open_bytes.clear();
 }
 
 bool Recorder::is_whole(const Chain& chain) const {
@@ -103,10 +109,10 @@ std::vector<Manifest> Recorder::checkpoint(const Shard& shard, std::span<const u
   if (log_ == nullptr) {
     return manifests;
   }
-  write_segments(level);
   mend_after_ -= mend_after_ > 0 ? 1 : 0;
   for (const uint32_t partition : partitions) {
     Chain& chain = chains_[partition];
+    write_segment(partition, chain, level);
     std::erase_if(chain.segments, [&](const Segment& segment) {
       chain.retired += segment.max_progress < floor ? segment.states : Tally{};
       return segment.max_progress < floor;

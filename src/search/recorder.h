@@ -33,7 +33,7 @@ class Recorder {
   void adopt(const Manifest& manifest);
   void forget(uint32_t partition);
 
-  // After Shard::advance() has made `level`, which `summary` describes, the frontier.
+  // Once for each level, which `summary` describes, at any time while it is the frontier.
   void record_level(const Shard& shard, const LevelSummary& summary, uint32_t level);
 
   // The rest are called between levels, with `level` as the frontier.
@@ -55,7 +55,7 @@ class Recorder {
     uint64_t max_progress = 0;
   };
 
-  void write_segments(uint32_t level);
+  void write_segment(uint32_t partition, Chain& chain, uint32_t level);
   bool is_whole(const Chain& chain) const;
 
   Log* log_;
@@ -63,6 +63,7 @@ class Recorder {
   uint64_t segment_bytes_;
   std::map<uint32_t, Chain> chains_;
   uint64_t open_bytes_ = 0;
+  uint32_t last_written_ = 0;
   uint32_t mend_after_ = 0;  // Checkpoints to let pass before a chain with a gap is written afresh.
 };
 

@@ -12,6 +12,7 @@
 #include <limits>
 #include <map>
 #include <random>
+#include <set>
 #include <utility>
 
 #include "compiler/compile.h"
@@ -61,8 +62,7 @@ class TimedGroup {
     assign();
     double next_loss_us = draw_loss_gap_us();
     while (!nodes_[assignment_.leader]->member->outcome()) {
-      Node& node =
-          *std::ranges::min_element(nodes_, {}, [](const auto& it) { return it.second->due_us; })->second;
+      Node& node = *nodes_[agenda_.begin()->second];
       if (node.due_us >= next_loss_us) {
         replace_one(next_loss_us);
         next_loss_us += draw_loss_gap_us();
@@ -105,10 +105,16 @@ class TimedGroup {
     node.group = this;
     node.id = config.self;
     node.slowness = slowness;
-    node.due_us = node.clock_us = at_us;
+    node.clock_us = at_us;
+    schedule(node, at_us);
     node.member = std::make_unique<Member>(
         model_, config, MemberEnvironment{&node, options_.disks ? &node.disk : nullptr, &node});
     assignment_.members.push_back(config.self);
+  }
+
+  void schedule(Node& node, double due_us) {
+    agenda_.erase({std::exchange(node.due_us, due_us), node.id});
+    agenda_.emplace(due_us, node.id);
   }
 
   void assign() {
@@ -122,6 +128,7 @@ class TimedGroup {
   void replace_one(double at_us) {
     const MemberId victim = assignment_.members[random_() % assignment_.members.size()];
     start(at_us + options_.replace_s * 1e6, nodes_[victim]->slowness);
+    agenda_.erase({nodes_[victim]->due_us, victim});
     nodes_.erase(victim);
     std::erase(assignment_.members, victim);
     ++losses_;
@@ -140,7 +147,7 @@ class TimedGroup {
       Node& node = *found->second;
       const double arrival_us = from.settle() + kLatencyUs;
       node.inbox.emplace(arrival_us, std::pair{from.id, std::move(message)});
-      node.due_us = std::max(node.clock_us, std::min(node.due_us, arrival_us));
+      schedule(node, std::max(node.clock_us, std::min(node.due_us, arrival_us)));
     }
   }
 
@@ -155,7 +162,7 @@ class TimedGroup {
     const bool more = node.member->work();
     busy_us_ += node.settle() - start_us;
     const double arrival_us = node.inbox.empty() ? node.clock_us + kIdleUs : node.inbox.begin()->first;
-    node.due_us = more ? node.clock_us : std::clamp(arrival_us, node.clock_us, node.clock_us + kIdleUs);
+    schedule(node, more ? node.clock_us : std::clamp(arrival_us, node.clock_us, node.clock_us + kIdleUs));
   }
 
   void print() {
@@ -176,6 +183,7 @@ class TimedGroup {
   std::mt19937_64 random_;
   Assignment assignment_;
   std::map<MemberId, std::unique_ptr<Node>> nodes_;
+  std::set<std::pair<double, MemberId>> agenda_;
   double busy_us_ = 0;
   uint64_t messages_ = 0;
   uint64_t wire_bytes_ = 0;
