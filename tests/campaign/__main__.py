@@ -1,0 +1,90 @@
+"""The campaign's commands. Each exits with 1 if a promise was broken."""
+import argparse
+import signal
+import sys
+
+from .clients import Cluster
+from .figures import summary
+from .history import History, read_history
+from .load import Load
+from .promises import Evidence, breaches
+from .variants import SMALL, find_answers, large_variants
+
+BREACHES_SHOWN = 10
+
+
+def answers(options):
+    found = find_answers(SMALL + large_variants(options.scale), options.answers, options.threads)
+    for variant, answer in found.items():
+        print(f"{answer['states']:>16,} states  depth {answer['depth']:<5} {answer['verdict']:<11}{variant}")
+    return 0
+
+
+def load(options):
+    clients = Load(Cluster(options.cluster), History(options.history), options)
+    signal.signal(signal.SIGTERM, lambda *_: clients.ending.set())
+    clients.start()
+    clients.ending.wait(options.duration_s)
+    clients.finish()
+    print(*summary(Evidence(read_history(options.history))), sep="\n")
+    return 0
+
+
+def check(options):
+    evidence = Evidence(read_history(*options.histories))
+    variants = sorted({variant for _, variant in evidence.searched()})
+    found = breaches(evidence, find_answers(variants, options.answers, options.threads))
+    print(*summary(evidence), sep="\n")
+    for name, sentences in found.items():
+        print(f"BROKEN {name}: {len(sentences)}" if sentences else f"held   {name}")
+        for sentence in sentences[:BREACHES_SHOWN]:
+            print(f"         {sentence[:2000]}")
+    return 1 if any(found.values()) else 0
+
+
+def add_scale(parser):
+    parser.add_argument("--scale", type=float, default=1, help="1 gives large jobs of up to 1e7 states")
+
+
+def add_answers(parser, required=False):
+    parser.add_argument("--answers", required=required, metavar="FILE",
+                        help="keeps the right answers; `ringcheck check` finds those that it lacks")
+    parser.add_argument("--threads", type=int, help="for `ringcheck check`")
+
+
+def add_load(parser):
+    add_scale(parser)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--large-users", type=int, default=3, help="each has one large job at a time")
+    parser.add_argument("--small-users", type=int, default=2)
+    parser.add_argument("--largest-group", type=int, default=4, help="of the jobs that fix their group")
+    parser.add_argument("--settle-s", type=float, default=300, help="the time for the last jobs to end")
+
+
+def parse_options():
+    parser = argparse.ArgumentParser("scripts/campaign", description=__doc__)
+    commands = parser.add_subparsers(required=True)
+
+    def command(action, text):
+        added = commands.add_parser(action.__name__, help=text, description=text,
+                                    formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+        added.set_defaults(action=action)
+        return added
+
+    added = command(load, "put load on any cluster and record its history; SIGTERM ends the submissions")
+    added.add_argument("--cluster", required=True, help="its cluster.json")
+    added.add_argument("--history", required=True, metavar="FILE", help="a new file")
+    added.add_argument("--duration-s", type=float, default=300)
+    add_load(added)
+    added = command(answers, "find the right answers beforehand")
+    add_scale(added)
+    add_answers(added, required=True)
+    added = command(check, "hold a history against the promises")
+    added.add_argument("histories", nargs="+", metavar="HISTORY", help="several files are merged by time")
+    add_answers(added)
+    return parser.parse_args()
+
+
+if __name__ == "__main__":
+    arguments = parse_options()
+    sys.exit(arguments.action(arguments))

@@ -1,0 +1,157 @@
+"""Two clients with the same methods, one for the HTTP API and one for the commands.
+
+Each method makes one call, adds it to the history and returns its record. The record's `outcome` is `ok`,
+`not_found`, `conflict`, `forbidden`, `refused` (nothing was saved), `unknown` (it may be) or `error`.
+"""
+import http.client
+import json
+import os
+import subprocess
+import tempfile
+from pathlib import Path
+
+from . import RINGCHECK
+from .history import now, sha256
+from .variants import api_entry, command_arguments
+
+OUTCOMES = {200: "ok", 403: "forbidden", 404: "not_found", 409: "conflict", 429: "refused", 503: "refused",
+            507: "refused", 504: "unknown"}
+CONNECT_TIMEOUT_S = 1
+ANSWER_TIMEOUT_S = 8
+COMMAND_TIMEOUT_S = 30
+
+
+class Cluster:
+    """What cluster.json says now. A coordinator may move to another address."""
+
+    def __init__(self, path):
+        self.path = Path(path).resolve()
+        credentials = self.path.parent / json.loads(self.path.read_text())["credentials"]
+        self.token = os.environ.get("RINGCHECK_TOKEN") or (credentials / "token").read_text().strip()
+
+    def exchange(self, index, route, body=None, timeout_s=ANSWER_TIMEOUT_S):
+        """The outcome of one request, its status and the bytes of its answer."""
+        address = json.loads(self.path.read_text())["coordinators"][index]
+        connection = http.client.HTTPConnection(address["host"], address["api_port"], CONNECT_TIMEOUT_S)
+        outcome = "refused"
+        try:
+            connection.connect()
+            outcome = "unknown"
+            connection.sock.settimeout(timeout_s)
+            connection.request("GET" if body is None else "POST", f"/api/v1{route}",
+                               body and json.dumps(body).encode(), {"Authorization": f"Bearer {self.token}"})
+            response = connection.getresponse()
+            return OUTCOMES.get(response.status, "error"), response.status, response.read()
+        except (OSError, http.client.HTTPException) as error:
+            return outcome, None, repr(error).encode()
+        finally:
+            connection.close()
+
+    def get(self, index, route, timeout_s=1):
+        """The JSON of an answer, or None. This is not recorded."""
+        outcome, _, data = self.exchange(index, route, timeout_s=timeout_s)
+        return json.loads(data) if outcome == "ok" else None
+
+
+class ApiClient:
+    def __init__(self, cluster, history, user, choose_coordinator):
+        self.cluster, self.history, self.user = cluster, history, user
+        self.choose_coordinator = choose_coordinator
+        self.last_trace = b""
+
+    def call(self, op, request, route, body=None):
+        index, sent = self.choose_coordinator(), now()
+        outcome, status, data = self.cluster.exchange(index, route, body)
+        if outcome != "ok":
+            answer = {"message": data.decode(errors="replace")}
+        elif op == "trace":
+            self.last_trace, answer = data, {"sha256": sha256(data)}
+        else:
+            answer = json.loads(data)
+            answer = answer if "jobs" in answer else {"jobs": [answer]}
+        return self.history.add("call", op=op, via=index, user=self.user, sent=sent, **request,
+                                outcome=outcome, status=status, **answer)
+
+    def submit(self, entries):
+        jobs = [{**api_entry(entry["variant"]), "key": entry["key"], "reuse": False,
+                 **({"workers": entry["workers"]} if entry["workers"] else {})} for entry in entries]
+        return self.call("submit", {"entries": entries}, "/jobs", {"user": self.user, "jobs": jobs})
+
+    def status(self, job):
+        return self.call("status", {"ids": [job]}, f"/jobs/{job}")
+
+    def wait(self, job):
+        return self.call("wait", {"ids": [job]}, "/wait", {"jobs": [job], "timeout_s": 3})
+
+    def cancel(self, job):
+        return self.call("cancel", {"ids": [job]}, "/cancel", {"jobs": [job], "user": self.user})
+
+    def trace(self, job):
+        return self.call("trace", {"ids": [job]}, f"/jobs/{job}/trace")
+
+    def list(self, limit, before=None):
+        query = f"limit={limit}" + (f"&before={before}" if before else "")
+        return self.call("list", {"before": before}, f"/jobs?{query}")
+
+
+def command_outcome(op, status, message):
+    if status in (0, 1, 3):
+        return "ok"
+    if status is None:
+        return "unknown"
+    if op == "submit" and status == 4:
+        return "refused" if "Nothing was saved." in message and "fate of this" not in message else "unknown"
+    return "unknown" if status == 4 else "error"
+
+
+class CommandClient:
+    def __init__(self, cluster, history, user):
+        self.cluster, self.history, self.user = cluster, history, user
+        self.last_trace = b""
+
+    def call(self, op, request, *arguments):
+        sent = now()
+        try:
+            done = subprocess.run([RINGCHECK, op, *arguments, "--cluster", self.cluster.path],
+                                  capture_output=True, timeout=COMMAND_TIMEOUT_S)
+            status, output, message = done.returncode, done.stdout, done.stderr.decode(errors="replace")
+        except subprocess.TimeoutExpired:
+            status, output, message = None, b"", "still running"
+        outcome = command_outcome(op, status, message)
+        if outcome != "ok":
+            answer = {"message": message}
+        elif op == "trace":
+            self.last_trace, answer = output, {"sha256": sha256(output)}
+        else:
+            answer = {"jobs": [json.loads(line) for line in output.splitlines()]}
+        return self.history.add("call", op=op, via="command", user=self.user, sent=sent, **request,
+                                outcome=outcome, status=status, **answer)
+
+    def submit(self, entries):
+        [entry] = entries
+        return self.call("submit", {"entries": entries}, *command_arguments(entry["variant"]), "--json",
+                         "--no-reuse", "--user", self.user, "--key", entry["key"],
+                         *([f"--workers={entry['workers']}"] if entry["workers"] else []))
+
+    def status(self, job):
+        return self.call("status", {"ids": [job]}, job, "--json")
+
+    def wait(self, job):
+        return self.call("wait", {"ids": [job]}, job, "--json")
+
+    def cancel(self, job):
+        return self.call("cancel", {"ids": [job]}, job, "--json", "--user", self.user)
+
+    def trace(self, job):
+        return self.call("trace", {"ids": [job]}, job, "--trace-out", "-")
+
+
+def replay(history, trace):
+    """Replays a trace's bytes on the reference checker, and records what that found."""
+    with tempfile.NamedTemporaryFile() as file:
+        file.write(trace)
+        file.flush()
+        done = subprocess.run([RINGCHECK, "replay", file.name, "--json"], capture_output=True, text=True)
+    violation = json.loads(done.stdout)["violation"] if done.returncode == 1 else None
+    history.add("replay", sha256=sha256(trace), status=done.returncode, violation=violation,
+                message=done.stderr)

@@ -1,0 +1,91 @@
+"""What a history amounts to: counts, and the time that jobs took to search again after losing a worker.
+
+A job searches again when its count of states has risen since the loss, or when it has finished. That is seen
+only after a worker's next report and the watcher's next poll, so the times are upper bounds.
+"""
+import bisect
+import math
+from collections import Counter, defaultdict
+
+TARGETS_S = {"crash": 5, "silence": 15}
+CAUSES = {"its link closed": "crash", "it restarted": "crash", "it went silent": "silence",
+          "it and other members could not reach each other": "silence"}
+
+
+def losses(views):
+    """Each loss of a member that the scheduler declared, once, with its time."""
+    last = {}
+    for view in views:
+        for loss in reversed(view["losses"]):
+            key, time = (loss["job"], loss["worker"]), view["time"] - loss["age_s"]
+            if time > last.get(key, 0) + 1:
+                last[key] = time
+                yield {**loss, "time": time}
+
+
+def rises(evidence):
+    """For each job, the times at which it was seen to have advanced."""
+    times, states = defaultdict(list), {}
+    for view in evidence.records["view"]:
+        for job, progress in view["progress"].items():
+            if progress["states"] > states.get(job, 0):
+                times[job].append(view["time"])
+            states[job] = progress["states"]
+    for job, time in evidence.finished_at.items():
+        bisect.insort(times[job], time)
+    return times
+
+
+def spans(evidence):
+    """Each recorded fault with the time at which it was repaired."""
+    ends = {repair["fault"]: repair["time"] for repair in evidence.records["repair"]}
+    return [(fault, ends.get(fault["number"], math.inf)) for fault in evidence.records["fault"]]
+
+
+def recovery_times(evidence):
+    """Lists of seconds, by the kind of loss and by what they are measured from."""
+    times, advanced, faults = defaultdict(list), rises(evidence), spans(evidence)
+    for loss in losses(evidence.records["view"]):
+        job, kind = evidence.results.get(loss["job"]), CAUSES.get(loss["cause"])
+        seen = advanced[loss["job"]]
+        place = bisect.bisect(seen, loss["time"])
+        if not job or not kind or evidence.was_cancelled(job) or place == len(seen):
+            continue
+        if place > 0:
+            times[kind, "from the last progress"].append(seen[place] - seen[place - 1])
+        causes = [fault for fault, end in faults
+                  if loss["worker"] in fault["nodes"] and fault["time"] <= loss["time"] <= end + 2]
+        if causes:
+            cause = causes[-1]
+            times[kind, "from the fault"].append(seen[place] - cause["time"])
+            others = [fault for fault, end in faults
+                      if fault is not cause and fault["time"] < seen[place] and end > cause["time"] - 2]
+            if not others and len(cause["nodes"]) == 1:
+                times[kind, "from a lone fault"].append(seen[place] - cause["time"])
+    return times
+
+
+def tally(title, values):
+    counts = Counter(values)
+    lines = [f"  {count:>7,} {name}" for name, count in counts.most_common()]
+    return "\n".join([f"{title}: {counts.total():,}", *lines])
+
+
+def summary(evidence):
+    """Lines for people."""
+    results, faults = evidence.results.values(), evidence.records["fault"]
+    yield tally("Faults", (fault["kind"] for fault in faults))
+    yield tally("Faults aimed at a moment", (fault["moment"] for fault in faults if fault.get("moment")))
+    yield tally("Calls", (call["op"] for call in evidence.calls))
+    yield tally("Submissions", (call["outcome"] for call in evidence.submits))
+    yield tally("Results", ("cancel" if evidence.was_cancelled(job) else job["verdict"] for job in results))
+    yield (f"States: {sum(job['states'] for job in results):,}. "
+           f"Jobs on a group: {sum(job['workers'] > 1 for job in results):,}. "
+           f"Jobs that recovered: {sum(job['recoveries'] > 0 for job in results):,}.")
+    yield "Seconds until a job that lost a worker was seen to search again:"
+    for (kind, start), seconds in sorted(recovery_times(evidence).items()):
+        seconds.sort()
+        late = sum(value > TARGETS_S[kind] for value in seconds)
+        yield (f"  {kind}, {start}: median {seconds[len(seconds) // 2]:.1f}, "
+               f"90% {seconds[len(seconds) * 9 // 10]:.1f}, most {seconds[-1]:.1f}; "
+               f"{late} of {len(seconds)} over {TARGETS_S[kind]}")

@@ -1,0 +1,184 @@
+"""The load: users who submit jobs and follow them, readers who ask again, and a watcher of progress.
+
+It needs only a cluster.json with an administrator's token, and knows nothing of the faults.
+"""
+import itertools
+import random
+import secrets
+import threading
+import time
+import traceback
+
+from . import COORDINATORS
+from .clients import ApiClient, CommandClient, replay
+from .history import FORMAT, now
+from .variants import SMALL, build_version, large_variants
+
+WATCH_PERIOD_S = 0.1
+
+
+class User:
+    """Submits a few jobs, follows them to their ends, and starts again."""
+
+    def __init__(self, load, name, variants, large):
+        self.load, self.large = load, large
+        self.dice = random.Random(f"{load.options.seed}/{name}")
+        self.variants = itertools.cycle(self.dice.sample(variants, len(variants)))
+        self.keys = (f"{load.run_id}/{number}" for number in itertools.count())  # The same for every user.
+        self.api = ApiClient(load.cluster, load.history, name, lambda: self.dice.choice(COORDINATORS))
+        self.stranger = ApiClient(load.cluster, load.history, "stranger", self.api.choose_coordinator)
+        self.command = CommandClient(load.cluster, load.history, name)
+
+    def client(self):
+        return self.command if self.dice.random() < 0.25 else self.api
+
+    def entry(self):
+        fixed = self.dice.random() < (0.6 if self.large else 0.1)
+        return {"key": next(self.keys), "variant": next(self.variants),
+                "workers": self.dice.randint(2, self.load.options.largest_group) if fixed else None}
+
+    def run(self):
+        while not self.load.ending.is_set():
+            count = 1 if self.large else self.dice.choice((1, 1, 3))
+            for job in self.submit([self.entry() for _ in range(count)]):
+                self.follow(job["job"])
+            self.load.ending.wait(self.dice.uniform(0, 0.2 if self.large else 1))
+
+    def submit(self, entries):
+        """Some failed submissions are never sent again, so that the checker sees what became of them."""
+        while not self.load.ending.is_set():
+            call = (self.client() if len(entries) == 1 else self.api).submit(entries)
+            if call["outcome"] == "ok":
+                self.load.acknowledged.extend(job["job"] for job in call["jobs"])
+                if self.dice.random() < 0.2:
+                    self.api.submit(entries)
+                if self.dice.random() < 0.05:
+                    self.api.submit([{**entries[0], "variant": "lanes LANES=1 STATES=3"}])
+                return call["jobs"]
+            if self.dice.random() < 0.3:
+                break
+            time.sleep(0.2)
+        return []
+
+    def follow(self, job):
+        delay_s = self.dice.uniform(0, 3) if self.large else 0
+        cancel_at = now() + delay_s if self.dice.random() < 0.08 else None
+        if self.dice.random() < 0.08:
+            self.stranger.cancel(job)
+        while not self.load.ending.is_set():
+            if cancel_at and now() > cancel_at:
+                call, cancel_at = self.client().cancel(job), None
+            else:
+                client = self.client()
+                call = client.wait(job) if not cancel_at and self.dice.random() < 0.6 else client.status(job)
+            if call["outcome"] == "ok" and call["jobs"][0]["state"] == "finished":
+                if call["jobs"][0]["has_trace"]:
+                    self.load.fetch_trace(self.client(), job)
+                return
+            time.sleep(0.2)
+
+
+class Load:
+    def __init__(self, cluster, history, options):
+        self.cluster, self.history, self.options = cluster, history, options
+        self.run_id = secrets.token_hex(4)
+        self.acknowledged = []
+        self.replayed = set()
+        self.ending, self.ended = threading.Event(), threading.Event()
+        self.users, self.observers = [], []
+
+    def start(self):
+        options = self.options
+        self.history.add("start", format=FORMAT, run=self.run_id, version=build_version(), seed=options.seed,
+                         scale=options.scale)
+        large = large_variants(options.scale)
+        users = [User(self, f"large-{n}", large, True) for n in range(options.large_users)]
+        users += [User(self, f"small-{n}", SMALL, False) for n in range(options.small_users)]
+        self.users = [self.spawn(user.run) for user in users]
+        self.observers = [self.spawn(self.read_again, index) for index in COORDINATORS]
+        self.observers.append(self.spawn(self.watch))
+
+    def spawn(self, function, *arguments):
+        def guarded():
+            try:
+                function(*arguments)
+            except Exception:
+                self.history.add("bug", message=traceback.format_exc())
+        thread = threading.Thread(target=guarded, daemon=True)
+        thread.start()
+        return thread
+
+    def fetch_trace(self, client, job):
+        call = client.trace(job)
+        if call["outcome"] == "ok" and call["sha256"] not in self.replayed:
+            self.replayed.add(call["sha256"])
+            replay(self.history, client.last_trace)
+        return call
+
+    def read_again(self, index):
+        """Keeps asking one coordinator about recent jobs, so that it is asked the moment that it is back."""
+        dice = random.Random(f"{self.options.seed}/reader-{index}")
+        client = ApiClient(self.cluster, self.history, "reader", lambda: index)
+        while not self.ended.wait(0.1):
+            if not self.acknowledged or dice.random() < 0.25:
+                client.list(20)
+                continue
+            call = client.status(dice.choice(self.acknowledged[-dice.choice((3, 20, 10 ** 6)):]))
+            if call["outcome"] == "ok" and call["jobs"][0]["has_trace"]:
+                self.fetch_trace(client, call["ids"][0])
+
+    def watch(self):
+        """Records the scheduler's view whenever it changes: for the figures, and to aim faults."""
+        index, last = 0, None
+        while not self.ended.wait(WATCH_PERIOD_S):
+            listing = self.cluster.get(index, "/jobs?state=unfinished")
+            fleet = listing and self.cluster.get(index, "/workers")
+            if not fleet:
+                index = (index + 1) % len(COORDINATORS)
+                continue
+            view = {"progress": {job["job"]: {key: job[key] for key in ("states", "depth", "recoveries")}
+                                 for job in listing["jobs"] if job["state"] == "running"},
+                    "busy": {worker["name"]: worker["jobs"] for worker in fleet["workers"] if worker["jobs"]}}
+            if view != last:
+                losses = [loss for loss in fleet["recoveries"] if loss["age_s"] < 5]
+                self.history.add("view", **view, losses=losses)
+            last = view
+
+    def finish(self):
+        """Stops submitting, gives the jobs time to end, and reads everything back from each coordinator."""
+        self.ending.set()
+        deadline = now() + self.options.settle_s
+        for thread in self.users:
+            thread.join()
+        while now() < deadline and not self.all_finished():
+            time.sleep(0.5)
+        self.ended.set()
+        for thread in self.observers:
+            thread.join()
+        self.history.add("settled")
+        for index in COORDINATORS:
+            reader = ApiClient(self.cluster, self.history, "reader", lambda: index)
+            self.read_back(reader, max(deadline, now() + 30))
+        self.history.add("end")
+
+    def is_ours(self, job):
+        return job["key"].startswith(self.run_id)
+
+    def all_finished(self):
+        listings = [self.cluster.get(index, "/jobs?state=unfinished&limit=1000", 5) for index in COORDINATORS]
+        return all(listing and not any(map(self.is_ours, listing["jobs"])) for listing in listings)
+
+    def read_back(self, client, deadline):
+        def insist(ask):
+            while (call := ask())["outcome"] in ("refused", "unknown") and now() < deadline:
+                time.sleep(0.5)
+            return call
+
+        before = None
+        while (page := insist(lambda: client.list(1000, before)))["outcome"] == "ok":
+            for job in filter(self.is_ours, page["jobs"]):
+                insist(lambda: client.status(job["job"]))
+                if job["has_trace"]:
+                    insist(lambda: self.fetch_trace(client, job["job"]))
+            if not (before := page["next"]):
+                break

@@ -1,0 +1,133 @@
+"""The variants that the load submits, and their right answers.
+
+A variant is named by a line such as "lanes LANES=4 STATES=45 max_depth=100": an example, its parameters in
+capitals, and its limits.
+"""
+import json
+import subprocess
+import tempfile
+from pathlib import Path
+
+from . import RINGCHECK, ROOT
+from .history import sha256
+
+EXACT_KEYS = ("verdict", "states", "depth", "levels", "digest", "violation")
+MOST_CALM_LANES_STATES = 2e9
+
+SMALL = (
+    "lanes LANES=3 STATES=10",
+    "lanes LANES=3 STATES=12 REPEAT=1",
+    "lanes LANES=3 STATES=30 max_depth=20",
+    "credit-ring",
+    "credit-ring BATCH=3",
+    "fetch-add-tail",
+    "fetch-add-tail BUG=BLIND_RETRY",
+    "standby-replay BUG=NO_CLOSE",
+    "striped-flush BUG=NO_FLUSH",
+)
+
+
+def large_variants(scale):
+    """At scale 1 they have from half a million to ten million states."""
+    def side(states, lanes):
+        return max(3, round((states * scale) ** (1 / lanes)))
+
+    def messages(at_scale_one):  # Two rings have about the square of one ring's states.
+        return max(3, round(2 + (at_scale_one - 2) * scale ** 0.5))
+
+    return (
+        f"lanes LANES=4 STATES={side(1e7, 4)}",
+        f"lanes LANES=3 STATES={side(5e6, 3)}",
+        f"lanes LANES=6 STATES={side(4e6, 6)}",
+        f"lanes LANES=4 STATES={side(1e8, 4)} REPEAT=1",
+        f"lanes LANES=3 STATES={side(2e7, 3)} REPEAT=1",
+        f"lanes LANES=5 STATES={side(1e8, 5)} max_states={round(3e6 * scale)}",
+        f"credit-ring RINGS=2 MESSAGES={messages(8)}",
+        f"striped-flush RINGS=2 MESSAGES={messages(8)}",
+        f"fetch-add-tail RINGS=2 MESSAGES={messages(4)}",
+        "credit-ring RINGS=2 BATCH=3",
+        "credit-ring RINGS=3 BUG=EARLY_CREDIT" if scale >= 0.5 else "fetch-add-tail RINGS=3 BUG=NO_SETTLE",
+        *(["standby-replay RINGS=2 BUG=REUSE_ON_CREDIT"] if scale >= 1 else []),
+        *(["standby-replay RINGS=2 BUG=NO_CLOSE"] if scale >= 4 else []),
+    )
+
+
+def parse(variant):
+    """Its file, its parameters and its limits."""
+    example, *settings = variant.split()
+    pairs = [setting.split("=") for setting in settings]
+    return (ROOT / "examples" / f"{example}.ring", {name: value for name, value in pairs if name.isupper()},
+            {name: int(value) for name, value in pairs if name.islower()})
+
+
+def command_arguments(variant):
+    file, defines, limits = parse(variant)
+    return [str(file), *(f"-D{name}={value}" for name, value in defines.items()),
+            *(f"--{name.replace('_', '-')}={value}" for name, value in limits.items())]
+
+
+def api_entry(variant):
+    file, defines, limits = parse(variant)
+    files = [{"name": file.name, "text": file.read_text()}]
+    return {"variant": {"files": files, "defines": defines}, **limits}
+
+
+def lanes_answer(variant):
+    """What arithmetic says of a variant of lanes.ring; nothing for any other."""
+    file, defines, limits = parse(variant)
+    if file.stem != "lanes":
+        return {}
+    side, levels, verdict = int(defines["STATES"]), [1], "safe"
+    for _ in range(int(defines["LANES"])):
+        levels = [sum(levels[max(0, depth - side + 1):depth + 1]) for depth in range(len(levels) + side - 1)]
+    if "REPEAT" in defines:  # Lane 0 fails in its last step, which makes no state.
+        levels, verdict = levels[:side - 1] + [levels[side - 1] - 1], "violation"
+    if "max_depth" in limits:
+        levels, verdict = levels[:limits["max_depth"] + 1], "incomplete"
+    if "max_states" in limits:
+        kept = next(count for count in range(len(levels)) if sum(levels[:count]) > limits["max_states"])
+        levels, verdict = levels[:kept], "incomplete"
+    return {"verdict": verdict, "states": sum(levels), "depth": len(levels) - 1, "levels": levels}
+
+
+def calm_answer(variant, threads):
+    """What `ringcheck check` says, with no cluster and no faults."""
+    with tempfile.TemporaryDirectory() as folder:
+        trace = Path(folder) / "trace"
+        flags = ["--json", "--trace-out", trace, *([f"--workers={threads}"] if threads else [])]
+        done = subprocess.run([RINGCHECK, "check", *command_arguments(variant), *flags], capture_output=True,
+                              text=True)
+        if done.returncode not in (0, 1, 3) or (done.returncode == 3 and not parse(variant)[2]):
+            raise RuntimeError(f"no calm answer for {variant}: {done.stderr or done.stdout}")
+        result = json.loads(done.stdout)
+        return {**{key: result[key] for key in EXACT_KEYS},
+                "trace_sha256": sha256(trace.read_bytes()) if trace.exists() else None}
+
+
+def answer(variant, threads):
+    formula = lanes_answer(variant)
+    if formula.get("states", 0) > MOST_CALM_LANES_STATES:
+        return formula
+    calm = calm_answer(variant, threads)
+    if any(calm[key] != value for key, value in formula.items()):
+        raise RuntimeError(f"`check` and arithmetic disagree on {variant}: {calm} against {formula}")
+    return calm
+
+
+def build_version():
+    return subprocess.run([RINGCHECK, "--version"], capture_output=True, text=True, check=True).stdout.strip()
+
+
+def find_answers(variants, path=None, threads=None):
+    """The answer of each variant. The file at `path` supplies those that it has, and is given the others."""
+    stored = {"version": build_version(), "answers": {}}
+    if path and Path(path).exists():
+        stored = json.loads(Path(path).read_text())
+    for variant in variants:
+        if variant not in stored["answers"]:
+            if stored["version"] != build_version():
+                raise RuntimeError(f"{path} lacks {variant}, and is of another build: {stored['version']}")
+            stored["answers"][variant] = answer(variant, threads)
+            if path:
+                Path(path).write_text(json.dumps(stored))
+    return stored["answers"]
