@@ -1,12 +1,15 @@
 // Expands a batch one action at a time, so that the processor meets the same branches again and again.
 #include <algorithm>
 
+#include "compiler/bit_matrix.h"
 #include "compiler/commutation_check.h"
 #include "compiler/native_model.h"
 #include "compiler/rest_judge.h"
 
 namespace ringcheck::compiler {
 namespace {
+
+constexpr size_t kBlock = std::tuple_size_v<BitMatrix>;
 
 class NativeExpander final : public Expander {
  public:
@@ -17,7 +20,7 @@ class NativeExpander final : public Expander {
         stepper_(model.table, model.state_words(), model.program.points.count),
         judge_(model.plan, model.table, model.state_words()),
         order_(model.table, model.layout.components, {}),
-        takers_(actions_.size()),
+        
         scratch_(model.state_words()) {
     stepper_.coverage = model.initial_coverage();
     for (const Action& action : actions_) {
@@ -32,12 +35,21 @@ class NativeExpander final : public Expander {
     undecided_ = false;
     written_ = 0;
     parents_.resize(records.size() / stride_);
+    blocks_ = (parents_.size() + kBlock - 1) / kBlock;
+    candidates_.assign(blocks_ * stepper_.candidates.size(), {});
+    skipped_.assign(blocks_, {});
     for (uint32_t record = 0; record < parents_.size(); ++record) {
       examine(record, &records[record * stride_]);
     }
+    std::ranges::for_each(candidates_, transpose<>);
+    std::ranges::for_each(skipped_, transpose<>);
     for (const uint32_t action : order_.actions) {
-      if (!takers_[action].empty()) {
-        take(action, records.data());
+      const uint32_t slot = actions_[action].slot;
+      for (size_t block = 0; block < blocks_; ++block) {
+        const uint64_t takers = candidates_[action / 64 * blocks_ + block][action % 64] & ~(slot == kNone ? 0 : skipped_[block][slot]);
+        if (takers != 0) {
+          take(action, records.data(), block * kBlock, takers);
+        }
       }
     }
     return {{successors_.data(), written_}, findings_, undecided_};
@@ -102,11 +114,10 @@ class NativeExpander final : public Expander {
     const int64_t flags = stepper_.scan(state);
     const uint64_t skipped = state[stride_ - 1];
     parents_[record] = {skipped, (flags & kSourceAtRisk) != 0 ? 0 : UINT64_MAX};
-    stepper_.for_each_candidate([&](uint32_t action) {
-      if ((skipped & slot_bits_[action]) == 0) {
-        takers_[action].push_back(record);
-      }
-    });
+    skipped_[record / kBlock][record % kBlock] = skipped;
+    for (size_t word = 0; word < stepper_.candidates.size(); ++word) {
+      candidates_[word * blocks_ + record / kBlock][record % kBlock] = stepper_.candidates[word];
+    }
     if ((flags & kStatusMask) != kTaken) {
       findings_.push_back({record, violation_of(flags), 0});
     }
@@ -120,8 +131,8 @@ class NativeExpander final : public Expander {
   }
 
   // Lower actions have been taken, so it is known which of them are enabled.
-  void take(uint32_t action, const uint64_t* records) {
-    const Skips skips = order_.skips[action];
+  void take(uint32_t action, const uint64_t* records, uint32_t first, uint64_t takers) {
+ const Skips skips = order_.skips[action];
     const uint32_t slot = actions_[action].slot;
     const uint64_t slot_bit = slot_bits_[action];
     const auto room = [&] {
@@ -130,7 +141,8 @@ class NativeExpander final : public Expander {
       }
       return &successors_[written_];
     };
-    for (const uint32_t record : takers_[action]) {
+    for (; takers != 0; takers &= takers - 1) {
+ const uint32_t record = first + std::countr_zero(takers);
       const uint64_t* state = records + record * stride_;
       stepper_.take_all(action, state, room, [&](int64_t status, uint32_t choice) {
         if (status == kTaken) [[likely]] {
@@ -145,7 +157,7 @@ class NativeExpander final : public Expander {
         }
       });
     }
-    takers_[action].clear();
+    
   }
 
   const NativeModel& model_;
@@ -156,7 +168,11 @@ class NativeExpander final : public Expander {
   PruningOrder order_;
   std::vector<uint64_t> slot_bits_;
 
-  std::vector<std::vector<uint32_t>> takers_;  // For each action, the records of this batch to try it on.
+  // One matrix for each block of records, and for candidates also for each 64 actions. They are filled with a row
+  // for each record, and read with a row for each action or slot.
+  size_t blocks_ = 0;
+  std::vector<BitMatrix> candidates_;
+  std::vector<BitMatrix> skipped_;
   std::vector<Parent> parents_;
   std::vector<uint64_t> successors_;
   size_t written_ = 0;

@@ -70,9 +70,9 @@ TEST(Handshake, ARecordedOrReflectedProofIsRefused) {
 }
 
 TEST(Address, ReadsNamesAndBothKindsOfNumber) {
-  for (const char* text : {"node7:7420", "127.0.0.1:1", "[::1]:65535"})
+  for (const char* text : {"host7:7420", "127.0.0.1:1", "[::1]:65535"})
     EXPECT_EQ(parse_address(text).text(), text);
-  for (const char* text : {"", "node7", ":1", "node7:", "node7:65536", "node7:1x", "::1:5"}) {
+  for (const char* text : {"", "host7", ":1", "host7:", "host7:65536", "host7:1x", "::1:5"}) {
     EXPECT_THROW(parse_address(text), InputError) << text;
   }
 }
