@@ -2,8 +2,8 @@
 //
 // A state is state_words() 64-bit words, and two states are the same exactly if their words are. A record is
 // a state followed by one more word, its skip mask: the actions that need not be tried from it. A mask of 0
-// is always right, and so is the union of masks that a state is given from the level before its own. A Model is immutable and may be shared by threads; each thread makes an Expander of its
-// own.
+// is always right, and so is the union of masks that a state is given from the level before its own. A Model
+// is immutable and may be shared by threads; each thread makes an Expander of its own.
 #pragma once
 
 #include <cstddef>
@@ -45,7 +45,7 @@ class Expander {
  public:
   virtual ~Expander() = default;
 
-  // Checks each record's state, `stuck` included, and takes its steps. About 128 records a call work best.
+  // Checks each record's state, `stuck` included, and takes its steps. About 256 records a call work best.
   virtual Expansion expand(std::span<const uint64_t> records) = 0;
 
   // The same steps with nothing checked or skipped, for walking back a trace: the index of each record that

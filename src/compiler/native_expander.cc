@@ -18,9 +18,9 @@ class NativeExpander final : public Expander {
         actions_(model.table.actions),
         stride_(model.state_words() + 1),
         stepper_(model.table, model.state_words(), model.program.points.count),
-        judge_(model.plan, model.table, model.state_words()),
+        judge_(model.plan, model.layout, model.table),
         order_(model.table, model.layout.components, {}),
-        
+
         scratch_(model.state_words()) {
     stepper_.coverage = model.initial_coverage();
     for (const Action& action : actions_) {
@@ -46,7 +46,8 @@ class NativeExpander final : public Expander {
     for (const uint32_t action : order_.actions) {
       const uint32_t slot = actions_[action].slot;
       for (size_t block = 0; block < blocks_; ++block) {
-        const uint64_t takers = candidates_[action / 64 * blocks_ + block][action % 64] & ~(slot == kNone ? 0 : skipped_[block][slot]);
+        const uint64_t takers = candidates_[action / 64 * blocks_ + block][action % 64] &
+                                ~(slot == kNone ? 0 : skipped_[block][slot]);
         if (takers != 0) {
           take(action, records.data(), block * kBlock, takers);
         }
@@ -132,7 +133,7 @@ class NativeExpander final : public Expander {
 
   // Lower actions have been taken, so it is known which of them are enabled.
   void take(uint32_t action, const uint64_t* records, uint32_t first, uint64_t takers) {
- const Skips skips = order_.skips[action];
+    const Skips skips = order_.skips[action];
     const uint32_t slot = actions_[action].slot;
     const uint64_t slot_bit = slot_bits_[action];
     const auto room = [&] {
@@ -142,7 +143,7 @@ class NativeExpander final : public Expander {
       return &successors_[written_];
     };
     for (; takers != 0; takers &= takers - 1) {
- const uint32_t record = first + std::countr_zero(takers);
+      const uint32_t record = first + std::countr_zero(takers);
       const uint64_t* state = records + record * stride_;
       stepper_.take_all(action, state, room, [&](int64_t status, uint32_t choice) {
         if (status == kTaken) [[likely]] {
@@ -157,7 +158,6 @@ class NativeExpander final : public Expander {
         }
       });
     }
-    
   }
 
   const NativeModel& model_;
@@ -168,8 +168,8 @@ class NativeExpander final : public Expander {
   PruningOrder order_;
   std::vector<uint64_t> slot_bits_;
 
-  // One matrix for each block of records, and for candidates also for each 64 actions. They are filled with a row
-  // for each record, and read with a row for each action or slot.
+  // One matrix for each block of records, and for candidates also for each 64 actions. They are filled with a
+  // row for each record, and read with a row for each action or slot.
   size_t blocks_ = 0;
   std::vector<BitMatrix> candidates_;
   std::vector<BitMatrix> skipped_;

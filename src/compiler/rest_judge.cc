@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <map>
 #include <string>
 #include <unordered_set>
 
@@ -9,70 +10,97 @@ namespace ringcheck::compiler {
 namespace {
 
 // Most states reach progress within this many first choices, which needs no visited set.
-constexpr int kWalkSteps = 24;
+constexpr int kWalkSteps = 64;
 // The search gives up once its states take this much.
 constexpr size_t kSearchBytes = size_t{256} << 20U;
 constexpr size_t kBytesOfOverhead = 80;
 
 }  // namespace
 
-RestJudge::RestJudge(const Plan& plan, const ActionTable& table, size_t words)
-    : stepper_(table, words, plan.program.points.count),
+RestJudge::RestJudge(const Plan& plan, const Layout& layout, const ActionTable& table)
+    : stepper_(table, layout.words, plan.program.points.count),
       actions_(table.actions),
-      rest_(words),
-      here_(words),
-      next_(words) {
-  for (const Action& action : actions_) {
-    uint32_t tier = 1;
+      rest_(layout.words),
+      here_(layout.words),
+      next_(layout.words) {
+  tiers_.fill(std::vector<uint64_t>(stepper_.candidates.size()));
+  std::map<uint32_t, Deliverer> deliverers;
+  for (uint32_t index = 0; index < actions_.size(); ++index) {
+    const Action& action = actions_[index];
+    Tier tier = kFabric;
     if (action.kind == ActionKind::kThread) {
       const bool delivers = std::ranges::any_of(
           plan.usage.deliverers, [&](const ThreadSet& threads) { return threads.contains(action.actor); });
-      tier = delivers ? 0 : plan.program.threads[action.actor].is_service ? 3 : 2;
+      tier = delivers ? kDeliverers : plan.program.threads[action.actor].is_service ? kServices : kProcesses;
     }
-    rank_.push_back(is_fault(action.kind) ? kNone : tier * actions_.size() + rank_.size());
+    if (!is_fault(action.kind)) {
+      tiers_[tier][index / 64] |= uint64_t{1} << index % 64;
+    }
+    if (tier == kDeliverers) {
+      const ThreadLayout& thread = layout.threads[action.actor];
+      Deliverer& deliverer = deliverers[action.actor];
+      deliverer.position = thread.position.bit_field();
+      deliverer.actions.resize(thread.rests.size());
+      deliverer.actions[thread.position_of(action.pc)].push_back(index);
+    }
+  }
+  for (auto& [thread, deliverer] : deliverers) {
+    deliverers_.push_back(std::move(deliverer));
   }
 }
 
-bool RestJudge::is_quiet() {
-  stepper_.scan(rest_.data());
-  bool quiet = true;
-  stepper_.for_each_candidate([&](uint32_t action) {
-    if (quiet && actions_[action].kind != ActionKind::kThread && !is_fault(actions_[action].kind)) {
-      stepper_.take_all(
-          action, rest_.data(), [&] { return next_.data(); }, [&](int64_t, uint32_t) { quiet = false; });
+// Stops at the first for which `visit` gives true.
+template <typename Visit>
+bool RestJudge::any_candidate(Tier first, Tier last, const Visit& visit) const {
+  for (size_t tier = first; tier <= last; ++tier) {
+    for (size_t word = 0; word < stepper_.candidates.size(); ++word) {
+      for (uint64_t bits = stepper_.candidates[word] & tiers_[tier][word]; bits != 0; bits &= bits - 1) {
+        if (visit(static_cast<uint32_t>(word * 64 + std::countr_zero(bits)))) {
+          return true;
+        }
+      }
     }
-  });
-  return quiet;
+  }
+  return false;
+}
+
+bool RestJudge::is_quiet(const uint64_t* state) {
+  come_to_rest(state, here_);
+  stepper_.scan(here_.data());
+  return !any_candidate(kFabric, kFabric,
+                        [&](uint32_t action) { return is_enabled(take_first_choice(action)); });
+}
+
+void RestJudge::come_to_rest(const uint64_t* state, std::vector<uint64_t>& rest) {
+  std::copy_n(state, rest.size(), rest.begin());
+  stepper_.run(stepper_.kernel->come_to_rest, rest.data());
+}
+
+int64_t RestJudge::take_first_choice(uint32_t action) {
+  return stepper_.take(action, actions_[action].choice, here_.data(), next_.data());
 }
 
 bool RestJudge::is_progress(int64_t status, const uint64_t* state) {
   return status != kTaken || stepper_.run(stepper_.kernel->progress, state) != progress_;
 }
 
-const std::vector<uint32_t>& RestJudge::ranked_candidates() {
-  ranked_.clear();
-  stepper_.for_each_candidate([&](uint32_t action) {
-    if (rank_[action] != kNone) {
-      ranked_.push_back(action);
-    }
-  });
-  std::ranges::sort(ranked_, {}, [&](uint32_t action) { return rank_[action]; });
-  return ranked_;
-}
-
 bool RestJudge::walks_to_progress() {
   here_ = rest_;
+  int64_t status = kNotEnabled;
+  const auto moves = [&](uint32_t action) { return is_enabled(status = take_first_choice(action)); };
+  const auto deliverer_moves = [&](const Deliverer& thread) {
+    const auto [word, shift, bits] = thread.position;
+    return std::ranges::any_of(thread.actions[here_[word] >> shift & ((uint64_t{1} << bits) - 1)], moves);
+  };
   for (int steps = 0; steps < kWalkSteps; ++steps) {
-    if ((stepper_.scan(here_.data()) & kStatusMask) != kTaken) {
-      return true;
+    if (std::ranges::none_of(deliverers_, deliverer_moves)) {
+      stepper_.scan(here_.data());
+      if (!any_candidate(kFabric, kServices, moves)) {
+        return false;
+      }
     }
-    int64_t status = kNotEnabled;
-    const bool moved = std::ranges::any_of(ranked_candidates(), [&](uint32_t action) {
-      status = stepper_.take(action, actions_[action].choice, here_.data(), next_.data());
-      return status != kNotEnabled && status != kNoMoreChoices;
-    });
-    if (!moved || is_progress(status, next_.data())) {
-      return moved;
+    if (is_progress(status, next_.data())) {
+      return true;
     }
     here_.swap(next_);
   }
@@ -97,14 +125,15 @@ RestJudge::Answer RestJudge::search() {
     stack.pop_back();
     bool progress = (stepper_.scan(here_.data()) & kStatusMask) != kTaken;
     const size_t before = stack.size();
-    for (const uint32_t action : ranked_candidates()) {
+    any_candidate(kDeliverers, kServices, [&](uint32_t action) {
       stepper_.take_all(
           action, here_.data(), [&] { return next_.data(); },
           [&](int64_t status, uint32_t) {
             progress = progress || is_progress(status, next_.data());
             push(next_);
           });
-    }
+      return progress;
+    });
     if (progress) {
       return Answer::kProgress;
     }
@@ -115,20 +144,14 @@ RestJudge::Answer RestJudge::search() {
 
 RestJudge::Verdict RestJudge::judge(const Kernel& kernel, const uint64_t* state, bool done) {
   stepper_.kernel = &kernel;
-  const int64_t finals = done ? stepper_.run(kernel.check_finals, state) : int64_t{kTaken};
-  if (done && finals == kTaken) {
-    return {};
-  }
-  std::copy_n(state, rest_.size(), rest_.begin());
-  stepper_.run(kernel.come_to_rest, rest_.data());
-  if (!is_quiet()) {
-    return {};
-  }
   if (done) {
-    return {violation_of(finals)};
+    const int64_t finals = stepper_.run(kernel.check_finals, state);
+    return {finals != kTaken && is_quiet(state) ? std::optional(violation_of(finals)) : std::nullopt};
   }
   progress_ = stepper_.run(kernel.progress, state);
-  if (is_progress(stepper_.run(kernel.finish, rest_.data()), rest_.data()) || walks_to_progress()) {
+  come_to_rest(state, rest_);
+  if (is_progress(stepper_.run(kernel.finish, rest_.data()), rest_.data()) || walks_to_progress() ||
+      !is_quiet(state)) {
     return {};
   }
   const Answer answer = search();

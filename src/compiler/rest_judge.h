@@ -17,25 +17,36 @@ class RestJudge {
     bool undecided = false;
   };
 
-  RestJudge(const Plan& plan, const ActionTable& table, size_t words);
+  RestJudge(const Plan& plan, const Layout& layout, const ActionTable& table);
 
   Verdict judge(const Kernel& kernel, const uint64_t* state, bool done);
 
  private:
   enum class Answer : uint8_t { kProgress, kStuck, kUndecided };
 
-  bool is_quiet();
+  // The order in which actions are tried: those likeliest to lead to a delivery first. Faults are in none.
+  enum Tier : uint8_t { kDeliverers, kFabric, kProcesses, kServices, kTiers };
+
+  // A thread that delivers, whose actions are worth trying before a whole scan.
+  struct Deliverer {
+    BitField position;
+    std::vector<std::vector<uint32_t>> actions;  // By position.
+  };
+
+  template <typename Visit>
+  bool any_candidate(Tier first, Tier last, const Visit& visit) const;
+  void come_to_rest(const uint64_t* state, std::vector<uint64_t>& rest);
+  int64_t take_first_choice(uint32_t action);
+  bool is_quiet(const uint64_t* state);
   bool is_progress(int64_t status, const uint64_t* state);
-  const std::vector<uint32_t>& ranked_candidates();
   bool walks_to_progress();
   Answer search();
 
   Stepper stepper_;
   std::span<const Action> actions_;
-  std::vector<uint32_t>
-      rank_;  // For each action. Those likeliest to lead to a delivery come first; faults have kNone.
+  std::array<std::vector<uint64_t>, kTiers> tiers_;  // A bit for each action.
+  std::vector<Deliverer> deliverers_;
   int64_t progress_ = 0;
-  std::vector<uint32_t> ranked_;
   std::vector<uint64_t> rest_;
   std::vector<uint64_t> here_;
   std::vector<uint64_t> next_;

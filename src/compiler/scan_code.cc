@@ -69,15 +69,29 @@ class ScanWriter {
   Value candidates(std::span<const Action> actions) const {
     Value bits = 0;
     std::map<uint32_t, std::vector<uint64_t>> by_position;
+    std::map<EndId, std::vector<size_t>> by_end;
     for (size_t index = 0; index < actions.size(); ++index) {
       const Action& action = actions[index];
       if (action.kind == ActionKind::kThread) {
         const ThreadLayout& thread = layout_.threads[action.actor];
         by_position[action.actor].resize(thread.rests.size());
         by_position[action.actor][thread.position_of(action.pc)] |= uint64_t{1} << index;
-      } else {
+      } else if (action.kind == ActionKind::kCommitStore || action.kind == ActionKind::kPlace ||
+                 action.kind == ActionKind::kKillAdapter) {
         bits = bits | (may_be_enabled(action) != 0) << index;
+      } else {
+        by_end[action.actor].push_back(index);
       }
+    }
+    // Most directions are idle in most states, standbys above all.
+    for (const auto& [end, indices] : by_end) {
+      const Cell busy_bits = code_.cell();
+      code_.when(directions_[end].has_requests() || directions_[end].has_packets(), [&] {
+        for (const size_t index : indices) {
+          busy_bits.set(busy_bits.get() | (may_be_enabled(actions[index]) != 0) << index);
+        }
+      });
+      bits = bits | busy_bits.get();
     }
     for (const auto& [thread, masks] : by_position) {
       bits = bits | code_.table(masks, layout_.threads[thread].position.get(code_));

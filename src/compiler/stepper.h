@@ -17,6 +17,8 @@ inline ViolationKind violation_of(int64_t status) {
   return static_cast<ViolationKind>((status & kStatusMask) - kFirstViolation);
 }
 
+inline bool is_enabled(int64_t status) { return status != kNotEnabled && status != kNoMoreChoices; }
+
 class Stepper {
  public:
   Stepper(const ActionTable& table, size_t state_words, size_t points)
@@ -53,7 +55,7 @@ class Stepper {
     const Action& declared = table_.actions[action];
     for (uint32_t choice = declared.choice;; ++choice) {
       const int64_t status = take(action, choice, from, room());
-      if (status == kNotEnabled || status == kNoMoreChoices) {
+      if (!is_enabled(status)) {
         return;
       }
       visit(status, choice);

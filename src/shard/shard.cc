@@ -15,7 +15,7 @@ using shard::Strays;
 
 namespace {
 
-constexpr size_t kStatesPerExpansion = 128;
+constexpr size_t kStatesPerExpansion = 256;
 // Shorter stretches of the frontier are copied together, to be expanded in one call.
 constexpr size_t kLeastStatesInPlace = 48;
 
