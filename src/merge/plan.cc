@@ -45,7 +45,7 @@ Direction plan_direction(const Plan& plan, EndId end) {
       !(early_notices && notices_timed)) {
     direction.timing = Timing::kEager;
   } else if (!early_notices && !draining_timed) {
-    direction.timing = Timing::kExplicit;
+    direction.timing = Timing::kLazy;
   }
   direction.lazy_sources =
       has_sources && direction.timing == Timing::kLazy &&
