@@ -1,0 +1,128 @@
+#include "simulator/catalog.h"
+
+#include <fmt/ranges.h>
+
+#include <array>
+#include <mutex>
+#include <stdexcept>
+
+#include "compiler/compile.h"
+#include "language/frontend.h"
+#include "reference/checker.h"
+#include "reference/merged.h"
+#include "report/result.h"
+#include "search/test_group.h"
+
+namespace ringcheck::simulator {
+namespace {
+
+struct Recipe {
+  Shelf shelf;
+  std::string example;
+  std::map<std::string, std::string> defines;
+  SearchLimits limits;
+};
+
+const std::vector<Recipe>& recipes() {
+  static const std::vector<Recipe> all = {
+      {Shelf::kUsual, "credit-ring", {{"MESSAGES", "3"}}},
+      {Shelf::kUsual, "credit-ring", {{"BATCH", "3"}}},
+      {Shelf::kUsual, "credit-ring", {{"BUG", "EARLY_CREDIT"}}},
+      {Shelf::kUsual, "credit-ring", {}, {.max_states = 300}},
+      {Shelf::kUsual, "fetch-add-tail", {}},
+      {Shelf::kUsual, "fetch-add-tail", {{"FAULTS", "2"}, {"WINDOW", "2"}}},
+      {Shelf::kUsual, "fetch-add-tail", {{"BUG", "NO_SETTLE"}}},
+      {Shelf::kUsual, "standby-replay", {{"MESSAGES", "3"}}},
+      {Shelf::kUsual, "standby-replay", {{"BUG", "VALID_FLAG"}}},
+      {Shelf::kUsual, "standby-replay", {}, {.max_depth = 14}},
+      {Shelf::kUsual, "striped-flush", {{"RAILS", "3"}, {"MESSAGES", "2"}}},
+      {Shelf::kUsual, "lanes", {{"LANES", "4"}, {"STATES", "6"}}},
+      {Shelf::kShallow, "fetch-add-tail", {{"BUG", "BLIND_RETRY"}}},
+      {Shelf::kShallow, "lanes", {{"LANES", "5"}, {"STATES", "4"}}},
+      {Shelf::kWide, "cursor-rewind", {{"BUG", "NO_SKIP"}}},
+      {Shelf::kWide, "lanes", {{"LANES", "7"}, {"STATES", "4"}}},
+  };
+  return all;
+}
+
+void run_calmly(Specimen& specimen, const SearchLimits& limits) {
+  MemberConfig config = small_config();
+  config.limits = limits;
+  config.tuning.large_states = 1;
+  TestGroup group(specimen.model, config);
+  group.add_members(1);
+  group.assign();
+  group.run_until([&] {
+    specimen.peak_memory_bytes = std::max(specimen.peak_memory_bytes, group.leader().status().memory_bytes);
+    return false;
+  });
+  specimen.outcome = group.finish();
+  Result result = make_result(specimen.program, specimen.outcome, 0);
+  specimen.result = {std::move(result.json), std::move(result.trace)};
+}
+
+void hold_against_reference(const Specimen& specimen, const SearchLimits& limits) {
+  const auto too_deep = [&](const ReferenceResult& so_far) {
+    return std::string(so_far.levels.size() > limits.max_depth ? "too deep" : "");
+  };
+  const ReferenceResult reference = check_reference(*merged_semantics(specimen.program),
+                                                    {.max_states = limits.max_states, .why_stop = too_deep});
+  const SearchOutcome& calm = specimen.outcome;
+  const Verdict verdict = reference.verdict == ReferenceResult::kSafe        ? Verdict::kSafe
+                          : reference.verdict == ReferenceResult::kViolation ? Verdict::kViolation
+                                                                             : Verdict::kIncomplete;
+  if (calm.verdict != verdict || calm.states != reference.states || calm.depth != reference.depth ||
+      calm.level_widths != reference.levels || specimen.result.trace.empty() != reference.traces.empty()) {
+    throw std::logic_error(fmt::format("a calm run of {} has the levels {}, and the reference checker {}; {}",
+                                       specimen.name, calm.level_widths, reference.levels, calm.reason));
+  }
+}
+
+void prepare(Specimen& specimen, const Recipe& recipe) {
+  specimen.name = fmt::format("{} {}", recipe.example, recipe.defines);
+  const std::string file = fmt::format("{}/examples/{}.ring", RINGCHECK_SOURCE_DIR, recipe.example);
+  specimen.spec = {.variant = load_variant(file, recipe.defines),
+                   .max_states = recipe.limits.max_states,
+                   .max_depth = recipe.limits.max_depth};
+  specimen.program = build_program(specimen.spec.variant);
+  specimen.model = compile(specimen.program);
+  run_calmly(specimen, recipe.limits);
+  hold_against_reference(specimen, recipe.limits);
+}
+
+}  // namespace
+
+const Specimen& specimen(Shelf shelf, uint32_t any_number) {
+  struct Cached {
+    std::mutex mutex;
+    std::unique_ptr<Specimen> specimen;
+  };
+  static std::vector<Cached> cache(recipes().size());
+  const auto on_shelf = std::ranges::equal_range(recipes(), shelf, {}, &Recipe::shelf);
+  const size_t index = on_shelf.begin() - recipes().begin() + any_number % on_shelf.size();
+  const std::lock_guard lock(cache[index].mutex);
+  if (!cache[index].specimen) {
+    auto made = std::make_unique<Specimen>();
+    prepare(*made, recipes()[index]);
+    cache[index].specimen = std::move(made);
+  }
+  return *cache[index].specimen;
+}
+
+std::string difference(const Specimen& specimen, const SearchOutcome& outcome) {
+  const auto facts = [](const SearchOutcome& of) {
+    constexpr std::array kVerdicts = {"safe", "violation", "incomplete"};
+    const FoundViolation found = of.violation.value_or(FoundViolation{});
+    return std::array{
+        fmt::format("the verdict {} ({})", kVerdicts.at(static_cast<size_t>(of.verdict)), of.reason),
+        fmt::format("{} states to depth {}", of.states, of.depth),
+        fmt::format("the levels {}", of.level_widths), fmt::format("the digest {:x}", of.digest),
+        fmt::format("the trace {} {} {}", name_of(found.kind), found.depth, found.path)};
+  };
+  const auto got = facts(outcome);
+  const auto wanted = facts(specimen.outcome);
+  const auto [wrong, right] = std::ranges::mismatch(got, wanted);
+  return wrong == got.end() ? "" : fmt::format("{}, not {}", *wrong, *right);
+}
+
+}  // namespace ringcheck::simulator

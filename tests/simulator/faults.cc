@@ -1,0 +1,189 @@
+// What each fault does.
+#include <algorithm>
+
+#include "simulator/storm.h"
+
+namespace ringcheck::simulator {
+
+std::span<const Storm::Fault> Storm::all_faults() {
+  static constexpr auto kFaults = std::to_array<Fault>({
+      {"fault: a worker crashes", 6, &Storm::crash},
+      {"fault: a job crashes its worker", 1, &Storm::crash_by_job},
+      {"fault: several workers crash", 2, &Storm::crash_several},
+      {"fault: a machine loses power", 3, &Storm::cut_power},
+      {"fault: the cluster loses power", 2, &Storm::cut_all_power},
+      {"fault: a machine is destroyed", 2, &Storm::destroy},
+      {"fault: a disk comes back empty", 2, &Storm::empty_disk},
+      {"fault: a disk comes back old", 2, &Storm::old_disk},
+      {"fault: a disk comes back damaged", 3, &Storm::damaged_disk},
+      {"fault: a disk is damaged in use", 3, &Storm::rotting_disk},
+      {"fault: a disk is full", 2, &Storm::full_disk},
+      {"fault: a worker pauses", 3, &Storm::pause},
+      {"fault: a worker is slow", 2, &Storm::slow_down},
+      {"fault: connections are reset", 3, &Storm::reset_links},
+      {"fault: one link is cut", 3, &Storm::cut_link},
+      {"fault: a worker is cut off", 3, &Storm::cut_off},
+      {"fault: the network splits", 2, &Storm::split},
+      {"fault: the scheduler crashes", 3, &Storm::crash_scheduler},
+      {"fault: the scheduler pauses", 1, &Storm::pause_scheduler},
+      {"fault: the scheduler is deposed", 2, &Storm::depose_scheduler},
+      {"fault: the store has no majority", 1, &Storm::suspend_store},
+      {"fault: a worker is drained", 4, &Storm::drain},
+      {"fault: a job is cancelled", 1, &Storm::cancel},
+  });
+  return kFaults;
+}
+
+void Storm::take_down(Machine& machine, bool power, int down_us) {
+  cluster_.judge.note_loss();
+  if (power) {
+    cluster_.judge.note_disk_fault();
+    machine.cut_power();
+  } else {
+    machine.crash();
+  }
+  world_.after(down_us, [this, &machine] {
+    if (!destroyed_.contains(machine.node)) machine.boot();
+  });
+}
+
+void Storm::crash(const Target& target) { take_down(target.machine, false, duration_us()); }
+
+void Storm::crash_by_job(const Target& target) {
+  const bool blamed = target.machine.up() && ++blamed_crashes_ < cluster_.scenario.scheduler.crash_budget;
+  crash(target);
+  if (blamed) target.machine.boot({target.job});
+}
+
+void Storm::crash_several(const Target& target) {
+  for (int left = dice_.between(2, 4); left > 0; --left)
+    crash({cluster_.machines[member_of(target.job)], target.job});
+}
+
+void Storm::cut_power(const Target& target) { take_down(target.machine, true, duration_us()); }
+
+void Storm::cut_all_power(const Target& /*target*/) {
+  const int dark_us = spread(dice_, 100 * kMs, 2 * kSecond);
+  const int stagger_us = spread(dice_, 10 * kMs, 8 * kSecond);
+  for (Coordinator& coordinator : cluster_.coordinators) coordinator.stop(true);
+  cluster_.store.suspend(dark_us + dice_.between(0, stagger_us));
+  for (Machine& machine : cluster_.machines) take_down(machine, true, dark_us + dice_.between(0, stagger_us));
+}
+
+// A tight job may rightly wait for a registered worker for as long as it stays registered.
+void Storm::destroy(const Target& target) {
+  if (!cluster_.scenario.tight && destroyed_.size() < cluster_.machines.size() / 3)
+    destroyed_.insert(target.machine.node);
+  take_down(target.machine, dice_.chance(50), duration_us());
+  target.machine.disk.wipe();
+}
+
+void Storm::empty_disk(const Target& target) {
+  crash(target);
+  target.machine.disk.wipe();
+}
+
+void Storm::old_disk(const Target& target) {
+  target.machine.disk.back_up();
+  world_.after(spread(dice_, 4, 512) * cluster_.scenario.step_us, [this, target] {
+    if (over()) return;
+    world_.log("worker {} goes back to its old disk", target.machine.node);
+    crash(target);
+    target.machine.disk.restore_backup();
+  });
+}
+
+void Storm::damaged_disk(const Target& target) {
+  crash(target);
+  rotting_disk(target);
+}
+
+void Storm::rotting_disk(const Target& target) {
+  cluster_.judge.note_disk_fault();
+  target.machine.disk.damage();
+}
+
+void Storm::full_disk(const Target& target) { target.machine.disk.fill(duration_us()); }
+
+void Storm::pause(const Target& target) {
+  const bool search_only = dice_.chance(40);
+  target.machine.pause(duration_us(), search_only);
+}
+
+void Storm::slow_down(const Target& target) {
+  target.machine.slowness = dice_.between(2, 20);
+  world_.after(spread(dice_, kSecond, 30 * kSecond), [target] { target.machine.slowness = 1; });
+}
+
+// What was on its way to a peer, or is sent before the next connection stands, is lost.
+void Storm::reset_links(const Target& target) {
+  if (dice_.chance(50)) return target.machine.reset_uplinks();
+  const Node node = target.machine.node;
+  cut({node}, all_but({node}, cluster_.machines.size()), spread(dice_, kMs, 200 * kMs));
+  for (const Node peer : cluster_.judge.rosters.at(target.job)) {
+    target.machine.reset_link_to(cluster_.machines[peer]);
+    cluster_.machines[peer].reset_link_to(target.machine);
+  }
+}
+
+// One way, the other way or both.
+void Storm::cut(const std::vector<Node>& side, const std::vector<Node>& others, int time_us) {
+  const int ways = dice_.between(1, 3);
+  world_.log("  for {} ms{}", time_us / kMs, ways == 1 ? ", outwards" : ways == 2 ? ", inwards" : "");
+  if (ways != 2) cluster_.network.cut(side, others, time_us);
+  if (ways != 1) cluster_.network.cut(others, side, time_us);
+}
+
+std::vector<Node> Storm::all_but(const std::vector<Node>& side, Node end) const {
+  std::vector<Node> others;
+  for (Node node = 0; node < end; ++node) {
+    if (!std::ranges::binary_search(side, node)) others.push_back(node);
+  }
+  return others;
+}
+
+void Storm::cut_link(const Target& target) {
+  const Node other = dice_.chance(70) ? member_of(target.job) : cluster_.coordinators.back().node;
+  cut({target.machine.node}, {other}, duration_us());
+}
+
+void Storm::cut_off(const Target& target) {
+  const std::vector<Node> side = {target.machine.node};
+  const Node end = cluster_.machines.size() + (dice_.chance(50) ? 3 : 0);
+  cut(side, all_but(side, end), duration_us());
+}
+
+void Storm::split(const Target& /*target*/) {
+  const Node end = cluster_.machines.size() + (dice_.chance(70) ? 3 : 0);
+  std::vector<Node> side = all_but({}, end);
+  std::erase_if(side, [&](Node) { return dice_.chance(50); });
+  cut(side, all_but(side, end), duration_us());
+}
+
+void Storm::crash_scheduler(const Target& /*target*/) { cluster_.coordinators.back().stop(dice_.chance(30)); }
+
+void Storm::pause_scheduler(const Target& /*target*/) { cluster_.coordinators.back().pause(duration_us()); }
+
+void Storm::depose_scheduler(const Target& /*target*/) { cluster_.store.elect(); }
+
+void Storm::suspend_store(const Target& /*target*/) {
+  cluster_.store.suspend(duration_us());
+  if (dice_.chance(50)) cluster_.coordinators.back().follow_after(duration_us());
+}
+
+// An order can be lost with its scheduler, so the operator repeats the undoing.
+void Storm::drain(const Target& target) {
+  const auto order = [this, &name = target.machine.name](bool draining) {
+    cluster_.coordinators.back().order([&name, draining](fleet::Scheduler& to) { to.drain(name, draining); });
+  };
+  order(true);
+  world_.after(duration_us(), [this, order] { world_.every(kSecond, [order] { order(false); }); });
+}
+
+void Storm::cancel(const Target& target) {
+  cluster_.judge.note_cancel(target.job);
+  cluster_.coordinators.back().order(
+      [job = target.job](fleet::Scheduler& to) { to.cancel(job, kCancelReason); });
+}
+
+}  // namespace ringcheck::simulator

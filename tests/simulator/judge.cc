@@ -1,0 +1,136 @@
+#include "simulator/judge.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "search/frame.h"
+#include "search/piece.h"
+
+namespace ringcheck::simulator {
+namespace {
+
+constexpr uint32_t kLastLevels = 4;
+
+bool mentions(std::string_view text, std::string_view part) {
+  return text.find(part) != std::string_view::npos;
+}
+
+bool leaves_out(const Assignment& now, const Assignment& before) {
+  std::set<MemberId> listed(now.members.begin(), now.members.end());
+  listed.insert(now.leaving.begin(), now.leaving.end());
+  return !std::ranges::all_of(before.members, [&](MemberId member) { return listed.contains(member); });
+}
+
+}  // namespace
+
+void Judge::see(Node node, const fleet::Assign& assign) {
+  const Assignment& now = assign.group->assignment;
+  if (now.term <= assignments_[assign.job].term || saved_.contains(assign.job)) return;
+  const Assignment before = std::exchange(assignments_[assign.job], now);
+  Roster& roster = rosters[assign.job] = {};
+  for (const fleet::Peer& peer : assign.group->peers) {
+    roster.insert(peer.member == now.leader ? roster.begin() : roster.end(), node_of(peer));
+  }
+  world_.log("job {} has term {}.{} on {}, {} leaving", assign.job, now.term >> 32, now.term & UINT32_MAX,
+             roster, now.leaving.size());
+  if (before.term == 0) return on_moment(Moment::kStart, node, assign.job);
+  const bool lost = leaves_out(now, before);
+  if (!lost && now.members.size() > before.members.size()) world_.count("groups grown");
+  if (!now.leaving.empty()) world_.count("groups with members leaving");
+  if (now.members.size() > scenario_.worker.tuning.direct_members) world_.count("groups with two hops");
+  on_moment(lost ? Moment::kRecovery : Moment::kRegrouping, node, assign.job);
+}
+
+void Judge::see(Node node, const fleet::Report& report) {
+  for (const fleet::RunReport& run : report.runs) {
+    const MemberStatus& status = run.status;
+    world_.log("  worker {} reports job {}{}: term {}.{}, phase {}, level {} of {}, {} bytes, {} suspects",
+               node, run.job, run.leader ? " as leader" : "", run.term >> 32, run.term & UINT32_MAX,
+               static_cast<int>(status.phase), status.level, status.closed_levels, status.memory_bytes,
+               status.suspects.size());
+    if (status.failed_checks > 0)
+      fail_unless_lenient(fmt::format("job {} failed a check of its own", run.job));
+    if (status.phase == MemberPhase::kTracing) on_moment(Moment::kTraceWalk, node, run.job);
+    if (status.phase == MemberPhase::kNeedsRoom) on_moment(Moment::kNoRoom, node, run.job);
+    if (status.phase == MemberPhase::kSearching &&
+        status.level + kLastLevels >= specimen_of(run.job).outcome.depth) {
+      on_moment(Moment::kLastLevels, node, run.job);
+    }
+  }
+}
+
+void Judge::see_frame(Node from, JobId job, std::string_view frame) {
+  const search::FrameHeader header = search::header_of(frame);
+  if (header.kind != search::FrameKind::kData || header.lane == search::Lane::kLevels) return;
+  if (header.lane == search::Lane::kControl) return on_moment(Moment::kSurvey, from, job);
+  const bool moved =
+      static_cast<search::PieceMessage>(frame.at(sizeof header)) == search::PieceMessage::kMoved;
+  world_.count(moved ? "pieces moved" : "messages of copying");
+  on_moment(moved ? Moment::kMove : Moment::kCopy, from, job);
+}
+
+// A line about a job says why a member gave up an epoch. Faults explain only three of the reasons.
+void Judge::see_worker_log(Node node, const std::string& line) {
+  world_.log("worker {}: {}", node, line);
+  if (!line.starts_with("job ")) return;
+  if (mentions(line, "a peer has left the epoch")) {
+    world_.count("epochs deserted");
+  } else if (mentions(line, "out of memory") && scenario_.tight) {
+    world_.count("epochs out of memory");
+  } else if (mentions(line, "a piece of the log is missing or damaged") && disk_faults_) {
+    world_.count("damaged logs found");
+  } else {
+    fail_unless_lenient("a rewind that no fault explains: " + line);
+  }
+}
+
+void Judge::see_scheduler_log(const std::string& line) {
+  world_.log("scheduler: {}", line);
+  if (mentions(line, "could not reach each other")) world_.count("members evicted");
+  if (mentions(line, "makes room")) world_.count("jobs requeued");
+  if (mentions(line, "stood still")) fail_unless_lenient("the scheduler had to break a deadlock: " + line);
+}
+
+// A result is a function of the outcome, apart from its statistics, so a right one need not be made again.
+JobResult Judge::describe(Node node, JobId job, const SearchOutcome& outcome) {
+  const Specimen& specimen = specimen_of(job);
+  world_.log("worker {} has the outcome of job {}", node, job);
+  if (const std::string wrong = difference(specimen, outcome); !wrong.empty()) {
+    world_.fail(fmt::format("a wrong answer: job {} has {}", job, wrong));
+  }
+  if (outcome.recoveries > 0) world_.count("outcomes after a recovery");
+  on_moment(Moment::kResult, node, job);
+  return specimen.result;
+}
+
+void Judge::see_saved(JobId job, const JobResult& result) {
+  world_.log("the result of job {} is saved", job);
+  saved_.insert(job);
+  rosters.erase(job);
+  const JobResult& right = specimen_of(job).result;
+  if (result.json == right.json && result.trace == right.trace) {
+    world_.count(right.trace.empty() ? "right results without a trace" : "right results with a trace");
+  } else if (mentions(result.json, kCancelReason) && cancelled_.contains(job)) {
+    world_.count("jobs cancelled");
+  } else if (mentions(result.json, "It lost a worker") && losses_ > scenario_.scheduler.loss_budget) {
+    world_.count("jobs past the retry budget");
+  } else {
+    const size_t reason = result.json.find("\"reason\"");
+    world_.fail(fmt::format("job {} has an avoidable result: {}", job, result.json.substr(reason, 160)));
+  }
+}
+
+std::string Judge::unsaved() const {
+  std::vector<JobId> jobs;
+  for (const Submission& job : scenario_.jobs) {
+    if (!saved_.contains(job.spec.id)) jobs.push_back(job.spec.id);
+  }
+  return fmt::format("{}", jobs);
+}
+
+void Judge::fail_unless_lenient(const std::string& why) {
+  if (!world_.options.answers_only) world_.fail(why);
+}
+
+}  // namespace ringcheck::simulator

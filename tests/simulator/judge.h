@@ -1,0 +1,77 @@
+// Watches a night, fails it when a promise is broken, and tells of its bad moments as they come.
+#pragma once
+
+#include <array>
+#include <set>
+
+#include "scheduler/protocol.h"
+#include "simulator/scenario.h"
+#include "simulator/world.h"
+
+namespace ringcheck::simulator {
+
+enum class Moment : uint8_t {
+  kStart,
+  kRecovery,    // An assignment has left a member out.
+  kRegrouping,  // An assignment has changed the group in another way.
+  kSurvey,      // The members are agreeing on a new epoch.
+  kMove,        // A piece is on its way to its new owner.
+  kCopy,
+  kCheckpoint,
+  kNoRoom,
+  kLastLevels,
+  kTraceWalk,
+  kResult,  // A worker has it, and the store does not.
+};
+inline constexpr std::array<std::string_view, 11> kMomentNames = {
+    "ambush: a job's start",   "ambush: a recovery",     "ambush: a change of group", "ambush: a survey",
+    "ambush: a move",          "ambush: a copy",         "ambush: a checkpoint",      "ambush: full memory",
+    "ambush: the last levels", "ambush: the trace walk", "ambush: an unsaved result"};
+
+// A job's machines as of its latest assignment, the leader first.
+using Roster = std::vector<Node>;
+
+// A worker's address is the number of its machine.
+inline Node node_of(const fleet::Peer& peer) { return std::stoul(peer.address); }
+
+class Judge {
+ public:
+  Judge(World& world, const Scenario& scenario) : world_(world), scenario_(scenario) {}
+
+  void see(Node node, const fleet::Assign& assign);
+  void see(Node node, const fleet::Report& report);
+  void see_frame(Node from, JobId job, std::string_view frame);
+  void see_sync(Node node, JobId job) const { on_moment(Moment::kCheckpoint, node, job); }
+  void see_worker_log(Node node, const std::string& line);
+  void see_scheduler_log(const std::string& line);
+  // Every outcome must be right, even that of a worker that nobody listens to.
+  JobResult describe(Node node, JobId job, const SearchOutcome& outcome);
+  void see_saved(JobId job, const JobResult& result);
+
+  // What may excuse an `incomplete`, or a rewind for a damaged log.
+  void note_cancel(JobId job) { cancelled_.insert(job); }
+  void note_loss() { ++losses_; }
+  void note_disk_fault() { disk_faults_ = true; }
+
+  bool all_saved() const { return saved_.size() == scenario_.jobs.size(); }
+  std::string unsaved() const;
+
+  std::map<JobId, Roster> rosters;  // Of the jobs that have started and have no saved result.
+  std::function<void(Moment, Node, JobId)> on_moment;
+
+ private:
+  const Specimen& specimen_of(JobId job) const { return *scenario_.jobs.at(job - 1).specimen; }
+  void fail_unless_lenient(const std::string& why);
+
+  World& world_;
+  const Scenario& scenario_;
+  std::map<JobId, Assignment> assignments_;
+  std::set<JobId> saved_;
+  std::set<JobId> cancelled_;
+  uint32_t losses_ = 0;
+  bool disk_faults_ = false;
+};
+
+inline constexpr const char* kCancelReason = "Its owner cancelled it.";
+
+}  // namespace ringcheck::simulator

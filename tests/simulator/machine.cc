@@ -1,0 +1,176 @@
+#include "simulator/machine.h"
+
+#include "simulator/cluster.h"
+
+namespace ringcheck::simulator {
+namespace {
+
+constexpr uint64_t kNever = UINT64_MAX;
+constexpr int kBusyWaitUs = 20 * kMs;
+constexpr int kIdleWaitUs = 200 * kMs;
+constexpr int kPulseUs = 1500 * kMs;
+constexpr int kUplinkSilenceUs = 6 * kSecond;
+// Machines' clocks are this far apart.
+constexpr uint64_t kClockOffsetUs = uint64_t{1000} * kSecond;
+
+}  // namespace
+
+Machine::Machine(Cluster& cluster, Node node)
+    : node(node),
+      name(std::to_string(node)),
+      disk(cluster.world, cluster.scenario.sync_us),
+      cluster_(cluster),
+      world_(cluster.world),
+      thread_(cluster.world) {}
+
+void Machine::boot(std::vector<JobId> crashed_in) {
+  if (up()) return;
+  world_.log("worker {} starts", node);
+  fleet::WorkerConfig config = cluster_.scenario.worker;
+  config.id = id_ = uint64_t{node + 1} << 32 | world_.dice.between(0, 1 << 30);
+  config.name = config.address = name;
+  config.crashed_in = std::move(crashed_in);
+  worker_.emplace(std::move(config), static_cast<WorkerHost&>(*this));
+  wake_us_ = kNever;
+  wake_at(world_.now_us());
+}
+
+void Machine::stop(bool silently) {
+  thread_.kill();
+  frozen_until_us_ = 0;
+  worker_.reset();
+  for (const auto& [token, uplink] : std::exchange(uplinks_, {}))
+    uplink.connection->close(Connection::kWorker, silently);
+}
+
+void Machine::cut_power() {
+  stop(true);
+  disk.cut_power();
+}
+
+void Machine::pause(uint64_t time_us, bool search_only) {
+  if (!up()) return;
+  thread_.pause(time_us);
+  if (!search_only) frozen_until_us_ = std::max(frozen_until_us_, world_.now_us() + time_us);
+}
+
+template <typename Task>
+void Machine::give(Task task) {
+  if (!up()) return;
+  thread_.run([this, task = std::move(task)] {
+    task();
+    wake_at(world_.now_us());
+  });
+}
+
+void Machine::wake_at(uint64_t time_us) {
+  time_us = std::max(time_us, clock_us_);
+  if (time_us >= wake_us_) return;
+  wake_us_ = time_us;
+  thread_.after(time_us - world_.now_us(), [this, time_us] {
+    if (wake_us_ == time_us) work();
+  });
+}
+
+void Machine::work() {
+  wake_us_ = kNever;
+  const bool more = worker_->work();
+  const int step_us = cluster_.scenario.step_us;
+  if (more) clock_us_ += uint64_t{slowness} * world_.dice.between(step_us / 2, step_us);
+  wake_at(world_.now_us() + (more ? 0 : worker_->idle() ? kIdleWaitUs : kBusyWaitUs));
+}
+
+uint64_t Machine::now_us() {
+  clock_us_ = std::max(clock_us_, world_.now_us()) + slowness;
+  return clock_us_ + (node + 1) * kClockOffsetUs;
+}
+
+void Machine::tick_uplinks() {
+  const uint64_t now_us = world_.now_us();
+  if (!up() || now_us < frozen_until_us_) return;
+  for (auto it = uplinks_.begin(); it != uplinks_.end();) {
+    const auto& [token, uplink] = *it++;
+    if (now_us > uplink.heard_us + kUplinkSilenceUs) {
+      uplink.connection->close(Connection::kWorker);
+      hear(token, uplink.connection->id, std::nullopt);
+    }
+  }
+  for (Coordinator& coordinator : cluster_.coordinators) {
+    if (coordinator.leads() && !uplinks_.contains(coordinator.token)) dial(coordinator);
+  }
+  if (now_us > spoken_us_ + kPulseUs) send(spoken_link_, fleet::Pulse{});
+}
+
+void Machine::dial(Coordinator& coordinator) {
+  Network& network = cluster_.network;
+  if (!network.reaches(node, coordinator.node) || !network.reaches(coordinator.node, node)) return;
+  const auto connection = std::make_shared<Connection>(world_, network, ++cluster_.connections);
+  connection->attach(Connection::kWorker, {node, [this, token = coordinator.token, link = connection->id](
+                                                     const auto& frame) { hear(token, link, frame); }});
+  uplinks_[coordinator.token] = {connection, world_.now_us()};
+  coordinator.accept(connection);
+}
+
+void Machine::hear(uint32_t token, fleet::LinkId link, const std::optional<Connection::Frame>& frame) {
+  if (!frame) {
+    uplinks_.erase(token);
+    return give([this, link] { worker_->closed(link); });
+  }
+  uplinks_.at(token).heard_us = world_.now_us();
+  give([this, link, message = fleet::decode_to_worker(*frame)] {
+    if (const auto* assign = std::get_if<fleet::Assign>(&message)) cluster_.judge.see(node, *assign);
+    worker_->receive(link, message);
+  });
+}
+
+void Machine::reset_uplinks() {
+  for (const auto& [token, uplink] : uplinks_) uplink.connection->reset();
+}
+
+void Machine::reset_link_to(const Machine& peer) {
+  give([this, id = peer.id_] { worker_->link_reset(id); });
+}
+
+void Machine::send(fleet::LinkId link, fleet::FromWorker message) {
+  if (const auto* report = std::get_if<fleet::Report>(&message)) cluster_.judge.see(node, *report);
+  spoken_link_ = link;
+  spoken_us_ = world_.now_us();
+  for (const auto& [token, uplink] : uplinks_) {
+    if (uplink.connection->id == link) uplink.connection->send(Connection::kWorker, fleet::encode(message));
+  }
+}
+
+void Machine::send(const fleet::Peer& peer, const fleet::Envelope& envelope, Message message) {
+  cluster_.judge.see_frame(node, envelope.job, *message);
+  Machine& to = cluster_.machines[node_of(peer)];
+  cluster_.network.carry(node, to.node, std::move(message),
+                         [&to, id = peer.worker, envelope](const Message& arrived) {
+                           if (to.id_ == id)
+                             to.give([&to, envelope, arrived] { to.worker_->receive(envelope, arrived); });
+                         });
+}
+
+std::unique_ptr<MemberDisk> Machine::open_logs(JobId job) {
+  return disk.open(job, [this, job] { cluster_.judge.see_sync(node, job); });
+}
+
+// A spare task would optimise a model that other nights share, so it never gets its turn.
+void Machine::offload(JobId /*job*/, Urgency urgency, Action task, Action then) {
+  if (urgency == Urgency::kSpare) return;
+  thread_.after(uint64_t{slowness} * spread(world_.dice, kMs, 200 * kMs),
+                [this, task = std::move(task), then = std::move(then)] {
+                  task();
+                  give(then);
+                });
+}
+
+fleet::Compiled Machine::compile(const JobSpec& job) {
+  return {cluster_.scenario.jobs.at(job.id - 1).specimen->model,
+          [this, id = job.id](const SearchOutcome& outcome, double /*seconds*/) {
+            return cluster_.judge.describe(node, id, outcome);
+          }};
+}
+
+void Machine::log(const std::string& line) { cluster_.judge.see_worker_log(node, line); }
+
+}  // namespace ringcheck::simulator

@@ -1,0 +1,79 @@
+// A machine that runs a real Worker, as worker/process.cc and worker/uplink.cc do.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "simulator/disk.h"
+#include "simulator/network.h"
+#include "worker/worker.h"
+
+namespace ringcheck::simulator {
+
+struct Cluster;
+
+class Machine final : fleet::WorkerHost {
+ public:
+  Machine(Cluster& cluster, Node node);
+
+  bool up() const { return worker_.has_value(); }
+  // Runs nothing and holds no logs.
+  bool clean() const { return !up() || (worker_->idle() && disk.list().empty()); }
+
+  // Does nothing if it is up. `crashed_in` is as in fleet::Hello.
+  void boot(std::vector<JobId> crashed_in = {});
+  // The process dies, and the kernel closes its connections.
+  void crash() { stop(false); }
+  void cut_power();
+  // Stops the whole process or, if `search_only`, all but the thread that talks to the coordinators.
+  void pause(uint64_t time_us, bool search_only);
+  void reset_uplinks();
+  void reset_link_to(const Machine& peer);
+  // The timer of the thread that talks to the coordinators.
+  void tick_uplinks();
+
+  const Node node;
+  const std::string name;
+  Disk disk;
+  uint32_t slowness = 1;
+
+ private:
+  struct Uplink {
+    std::shared_ptr<Connection> connection;
+    uint64_t heard_us = 0;
+  };
+
+  void stop(bool silently);
+  void wake_at(uint64_t time_us);
+  void work();
+  void dial(class Coordinator& coordinator);
+  void hear(uint32_t token, fleet::LinkId link, const std::optional<Connection::Frame>& frame);
+  template <typename Task>
+  void give(Task task);
+
+  uint64_t now_us() override;
+  void send(fleet::LinkId link, fleet::FromWorker message) override;
+  void send(const fleet::Peer& peer, const fleet::Envelope& envelope, Message message) override;
+  std::vector<JobId> list_logs() override { return disk.list(); }
+  std::unique_ptr<MemberDisk> open_logs(JobId job) override;
+  void delete_logs(JobId job) override { disk.remove(job); }
+  void offload(JobId job, Urgency urgency, Action task, Action then) override;
+  fleet::Compiled compile(const JobSpec& job) override;
+  void entering(std::optional<JobId> /*job*/) override {}
+  void log(const std::string& line) override;
+
+  Cluster& cluster_;
+  World& world_;
+  Thread thread_;
+  fleet::WorkerId id_ = 0;
+  uint64_t clock_us_ = 0;  // Runs ahead of the world's while it works.
+  uint64_t wake_us_ = 0;
+  uint64_t frozen_until_us_ = 0;
+  std::map<uint32_t, Uplink> uplinks_;  // By the coordinator's token.
+  fleet::LinkId spoken_link_ = 0;
+  uint64_t spoken_us_ = 0;
+  std::optional<fleet::Worker> worker_;
+};
+
+}  // namespace ringcheck::simulator

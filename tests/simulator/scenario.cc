@@ -1,0 +1,116 @@
+#include "simulator/scenario.h"
+
+#include <algorithm>
+
+namespace ringcheck::simulator {
+namespace {
+
+constexpr uint32_t kSmallFleet = 12;
+
+uint32_t draw_workers(uint64_t seed, Dice& dice) {
+  if (seed % kFullFleetEvery == 0) return 1000;
+  if (dice.between(1, 200) == 1) return spread(dice, 16, 150);
+  return dice.chance(75) ? dice.between(1, 6) : dice.between(7, kSmallFleet);
+}
+
+SearchTuning draw_tuning(const Scenario& scenario, Dice& dice) {
+  SearchTuning tuning;
+  tuning.checkpoint_gap_us = spread(dice, 1, 64) * scenario.step_us;
+  tuning.balance_gap_us = spread(dice, 8, 256) * scenario.step_us;
+  tuning.large_states = dice.chance(90) ? spread(dice, 4, 256) : 100'000;
+  tuning.keep_all_bytes = spread(dice, 200, 20'000);
+  tuning.segment_bytes = spread(dice, 100, 10'000);
+  tuning.partitions = dice.between(2, 16);
+  tuning.batch_bytes = spread(dice, 100, 2000);
+  tuning.slice_states = spread(dice, 8, 128);
+  if (scenario.workers <= kSmallFleet) {
+    tuning.direct_members = dice.one_of({2, 3, 128});
+    tuning.suspect_after_us = dice.one_of({1, 2, 5}) * kSecond;
+  }
+  return tuning;
+}
+
+void draw_jobs(Scenario& scenario, Dice& dice) {
+  const bool large_fleet = scenario.workers > kSmallFleet;
+  const int workers = static_cast<int>(scenario.workers);
+  const int jobs = large_fleet ? dice.between(3, 8) : dice.one_of({1, 1, 1, 2, 2, 3, 4});
+  for (int index = 0; index < jobs; ++index) {
+    const bool on_all = large_fleet && index == 0;
+    const Shelf shelf = on_all || dice.chance(15)                   ? Shelf::kShallow
+                        : !large_fleet && dice.between(1, 150) == 1 ? Shelf::kWide
+                                                                    : Shelf::kUsual;
+    const Specimen& drawn = specimen(shelf, dice.between(0, 1 << 20));
+    JobSpec spec = drawn.spec;
+    spec.id = index + 1;
+    spec.user = dice.one_of({"user-a", "user-b"});
+    const bool free_size = scenario.tight || dice.chance(10);
+    spec.workers = on_all      ? workers
+                   : free_size ? 0
+                               : dice.between(std::min(workers, 2), std::min(workers, 9));
+    const int at_us = index == 0 ? 2 * kSecond : 2 * kSecond + spread(dice, kMs, 8 * kSecond);
+    scenario.jobs.push_back({&drawn, std::move(spec), at_us});
+  }
+}
+
+// Even tight workers have, between them, several times the room that the largest job takes on one.
+void draw_room(Scenario& scenario, Dice& dice) {
+  uint64_t peak_bytes = 0;
+  for (const Submission& job : scenario.jobs)
+    peak_bytes = std::max(peak_bytes, job.specimen->peak_memory_bytes);
+  scenario.worker.memory_bytes = scenario.tight ? peak_bytes * dice.between(80, 200) / 100 : 256 << 20;
+  scenario.worker.disk_bytes = dice.chance(20) ? spread(dice, 4'000, 128'000) : 1 << 30;
+}
+
+void draw_storm(Scenario& scenario, Dice& dice) {
+  const auto rate = [&] { return dice.chance(30) ? spread(dice, 1, 32) : 0; };
+  if (scenario.workers <= kSmallFleet) {
+    scenario.weather = {rate(), rate(), rate(), rate()};
+  } else {
+    scenario.weather = {.repeated_permille = rate()};
+  }
+  scenario.unknown_write_percent = dice.one_of({0, 0, 10, 50});
+  scenario.strikes = scenario.workers > kSmallFleet ? 2 : spread(dice, 1, 16) - 1;
+  scenario.strike_gap_us = spread(dice, 10, 320) * scenario.step_us;
+  scenario.ambushes = dice.between(0, scenario.workers > kSmallFleet ? 2 : 5);
+  scenario.storm_us = 90 * kSecond;
+}
+
+}  // namespace
+
+Scenario draw_scenario(uint64_t seed, Dice& dice) {
+  Scenario scenario{.workers = draw_workers(seed, dice)};
+  scenario.tight = scenario.workers >= 5 && scenario.workers <= kSmallFleet && dice.chance(40);
+  scenario.step_us = spread(dice, 2 * kMs, 32 * kMs);
+  scenario.latency_us = spread(dice, 50, 10 * kMs);
+  scenario.jitter_us = spread(dice, 10, 30 * kMs);
+  scenario.sync_us = spread(dice, kMs, kSecond);
+  scenario.store_us = spread(dice, kMs, 500 * kMs);
+  scenario.scheduler.resize_gap_ms = spread(dice, 50, 1000);
+  scenario.worker.trial_states = spread(dice, 4, 512);
+  scenario.worker.copies =
+      dice.one_of({CopyPolicy::kNever, CopyPolicy::kLazy, CopyPolicy::kLazy, CopyPolicy::kEager});
+  scenario.worker.tuning = draw_tuning(scenario, dice);
+  draw_jobs(scenario, dice);
+  draw_room(scenario, dice);
+  draw_storm(scenario, dice);
+  return scenario;
+}
+
+std::string describe(const Scenario& scenario) {
+  const fleet::WorkerConfig& worker = scenario.worker;
+  const Weather& weather = scenario.weather;
+  std::string text = fmt::format(
+      "{} workers with {} bytes of memory and {} of disk; copy policy {}; two hops above {} members\n"
+      "a step takes {} us; of 1,000 messages {} are lost, {} repeated, {} damaged and {} late",
+      scenario.workers, worker.memory_bytes, worker.disk_bytes, static_cast<int>(worker.copies),
+      worker.tuning.direct_members, scenario.step_us, weather.lost_permille, weather.repeated_permille,
+      weather.damaged_permille, weather.late_permille);
+  for (const Submission& job : scenario.jobs) {
+    text += fmt::format("\njob {}: {}, {} states in {} levels, --workers {}", job.spec.id, job.specimen->name,
+                        job.specimen->outcome.states, job.specimen->outcome.level_widths.size(),
+                        job.spec.workers);
+  }
+  return text;
+}
+
+}  // namespace ringcheck::simulator

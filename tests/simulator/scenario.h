@@ -1,0 +1,57 @@
+// What a seed fixes before its night begins: the fleet, the jobs, the speeds and the weather.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "scheduler/scheduler.h"
+#include "simulator/catalog.h"
+#include "simulator/world.h"
+#include "worker/worker.h"
+
+namespace ringcheck::simulator {
+
+// Every seed that is a multiple of this has 1,000 workers.
+inline constexpr uint64_t kFullFleetEvery = 5000;
+
+struct Submission {
+  const Specimen* specimen = nullptr;
+  JobSpec spec;
+  int at_us = 0;
+};
+
+// Of the messages between workers, until the storm is over.
+struct Weather {
+  int lost_permille = 0;
+  int repeated_permille = 0;
+  int damaged_permille = 0;
+  int late_permille = 0;  // These take seconds, and so turn up in later epochs.
+};
+
+struct Scenario {
+  uint32_t workers = 0;
+  fleet::WorkerConfig worker;  // All but its names.
+  fleet::SchedulerOptions scheduler;
+  bool tight = false;            // A job may need several workers' memory.
+  std::vector<Submission> jobs;  // Their ids count from 1.
+
+  int step_us = 0;  // A busy call of Worker::work().
+  int latency_us = 0;
+  int jitter_us = 0;
+  int sync_us = 0;
+  int store_us = 0;
+
+  Weather weather;
+  int unknown_write_percent = 0;
+  int strikes = 0;  // Faults at random times,
+  int strike_gap_us = 0;
+  int ambushes = 0;  // and faults that wait for a bad moment.
+  int storm_us = 0;  // No fault begins after this.
+};
+
+Scenario draw_scenario(uint64_t seed, Dice& dice);
+
+std::string describe(const Scenario& scenario);
+
+}  // namespace ringcheck::simulator

@@ -1,0 +1,41 @@
+#include <gmock/gmock.h>
+
+#include "simulator/night.h"
+#include "simulator/scenario.h"
+
+namespace ringcheck::simulator {
+namespace {
+
+constexpr uint32_t kThreads = 2;
+
+TEST(Simulator, HundredsOfNightsKeepEveryPromiseAndMeetEveryPath) {
+  Summary summary = simulate_nights({.first_seed = 1, .seeds = 400, .threads = kThreads, .keep_going = true});
+  EXPECT_THAT(summary.failures, testing::IsEmpty());
+  for (const char* what :
+       {"right results with a trace", "right results without a trace", "outcomes after a recovery",
+        "groups grown", "groups with members leaving", "groups with two hops", "pieces moved",
+        "messages of copying", "members evicted", "damaged logs found", "epochs out of memory",
+        "writes of unknown fate", "ambush: a recovery", "ambush: a move", "ambush: a checkpoint",
+        "ambush: the last levels", "ambush: the trace walk", "ambush: an unsaved result"}) {
+    EXPECT_GT(summary.total.counts[what], 0) << what;
+  }
+}
+
+TEST(Simulator, AThousandWorkersKeepEveryPromise) {
+  Record record = simulate_night(0);
+  EXPECT_EQ(record.failure, "");
+  EXPECT_EQ(record.counts["nights with 1,000 workers"], 1);
+}
+
+// In another order and beside other nights, so that nothing can carry over unseen from one to the next.
+TEST(Simulator, ASeedGivesTheSameNightBitForBit) {
+  constexpr uint64_t kSeeds = 40;
+  std::set<uint64_t> digests;
+  uint64_t sum = 0;
+  for (uint64_t seed = kSeeds; seed > 0; --seed) sum += *digests.insert(simulate_night(seed).digest).first;
+  EXPECT_EQ(digests.size(), kSeeds);
+  EXPECT_EQ(simulate_nights({.first_seed = 1, .seeds = kSeeds, .threads = kThreads}).total.digest, sum);
+}
+
+}  // namespace
+}  // namespace ringcheck::simulator

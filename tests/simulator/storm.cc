@@ -1,0 +1,67 @@
+// When faults strike, and whom. faults.cc says what each one does.
+#include "simulator/storm.h"
+
+namespace ringcheck::simulator {
+
+// A night leaves out about half of the kinds, so that rare mixtures come up often.
+Storm::Storm(Cluster& cluster) : cluster_(cluster), world_(cluster.world), dice_(world_.dice) {
+  while (faults_.empty()) {
+    for (const Fault& fault : all_faults())
+      faults_.insert(faults_.end(), dice_.chance(50) ? fault.weight : 0, &fault);
+  }
+  for (int left = cluster.scenario.ambushes; left > 0; --left) {
+    const auto moment = static_cast<Moment>(dice_.between(0, kMomentNames.size() - 1));
+    const bool frequent = moment >= Moment::kSurvey && moment <= Moment::kCheckpoint;
+    ambushes_.push_back({moment, spread(dice_, 1, frequent ? 128 : 3) - 1});
+  }
+  cluster.judge.on_moment = [this](Moment moment, Node node, JobId job) { spring(moment, node, job); };
+  strike_later(cluster.scenario.strikes);
+}
+
+bool Storm::over() const {
+  return world_.now_us() >= static_cast<uint64_t>(cluster_.scenario.storm_us) || cluster_.judge.all_saved();
+}
+
+void Storm::strike_later(int left) {
+  if (left == 0 || over()) return;
+  world_.after(dice_.between(0, 2 * cluster_.scenario.strike_gap_us), [this, left] {
+    const auto& rosters = cluster_.judge.rosters;
+    if (rosters.empty()) return strike_later(left);
+    const JobId job =
+        std::next(rosters.begin(), dice_.between(0, static_cast<int>(rosters.size()) - 1))->first;
+    const Node anyone = dice_.between(0, static_cast<int>(cluster_.machines.size()) - 1);
+    strike(dice_.chance(85) ? member_of(job) : anyone, job);
+    strike_later(left - 1);
+  });
+}
+
+// The product's code is on the stack, so the fault waits at least until that has returned.
+void Storm::spring(Moment moment, Node node, JobId job) {
+  for (Ambush& ambush : ambushes_) {
+    if (ambush.moment != moment || ambush.passes-- != 0) continue;
+    const int delay_us = dice_.chance(30) ? 0 : dice_.between(0, 8 * cluster_.scenario.step_us);
+    world_.after(delay_us, [this, moment, node, job] {
+      if (over() || !cluster_.judge.rosters.contains(job)) return;
+      world_.count(kMomentNames.at(static_cast<size_t>(moment)));
+      strike(dice_.chance(50) ? node : member_of(job), job);
+    });
+  }
+}
+
+void Storm::strike(Node node, JobId job) {
+  if (over()) return;
+  const Fault& fault = *dice_.among(faults_);
+  world_.log("{}, aimed at worker {} of job {}", fault.name, node, job);
+  world_.count(fault.name);
+  (this->*fault.strike)({cluster_.machines[node], job});
+}
+
+Node Storm::member_of(JobId job) {
+  const Roster& roster = cluster_.judge.rosters.at(job);
+  return dice_.chance(25) ? roster.front() : dice_.among(roster);
+}
+
+// Most end before any time-out, and some outlast them all.
+int Storm::duration_us() { return spread(dice_, 20 * kMs, dice_.chance(90) ? 15 * kSecond : 60 * kSecond); }
+
+}  // namespace ringcheck::simulator

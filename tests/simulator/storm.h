@@ -1,0 +1,73 @@
+// Deals out a night's faults. Each mends by itself, except that a few machines may never come back.
+#pragma once
+
+#include <span>
+
+#include "simulator/cluster.h"
+
+namespace ringcheck::simulator {
+
+class Storm {
+ public:
+  explicit Storm(Cluster& cluster);
+
+ private:
+  struct Target {
+    Machine& machine;
+    JobId job;
+  };
+  struct Fault {
+    std::string_view name;
+    int weight;
+    void (Storm::*strike)(const Target&);
+  };
+  struct Ambush {
+    Moment moment;
+    int passes;  // It lets so many go by first.
+  };
+
+  static std::span<const Fault> all_faults();
+  bool over() const;
+  void strike_later(int left);
+  void spring(Moment moment, Node node, JobId job);
+  void strike(Node node, JobId job);
+  Node member_of(JobId job);
+  int duration_us();
+  void take_down(Machine& machine, bool power, int down_us);
+  void cut(const std::vector<Node>& side, const std::vector<Node>& others, int time_us);
+  std::vector<Node> all_but(const std::vector<Node>& side, Node end) const;
+
+  void crash(const Target& target);
+  void crash_by_job(const Target& target);
+  void crash_several(const Target& target);
+  void cut_power(const Target& target);
+  void cut_all_power(const Target& target);
+  void destroy(const Target& target);
+  void empty_disk(const Target& target);
+  void old_disk(const Target& target);
+  void damaged_disk(const Target& target);
+  void rotting_disk(const Target& target);
+  void full_disk(const Target& target);
+  void pause(const Target& target);
+  void slow_down(const Target& target);
+  void reset_links(const Target& target);
+  void cut_link(const Target& target);
+  void cut_off(const Target& target);
+  void split(const Target& target);
+  void crash_scheduler(const Target& target);
+  void pause_scheduler(const Target& target);
+  void depose_scheduler(const Target& target);
+  void suspend_store(const Target& target);
+  void drain(const Target& target);
+  void cancel(const Target& target);
+
+  Cluster& cluster_;
+  World& world_;
+  Dice& dice_;
+  std::vector<const Fault*> faults_;  // Those of this night, each as often as its weight.
+  std::vector<Ambush> ambushes_;
+  std::set<Node> destroyed_;
+  uint32_t blamed_crashes_ = 0;
+};
+
+}  // namespace ringcheck::simulator
