@@ -1,0 +1,117 @@
+// The job store on three real etcds, which reach each other through links to their sockets.
+#include "coordinator/job_store.h"
+
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "coordinator/encoding.h"
+#include "coordinator/etcd_process.h"
+#include "coordinator/refusal.h"
+
+namespace ringcheck::coordinator {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr uint64_t kQuotaBytes = uint64_t{1} << 30;
+
+struct Replica {
+  Replica(const fs::path& root, int index)
+      : folder(root / std::to_string(index), index), process("etcd", folder, index, kQuotaBytes) {
+    for (const int peer : {(index + 1) % 3, (index + 2) % 3}) {
+      const std::string name = Folder::member_socket(peer);
+      fs::create_symlink(root / std::to_string(peer) / "sockets" / name, folder.socket_path(name));
+    }
+    process.start(1);
+  }
+
+  Folder folder;
+  EtcdProcess process;
+  EtcdClient etcd{folder.socket_path(Folder::client_socket())};
+  JobLog log{etcd, {[] { return true; }, [] { return "no majority"; }}};
+  JobStore store{etcd, log, kQuotaBytes};
+};
+
+// The third replica does not follow the log, so it is as stale as a coordinator that was paused.
+class Store : public testing::Test {
+ protected:
+  Store() {
+    std::signal(SIGPIPE, SIG_IGN);
+    for (int index = 0; index < 3; ++index) replicas_.at(index).emplace(root_, index);
+    for (const int index : {0, 1}) replicas_.at(index)->log.start();
+    const auto deadline = Clock::now() + 60s;
+    while (!(replicas_[0]->log.ready() && replicas_[1]->log.ready()) && Clock::now() < deadline) {
+      std::this_thread::sleep_for(10ms);
+    }
+  }
+  ~Store() override {
+    for (auto& replica : replicas_) replica.reset();
+    fs::remove_all(root_);
+  }
+
+  JobStore& store(int index) { return replicas_.at(index)->store; }
+  JobId submit(const std::string& key) {
+    return store(0).submit({{{.user = "ada", .key = key}, {{{"a.ring", key}}, {}}}}).at(0);
+  }
+  std::optional<Ending> ending(JobId job) {
+    replicas_[1]->log.sync();
+    return replicas_[1]->log.read([&](const JobIndex& index) { return index.find(job)->ending; });
+  }
+
+  const fs::path root_ = fs::temp_directory_path() / ("ringcheck-store-" + std::to_string(getpid()));
+  std::array<std::optional<Replica>, 3> replicas_;
+};
+
+const JobResult kSafeResult = {R"({"verdict": "safe", "states": 1})", ""};
+
+TEST_F(Store, ASchedulerThatMissedItsSuccessorSavesNothing) {
+  const JobId job = submit("k");
+  ASSERT_TRUE(store(2).claim({1, 2, 22}));
+  store(2).save_note(job, "first", 1);
+  store(2).save_note(job, "second", 1);
+  store(2).save_roster("old roster", 1);
+  EXPECT_FALSE(store(0).claim({1, 0, 11}));
+  ASSERT_TRUE(store(0).claim({2, 0, 11}));
+
+  EXPECT_THROW(store(2).save_note(job, "late", 1), Deposed);
+  EXPECT_THROW(store(2).save_roster("late", 1), Deposed);
+  EXPECT_THROW(store(2).save_results({{job, kSafeResult}}, 1), Deposed);
+  EXPECT_FALSE(ending(job));
+  const StoredFleet fleet = store(0).load_fleet(2);
+  EXPECT_EQ(fleet.roster, "old roster");
+  EXPECT_EQ(fleet.jobs.at(0).note, "second");
+  EXPECT_EQ(fleet.jobs.at(0).spec.variant.files.at(0).text, "k");
+}
+
+TEST_F(Store, TheFirstResultStandsWithATraceLargerThanARequest) {
+  const JobId job = submit("k");
+  ASSERT_TRUE(store(0).claim({1, 0, 11}));
+  const JobResult violation = {R"({"verdict": "violation", "states": 2})", random_bytes(4 << 20)};
+  store(0).save_results({{job, violation}}, 1);
+  store(0).save_results({{job, kSafeResult}}, 1);
+  const Ending saved = ending(job).value();
+  EXPECT_TRUE(store(1).blobs().load({saved.result, saved.trace}) ==
+              (std::vector{violation.json, violation.trace}));
+  EXPECT_TRUE(store(0).load_fleet(1).jobs.empty());
+}
+
+TEST_F(Store, AProposalWithoutAMajorityHasAnUnknownFateAndASubmissionIsRefused) {
+  submit("k");
+  replicas_[1]->process.stop();
+  replicas_[2]->process.stop();
+  const auto code_of = [](const auto& call) -> std::string {
+    try {
+      call();
+    } catch (const Refusal& refusal) {
+      return refusal.kind.code;
+    }
+    return "saved";
+  };
+  EXPECT_EQ(code_of([&] { submit("other"); }), "unavailable");
+  EXPECT_EQ(code_of([&] { store(0).claim({1, 0, 11}); }), "fate_unknown");
+}
+
+}  // namespace
+}  // namespace ringcheck::coordinator
