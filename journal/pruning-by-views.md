@@ -1,0 +1,43 @@
+# Which actions commute
+
+## The problem
+
+With the enabled mask and a relation by whole arrays, the first version took 2.9 to 4.9 transitions a state. The prototype in
+the research took 1.2 to 2.0. Half of the time went to hashing and probing successors, most of them already known.
+
+Listing the benchmark's actions showed why. After merging, nearly all that is left is loads and placements, and they are on
+the same arrays: the consumer loads `tail` and `slot`, which the link writes, and the producer loads `head`, which the credits
+write. Two rings in one variant share all their arrays. And time-outs were taken to clash with everything.
+
+## What was done
+
+1. **Address spans** from the range of each index, in place of arrays.
+2. **Views.** `await (tail > taken)` does not commute with a write of `tail` by any static rule, yet it does whenever it was
+   already true. So each load has a view: its value, or just the branch's outcome if the value then dies. The expander compares
+   the view before and after the write. That also covers two different slots of one array.
+3. **Reach.** A time-out commutes with whatever cannot touch its queue pair, eager steps included.
+4. **One direction is enough.** To skip b after a, a then b need only lead to states that b then a also reaches. A post adds
+   choices to "place any word", so these do not commute, but the post may still be skipped.
+
+Transitions a state, same counts and digests, one thread, the default order:
+
+| variant | by arrays (`first-night`) | now |
+|---|---|---|
+| benchmark 16, 63, 8 | 2.94 | 2.04 |
+| credit-ring RINGS=2 | 3.42 | 1.74 |
+| fetch-add-tail RINGS=2 | 4.94 | 2.69 |
+| standby-replay SLOTS=12 WORDS=2 | 3.83 | 2.10 |
+| striped-flush RAILS=3 | 3.03 | 1.87 |
+
+The four went in together, so their shares are not known.
+
+## Wrong guesses
+
+- We meant a merged step's footprint to include its eager steps. Then nearly everything clashes, since a placement can wake a
+  thread that posts. Only the first step matters, because eager steps commute with the rest. The exceptions are where a step
+  takes lazy steps "until ready", as another's eager `poll` changes how many that is.
+- We promised the search that pruning hides no failing step of any one state. It can: a step may fail only after another has
+  woken its thread. Some failing step of the level always survives, but which one depends on arrival order. So a level with a
+  finding is expanded again without masks.
+- Guards were to be exact, since a mask may only name actions that were enabled. But whether a lazy `poll` is enabled is known
+  only by trying it. So actions are taken lowest first, and "enabled" is whatever has given a successor or was skipped.
