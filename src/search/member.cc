@@ -1,5 +1,7 @@
 #include "search/member.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "base/error.h"
@@ -272,6 +274,10 @@ const std::optional<SearchOutcome>& Member::outcome() const { return parts_->out
 SearchOutcome Member::partial_outcome(std::string reason) const {
   ensure(!reason.empty(), "an incomplete outcome needs a reason");
   const search::Knowledge& knowledge = parts_->context.knowledge;
+  if (const std::optional<search::Ending>& ending = knowledge.ending; ending && ending->trail) {
+    reason += fmt::format("; a violation ({}) had been found at depth {}", name_of(ending->trail->kind),
+                          ending->levels - 1);
+  }
   return knowledge.outcome_of({knowledge.ledger.size(), std::move(reason)});
 }
 

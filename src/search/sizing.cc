@@ -34,9 +34,10 @@ uint32_t needed_members(const Context& context) {
 // Partitions cannot be split, since a fingerprint does not tell its state's projection. Many of them slow a
 // small group down, and few of them cannot be shared evenly by a large one.
 bool outgrows(const Context& context, uint32_t partitions, uint32_t members) {
+  const bool coarse = 3 * members > partitions;
+  const bool unwieldy = 3 * needed_members(context) > partitions;  // Each fills much of a member's memory.
   return partitions < kMaxPartitions &&
-         (members > 2 * partitions ||
-          (3 * members > partitions && is_cheap_to_redo(context.knowledge.ledger)));
+         (members > 2 * partitions || (coarse && (unwieldy || is_cheap_to_redo(context.knowledge.ledger))));
 }
 
 uint32_t useful_members(const Context& context, uint32_t partitions) {

@@ -186,6 +186,8 @@ TEST(Tracing, ALossKeepsTheStepsAlreadyWalked) {
   for (const uint32_t steps : {3, 9, 15}) {
     ASSERT_TRUE(group.run_until([&] { return group.leader().status().traced_steps >= steps; }));
     ASSERT_FALSE(group.leader().outcome());
+    EXPECT_THAT(group.leader().partial_outcome("cancelled").reason,
+                testing::HasSubstr("(invariant) had been found at depth 22"));
     group.kill(group.assignment.leader);
     group.add_members(1);
     group.assign();
