@@ -48,5 +48,6 @@ spoiled nothing. So the trouble looks like noise that steered the descent into a
 | standby-replay | 1.75 | 0.15 | 1.05 | 0.12 |
 | striped-flush | 1.44 | 0.15 | 1.15 | 0.33 |
 
-These seven are the cases that I chose the method on, so the table flatters it. The weights in the cost (a transition 1, a
+These seven are the cases that I chose the method on, so the table flatters it. They include pull-credits and
+cursor-rewind, which `bench/night` holds out; I noticed that too late. The weights in the cost (a transition 1, a
 record sent 2) are rough, and were not fitted.
