@@ -176,9 +176,9 @@ PruningOrder::PruningOrder(const ActionTable& table, std::span<const Component> 
     }
   }
   std::iota(actions.begin(), actions.end(), 0);
-  std::ranges::stable_sort(actions, {}, [&](uint32_t action) {
+  std::ranges::sort(actions, {}, [&](uint32_t action) {
     const uint32_t slot = table.actions[action].slot;
-    return std::pair(slot == kNone || !moves[slot], slot);
+    return std::tuple(slot == kNone || !moves[slot], slot, action);
   });
   uint64_t lower = 0;
   for (const uint32_t action : actions) {

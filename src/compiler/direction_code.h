@@ -38,7 +38,7 @@ class DirectionCode {
   // Steps (direction_steps.cc).
   void fetch(Value choice);
   void run_atomic();
-  void place(Value item);
+  void place(Value index);
   void sample(Value choice);
   void return_result(Value choice);
   void take_eager_steps();

@@ -110,8 +110,8 @@ class Emitter {
   void for_range(Value first, Value end, const std::function<void(Value)>& body);
 
   Block block();
-  void enter(Block block);
-  void jump(Block block);
+  void enter(Block target);
+  void jump(Block target);
   void branch(Value condition, Block if_true, Block if_false);
   void dispatch(Value value, const std::vector<std::pair<int64_t, Block>>& cases, Block otherwise);
 

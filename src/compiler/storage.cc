@@ -114,10 +114,13 @@ void Column::initialise(std::vector<uint64_t>& state, int64_t value) const {
 
 size_t Packer::pack(std::vector<Component>& components, size_t max_words) {
   // Columns of several words go first. Each other one takes the tightest gap, the widest first.
-  std::ranges::stable_sort(columns_, std::greater(),
-                           [](const auto& entry) { return entry.first->total_bits(); });
+  std::multimap<uint64_t, std::pair<Column*, size_t>, std::greater<>> by_width;
+  for (const auto& entry : columns_) {
+    by_width.emplace(entry.first->total_bits(), entry);
+  }
   std::vector<uint32_t> used_bits;
-  for (const auto& [column, component] : columns_) {
+  for (const auto& [width, entry] : by_width) {
+    const auto [column, component] = entry;
     if (column->words() == 0 || used_bits.size() > max_words) {
       continue;
     }

@@ -24,9 +24,10 @@ class SelectorFlow {
       }
     }
     // What is assigned to a selector is followed too; the list grows meanwhile.
-    for (size_t done = 0; done < selectors_.size(); ++done) {
+    for (size_t done = 0; done < selectors_.size();) {
+      const uint32_t selector = selectors_[done++].variable;
       for (const Instruction& instruction : thread.code) {
-        if (instruction.code == Code::kAssign && instruction.variable == selectors_[done].variable) {
+        if (instruction.code == Code::kAssign && instruction.variable == selector) {
           select(instruction.value);
         }
       }
