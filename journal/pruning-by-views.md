@@ -31,6 +31,21 @@ Transitions a state, same counts and digests, one thread, the default order:
 
 The four went in together, so their shares are not known.
 
+## The default order
+
+We put threads lowest and time-outs highest, reasoning that a writer's successor shows a loader's view for free, while the other
+way round the write must be made a second time. The pilot's orders then pruned far better than ours. Transitions a state over
+3 million states, with the masks of repeats united:
+
+| order | benchmark | credit-ring | fetch-add-tail | standby-replay | striped-flush |
+|---|---|---|---|---|---|
+| threads, placements, then the rest | 1.58 | 1.41 | 1.77 | 1.69 | 1.44 |
+| placements, threads, then the rest | 1.75 | 1.40 | 1.70 | 1.79 | 1.21 |
+| a message's life, time-outs last | 1.60 | 1.34 | 1.59 | 1.71 | 1.10 |
+| a message's life: each thread, then all that it posts on (chosen) | 1.22 | 1.19 | 1.29 | 1.41 | 1.10 |
+
+The simplest order won, and it is the one that the research had recommended.
+
 ## Wrong guesses
 
 - We meant a merged step's footprint to include its eager steps. Then nearly everything clashes, since a placement can wake a

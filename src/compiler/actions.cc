@@ -99,27 +99,21 @@ std::vector<Action> list_actions(const Plan& plan, const Layout& layout) {
   return actions;
 }
 
-// Threads come lowest, since a writer's successor shows at no cost whether it changed a loader's view.
-// Actions that are seldom skipped come last. A direction's time-outs share a slot, and if slots are short, so
-// do a thread's actions for each arm.
+// A direction's time-outs share a slot. If slots are short, so do a thread's actions for each arm, and lazy
+// steps that are seldom offered get none.
 void assign_slots(std::vector<Action>& actions, const std::vector<Footprint>& footprints) {
   const bool short_of_slots = actions.size() > kSlots;
   std::map<std::tuple<ActionKind, uint32_t, uint32_t, Pc>, uint32_t> slots;
-  for (int tier = 0; tier < 4; ++tier) {
-    for (size_t index = 0; index < actions.size(); ++index) {
-      Action& action = actions[index];
-      const Footprint& footprint = footprints[index];
-      if (tier == (action.kind == ActionKind::kThread ? 0
-                   : footprint.watches.empty()        ? 1
-                   : footprint.cuts.empty()           ? 2
-                                                      : 3)) {
-        const bool times_out = action.kind >= ActionKind::kTimeOut && action.kind != ActionKind::kKillAdapter;
-        const std::tuple key(times_out ? ActionKind::kTimeOut : action.kind, action.actor, action.choice,
-                             short_of_slots ? 0 : action.pc);
-        const uint32_t slot = slots.try_emplace(key, slots.size()).first->second;
-        action.slot = slot < kSlots ? slot : kNone;
-      }
+  for (size_t index = 0; index < actions.size(); ++index) {
+    Action& action = actions[index];
+    if (short_of_slots && action.kind < ActionKind::kVanish && footprints[index].watches_faults) {
+      continue;
     }
+    const bool times_out = action.kind >= ActionKind::kTimeOut && action.kind != ActionKind::kKillAdapter;
+    const std::tuple key(times_out ? ActionKind::kTimeOut : action.kind, action.actor, action.choice,
+                         short_of_slots ? 0 : action.pc);
+    const uint32_t slot = slots.try_emplace(key, slots.size()).first->second;
+    action.slot = slot < kSlots ? slot : kNone;
   }
 }
 
