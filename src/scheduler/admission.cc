@@ -13,51 +13,10 @@ namespace {
 constexpr int64_t kYoungMs = 5000;
 constexpr int64_t kTurnOverdueMs = 20'000;
 
-constexpr size_t kParkedPerWorker = 8;
-constexpr uint64_t kParkedShare = 8;  // Of the worker's memory, for all of them.
-constexpr uint32_t kMostOvertaken = 16;
-
-bool can_stay(const Round& round, const JobEntry& job) {
-  const auto is_free = [&](const Seat& seat) { return std::ranges::count(round.free, seat.worker) > 0; };
-  return !job.seats.empty() && std::ranges::all_of(job.seats, is_free);
-}
-
-// An outgrown trial waits where it is, if it is small enough, so that its work is not lost.
-void park_or_requeue(State& state, JobEntry& job) {
-  const WorkerEntry& worker = *job.seats.front().worker;
-  size_t parked = 0;
-  uint64_t bytes = 0;
-  for (JobEntry* trial : worker.trials) {
-    if (trial != &job && !trial->parked_ms) continue;
-    ++parked;
-    bytes += trial->seat_of(worker)->run.status.memory_bytes;
-  }
-  if (job.seats.size() > 1 || worker.draining || parked > kParkedPerWorker ||
-      bytes > worker.memory_limit_bytes / kParkedShare) {
-    state.requeue(job);
-  } else if (!job.parked_ms) {
-    job.parked_ms = state.now_ms;
-  }
-}
-
-// The first job of a user's queue, or else one that is parked on a free worker.
-JobEntry& take_next(const Round& round, std::deque<JobEntry*>& queue) {
-  auto chosen = queue.begin();
-  JobEntry& first = *queue.front();
-  if (!round.free.empty() && round.reserved == 0 && first.admitted == 0 && first.overtaken < kMostOvertaken) {
-    const auto parked =
-        std::ranges::find_if(queue, [&](const JobEntry* job) { return can_stay(round, *job); });
-    if (parked != queue.end()) chosen = parked;
-  }
-  JobEntry& job = **chosen;
-  queue.erase(chosen);
-  return job;
-}
-
 // Turns an outgrown trial into a large job where it is, if its workers are free.
 bool promote(Round& round, JobEntry& job) {
-  if (!can_stay(round, job)) return false;
-  job.formed_ms += round.state.now_ms - std::exchange(job.parked_ms, {}).value_or(round.state.now_ms);
+  const auto is_free = [&](const Seat& seat) { return std::ranges::count(round.free, seat.worker) > 0; };
+  if (job.seats.empty() || !std::ranges::all_of(job.seats, is_free)) return false;
   for (const Seat& seat : job.seats) {
     std::erase(round.free, seat.worker);
     std::erase(seat.worker->trials, &job);
@@ -70,8 +29,8 @@ bool promote(Round& round, JobEntry& job) {
 
 bool start_group(Round& round, JobEntry& job, uint32_t need) {
   if (!promote(round, job)) {
-    if (round.free.size() < need + round.reserved) return false;
     if (!job.seats.empty()) round.state.requeue(job);
+    if (round.free.size() < need + round.reserved) return false;
     const uint32_t holders = std::ranges::count_if(
         round.free, [&](const WorkerEntry* worker) { return worker->holds.contains(job.id()); });
     job.trial = false;
@@ -94,15 +53,14 @@ void admit_in_turn(Round& round, Turns& turns) {
     busy += std::max<double>(group.most(), round.state.now_ms - group.job->formed_ms < kYoungMs ? peak : 0);
   }
   while (std::deque<JobEntry*>* queue = turns.next()) {
-    JobEntry& first = *queue->front();
-    JobEntry& job = take_next(round, *queue);
+    JobEntry& job = *queue->front();
+    queue->pop_front();
     const uint32_t need = std::max(workers_needed(job, round.usable), job.note.too_few + 1);
     promised += round.likely_peak(job, need);
     if (promised > round.usable && busy + need > round.usable) return;
     busy += round.likely_peak(job, need);
     if (start_group(round, job, need)) {
       turns.serve(round.state, job, need);
-      first.overtaken = &first == &job ? 0 : first.overtaken + 1;
     } else {  // Its workers are claimed now, and it starts once they are free.
       turns.charge(job, need);
       round.reserved += need;
@@ -127,7 +85,7 @@ void admit(Round& round, const std::vector<JobEntry*>& waiting, LastServed& serv
   }
   if (round.lacking == 0) admit_in_turn(round, turns);
   for (JobEntry* job : waiting) {
-    if (job->trial && !job->seats.empty()) park_or_requeue(round.state, *job);
+    if (job->trial && !job->seats.empty()) round.state.requeue(*job);
   }
 }
 
@@ -154,8 +112,8 @@ void give_way(Round& round, const std::vector<JobEntry*>& waiting) {
   std::map<std::string_view, uint32_t> admitted;
   for (const Sized& group : round.groups) ++admitted[group.job->spec->user];
   const auto left_out = std::ranges::find_if(waiting, [&](const JobEntry* job) {
-    return !admitted.contains(job->spec->user) && job->spec->workers <= 1 && job->note.peak_need == 1 &&
-           job->note.too_few == 0;
+    return job->seats.empty() && !admitted.contains(job->spec->user) && job->spec->workers <= 1 &&
+           job->note.peak_need == 1 && job->note.too_few == 0;
   });
   const auto yielder = std::ranges::max_element(round.groups, {}, [&](const Sized& group) {
     return std::pair(admitted[group.job->spec->user], group.job->admitted);

@@ -139,9 +139,7 @@ void check_deadlock(State& state, JobEntry& job) {
     return seat.run.term == job.term && seat.run.status.suspects.empty() && !state.quiet(*seat.worker) &&
            seat.run.idle_ms > kDeadlockMs << std::min(job.evictions, 6U);
   };
-  if (job.parked_ms || job.progress.phase == MemberPhase::kNeedsRoom ||
-      !std::ranges::all_of(job.seats, waits))
-    return;
+  if (job.progress.phase == MemberPhase::kNeedsRoom || !std::ranges::all_of(job.seats, waits)) return;
   job.evictions += job.seats.empty() ? 0 : 1;
   while (!job.seats.empty()) lose_member(state, job, *job.seats.back().worker, "the whole group stood still");
 }

@@ -73,7 +73,7 @@ void State::shun(JobEntry& job, const WorkerEntry& worker) const {
 }
 
 int64_t State::elapsed_ms(const JobEntry& job) const {
-  return job.note.elapsed_ms + (job.seats.empty() ? 0 : job.parked_ms.value_or(now_ms) - job.formed_ms);
+  return job.note.elapsed_ms + (job.seats.empty() ? 0 : now_ms - job.formed_ms);
 }
 
 void State::order(WorkerEntry& worker, const ToWorker& message) {
@@ -105,7 +105,6 @@ void State::unseat(JobEntry& job, WorkerEntry& worker) {
   if (job.seats.size() == 1) {
     job.note.elapsed_ms = elapsed_ms(job);
     job.stalled_ms.reset();
-    job.parked_ms.reset();
   }
   std::erase_if(job.seats, [&](const Seat& seat) { return seat.worker == &worker; });
   std::erase(worker.trials, &job);

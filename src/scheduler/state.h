@@ -98,9 +98,7 @@ struct JobEntry {
   uint64_t admitted = 0;  // Its turn among the large jobs; 0 if it has none.
   int64_t formed_ms = 0;
   int64_t assigned_ms = 0;
-  int64_t gathering_ms = 0;          // When its first holder appeared.
-  std::optional<int64_t> parked_ms;  // Since when its outgrown trial has waited for admission.
-  uint32_t overtaken = 0;            // How often a parked job was admitted in its place.
+  int64_t gathering_ms = 0;  // When its first holder appeared.
   std::optional<int64_t> suspicion_ms;
   std::optional<int64_t> stalled_ms;
   uint32_t evictions = 0;  // Of suspects or of all, since a new level last closed.

@@ -7,15 +7,10 @@ namespace {
 
 constexpr size_t kTrialsPerWorker = 2;
 
-size_t running_trials(const WorkerEntry& worker) {
-  return std::ranges::count_if(worker.trials, [](const JobEntry* job) { return !job->parked_ms; });
-}
-
 // A trial holds up the whole group of the large job beside it, so smaller groups come first.
 auto cost_of_hosting(const State& state, const WorkerEntry& worker) {
   const size_t group = worker.resident == nullptr ? 0 : worker.resident->seats.size();
-  return std::tuple(state.now_ms < worker.slow_until_ms, running_trials(worker) + (group > 0 ? 1 : 0), group,
-                    worker.trials.size());
+  return std::tuple(state.now_ms < worker.slow_until_ms, worker.trials.size() + (group > 0 ? 1 : 0), group);
 }
 
 }  // namespace
@@ -29,7 +24,7 @@ void Trials::start(State& state, const std::vector<JobEntry*>& fresh) {
   }
   std::vector<WorkerEntry*> ready;
   for (auto& [name, worker] : state.workers) {
-    for (const JobEntry* job : worker.trials) turns.charge(*job, job->parked_ms ? 0 : 1);
+    for (const JobEntry* job : worker.trials) turns.charge(*job, 1);
     if (state.ready(worker)) ready.push_back(&worker);
   }
 
@@ -40,8 +35,7 @@ void Trials::start(State& state, const std::vector<JobEntry*>& fresh) {
     std::vector<WorkerEntry*> hosts = ready;
     std::erase_if(hosts, [&](const WorkerEntry* worker) { return state.shuns(job, *worker); });
     const size_t wanted = std::min<size_t>(std::max(job.spec->workers, 1U), hosts.size());
-    std::erase_if(hosts,
-                  [](const WorkerEntry* worker) { return running_trials(*worker) >= kTrialsPerWorker; });
+    std::erase_if(hosts, [](const WorkerEntry* worker) { return worker->trials.size() >= kTrialsPerWorker; });
     if (ready.empty() || hosts.size() < wanted) return;
 
     newest ? queue->pop_back() : queue->pop_front();

@@ -9,7 +9,7 @@ double in_seconds(int64_t ms) { return static_cast<double>(ms) / 1000; }
 
 uint64_t rate_of(const JobEntry& job) {
   const double rate = job.progress.states_per_second;
-  return !job.seats.empty() && !job.parked_ms && rate > 0 && rate < 1e18 ? static_cast<uint64_t>(rate) : 0;
+  return !job.seats.empty() && rate > 0 && rate < 1e18 ? static_cast<uint64_t>(rate) : 0;
 }
 
 WorkerStatus view_worker(const State& state, const WorkerEntry& worker) {
@@ -40,7 +40,7 @@ WorkerStatus view_worker(const State& state, const WorkerEntry& worker) {
 
 JobStatus view_job(const State& state, const JobEntry& job) {
   JobStatus status{.job = job.id(),
-                   .running = (!job.seats.empty() && !job.parked_ms) || job.result.has_value(),
+                   .running = !job.seats.empty() || job.result.has_value(),
                    .states = job.progress.states,
                    .depth = std::max(job.progress.closed_levels, 1U) - 1,
                    .states_per_s = rate_of(job),

@@ -133,8 +133,7 @@ void Run::review() {
   if (status_.last_trouble != before.last_trouble)
     host_.log(fmt::format("job {}: {}", job_->id, status_.last_trouble));
   // A trial's compiled code may be thrown away within the second.
-  searched_us_ = host_.now_us() - begun_us_;
-  const bool stays = !trial() || (!outgrown() && searched_us_ > config_.trial_us / 5);
+  const bool stays = !trial() || host_.now_us() - begun_us_ > config_.trial_us / 5;
   if (status_.large && stays && !std::exchange(optimising_, true)) {
     host_.offload(
         job_->id, WorkerHost::Urgency::kSpare,
@@ -148,16 +147,6 @@ void Run::review() {
 bool Run::crowded() const {
   return trial() && status_.memory_bytes > std::max(config_.memory_bytes / kTrialShare, kLeastTrialBytes);
 }
-
-bool Run::outgrown() const {
-  if (group_ == nullptr || !trial()) return false;
-  const bool long_search = group_->assignment.leader == self_ && status_.phase == MemberPhase::kSearching &&
-                           (status_.states >= config_.trial_states || searched_us_ > config_.trial_us);
-  return long_search || crowded() || status_.phase == MemberPhase::kNeedsRoom;
-}
-
-// Other members would take one that stops for dead, so in a group it stops only to save memory.
-bool Run::yields() const { return crowded() || (outgrown() && peers_.size() == 1); }
 
 int64_t Run::elapsed_ms() const {
   return group_->elapsed_ms + static_cast<int64_t>((host_.now_us() - assigned_us_) / 1000);
@@ -174,7 +163,11 @@ RunReport Run::report() const {
   report.compiled = member_ != nullptr;
   report.idle_ms = report.compiled ? static_cast<int64_t>((host_.now_us() - busy_us_) / 1000) : 0;
   report.status = status_;
-  report.outgrown = outgrown();
+  const bool long_search =
+      status_.phase == MemberPhase::kSearching &&
+      (status_.states >= config_.trial_states || host_.now_us() - begun_us_ > config_.trial_us);
+  report.outgrown =
+      trial() && (crowded() || (report.leader && long_search) || status_.phase == MemberPhase::kNeedsRoom);
   return report;
 }
 

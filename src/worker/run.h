@@ -28,14 +28,10 @@ class Run final : public MemberNetwork, public std::enable_shared_from_this<Run>
   void review();
   RunReport report() const;
   bool trial() const { return group_ == nullptr || group_->trial; }
-  // A trial that should no longer go first, and should not search at all beside a large job.
-  bool yields() const;
-
   // A trial that has used up the memory set aside for it beside a large job.
   bool crowded() const;
 
  private:
-  bool outgrown() const;
   void send(MemberId to, Message message) override;
   void begin(Compiled compiled);
   void describe(SearchOutcome outcome);
@@ -52,7 +48,6 @@ class Run final : public MemberNetwork, public std::enable_shared_from_this<Run>
   std::unordered_map<MemberId, Peer> peers_;
   uint64_t assigned_us_ = 0;
   uint64_t begun_us_ = 0;
-  uint64_t searched_us_ = 0;
   uint64_t busy_us_ = 0;  // When a review last found that the member had worked.
   bool worked_ = false;
   std::deque<std::pair<MemberId, Message>> early_;  // What arrived while it compiled.

@@ -111,16 +111,15 @@ void Worker::link_reset(WorkerId peer) {
 
 bool Worker::search() {
   bool more = false;
-  Run* background = nullptr;  // The large job, or failing that one trial that waits to become it.
   for (const auto& [job, run] : runs_) {
-    if (run->trial() && !run->yields()) {
-      more |= run->work();
-    } else if (!run->trial() || (background == nullptr && (runs_.size() == 1 || !run->crowded()))) {
-      background = run.get();
-    }
+    // Until the scheduler moves it, a crowded trial waits so that it cannot starve the others of memory.
+    if (run->trial() && !(run->crowded() && runs_.size() > 1)) more |= run->work();
   }
-  if (background == nullptr || (more && ++turn_ % kTurnsPerResidentTurn != 0)) return more;
-  return background->work() || more;
+  if (more && ++turn_ % kTurnsPerResidentTurn != 0) return true;
+  for (const auto& [job, run] : runs_) {
+    if (!run->trial()) more |= run->work();
+  }
+  return more;
 }
 
 bool Worker::work() {

@@ -12,7 +12,6 @@ namespace ringcheck::fleet {
 namespace {
 
 constexpr int64_t kStepMs = 50;
-constexpr uint64_t kTrialStates = 2'000'000;
 constexpr double kLevels = 700;
 constexpr double kMovedStatesPerSecond = 1.5e7;  // For each worker that sends or receives.
 
@@ -192,12 +191,6 @@ void ModelFleet::regroup(Search& search, const Group& group, const std::map<Memb
   search.status.phase = MemberPhase::kForming;
 }
 
-bool ModelFleet::parked(const Node& node, JobId id) const {
-  const Group& group = *node.runs.at(id).group;
-  return group.trial && group.peers.size() == 1 && node.runs.size() > 1 && node.logs.contains(id) &&
-         searches.at(id).states >= kTrialStates;
-}
-
 void ModelFleet::advance(JobId id, const Group& group, size_t leader) {
   Search& search = searches.at(id);
   std::map<MemberId, size_t> members;
@@ -207,10 +200,7 @@ void ModelFleet::advance(JobId id, const Group& group, size_t leader) {
     const auto run = nodes[index].runs.find(id);
     if (run == nodes[index].runs.end() || run->second.member != peer.member) return;
     members[peer.member] = index;
-    const auto others = static_cast<double>(std::ranges::count_if(nodes[index].runs, [&](const auto& other) {
-      return other.first != id && !parked(nodes[index], other.first);
-    }));
-    if (parked(nodes[index], id)) return;
+    const auto others = static_cast<double>(nodes[index].runs.size() - 1);
     if (others > 0) share = std::min(share, group.trial ? 0.9 / others : 0.1);
   }
   const auto inside = [&](size_t node) { return nodes[node].runs.contains(id); };
@@ -268,7 +258,7 @@ Report ModelFleet::report_of(size_t index) {
                    .compiled = true};
     if (told.leader && node.logs.contains(id)) told.status = search.status;
     if (blocked_since_ms_.contains(id)) told.idle_ms = now_ms_ - blocked_since_ms_[id];
-    told.outgrown = told.trial && told.status.states >= kTrialStates;
+    told.outgrown = told.trial && told.status.states >= 2'000'000;
     if (blocked_since_ms_.contains(id) && now_ms_ - blocked_since_ms_[id] >= 5000) {
       for (const Peer& peer : group.peers) {
         const size_t other = processes_.at(peer.worker);

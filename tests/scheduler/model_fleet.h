@@ -94,7 +94,6 @@ class ModelFleet final : private SchedulerHost, private SchedulerStore {
  private:
   void step();
   void obey(Node& node, const ToWorker& order);
-  bool parked(const Node& node, JobId id) const;
   void advance(JobId id, const Group& group, size_t leader);
   void regroup(Search& search, const Group& group, const std::map<MemberId, size_t>& members);
   void speak(size_t index);

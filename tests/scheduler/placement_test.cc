@@ -72,15 +72,6 @@ TEST(Placement, ALateUserIsAdmittedBeforeAnotherUsersBacklog) {
   EXPECT_TRUE(fleet.run_until([&] { return fleet.searches[late].result.has_value(); }, 60));
 }
 
-TEST(Placement, AnOutgrownTrialWaitsInPlaceAndLosesNoWork) {
-  ModelFleet fleet(1);
-  for (int i = 0; i < 4; ++i) fleet.submit({.states = 1.5e8, .live_share = 0.01});
-  fleet.run_for(5);
-  EXPECT_EQ(std::ranges::count(fleet.scheduler->status().jobs, true, &JobStatus::running), 1);
-  ASSERT_TRUE(fleet.finish(200));
-  for (const auto& [id, search] : fleet.searches) EXPECT_NEAR(search.searched, search.job.states, 1);
-}
-
 TEST(Placement, ALongJobGivesWayToAnotherUserAndLosesNoWork) {
   ModelFleet fleet(2);
   for (int i = 0; i < 3; ++i) fleet.submit({.states = 2e9, .user = "ada", .live_share = 0.01});

@@ -65,7 +65,7 @@ class OneWorker : public testing::Test, public WorkerHost {
   std::set<JobId> folders = {99};
   std::deque<std::function<void()>> tasks;
   std::vector<std::pair<LinkId, FromWorker>> sent;
-  Worker worker{{.id = 1, .name = "w", .trial_states = 100'000}, *this};
+  Worker worker{{.id = 1, .name = "w", .trial_states = 5000}, *this};
 };
 
 TEST_F(OneWorker, HoldsAResultUntilItIsToldToForget) {
@@ -123,15 +123,6 @@ TEST_F(OneWorker, SaysWhenATrialIsOutgrown) {
   run(5000);
   const auto outgrown = [](const Report& report) { return report.runs.at(0).outgrown; };
   EXPECT_THAT(sent_on<Report>(1), testing::Contains(testing::Truly(outgrown)));
-}
-
-TEST_F(OneWorker, AnOutgrownTrialWaitsForTheJobBesideIt) {
-  worker.receive(1, Beat{1});
-  start(1, 7, 10, false);
-  start(1, 8, 150);
-  run(3000);
-  EXPECT_EQ(sent_on<Finished>(1).size(), 1);
-  EXPECT_LT(sent_on<Report>(1).back().runs.at(1).status.states, 1'000'000);
 }
 
 TEST_F(OneWorker, AVariantThatDoesNotCompileIsIncomplete) {
