@@ -75,7 +75,9 @@ void Disk::cut_power() {
 
 void Disk::damage() {
   std::mt19937_64 random(world_.dice.between(0, 1 << 30));
-  for (auto& [job, folder] : folders_) folder.damage(random);
+  for (auto& [job, folder] : folders_) {
+    for (int rounds = world_.dice.between(1, 4); rounds > 0; --rounds) folder.damage(random);
+  }
 }
 
 }  // namespace ringcheck::simulator

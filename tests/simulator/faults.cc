@@ -35,7 +35,6 @@ std::span<const Storm::Fault> Storm::all_faults() {
 }
 
 void Storm::take_down(Machine& machine, bool power, int down_us) {
-  cluster_.judge.note_loss();
   if (power) {
     cluster_.judge.note_disk_fault();
     machine.cut_power();
@@ -67,7 +66,11 @@ void Storm::cut_all_power(const Target& /*target*/) {
   const int stagger_us = spread(dice_, 10 * kMs, 8 * kSecond);
   for (Coordinator& coordinator : cluster_.coordinators) coordinator.stop(true);
   cluster_.store.suspend(dark_us + dice_.between(0, stagger_us));
-  for (Machine& machine : cluster_.machines) take_down(machine, true, dark_us + dice_.between(0, stagger_us));
+  const int damaged_percent = dice_.one_of({0, 0, 30, 100});
+  for (Machine& machine : cluster_.machines) {
+    take_down(machine, true, dark_us + dice_.between(0, stagger_us));
+    if (dice_.chance(damaged_percent)) machine.disk.damage();
+  }
 }
 
 // A tight job may rightly wait for a registered worker for as long as it stays registered.
@@ -93,14 +96,19 @@ void Storm::old_disk(const Target& target) {
   });
 }
 
+// It is back at once, while the group still wants its logs.
 void Storm::damaged_disk(const Target& target) {
-  crash(target);
-  rotting_disk(target);
+  take_down(target.machine, false, spread(dice_, kMs, kSecond));
+  cluster_.judge.note_disk_fault();
+  target.machine.disk.damage();
 }
 
+// Often another member's crash then makes it read its logs.
 void Storm::rotting_disk(const Target& target) {
   cluster_.judge.note_disk_fault();
   target.machine.disk.damage();
+  if (dice_.chance(50))
+    take_down(cluster_.machines[member_of(target.job)], false, spread(dice_, kMs, kSecond));
 }
 
 void Storm::full_disk(const Target& target) { target.machine.disk.fill(duration_us()); }

@@ -113,7 +113,7 @@ void Judge::see_saved(JobId job, const JobResult& result) {
     world_.count(right.trace.empty() ? "right results without a trace" : "right results with a trace");
   } else if (mentions(result.json, kCancelReason) && cancelled_.contains(job)) {
     world_.count("jobs cancelled");
-  } else if (mentions(result.json, "It lost a worker") && losses_ > scenario_.scheduler.loss_budget) {
+  } else if (mentions(result.json, "It lost a worker") && strikes_ > scenario_.scheduler.loss_budget) {
     world_.count("jobs past the retry budget");
   } else {
     const size_t reason = result.json.find("\"reason\"");

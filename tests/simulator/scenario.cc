@@ -57,7 +57,7 @@ void draw_room(Scenario& scenario, Dice& dice) {
   uint64_t peak_bytes = 0;
   for (const Submission& job : scenario.jobs)
     peak_bytes = std::max(peak_bytes, job.specimen->peak_memory_bytes);
-  scenario.worker.memory_bytes = scenario.tight ? peak_bytes * dice.between(80, 200) / 100 : 256 << 20;
+  scenario.worker.memory_bytes = scenario.tight ? peak_bytes * dice.between(45, 140) / 100 : 256 << 20;
   scenario.worker.disk_bytes = dice.chance(20) ? spread(dice, 4'000, 128'000) : 1 << 30;
 }
 
@@ -71,7 +71,12 @@ void draw_storm(Scenario& scenario, Dice& dice) {
   scenario.unknown_write_percent = dice.one_of({0, 0, 10, 50});
   scenario.strikes = scenario.workers > kSmallFleet ? 2 : spread(dice, 1, 16) - 1;
   scenario.strike_gap_us = spread(dice, 10, 320) * scenario.step_us;
-  scenario.ambushes = dice.between(0, scenario.workers > kSmallFleet ? 2 : 5);
+  scenario.ambushes = dice.between(0, scenario.workers > kSmallFleet ? 2 : 6);
+  scenario.longest_fault_us = dice.one_of({1, 15, 15, 60}) * kSecond;
+  if (scenario.workers <= kSmallFleet && dice.chance(10)) {  // Steady attrition.
+    scenario.strikes = spread(dice, 16, 128);
+    scenario.ambushes = dice.between(5, 20);
+  }
   scenario.storm_us = 90 * kSecond;
 }
 

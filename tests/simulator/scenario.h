@@ -47,6 +47,7 @@ struct Scenario {
   int strikes = 0;  // Faults at random times,
   int strike_gap_us = 0;
   int ambushes = 0;  // and faults that wait for a bad moment.
+  int longest_fault_us = 0;
   int storm_us = 0;  // No fault begins after this.
 };
 

@@ -53,6 +53,7 @@ void Storm::strike(Node node, JobId job) {
   const Fault& fault = *dice_.among(faults_);
   world_.log("{}, aimed at worker {} of job {}", fault.name, node, job);
   world_.count(fault.name);
+  cluster_.judge.note_strike();
   (this->*fault.strike)({cluster_.machines[node], job});
 }
 
@@ -61,7 +62,6 @@ Node Storm::member_of(JobId job) {
   return dice_.chance(25) ? roster.front() : dice_.among(roster);
 }
 
-// Most end before any time-out, and some outlast them all.
-int Storm::duration_us() { return spread(dice_, 20 * kMs, dice_.chance(90) ? 15 * kSecond : 60 * kSecond); }
+int Storm::duration_us() { return spread(dice_, 20 * kMs, cluster_.scenario.longest_fault_us); }
 
 }  // namespace ringcheck::simulator
