@@ -17,6 +17,13 @@ Forecast forecast_of(const State& state) {
   return Forecast(std::move(peaks));
 }
 
+// A group without room makes no plan, and so releases nobody: those that were to leave must stay and help.
+void recall_leavers(JobEntry& job) {
+  for (Seat& seat : job.seats) {
+    if (!seat.worker->draining && std::exchange(seat.leaving, false)) job.changed = true;
+  }
+}
+
 // Whether a job that is gathering its holders counts on this one.
 bool is_awaited(const State& state, const WorkerEntry& worker) {
   return std::ranges::any_of(worker.holds, [&](JobId id) {
@@ -44,6 +51,7 @@ Round::Round(State& state, uint32_t usable) : state(state), usable(usable), fore
   });
   for (auto& [id, job] : state.jobs) {
     if (job.seats.empty() || job.trial) continue;
+    if (stalled(job)) recall_leavers(job);
     groups.push_back({&job, workers_needed(job, usable)});
     job.note.peak_need = std::max(job.note.peak_need, groups.back().need);
     for (const Seat& seat : job.seats) coming += seat.leaving && !seat.worker->draining ? 1 : 0;
