@@ -40,6 +40,7 @@ struct Vitals {
   uint64_t group_memory_bytes = 0;
   double last_waste = 0;  // That the last move was meant to mend.
   double patience = 1;
+  std::pair<uint32_t, uint32_t> last_refit;  // The levels and members at the last retry after full memory.
 };
 
 struct Context {

@@ -12,6 +12,7 @@ namespace {
 constexpr uint32_t kChecksToStartAfresh = 2;
 constexpr uint32_t kChecksToGiveUp = 4;
 constexpr double kFullFill = 0.92;
+constexpr double kLopsidedFill = 0.65;
 constexpr double kSlowSpeed = 1.0 / 3;
 
 // Members keep their order, and newcomers take the places of those that have gone. So most keep their keeper,
@@ -122,19 +123,29 @@ const Trouble* Leader::trouble_of_kind(TroubleKind kind) const {
 }
 
 // 0 if the present members will do.
-uint32_t Leader::members_to_fit() const {
+uint32_t Leader::members_to_fit() {
   double used_bytes = 0;
+  double held_bytes = 0;
   double budget_bytes = 0;
   uint32_t too_few = 0;
   for (uint32_t place = 0; place < census_.inventories.size(); ++place) {
     const Inventory& inventory = census_.inventories[place];
     budget_bytes += place < census_.members ? static_cast<double>(inventory.budget_bytes) : 0;
     for (const PartitionLoad& load : inventory.loads) {
+      held_bytes += static_cast<double>(load.bytes);
       used_bytes += inventory.memory_level ? static_cast<double>(load.bytes) : 0;
     }
     if (inventory.trouble && inventory.trouble->kind == TroubleKind::kOutOfMemory) {
       too_few = std::max(too_few, inventory.group_size);
     }
+  }
+  // If one member ran out while the others had room, the plan was at fault. The next one knows the
+  // partitions'
+  // sizes, so the same members get one more try at each level.
+  if (const std::pair attempt{context_.knowledge.ledger.size(), too_few};
+      context_.log && census_.members == too_few && held_bytes <= kLopsidedFill * budget_bytes &&
+      std::exchange(context_.vitals.last_refit, attempt) != attempt) {
+    return 0;
   }
   const bool fits = census_.members > too_few && used_bytes <= kFullFill * budget_bytes;
   return fits ? 0 : std::max(census_.members, too_few) + 1;

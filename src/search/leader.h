@@ -32,7 +32,7 @@ class Leader {
  private:
   bool gave_up(const Inventory& inventory) const;
   const Trouble* trouble_of_kind(TroubleKind kind) const;
-  uint32_t members_to_fit() const;
+  uint32_t members_to_fit();
   bool is_recovery(const Plan& plan) const;
   void halt_the_stranded();
 
