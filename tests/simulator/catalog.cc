@@ -16,6 +16,9 @@
 namespace ringcheck::simulator {
 namespace {
 
+// Small jobs take more memory the more partitions they have, and a group of 12 can have this many.
+constexpr uint32_t kMostPartitions = 96;
+
 struct Recipe {
   Shelf shelf;
   std::string example;
@@ -49,6 +52,7 @@ void run_calmly(Specimen& specimen, const SearchLimits& limits) {
   MemberConfig config = small_config();
   config.limits = limits;
   config.tuning.large_states = 1;
+  config.tuning.partitions = kMostPartitions;
   TestGroup group(specimen.model, config);
   group.add_members(1);
   group.assign();

@@ -52,12 +52,13 @@ void draw_jobs(Scenario& scenario, Dice& dice) {
   }
 }
 
-// Even tight workers have, between them, several times the room that the largest job takes on one.
+// Even tight workers have, between them, 2.5 times the room that the largest job takes on one.
 void draw_room(Scenario& scenario, Dice& dice) {
   uint64_t peak_bytes = 0;
   for (const Submission& job : scenario.jobs)
     peak_bytes = std::max(peak_bytes, job.specimen->peak_memory_bytes);
-  scenario.worker.memory_bytes = scenario.tight ? peak_bytes * dice.between(45, 140) / 100 : 256 << 20;
+  scenario.worker.memory_bytes =
+      scenario.tight ? peak_bytes * dice.between(250, 400) / 100 / scenario.workers : 256 << 20;
   scenario.worker.disk_bytes = dice.chance(20) ? spread(dice, 4'000, 128'000) : 1 << 30;
 }
 
@@ -84,7 +85,7 @@ void draw_storm(Scenario& scenario, Dice& dice) {
 
 Scenario draw_scenario(uint64_t seed, Dice& dice) {
   Scenario scenario{.workers = draw_workers(seed, dice)};
-  scenario.tight = scenario.workers >= 5 && scenario.workers <= kSmallFleet && dice.chance(40);
+  scenario.tight = scenario.workers >= 7 && scenario.workers <= kSmallFleet && dice.chance(60);
   scenario.step_us = spread(dice, 2 * kMs, 32 * kMs);
   scenario.latency_us = spread(dice, 50, 10 * kMs);
   scenario.jitter_us = spread(dice, 10, 30 * kMs);
