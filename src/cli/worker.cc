@@ -20,14 +20,26 @@ constexpr uint64_t kLeastWorkerMemoryBytes = uint64_t{16} << 20;
 struct WorkerFlags {
   std::string cluster;
   std::string advertise;
-  fleet::WorkerOptions options{.listen = {"127.0.0.1", 0}};
+  fleet::WorkerOptions options;
 };
 
-net::Address advertised_address(const WorkerFlags& flags) {
-  const std::string& text = flags.advertise;
+// Workers that listen on loopback by oversight would join, and then fail to reach each other.
+std::string default_listen_host(const ClusterFile& cluster) {
+  for (const CoordinatorAddress& coordinator : cluster.coordinators) {
+    const std::string& host = coordinator.host;
+    if (host == "localhost" || host == "::1" || host.starts_with("127.")) continue;
+    throw InputError(
+        fmt::format("the coordinator at {} is not on loopback, so say where other workers can "
+                    "reach this one: --listen 0.0.0.0, or one address",
+                    printable(host)));
+  }
+  return "127.0.0.1";
+}
+
+net::Address advertised_address(const std::string& text, const std::string& host) {
   if (std::ranges::count(text, ':') == 1 || text.starts_with('[')) return net::parse_address(text);
   if (!text.empty()) return {text, 0};
-  const std::string& host = flags.options.listen.host;
+
   if (host != "0.0.0.0" && host != "::") return {host, 0};
   std::array<char, 256> name{};
   gethostname(name.data(), name.size() - 1);
@@ -48,7 +60,8 @@ ExitStatus serve_as_worker(const WorkerFlags& flags) {
     options.coordinators.push_back({coordinator.host, coordinator.worker_port});
   }
   options.secret = cluster.worker_key();
-  options.advertise = advertised_address(flags);
+  if (options.listen.host.empty()) options.listen.host = default_listen_host(cluster);
+  options.advertise = advertised_address(flags.advertise, options.listen.host);
   spdlog::set_default_logger(spdlog::stderr_logger_mt("worker"));
   fleet::run_worker(options);
 }
@@ -64,9 +77,9 @@ Action define_worker(CLI::App& app) {
       ->type_name("DIR")
       ->required();
   app.add_option("--name", options.name, "Unique in the cluster (default: its advertised address)");
-  app.add_option("--listen", options.listen.host, "The address to listen on for other workers")
-      ->type_name("HOST")
-      ->capture_default_str();
+  app.add_option("--listen", options.listen.host,
+                 "Where to listen for other workers (default: 127.0.0.1, if the coordinators are there too)")
+      ->type_name("HOST");
   app.add_option("--port", options.listen.port, "The port to listen on; 0 takes any")->default_val(7420);
   app.add_option("--advertise", flags->advertise,
                  "Where other workers reach it (default: --listen, or the host name for 0.0.0.0)")

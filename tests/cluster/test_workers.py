@@ -149,6 +149,16 @@ def test_two_workers_cannot_share_a_name_or_a_folder(cluster, tmp_path):
     worker.kill()
 
 
+def test_a_worker_of_remote_coordinators_must_say_where_it_listens(cluster, tmp_path):
+    listing = json.loads(cluster.file.read_text())
+    listing["credentials"] = str(cluster.dir / "credentials")
+    listing["coordinators"][1]["host"] = "c1.invalid"
+    (tmp_path / "cluster.json").write_text(json.dumps(listing))
+    refused = cluster.run("worker", "--cluster", tmp_path / "cluster.json", "--dir", tmp_path, timeout_s=30)
+    assert refused.returncode == 2
+    assert "--listen" in refused.stderr
+
+
 def test_garbage_costs_only_its_own_connection(cluster):
     job, group = start_job(cluster, 2)
     ports = [int(workers(cluster)[name]["address"].split(":")[1]) for name in group]
