@@ -28,9 +28,9 @@ job can use.
 ## What went wrong first
 
 The first run took 1,329 s on the worst night with no sweep line, and a test on 8 workers called jobs too big that fitted in 6.
-A leader went on saying that it was out of memory while its new members were loading. The scheduler took each such report for a
-new shortage, evicted another job, and within a second had given one job the whole fleet and then given it up. A shortage now
-counts only if it is reported under the latest term.
+The modelled leader went on saying that it was out of memory while its new members were loading. The scheduler took each such report for a
+new shortage, evicted another job, and within a second had given one job the whole fleet and then given it up. The model
+was wrong there, but it showed that a real report can be as stale. A shortage now counts only under the latest term.
 
 The forecast was first the mean of all peaks seen so far. Young jobs, which had not had time to need anything, kept it near 1, so
 every wave admitted too many: on 8 workers, most jobs were requeued several times. Treating unfinished jobs as lower bounds fixed

@@ -21,7 +21,7 @@ The machine was shared and had more runnable threads than cores, so times are ro
 | park up to 4, of a 64th of memory each | 25, 23 | 30.6, 33.3 | 250, 268 |
 | park up to 8, in an eighth of memory | 16 | 29.4 | 243 |
 
-My first guess, that a trial holds a few megabytes, was wrong: workers with one or two outgrown trials held up to 187 MiB. With
+My first guess, that a trial holds a few megabytes, was wrong: a worker whose only sizeable job had 3.9 million states held 187 MiB. With
 more room, half the jobs still restarted, and the night was no shorter. When there are more workers than jobs, as on the full
 fleet, no trial is dropped at all. Parking also holds memory that a large job may need while no coordinator is there to free it.
 I removed it (f25e3b1).
