@@ -8,7 +8,7 @@ skip mask of its first arrival, and the expander emits the lowest action first, 
 ## What I tried
 
 The argument for a skipped action needs one way into the state from the level before, and any will do. So the masks of all
-arrivals in a level can be ORed. This is not a sleep set: nothing is inherited from the parent's mask.
+arrivals in a level can be ORed. This is not a sleep set: each bit still has a reason of its own, one step back.
 
 Transitions a state over the first 700,000 states, in the default order, with the independence relation of that time:
 

@@ -5,7 +5,7 @@
 A worker with 4 GiB must hold its share of a 5e9-state job, about 156 million states, at under 16 bytes each, with a
 collision probability under 1e-9. A job's size is not known when it starts.
 
-All times here come from a virtual machine that other builds and tests kept at a load of 5 to 50 on 32 threads. Repeats
+All times here come from a virtual machine that other builds and tests kept at a load of 5 to 80 on 32 threads. Repeats
 differed by up to 30%. For later comparisons I ran the variants side by side under `perf`, and divided the shard's samples
 by those of the successor code, which none of them changed.
 
@@ -42,8 +42,8 @@ I had expected it to gain more. Live states peak at about the window over the nu
 little: 25% to 75% stayed live in seven smaller cases. Without it we miss 16 bytes a state on this run.
 
 Many small tables have a price. Reaching a bucket takes three dependent loads before the prefetch, and with 1,024
-partitions on one shard, hashed plainly, those misses were over half of the run. A projection hides most of it, because
-successive states then share their partition.
+partitions served by one thread, hashed plainly, the loop with those loads was over half of the run. Giving them a pass of
+their own helped. A projection hides most of the rest, because successive states then share their partition.
 
 ## Wrong guesses
 

@@ -42,6 +42,7 @@ class CostEstimator {
     const auto [entry, is_new] = known_.try_emplace(projection);
     if (is_new) {
       const shard::Traffic traffic = trial_.traffic(projection);
+      if (trial_.spent()) return entry->second = std::numeric_limits<double>::infinity();
       const double sent = traffic.moving * (1 - 1 / members_);
       entry->second =
           (1 + kTransitionCost * traffic.transitions + kSendingCost * sent) * imbalance(projection);
@@ -53,7 +54,7 @@ class CostEstimator {
   // False if its imbalance alone all but rules it out, or the trials are used up.
   bool may_beat(PartSet projection, double cost) {
     return known_.contains(projection) ||
-           (known_.size() < kMaxTrials &&
+           (known_.size() < kMaxTrials && !trial_.spent() &&
             (1 + kTransitionCost * least_transitions_) * imbalance(projection) < cost);
   }
 

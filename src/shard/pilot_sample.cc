@@ -13,10 +13,12 @@
 namespace ringcheck::shard {
 namespace {
 
-// The search stops at the first of these.
+// The search stops at a finding, or at the first of these.
 constexpr size_t kPilotWidth = 12'000;
 constexpr size_t kPilotStates = 400'000;
 constexpr size_t kPilotLevels = 5'000;
+constexpr size_t kPilotLevelWords = 4 << 20;  // Of one level's successors, for variants that branch widely.
+constexpr size_t kStatesPerLook = 16;
 
 constexpr size_t kSampledStates = 2'048;
 constexpr size_t kTrialStates = 384;
@@ -51,7 +53,11 @@ std::vector<PilotLevel> search_first_levels(const Model& model) {
     shard.encode_frontier(0, levels.back().states);
     states += shard.unexpanded();
     if (shard.unexpanded() >= kPilotWidth || states >= kPilotStates || levels.size() >= kPilotLevels) break;
-    shard.expand(shard.unexpanded());
+    while (shard.unexpanded() > 0) {
+      shard.expand(kStatesPerLook);
+      const LevelSummary level = shard.summary();
+      if (level.least_finding || level.transitions * model.state_words() > kPilotLevelWords) return levels;
+    }
     shard.advance();
   }
   return levels;

@@ -1,6 +1,13 @@
 #include "shard/pilot_trial.h"
 
 namespace ringcheck::shard {
+namespace {
+
+// A successor counts as its words and so many more.
+constexpr uint64_t kSuccessorOverheadWords = 32;
+constexpr uint64_t kAllowanceWords = 300'000'000;
+
+}  // namespace
 
 PilotTrial::PilotTrial(const Model& model, const PilotSample& sample)
     : sample_(sample), words_(model.state_words()), fingerprinter_(words_, {}), expander_(model.expander()) {
@@ -12,12 +19,17 @@ PilotTrial::PilotTrial(const Model& model, const PilotSample& sample)
   }
 }
 
+bool PilotTrial::spent() const {
+  return successors_made_ * (words_ + kSuccessorOverheadWords) > kAllowanceWords;
+}
+
 // It leaves the skip masks at zero.
 template <typename Visit>
 void PilotTrial::for_each_step(Visit visit) {
-  for (size_t at = 0; at < records_.size(); at += words_ + 1) {
+  for (size_t at = 0; at < records_.size() && !spent(); at += words_ + 1) {
     const std::span<const uint64_t> next = expander_->expand({&records_[at], words_ + 1}).records;
     for (size_t child = 0; child < next.size(); child += words_ + 1) visit(&records_[at], &next[child]);
+    successors_made_ += next.size() / (words_ + 1);
     records_[at + words_] = 0;
   }
 }
@@ -26,6 +38,7 @@ Traffic PilotTrial::traffic(PartSet projection) {
   const std::vector<uint64_t> mask = sample_.mask_of(projection);
   expander_->order_for(mask);
   const std::span<const uint64_t> arrivals = expander_->expand(sample_.trial_parents).records;
+  successors_made_ += arrivals.size() / (words_ + 1);
   for (size_t at = 0; at < arrivals.size(); at += words_ + 1) {
     if (arrivals[at + words_] == 0) continue;
     const auto found = skip_mask_at_.find(fingerprinter_.fingerprint(&arrivals[at]).high);

@@ -28,6 +28,9 @@ class PilotTrial {
 
   Traffic traffic(PartSet projection);
 
+  // The trials share an allowance of work. Once it is spent, the results are cut short and mean nothing.
+  bool spent() const;
+
   // The sets of parts that the trial states' steps change, unpruned, and how many steps change each.
   std::map<PartSet, size_t> step_changes();
 
@@ -39,6 +42,7 @@ class PilotTrial {
   size_t words_;
   Fingerprinter fingerprinter_;
   std::unique_ptr<Expander> expander_;
+  uint64_t successors_made_ = 0;
   std::vector<uint64_t> records_;
   std::unordered_map<uint64_t, size_t> skip_mask_at_;  // From a trial state's fingerprint, into records_.
 };

@@ -79,10 +79,13 @@ void Shard::Impl::expand_records(std::span<const uint64_t> records) {
   level.expanded += records.size() / stride;
   level.transitions += expansion.records.size() / stride;
   level.stuck_undecided |= expansion.stuck_undecided;
+  StateFinding candidate;
   for (const Finding& finding : expansion.findings) {
     const auto state = records.subspan(finding.record * stride, partitions.state_words());
-    StateFinding candidate = {{state.begin(), state.end()}, finding.kind, finding.step};
-    if (!level.least_finding || candidate < *level.least_finding) level.least_finding = std::move(candidate);
+    candidate.state.assign(state.begin(), state.end());
+    candidate.kind = finding.kind;
+    candidate.step = finding.step;
+    if (!level.least_finding || candidate < *level.least_finding) level.least_finding = candidate;
   }
   ensure(partitions.absorb(expansion.records, Strays::kRoute), "a successor's progress has been retired");
 }

@@ -26,6 +26,25 @@ TEST(CompiledShard, PruningAndRetiringLoseNoStateOfARing) {
   EXPECT_LT(projected.records_sent, plain.records_sent * 3 / 4);
 }
 
+TEST(CompiledShard, ThePilotStopsBeforeALevelOfABillionStates) {
+  const std::string text = R"(
+    fabric { }
+    host machine { }
+    stream messages: 3;
+    process picker on machine {
+      var first: 0..11000 = 0;
+      var second: 0..100000 = 0;
+      first = any(0, 11000);
+      deliver(messages, 1);
+      second = any(0, 100000);
+      deliver(messages, 2);
+      if (first == second) { cover("equal"); }
+      deliver(messages, 3);
+    })";
+  const auto model = compile(build_program(Variant{{{"branchy.ring", text}}, {}}));
+  EXPECT_TRUE(is_valid(choose_layout(*model, 4, 32), model->state_words()));
+}
+
 // RINGCHECK_SEEDS sets how many.
 TEST(CompiledShard, PruningAndRetiringLoseNoStateOfRandomVariants) {
   const char* seeds = std::getenv("RINGCHECK_SEEDS");
