@@ -180,9 +180,9 @@ void State::publish(JobEntry& job) {
   job.note.group_size = job.seats.size();
   if (job.trial) return;
   notes_changed.insert(job.id());
-  host.log(fmt::format("job {}: {} members, {} leaving, at {} states", job.id(),
+  host.log(fmt::format("job {}: {} members, {} leaving, at {} states, led by {}", job.id(),
                        group->assignment.members.size(), group->assignment.leaving.size(),
-                       job.progress.states));
+                       job.progress.states, job.seat_of(job.leader)->worker->name));
 }
 
 void State::end(JobEntry& job, JobResult result) {
