@@ -1,13 +1,21 @@
 """The campaign's commands. Each exits with 1 if a promise was broken."""
 import argparse
+import re
 import signal
 import sys
+import tempfile
+from pathlib import Path
 
 from .clients import Cluster
+from .faults import KINDS
 from .figures import summary
 from .history import History, read_history
 from .load import Load
+from .machines import Isolated, Loopback, enter_namespaces
+from .moments import Moments
+from .nemesis import Nemesis
 from .promises import Evidence, breaches
+from .testbed import Testbed
 from .variants import SMALL, find_answers, large_variants
 
 BREACHES_SHOWN = 10
@@ -42,6 +50,44 @@ def check(options):
     return 1 if any(found.values()) else 0
 
 
+def run(options):
+    if not options.loopback:
+        enter_namespaces()
+    folder = Path(options.dir or tempfile.mkdtemp(prefix="campaign-")).resolve()
+    folder.mkdir(parents=True, exist_ok=True)
+    print(f"The history and the logs go to {folder}", flush=True)
+    options.answers = options.answers or folder / "answers.json"
+    options.histories = [folder / "history.jsonl"]
+    moments = Moments(find_answers(SMALL + large_variants(options.scale), options.answers, options.threads))
+    history = History(options.histories[0])
+    history.listeners.append(moments.listen)
+    kinds = [kind for kind in KINDS
+             if re.search(options.kinds, kind.name) and not (options.loopback and kind.needs_isolation)]
+    if not kinds:
+        sys.exit(f"no kind of fault matches {options.kinds}")
+    machines = Loopback() if options.loopback else Isolated()
+    with Testbed(folder, machines, history, options.workers, options.port) as testbed:
+        nemesis, clients = Nemesis(testbed, moments, kinds, options), Load(testbed.cluster, history, options)
+        signal.signal(signal.SIGTERM, lambda *_: setattr(nemesis, "halted", True))
+        nemesis.await_coordinators()
+        clients.start()
+        for thread in [clients.spawn(nemesis.deal) for _ in range(options.at_once)]:
+            thread.join()
+        clients.finish()
+    return check(options)
+
+
+def add_faults(parser):
+    parser.add_argument("--faults", type=int, default=100)
+    parser.add_argument("--at-once", type=int, default=2, help="the most faults that are in force together")
+    parser.add_argument("--gap-s", type=float, default=1, help="from a repair to the next fault")
+    parser.add_argument("--kinds", default="", metavar="REGEX", help="keeps the kinds of fault that match")
+    parser.add_argument("--workers", type=int, default=6)
+    parser.add_argument("--dir", help="a new folder for the history and the logs")
+    parser.add_argument("--loopback", action="store_true", help="no namespaces, so no cuts or full disks")
+    parser.add_argument("--port", type=int, default=29500, help="the first of 9, and one for each worker")
+
+
 def add_scale(parser):
     parser.add_argument("--scale", type=float, default=1, help="1 gives large jobs of up to 1e7 states")
 
@@ -71,6 +117,10 @@ def parse_options():
         added.set_defaults(action=action)
         return added
 
+    added = command(run, "start a cluster on this machine, harm it under load, and check the history")
+    add_faults(added)
+    add_load(added)
+    add_answers(added)
     added = command(load, "put load on any cluster and record its history; SIGTERM ends the submissions")
     added.add_argument("--cluster", required=True, help="its cluster.json")
     added.add_argument("--history", required=True, metavar="FILE", help="a new file")

@@ -210,8 +210,9 @@ def traces_replay(evidence, answers):
     replays = {record["sha256"]: record["violation"] or {} for record in evidence.records["replay"]}
     for call in evidence.calls:
         if "sha256" in call:
-            found, reported = replays.get(call["sha256"], {}), evidence.results[call["ids"][0]]["violation"]
-            if any(found.get(key) != reported[key] for key in ("kind", "depth", "message")):
+            found = replays.get(call["sha256"], {})
+            reported = evidence.results.get(call["ids"][0], {}).get("violation")
+            if not reported or any(found.get(key) != reported[key] for key in ("kind", "depth", "message")):
                 yield f"the trace of job {call['ids'][0]} replays to {found or 'nothing'}, not to {reported}"
 
 
@@ -235,8 +236,7 @@ def only_owners_cancel(evidence, answers):
 
 
 def other_builds_get_no_work(evidence, answers):
-    names = {name for fault in evidence.records["fault"] if fault["kind"] == "other build"
-             for name in fault["nodes"]}
+    names = {fault["alias"] for fault in evidence.records["fault"] if "alias" in fault}
     for name in sorted(names & {name for view in evidence.records["view"] for name in view["busy"]}):
         yield f"{name} is of another build, and was given a job"
 

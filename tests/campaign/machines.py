@@ -1,0 +1,88 @@
+"""Gives each node an address and a folder, either isolated or on the plain loopback."""
+import contextlib
+import os
+import shutil
+import subprocess
+import sys
+
+UNSHARE = "unshare --map-root-user --net --mount --pid --fork --kill-child --mount-proc".split()
+INSIDE = "RINGCHECK_CAMPAIGN_INSIDE"
+DISK_SIZE = "4G"
+
+
+def run(*command):
+    subprocess.run(list(map(str, command)), check=True)
+
+
+def can_isolate():
+    probe = "ip link add name probe type veth && nft add table probe"
+    return subprocess.run([*UNSHARE, "sh", "-c", probe], capture_output=True).returncode == 0
+
+
+def enter_namespaces():
+    """Starts this program again in namespaces of its own. Whatever it makes there ends with it."""
+    if INSIDE not in os.environ:
+        os.execvpe(UNSHARE[0], UNSHARE + sys.orig_argv, {**os.environ, INSIDE: "1"})
+
+
+class Loopback:
+    """All nodes share the machine's network and disk, so neither can be harmed."""
+
+    def add(self, name, folder):
+        """Makes a node's folder. Returns its host, and the words to put before its command."""
+        folder.mkdir()
+        return "127.0.0.1", []
+
+
+class Isolated:
+    """Each node has a network namespace on one bridge, and a file system in memory."""
+
+    def __init__(self):
+        assert INSIDE in os.environ
+        self.hosts = {"clients": "192.0.2.1"}
+        self.prefixes = {"clients": []}
+        run("ip", "link", "add", "name", "hub", "up", "type", "bridge")
+        run("ip", "address", "add", "192.0.2.1/24", "dev", "hub")
+
+    def add(self, name, folder):
+        folder.mkdir()
+        run("mount", "-t", "tmpfs", "-o", f"size={DISK_SIZE}", name, folder)
+        namespace, number = folder.with_suffix(".net"), len(self.hosts) + 1
+        namespace.touch()
+        run("unshare", f"--net={namespace}", "true")
+        run("ip", "link", "add", "name", f"link{number}", "up", "master", "hub", "type", "veth",
+            "peer", "name", "eth0", "netns", namespace)
+        host, prefix = f"192.0.2.{number}", ["nsenter", f"--net={namespace}"]
+        run(*prefix, "ip", "address", "add", f"{host}/24", "dev", "eth0")
+        for device in ("lo", "eth0"):
+            run(*prefix, "ip", "link", "set", device, "up")
+        self.hosts[name], self.prefixes[name] = host, prefix
+        return host, prefix
+
+    @contextlib.contextmanager
+    def filtered(self, table, pairs, rule):
+        """Applies an nftables rule to the packets from the first to the second node of each pair."""
+        receivers = {receiver for _, receiver in pairs}
+        for receiver in receivers:
+            senders = ", ".join(self.hosts[sender] for sender, to in pairs if to == receiver)
+            run(*self.prefixes[receiver], "nft", f"add table ip {table}; "
+                f"add chain ip {table} arrivals {{ type filter hook input priority 0; }}; "
+                f"add rule ip {table} arrivals ip saddr {{ {senders} }} {rule}")
+        yield
+        for receiver in receivers:
+            run(*self.prefixes[receiver], "nft", f"delete table ip {table}")
+
+    @contextlib.contextmanager
+    def full_disk(self, folder):
+        """Keeps a node's file system full, unless the node itself deletes something."""
+        filler = folder / "filler"
+        for spare_bytes in (1 << 20, 1 << 24, 1 << 28):  # The node is writing meanwhile.
+            size = f"remount,size={shutil.disk_usage(folder).used + spare_bytes}"
+            if subprocess.run(["mount", "-o", size, folder], capture_output=True).returncode == 0:
+                break
+        with open(filler, "wb", buffering=0) as file, contextlib.suppress(OSError):
+            while file.write(bytes(1 << 16)):
+                pass
+        yield
+        filler.unlink()
+        run("mount", "-o", f"remount,size={DISK_SIZE}", folder)

@@ -1,0 +1,70 @@
+"""Picks out, from the records of a running load, the moments at which a fault should hurt most."""
+import collections
+import dataclasses
+import threading
+
+MOMENTS = ("acknowledgement", "violation reported", "last levels", "before a violation", "trace walk",
+           "recovery", "change of group")
+
+
+@dataclasses.dataclass(frozen=True)
+class Aim:
+    moment: str | None = None
+    job: str | None = None
+    coordinator: int | None = None  # The one that just answered.
+
+
+class Moments:
+    """Listens to a History. Thread-safe."""
+
+    def __init__(self, answers):
+        self.answers = answers
+        self.changed = threading.Condition()
+        self.latest = collections.defaultdict(Aim)
+        self.variants, self.reported, self.groups = {}, set(), {}
+
+    def wait_for(self, moment, timeout_s):
+        """The next such moment, or else an aim at nothing."""
+        with self.changed:
+            self.latest.pop(moment, None)
+            self.changed.wait_for(lambda: moment in self.latest, timeout_s)
+            return self.latest.get(moment, Aim())
+
+    def listen(self, record):
+        with self.changed:
+            finder = {"call": self.in_call, "view": self.in_view}.get(record["type"])
+            for aim in finder(record) if finder else ():
+                self.latest[aim.moment] = aim
+                self.changed.notify_all()
+
+    def in_call(self, call):
+        coordinator = None if call["via"] == "command" else call["via"]
+        for job, entry in zip(call.get("jobs", ()), call.get("entries", ())):
+            if job["job"] not in self.variants:
+                self.variants[job["job"]] = entry["variant"]
+                yield Aim("acknowledgement", job["job"], coordinator)
+        for job in call.get("jobs", ()):
+            if job["verdict"] == "violation" and job["job"] not in self.reported:
+                self.reported.add(job["job"])
+                yield Aim("violation reported", job["job"], coordinator)
+
+    def in_view(self, view):
+        groups = collections.defaultdict(set)
+        for worker, jobs in view["busy"].items():
+            for job in jobs:
+                groups[job].add(worker)
+        before, self.groups = self.groups, dict(groups)
+        yield from (Aim("recovery", loss["job"]) for loss in view["losses"] if loss["age_s"] < 0.3)
+        for job, progress in view["progress"].items():
+            answer = self.answers.get(self.variants.get(job))
+            if not answer or job not in groups:
+                continue
+            if groups[job] - before.get(job, groups[job]):
+                yield Aim("change of group", job)
+            share = progress["states"] / answer["states"]
+            if answer["verdict"] != "violation":
+                yield from [Aim("last levels", job)] if share > 0.9 else []
+            elif progress["depth"] >= answer["depth"]:
+                yield Aim("trace walk", job)
+            elif share > 0.85 or progress["depth"] >= answer["depth"] - 2:
+                yield Aim("before a violation", job)

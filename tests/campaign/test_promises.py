@@ -1,0 +1,178 @@
+"""The checker passes a sound history, and each doctored one fails exactly the checks that it should."""
+import copy
+import itertools
+
+import pytest
+
+from .figures import recovery_times
+from .history import History, read_history
+from .promises import CHECKS, Evidence, breaches
+from .variants import lanes_answer
+
+SAFE, BROKEN = "lanes LANES=2 STATES=3", "lanes LANES=3 STATES=4 REPEAT=1"
+VIOLATION = {"kind": "duplicate", "depth": 3, "message": "again"}
+ANSWERS = {SAFE: {**lanes_answer(SAFE), "digest": "aa", "violation": None},
+           BROKEN: {**lanes_answer(BROKEN), "digest": "bb", "violation": VIOLATION, "trace_sha256": "cc"}}
+ENTRIES = {key: {"key": f"run/{key}", "variant": BROKEN if key == "2" else SAFE} for key in "12345"}
+
+
+def queued(job):
+    return {"job": job, "user": "ada", "key": f"run/{job}", "state": "queued", "verdict": None}
+
+
+def finished(job):
+    answer = {key: value for key, value in ANSWERS[ENTRIES[job]["variant"]].items() if key != "trace_sha256"}
+    cancelled = {"verdict": "incomplete", "reason": "It was cancelled.", "digest": None} if job == "3" else {}
+    return {**queued(job), **answer, "state": "finished", "reason": None, "fingerprint_bits": 96,
+            "collision_probability": 1e-26, **cancelled}
+
+
+def sound_history():
+    """Records by label. Job 1 is safe, 2 has a violation, 3 is cancelled; 4 and 5 were never saved."""
+    clock = itertools.count(10, 10)
+
+    def record(record_type, **fields):
+        return {"type": record_type, "time": next(clock), **fields}
+
+    def call(op, outcome="ok", via=0, user="ada", **fields):
+        made = record("call", op=op, outcome=outcome, via=via, user=user, status=0, message="", **fields)
+        return {**made, "sent": made["time"] - 5}
+
+    def entries(keys):
+        return [ENTRIES[key] for key in keys]
+
+    history = {
+        "start": record("start", run="run", format=1),
+        "submit": call("submit", entries=entries("12"), jobs=[queued("1"), queued("2")]),
+        "again": call("submit", entries=entries("12"), jobs=[queued("1"), queued("2")]),
+        "conflict": call("submit", "conflict", entries=[{**ENTRIES["1"], "variant": BROKEN}]),
+        "lost answer": call("submit", "unknown", entries=entries("3")),
+        "refused": call("submit", "refused", entries=entries("4")),
+        "lost request": call("submit", "unknown", entries=entries("5")),
+        "list": call("list", before=None, next=None, jobs=list(map(queued, "321"))),
+        "stranger": call("cancel", "forbidden", user="eve", ids=["3"]),
+        "cancel": call("cancel", ids=["3"], jobs=[finished("3")]),
+        "wait": call("wait", via="command", ids=["1"], jobs=[finished("1")]),
+        "status": call("status", via=1, ids=["1"], jobs=[finished("1")]),
+        "replay": record("replay", sha256="cc", violation=VIOLATION),
+        "other build": record("fault", alias="alien"),
+        "view": record("view", busy={"worker-0": ["2"]}),
+        "settled": record("settled"),
+    }
+    for index in range(3):
+        history[f"last list {index}"] = call("list", via=index, before=None, next=None,
+                                             jobs=list(map(finished, "321")))
+        history[f"last trace {index}"] = call("trace", via=index, ids=["2"], sha256="cc")
+    return copy.deepcopy({**history, "end": record("end")})
+
+
+def broken(records):
+    found = breaches(Evidence(sorted(records, key=lambda record: record["time"])), ANSWERS)
+    return {name for name, sentences in found.items() if sentences}
+
+
+def change(label, **fields):
+    return lambda history: history[label].update(fields)
+
+
+def remove(label):
+    return lambda history: history.pop(label)
+
+
+def add(record_type, **fields):
+    return lambda history: history.update(added={"type": record_type, "time": 25, **fields})
+
+
+def change_result(job_id, **fields):
+    """In every answer alike, so that only the result itself is wrong."""
+    def doctor(history):
+        for job in (job for record in history.values() for job in record.get("jobs", ())):
+            job.update(fields if job["job"] == job_id and job["state"] == "finished" else {})
+    return doctor
+
+
+DOCTORINGS = [
+    (remove("end"), "history_is_whole"),
+    (add("bug", message=""), "history_is_whole"),
+    (change("refused", outcome="error"), "answers_are_documented"),
+    (change("wait", status=1), "answers_are_documented"),
+    (change("last list 2", jobs=[finished("3"), finished("2")]), "no_job_is_lost no_stale_answer"),
+    (remove("last list 1"), "no_job_is_lost"),
+    (change_result("2", state="running", verdict=None), "every_job_ends traces_replay"),
+    (add("no_majority", since=12), "no_job_without_majority"),
+    (change("lost answer", outcome="refused"), "refused_is_not_saved"),
+    (change("lost answer", entries=[ENTRIES["3"], ENTRIES["5"]]), "all_or_none_are_saved"),
+    (change("again", jobs=[queued("1"), {**queued("2"), "job": "3"}]), "one_key_one_job"),
+    (change("again", jobs=[queued("2"), queued("1")]), "one_key_one_job"),
+    (change("again", outcome="conflict"), "one_key_one_job"),
+    (change("conflict", outcome="ok", jobs=[queued("1")]), "one_key_one_job"),
+    (change("status", jobs=[{**finished("1"), "seconds": 2}]), "results_never_change"),
+    (change("status", jobs=[queued("1")]), "results_never_change"),
+    (change("status", outcome="not_found", jobs=[]), "no_stale_answer"),
+    (change("list", jobs=[queued("3"), queued("1")]), "no_stale_answer"),
+    (change_result("1", states=8), "results_are_exact"),
+    (change_result("1", digest="ab"), "results_are_exact"),
+    (change_result("1", levels=[1, 2, 2, 3, 1]), "results_are_exact"),
+    (change_result("2", verdict="safe"), "results_are_exact"),
+    (change_result("2", verdict="incomplete", reason="It lost a worker."), "no_avoidable_incomplete"),
+    (change_result("2", verdict="incomplete", reason="It was cancelled."), "no_avoidable_incomplete"),
+    (change("cancel", outcome="refused", jobs=[]), "no_avoidable_incomplete"),
+    (change("last trace 1", sha256="cd"), "traces_are_kept_and_exact traces_replay"),
+    (remove("last trace 2"), "traces_are_kept_and_exact"),
+    (change("status", op="trace", ids=["2"], outcome="not_found", jobs=[]), "traces_are_kept_and_exact"),
+    (change("replay", violation=None), "traces_replay"),
+    (change("replay", violation={**VIOLATION, "depth": 4}), "traces_replay"),
+    (change_result("1", collision_probability=1e-30), "collisions_are_unlikely"),
+    (change_result("1", fingerprint_bits=64, collision_probability=1e-10), "collisions_are_unlikely"),
+    (change("stranger", outcome="ok"), "only_owners_cancel"),
+    (change("view", busy={"alien": ["2"]}), "other_builds_get_no_work"),
+    (add("trouble", node="worker-0", message=""), "nodes_stay_sound"),
+]
+
+
+def test_a_sound_history_passes():
+    assert broken(sound_history().values()) == set()
+
+
+@pytest.mark.parametrize("doctor, checks", DOCTORINGS, ids=[checks for _, checks in DOCTORINGS])
+def test_a_doctored_history_fails(doctor, checks):
+    history = sound_history()
+    doctor(history)
+    assert broken(history.values()) == set(checks.split())
+
+
+def test_every_check_is_seen_to_fail():
+    failing = {name for _, checks in DOCTORINGS for name in checks.split()}
+    assert failing == {check.__name__ for check in CHECKS}
+
+
+def test_overlapping_calls_may_disagree():
+    history = sound_history()
+    history["status"].update(jobs=[queued("1")], sent=history["wait"]["time"] - 1)
+    history["list"].update(jobs=[queued("3")], sent=history["submit"]["time"] - 1)
+    assert broken(history.values()) == set()
+
+
+def test_a_history_reads_back_as_it_was_written(tmp_path):
+    history = History(tmp_path / "history")
+    added = [history.add("call", jobs=jobs) for jobs in ([queued("1")], [finished("1")], [finished("1")])]
+    assert read_history(tmp_path / "history") == added
+
+
+def test_lanes_are_counted_by_arithmetic():
+    assert lanes_answer(SAFE)["levels"] == [1, 2, 3, 2, 1]
+    assert lanes_answer(BROKEN)["levels"] == [1, 3, 6, 9]
+    assert lanes_answer("lanes LANES=5 STATES=100")["states"] == 10 ** 10
+
+
+def test_recovery_ends_when_the_count_rises_after_the_rewind():
+    def view(time, states, *losses):
+        return {"type": "view", "time": time, "progress": {"1": {"states": states}}, "losses": losses}
+
+    loss = {"job": "1", "worker": "w", "cause": "its link closed"}
+    records = [view(50, 900), {"type": "fault", "time": 51, "number": 1, "nodes": ["w"]},
+               view(53, 900, {**loss, "age_s": 0.5}), view(54, 300, {**loss, "age_s": 1.5}), view(55, 400)]
+    records += [record for record in sound_history().values() if record["type"] in ("start", "call")]
+    assert recovery_times(Evidence(records)) == {("crash", "from the last progress"): [5],
+                                                 ("crash", "from the fault"): [4],
+                                                 ("crash", "from a lone fault"): [4]}

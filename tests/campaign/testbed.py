@@ -1,0 +1,148 @@
+"""The cluster that the campaign harms: its processes, and what their exits and logs give away."""
+import contextlib
+import os
+import re
+import shutil
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+from . import COORDINATORS, RINGCHECK
+from .clients import Cluster
+from .history import now
+from .variants import build_version
+
+# The search's own checks, which no fault may fail, and the coordinators' own errors.
+ALARMS = re.compile("is not what was sent|not all looked up|its row in the ledger|differ from the ledger|"
+                    "not expanded in full|was not planned|does not hold states|not what its manifest lists|"
+                    "has no predecessor|has no step to the trace|a request failed")
+
+
+def wait_until(condition, timeout_s):
+    deadline = now() + timeout_s
+    while not (held := condition()) and now() < deadline:
+        time.sleep(0.02)
+    return held
+
+
+def thread_states(pid):
+    """The state letters of a process's threads."""
+    states = set()
+    with contextlib.suppress(OSError):
+        for thread in os.listdir(f"/proc/{pid}/task"):
+            with contextlib.suppress(OSError):
+                states.add(Path(f"/proc/{pid}/task/{thread}/stat").read_text().rpartition(") ")[2][0])
+    return states
+
+
+def send(pids, number):
+    """Sends a signal, and waits until a kill or a stop has taken effect."""
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, number)
+    ended = {signal.SIGKILL: set("ZX"), signal.SIGSTOP: set("ZXT")}.get(number)
+    if ended:
+        wait_until(lambda: all(thread_states(pid) <= ended for pid in pids), 30)
+
+
+class Node:
+    """One worker or coordinator. Only the fault that has claimed it may use it."""
+
+    def __init__(self, testbed, name, index=None):
+        self.name, self.index, self.history = name, index, testbed.history
+        self.folder, self.log = testbed.folder / name, testbed.folder / "logs" / f"{name}.log"
+        self.data = self.folder / ("logs" if index is None else "etcd")
+        self.host, self.prefix = testbed.machines.add(name, self.folder)
+        self.arguments, self.process = [], None
+
+    def start(self, program=RINGCHECK, name=None):
+        named = ["--name", name or self.name] if self.index is None else []
+        with open(self.log, "a") as log:
+            self.process = subprocess.Popen([*self.prefix, program, *map(str, self.arguments), *named],
+                                            stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+
+    def children(self):
+        with contextlib.suppress(OSError):
+            files = Path(f"/proc/{self.process.pid}/task").glob("*/children")
+            return [int(pid) for file in files for pid in file.read_text().split()]
+        return []
+
+    def pids(self):
+        return [self.process.pid, *self.children()] if self.process.poll() is None else []
+
+    def has_died(self):
+        """Records it as trouble if the process has ended by itself."""
+        if self.process.poll() is not None:
+            last = self.log.read_text(errors="replace").splitlines()[-1:]
+            message = f"it ended with status {self.process.returncode} after {last}"
+            self.history.add("trouble", node=self.name, message=message)
+        return self.process.returncode is not None
+
+
+def kill(nodes, number=signal.SIGKILL):
+    living = [node for node in nodes if not node.has_died()]
+    children = [pid for node in living for pid in node.children()]
+    send([node.process.pid for node in living], number)
+    for node in living:
+        node.process.wait(60)
+    if not wait_until(lambda: all(thread_states(pid) <= set("ZX") for pid in children), 30):
+        raise RuntimeError("an etcd outlived its coordinator")
+
+
+class Testbed:
+    def __init__(self, folder, machines, history, workers, port):
+        self.folder, self.machines, self.history = folder, machines, history
+        (folder / "logs").mkdir()
+        self.coordinators = [Node(self, f"coordinator-{index}", index) for index in COORDINATORS]
+        self.workers = [Node(self, f"worker-{number}") for number in range(workers)]
+        self.nodes = self.coordinators + self.workers
+        self.ports = f"{port}-{port + 8 + workers}"
+        addresses = ",".join(f"{node.host}:{port + 3 * node.index}" for node in self.coordinators)
+        subprocess.run([RINGCHECK, "credentials", "--dir", folder, "--coordinators", addresses], check=True,
+                       stdout=subprocess.DEVNULL)
+        self.cluster = Cluster(folder / "cluster.json")
+        for place, node in enumerate(self.nodes):
+            role = (["coordinator", "--index", node.index] if node in self.coordinators
+                    else ["worker", "--port", port + 6 + place, "--memory", "1G"])
+            node.arguments = [*role, "--cluster", self.cluster.path, "--dir", node.folder,
+                              "--listen", node.host]
+        self.other_build = self.make_other_build()
+
+    def make_other_build(self):
+        """A copy of the program that differs only in its build's id."""
+        build = re.search("[0-9a-f]{16}", build_version())[0].encode()
+        copy = self.folder / "other-build"
+        copy.write_bytes(Path(RINGCHECK).read_bytes().replace(build, b"f" * 16))
+        copy.chmod(0o755)
+        return copy
+
+    def all_ready(self):
+        """Whether each coordinator says that it has caught up and can save a job."""
+        return all((self.cluster.get(index, "/cluster") or {}).get("ready") for index in COORDINATORS)
+
+    def scheduler(self):
+        for index in COORDINATORS:
+            if (self.cluster.get(index, "/cluster", 0.3) or {}).get("leader") == index:
+                return self.coordinators[index]
+        return None
+
+    def group_leader(self, job):
+        """The name of the worker that the schedulers' logs last gave as this job's leader."""
+        pattern = re.compile(rf"^(\S+ \S+) .* job {job}: .* led by (\S+)$", re.MULTILINE)
+        lines = [line for node in self.coordinators for line in pattern.findall(node.log.read_text())]
+        return max(lines)[1] if lines else None
+
+    def __enter__(self):
+        for node in self.nodes:
+            node.start()
+        return self
+
+    def __exit__(self, *_):
+        kill(self.nodes)
+        for node in self.nodes:
+            for line in filter(ALARMS.search, node.log.read_text(errors="replace").splitlines()):
+                self.history.add("trouble", node=node.name, message=line)
+            if (node.folder / "etcd.log").exists():
+                shutil.copy(node.folder / "etcd.log", node.log.with_suffix(".etcd.log"))
+        self.other_build.unlink()
