@@ -17,7 +17,13 @@ set(RINGCHECK_SANITIZE "" CACHE STRING "Value for -fsanitize, such as address,un
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -Werror)
 if(RINGCHECK_SANITIZE)
   add_compile_options(-fsanitize=${RINGCHECK_SANITIZE} -fno-sanitize-recover=all -O1 -g1)
+  # Instrumented code gives false warnings in <regex>, and Asio has fences that ThreadSanitizer cannot follow.
+  add_compile_options(-Wno-maybe-uninitialized $<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>)
   add_link_options(-fsanitize=${RINGCHECK_SANITIZE})
+endif()
+if(CMAKE_UNITY_BUILD)
+  # g++ takes an included .cc file for a header, and warns of its anonymous namespace.
+  add_compile_options(-Wno-subobject-linkage)
 endif()
 
 find_package(Threads REQUIRED)
