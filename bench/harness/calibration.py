@@ -1,8 +1,8 @@
 """How many states each variant of a night has: the table that bench/calibrate writes and bench/night reads.
 
-Once a ring has been round a few times, each further message adds the same states again. So from then on,
-the count is a polynomial in MESSAGES, of degree RINGS. A shape is measured at MESSAGES = 1, 2, ... until one
-count is exactly what those before it predict; all later counts are then known without running them.
+Once a ring has been round a few times, each further message adds the same states again. So from then on, the
+count is a polynomial in MESSAGES. A shape is measured at MESSAGES = 1, 2, ... until one count is exactly what
+those before it predict. All later counts are then known without running them.
 """
 
 import dataclasses
@@ -28,7 +28,8 @@ class Shape:
 
     @property
     def degree(self) -> int:
-        return int(self.defines.get("RINGS", 1))
+        """A ring adds its position. A further client adds that, and how far its copy of the head lags."""
+        return int(self.defines.get("RINGS", 1)) + 2 * (int(self.defines.get("CLIENTS", 1)) - 1)
 
     def states(self, messages: int) -> int:
         """Measured, or else on the polynomial through the last counts, by Newton's forward differences."""

@@ -40,7 +40,7 @@ def test_the_ordinary_night():
 
 def test_the_worst_night():
     jobs = planner().worst()
-    assert len(jobs) == 300 and len({job.family for job in jobs}) == 6
+    assert len(jobs) == 300 and len({job.family for job in jobs}) == 8
     assert all(job.verdict == "safe" and 3.9e9 < job.states < 6.4e9 for job in jobs)
     assert sum(job.states for job in jobs) == pytest.approx(1.5e12, rel=0.03)
 

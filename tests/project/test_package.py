@@ -47,7 +47,7 @@ def test_it_runs_a_night(usr, tmp_path):
     finally:
         output(ringcheck, "down", "--dir", cluster)
     jobs = [json.loads(line) for line in status.stdout.splitlines()]
-    assert len(jobs) == 19
+    assert len(jobs) == 22
     for job in jobs:
         assert job["verdict"] == ("safe" if job["params"]["BUG"] == "NONE" else "violation")
 
