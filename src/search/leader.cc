@@ -139,9 +139,8 @@ uint32_t Leader::members_to_fit() {
       too_few = std::max(too_few, inventory.group_size);
     }
   }
-  // If one member ran out while the others had room, the plan was at fault. The next one knows the
-  // partitions'
-  // sizes, so the same members get one more try at each level.
+  // If one member ran out while the others had room, the plan was at fault. So the same members get one more
+  // try at each level, with plans that even out memory alone.
   if (const std::pair attempt{context_.knowledge.ledger.size(), too_few};
       context_.log && census_.members == too_few && held_bytes <= kLopsidedFill * budget_bytes &&
       std::exchange(context_.vitals.last_refit, attempt) != attempt) {
@@ -187,6 +186,7 @@ bool Leader::work() {
   if (knowledge.settled() || wanted_members_ > 0) {
     return true;
   }
+  census_.by_memory = context_.vitals.last_refit == std::pair{knowledge.ledger.size(), census_.members};
   const Plan plan =
       make_plan(context_, census_, failed_check && history.failed_checks >= kChecksToStartAfresh);
   history.recoveries += is_recovery(plan) ? 1 : 0;

@@ -104,7 +104,8 @@ std::vector<Burden> burdens_of(const Census& census, const Layout& layout) {
     const Inventory& inventory = census.inventories[holder];
     for (const PartitionLoad& load : inventory.loads) {
       if (inventory.layout == layout && load.partition < known.size() && !known[load.partition]) {
-        const Burden burden{static_cast<double>(load.work), static_cast<double>(load.bytes),
+        const Burden burden{static_cast<double>(census.by_memory ? load.bytes : load.work),
+                            static_cast<double>(load.bytes),
                             holder < census.members ? std::optional(holder) : std::nullopt};
         known[load.partition] = burden;
         mean = {mean.work + burden.work, mean.bytes + burden.bytes};
@@ -135,7 +136,8 @@ void place_partitions(const Census& census, const Start& start, Plan& plan) {
   std::vector<Seat> seats;
   seats.reserve(census.members);
   for (uint32_t member = 0; member < census.members; ++member) {
-    seats.push_back({speeds[member], static_cast<double>(census.inventories[member].budget_bytes) + 1});
+    seats.push_back({census.by_memory ? 1 : speeds[member],
+                     static_cast<double>(census.inventories[member].budget_bytes) + 1});
   }
   // A partition that moves has no copy for a while, so a group that has just had a loss moves few.
   const bool recovering =

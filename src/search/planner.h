@@ -13,6 +13,7 @@ namespace ringcheck::search {
 struct Census {
   std::vector<MemberId> participants;  // As in Plan.
   uint32_t members = 0;
+  bool by_memory = false;  // Share the partitions out by their sizes alone, whatever the members' speeds.
   std::vector<Inventory> inventories;  // One for each participant.
 };
 
