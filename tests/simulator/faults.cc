@@ -73,9 +73,9 @@ void Storm::cut_all_power(const Target& /*target*/) {
   }
 }
 
-// A tight job may rightly wait for a registered worker for as long as it stays registered.
+// A job that is short of memory may rightly wait for a worker for as long as that stays registered.
 void Storm::destroy(const Target& target) {
-  if (!cluster_.scenario.tight && destroyed_.size() < cluster_.machines.size() / 3)
+  if (cluster_.scenario.memory == Memory::kRoomy && destroyed_.size() < cluster_.machines.size() / 3)
     destroyed_.insert(target.machine.node);
   take_down(target.machine, dice_.chance(50), duration_us());
   target.machine.disk.wipe();

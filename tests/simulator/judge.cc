@@ -76,7 +76,7 @@ void Judge::see_worker_log(Node node, const std::string& line) {
   if (!line.starts_with("job ")) return;
   if (mentions(line, "a peer has left the epoch")) {
     world_.count("epochs deserted");
-  } else if (mentions(line, "out of memory") && scenario_.tight) {
+  } else if (mentions(line, "out of memory") && scenario_.memory != Memory::kRoomy) {
     world_.count("epochs out of memory");
   } else if (mentions(line, "a piece of the log is missing or damaged") && disk_faults_) {
     world_.count("damaged logs found");
@@ -115,6 +115,8 @@ void Judge::see_saved(JobId job, const JobResult& result) {
     world_.count("jobs cancelled");
   } else if (mentions(result.json, "It lost a worker") && strikes_ > scenario_.scheduler.loss_budget) {
     world_.count("jobs past the retry budget");
+  } else if (mentions(result.json, "It does not fit") && scenario_.memory == Memory::kCramped) {
+    world_.count("jobs too big for a cramped fleet");
   } else {
     const size_t reason = result.json.find("\"reason\"");
     world_.fail(fmt::format("job {} has an avoidable result: {}", job, result.json.substr(reason, 160)));

@@ -6,6 +6,8 @@ namespace ringcheck::simulator {
 namespace {
 
 constexpr uint32_t kSmallFleet = 12;
+// A single level can take 6 KB of one worker, however well its plan is balanced.
+constexpr uint64_t kLeastTightBytes = 24'000;
 
 uint32_t draw_workers(uint64_t seed, Dice& dice) {
   if (seed % kFullFleetEvery == 0) return 1000;
@@ -43,7 +45,8 @@ void draw_jobs(Scenario& scenario, Dice& dice) {
     JobSpec spec = drawn.spec;
     spec.id = index + 1;
     spec.user = dice.one_of({"user-a", "user-b"});
-    const bool free_size = scenario.tight || dice.chance(10);
+    const bool free_size =
+        scenario.memory == Memory::kTight || dice.chance(scenario.memory == Memory::kCramped ? 70 : 10);
     spec.workers = on_all      ? workers
                    : free_size ? 0
                                : dice.between(std::min(workers, 2), std::min(workers, 9));
@@ -57,8 +60,11 @@ void draw_room(Scenario& scenario, Dice& dice) {
   uint64_t peak_bytes = 0;
   for (const Submission& job : scenario.jobs)
     peak_bytes = std::max(peak_bytes, job.specimen->peak_memory_bytes);
-  scenario.worker.memory_bytes =
-      scenario.tight ? peak_bytes * dice.between(250, 400) / 100 / scenario.workers : 256 << 20;
+  const auto share_of = [&](int percent) { return peak_bytes * percent / 100 / scenario.workers; };
+  scenario.worker.memory_bytes = scenario.memory == Memory::kRoomy ? 256 << 20
+                                 : scenario.memory == Memory::kTight
+                                     ? std::max(share_of(dice.between(250, 400)), kLeastTightBytes)
+                                     : share_of(dice.between(70, 300));
   scenario.worker.disk_bytes = dice.chance(20) ? spread(dice, 4'000, 128'000) : 1 << 30;
 }
 
@@ -85,7 +91,9 @@ void draw_storm(Scenario& scenario, Dice& dice) {
 
 Scenario draw_scenario(uint64_t seed, Dice& dice) {
   Scenario scenario{.workers = draw_workers(seed, dice)};
-  scenario.tight = scenario.workers >= 7 && scenario.workers <= kSmallFleet && dice.chance(60);
+  if (scenario.workers <= kSmallFleet && dice.chance(scenario.workers >= 7 ? 60 : 10)) {
+    scenario.memory = scenario.workers >= 7 && dice.chance(60) ? Memory::kTight : Memory::kCramped;
+  }
   scenario.step_us = spread(dice, 2 * kMs, 32 * kMs);
   scenario.latency_us = spread(dice, 50, 10 * kMs);
   scenario.jitter_us = spread(dice, 10, 30 * kMs);

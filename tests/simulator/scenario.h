@@ -29,11 +29,17 @@ struct Weather {
   int late_permille = 0;  // These take seconds, and so turn up in later epochs.
 };
 
+enum class Memory : uint8_t {
+  kRoomy,
+  kTight,    // A job may need several workers, but the fleet holds it.
+  kCramped,  // A job may be too big.
+};
+
 struct Scenario {
   uint32_t workers = 0;
   fleet::WorkerConfig worker;  // All but its names.
   fleet::SchedulerOptions scheduler;
-  bool tight = false;            // A job may need several workers' memory.
+  Memory memory = Memory::kRoomy;
   std::vector<Submission> jobs;  // Their ids count from 1.
 
   int step_us = 0;  // A busy call of Worker::work().
