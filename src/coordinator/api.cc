@@ -158,11 +158,14 @@ json Api::cluster_object() const {
                  {"leader", leader ? json(*leader) : json()},
                  {"token", log_.read([](const JobIndex& index) { return index.tenure().token; })},
                  {"build", build_id()},
+                 {"time", api_time(unix_time_ms())},
                  {"store_bytes", log_.used_bytes()},
                  {"store_quota_bytes", store_.quota_bytes()}};
   for (int member = 0; member < kCoordinatorCount; ++member) {
-    object["coordinators"].push_back(
-        {{"index", member}, {"host", peers_.address(member).host}, {"state", peers_.status(member).state()}});
+    object["coordinators"].push_back({{"index", member},
+                                      {"host", peers_.address(member).host},
+                                      {"api_port", peers_.address(member).api_port},
+                                      {"state", peers_.status(member).state()}});
   }
   return object;
 }

@@ -16,6 +16,9 @@ inline int64_t unix_time_ms() {
   return std::chrono::duration_cast<Duration>(std::chrono::system_clock::now().time_since_epoch()).count();
 }
 
+// A time as the API gives it.
+inline double api_time(int64_t time_ms) { return static_cast<double>(time_ms) / 1000; }
+
 // Sleeps, unless a stop is requested first. True if the caller should go on.
 inline bool rest(const std::stop_token& stop, Duration duration) {
   std::mutex mutex;

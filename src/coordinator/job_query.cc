@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "base/printable.h"
+#include "coordinator/clock.h"
 #include "coordinator/fields.h"
 #include "coordinator/refusal.h"
 
@@ -113,7 +114,7 @@ bool JobQuery::matches_apart_from_time(const Job& job, const RunningJobs& runnin
 }
 
 bool JobQuery::matches_time(const Job& job, const std::string& night) const {
-  const double time_s = static_cast<double>(job.submission.submitted_ms) / 1000;
+  const double time_s = api_time(job.submission.submitted_ms);
   return time_s >= since_s_ && time_s < until_s_ && (night.empty() || job.submission.night == night);
 }
 
@@ -138,6 +139,8 @@ JobQuery::Page JobQuery::page(const JobIndex& index, const RunningJobs& running)
 json JobQuery::summary(const JobIndex& index, const RunningJobs& running) const {
   const std::string night = wanted_night(index);
   JobCounts all;
+  int64_t first_ms = INT64_MAX;
+  int64_t last_ms = 0;
   std::map<std::string, JobCounts> users;
   std::map<std::string, size_t, std::greater<>> nights;
   for (const Job& job : index.jobs()) {
@@ -145,9 +148,13 @@ json JobQuery::summary(const JobIndex& index, const RunningJobs& running) const 
     ++nights[job.submission.night];
     if (!matches_time(job, night)) continue;
     all.add(job, running);
+    first_ms = std::min(first_ms, job.submission.submitted_ms);
+    if (job.ending) last_ms = std::max(last_ms, job.ending->finished_ms);
     users[job.submission.user].add(job, running);
   }
   json summary = all;
+  summary["first_submitted_at"] = all.jobs > 0 ? json(api_time(first_ms)) : json();
+  summary["last_finished_at"] = last_ms > 0 ? json(api_time(last_ms)) : json();
   summary["users"] = users;
   json& listed = summary["nights"] = json::array();
   for (const auto& [date, jobs] : nights) {

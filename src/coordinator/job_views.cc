@@ -39,8 +39,8 @@ void add_record(json& object, const Job& job) {
   object["params"] = json::parse(submission.params);
   object["tags"] = submission.tags;
   object["night"] = submission.night;
-  object["submitted_at"] = static_cast<double>(submission.submitted_ms) / 1000;
-  object["finished_at"] = job.ending ? json(static_cast<double>(job.ending->finished_ms) / 1000) : json();
+  object["submitted_at"] = api_time(submission.submitted_ms);
+  object["finished_at"] = job.ending ? json(api_time(job.ending->finished_ms)) : json();
   const bool reused = job.ending && job.ending->reused_from != 0;
   object["reused_from"] = reused ? json(std::to_string(job.ending->reused_from)) : json();
   object["has_trace"] = job.ending && !job.ending->trace.empty();

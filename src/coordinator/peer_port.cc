@@ -1,5 +1,5 @@
-// After the handshake the caller sends one message, {"to", "call", "request"}: 4 bytes of length, then JSON.
-// It gets one message back; or, if the call is "etcd", the link becomes a pipe to that member's etcd.
+// A message is 4 bytes of length, then JSON. The caller sends {"to", "call", "request"} and gets one message
+// back, any number of times. If the call is "etcd", the link instead becomes a pipe to that member's etcd.
 #include "coordinator/peer_port.h"
 
 #include <openssl/ssl.h>
@@ -24,7 +24,7 @@ using EtcdSocket = asio::local::stream_protocol::socket;
 
 constexpr size_t kMaxPeerMessageBytes = 64 << 20;
 constexpr Duration kGreetingTimeout = 3s;
-constexpr Duration kAnswerTimeout = 30s;
+constexpr Duration kIdleTimeout = 30s;
 
 // Asio keeps its own pointer in the context's first slot.
 int link_key_slot() {
@@ -216,10 +216,19 @@ class PeerPort::Impl {
     co_await send_message(link, message);
   }
 
+  // A handshake costs far more than a call, so the last link that served well is kept for the next.
   awaitable<json> exchange(int member, json message, Duration timeout) {
-    PeerLink link(io_, tls_);
-    co_await open(link, member, message, timeout);
-    co_return co_await receive_message(link);
+    std::unique_ptr<PeerLink> link = std::move(spare_links_.at(member));
+    if (link) {
+      link->next_layer().expires_after(timeout);
+      co_await send_message(*link, message);
+    } else {
+      link = std::make_unique<PeerLink>(io_, tls_);
+      co_await open(*link, member, message, timeout);
+    }
+    json answer = co_await receive_message(*link);
+    spare_links_.at(member) = std::move(link);
+    co_return answer;
   }
 
   awaitable<void> carry(EtcdSocket etcd, int member) {
@@ -241,17 +250,17 @@ class PeerPort::Impl {
       const Lobby::Seat seat(lobby_, link.next_layer().socket());
       co_await link.async_handshake(PeerLink::server, use_awaitable);
     }
-    json message = co_await receive_message(link);
-    if (message.at("to") != index_) co_return;
-    if (message.at("call") == "etcd") {
-      EtcdSocket etcd(io_);
-      co_await etcd.async_connect(own_etcd_, use_awaitable);
-      join_pipe(std::move(link), std::move(etcd));
-      co_return;
+    for (;;) {
+      json message = co_await receive_message(link);
+      if (message.at("to") != index_) co_return;
+      if (message.at("call") == "etcd") break;
+      const json answer = co_await asio::co_spawn(pool_, run_handler(std::move(message)), use_awaitable);
+      link.next_layer().expires_after(kIdleTimeout);
+      co_await send_message(link, answer);
     }
-    const json answer = co_await asio::co_spawn(pool_, run_handler(std::move(message)), use_awaitable);
-    link.next_layer().expires_after(kAnswerTimeout);
-    co_await send_message(link, answer);
+    EtcdSocket etcd(io_);
+    co_await etcd.async_connect(own_etcd_, use_awaitable);
+    join_pipe(std::move(link), std::move(etcd));
   }
 
   const int index_;
@@ -261,6 +270,7 @@ class PeerPort::Impl {
   std::array<std::optional<PeerAddress>, kCoordinatorCount> addresses_;
   Lobby lobby_;
   asio::io_context io_;
+  std::array<std::unique_ptr<PeerLink>, kCoordinatorCount> spare_links_;
   asio::thread_pool pool_{6};
   std::thread thread_;
 };

@@ -93,6 +93,7 @@ def test_filters_pages_and_counts(cluster):
     assert {query: total(cluster, "user=pager&" + query) for query in expected} == expected
     summary = cluster.call(0, "/summary?user=pager")
     assert (summary["users"]["pager"]["queued"], summary["incomplete"]) == (20, 5)
+    assert summary["first_submitted_at"] == moment <= summary["last_finished_at"]
     assert summary["nights"] == [{"night": night, "jobs": 25}]
 
 
