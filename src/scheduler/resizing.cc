@@ -85,7 +85,6 @@ void shed_slow(Round& round, const Sized& group) {
     if (round.take(job, 1, true) == 0 && job.size() <= group.need) return;
     job.seat_of(member)->leaving = true;
     job.changed = true;
-    round.state.shun(job, worker);
   }
 }
 
