@@ -5,17 +5,18 @@
 
 namespace ringcheck::search {
 
-void Checkpoints::take(bool copy) {
+void Checkpoints::take(uint32_t orders) {
   Share& share = *context_.share;
   // A crowded disk first gives up what the others may still want, and then even its own last checkpoint.
-  for (const uint32_t keep_from : {durable_, share.level}) {
+  for (const uint32_t keep_from : {durable_, (orders & kSnapshot) != 0 ? share.level : durable_}) {
     if (Log* log = setting_.log(); log != nullptr && log->bytes() > context_.config.disk_bytes / 4 * 3) {
       collect(*log, keep_from, keep_from);
     }
   }
   const uint64_t floor = context_.knowledge.ledger.floor_at(share.level);
-  const auto manifests = share.recorder.checkpoint(share.shard, share.partitions, share.level, floor);
-  copier_.checkpoint(share.level, manifests, copy);
+  const auto manifests =
+      share.recorder.checkpoint(share.shard, share.partitions, share.level, floor, (orders & kSnapshot) != 0);
+  copier_.checkpoint(share.level, manifests, (orders & kCopy) != 0);
   uncommitted_ = true;
   if (manifests.size() == share.partitions.size()) {
     written_ = share.level;
@@ -35,12 +36,17 @@ void Checkpoints::closed_round(const RoundReport& all) {
   if (log == nullptr) {
     return;
   }
-  if (syncing_ && log->committed()) {
+  context_.share->recorder.stream((all.orders & kStream) != 0);
+  if (syncing_ && log->synced()) {
     durable_ = *std::exchange(syncing_, std::nullopt);
   }
   if (std::exchange(uncommitted_, false)) {
     log->commit(context_.knowledge);
-    syncing_ = written_;
+  }
+  // One sync at a time, so that on a slow disk they still end.
+  if (!syncing_ && written_) {
+    log->start_sync();
+    syncing_ = std::exchange(written_, std::nullopt);
   }
   if (all.keep_from > collected_) {
     collect(*log, all.keep_from, copied_level);

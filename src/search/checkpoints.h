@@ -15,7 +15,7 @@ class Checkpoints {
   explicit Checkpoints(Setting& setting) : setting_(setting), context_(setting.context), copier_(setting) {}
 
   // Of the context's share, between levels.
-  void take(bool copy);
+  void take(uint32_t orders);
 
   void add_to(RoundReport& report) const;
   // Once the round's row is in the ledger.

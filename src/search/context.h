@@ -38,7 +38,9 @@ struct Vitals {
   uint32_t level = 0;
   double states_per_second = 0;
   uint64_t group_memory_bytes = 0;
-  double last_waste = 0;  // That the last move was meant to mend.
+  uint64_t snapshot_us = 0;       // When the last checkpoint was taken,
+  uint64_t snapshot_cost_us = 0;  // and how long the last one from memory took.
+  double last_waste = 0;          // That the last move was meant to mend.
   double patience = 1;
   std::pair<uint32_t, uint32_t> last_refit;  // The levels and members at the last retry after full memory.
 };

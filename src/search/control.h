@@ -97,6 +97,7 @@ struct Plan {
 
   bool logging = false;
   bool wipe_logs = false;
+  bool lost_holders = false;  // Logs or copies have gone, or are about to.
   std::vector<uint32_t> shelf_levels;
   uint32_t shelf_stride = 1;
 
@@ -105,7 +106,7 @@ struct Plan {
 };
 void fields(Like<Plan> auto& it, auto& io) {
   io(it.participants, it.members, it.leader, it.layout, it.tracing, it.level, it.owners, it.sources,
-     it.logging, it.wipe_logs, it.shelf_levels, it.shelf_stride);
+     it.logging, it.wipe_logs, it.lost_holders, it.shelf_levels, it.shelf_stride);
 }
 
 }  // namespace ringcheck::search

@@ -24,9 +24,11 @@ class Copier {
   // Returns true if it did anything.
   bool work();
 
-  // The epoch's first copy is under way, to or from this member. Until it is done one more loss could cost
-  // the whole search, so it goes before the search's own work.
-  bool urgent() const { return (sending_ && copied_ == 0) || (keeping_ && !kept_any_); }
+  // The first copy after a loss is under way, to or from this member. Until it is done one more loss could
+  // cost the whole search, so it goes before the search's own work.
+  bool urgent() const {
+    return setting_.plan.lost_holders && ((sending_ && copied_ == 0) || (keeping_ && !kept_any_));
+  }
 
   std::optional<uint32_t> copying_level() const { return copying_; }
   uint32_t copied_level() const { return copied_; }  // 0 if none in this epoch.

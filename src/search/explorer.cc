@@ -263,8 +263,8 @@ void Explorer::follow_orders(const RoundReport& all) {
   if ((all.orders & kCheckpoint) != 0) {
     const uint64_t start_us = context_.now_us();
     record_frontier();
-    checkpoints_.take((all.orders & kCopy) != 0);
-    pacer_.checkpoint_took(context_.now_us() - start_us);
+    checkpoints_.take(all.orders);
+    pacer_.checkpoint_took(all.orders, context_.now_us() - start_us);
   }
 }
 

@@ -187,10 +187,10 @@ bool Leader::work() {
     return true;
   }
   census_.by_memory = context_.vitals.last_refit == std::pair{knowledge.ledger.size(), census_.members};
-  const Plan plan =
-      make_plan(context_, census_, failed_check && history.failed_checks >= kChecksToStartAfresh);
+  Plan plan = make_plan(context_, census_, failed_check && history.failed_checks >= kChecksToStartAfresh);
   history.recoveries += is_recovery(plan) ? 1 : 0;
   history.losses += losses_;
+  plan.lost_holders = is_recovery(plan) || plan.participants.size() > plan.members;
   history.most_members = std::max(history.most_members, plan.members);
   const std::string encoded = encode(Control::kPlan, plan);
   const std::vector<double> speeds = relative_speeds(census_);

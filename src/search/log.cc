@@ -200,19 +200,22 @@ void Log::commit(const Knowledge& knowledge) {
   if (!layout_saved_ && layout_) {
     disk_.remove(kLayoutFile);
     layout_saved_ = append_note(disk_, kLayoutFile, encode(*layout_), job_);
-    disk_.start_sync(kLayoutFile);
+    unsynced_.insert(kLayoutFile);
   }
   if (saved_rows_ == 0) {
     disk_.remove(kLedgerFile);
   }
   const bool saved = append_note(disk_, kLedgerFile, encode(knowledge.news_from(saved_rows_)), job_);
   saved_rows_ = saved ? knowledge.ledger.size() : 0;
-  disk_.start_sync(kLedgerFile);
+  unsynced_.insert(kLedgerFile);
+  open_files_.clear();
+}
+
+void Log::start_sync() {
   for (const std::string& name : unsynced_) {
     disk_.start_sync(name);
   }
   unsynced_.clear();
-  open_files_.clear();
 }
 
 void Log::collect(uint32_t keep_from, uint32_t keep_level, std::set<uint64_t> pinned) {

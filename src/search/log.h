@@ -42,9 +42,11 @@ class Log {
   std::vector<Holding> checkpoints() const;
   std::vector<Holding> frontiers() const;
 
-  // Saves the ledger's new rows, and starts to make all that has been put durable.
+  // Saves the ledger's new rows. Later pieces go to new files.
   void commit(const Knowledge& knowledge);
-  bool committed() { return disk_.synced(); }
+  // Starts to make all that has been committed durable.
+  void start_sync();
+  bool synced() { return disk_.synced(); }
 
   // Drops the checkpoints before `keep_from`, but for that of `keep_level`, and the segments that only they
   // need. Their frontiers stay, for traces, while there is room. Pieces in `pinned` stay too.

@@ -12,10 +12,12 @@ constexpr double kLeastLossesPerWorkerHour = 0.01;
 // To read, send, receive and write one byte of a log.
 constexpr double kCopyUsPerByte = 0.008;
 // To take one byte of a member's memory to another member, and to pause at all.
-constexpr double kMoveUsPerByte = 0.006;
+constexpr double kMoveUsPerByte = 0.003;
 constexpr double kPauseUs = 5'000;
 constexpr double kPauseUsPerMember = 500;
-constexpr double kTolerableWaste = 0.1;
+constexpr double kTolerableWaste = 0.06;
+// The time between snapshots, over the time that one takes.
+constexpr uint64_t kSnapshotsApart = 50;
 constexpr uint32_t kCrowdedPermille = 800;
 constexpr uint32_t kCrowdingStepPermille = 50;
 constexpr uint64_t kRateWindowUs = 250'000;
@@ -39,7 +41,11 @@ Pacer::Pacer(Setting& setting)
       now_us_(started_us_),
       checkpoint_us_(started_us_),
       aged_us_(started_us_),
-      rate_us_(started_us_) {}
+      rate_us_(started_us_) {
+  if (context_.vitals.snapshot_us == 0) {
+    context_.vitals.snapshot_us = started_us_;
+  }
+}
 
 void Pacer::closed_round(const RoundReport& all) {
   const uint64_t now_us = context_.now_us();
@@ -53,6 +59,7 @@ void Pacer::closed_round(const RoundReport& all) {
   }
   now_us_ = now_us;
   last_ = all;
+  streamed_ = streamed_ && (all.orders & kStream) != 0;
   if (rounds_++ == 0) {
     first_memory_permille_ = all.most_memory_permille;
     started_us_ = aged_us_ = rate_us_ = now_us;
@@ -77,13 +84,7 @@ uint32_t Pacer::orders() const {
   if (plan.leader != context_.config.self) {
     return 0;
   }
-  uint32_t orders = 0;
-  // A checkpoint that is to be copied waits for the last copy to finish, though not for ever.
-  const bool copying = rounds_ > 0 && last_.copied < copy_level_;
-  const bool copy = wants_copy();
-  if (wants_checkpoint(copy && copying ? 4 : 1)) {
-    orders |= kCheckpoint | (copy && !copying ? kCopy : 0U);
-  }
+  uint32_t orders = plan.logging ? log_orders() : 0;
   if (now_us_ - aged_us_ >= 4 * tuning_.balance_gap_us) {
     orders |= kAgeGauge;
   }
@@ -91,18 +92,53 @@ uint32_t Pacer::orders() const {
   return orders | (outgrew_layout || wants_move() ? kPause : 0U);
 }
 
-// Of the whole group: the fleet's rate, or the job's own if that is worse.
+uint32_t Pacer::log_orders() const {
+  const uint32_t stream = wants_stream() ? kStream : 0U;
+  // A checkpoint that is to be copied waits for the last copy to finish, though not for ever.
+  const bool copying = rounds_ > 0 && last_.copied < copy_level_;
+  const bool copy = wants_copy();
+  if (!wants_checkpoint(copy && copying ? 4 : 1)) {
+    return stream;
+  }
+  if (copy && !copying) {
+    return stream | kCheckpoint | kSnapshot | kCopy;
+  }
+  const bool due = (rounds_ == 0 && setting_.plan.lost_holders) ||
+                   static_cast<double>(now_us_ - context_.vitals.snapshot_us) >= snapshot_gap_us();
+  return stream | kCheckpoint | (stream != 0 || due ? kSnapshot : 0U);
+}
+
+double Pacer::snapshot_gap_us() const {
+  return static_cast<double>(
+      std::max(tuning_.checkpoint_gap_us, kSnapshotsApart * context_.vitals.snapshot_cost_us));
+}
+
+// Most fingerprints are retired soon, so rare snapshots write far less than a stream of them all. The stream
+// pays once a loss is likely between two snapshots.
+bool Pacer::wants_stream() const {
+  return context_.config.copies == CopyPolicy::kEager || losses_per_us() * snapshot_gap_us() > 0.1;
+}
+
+void Pacer::checkpoint_took(uint32_t orders, uint64_t spent_us) {
+  const bool from_memory = (orders & kSnapshot) != 0 && !streamed_;
+  (from_memory ? context_.vitals.snapshot_cost_us : checkpoint_cost_us_) = spent_us;
+  if ((orders & kSnapshot) != 0) {
+    context_.vitals.snapshot_us = now_us_;
+    streamed_ = (orders & kStream) != 0;
+  }
+}
+
+// Of the whole group: the fleet's rate, or the job's own if that is worse. A fleet that is known to lose
+// workers explains most of a job's first loss.
 double Pacer::losses_per_us() const {
   const History& history = context_.knowledge.history;
   const double per_worker = std::max(context_.losses_per_worker_hour, kLeastLossesPerWorkerHour);
   return std::max(per_worker * setting_.plan.members / kUsPerHour,
-                  history.losses / static_cast<double>(history.elapsed_us + 1));
+                  (history.losses - (context_.losses_per_worker_hour > 0 ? 0.8 : 0)) /
+                      static_cast<double>(history.elapsed_us + 1));
 }
 
 bool Pacer::wants_checkpoint(double gaps) const {
-  if (!setting_.plan.logging) {
-    return false;
-  }
   if (rounds_ == 0) {
     return setting_.plan.level > 0;  // The new owners' logs become complete.
   }
@@ -121,8 +157,8 @@ bool Pacer::wants_copy() const {
   }
   const Knowledge& knowledge = context_.knowledge;
   const uint32_t copied_level = knowledge.history.copied_level;
-  // A new epoch has new keepers, and what had been worth copying still is.
-  if (policy == CopyPolicy::kEager || (rounds_ == 0 && copied_level > 0)) {
+  // Copies may have gone with a member, and what had been worth copying still is.
+  if (policy == CopyPolicy::kEager || (rounds_ == 0 && copied_level > 0 && setting_.plan.lost_holders)) {
     return true;
   }
   const auto states_before = [&](uint32_t level) {
@@ -156,7 +192,7 @@ bool Pacer::wants_move() const {
   const double patience = is_like(waste, context_.vitals.last_waste) ? context_.vitals.patience : 1;
   return waste > kTolerableWaste &&
          elapsed_us >= patience * (1 - waste) * static_cast<double>(tuning_.balance_gap_us) &&
-         waste * elapsed_us >= patience * 4 * move_us;
+         waste * elapsed_us >= patience * 2 * move_us;
 }
 
 }  // namespace ringcheck::search

@@ -17,10 +17,13 @@ class Pacer {
   uint32_t orders() const;
 
   void closed_round(const RoundReport& all);
-  void checkpoint_took(uint64_t spent_us) { checkpoint_cost_us_ = spent_us; }
+  void checkpoint_took(uint32_t orders, uint64_t spent_us);
 
  private:
   double losses_per_us() const;
+  uint32_t log_orders() const;
+  double snapshot_gap_us() const;
+  bool wants_stream() const;
   bool wants_checkpoint(double gaps) const;
   bool wants_copy() const;
   bool wants_move() const;
@@ -32,6 +35,7 @@ class Pacer {
   RoundReport last_;
   uint64_t rounds_ = 0;
   bool paused_ = false;
+  bool streamed_ = true;  // Every level since the last checkpoint.
   uint32_t first_memory_permille_ = 0;
   uint64_t started_us_;
   uint64_t now_us_;

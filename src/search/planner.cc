@@ -11,8 +11,8 @@
 namespace ringcheck::search {
 namespace {
 
-// A job's layout is chosen for at least so many members, since it may grow.
-constexpr uint32_t kUsualMembers = 32;
+// A job's layout is chosen for at least so many members, since it may grow. Most never have more.
+constexpr uint32_t kUsualMembers = 12;
 constexpr uint32_t kPartitionsPerMember = 8;
 
 // A level of which every partition has a holder.

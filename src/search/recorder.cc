@@ -7,8 +7,8 @@
 namespace ringcheck::search {
 namespace {
 
-// A disk that has just refused a snapshot is left alone for so many checkpoints.
-constexpr uint32_t kMendPause = 8;
+// A disk that keeps refusing snapshots is left alone for longer each time, up to so many checkpoints.
+constexpr uint32_t kLongestMendPause = 8;
 
 template <class Encode>
 void append_chunk(std::string& out, Encode encode_into) {
@@ -67,12 +67,16 @@ void Recorder::record_level(const Shard& shard, const LevelSummary& summary, uin
       continue;
     }
     Chain& chain = chains_[part.partition];
+    chain.max_progress = std::max(chain.max_progress, part.max_progress);
+    chain.has_gap = chain.has_gap || !streaming_;
+    if (chain.has_gap) {
+      continue;
+    }
     const size_t before = chain.open_bytes.size();
     append_chunk(chain.open_bytes, [&](std::string& out) { shard.encode_fingerprints(part.partition, out); });
     open_bytes_ += chain.open_bytes.size() - before;
     chain.open.states += part.found;
     chain.open.max_progress = std::max(chain.open.max_progress, part.max_progress);
-    chain.max_progress = std::max(chain.max_progress, part.max_progress);
   }
   // A little at each level: the whole group would wait for a member that wrote everything at once.
   while (open_bytes_ > segment_bytes_) {
@@ -100,11 +104,12 @@ void Recorder::write_segment(uint32_t partition, Chain& chain, uint32_t level) {
 }
 
 bool Recorder::is_whole(const Chain& chain) const {
-  return std::ranges::all_of(chain.segments, [&](const Segment& segment) { return log_->has(segment.id); });
+  return !chain.has_gap &&
+         std::ranges::all_of(chain.segments, [&](const Segment& segment) { return log_->has(segment.id); });
 }
 
 std::vector<Manifest> Recorder::checkpoint(const Shard& shard, std::span<const uint32_t> partitions,
-                                           uint32_t level, uint64_t floor) {
+                                           uint32_t level, uint64_t floor, bool mend) {
   std::vector<Manifest> manifests;
   if (log_ == nullptr) {
     return manifests;
@@ -117,9 +122,11 @@ std::vector<Manifest> Recorder::checkpoint(const Shard& shard, std::span<const u
       chain.retired += segment.max_progress < floor ? segment.states : Tally{};
       return segment.max_progress < floor;
     });
-    if (!is_whole(chain) && mend_after_ == 0) {
+    if (mend && !is_whole(chain) && mend_after_ == 0) {
       const Snapshot whole = snapshot(shard, partition, level);
-      mend_after_ = log_->put(whole.segment.label, whole.segment.bytes) ? 0 : kMendPause;
+      const bool logged = log_->put(whole.segment.label, whole.segment.bytes);
+      mend_after_ = mend_pause_ = logged ? 0 : std::min(mend_pause_ + 1, kLongestMendPause);
+      chain.has_gap = false;
       chain.retired = {};
       chain.segments = whole.manifest.segments;
     }

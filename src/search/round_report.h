@@ -26,10 +26,12 @@ void fields(Like<Predecessor> auto& it, auto& io) { io(it.distance, it.state); }
 // What one member asks of all, for the end of this round.
 enum Order : uint32_t {
   kPause = 1,
-  kCheckpoint = 2,
-  kCopy = 4,       // With kCheckpoint.
-  kThinShelf = 8,  // A member's shelf is full.
-  kAgeGauge = 16,
+  kCheckpoint = 2,  // Log the frontier. That makes a checkpoint if the visited set is logged in full.
+  kSnapshot = 4,    // With kCheckpoint: log the visited set from memory, unless it is.
+  kCopy = 8,        // With kSnapshot.
+  kStream = 16,     // Log the next level's fingerprints.
+  kThinShelf = 32,  // A member's shelf is full.
+  kAgeGauge = 64,
 };
 
 struct RoundReport {
