@@ -42,7 +42,9 @@ struct Vitals {
   uint64_t snapshot_cost_us = 0;  // and how long the last one from memory took.
   double last_waste = 0;          // That the last move was meant to mend.
   double patience = 1;
-  std::pair<uint32_t, uint32_t> last_refit;  // The levels and members at the last retry after full memory.
+  // The group's size and level when one member last ran out of memory though the others had room.
+  uint32_t cramped_members = 0;
+  uint32_t cramped_level = 0;
 };
 
 struct Context {

@@ -139,11 +139,13 @@ uint32_t Leader::members_to_fit() {
       too_few = std::max(too_few, inventory.group_size);
     }
   }
-  // If one member ran out while the others had room, the plan was at fault. So the same members get one more
-  // try at each level, with plans that even out memory alone.
-  if (const std::pair attempt{context_.knowledge.ledger.size(), too_few};
-      context_.log && census_.members == too_few && held_bytes <= kLopsidedFill * budget_bytes &&
-      std::exchange(context_.vitals.last_refit, attempt) != attempt) {
+  // If one member ran out while the others had room, the plan was at fault. The next one evens out memory
+  // alone, and the same members get another try as long as each gets further than the last.
+  Vitals& vitals = context_.vitals;
+  if (context_.log && census_.members == too_few && held_bytes <= kLopsidedFill * budget_bytes &&
+      (vitals.cramped_members != too_few || vitals.level > vitals.cramped_level)) {
+    vitals.cramped_members = too_few;
+    vitals.cramped_level = vitals.level;
     return 0;
   }
   const bool fits = census_.members > too_few && used_bytes <= kFullFill * budget_bytes;
@@ -186,7 +188,7 @@ bool Leader::work() {
   if (knowledge.settled() || wanted_members_ > 0) {
     return true;
   }
-  census_.by_memory = context_.vitals.last_refit == std::pair{knowledge.ledger.size(), census_.members};
+  census_.by_memory = context_.vitals.cramped_members == census_.members;
   Plan plan = make_plan(context_, census_, failed_check && history.failed_checks >= kChecksToStartAfresh);
   history.recoveries += is_recovery(plan) ? 1 : 0;
   history.losses += losses_;
