@@ -12,7 +12,7 @@ export function html(tag, attributes, ...children) {
 }
 
 export function svg(tag, attributes, ...children) {
-  const namespace = document.getElementById("diagram").namespaceURI;
+  const namespace = document.querySelector("svg").namespaceURI;
   return filled(document.createElementNS(namespace, tag), attributes, children);
 }
 

@@ -1,0 +1,88 @@
+// The files of the submit form: chosen from disk or typed in, and each open to editing.
+import { html } from "../trace/dom.js";
+import { bytes } from "./words.js";
+
+const MOST_BYTES = 1 << 20;  // The language's limit.
+
+async function readFile(file) {
+  if (file.size > MOST_BYTES) throw new Error(`${file.name} is over the limit of ${bytes(MOST_BYTES)}.`);
+  const content = new Uint8Array(await file.arrayBuffer());
+  if (content.includes(0)) throw new Error(`${file.name} is not UTF-8 text; save it as UTF-8.`);
+  return { name: file.name, text: new TextDecoder().decode(content) };
+}
+
+export class Editor {
+  // `changed` is called with an Error if a file could not be read, and otherwise with nothing.
+  constructor(changed) {
+    this.changed = changed;
+    this.cards = html("div", {});
+    const picker = html("input", { id: "picker", type: "file", multiple: "", hidden: "" });
+    const choose = html("button", { type: "button" }, "Choose files\u2026");
+    const blank = html("button", { type: "button", id: "blank" }, "Type or paste one");
+    choose.addEventListener("click", () => picker.click());
+    picker.addEventListener("change", async () => {
+      await this.read([...picker.files]);
+      picker.value = "";
+    });
+    blank.addEventListener("click", () => {
+      const count = this.cards.children.length;
+      this.add({ name: count === 0 ? "ring.ring" : `ring${count + 1}.ring`, text: "" }).focus();
+      changed();
+    });
+    this.root = html("div", {}, html("p", { class: "actions" }, choose, blank, picker,
+      html("span", { class: "faint" }, "Add the files that they import too.")), this.cards);
+  }
+
+  files() {
+    return [...this.cards.children].map((card) => ({ name: card.querySelector("input").value.trim(),
+                                                     text: card.querySelector("textarea").value }));
+  }
+
+  // Choosing a file again replaces its text, which is how a fix on disk gets here.
+  async read(chosen) {
+    try {
+      for (const file of await Promise.all(chosen.map(readFile))) {
+        const area = this.area(file.name) ?? this.add(file);
+        area.value = file.text;
+      }
+      this.changed();
+    } catch (error) {
+      this.changed(error);
+    }
+  }
+
+  area(name) {
+    return this.cards.children[this.files().findIndex((file) => file.name === name)]?.lastChild;
+  }
+
+  add({ name, text }) {
+    const area = html("textarea", { spellcheck: false, wrap: "off", "aria-label": `Text of ${name}` }, text);
+    const remove = html("button", { type: "button" }, "Remove");
+    const card = html("div", { class: "file" }, html("p", { class: "actions" },
+      html("input", { value: name, required: "", "aria-label": "File name" }), remove), area);
+    remove.addEventListener("click", () => {
+      card.remove();
+      this.root.querySelector("button").focus();
+      this.changed();
+    });
+    this.cards.append(card);
+    return area;
+  }
+
+  replace(files) {
+    this.cards.replaceChildren();
+    for (const file of files) this.add(file);
+  }
+
+  // Puts the cursor where a message of the form "FILE:LINE:COLUMN: ..." points.
+  pointAt(message) {
+    const [, name, line, column] = message.match(/^(.+?):(\d+):(\d+): /) ?? [];
+    const area = name && (this.area(name) ?? this.area(name.split("/").at(-1)));
+    if (!area) return;
+    const lines = area.value.split("\n");
+    const start = lines.slice(0, line - 1).reduce((sum, text) => sum + text.length + 1, 0);
+    area.focus();
+    area.setSelectionRange(start + Number(column) - 1, start + Number(column) - 1);
+    area.scrollTop = area.scrollHeight * line / lines.length - area.clientHeight / 2;
+  }
+}

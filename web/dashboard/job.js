@@ -1,0 +1,92 @@
+// One job: its progress while it runs, then its result.
+import { html } from "../trace/dom.js";
+import { get } from "./api.js";
+import { cancelButton, handleCancels } from "./cancel.js";
+import { chart } from "./chart.js";
+import { facts, figure, jobLink, section, verdictBadge } from "./parts.js";
+import { patch } from "./patch.js";
+import { findings, grounds } from "./result.js";
+import { linkTo } from "./route.js";
+import { assignments, commas, compact, counted, duration, moment } from "./words.js";
+
+const MOST_RATES = 600;
+
+function figures(job, progress) {
+  const running = job.state === "running";
+  const workers = html("a", { href: linkTo("workers", { find: `job ${job.job}` }) }, commas(job.workers));
+  return html("div", { class: "figures" },
+    figure("States", commas(job.states)), figure("Depth", commas(job.depth)),
+    figure(running ? "Rate" : "Mean rate", `${compact(progress.states_per_second)} states/s`),
+    figure("Time", duration(job.seconds)), figure("Workers", running ? workers : commas(job.workers)),
+    figure("Recoveries", commas(job.recoveries)));
+}
+
+function charts({ levels, state }, rates) {
+  if (levels.length === 0) return null;
+  const [depth, width] = levels.reduce((widest, level) => level[1] > widest[1] ? level : widest);
+  const latest = state === "running" ? `; the latest has ${commas(levels.at(-1)[1])}` : "";
+  return html("div", { class: "columns" },
+    chart("New states at each depth", levels, `The widest level has ${commas(width)}, at ${depth}${latest}.`),
+    rates.length === 0 ? null
+      : chart("States a second", rates, "Against the job's seconds, while this page was open."));
+}
+
+function record(job) {
+  return [
+    ["Submitted", [`${moment(job.submitted_at)} by `,
+                   html("a", { href: linkTo("", { night: job.night, user: job.user }) }, job.user)]],
+    ["Finished", job.finished_at && moment(job.finished_at)],
+    ["Reused", job.reused_from && ["The result is that of job ", jobLink(job.reused_from),
+                                   ", which was identical."]],
+    ["Tags", assignments(job.tags)],
+  ];
+}
+
+function sourceFile({ name, text }) {
+  const lines = text.replace(/\n$/, "").split("\n");
+  return html("details", {}, html("summary", {}, `${name} (${counted(lines.length, "line")})`),
+    html("div", { class: "source" },
+      html("pre", { "aria-hidden": true }, lines.map((_, index) => index + 1).join("\n")),
+      html("pre", { tabindex: 0 }, lines.join("\n"))));
+}
+
+function heading(job, cluster) {
+  return html("div", { class: "heading" },
+    html("div", {}, html("h1", {}, verdictBadge(job), ` Job ${job.job}: ${job.file}`),
+      html("code", { class: "faint" }, assignments(job.params))),
+    html("p", { class: "actions" }, cancelButton(job, cluster),
+      html("a", { class: "button", href: linkTo("submit", { from: job.job }) }, "Edit and submit again")));
+}
+
+export function jobView({ id, refresh }) {
+  const body = html("div", {});
+  const source = html("div", {});
+  const root = html("div", { id: "job" }, body, source);
+  handleCancels(root, refresh);
+  let rates = [];
+
+  async function load() {
+    // In this order, a finished job never comes with the levels of a running one.
+    const job = await get(`jobs/${id}`);
+    const [progress, variant] = await Promise.all([
+      get(`jobs/${id}/progress`), source.firstChild ? null : get(`jobs/${id}/variant`)]);
+    return { job, progress, variant };
+  }
+
+  function show({ job, progress, variant }, cluster) {
+    if (progress.state === "running") {
+      rates = rates.filter(([seconds]) => seconds < progress.seconds);
+      if (rates.length >= MOST_RATES) rates = rates.filter((_, index) => index % 2 === 0);
+      rates.push([progress.seconds, progress.states_per_second]);
+    }
+    const finished = job.state === "finished";
+    const waiting = html("p", { class: "reason" }, `It waits for ${job.waiting ?? "the scheduler"}.`);
+    patch(body, heading(job, cluster), html("div", { id: "findings" }, finished ? findings(job) : []),
+      job.state === "queued" ? waiting : section("Search", figures(job, progress), charts(progress, rates)),
+      section("Details", facts([...grounds(job), ...record(job)])));
+    if (variant) patch(source, section("Source", variant.files.map(sourceFile)));
+    return finished;
+  }
+
+  return { root, title: `Job ${id}`, load, show };
+}

@@ -1,0 +1,69 @@
+// A finished job's result: what happened, what a `safe` did and did not cover, and what it rests on.
+import { html, prose } from "../trace/dom.js";
+import { facts, section } from "./parts.js";
+import { linkTo } from "./route.js";
+import { assignments, commas, counted, sentence } from "./words.js";
+
+const list = (kind, items) => html("ul", { class: kind }, items.map((item) => html("li", {}, prose(item))));
+
+function covered({ coverage, done_reached: done, bounds }) {
+  const unreached = coverage.unreached_statements.length;
+  const reused = coverage.remote_targets.filter((target) => target.is_array && target.rewritten);
+  return [
+    done && "Runs that finish.",
+    unreached === 0 ? "Every statement."
+      : `${commas(coverage.statements - unreached)} of ${counted(coverage.statements, "statement")}.`,
+    coverage.fault_fired && coverage.unfired_faults.length === 0 && "Every kind of fault allowed.",
+    ...reused.map((target) => `Reuse of \`${target.name}\`.`),
+    coverage.mod_wrapped && "A `mod` value wrapping.",
+    ...coverage.covers.filter((cover) => cover.reached).map((cover) => `The cover "${cover.name}".`),
+    bounds.waited.length === 0 && "No bound made a step wait.",
+  ].filter(Boolean);
+}
+
+function unreachedLines({ unreached_statements: statements }) {
+  const lines = statements.filter(({ source }) => source)
+    .map(({ file, line, source }) => `${file}:${line}  ${source}`);
+  return lines.length === 0 ? null : html("pre", {}, [...new Set(lines)].join("\n"));
+}
+
+function safeFindings(job) {
+  const caveats = job.caveats.length > 0 ? [list("caveats", job.caveats), unreachedLines(job.coverage)]
+    : html("p", {}, "No caveats. It is safe within the settings and assumptions below.");
+  return html("div", { class: "columns" }, section("Not covered", caveats),
+    section("Covered", list("covered", covered(job))));
+}
+
+function violationFindings(job) {
+  const { violation } = job;
+  const place = violation.line ? `, at ${violation.file}:${violation.line}` : "";
+  const href = linkTo(`job/${job.job}/trace`);
+  return section(`What happened (depth ${violation.depth}${place})`,
+    html("div", { class: "story" }, violation.summary.map((text) => html("p", {}, prose(text)))),
+    job.has_trace ? html("p", {}, html("a", { class: "button primary", href }, "Step through the trace"))
+      : null);
+}
+
+export function findings(job) {
+  if (job.verdict === "safe") return [safeFindings(job)];
+  return [
+    job.reason && section(job.verdict === "incomplete" ? "Nothing is proved" : "The search stopped short",
+      html("p", { class: "reason" }, prose(sentence(job.reason))), job.error && html("pre", {}, job.error)),
+    job.violation && violationFindings(job),
+  ];
+}
+
+// Pairs for facts().
+export function grounds({ bounds, assumptions, verdict, collision_probability: chance, digest }) {
+  if (!bounds) return [];
+  const settings = (object) => html("div", {}, html("code", {}, assignments(object)));
+  const pairs = bounds.queue_pairs.map(({ name, ...rest }) => [name, settings(rest)]);
+  return [
+    ["Fabric", settings(bounds.fabric)],
+    ["Queue pairs", pairs.length > 0 && facts(pairs)],
+    ["Assumes", prose(sentence(assumptions.join("; ")))],
+    ["Collision", verdict === "safe" &&
+      `The chance that two states shared a fingerprint is ${chance.toExponential(0)}.`],
+    ["Digest", digest && html("code", {}, digest)],
+  ];
+}

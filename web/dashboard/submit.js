@@ -1,0 +1,116 @@
+// The form that submits jobs. It outlives its view, so a draft survives a look at another page.
+import { html } from "../trace/dom.js";
+import { get, post } from "./api.js";
+import { Editor } from "./editor.js";
+import { field } from "./parts.js";
+import { patch } from "./patch.js";
+import { go, linkTo } from "./route.js";
+import { variantsOf } from "./variants.js";
+import { assignments, counted, sentence } from "./words.js";
+
+const input = (name, attributes) => html("input", { name, autocomplete: "off", ...attributes });
+const count = (name, placeholder) => input(name, { type: "number", min: 1, step: 1, placeholder });
+
+const editor = new Editor(showPlan);
+const plan = html("div", { id: "plan", "aria-live": "polite" });
+const outcome = html("div", { id: "outcome", role: "alert" });
+const send = html("button", { class: "primary", id: "send" }, "Submit");
+const userField = field("As user", input("user", {}));
+const form = html("form", { id: "submit" }, html("h1", {}, "Submit"), html("div", { class: "columns" },
+  editor.root,
+  html("div", { class: "settings" },
+    field("Parameters, as for -D. Commas sweep one.",
+      input("defines", { placeholder: "SLOTS=2,4 MESSAGES=6", spellcheck: false })),
+    html("div", { class: "filters" }, field("Most states", count("max_states", "no limit")),
+      field("Most depth", count("max_depth", "no limit")), field("Workers", count("workers", "as needed")),
+      userField),
+    html("label", {}, input("reuse", { type: "checkbox", checked: "" }), " Reuse an identical job's result"),
+    plan, html("p", {}, send), outcome)));
+
+// The request whose fate may be unknown. Sent again, it has the same keys, so it makes no second job.
+let pending = { text: null, key: null };
+
+const variants = () => variantsOf(editor.files(), form.elements.defines.value);
+
+function showPlan(error) {
+  patch(outcome, error instanceof Error ? html("p", { class: "error" }, error.message) : null);
+  try {
+    const all = variants();
+    const groups = new Set(all.map(({ files }) => files));
+    const line = ([main, ...imports]) => html("li", {}, html("code", {}, main.name),
+      imports.length > 0 ? `, with ${imports.map(({ name }) => name).join(", ")}` : "");
+    patch(plan, html("ul", {}, [...groups].map(line)));
+    send.textContent = all.length > 0 ? `Submit ${counted(all.length, "job")}` : "Submit";
+    send.disabled = all.length === 0;
+  } catch (problem) {
+    patch(plan, html("p", { class: "error" }, problem.message));
+    send.disabled = true;
+  }
+}
+
+function request() {
+  const { elements } = form;
+  const limits = Object.fromEntries(["max_states", "max_depth", "workers"]
+    .filter((name) => elements[name].value).map((name) => [name, elements[name].valueAsNumber]));
+  const jobs = variants().map((variant) => ({ variant, reuse: elements.reuse.checked, ...limits }));
+  const user = elements.user.value.trim() || undefined;
+  const text = JSON.stringify([user, jobs]);
+  if (text !== pending.text) pending = { text, key: crypto.getRandomValues(new Uint32Array(4)).join("-") };
+  return { user, jobs: jobs.map((job, index) => ({ ...job, key: `${pending.key}/${index}` })) };
+}
+
+function showRefusal(error, jobs) {
+  if (error.code === "bad_variant") {
+    const { files, defines } = jobs[error.index].variant;
+    const label = `${files[0].name} ${assignments(defines)}`.trim();
+    patch(outcome, html("p", { class: "error" }, `Nothing was submitted: ${label} does not compile.`),
+      html("pre", { tabindex: 0 }, error.message));
+    editor.pointAt(error.message);
+    return;
+  }
+  const unknown = ["unreachable", "fate_unknown"].includes(error.code);
+  patch(outcome, html("p", { class: "error" }, unknown
+    ? "The coordinator did not confirm it, so it may or may not be saved. Submit it again from this page, " +
+      "unchanged: that makes no job twice."
+    : `Nothing was submitted. ${sentence(error.message)}`));
+}
+
+form.addEventListener("input", showPlan);
+form.addEventListener("submit", async (event) => {
+  event.preventDefault();
+  if (send.ariaDisabled === "true") return;
+  const body = request();
+  send.ariaDisabled = true;
+  patch(outcome, html("p", {}, "Submitting\u2026"));
+  try {
+    const { jobs } = await post("jobs", body);
+    pending = { text: null, key: null };
+    patch(outcome);
+    if (jobs.length === 1) go(`job/${jobs[0].job}`);
+    else go("", { user: jobs[0].user });
+  } catch (error) {
+    showRefusal(error, body.jobs);
+  } finally {
+    send.ariaDisabled = false;
+  }
+});
+
+async function load({ from }) {
+  return { variant: /^\d+$/.test(from) ? await get(`jobs/${from}/variant`) : null };
+}
+
+function show({ variant }, cluster) {
+  userField.hidden = !cluster.admin;
+  form.elements.user.placeholder = cluster.user;
+  if (variant) {
+    editor.replace(variant.files);
+    form.elements.defines.value = assignments(variant.defines);
+    history.replaceState(null, "", linkTo("submit"));  // Coming back must not undo the edits.
+  }
+  showPlan();
+  return true;
+}
+
+export function submitView() {
+  return { root: form, title: "Submit", load, show };
+}
