@@ -113,7 +113,7 @@ ExitStatus run_nightly(const NightlyOptions& options) {
     return status();
   }
   wait_for(client, jobs, [](const json&) {});
-  Night night = compare_night(client, {.manifest = manifest.name}, date, jobs, options.report);
+  Night night = compare_night(client, {.manifest = manifest.name}, date, {jobs, jobs.size()}, options.report);
   night.rows.insert(night.rows.end(), unsubmitted.begin(), unsubmitted.end());
   return write_report(night, options.report);
 }

@@ -8,6 +8,26 @@
 #include "cli/terminal.h"
 
 namespace ringcheck::cli {
+namespace {
+
+// Empty if there is none.
+std::string night_before(Client& client, const NightScope& scope, const std::string& date, const Jobs& jobs) {
+  if (scope.manifest.empty()) {
+    const nlohmann::json summary = client.get("/summary?" + scope.filters(date).substr(1));
+    for (const nlohmann::json& night : summary.at("nights")) {
+      if (night.at("night") < date) return night.at("night");
+    }
+    return "";
+  }
+  // A night can hold jobs older than `jobs`, for files that have been edited since.
+  for (std::string id = jobs.empty() ? "" : jobs[0].at("job");;) {
+    std::string found = newest_night(client, scope, id);
+    if (found != date) return found;
+    id = list_jobs(client, scope.filters(date), UINT64_MAX).jobs.at(0).at("job");
+  }
+}
+
+}  // namespace
 
 std::string NightScope::filters() const { return filters(""); }
 
@@ -48,30 +68,27 @@ std::string newest_night(Client& client, const NightScope& scope, const std::str
   return run.substr(run.find('/') + 1);
 }
 
-Night compare_night(Client& client, const NightScope& scope, const std::string& date, const Jobs& jobs,
+Night compare_night(Client& client, const NightScope& scope, const std::string& date, const JobList& tonight,
                     const ReportOptions& options) {
-  Night night{.manifest = scope.manifest, .date = date, .date_before = options.against};
-  // A night can hold jobs older than `jobs`, for files that have been edited since.
-  for (std::string id = jobs.empty() ? "" : jobs[0].at("job"); night.date_before.empty();) {
-    const std::string found = newest_night(client, scope, id);
-    if (found != date) {
-      night.date_before = found;
-      break;
-    }
-    id = list_jobs(client, scope.filters(date), UINT64_MAX).jobs.at(0).at("job");
-  }
-  const Jobs before = night.date_before.empty()
-                          ? Jobs()
-                          : list_jobs(client, scope.filters(night.date_before), UINT64_MAX).jobs;
-  if (before.empty() && !options.against.empty())
+  Night night{.manifest = scope.manifest,
+              .date = date,
+              .date_before =
+                  options.against.empty() ? night_before(client, scope, date, tonight.jobs) : options.against,
+              .unread = tonight.total - tonight.jobs.size()};
+  const JobList before = night.date_before.empty()
+                             ? JobList()
+                             : list_jobs(client, scope.filters(night.date_before), scope.most_jobs);
+  if (before.jobs.empty() && !options.against.empty())
     throw InputError(fmt::format("The night of {} has no jobs to compare with.", options.against));
-  judge_night(night, jobs, before, options.require_covers);
+  night.unread_before = before.total - before.jobs.size();
+  judge_night(night, tonight.jobs, before.jobs, options.require_covers);
   return night;
 }
 
 ExitStatus write_report(const Night& night, const ReportOptions& options) {
   if (options.json) {
     print_output(night_json_lines(night));
+    if (!night.omissions().empty()) print_note(night.omissions());
   } else if (options.junit != "-" && options.html != "-") {
     print_output(night_text(night, output_style(), options.full));
   }
@@ -79,7 +96,7 @@ ExitStatus write_report(const Night& night, const ReportOptions& options) {
   if (!options.html.empty()) write_output_file(options.html, night_html(night));
   if (night.count(NightRow::kNotSubmitted) > 0) return ExitStatus::kBadInput;
   if (night.count(NightRow::kUnexpected) > 0) return ExitStatus::kViolation;
-  return night.count(NightRow::kUndecided) > 0 ? ExitStatus::kIncomplete : ExitStatus::kOk;
+  return night.count(NightRow::kUndecided) + night.unread > 0 ? ExitStatus::kIncomplete : ExitStatus::kOk;
 }
 
 }  // namespace ringcheck::cli

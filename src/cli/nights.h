@@ -13,6 +13,7 @@ namespace ringcheck::cli {
 struct NightScope {
   std::string manifest;  // Either may be empty, for all.
   std::string user;
+  uint64_t most_jobs = UINT64_MAX;  // Of a larger night, only the newest are read.
 
   std::string filters() const;
   std::string filters(const std::string& date) const;
@@ -36,8 +37,8 @@ void check_report_outputs(const ReportOptions& options);
 // empty if there is no such job.
 std::string newest_night(Client& client, const NightScope& scope, const std::string& before);
 
-// Judges `jobs`, which ascend by id, against the night before theirs.
-Night compare_night(Client& client, const NightScope& scope, const std::string& date, const Jobs& jobs,
+// Judges `tonight` against the night before theirs.
+Night compare_night(Client& client, const NightScope& scope, const std::string& date, const JobList& tonight,
                     const ReportOptions& options);
 
 ExitStatus write_report(const Night& night, const ReportOptions& options);

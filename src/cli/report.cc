@@ -11,11 +11,15 @@
 namespace ringcheck::cli {
 namespace {
 
+// Several times a usual night. A manifest bounds its own nights, so it needs no limit.
+constexpr uint64_t kMostJobsWithoutManifest = 1500;
+
 struct ReportCommandOptions {
   ClientOptions client;
   std::string manifest;
   std::string user;
   std::string night;
+  bool all = false;
   ReportOptions report;
 };
 
@@ -24,15 +28,16 @@ ExitStatus run_report(const ReportCommandOptions& options) {
   NightScope scope{options.manifest, options.user};
   const bool is_path = !is_plain_name(scope.manifest) || scope.manifest.ends_with(".json");
   if (!scope.manifest.empty() && is_path) scope.manifest = read_manifest(scope.manifest).name;
+  if (scope.manifest.empty() && !options.all) scope.most_jobs = kMostJobsWithoutManifest;
   Client client(options.client);
   const std::string date = options.night.empty() ? newest_night(client, scope, "") : options.night;
-  const Jobs jobs = date.empty() ? Jobs() : list_jobs(client, scope.filters(date), UINT64_MAX).jobs;
-  if (jobs.empty()) {
+  const JobList tonight = date.empty() ? JobList() : list_jobs(client, scope.filters(date), scope.most_jobs);
+  if (tonight.jobs.empty()) {
     throw InputError(fmt::format(
         "There are no jobs{}{}{} to report on.", scope.manifest.empty() ? "" : " of " + scope.manifest,
         scope.user.empty() ? "" : " by " + scope.user, date.empty() ? "" : " in the night of " + date));
   }
-  return write_report(compare_night(client, scope, date, jobs, options.report), options.report);
+  return write_report(compare_night(client, scope, date, tonight, options.report), options.report);
 }
 
 Action define_report(CLI::App& app) {
@@ -41,6 +46,9 @@ Action define_report(CLI::App& app) {
   app.add_option("--night", options->night, "The date on which the night began (default: the latest)")
       ->type_name("DATE");
   app.add_option("--user", options->user, "Only this user's jobs")->type_name("NAME");
+  app.add_flag("--all", options->all,
+               fmt::format("Without a manifest, read more than the newest {} jobs of a night",
+                           with_commas(kMostJobsWithoutManifest)));
   add_report_options(app, options->report);
   add_client_options(app, options->client);
   return [options] { return run_report(*options); };

@@ -109,6 +109,19 @@ std::string Night::tally() const {
   return text + ".";
 }
 
+std::string Night::omissions() const {
+  std::string text;
+  if (unread > 0) {
+    text = fmt::format("These are only the newest {} of the night's {}. ", with_commas(rows.size()),
+                       counted(rows.size() + unread, "job"));
+  }
+  if (unread_before > 0) {
+    text += fmt::format("The comparison leaves out the oldest {} of the night of {}. ",
+                        counted(unread_before, "job"), date_before);
+  }
+  return text.empty() ? text : text + "--all reads them all; a manifest or --user narrows the report.";
+}
+
 void judge_night(Night& night, const std::vector<json>& jobs, const std::vector<json>& before,
                  bool require_covers) {
   const auto tonight = last_of_each(jobs);
@@ -124,7 +137,7 @@ void judge_night(Night& night, const std::vector<json>& jobs, const std::vector<
     row.changed = !job.at("verdict").is_null() && row.verdict != row.verdict_before;
   }
   for (const auto& [identity, job] : earlier) {
-    if (!tonight.contains(identity)) night.gone.push_back(variant_label(*job));
+    if (night.unread == 0 && !tonight.contains(identity)) night.gone.push_back(variant_label(*job));
   }
   std::ranges::sort(night.gone);
 }

@@ -46,14 +46,17 @@ struct Night {
   std::string date_before;        // Empty if there is no earlier night.
   std::vector<NightRow> rows;     // In the order of the jobs.
   std::vector<std::string> gone;  // The labels of variants that only the night before has.
+  uint64_t unread = 0;            // The jobs that a limit left out, of this night and of the one before.
+  uint64_t unread_before = 0;
 
   size_t count(NightRow::Standing standing) const;
   std::string title() const;
   std::string tally() const;  // "300 variants: 298 as expected, 2 unexpected."
+  std::string omissions() const;  // Sentences on the unread jobs; empty if there are none.
 };
 
 // Fills `rows` and `gone` from jobs by ascending id. Of several jobs for one entry of a manifest, the last
-// counts. A job without an expectation is expected to be safe.
+// counts. A job without an expectation is expected to be safe. While jobs are unread, none is gone.
 void judge_night(Night& night, const std::vector<nlohmann::json>& jobs,
                  const std::vector<nlohmann::json>& before, bool require_covers);
 

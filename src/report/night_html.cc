@@ -65,6 +65,8 @@ std::string night_html(const Night& night) {
       body += fmt::format("<li><code>{}</code>\n", markup_escaped(label));
     body += "</ul>\n";
   }
+  if (!night.omissions().empty())
+    body = fmt::format("<p><b>{}</b></p>\n{}", markup_escaped(night.omissions()), body);
   return filled_page("night.html",
                      {{"title", markup_escaped(night.title())}, {"tally", night.tally()}, {"body", body}});
 }

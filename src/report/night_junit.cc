@@ -39,12 +39,20 @@ std::string night_junit(const Night& night) {
     cases += junit_case(night, row);
     seconds += row.seconds;
   }
+  const size_t partial = night.unread > 0 ? 1 : 0;
+  if (partial > 0) {
+    cases += junit_case(night, {.standing = NightRow::kUndecided,
+                                .user = "ringcheck",
+                                .label = "the jobs that were not read",
+                                .verdict = "not read",
+                                .problem = night.omissions()});
+  }
   return fmt::format(
       "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n"
       "<testsuites {0}>\n  <testsuite name=\"{1}\" {0}>\n{2}  </testsuite>\n</testsuites>\n",
-      fmt::format(R"(tests="{}" failures="{}" errors="{}" time="{:.3f}")", night.rows.size(),
+      fmt::format(R"(tests="{}" failures="{}" errors="{}" time="{:.3f}")", night.rows.size() + partial,
                   night.count(NightRow::kUnexpected),
-                  night.count(NightRow::kUndecided) + night.count(NightRow::kNotSubmitted), seconds),
+                  night.count(NightRow::kUndecided) + night.count(NightRow::kNotSubmitted) + partial, seconds),
       junit_attribute(night.manifest.empty() ? "ringcheck" : night.manifest), cases);
 }
 

@@ -24,9 +24,10 @@ std::string row_lines(const NightRow& row, const std::string& headline, bool fin
 }  // namespace
 
 std::string night_text(const Night& night, const TextStyle& style, bool every_row) {
-  const bool all_well = night.count(NightRow::kAsExpected) == night.rows.size();
+  const bool all_well = night.count(NightRow::kAsExpected) == night.rows.size() + night.unread;
   std::string out = fmt::format("{}\n{}\n", style.paint(TextStyle::kBold, night.title()),
                                 style.paint(all_well ? TextStyle::kGreen : TextStyle::kRed, night.tally()));
+  if (!night.omissions().empty()) out += style.paragraph("", night.omissions(), TextStyle::kYellow);
   const auto section = [&](const std::string& heading,
                            const std::function<std::string(const NightRow&)>& lines) {
     std::string body;

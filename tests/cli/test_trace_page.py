@@ -1,26 +1,8 @@
 """The page of a trace, in headless Chromium."""
-import os
-import shutil
-
 import pytest
 from cli_support import BLIND_RETRY, LITMUS, LONG_TRACE, MARKUP, MARKUP_NAME, MARKUP_VARIANT, ROOT, run
-from selenium import webdriver
-from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
-
-
-@pytest.fixture(scope="module")
-def browser(tmp_path_factory):
-    options = webdriver.ChromeOptions()
-    options.binary_location = shutil.which("chromium")
-    flags = ["headless", "disable-gpu", "disable-quic", "no-first-run", "disable-background-networking",
-             "disable-component-update", "disable-sync", "window-size=1400,900",
-             f"user-data-dir={tmp_path_factory.mktemp('profile')}"]
-    for flag in flags + (["no-sandbox"] if os.geteuid() == 0 else []):
-        options.add_argument(f"--{flag}")
-    with webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options) as driver:
-        yield driver
 
 
 class Page:

@@ -1,0 +1,262 @@
+"""The dashboard in headless Chromium, served by a real cluster."""
+import signal
+
+import pytest
+from dashboard_page import Dashboard
+from local_cluster import ROOT, eventually, litmus_job
+from selenium.webdriver.common.keys import Keys
+from selenium.webdriver.support.select import Select
+
+PORT = 27500
+IDS = "#jobs td.id"
+MARKUP = "<img src=x id=injected></script>&amp;"
+LANES = ROOT / "examples/lanes.ring"
+
+
+def job_of(path, defines=None, text=None, **options):
+    files = [{"name": path.name, "text": text or path.read_text()}]
+    return {"variant": {"files": files, "defines": defines or {}}, **options}
+
+
+def endless_job():
+    return job_of(LANES, {"LANES": 3, "STATES": 20000}, workers=2)
+
+
+def finish(cluster, user, *jobs):
+    ids = [job["job"] for job in cluster.submit(0, *jobs, user=user)]
+    assert len(cluster.jobs("wait", *ids)) == len(ids)
+    return ids
+
+
+def token_of(cluster, user):
+    return cluster.run("token", user).stdout.strip()
+
+
+@pytest.fixture(scope="module")
+def cluster(start_shared_cluster):
+    return start_shared_cluster(3)
+
+
+@pytest.fixture
+def page(browser, cluster):
+    page = Dashboard(browser, cluster)
+    yield page
+    assert page.errors() == []
+    fetched = browser.execute_script("return performance.getEntriesByType('resource').map((one) => one.name)")
+    assert all(url.startswith(page.address) and cluster.admin_token() not in url for url in fetched)
+    if unfinished := cluster.call(0, "/jobs?state=unfinished")["jobs"]:
+        cluster.call(0, "/cancel", {"jobs": [job["job"] for job in unfinished]})
+
+
+def test_a_token_signs_in_until_it_is_revoked(page, cluster):
+    page.type("#token", "wrong" + Keys.ENTER)
+    page.expect(".error", "not made for this cluster")
+    page.screenshot("sign-in")
+    token = token_of(cluster, "eve")
+    page.sign_in(token)
+    page.browser.refresh()
+    page.expect("#who", ["eve"])
+    assert token not in page.browser.current_url and page.browser.get_cookies() == []
+    cluster.call(0, "/revoke", {"user": "eve"})
+    page.expect("#sign-in", "This token was revoked.")
+    assert page.browser.execute_script("return sessionStorage.length + localStorage.length") == 0
+
+
+def test_counts_filters_and_pages(page, cluster):
+    broken = finish(cluster, "ada", litmus_job("blind-retry-ring"), litmus_job())
+    safe = finish(cluster, "ada", *(job_of(LANES, file=f"many/{number}.ring") for number in range(55)))
+    other = finish(cluster, "bob", job_of(LANES, max_states=10), job_of(ROOT / "tests/cli/weak-safe.ring"),
+                   job_of(ROOT / "examples/fetch-add-tail.ring", {"BUG": "BLIND_RETRY"}))
+    page.sign_in().expect("#jobs tbody", "fetch-add-tail.ring")
+    page.screenshot("night")
+    Select(page.find("[name=night]")).select_by_value("all")
+    Select(page.find("[name=user]")).select_by_value("ada")
+    page.expect(".count b", ["55", "2", "0", "0", "0"])
+    assert page.texts(".figure b")[0] == "57 of 57" and page.texts(IDS) == safe[:4:-1]
+    page.follow("Older")
+    page.expect(IDS, safe[4::-1] + broken[::-1])
+    page.follow("Newer")
+    page.expect(IDS, safe[:4:-1])
+    page.click(".count.violation")
+    page.expect(IDS, broken[::-1])
+    page.type("[name=file]", "blind" + Keys.ENTER)
+    page.expect(IDS, broken[:1])
+    page.browser.back()
+    page.expect(IDS, broken[::-1])
+    page.go("?user=bob&show=incomplete&night=all")
+    page.expect(IDS, other[:1])
+    page.go("?night=2001-01-01")
+    page.expect("#jobs", "No job passes these filters")
+
+
+def test_a_safe_says_what_it_did_not_cover(page, cluster):
+    job, = finish(cluster, "cy", job_of(ROOT / "tests/cli/weak-safe.ring"))
+    page.sign_in().type("#go input", job + Keys.ENTER)
+    result = cluster.call(0, f"/jobs/{job}")
+    page.expect(".caveats li", [caveat.replace("`", "") for caveat in result["caveats"]])
+    assert 'The cover "first slot".' in page.texts(".covered li") and "third" not in page.text(".covered")
+    assert len(page.find(".chart polyline").get_attribute("points").split()) == len(result["levels"])
+    page.screenshot("safe")
+    page.go("job/999999")
+    page.expect("h1", ["There is no job 999999."])
+
+
+def test_a_trace_runs_in_a_sandbox_and_can_be_saved(page, cluster, tmp_path):
+    job, = finish(cluster, "cy", job_of(ROOT / "examples/fetch-add-tail.ring", {"BUG": "BLIND_RETRY"}))
+    page.sign_in().go(f"job/{job}")
+    page.expect(".story", "acknowledgement was lost")
+    page.screenshot("violation")
+    page.follow("Step through the trace")
+    page.browser.switch_to.frame(page.find("iframe"))
+    page.expect(".wire.lost .label", "acknowledgement")
+    before = page.text("#position")
+    page.press(Keys.ARROW_LEFT, "f")
+    assert page.text("#position") != before
+    assert page.browser.execute_script("return origin") == "null"
+    page.browser.switch_to.default_content()
+    page.screenshot("trace")
+    page.browser.execute_cdp_cmd("Page.setDownloadBehavior",
+                                 {"behavior": "allow", "downloadPath": str(tmp_path)})
+    page.click("#trace button")
+    saved = tmp_path / f"job-{job}.trace"
+    trace = cluster.exchange(0, f"/api/v1/jobs/{job}/trace")[1]
+    eventually(lambda: saved.exists() and saved.read_bytes() == trace)
+
+
+def test_users_text_stays_text(page, cluster):
+    text = f'fabric {{ }}\nhost h {{ }}\nprocess p on h {{ assert(false, "{MARKUP}"); }}  // {MARKUP}\n'
+    job, = finish(cluster, "dee", job_of(LANES, text=text, file=MARKUP, tags={MARKUP: MARKUP}))
+    page.sign_in()
+    for path, selector in (("?user=dee", "#jobs"), (f"job/{job}", ".story"), (f"submit?from={job}", ".file"),
+                           ("?user=" + MARKUP.replace("&", "%26"), "h1")):
+        page.go(path)
+        page.expect(selector, MARKUP)
+        assert page.texts("#injected") == []
+
+
+def test_a_running_job_is_charted_and_cancelled_from_the_keyboard(page, cluster):
+    mine, = (job["job"] for job in cluster.submit(0, endless_job(), user="fay"))
+    page.sign_in(token_of(cluster, "gus")).expect("#jobs .badge.running", ["running"])
+    assert page.texts("[data-cancel]") == []
+    page.click("#sign-out")
+    page.sign_in(token_of(cluster, "fay")).expect("[data-cancel]", ["Cancel"])
+    page.tab_to(mine)
+    newer, = finish(cluster, "gus", litmus_job())
+    page.expect("#jobs tr:first-child td.id", [newer])
+    page.press(Keys.ENTER)  # The new row above has not moved the focus.
+    page.expect("h1", f"Job {mine}:")
+    page.expect(".chart b", ["New states at each depth", "States a second"])
+    states = page.texts(".figure b")[0]
+    eventually(lambda: page.texts(".figure b")[0] != states)
+    page.screenshot("running")
+    page.tab_to(f"Cancel job {mine}")
+    page.press(Keys.ENTER)
+    page.tab_to("Cancel the job")
+    page.screenshot("cancel")
+    assert cluster.call(0, f"/jobs/{mine}")["state"] == "running"
+    page.press(Keys.ENTER)
+    page.expect("h1 .badge", ["incomplete"])
+    assert "cancel" in page.text("#findings").lower()
+
+
+def test_submitting_a_sweep_with_imports_after_a_compile_error(page, cluster, tmp_path):
+    (tmp_path / "lib").mkdir()
+    main, parts, base = tmp_path / "main.ring", tmp_path / "lib/parts.ring", tmp_path / "base.ring"
+    main.write_bytes('\ufeffimport "lib/parts.ring";\r\nparam N = 1; param M = 1;  // import "main.ring" é\r\n'
+                     'process p on h { x = N; assert(x < 3); }\r\n'.encode())
+    parts.write_text('import "../base.ring";\nhost h { mem y: 0..3; }\n')
+    base.write_text("fabric { }\n")
+    page.sign_in(token_of(cluster, "hal")).follow("Submit")
+    page.choose(base, parts, main)
+    page.expect("#plan li", ["main.ring, with lib/parts.ring, base.ring"])
+    page.type("[name=defines]", "N")
+    page.expect("#plan", "NAME=VALUE")
+    page.type("[name=defines]", "-D N=2,3 M=1,2" + Keys.ENTER)
+    page.expect("#outcome pre", "main.ring:3:18: error:")
+    assert "process p on h { x = N;" in page.text("#outcome pre")
+    assert page.browser.switch_to.active_element.accessible_name == "Text of main.ring"
+    assert cluster.call(0, "/jobs?user=hal")["total"] == 0
+    page.screenshot("submit")
+    parts.write_text(parts.read_text().replace("y:", "x:"))
+    page.choose(parts)
+    page.expect("#outcome pre", [])
+    page.click("#send")
+    page.expect("#jobs .badge", ["violation (assert)"] * 2 + ["safe"] * 2)
+    assert page.texts("#jobs code")[-1] == "M=1 N=2"
+
+
+def test_one_file_never_stands_for_two_imports(page, tmp_path):
+    for name, text in (("a", 'import "old/lib.ring";'), ("b", 'import "new/lib.ring";'), ("lib", "")):
+        (tmp_path / f"{name}.ring").write_text(text)
+    page.sign_in().follow("Submit")
+    page.choose(*sorted(tmp_path.iterdir()))
+    page.expect("#plan", "lib.ring could be old/lib.ring or new/lib.ring")
+    assert not page.find("#send").is_enabled()
+
+
+def test_a_submission_whose_answer_was_lost_makes_one_job(page, cluster):
+    page.sign_in(token_of(cluster, "ivy")).follow("Submit")
+    page.choose(LANES)
+    page.expect("#send", ["Submit 1 job"])
+    page.browser.execute_script("""
+        const real = fetch;
+        window.fetch = async (url, options) => {
+          const response = await real(url, options);
+          if (!options.body) return response;
+          window.fetch = real;
+          throw new TypeError("the connection was lost");
+        };""")
+    page.click("#send")
+    page.expect("#outcome", "may or may not be saved")
+    page.click("#send")
+    page.expect("h1 .badge", ["safe"])
+    assert cluster.call(0, "/jobs?user=ivy")["total"] == 1
+
+
+def test_workers_drains_and_recoveries(page, cluster):
+    job, = (job["job"] for job in cluster.submit(0, endless_job()))
+    page.sign_in().go(f"workers?find=job {job}")
+    page.expect("#list .badge", ["busy", "busy"])
+    eventually(lambda: cluster.call(0, f"/jobs/{job}")["depth"] > 0)
+    victim = page.find("#list tbody tr").get_attribute("data-key")
+    cluster.kill(victim)
+    page.go("workers")
+    page.expect("#recoveries", victim)
+    page.expect("#list tr:first-child .badge", ["away"])
+    page.screenshot("workers")
+    cluster.call(0, "/cancel", {"jobs": [job]})
+    page.click("#list tr:last-child button")
+    page.click("#proceed")
+    page.expect(".count.drained b", ["1"])
+    page.click("[data-verb=Resume]")
+    page.click("#proceed")
+    page.expect(".count.drained b", [])
+    cluster.up()
+
+
+def test_it_outlasts_the_loss_of_the_majority(page, cluster):
+    job, = finish(cluster, "jo", litmus_job())
+    page.sign_in().go("?user=jo")
+    page.expect(IDS, [job])
+    try:
+        for index in (1, 2):
+            cluster.signal(f"coordinator-{index}", signal.SIGSTOP)
+        page.expect("#trouble", "no majority")
+        page.expect("#trouble", "as it stood at")
+        assert page.texts(IDS) == [job]
+        assert page.texts("#trouble a") == [f"127.0.0.1:{cluster.address(i)['api_port']}" for i in (1, 2)]
+        page.screenshot("no-majority")
+        page.follow(job)
+        page.expect("h1 .badge", "violation")
+        page.follow("Step through the trace")
+        page.find("iframe")
+        page.follow("Workers")
+        page.expect("#workers .badge", ["ready", "unreachable", "unreachable"])
+        page.go("?user=jo")
+    finally:
+        for index in (1, 2):
+            cluster.signal(f"coordinator-{index}", signal.SIGCONT)
+    cluster.await_ready()
+    later, = finish(cluster, "jo", litmus_job())
+    page.expect(IDS, [later, job])
+    page.expect("#trouble > *", [])
