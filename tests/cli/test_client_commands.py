@@ -126,6 +126,20 @@ def test_a_night_with_troubles(cluster, tmp_path):
     assert "<img" not in (tmp_path / "p.html").read_text()
 
 
+def test_a_report_says_what_it_did_not_read(cluster, tmp_path):
+    run("submit", BLIND_RETRY, "--user=many", "--wait", cluster, status=1)
+    submit = ["submit", "--user=many", "--wait", cluster]
+    run(*submit, LANES, status=0)
+    run(*submit, *[LANES] * 1500, status=0)
+    report = ["report", "--user=many", cluster]
+    done = run(*report, "--junit=j.xml", "--html=p.html", status=3, cwd=tmp_path)
+    for text in (one_line(done.stdout), (tmp_path / "p.html").read_text().replace("&#39;", "'"),
+                 ElementTree.parse(tmp_path / "j.xml").find("testsuite/*/error").get("message"),
+                 run(*report, "--json", status=3).stderr):
+        assert "only the newest 1,500 of the night's 1,502 jobs" in text
+    assert "1,501 as expected, 1 unexpected" in run(*report, "--all", status=1).stdout
+
+
 @pytest.mark.parametrize("text, message", [
     ('{"jobs": [', "line 1"),
     ("[" * 100_000, "nested"),

@@ -181,7 +181,7 @@ def test_submitting_a_sweep_with_imports_after_a_compile_error(page, cluster, tm
     page.choose(parts)
     page.expect("#outcome pre", [])
     page.click("#send")
-    page.expect("#jobs .badge", ["violation (assert)"] * 2 + ["safe"] * 2)
+    page.expect("#jobs .badge", ["violation (assertion)"] * 2 + ["safe"] * 2)
     assert page.texts("#jobs code")[-1] == "M=1 N=2"
 
 
