@@ -70,6 +70,8 @@ std::string ClusterFile::token() const {
 }
 
 ClusterFile read_cluster_file(const std::filesystem::path& path) {
+  if (std::error_code ignored; std::filesystem::is_directory(path, ignored))
+    throw InputError(fmt::format("{} is a folder; name the cluster.json in it", path.string()));
   std::ifstream file(path);
   if (!file) throw InputError(fmt::format("cannot read {}: {}", path.string(), std::strerror(errno)));
   try {

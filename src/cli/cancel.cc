@@ -28,6 +28,9 @@ ExitStatus run_cancel(const CancelOptions& options) {
     if (!options.json) print_output(job_table(jobs, output_style(), false));
     for (const nlohmann::json& job : jobs) {
       if (options.json) print_output(json_line(job) + '\n');
+      if (job.at("verdict") == "safe" || job.at("verdict") == "violation")
+        print_note(fmt::format("Job {} had already finished, and keeps its verdict.",
+                               job.at("job").get<std::string>()));
     }
   } catch (const ApiError& error) {
     if (!error.fate_unknown) throw;

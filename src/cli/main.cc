@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "base/printable.h"
 #include "cli/command.h"
+#include "language/diagnostics.h"
 #include "net/build_id.h"
 
 namespace ringcheck::cli {
@@ -23,6 +24,25 @@ class BriefFormatter : public CLI::Formatter {
     return full.substr(0, full.find(" Excludes:"));
   }
 };
+
+std::string usage_message(const CLI::App& app, const CLI::ParseError& error) {
+  const std::vector<std::string> extra = app.remaining(true);
+  const auto chosen = app.get_subcommands();
+  if (chosen.empty() && !extra.empty() && !extra[0].starts_with('-')) {
+    std::vector<std::string> names;
+    for (const Command* command : commands()) names.emplace_back(command->name);
+    return fmt::format("unknown command '{}'{}\nSee `ringcheck --help`.", extra[0],
+                       language::suggestion(extra[0], names));
+  }
+  std::string hint;
+  if (!chosen.empty() && !extra.empty() && !extra[0].starts_with('-')) {
+    const auto has = [&](const char* option) { return chosen[0]->get_option_no_throw(option) != nullptr; };
+    const char* option = extra[0].find('=') != std::string::npos ? "-D" : "--on";
+    if (has(option)) hint = fmt::format("Did you mean `{} {}`? ", option, extra[0]);
+  }
+  return fmt::format("{}\n{}See `ringcheck {}--help`.", error.what(), hint,
+                     chosen.empty() ? "" : chosen[0]->get_name() + " ");
+}
 
 ExitStatus run(int argc, char** argv) {
   CLI::App app("A model checker for RDMA ring protocols.", "ringcheck");
@@ -44,9 +64,7 @@ ExitStatus run(int argc, char** argv) {
     app.exit(request);
     return ExitStatus::kOk;
   } catch (const CLI::ParseError& error) {
-    const auto chosen = app.get_subcommands();
-    throw InputError(fmt::format("{}\nSee `ringcheck {}--help`.", error.what(),
-                                 chosen.empty() ? "" : chosen[0]->get_name() + " "));
+    throw InputError(usage_message(app, error));
   }
   if (app.get_subcommands().empty()) throw InputError(app.help());
   return actions.at(app.get_subcommands()[0])();

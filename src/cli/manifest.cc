@@ -134,7 +134,10 @@ Manifest read_manifest(const std::string& path) {
   try {
     return manifest_from(parse_manifest(text), path);
   } catch (const InputError& error) {
-    throw InputError(fmt::format("{}: error: {}", path, error.what()));
+    const char* const not_a_manifest =
+        R"(this is not a manifest, which lists variants as {"jobs": [{"file": "a.ring"}]})";
+    throw InputError(
+        fmt::format("{}: error: {}", path, path.ends_with(".ring") ? not_a_manifest : error.what()));
   }
 }
 

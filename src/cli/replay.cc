@@ -104,6 +104,11 @@ ExitStatus run_replay(const ReplayOptions& options) {
     const Trace trace = read_trace(text);
     return replay_changed(build_program(trace.variant), trace, options);
   } catch (const ReplayError& error) {
+    if (options.trace.ends_with(".ring")) {
+      throw InputError(
+          fmt::format("{0}: error: this is not a trace; `ringcheck check {0} --trace-out FILE` saves one",
+                      options.trace));
+    }
     throw InputError(fmt::format("{}: error: the trace does not replay: {}", options.trace, error.what()));
   }
 }

@@ -44,6 +44,10 @@ const Name& string_argument(const Node& node) {
   std::vector<std::string> known = scope.visible_names(Symbol::kRoutine);
   known.insert(known.end(), builtin_names().begin(), builtin_names().end());
   known.emplace_back("await");
+  if (name.ends_with("_imm")) {
+    refuse(call.where,
+           "unknown routine or verb '{}'; an immediate is an option: write(q, word, value, imm = E)", name);
+  }
   refuse(call.where, "unknown routine or verb '{}'{}", name, suggestion(name, known));
 }
 

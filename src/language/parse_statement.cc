@@ -125,7 +125,7 @@ void Parser::assignment_or_call(Statement& statement) {
     if (statement.operands[0].is_bare_name() && !hint().empty()) {
       refuse(statement.where, "unknown statement '{}'{}", first, hint());
     }
-    expected("'=', '+=' or '-='");
+    expected(at("+") || at("-") ? "'=', '+=' or '-=' (there is no '++' or '--')" : "'=', '+=' or '-='");
   }
   statement.op = at("+=") ? Op::kAdd : at("-=") ? Op::kSub : Op::kConst;
   take();
@@ -140,6 +140,9 @@ Binding Parser::storage() {
     }
     binding.shape.push_back(expression());
     expect("]");
+  }
+  if (at("=") || at(";")) {
+    refuse(binding.name.where, "'{0}' needs a type, as in `{0}: 0..3` or `{0}: bool`", binding.name.text);
   }
   expect(":");
   binding.type = type();

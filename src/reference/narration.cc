@@ -47,7 +47,7 @@ class Narrator {
     history_.conclude(state_);
     told_.requests = history_.stories();
     told_.cells = cells_.cells();
-    told_.summary = summary_.sentences(told_);
+    told_.summary = summary_.sentences(told_, state_);
     arrange_lanes();
     return std::move(told_);
   }

@@ -10,6 +10,33 @@
 namespace ringcheck {
 namespace {
 
+// The two hangs that most often come from the model and not from the protocol. Empty for any other.
+std::string usual_cause_of_hang(const Fabric& fabric, const State& last) {
+  const Program& program = fabric.program();
+  const bool all_delivered =
+      !program.streams.empty() &&
+      std::ranges::equal(last.streams, program.streams, {}, &StreamState::delivered, &Stream::messages);
+  std::string cause;
+  for (uint32_t thread = 0; thread < program.threads.size(); ++thread) {
+    const std::string& name = program.threads[thread].name;
+    const Code code = fabric.instruction(last, thread).code;
+    if (code == Code::kPost) {
+      const EndId end = fabric.picked(last, thread);
+      if (!last.ends[end].completions.empty() &&
+          last.ends[end].completions.size() >= program.queue_pair_of(end).depth) {
+        return fmt::format("{}'s send queue on {} is full of completions that nothing has polled.", name,
+                           program.queue_pair_of(end).name);
+      }
+    } else if (all_delivered && cause.empty() && code != Code::kEnd && !program.threads[thread].is_service) {
+      cause = fmt::format(
+          "Every message was delivered, but {} has not ended, as a `process` must. Only a "
+          "`service` may wait for ever.",
+          name);
+    }
+  }
+  return cause;
+}
+
 constexpr size_t kMaxHazards = 4;
 
 bool took_effect(Fate fate) {
@@ -93,7 +120,7 @@ void Summary::explain_failures(const Narration& narration) {
   }
 }
 
-std::vector<std::string> Summary::sentences(const Narration& narration) {
+std::vector<std::string> Summary::sentences(const Narration& narration, const State& last) {
   explain_failures(narration);
   const Violation& violation = narration.violation;
   if (!is_of_state(violation.kind) && !narration.events.empty() &&
@@ -113,6 +140,9 @@ std::vector<std::string> Summary::sentences(const Narration& narration) {
   const std::string_view message = violation.message;
   const std::string stated = fmt::format("{}{}", message, message.ends_with('.') ? "" : ".");
   if (violation.kind == ViolationKind::kStuck) {
+    if (std::string cause = usual_cause_of_hang(fabric_, last); !cause.empty()) {
+      texts.push_back(std::move(cause));
+    }
     texts.push_back("In the end " + stated);
   } else {
     const bool in_users_words = violation.kind == ViolationKind::kAssertion && !message.starts_with('`');

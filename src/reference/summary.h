@@ -23,8 +23,8 @@ class Summary {
   // Call for each step of the trace itself, once the history has followed it.
   void watch(const State& before, const Event& event, uint32_t index, const Effects& effects);
 
-  // Call once the history has concluded.
-  std::vector<std::string> sentences(const Narration& narration);
+  // Call once the history has concluded, in the state `last`.
+  std::vector<std::string> sentences(const Narration& narration, const State& last);
 
  private:
   // When there are too many sentences, the first of these are kept.

@@ -51,7 +51,7 @@ struct Night {
 
   size_t count(NightRow::Standing standing) const;
   std::string title() const;
-  std::string tally() const;  // "300 variants: 298 as expected, 2 unexpected."
+  std::string tally() const;      // "300 variants: 298 as expected, 2 unexpected."
   std::string omissions() const;  // Sentences on the unread jobs; empty if there are none.
 };
 

@@ -52,7 +52,8 @@ std::string night_junit(const Night& night) {
       "<testsuites {0}>\n  <testsuite name=\"{1}\" {0}>\n{2}  </testsuite>\n</testsuites>\n",
       fmt::format(R"(tests="{}" failures="{}" errors="{}" time="{:.3f}")", night.rows.size() + partial,
                   night.count(NightRow::kUnexpected),
-                  night.count(NightRow::kUndecided) + night.count(NightRow::kNotSubmitted) + partial, seconds),
+                  night.count(NightRow::kUndecided) + night.count(NightRow::kNotSubmitted) + partial,
+                  seconds),
       junit_attribute(night.manifest.empty() ? "ringcheck" : night.manifest), cases);
 }
 

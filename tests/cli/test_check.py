@@ -91,7 +91,8 @@ def test_progress_on_a_terminal_then_an_interrupt(engine):
 
 @pytest.mark.parametrize("arguments, message", [
     (["check"], "FILE"),
-    (["chek"], "chek"),
+    (["chek", LANES], "did you mean 'check'"),
+    (["check", LANES, "LANES=2"], "`-D LANES=2`"),
     (["check", "absent.ring"], "absent.ring"),
     (["check", LANES, "-D", "LANE=2"], "LANE"),
     (["check", LANES, "-D", "LANES"], "NAME=VALUE"),
@@ -104,7 +105,11 @@ def test_progress_on_a_terminal_then_an_interrupt(engine):
     (["check", LANES, "--trace-out", "other.ring"], "variant"),
     (["check", LANES, "--json", "--html", "-"], "--json"),
     (["replay", "absent.trace"], "absent.trace"),
-    (["replay", LANES], "does not replay"),
+    (["replay", __file__], "does not replay"),
+    (["replay", LANES], "not a trace"),
+    (["replay", "a.trace", "b.ring"], "`--on b.ring`"),
+    (["nightly", LANES], "not a manifest"),
+    (["status", "--cluster", "."], "is a folder"),
     (["status"], "RINGCHECK_CLUSTER"),
     (["wait", "seven"], "seven"),
 ])

@@ -73,6 +73,7 @@ def test_counts_filters_and_pages(page, cluster):
     Select(page.find("[name=user]")).select_by_value("ada")
     page.expect(".count b", ["55", "2", "0", "0", "0"])
     assert page.texts(".figure b")[0] == "57 of 57" and page.texts(IDS) == safe[:4:-1]
+    assert page.texts(".figure .faint")[1] == "First submission to last verdict"
     page.follow("Older")
     page.expect(IDS, safe[4::-1] + broken[::-1])
     page.follow("Newer")

@@ -75,6 +75,9 @@ TEST(Errors, InDeclarations) {
            {hosts + "fn f() { w = K; } const K = 1; process p on a { f(); }", "unknown name 'K'"},
            {hosts + "fn f() { v = 1; } process p on a { var v: bool; f(); }", "unknown name 'v'"},
            {hosts + "host c { } qp q: a <-> b; process p on c { close(q); }", "'q' has no end on 'c'"},
+           {hosts + "process p on a { var v = 1; }", "'v' needs a type"},
+           {hosts + "process p on a { w++; }", "there is no '++'"},
+           {hosts + "process p on a { write_with_imm(q); }", "imm = E"},
            {hosts + "process p on a { loop {", "has no closing '}'"},
        }) {
     EXPECT_THAT(error_of(text), HasSubstr(message)) << text;

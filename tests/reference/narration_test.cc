@@ -32,6 +32,17 @@ TEST(Narration, TheBlindRetryLosesAnAcknowledgementWithLiteralAndMergedSteps) {
   }
 }
 
+TEST(Narration, NamesTheUsualCausesOfAHang) {
+  const Program endless = build_program({{{"t.ring", R"(
+      fabric { } host h { mem w: bool; } stream s: 1;
+      process p on h { deliver(s, 1); await (w); })"}},
+                                         {}});
+  EXPECT_THAT(summary_of(narration_of(endless)), HasSubstr("p has not ended, as a `process` must"));
+  EXPECT_THAT(summary_of(narration_of(litmus("stuck-on-unpolled-completions"))),
+              HasSubstr("is full of completions that nothing has polled"));
+  EXPECT_THAT(narration_of(litmus("stuck-deadlock")).summary, testing::SizeIs(1));
+}
+
 TEST(Narration, OpensWithTheHazard) {
   const std::map<std::string, std::string> expected = {
       {"late-write-after-failover", "failed, but landed late, and replaced rx.x = 2, which #2 wrote, with 1"},

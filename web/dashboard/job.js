@@ -24,9 +24,11 @@ function figures(job, progress) {
 function charts({ levels, state }, rates) {
   if (levels.length === 0) return null;
   const [depth, width] = levels.reduce((widest, level) => level[1] > widest[1] ? level : widest);
-  const latest = state === "running" ? `; the latest has ${commas(levels.at(-1)[1])}` : "";
+  // A running job gives only a sample of its levels, which may miss the widest.
+  const note = state === "running" ? `The latest level has ${commas(levels.at(-1)[1])}.`
+    : `The widest level has ${commas(width)}, at depth ${depth}.`;
   return html("div", { class: "columns" },
-    chart("New states at each depth", levels, `The widest level has ${commas(width)}, at ${depth}${latest}.`),
+    chart("New states at each depth", levels, note),
     rates.length === 0 ? null
       : chart("States a second", rates, "Against the job's seconds, while this page was open."));
 }

@@ -22,9 +22,8 @@ function noteCell(job) {
 }
 
 function variantCell(job) {
-  const params = assignments(job.params);
   return [html("a", { href: linkTo(`job/${job.job}`), tabindex: -1 }, job.file),
-          html("div", { class: "clipped", title: params }, faint(html("code", {}, params)))];
+          html("div", { class: "params faint" }, assignments(job.params))];
 }
 
 function traceLink(job) {
