@@ -1,4 +1,4 @@
-"""Times the dashboard in headless Chromium: from opening an address to the first frame that shows its data."""
+"""Times the dashboard in Chromium: from opening an address to the first frame that shows its data."""
 
 import tempfile
 from pathlib import Path

@@ -163,7 +163,7 @@ def test_a_running_job_is_charted_and_cancelled_from_the_keyboard(page, cluster)
 def test_submitting_a_sweep_with_imports_after_a_compile_error(page, cluster, tmp_path):
     (tmp_path / "lib").mkdir()
     main, parts, base = tmp_path / "main.ring", tmp_path / "lib/parts.ring", tmp_path / "base.ring"
-    main.write_bytes('\ufeffimport "lib/parts.ring";\r\nparam N = 1; param M = 1;  // import "main.ring" é\r\n'
+    main.write_bytes('\ufeffimport "lib/parts.ring";\r\nparam N = 1; param M = 1; // import "main.ring" é\r\n'
                      'process p on h { x = N; assert(x < 3); }\r\n'.encode())
     parts.write_text('import "../base.ring";\nhost h { mem y: 0..3; }\n')
     base.write_text("fabric { }\n")

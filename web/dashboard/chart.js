@@ -19,8 +19,9 @@ export function chart(title, points, note) {
   const across = (x) => (LEFT + (RIGHT - LEFT) * x / xs.at(-1)).toFixed(1);
   const up = (y) => (BOTTOM - (BOTTOM - TOP) * y / ys.at(-1)).toFixed(1);
   const line = points.map(([x, y]) => `${across(x)},${up(y)}`).join(" ");
+  const foot = ([x]) => `${across(x)},${BOTTOM}`;
   const series = points.length === 0 ? [] : [
-    svg("polygon", { points: `${across(points[0][0])},${BOTTOM} ${line} ${across(points.at(-1)[0])},${BOTTOM}` }),
+    svg("polygon", { points: `${foot(points[0])} ${line} ${foot(points.at(-1))}` }),
     svg("polyline", { points: line }),
     svg("circle", { cx: across(points.at(-1)[0]), cy: up(points.at(-1)[1]), r: 3 }),
   ];

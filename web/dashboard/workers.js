@@ -92,7 +92,9 @@ export function workersView({ refresh }) {
     event.preventDefault();
     go("workers", { state: currentRoute().query.state, find: find.value.trim() });
   });
-  root.addEventListener("click", ({ target }) => target.dataset.worker && drain(target.dataset).then(refresh));
+  root.addEventListener("click", ({ target }) => {
+    if (target.dataset.worker) drain(target.dataset).then(refresh);
+  });
 
   function show({ query, fleet, why }, cluster) {
     if (document.activeElement !== find) find.value = query.find ?? "";
