@@ -13,7 +13,7 @@ declare -A packages=(
   [test]="python3 python3-pytest python3-pytest-xdist python3-selenium chromium chromium-driver etcd-client
     iproute2 nftables"
   [package]="dpkg-dev file"
-  [bench]="python3 spin gcc"
+  [bench]="python3 python3-selenium chromium chromium-driver spin gcc"
 )
 
 # One job a core, but no more than memory holds: the largest translation units take about 1.5 GiB.

@@ -183,7 +183,7 @@ def test_submitting_a_sweep_with_imports_after_a_compile_error(page, cluster, tm
     page.expect("#outcome pre", [])
     page.click("#send")
     page.expect("#jobs .badge", ["violation (assertion)"] * 2 + ["safe"] * 2)
-    assert page.texts("#jobs code")[-1] == "M=1 N=2"
+    assert page.texts("#jobs .params")[-1] == "M=1 N=2"
 
 
 def test_one_file_never_stands_for_two_imports(page, tmp_path):
@@ -242,7 +242,7 @@ def test_it_outlasts_the_loss_of_the_majority(page, cluster):
     try:
         for index in (1, 2):
             cluster.signal(f"coordinator-{index}", signal.SIGSTOP)
-        page.expect("#trouble", "no majority")
+        page.expect("#trouble", "No majority")
         page.expect("#trouble", "as it stood at")
         assert page.texts(IDS) == [job]
         assert page.texts("#trouble a") == [f"127.0.0.1:{cluster.address(i)['api_port']}" for i in (1, 2)]
@@ -252,7 +252,7 @@ def test_it_outlasts_the_loss_of_the_majority(page, cluster):
         page.follow("Step through the trace")
         page.find("iframe")
         page.follow("Workers")
-        page.expect("#workers .badge", ["ready", "unreachable", "unreachable"])
+        page.expect("#workers .badge", ["catching up", "unreachable", "unreachable"])
         page.go("?user=jo")
     finally:
         for index in (1, 2):
@@ -261,3 +261,20 @@ def test_it_outlasts_the_loss_of_the_majority(page, cluster):
     later, = finish(cluster, "jo", litmus_job())
     page.expect(IDS, [later, job])
     page.expect("#trouble > *", [])
+
+
+def test_it_leads_to_another_coordinator_when_its_own_dies(page, cluster):
+    job, = finish(cluster, "kim", litmus_job())
+    page.sign_in().go("?user=kim")
+    page.expect(IDS, [job])
+    cluster.kill(0)
+    try:
+        page.expect("#trouble", "does not answer")
+        assert page.texts(IDS) == [job]
+        page.click("#trouble a")
+        page.expect("h1", ["Sign in"])
+        page.address = f"http://127.0.0.1:{cluster.address(1)['api_port']}/"
+        page.sign_in().expect(IDS, [job])
+        page.expect("#health", "2 of 3 coordinators")
+    finally:
+        cluster.up()

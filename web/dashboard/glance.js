@@ -47,8 +47,8 @@ export function userTable(summary, query) {
     html("a", { href: linkTo("", { ...query, before: "", user, show: kind }) }, commas(counts[kind]))];
   return table([
     ["User", "", ([user]) => html("a", { href: linkTo("", { ...query, before: "", user }) }, user)],
-    ["Progress", "wide", ([, counts]) => progressBar(counts)],
+    ["Progress", "", ([, counts]) => progressBar(counts)],
     ...KINDS.map(count),
-    ["States", "number", ([, counts]) => compact(counts.states)],
+    ["Finished states", "number long", ([, counts]) => compact(counts.states)],
   ], Object.entries(summary.users), ([user]) => user);
 }

@@ -17,7 +17,9 @@ import { traceView } from "./trace.js";
 import { sentence } from "./words.js";
 import { workersView } from "./workers.js";
 
-const REFRESH_MS = 2000;
+// The pause between refreshes grows with the time that one takes, so that many open pages ease off a busy
+// coordinator.
+const [LEAST_PAUSE_MS, MOST_PAUSE_MS, PAUSE_FACTOR] = [2000, 10000, 30];
 const VIEWS = [
   [/^$/, "night", nightView], [/^workers$/, "workers", workersView], [/^submit$/, "submit", submitView],
   [/^job\/(\d+)$/, "night", jobView], [/^job\/(\d+)\/trace$/, "night", traceView],
@@ -48,17 +50,19 @@ function signOut(reason) {
 
 function problemOf(status, data) {
   if (status.reason) return status.reason.message;
-  return cluster.ready ? data.reason?.message : `this coordinator has no majority: ${cluster.problem}`;
+  return cluster.ready ? data.reason?.message : cluster.problem;
 }
 
 async function refresh() {
   clearTimeout(timer);
   if (!shown) return;
   const mine = ++round;
+  const started = performance.now();
   const [status, data] = await Promise.allSettled([
     get("cluster"), shown.settled ? null : shown.view.load(currentRoute().query)]);
   if (mine !== round) return;
-  timer = setTimeout(() => document.hidden || refresh(), REFRESH_MS);
+  const pause = Math.min(PAUSE_FACTOR * (performance.now() - started), MOST_PAUSE_MS);
+  timer = setTimeout(() => document.hidden || refresh(), Math.max(pause, LEAST_PAUSE_MS));
   for (const error of [status.reason, data.reason]) {
     if (error && !(error instanceof ApiError)) throw error;
     if (error?.code === "unauthorized") return signOut(error.message);

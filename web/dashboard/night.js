@@ -59,7 +59,8 @@ export function nightView({ refresh }) {
     const userCount = Object.keys(summary.users).length;
     users.hidden = userCount < 2;
     patch(users, html("summary", {}, `By user (${commas(userCount)})`), userTable(summary, query));
-    patch(jobs, list.jobs.length > 0 ? [jobPager(data), jobTable(list.jobs, cluster), jobPager(data)]
+    const footer = list.total > JOBS_A_PAGE ? jobPager(data) : null;
+    patch(jobs, list.jobs.length > 0 ? [jobPager(data), jobTable(list.jobs, cluster), footer]
       : html("p", { class: "empty" }, emptyList(everyone.nights)));
   }
 
