@@ -47,9 +47,9 @@ It now reads the newest 1,500 jobs of each night, five usual nights' worth: 0.68
 must never pass for a whole one, so it says so at the top, adds an error to the JUnit file, claims no variant as gone, and
 cannot exit with 0. A manifest bounds its own night, and is always read whole. `--all` lifts the limit.
 
-## A first ring, written without the manual
+## A first ring, written after only the tutorial
 
-I wrote a ring with immediates and credits as a newcomer would. Two of its three violations were mistakes in the model,
+I wrote a ring with immediates and credits as a newcomer would. Two of its four violations were mistakes in the model,
 and both read as protocol bugs. An endless consumer declared as a `process` gave "consumer waits for a notice", after
 every message had arrived. Signalled writes that nobody polled gave "the bound depth = 4 blocks it", which invites
 raising the bound, and that only moves the hang. Each now gets a sentence of its own in the summary. The violation's

@@ -23,9 +23,14 @@ def time_pages(client: Client) -> None:
     address = f"http://{host}:{port}/"
     broken = client.call("jobs?verdict=violation&limit=1")["jobs"][0]
     workers = len(client.call("workers")["workers"])
-    rows = "#jobs tbody tr"
-    pages = [("", rows, 50), ("?night=all&show=violation&before=50000", rows, 50),
-             (f"?night=all&user={broken['user']}&file=ring", rows, 50), ("workers", "#map a", workers),
+
+    def listing(page_query: str, api_query: str) -> tuple[str, str, int]:
+        return page_query, "#jobs tbody tr", len(client.call(f"jobs?limit=50&{api_query}")["jobs"])
+
+    middle, by_user = f"before={int(broken['job']) // 2}", f"user={broken['user']}&file=ring"
+    pages = [listing("", "night=latest"), listing(f"?night=all&{by_user}", by_user),
+             listing(f"?night=all&show=violation&{middle}", f"verdict=violation&{middle}"),
+             ("workers", "#map a", workers),
              (f"job/{broken['job']}", ".story", 1), (f"job/{broken['job']}/trace", "iframe", 1)]
     with tempfile.TemporaryDirectory() as profile, chromium(Path(profile)) as browser:
         run = browser.execute_async_script
