@@ -51,3 +51,25 @@ spoiled nothing. So the trouble looks like noise that steered the descent into a
 These seven are the cases that I chose the method on, so the table flatters it. They include pull-credits and
 cursor-rewind, which `bench/night` holds out; I noticed that too late. The weights in the cost (a transition 1, a
 record sent 2) are rough, and were not fitted.
+
+## Real machines showed that the table did flatter it
+
+On 32 one-core machines, credit-ring with RINGS=2 and 5e9 states cost 1,139 ns a state a worker, a quarter of it in the
+kernel's network code. Our six worst-night shapes with two rings sent 0.08 to 0.73 records a state on 32 shards. What we tried, in
+order, on instances of 15 to 50 million states (they shrank as we went, so compare ranges only):
+
+| change | remote records a state |
+|---|---|
+| as above | 0.08 to 0.73 |
+| each ring's part of an array is a component of its own; sending costs 6, as measured, in place of 2 | 0.08 to 0.59 |
+| descend by clusters of components first | 0.14 to 0.51 |
+| a wider pilot, to 100,000 | 0.10 to 0.53 |
+| dive 70 levels with a random beam, then search from 300 states | 0.06 to 0.47 |
+| the same with a beam chosen by fingerprint, for 12 members | 0.11 to 0.45 |
+| search from 3 states of each of many levels; a move must gain 2% (chosen), for 12 members | 0.04 to 0.33 |
+
+We first blamed local minima, and forced "all of ring 0" to see what was being missed. That sent 0.10 to 0.87, so it was not the
+optimum either. Printing the estimates showed the real fault: 0.01 estimated where 0.49 was true, however wide the pilot. The first
+levels have no credits flowing, so the descent buys balance with components that have not begun to change. One deep level has
+another bias, and the descent finds that too. Seeds from many depths helped most. The choice still varies a good deal between
+near-identical settings, and the pilot remains the least trustworthy guess in the system. It can only cost time.

@@ -158,15 +158,12 @@ ActionTable::ActionTable(const Plan& plan, const Layout& layout)
   }
 }
 
-PruningOrder::PruningOrder(const ActionTable& table, std::span<const Component> components,
-                           std::span<const uint64_t> projection)
+PruningOrder::PruningOrder(const ActionTable& table, std::span<const uint64_t> projection)
     : actions(table.actions.size()), skips(table.actions.size()) {
   std::vector<bool> moves(kSlots);
   for (const Action& action : table.actions) {
-    for (const size_t component : action.changes) {
-      for (size_t word = 0; action.slot != kNone && word < projection.size(); ++word) {
-        moves[action.slot] = moves[action.slot] || (components[component].mask[word] & projection[word]) != 0;
-      }
+    for (size_t word = 0; action.slot != kNone && word < projection.size(); ++word) {
+      moves[action.slot] = moves[action.slot] || (action.changes[word] & projection[word]) != 0;
     }
   }
   std::iota(actions.begin(), actions.end(), 0);

@@ -25,7 +25,7 @@ struct Action {
   Pc viewed = kNone;          // See view_code.h.
   // Its bit in a skip mask, which it may share. With kNone it is never skipped, and causes no skipping.
   uint32_t slot = kNone;
-  std::vector<size_t> changes;  // The components that it usually changes.
+  std::vector<uint64_t> changes;  // The bits of the state that it usually changes.
 };
 
 // The slots that a successor made by an action may skip, if they were enabled in its parent.
@@ -46,8 +46,7 @@ struct ActionTable {
 
 // An order on the actions, lowest first, and for each action the lower slots that it lets a successor skip.
 struct PruningOrder {
-  PruningOrder(const ActionTable& table, std::span<const Component> components,
-               std::span<const uint64_t> projection);
+  PruningOrder(const ActionTable& table, std::span<const uint64_t> projection);
 
   std::vector<uint32_t> actions;
   std::vector<Skips> skips;

@@ -4,6 +4,7 @@
 
 #include "compiler/native_model.h"
 #include "compiler/stepper.h"
+#include "compiler/usual_changes.h"
 
 namespace ringcheck {
 namespace compiler {
@@ -22,9 +23,7 @@ NativeModel::NativeModel(Program checked, const CompileOptions& chosen)
       status != kTaken) {
     initial_violation_ = violation_of(status);
   }
-  std::ranges::copy_if(layout.components, std::back_inserter(components_), [](const Component& component) {
-    return std::ranges::count(component.mask, 0) != std::ssize(component.mask);
-  });
+  components_ = fine_components(plan, layout, table);
   for (const StreamLayout& stream : layout.streams) {
     if (stream.delivered.total_bits() != 0) {
       progress_fields_.push_back(stream.delivered.bit_field());

@@ -19,7 +19,7 @@ class NativeExpander final : public Expander {
         stride_(model.state_words() + 1),
         stepper_(model.table, model.state_words(), model.program.points.count),
         judge_(model.plan, model.layout, model.table),
-        order_(model.table, model.layout.components, {}),
+        order_(model.table, {}),
 
         scratch_(model.state_words()) {
     stepper_.coverage = model.initial_coverage();
@@ -77,7 +77,7 @@ class NativeExpander final : public Expander {
   }
 
   void order_for(std::span<const uint64_t> projection) override {
-    order_ = PruningOrder(model_.table, model_.layout.components, projection);
+    order_ = PruningOrder(model_.table, projection);
   }
 
   std::span<const uint8_t> coverage() const override { return stepper_.coverage; }

@@ -112,6 +112,13 @@ void Column::initialise(std::vector<uint64_t>& state, int64_t value) const {
   }
 }
 
+void Column::mark(std::vector<uint64_t>& mask, uint32_t first, uint32_t last) const {
+  for (uint32_t index = first; bits_ != 0 && index <= last; ++index) {
+    mask[word_ + index / per_word()] |= static_cast<uint64_t>(ones(bits_))
+                                        << (shift_ + index % per_word() * bits_);
+  }
+}
+
 size_t Packer::pack(std::vector<Component>& components, size_t max_words) {
   // Columns of several words go first. Each other one takes the tightest gap, the widest first.
   std::multimap<uint64_t, std::pair<Column*, size_t>, std::greater<>> by_width;

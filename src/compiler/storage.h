@@ -44,6 +44,8 @@ class Column {
   void truncate(Emitter& code, Value size) const;
 
   void initialise(std::vector<uint64_t>& state, int64_t value) const;
+  // Sets the bits of the elements `first` to `last`.
+  void mark(std::vector<uint64_t>& mask, uint32_t first, uint32_t last) const;
   BitField bit_field() const { return {word_, shift_, bits_}; }
   uint64_t total_bits() const { return uint64_t{bits_} * size_; }
 

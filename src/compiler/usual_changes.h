@@ -1,11 +1,17 @@
-// Which components of the state an action usually changes. A guess, which only guides the pruning order.
+// Which parts of a state change together. These are guesses, which only guide the choice of owners and the
+// pruning order.
 #pragma once
 
 #include "compiler/footprint.h"
 
 namespace ringcheck::compiler {
 
-std::vector<size_t> usual_changes(const Plan& plan, const Layout& layout, const Action& action,
-                                  const Footprint& footprint);
+// The bits that an action usually changes.
+std::vector<uint64_t> usual_changes(const Plan& plan, const Layout& layout, const Action& action,
+                                    const Footprint& footprint);
+
+// The layout's components that have any bits. An array is cut where its writers change, so that each ring of
+// several has its own slots.
+std::vector<Component> fine_components(const Plan& plan, const Layout& layout, const ActionTable& table);
 
 }  // namespace ringcheck::compiler

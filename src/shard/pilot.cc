@@ -26,12 +26,14 @@ using shard::PilotSample;
 
 // Where a state's own cost, to check and store it, is 1.
 constexpr double kTransitionCost = 1;
-constexpr double kSendingCost = 2;
+constexpr double kSendingCost = 6;
 
-constexpr double kStatesPerMemberInALevel = 10'000;
+constexpr double kStatesPerMemberInALevel = 50'000;
 constexpr size_t kLeastTellingWidth = 1'000;  // Narrower levels say too little about wide ones.
 constexpr size_t kMaxTrials = 400;
 constexpr size_t kStepMoves = 16;
+constexpr double kLeastGain = 0.98;  // A smaller one is likely to be the sample's noise.
+constexpr double kTogether = 0.6;
 
 class CostEstimator {
  public:
@@ -119,13 +121,35 @@ std::set<PartSet> moves_of(const std::map<PartSet, size_t>& changes) {
   return moves;
 }
 
+// The parts that mostly change together, such as a producer, its queue pair and the slots that it writes.
+// Adding such a cluster one part at a time makes the cost rise before it falls.
+std::set<PartSet> clusters_of(const std::map<PartSet, size_t>& changes, size_t parts) {
+  const auto steps_changing = [&](PartSet all) {
+    double steps = 0;
+    for (const auto& [changed, count] : changes)
+      steps += (changed & all) == all ? static_cast<double>(count) : 0;
+    return steps;
+  };
+  std::vector<PartSet> cluster_of(parts);
+  for (size_t part = 0; part < parts; ++part) cluster_of[part] = PartSet{1} << part;
+  for (size_t a = 0; a < parts; ++a) {
+    for (size_t b = 0; b < a; ++b) {
+      const double rarer = std::min(steps_changing(PartSet{1} << a), steps_changing(PartSet{1} << b));
+      if (steps_changing(PartSet{1} << a | PartSet{1} << b) <= kTogether * rarer) continue;
+      const PartSet joined = cluster_of[a] | cluster_of[b];
+      for (PartSet left = joined; left != 0; left &= left - 1) cluster_of[std::countr_zero(left)] = joined;
+    }
+  }
+  return {cluster_of.begin(), cluster_of.end()};
+}
+
 // Takes the best move, adding or removing, until none helps.
 PartSet descend(PartSet start, const std::set<PartSet>& moves, CostEstimator& estimator) {
   for (PartSet best = start;; start = best) {
     for (const PartSet move : moves) {
       for (const PartSet next : {start & ~move, start | move}) {
         const double cost = estimator.cost(best);
-        if (estimator.may_beat(next, cost) && estimator.cost(next) < cost) best = next;
+        if (estimator.may_beat(next, cost) && estimator.cost(next) < kLeastGain * cost) best = next;
       }
     }
     if (best == start) return best;
@@ -143,13 +167,15 @@ Layout choose_layout(const Model& model, uint32_t members, uint32_t partitions) 
 
   shard::PilotTrial trial(model, sample);
   CostEstimator estimator(sample, trial, members);
-  const std::set<PartSet> moves = moves_of(trial.step_changes());
+  const std::map<PartSet, size_t> changes = trial.step_changes();
+  const std::set<PartSet> clusters = clusters_of(changes, sample.masks.size());
   const PartSet whole = ~PartSet{0} >> (64 - sample.masks.size());
   PartSet best = whole;
-  for (const PartSet start : {whole, PartSet{0}}) {
-    const PartSet found = descend(start, moves, estimator);
+  for (const PartSet start : {PartSet{0}, whole}) {
+    const PartSet found = descend(start, clusters, estimator);
     if (estimator.cost(found) < estimator.cost(best)) best = found;
   }
+  best = descend(best, moves_of(changes), estimator);
   if (best != whole) layout.projection = sample.mask_of(best);
   return layout;
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <map>
 #include <memory>
 #include <string>
 #include <unordered_set>
@@ -14,14 +15,18 @@ namespace ringcheck::shard {
 namespace {
 
 // The search stops at a finding, or at the first of these.
-constexpr size_t kPilotWidth = 12'000;
+constexpr size_t kPilotWidth = 30'000;
 constexpr size_t kPilotStates = 400'000;
 constexpr size_t kPilotLevels = 5'000;
-constexpr size_t kPilotLevelWords = 4 << 20;  // Of one level's successors, for variants that branch widely.
+constexpr size_t kPilotLevelWords = 8 << 20;  // Of one level's successors, for variants that branch widely.
 constexpr size_t kStatesPerLook = 16;
 
+constexpr size_t kDiveLevels = 300;
+constexpr size_t kDiveWidth = 100;
+constexpr size_t kSeedsPerLevel = 3;
+
 constexpr size_t kSampledStates = 2'048;
-constexpr size_t kTrialStates = 384;
+constexpr size_t kTrialStates = 768;
 constexpr size_t kNarrowingFactor = 8;
 constexpr size_t kMaxParts = 64;
 
@@ -42,10 +47,53 @@ std::vector<uint64_t> pick_states(const PilotLevel& level, size_t words, size_t 
   return picked;
 }
 
-std::vector<PilotLevel> search_first_levels(const Model& model) {
+std::vector<uint64_t> some_of_each(const std::vector<std::vector<uint64_t>>& beams, size_t stride) {
+  std::vector<uint64_t> records;
+  for (const std::vector<uint64_t>& beam :
+       std::span(beams).subspan(beams.size() / 4, (beams.size() + 1) / 2)) {
+    records.insert(records.end(), beam.begin(),
+                   beam.begin() + std::min(beam.size(), kSeedsPerLevel * stride));
+  }
+  return records;
+}
+
+// The first levels have no deliveries, credits or failovers yet, so a projection that includes those looks
+// free there, and any one level has a bias of its own. This gives records from the middle half of a narrow
+// beam's way.
+std::vector<uint64_t> dive(const Model& model) {
+  const size_t stride = model.state_words() + 1;
+  const Fingerprinter fingerprinter(model.state_words(), {});
+  const std::unique_ptr<Expander> expander = model.expander();
+  std::vector<std::vector<uint64_t>> beams = {{model.initial_state().begin(), model.initial_state().end()}};
+  beams[0].push_back(0);
+  std::unordered_set<uint64_t> seen;
+  for (size_t words_made = 0; beams.size() <= kDiveLevels && !beams.back().empty();) {
+    std::map<uint64_t, std::vector<uint64_t>> next;
+    for (size_t at = 0; at < beams.back().size(); at += stride) {
+      const Expansion expansion = expander->expand({&beams.back()[at], stride});
+      words_made += expansion.records.size();
+      if (!expansion.findings.empty() || words_made > kPilotLevelWords) return some_of_each(beams, stride);
+      for (const uint64_t* child = expansion.records.data();
+           child != expansion.records.data() + expansion.records.size(); child += stride) {
+        const uint64_t key = fingerprinter.fingerprint(child).high;
+        if (!seen.contains(key)) next.try_emplace(key, child, child + stride - 1);
+        if (next.size() > kDiveWidth) next.erase(std::prev(next.end()));
+      }
+    }
+    std::vector<uint64_t>& beam = beams.emplace_back();
+    for (const auto& [key, state] : next) {
+      seen.insert(key);
+      beam.insert(beam.end(), state.begin(), state.end());
+      beam.push_back(0);
+    }
+  }
+  return some_of_each(beams, stride);
+}
+
+std::vector<PilotLevel> search_some_levels(const Model& model) {
   Shard shard(std::shared_ptr<const Model>(std::shared_ptr<void>(), &model), {});
   shard.set_routes(std::vector{kRouteHere});
-  shard.seed();
+  shard.seed(dive(model));
   shard.advance();
   std::vector<PilotLevel> levels;
   for (size_t states = 0; shard.unexpanded() > 0;) {
@@ -133,7 +181,7 @@ PartSet PilotSample::changed_parts(const uint64_t* from, const uint64_t* to) con
 }
 
 PilotSample take_pilot_sample(const Model& model) {
-  const std::vector<PilotLevel> levels = search_first_levels(model);
+  const std::vector<PilotLevel> levels = search_some_levels(model);
   const auto wide = std::ranges::max_element(levels, {}, &PilotLevel::width);
   auto narrow = wide;
   while (narrow != levels.begin() && narrow->width * kNarrowingFactor > wide->width) --narrow;

@@ -116,8 +116,12 @@ void Shard::seed() {
   const std::span<const uint64_t> state = impl_->model->initial_state();
   std::vector<uint64_t> record(state.begin(), state.end());
   record.push_back(0);
+  seed(record);
+}
+
+void Shard::seed(std::span<const uint64_t> records) {
   impl_->level_started = true;
-  impl_->partitions.absorb(record, Strays::kRefuse);  // Only its owner takes it.
+  impl_->partitions.absorb(records, Strays::kRefuse);  // Only its owner takes it.
 }
 
 void Shard::expand(size_t max_states) { impl_->expand_frontier(std::max<size_t>(max_states, 1)); }

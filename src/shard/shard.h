@@ -103,6 +103,8 @@ class Shard {
 
   // Adds the initial state, if its partition is here. Every member calls it, for level 0.
   void seed();
+  // Likewise any records, for a search that starts elsewhere.
+  void seed(std::span<const uint64_t> records);
 
   // Expands about `max_states` more states of the frontier (at least one, if any is left). Successors are
   // probed here or added to batches.
