@@ -26,11 +26,12 @@ double live_states(const ModelFleet::Search& search) {
 }
 
 // A level costs its work, more as more of it crosses the network, and a batch and a barrier for each peer.
-double rate_of(const ModelFleet::Search& search) {
+double rate_of(const ModelFleet::Search& search, double drag) {
   const auto members = static_cast<double>(search.active);
   const double width = width_of(search);
   const double work_s = width / members / ModelFleet::kStatesPerSecond * (1 + 0.07 * std::log2(members));
-  return width / (work_s + (members > 1 ? 500e-6 + 62e-6 * std::min(members, 128.0) : 0));
+  return width /
+         (work_s * std::pow(members, drag) + (members > 1 ? 500e-6 + 62e-6 * std::min(members, 128.0) : 0));
 }
 
 }  // namespace
@@ -218,7 +219,7 @@ void ModelFleet::advance(JobId id, const Group& group, size_t leader) {
   if (search.pause_s > 0) return;
   status.released = group.assignment.leaving;
   const bool full = live_states(search) > kStatesPerWorker * static_cast<double>(search.active);
-  const double gained = full ? 0 : share * rate_of(search) * (kStepMs / 1000.0 - paused_s);
+  const double gained = full ? 0 : share * rate_of(search, drag) * (kStepMs / 1000.0 - paused_s);
   const double before = std::exchange(search.states, std::min(search.job.states, search.states + gained));
   search.searched += search.states - before;
   if (search.job.poison && search.states >= 1e5) {

@@ -89,6 +89,7 @@ class ModelFleet final : private SchedulerHost, private SchedulerStore {
   std::set<std::pair<size_t, size_t>> cuts;  // What the first node sends to the second is lost.
   WriteFate fate = WriteFate::kSaved;
   bool crashes_restart = true;
+  double drag = 0;  // On a slow network, a state costs the size of its group to this power more.
   double scheduler_cpu_s = 0;
 
  private:

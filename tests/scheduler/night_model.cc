@@ -39,8 +39,9 @@ std::vector<ModelJob> make_night(bool worst, double live_share, uint32_t seed) {
   return jobs;
 }
 
-void run_night(bool worst, double live_share, uint32_t seed) {
+void run_night(bool worst, double live_share, uint32_t seed, double drag) {
   ModelFleet fleet(kWorkers);
+  fleet.drag = drag;
   for (const ModelJob& job : make_night(worst, live_share, seed)) fleet.submit(job);
   const size_t night_jobs = fleet.searches.size();
   while (!fleet.finish(5)) fleet.submit({.states = 5e5, .user = "visitor"});
@@ -64,11 +65,13 @@ void run_night(bool worst, double live_share, uint32_t seed) {
 }  // namespace
 }  // namespace ringcheck::fleet
 
-int main() {
+// The argument is ModelFleet::drag. 0.27 fits one-core machines with a round trip of 2 ms.
+int main(int count, char** arguments) {
+  const double drag = count > 1 ? std::stod(arguments[1]) : 0;
   fmt::print("night      live  seed  seconds    floor  repeated  moves  small_ms      cpu\n");
   for (const bool worst : {false, true}) {
-    for (const double live_share : {0.05, 1.0}) {
-      for (const uint32_t seed : {1, 2}) ringcheck::fleet::run_night(worst, live_share, seed);
+    for (const double live_share : {0.01, 0.05, 0.12, 1.0}) {
+      for (const uint32_t seed : {1, 2}) ringcheck::fleet::run_night(worst, live_share, seed, drag);
     }
   }
 }
