@@ -48,7 +48,24 @@ an equal share first.
 | 1 | 44, 43 | 388, 389 | 730, 737 |
 
 Fairness costs the worst night 4% and gains the ordinary night more than that, because an equal share starves the few widest
-jobs. F stayed 0.
+jobs. F stayed 0, until real machines showed the model to be too kind.
+
+On one-core machines with a round trip of 2 ms, a state cost 587 ns in a group of 8 and 1,139 ns in a group of 32 (two sizes of one
+variant). `night_model 0.27` multiplies a state's cost by the group's size to the power 0.27, to come near that.
+
+| spare workers go | ordinary, live 0.01 | worst, live 0.01 | worst, live 0.05 | worst, live 0.12 |
+|---|---|---|---|---|
+| equally to users (93f00ca) | 114, 110 | 615, 613 | 571, 566 | 763, 767 |
+| equally to jobs | 120, 116 | 551, 552 | 560, 560 | 757, 765 |
+| by width alone | 102, 98 | 530, 532 | 539, 542 | 743, 783 |
+| to users up to 3 a job, then by width | 104, 99 | 531, 532 | 539, 542 | 743, 783 |
+| the same, up to 4 | 103, 100 | 544, 541 | 552, 549 | 740, 784 |
+| the same, up to 8 | 104, 100 | 567, 564 | 574, 574 | 751, 759 |
+| up to 3 a job or one group of the mean size (chosen) | 103, 99 | 531, 533 | 539, 542 | 747, 787 |
+
+So equal shares by user cost the worst night 16%. Users still take turns for trials and for admission, which is where a wait is felt. With the plain limit of 3, a test caught a second user's job stuck on one of 16 workers: young, it was narrow, and
+slow, it stayed so. A group of the mean size costs nothing, so every user may claim one. Weighting by width to the power 1.5 took about 4% more off the ordinary night; I left it, as the model's level widths are
+far smoother than real ones. At live 0.12 the 300 jobs no longer fit together, and the rule hardly matters.
 
 ## Left open
 

@@ -8,6 +8,7 @@
 namespace ringcheck::fleet {
 namespace {
 
+constexpr uint32_t kEfficientMembers = 3;
 constexpr int64_t kSlowMs = 120'000;
 // A move stops the search while memory crosses the network, so a fuller group waits longer between moves.
 constexpr int64_t kBytesPerMsOfGap = 80'000;
@@ -18,22 +19,36 @@ bool may_resize(const State& state, const JobEntry& job, int64_t gaps = 1) {
          state.now_ms - job.assigned_ms >= gaps * (state.options.resize_gap_ms + move_ms);
 }
 
-// Each job gets its likely peak at once, while moves are cheap. A level's width goes as the square of the
-// workers that it keeps busy, and the rest is shared by width, so that long jobs end with the short ones.
+// Each job gets its likely peak at once, while moves are cheap. Users then share equally, but only as far as
+// wastes little: up to an efficient group a job, or to one group of the mean size. The rest goes by the width
+// of a job's levels, which is as the square of the workers that they keep busy, so that long jobs end with
+// the short ones.
 void set_targets(Round& round) {
   const uint32_t workers = round.usable - std::min(round.usable, round.reserved);
   double promised = 0;
-  for (const Sized& group : round.groups) promised += round.likely_peak(*group.job, group.need);
+  std::map<std::string_view, uint32_t> jobs_of;
+  for (const Sized& group : round.groups) {
+    promised += round.likely_peak(*group.job, group.need);
+    ++jobs_of[group.job->spec->user];
+  }
   const double scale = std::min(1.0, workers / std::max(promised, 1.0));
   std::vector<Claim> claims;
   claims.reserve(round.groups.size());
   for (const Sized& group : round.groups) {
     const auto likely = static_cast<uint32_t>(round.likely_peak(*group.job, group.need) * scale);
     const uint32_t most = group.most();
-    claims.push_back({group.job->spec->user, std::clamp(likely, group.need, most), most, std::pow(most, 2)});
+    const uint32_t mean_part = workers / round.groups.size() / jobs_of[group.job->spec->user];
+    claims.push_back({group.job->spec->user, std::clamp(likely, group.need, most),
+                      std::min(most, std::max(kEfficientMembers, mean_part)), std::pow(most, 2)});
   }
+  const std::vector<uint32_t> fair = divide(claims, workers);
+  for (size_t i = 0; i < claims.size(); ++i)
+    claims[i] = {"", fair[i], round.groups[i].most(), claims[i].weight};
   const std::vector<uint32_t> shares = divide(claims, workers);
-  for (size_t i = 0; i < shares.size(); ++i) round.groups[i].target = shares[i];
+  for (size_t i = 0; i < shares.size(); ++i) {
+    round.groups[i].fair = fair[i];
+    round.groups[i].target = shares[i];
+  }
 }
 
 // A group grows by half or more, and by less only once it has long been left alone. Gives how many more
@@ -58,13 +73,15 @@ uint32_t grow_for_speed(Round& round, const std::vector<Sized>& neediest_first) 
   return wished;
 }
 
-void shrink(Round& round, const Sized& group, uint32_t wished) {
+// `owed` is how far other groups are below their fair size, and `wished` below their target.
+void shrink(Round& round, const Sized& group, uint32_t owed, uint32_t wished) {
   JobEntry& job = *group.job;
   uint32_t size = job.size();
   const size_t supply = round.free.size() + round.coming;
   const bool needed =
       round.lacking + round.reserved > supply && job.progress.phase == MemberPhase::kSearching;
-  const bool unfair = wished > supply && 2 * size > 3 * group.target && may_resize(round.state, job, 2);
+  const bool unfair =
+      (owed > supply || (wished > supply && 2 * size > 3 * group.target)) && may_resize(round.state, job, 2);
   if (!needed && !unfair) return;
   for (auto seat = job.seats.rbegin(); seat != job.seats.rend() && size > group.target; ++seat) {
     if (seat->leaving || seat->worker->draining || seat->member == job.leader) continue;
@@ -112,7 +129,13 @@ void share_out(Round& round) {
   order.reserve(filled.size());
   for (const auto& [share, index] : filled) order.push_back(round.groups[index]);
   const uint32_t wished = grow_for_speed(round, order);
-  std::for_each(order.rbegin(), order.rend(), [&](const Sized& group) { shrink(round, group, wished); });
+  uint32_t owed = 0;
+  for (const Sized& group : order) {
+    const uint32_t size = group.job->size();
+    owed += group.fair >= 2 * size ? group.fair - size : 0;
+  }
+  std::for_each(order.rbegin(), order.rend(),
+                [&](const Sized& group) { shrink(round, group, owed, wished); });
 }
 
 void shed_workers(Round& round) {

@@ -14,6 +14,7 @@ namespace ringcheck::fleet {
 struct Sized {
   JobEntry* job = nullptr;
   uint32_t need = 1;
+  uint32_t fair = 0;  // What its user is entitled to for it.
   uint32_t target = 0;
 
   // The most workers that it can use.

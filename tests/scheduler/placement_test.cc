@@ -104,6 +104,16 @@ TEST(Placement, AWideGroupShrinksForANewcomer) {
   EXPECT_EQ(fleet.searches[first].rewinds, 0);
 }
 
+TEST(Placement, ALightUserGetsAFairShareButNoWastefulGroup) {
+  for (const auto& [workers, share] : {std::pair{9, 3}, std::pair{42, 6}}) {
+    ModelFleet fleet(workers);
+    for (int i = 0; i < 6; ++i) fleet.submit({.states = 2e9, .user = "ada", .live_share = 0.01});
+    const JobId light = fleet.submit({.states = 2e9, .user = "bob", .live_share = 0.01});
+    fleet.run_for(30);
+    EXPECT_NEAR(fleet.group_of(light).size(), share, 1) << workers;
+  }
+}
+
 TEST(Placement, JobsThatCannotFitTogetherAllFinish) {
   ModelFleet fleet(8);
   for (int i = 0; i < 12; ++i) fleet.submit({.states = 1.2e9});
