@@ -11,6 +11,12 @@ constexpr size_t kChunkBytes = kMaxTransactionBytes / 2;
 
 KeyRange chunks_of(const std::string& name) { return {"blob/" + name + "/", "blob/" + name + "0"}; }
 
+std::string joined(const std::vector<KeyValue>& chunks) {
+  std::string frame;
+  for (const KeyValue& chunk : chunks) frame += chunk.value;
+  return frame;
+}
+
 }  // namespace
 
 // The name is of the compressed bytes, so two versions of zstd never write different chunks under one key.
@@ -55,11 +61,12 @@ std::vector<std::string> Blobs::load(const std::vector<std::string>& names) cons
       const size_t first = blobs.size();
       std::vector<std::string> frames;
       for (const std::vector<KeyValue>& chunks : etcd_.read_local(ranges, timeout)) {
-        std::string& frame = frames.emplace_back();
-        for (const KeyValue& chunk : chunks) frame += chunk.value;
-        // A member that was refilled under a running coordinator is behind the index for a while.
-        if (content_hash(frame) != names.at(first + frames.size() - 1))
-          throw EtcdError("a blob is not whole");
+        const std::string& name = names.at(first + frames.size());
+        const auto is_whole = [&](const std::vector<KeyValue>& copy) {
+          return content_hash(joined(copy)) == name;
+        };
+        // It is damaged, or this member was refilled under a running coordinator and is behind the index.
+        frames.push_back(joined(is_whole(chunks) ? chunks : log_.mend(chunks_of(name), is_whole)));
       }
       for (const std::string& frame : frames) blobs.push_back(expand(frame));
     });

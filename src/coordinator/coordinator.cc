@@ -46,7 +46,10 @@ void run_coordinator(const CoordinatorOptions& options) {
   PeerPort port(options.cluster_file, options.index, options.listen_host, folder);
   Peers peers(options.index, port);
   Gatekeeper gate(folder, process, etcd, port);
-  JobLog log(etcd, {[&] { return peers.majority_runs(); }, [&] { return peers.problem(); }});
+  const Mender mender(options.index, etcd, port);
+  JobLog log(etcd,
+             {[&] { return peers.majority_runs(); }, [&] { return peers.problem(); },
+              std::bind_front(&Mender::mend, &mender), [&] { gate.condemn_disk(options.index, peers); }});
   JobStore store(etcd, log, options.store_quota_bytes);
   const FleetOptions fleet{.listen = net::Address{options.listen_host, address.worker_port}.text(),
                            .secret = cluster.worker_key(),

@@ -101,4 +101,12 @@ std::string expand(std::string_view frame) {
   return bytes;
 }
 
+std::optional<std::string> try_expand(std::string_view frame) {
+  try {
+    return expand(frame);
+  } catch (const std::runtime_error&) {
+    return std::nullopt;
+  }
+}
+
 }  // namespace ringcheck::coordinator

@@ -26,5 +26,6 @@ uint64_t random_number();
 // One zstd frame with a checksum. expand() throws std::runtime_error if the frame is damaged.
 std::string compress(std::string_view bytes);
 std::string expand(std::string_view frame);
+std::optional<std::string> try_expand(std::string_view frame);  // Nothing, if it is damaged.
 
 }  // namespace ringcheck::coordinator

@@ -59,7 +59,18 @@ void Gatekeeper::stop_etcd() {
   self_ = {.ticket = random_number(), .disk = read_disk(folder_.data())};
   // What made etcd fail may have been put right, so the verdict on the disk lapses.
   if (Clock::now() - started_at_ > 90s) process_.forget_failures();
-  if (process_.failures() >= kFailuresForDamage && !self_.disk.empty()) self_.disk.damaged = true;
+  if ((condemned_ || process_.failures() >= kFailuresForDamage) && !self_.disk.empty())
+    self_.disk.damaged = true;
+}
+
+void Gatekeeper::condemn_disk(int index, const Peers& peers) {
+  for (int member = 0; member < kCoordinatorCount; ++member) {
+    if (member != index && !peers.status(member).ready) return;
+  }
+  const std::lock_guard lock(mutex_);
+  if (!self_.running) return;
+  condemned_ = true;
+  process_.stop();
 }
 
 void Gatekeeper::start_etcd(const GateOrder& order) {
@@ -70,6 +81,7 @@ void Gatekeeper::start_etcd(const GateOrder& order) {
     std::filesystem::remove_all(folder_.damaged_data());
     std::filesystem::rename(folder_.data(), folder_.damaged_data());
     process_.forget_failures();
+    condemned_ = false;
   } else if (self_.disk.empty() && std::filesystem::exists(folder_.data())) {
     // etcd would take a log without entries for that of a member with no peers.
     std::filesystem::remove_all(folder_.data().string() + ".empty");

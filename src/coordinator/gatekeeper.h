@@ -18,6 +18,11 @@ class Gatekeeper {
   Gatekeeper(const Folder& folder, EtcdProcess& process, const EtcdClient& etcd, PeerPort& port);
 
   void run_rounds(const Peers& peers);
+
+  // Stops etcd, and has its disk count as damaged until the others have refilled it. It does nothing unless
+  // both of them are ready, and so have read the whole job log from their own disks.
+  void condemn_disk(int index, const Peers& peers);
+
   GateObstacle obstacle() const { return obstacle_; }
 
  private:
@@ -34,6 +39,7 @@ class Gatekeeper {
 
   std::mutex mutex_;
   GateReport self_;
+  bool condemned_ = false;
   Clock::time_point started_at_;
 
   std::atomic<GateObstacle> obstacle_ = GateObstacle::kNone;

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <array>
+#include <utility>
 
 #include "base/error.h"
 #include "coordinator/encoding.h"
@@ -122,7 +123,7 @@ void JobLog::apply(const std::vector<KeyValue>& entries) {
   const std::lock_guard one_at_a_time(apply_mutex_);
   for (const auto& [key, value] : entries) {
     if (key <= entry_key(length_)) continue;
-    ensure(key == entry_key(length_ + 1), "the job log has no gaps");
+    if (key != entry_key(length_ + 1) || !try_expand(value)) mend_next_entry();
     LogEntry entry;
     try {
       entry = decode_entry(value);
@@ -137,6 +138,20 @@ void JobLog::apply(const std::vector<KeyValue>& entries) {
   }
   const std::lock_guard lock(sync_mutex_);
   changed_.notify_all();
+}
+
+// Always throws EtcdError, so that the caller reads the entries again.
+void JobLog::mend_next_entry() {
+  const std::string key = entry_key(length_ + 1);
+  try {
+    mend({key, ""},
+         [](const std::vector<KeyValue>& copy) { return copy.size() == 1 && try_expand(copy[0].value); });
+  } catch (const EtcdError& error) {
+    if (std::exchange(reported_damage_, length_ + 1) != length_ + 1) spdlog::error("{}", error.what());
+    outlook_.beyond_mending();
+    throw;
+  }
+  throw EtcdError(key + " has been mended");
 }
 
 void JobLog::look_after_space() {

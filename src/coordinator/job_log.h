@@ -17,6 +17,7 @@
 
 #include "coordinator/etcd_client.h"
 #include "coordinator/job_index.h"
+#include "coordinator/mender.h"
 
 namespace ringcheck::coordinator {
 
@@ -32,6 +33,8 @@ class JobLog {
   struct Outlook {
     std::function<bool()> majority_runs;
     std::function<std::string()> problem;
+    std::function<std::vector<KeyValue>(const KeyRange&, const SoundnessTest&)> mend;  // As Mender::mend.
+    std::function<void()> beyond_mending;  // An entry is damaged, and mend() did not help.
   };
 
   JobLog(const EtcdClient& etcd, Outlook outlook) : etcd_(etcd), outlook_(std::move(outlook)) {}
@@ -68,11 +71,17 @@ class JobLog {
   // Runs a call to etcd until it succeeds, with rising time-outs. Throws Refusal (kUnavailable) in the end.
   void persist(const std::function<void(Duration timeout)>& call) const;
 
+  // As Mender::mend.
+  std::vector<KeyValue> mend(const KeyRange& range, const SoundnessTest& is_sound) const {
+    return outlook_.mend(range, is_sound);
+  }
+
  private:
   void follow(const std::stop_token& stop);
   void catch_up(Duration timeout);
   void read_on(Duration timeout);
   void apply(const std::vector<KeyValue>& entries);
+  void mend_next_entry();
   void look_after_space();
 
   const EtcdClient& etcd_;
@@ -84,6 +93,7 @@ class JobLog {
   std::atomic<uint64_t> length_ = 0;
 
   std::mutex apply_mutex_;
+  uint64_t reported_damage_ = 0;  // The last entry that could not be mended. Guarded by apply_mutex_.
   std::timed_mutex append_mutex_;
 
   mutable std::mutex sync_mutex_;

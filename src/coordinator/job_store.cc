@@ -187,7 +187,8 @@ StoredFleet JobStore::load_fleet(uint32_t token) const {
   log_.persist([&](Duration timeout) {
     const KeyRange notes{std::string(kNotePrefix), std::string(kNotePrefix) + "~"};
     for (const auto& pairs : etcd_.commit({.reads = {notes, {kRosterKey, ""}}}, timeout).reads) {
-      for (const KeyValue& pair : pairs) values[pair.key] = expand(pair.value);
+      // A damaged note or roster is as good as none: the scheduler learns the rest from the workers.
+      for (const KeyValue& pair : pairs) values[pair.key] = try_expand(pair.value).value_or("");
     }
   });
   const auto unfinished = log_.read([](const JobIndex& index) {

@@ -2,6 +2,7 @@
 import itertools
 import json
 import os
+import re
 import shutil
 import signal
 import struct
@@ -150,6 +151,42 @@ def test_a_damaged_disk_in_a_full_restart(cluster, harm, set_aside):
     assert_everyone_has(cluster, job)
     assert aside.exists() == set_aside
     shutil.rmtree(aside, ignore_errors=True)
+
+
+@pytest.mark.parametrize("prefix", [b"log/0", b"blob/"])
+def test_values_that_went_bad_in_the_database_are_mended(cluster, prefix):
+    """etcd has no checksums there, so it starts and serves them."""
+    cluster.await_ready()
+    job = cluster.submit(1, litmus_job(note=prefix.decode()))[0]
+    cluster.call(1, "/cancel", {"jobs": [job["job"]]})
+    routes = [f"/api/v1/jobs/{job['job']}{part}" for part in ("", "/variant")]
+    eventually(lambda: cluster.api(1, routes[0])[1]["state"] == "finished")
+    before = [cluster.api(1, route) for route in routes]
+    database = data(cluster, 1) / "member" / "snap" / "db"
+    time.sleep(0.5)  # etcd writes its database every 0.1 s.
+    cluster.kill(1)
+    content = database.read_bytes()
+    frames = list(re.finditer(re.escape(prefix) + rb"[0-9a-f/]+.{1,24}?\x28\xb5\x2f\xfd", content, re.DOTALL))
+    assert frames
+    for frame in frames:
+        overwrite(database, frame.end() + 20, bytes([content[frame.end() + 20] ^ 4]))
+    cluster.start_coordinator(1)
+    cluster.await_ready()
+    assert [cluster.api(1, route) for route in routes] == before
+    assert prefix.decode() in (cluster.dir / "logs" / "coordinator-1.log").read_text()
+
+
+def test_a_database_with_a_false_key_is_refilled(cluster):
+    """The first entry turns into one past the end of the log, which no other copy can put right."""
+    job = save_job(cluster, 1, 0, 2)
+    time.sleep(0.5)
+    cluster.kill(1)
+    database, aside = data(cluster, 1) / "member" / "snap" / "db", data(cluster, 1).with_name("etcd.damaged")
+    shutil.rmtree(aside, ignore_errors=True)
+    database.write_bytes(database.read_bytes().replace(b"log/000000000001", b"log/000000000401"))
+    cluster.start_coordinator(1)
+    assert_everyone_has(cluster, job)
+    shutil.rmtree(aside)
 
 
 def test_the_gate_stays_shut_if_the_only_copy_may_be_damaged(cluster, tmp_path):
