@@ -17,13 +17,12 @@ Context::Context(const Plan& checked, const Layout& packed, Emitter& emitter)
         direction.used && (direction.timing == Timing::kEager || moves_notices || plan.can_fail[end]) ? 1
                                                                                                       : 0);
   }
-  constexpr int64_t kFirstBit = 8;
   constexpr int64_t kBits = 55;
   const int64_t agents = std::ranges::count(wakes_, 1);
   int64_t seen = 0;
   for (int64_t& wake : wakes_) {
     if (wake != 0) {
-      wake <<= kFirstBit + seen++ * std::min(agents, kBits) / agents;
+      wake <<= kStatusBits + seen++ * std::min(agents, kBits) / agents;
     }
   }
 }

@@ -16,6 +16,7 @@ enum Status : uint8_t {
   kNotEnabled,
   kNoMoreChoices,  // Nor is any later choice enabled.
   kAborted,
+  kOutOfRounds,     // The bits above the status are the line of the loop.
   kFirstViolation,  // Plus the kind.
 };
 
@@ -23,7 +24,8 @@ constexpr int64_t status_of(ViolationKind kind) { return kFirstViolation + stati
 
 // With kTaken, the bits above the status are a wake set: the threads and directions that may now have an
 // eager step. In a large program several share a bit.
-inline constexpr int64_t kStatusMask = 0xff;
+inline constexpr int64_t kStatusBits = 8;
+inline constexpr int64_t kStatusMask = (1 << kStatusBits) - 1;
 
 class Context {
  public:

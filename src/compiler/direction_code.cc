@@ -18,9 +18,12 @@ Value DirectionCode::call(Routine routine, Value argument, const Emitter::Body& 
   return code_.call(routines_[routine], argument);
 }
 
-int64_t DirectionCode::wake_senders() const {
+int64_t DirectionCode::wake_senders(uint32_t except_thread) const {
   const EndUsage& usage = context_.plan.usage.ends[end_];
-  return context_.wake_threads(usage.posters) | context_.wake_threads(usage.pollers);
+  ThreadSet senders = usage.posters;
+  senders.insert(usage.pollers.begin(), usage.pollers.end());
+  senders.erase(except_thread);
+  return context_.wake_threads(senders);
 }
 
 int64_t DirectionCode::wake_receivers() const {

@@ -69,7 +69,8 @@ class DirectionCode {
   bool lazy() const { return plan_.timing == Timing::kLazy; }
 
   int64_t wake_self() const { return context_.wake_direction(end_); }
-  int64_t wake_senders() const;
+  // A thread is left out before the set is made, as another may share its bit.
+  int64_t wake_senders(uint32_t except_thread = kNone) const;
   int64_t wake_receivers() const;
   // After an accept: on a lazy direction, only a notice can then move.
   int64_t wake_on_accept() const { return !lazy() || moves_notices() ? wake_self() | wake_receivers() : 0; }

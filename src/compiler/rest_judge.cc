@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <cstring>
 #include <map>
-#include <string>
-#include <unordered_set>
 
 namespace ringcheck::compiler {
 namespace {
@@ -13,6 +11,7 @@ namespace {
 constexpr int kWalkSteps = 64;
 // The search gives up once its states take this much.
 constexpr size_t kSearchBytes = size_t{256} << 20U;
+constexpr size_t kHopefulBytes = size_t{16} << 20U;
 constexpr size_t kBytesOfOverhead = 80;
 
 }  // namespace
@@ -81,6 +80,7 @@ int64_t RestJudge::take_first_choice(uint32_t action) {
 }
 
 bool RestJudge::is_progress(int64_t status, const uint64_t* state) {
+  expect_finished(status);
   return status != kTaken || stepper_.run(stepper_.kernel->progress, state) != progress_;
 }
 
@@ -109,10 +109,12 @@ bool RestJudge::walks_to_progress() {
 
 RestJudge::Answer RestJudge::search() {
   const size_t bytes = stepper_.words * sizeof(uint64_t);
-  std::unordered_set<std::string> seen;
-  std::vector<const std::string*> stack;
+  Seen seen;
+  std::vector<const Seen::value_type*> stack;
+  const Seen::value_type* from = nullptr;
   const auto push = [&](const std::vector<uint64_t>& state) {
-    if (const auto [entry, is_new] = seen.emplace(reinterpret_cast<const char*>(state.data()), bytes);
+    if (const auto [entry, is_new] =
+            seen.try_emplace(std::string(reinterpret_cast<const char*>(state.data()), bytes), Origin{from});
         is_new) {
       stack.push_back(&*entry);
     }
@@ -121,8 +123,13 @@ RestJudge::Answer RestJudge::search() {
     if (seen.size() * (bytes + kBytesOfOverhead) > kSearchBytes) {
       return Answer::kUndecided;
     }
-    std::memcpy(here_.data(), stack.back()->data(), bytes);
+    from = stack.back();
     stack.pop_back();
+    if (hopeful_.contains(from->first)) {
+      remember_way_to(from->second.parent);
+      return Answer::kProgress;
+    }
+    std::memcpy(here_.data(), from->first.data(), bytes);
     bool progress = (stepper_.scan(here_.data()) & kStatusMask) != kTaken;
     const size_t before = stack.size();
     any_candidate(kDeliverers, kServices, [&](uint32_t action) {
@@ -135,11 +142,27 @@ RestJudge::Answer RestJudge::search() {
       return progress;
     });
     if (progress) {
+      remember_way_to(from);
       return Answer::kProgress;
     }
     std::reverse(stack.begin() + before, stack.end());
   }
   return Answer::kStuck;
+}
+
+// If the way is too long to keep, its start is what the next searches will meet.
+void RestJudge::remember_way_to(const Seen::value_type* last) {
+  const size_t room = kHopefulBytes / (stepper_.words * sizeof(uint64_t) + kBytesOfOverhead);
+  std::vector<const std::string*> way;
+  for (; last != nullptr; last = last->second.parent) {
+    way.push_back(&last->first);
+  }
+  if (hopeful_.size() + way.size() > room) {
+    hopeful_.clear();
+  }
+  for (auto state = way.rbegin(); state != way.rend() && hopeful_.size() < room; ++state) {
+    hopeful_.insert(**state);
+  }
 }
 
 RestJudge::Verdict RestJudge::judge(const Kernel& kernel, const uint64_t* state, bool done) {

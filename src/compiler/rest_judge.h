@@ -1,10 +1,14 @@
 // Asks `final` and `stuck` of a state, if it is quiet once its lazy steps are taken.
 //
-// `stuck` is answered by a depth-first search for progress with no faults. Its order and its limit are fixed,
-// so the answer is a function of the state. For one thread at a time.
+// `stuck` is answered by a depth-first search for progress with no faults. It remembers the ways that it has
+// found, or a long run without a delivery would be searched again from each of its states. That can decide a
+// search that would have hit its limit, and changes no other answer. For one thread at a time.
 #pragma once
 
 #include <optional>
+#include <string>
+#include <unordered_map>
+#include <unordered_set>
 
 #include "compiler/stepper.h"
 
@@ -33,6 +37,12 @@ class RestJudge {
     std::vector<std::vector<uint32_t>> actions;  // By position.
   };
 
+  // A state that a search has seen, and the one that it came from.
+  struct Origin {
+    const std::pair<const std::string, Origin>* parent = nullptr;
+  };
+  using Seen = std::unordered_map<std::string, Origin>;
+
   template <typename Visit>
   bool any_candidate(Tier first, Tier last, const Visit& visit) const;
   void come_to_rest(const uint64_t* state, std::vector<uint64_t>& rest);
@@ -41,11 +51,13 @@ class RestJudge {
   bool is_progress(int64_t status, const uint64_t* state);
   bool walks_to_progress();
   Answer search();
+  void remember_way_to(const Seen::value_type* last);
 
   Stepper stepper_;
   std::span<const Action> actions_;
   std::array<std::vector<uint64_t>, kTiers> tiers_;  // A bit for each action.
   std::vector<Deliverer> deliverers_;
+  std::unordered_set<std::string> hopeful_;  // States from which progress is possible.
   int64_t progress_ = 0;
   std::vector<uint64_t> rest_;
   std::vector<uint64_t> here_;

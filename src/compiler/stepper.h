@@ -8,12 +8,21 @@
 #include "base/error.h"
 #include "compiler/context.h"
 #include "compiler/kernel.h"
+#include "language/rounds.h"
 
 namespace ringcheck::compiler {
 
 inline constexpr uint32_t kMaxChoices = 1U << 24U;
 
+// Throws InputError if the step was given up.
+inline void expect_finished(int64_t status) {
+  if ((status & kStatusMask) == kOutOfRounds) [[unlikely]] {
+    give_up_on_rounds(status >> kStatusBits);
+  }
+}
+
 inline ViolationKind violation_of(int64_t status) {
+  expect_finished(status);
   return static_cast<ViolationKind>((status & kStatusMask) - kFirstViolation);
 }
 

@@ -3,10 +3,9 @@
 #include <algorithm>
 
 #include "compiler/thread_writer.h"
+#include "language/rounds.h"
 
 namespace ringcheck::compiler {
-
-constexpr int64_t kEndlessRounds = 100'000;
 
 ThreadWriter::ThreadWriter(const Context& context, std::vector<DirectionCode>& directions, uint32_t thread)
     : context_(context),
@@ -19,6 +18,7 @@ ThreadWriter::ThreadWriter(const Context& context, std::vector<DirectionCode>& d
       retried_(code_.cell()),
       guard_due_(code_.cell()),
       chosen_(code_.cell()),
+      all_rounds_(code_.cell()),
       entry_(code_.argument() & ((int64_t{1} << kChoiceShift) - 1)),
       choice_(code_.argument() >> kChoiceShift) {
   for (const Variable& variable : thread_.variables) {
@@ -177,6 +177,8 @@ void ThreadWriter::write_local(Pc pc) {
     case Code::kRound:
       rounds_[at.number].set(rounds_[at.number].get() + 1);
       code_.leave_if(rounds_[at.number].get() == kEndlessRounds, status_of(ViolationKind::kEndless));
+      all_rounds_.set(all_rounds_.get() + 1);
+      code_.leave_if(all_rounds_.get() == kMaxRounds, kOutOfRounds | int64_t{at.where.line} << kStatusBits);
       break;
     case Code::kAwait:
       guard_due_.set(0);

@@ -16,12 +16,11 @@ void ThreadWriter::wait_if(Value blocked, Pc pc) const {
 void ThreadWriter::hasten(Pc pc, EndId end, const std::function<Value()>& ready) const {
   DirectionCode& direction = directions_[end];
   code_.when(direction.lazy() && (context_.plan.eager[id_][pc] ? chosen_.get() : 1), [&] {
-    code_.repeat_while(
-        [&] { return !ready(); },
-        [&] {
-          code_.leave_if(!direction.try_acknowledge(), kNotEnabled);
-          wake(direction.wake_on_accept() | (direction.wake_senders() & ~context_.wake_thread(id_)));
-        });
+    code_.repeat_while([&] { return !ready(); },
+                       [&] {
+                         code_.leave_if(!direction.try_acknowledge(), kNotEnabled);
+                         wake(direction.wake_on_accept() | direction.wake_senders(id_));
+                       });
   });
 }
 
@@ -85,7 +84,7 @@ void ThreadWriter::write_post(Pc pc, EndId end) const {
   }
   direction.post(post, std::move(operands));
   const bool eager = context_.plan.directions[end].timing == Timing::kEager;
-  wake((eager ? direction.wake_self() : 0) | (direction.wake_senders() & ~context_.wake_thread(id_)));
+  wake((eager ? direction.wake_self() : 0) | direction.wake_senders(id_));
 }
 
 void ThreadWriter::write_test(Pc pc, EndId end) const {
@@ -132,7 +131,7 @@ void ThreadWriter::write_call(Pc pc, EndId end) const {
       const auto [status, id] = sending.take_completion();
       set(at.variable, status);
       set(at.id_variable, id);
-      return wake(sending.wake_senders() & ~context_.wake_thread(id_));
+      return wake(sending.wake_senders(id_));
     }
     case Code::kRecv:
       wait_if(!receiving.has_notice(), pc);
@@ -151,6 +150,7 @@ void ThreadWriter::write_call(Pc pc, EndId end) const {
 
 void ThreadWriter::write_step(Pc pc) {
   const Instruction& at = thread_.code[pc];
+  all_rounds_.set(0);
   for (const Cell& rounds : rounds_) {
     rounds.set(0);
   }

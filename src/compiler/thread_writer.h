@@ -43,6 +43,7 @@ class ThreadWriter {
   Cell retried_;
   Cell guard_due_;  // An arm has been picked, and the first step of its guard belongs to this merged step.
   Cell chosen_;     // At an eager step: it starts the merged step, so it may hasten and must not wait.
+  Cell all_rounds_;
   Value entry_;
   Value choice_;
   std::vector<Cell> scalars_;

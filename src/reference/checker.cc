@@ -6,6 +6,7 @@
 #include <map>
 #include <utility>
 
+#include "base/error.h"
 #include "reference/state_set.h"
 #include "reference/stuck.h"
 
@@ -33,7 +34,9 @@ class BreadthFirstSearch {
       if (!result_.reason.empty()) {
         break;
       }
-      expand_level();
+      if (!try_to_expand_level()) {
+        break;
+      }
       const bool goes_deeper = std::ranges::any_of(
           findings_, [&](const auto& finding) { return finding.second.depth > result_.depth; });
       const bool ends_here = !options_.all_kinds && std::ranges::any_of(findings_, [&](const auto& finding) {
@@ -87,6 +90,19 @@ class BreadthFirstSearch {
     result_.digest += std::exchange(next_digest_, 0);
     if (options_.on_level) {
       options_.on_level(result_);
+    }
+  }
+
+  // A step can pass a limit of the language. The rest of its level might have held a shallower violation than
+  // the failing steps found so far.
+  bool try_to_expand_level() {
+    try {
+      expand_level();
+      return true;
+    } catch (const InputError& error) {
+      result_.reason = error.what();
+      std::erase_if(findings_, [&](const auto& finding) { return finding.second.depth > result_.depth; });
+      return false;
     }
   }
 

@@ -4,13 +4,12 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "language/rounds.h"
 #include "reference/names.h"
 #include "reference/rules.h"
 
 namespace ringcheck::rules {
 namespace {
-
-constexpr uint32_t kEndlessRounds = 100'000;
 
 class ThreadRun {
  public:
@@ -111,6 +110,8 @@ class ThreadRun {
           move_.violate(ViolationKind::kEndless,
                         fmt::format("{} runs 100,000 rounds of a loop without taking a step", thread_.name),
                         at.where);
+        } else if (++all_rounds_ == kMaxRounds) {
+          give_up_on_rounds(at.where.line);
         }
         break;
       default:  // kJump, kAwait and kRetry only lead on.
@@ -301,6 +302,7 @@ class ThreadRun {
   uint32_t index_;
   const Thread& thread_;
   ThreadState& self_;
+  int64_t all_rounds_ = 0;
 };
 
 }  // namespace

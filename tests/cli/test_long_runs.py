@@ -1,0 +1,53 @@
+"""`check` ends on variants that run for long without a step, or without a delivery."""
+import pytest
+from cli_support import run, run_json
+
+ENGINES = pytest.mark.parametrize("engine", [[], ["--reference"]], ids=["fast", "reference"])
+
+NESTED = """param OUTER = 0;
+param INNER = 0;
+fabric { }
+host h { mem x: bool; }
+process p on h {
+  x = 1;
+  for (i in 1..OUTER) { for (j in 1..INNER) { } }
+}
+"""
+
+COUNTING = """fabric { cpu = sc; }
+host h { mem x: 0..90000; }
+process p on h { for (i in 1..90000) { x = i; } }
+"""
+
+
+def check(tmp_path, text, *options, status):
+    (tmp_path / "long.ring").write_text(text)
+    return run_json("check", tmp_path / "long.ring", *options, status=status)[0]
+
+
+@ENGINES
+def test_nested_loops_past_the_limit_are_incomplete(tmp_path, engine):
+    result = check(tmp_path, NESTED, "-DOUTER=99999", "-DINNER=99999", *engine, status=3)
+    assert result["verdict"] == "incomplete"
+    assert "line 7" in result["reason"] and "20,000,000 rounds" in result["reason"]
+
+
+def test_the_limit_counts_the_rounds_of_all_loops(tmp_path):
+    check(tmp_path, NESTED, "-DOUTER=1999", "-DINNER=9999", status=0)
+    check(tmp_path, NESTED, "-DOUTER=2000", "-DINNER=9999", status=3)
+
+
+@ENGINES
+def test_an_endless_loop_around_a_short_one_is_still_a_violation(tmp_path, engine):
+    result = check(tmp_path, NESTED, "-DOUTER=100000", "-DINNER=4", *engine, status=1)
+    assert result["violation"]["kind"] == "endless"
+
+
+def test_loops_past_the_limit_before_any_step_are_refused(tmp_path):
+    (tmp_path / "long.ring").write_text(NESTED.replace("x = 1;", ""))
+    refused = run("check", tmp_path / "long.ring", "-DOUTER=99999", "-DINNER=99999", status=2)
+    assert "20,000,000 rounds" in refused.stderr
+
+
+def test_a_long_way_to_progress_is_not_searched_again_from_each_state(tmp_path):
+    assert check(tmp_path, COUNTING, "--workers", 1, status=0)["states"] == 90001
