@@ -71,3 +71,4 @@ far smoother than real ones. At live 0.12 the 300 jobs no longer fit together, a
 
 With no sweep line the worst night is still twice its floor. Nothing is known when 300 jobs arrive together, so all are admitted,
 and about 250 are requeued over the first 150 s.
+At the real machines' costs such a night takes about 1,565 s, and took 1,530 s with equal shares by user.
