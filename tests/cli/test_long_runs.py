@@ -6,7 +6,7 @@ ENGINES = pytest.mark.parametrize("engine", [[], ["--reference"]], ids=["fast", 
 
 NESTED = """param OUTER = 0;
 param INNER = 0;
-fabric { }
+fabric { cpu = sc; }
 host h { mem x: bool; }
 process p on h {
   x = 1;
