@@ -68,10 +68,11 @@ function showRefusal(error, jobs) {
     editor.pointAt(error.message);
     return;
   }
-  const unknown = ["unreachable", "fate_unknown"].includes(error.code);
-  patch(outcome, html("p", { class: "error" }, unknown
-    ? "The coordinator did not confirm it, so it may or may not be saved. Submit it again from this page, " +
-      "unchanged: that makes no job twice."
+  // A later refusal says nothing of an earlier attempt.
+  pending.maybeSaved ||= ["unreachable", "fate_unknown", "internal"].includes(error.code);
+  patch(outcome, html("p", { class: "error" }, pending.maybeSaved
+    ? `${sentence(error.message)} The submission may or may not be saved. Submit it again from this ` +
+      "page, unchanged: that makes no job twice."
     : `Nothing was submitted. ${sentence(error.message)}`));
 }
 
