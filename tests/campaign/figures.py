@@ -1,13 +1,15 @@
 """What a history amounts to: counts, and the time that jobs took to search again after losing a worker.
 
-A job searches again when its count of states has risen since the loss, or when it has finished. That is seen
-only after a worker's next report and the watcher's next poll, so the times are upper bounds.
+A job searches again when its count of states has risen since the loss, or when it has finished. The count
+often stands still while lost levels are repeated, and is seen only after a report and a poll, so the times
+are upper bounds.
 """
 import bisect
 import math
 from collections import Counter, defaultdict
 
 TARGETS_S = {"crash": 5, "silence": 15}
+STALE_REPORTS_S = 0.5  # For this long after a loss, a report may still bring levels that closed before it.
 CAUSES = {"its link closed": "crash", "it restarted": "crash", "it went silent": "silence",
           "it and other members could not reach each other": "silence"}
 
@@ -48,11 +50,11 @@ def recovery_times(evidence):
     for loss in losses(evidence.records["view"]):
         job, kind = evidence.results.get(loss["job"]), CAUSES.get(loss["cause"])
         seen = advanced[loss["job"]]
-        place = bisect.bisect(seen, loss["time"])
+        before, place = bisect.bisect(seen, loss["time"]), bisect.bisect(seen, loss["time"] + STALE_REPORTS_S)
         if not job or not kind or evidence.was_cancelled(job) or place == len(seen):
             continue
-        if place > 0:
-            times[kind, "from the last progress"].append(seen[place] - seen[place - 1])
+        if before > 0:
+            times[kind, "from the last progress"].append(seen[place] - seen[before - 1])
         causes = [fault for fault, end in faults
                   if loss["worker"] in fault["nodes"] and fault["time"] <= loss["time"] <= end + 2]
         if causes:

@@ -165,13 +165,13 @@ def test_lanes_are_counted_by_arithmetic():
     assert lanes_answer("lanes LANES=5 STATES=100")["states"] == 10 ** 10
 
 
-def test_recovery_ends_when_the_count_rises_after_the_rewind():
+def test_recovery_ends_at_a_rise_that_is_not_a_late_report():
     def view(time, states, *losses):
         return {"type": "view", "time": time, "progress": {"1": {"states": states}}, "losses": losses}
 
     loss = {"job": "1", "worker": "w", "cause": "its link closed"}
     records = [view(50, 900), {"type": "fault", "time": 51, "number": 1, "nodes": ["w"]},
-               view(53, 900, {**loss, "age_s": 0.5}), view(54, 300, {**loss, "age_s": 1.5}), view(55, 400)]
+               view(52.7, 950, {**loss, "age_s": 0.2}), view(54, 300, {**loss, "age_s": 1.5}), view(55, 400)]
     records += [record for record in sound_history().values() if record["type"] in ("start", "call")]
     assert recovery_times(Evidence(records)) == {("crash", "from the last progress"): [5],
                                                  ("crash", "from the fault"): [4],
