@@ -4,6 +4,7 @@
 #include <cmath>
 #include <map>
 
+#include "base/error.h"
 #include "search/balance.h"
 #include "search/sizing.h"
 #include "shard/pilot.h"
@@ -92,7 +93,12 @@ Start choose_start(const Context& context, const Census& census, bool afresh) {
   const uint32_t partitions =
       std::max(context.config.tuning.partitions, kPartitionsPerMember * census.members);
   const uint32_t members = context.log ? std::max(census.members, kUsualMembers) : census.members;
-  return {choose_layout(*context.model, members, std::min(partitions, kMaxPartitions))};
+  try {
+    return {choose_layout(*context.model, members, std::min(partitions, kMaxPartitions))};
+  } catch (const InputError&) {
+    // The search will meet the same state and say so, unless it finds a violation first.
+    return {Layout{{}, std::min(partitions, kMaxPartitions)}};
+  }
 }
 
 // A partition would rather stay with its last owner, and failing that is given to whoever has most room.

@@ -1,0 +1,119 @@
+// Models that misbehave: the search must end honestly.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "base/error.h"
+#include "search/answers.h"
+#include "search/test_group.h"
+
+namespace ringcheck {
+namespace {
+
+using testing::HasSubstr;
+using Meddle = std::function<void(Expansion&)>;
+
+class MeddledExpander : public Expander {
+ public:
+  MeddledExpander(std::unique_ptr<Expander> real, Meddle meddle)
+      : real_(std::move(real)), meddle_(std::move(meddle)) {}
+
+  Expansion expand(std::span<const uint64_t> records) override {
+    Expansion expansion = real_->expand(records);
+    meddle_(expansion);
+    return expansion;
+  }
+  std::vector<uint32_t> predecessors(std::span<const uint64_t> records,
+                                     std::span<const uint64_t> state) override {
+    return real_->predecessors(records, state);
+  }
+  std::vector<Successor> successors(std::span<const uint64_t> state) override {
+    return real_->successors(state);
+  }
+  void order_for(std::span<const uint64_t> projection) override { real_->order_for(projection); }
+  std::span<const uint8_t> coverage() const override { return real_->coverage(); }
+
+ private:
+  std::unique_ptr<Expander> real_;
+  Meddle meddle_;
+};
+
+// The deep lanes variant, with each expansion passed through `meddle`.
+class MeddledModel : public Model {
+ public:
+  explicit MeddledModel(Meddle meddle) : meddle_(std::move(meddle)) {}
+
+  size_t state_words() const override { return real_->state_words(); }
+  std::span<const uint64_t> initial_state() const override { return real_->initial_state(); }
+  std::optional<ViolationKind> initial_violation() const override { return initial; }
+  std::span<const Component> components() const override { return real_->components(); }
+  std::span<const BitField> progress_fields() const override { return real_->progress_fields(); }
+  void optimise() const override {}
+  std::unique_ptr<Expander> expander() const override {
+    return std::make_unique<MeddledExpander>(real_->expander(), meddle_);
+  }
+
+  std::optional<ViolationKind> initial;
+
+ private:
+  std::shared_ptr<const Model> real_ = lanes_model(deep_lanes());
+  Meddle meddle_;
+};
+
+// From a rewind on, the model loses all successors, until `bad_checks` checks have failed.
+SearchOutcome search_with_bad_spell(uint32_t bad_checks, uint32_t& failed_checks) {
+  bool lossy = false;
+  const auto lose = [&](Expansion& expansion) {
+    expansion.records = expansion.records.first(lossy ? 0 : expansion.records.size());
+  };
+  TestGroup group(std::make_shared<MeddledModel>(lose), small_config());
+  group.add_members(3);
+  group.assign();
+  group.run_to_level(30);
+  group.kill(group.assignment.members.back());
+  group.assign();
+  lossy = true;
+  group.run_until([&] { return group.leader().status().failed_checks == bad_checks; });
+  lossy = false;
+  const SearchOutcome outcome = group.finish();
+  failed_checks = group.leader().status().failed_checks;
+  return outcome;
+}
+
+TEST(Checks, ALevelThatDiffersFromTheLedgerIsSearchedAgain) {
+  uint32_t failed_checks = 0;
+  expect_same_answer(search_with_bad_spell(2, failed_checks), on_one_thread(deep_lanes()));
+  EXPECT_EQ(failed_checks, 2);
+}
+
+TEST(Checks, ASearchThatKeepsFailingThemIsIncomplete) {
+  uint32_t failed_checks = 0;
+  const SearchOutcome outcome = search_with_bad_spell(100, failed_checks);
+  EXPECT_EQ(outcome.verdict, Verdict::kIncomplete);
+  EXPECT_THAT(outcome.reason, HasSubstr("failed its own checks 4 times"));
+}
+
+TEST(Checks, AStateThatTheModelRefusesEndsTheSearchOnAnyThread) {
+  std::atomic<int> calls = 0;
+  const auto refuse = [&](Expansion&) {
+    if (++calls >= 100) {
+      throw InputError("too many choices");
+    }
+  };
+  const SearchOutcome outcome =
+      search_on_threads(std::make_shared<MeddledModel>(refuse), {.threads = 3, .spread_after_states = 0});
+  EXPECT_EQ(outcome.verdict, Verdict::kIncomplete);
+  EXPECT_EQ(outcome.reason, "too many choices");
+}
+
+TEST(Checks, AViolationInMakingTheInitialStateHasNoStatesAndNoSteps) {
+  const auto model = std::make_shared<MeddledModel>([](Expansion&) {});
+  model->initial = ViolationKind::kRange;
+  const SearchOutcome outcome = search_on_threads(model, {});
+  ASSERT_EQ(outcome.verdict, Verdict::kViolation);
+  EXPECT_EQ(outcome.states, 0);
+  EXPECT_EQ(outcome.violation->kind, ViolationKind::kRange);
+  EXPECT_THAT(outcome.violation->path, testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace ringcheck
