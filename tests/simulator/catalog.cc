@@ -40,8 +40,11 @@ const std::vector<Recipe>& recipes() {
       {Shelf::kUsual, "standby-replay", {}, {.max_depth = 14}},
       {Shelf::kUsual, "striped-flush", {{"RAILS", "3"}, {"MESSAGES", "2"}}},
       {Shelf::kUsual, "lanes", {{"LANES", "4"}, {"STATES", "6"}}},
-      {Shelf::kShallow, "fetch-add-tail", {{"BUG", "BLIND_RETRY"}}},
-      {Shelf::kShallow, "lanes", {{"LANES", "5"}, {"STATES", "4"}}},
+      {Shelf::kUsual, "fetch-add-tail", {{"BUG", "BLIND_RETRY"}}},
+      {Shelf::kShallow, "lanes", {{"LANES", "5"}, {"STATES", "3"}}},
+      {Shelf::kShallow,
+       "cursor-rewind",
+       {{"BUG", "NO_VALIDATION"}, {"ADAPTER_FAILURES", "1"}, {"MESSAGES", "3"}}},
       {Shelf::kWide, "cursor-rewind", {{"BUG", "NO_SKIP"}}},
       {Shelf::kWide, "lanes", {{"LANES", "7"}, {"STATES", "4"}}},
   };

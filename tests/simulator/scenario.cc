@@ -5,7 +5,6 @@
 namespace ringcheck::simulator {
 namespace {
 
-constexpr uint32_t kSmallFleet = 12;
 // A single level can take 6 KB of one worker, however well its plan is balanced.
 constexpr uint64_t kLeastTightBytes = 24'000;
 
@@ -38,7 +37,7 @@ void draw_jobs(Scenario& scenario, Dice& dice) {
   const int jobs = large_fleet ? dice.between(3, 8) : dice.one_of({1, 1, 1, 2, 2, 3, 4});
   for (int index = 0; index < jobs; ++index) {
     const bool on_all = large_fleet && index == 0;
-    const Shelf shelf = on_all || dice.chance(15)                   ? Shelf::kShallow
+    const Shelf shelf = on_all || dice.chance(5)                    ? Shelf::kShallow
                         : !large_fleet && dice.between(1, 150) == 1 ? Shelf::kWide
                                                                     : Shelf::kUsual;
     const Specimen& drawn = specimen(shelf, dice.between(0, 1 << 20));

@@ -15,6 +15,9 @@ namespace ringcheck::simulator {
 // Every seed that is a multiple of this has 1,000 workers.
 inline constexpr uint64_t kFullFleetEvery = 5000;
 
+// A larger fleet runs its first job on all of its workers.
+inline constexpr uint32_t kSmallFleet = 12;
+
 struct Submission {
   const Specimen* specimen = nullptr;
   JobSpec spec;

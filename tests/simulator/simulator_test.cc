@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 
 #include "simulator/night.h"
-#include "simulator/scenario.h"
 
 namespace ringcheck::simulator {
 namespace {
@@ -9,7 +8,7 @@ namespace {
 constexpr uint32_t kThreads = 2;
 
 TEST(Simulator, HundredsOfNightsKeepEveryPromiseAndMeetEveryPath) {
-  Summary summary = simulate_nights({.first_seed = 1, .seeds = 400, .threads = kThreads, .keep_going = true});
+  Summary summary = simulate_nights({.first_seed = 1, .seeds = 600, .threads = kThreads, .keep_going = true});
   EXPECT_THAT(summary.failures, testing::IsEmpty());
   for (const char* what :
        {"right results with a trace", "right results without a trace", "outcomes after a recovery",
@@ -25,6 +24,7 @@ TEST(Simulator, AThousandWorkersKeepEveryPromise) {
   Record record = simulate_night(0);
   EXPECT_EQ(record.failure, "");
   EXPECT_EQ(record.counts["nights with 1,000 workers"], 1);
+  EXPECT_EQ(record.counts["fault: a large group loses a member"], 1);
 }
 
 // In another order and beside other nights, so that nothing can carry over unseen from one to the next.

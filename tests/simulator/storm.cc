@@ -14,7 +14,10 @@ Storm::Storm(Cluster& cluster) : cluster_(cluster), world_(cluster.world), dice_
     const bool frequent = moment >= Moment::kSurvey && moment <= Moment::kCheckpoint;
     ambushes_.push_back({moment, spread(dice_, 1, frequent ? 128 : 3) - 1});
   }
-  cluster.judge.on_moment = [this](Moment moment, Node node, JobId job) { spring(moment, node, job); };
+  cluster.judge.on_moment = [this](Moment moment, Node node, JobId job) {
+    spring(moment, node, job);
+    crash_large_group(moment, job);
+  };
   strike_later(cluster.scenario.strikes);
 }
 
@@ -46,6 +49,17 @@ void Storm::spring(Moment moment, Node node, JobId job) {
       strike(dice_.chance(50) ? node : member_of(job), job);
     });
   }
+}
+
+// Large groups are too rare to leave to chance: each loses a member soon after its first plan.
+void Storm::crash_large_group(Moment moment, JobId job) {
+  const uint32_t workers = cluster_.scenario.workers;
+  if (workers <= kSmallFleet || job != 1 || moment != Moment::kSurvey || ++surveyed_ != 2 * workers) return;
+  world_.after(dice_.between(0, 8 * cluster_.scenario.step_us), [this, job] {
+    if (!cluster_.judge.rosters.contains(job)) return;
+    world_.count("fault: a large group loses a member");
+    crash({cluster_.machines[member_of(job)], job});
+  });
 }
 
 void Storm::strike(Node node, JobId job) {

@@ -30,6 +30,7 @@ class Storm {
   bool over() const;
   void strike_later(int left);
   void spring(Moment moment, Node node, JobId job);
+  void crash_large_group(Moment moment, JobId job);
   void strike(Node node, JobId job);
   Node member_of(JobId job);
   int duration_us();
@@ -66,6 +67,7 @@ class Storm {
   Dice& dice_;
   std::vector<const Fault*> faults_;  // Those of this night, each as often as its weight.
   std::vector<Ambush> ambushes_;
+  uint32_t surveyed_ = 0;
   std::set<Node> destroyed_;
   uint32_t blamed_crashes_ = 0;
 };
