@@ -79,14 +79,14 @@ bool Exchange::pump(Shard* shard, bool expanding) {
   // Only the column can hold a relay up, and a column always takes what it is sent: so no cycle of waits.
   bool worked = false;
   if (std::ranges::none_of(to_column_, [](const Stream* stream) { return stream->link->blocked(); })) {
-    worked = hear(from_feeders_, shard, 0, row_);
+    worked = hear(from_feeders_, shard, false, row_);
   }
   if (stage_ == Stage::kRelaying && all_ended(from_feeders_) && !broken_) {
     end(to_column_, shard, row_);
     stage_ = Stage::kHearingColumn;
   }
   send_batches(shard);
-  worked = hear(from_column_, shard, expanding ? kWindowBytes / 2 : 0, column_) || worked;
+  worked = hear(from_column_, shard, expanding, column_) || worked;
   return worked || stage_ != before;
 }
 
@@ -109,9 +109,10 @@ std::optional<RoundReport> Exchange::take_result() {
 
 bool Exchange::all_ended(const Streams& streams) { return std::ranges::all_of(streams, &Stream::ended); }
 
-bool Exchange::hear(const Streams& from, Shard* shard, size_t leave_bytes, RoundReport& reports) {
+bool Exchange::hear(const Streams& from, Shard* shard, bool only_when_crowded, RoundReport& reports) {
   size_t taken_bytes = 0;
   for (Stream* stream : from) {
+    const size_t leave_bytes = only_when_crowded ? stream->link->window_bytes() / 2 : 0;
     while (!stream->ended && !broken_ && taken_bytes < kPumpBytes &&
            stream->link->waiting_bytes() > leave_bytes) {
       const std::optional<std::string_view> payload = stream->link->peek();

@@ -62,7 +62,7 @@ class Exchange {
   };
   using Streams = std::vector<Stream*>;
 
-  bool hear(const Streams& from, Shard* shard, size_t leave_bytes, RoundReport& reports);
+  bool hear(const Streams& from, Shard* shard, bool only_when_crowded, RoundReport& reports);
   bool take(Stream& stream, std::string_view payload, Shard* shard, RoundReport& reports);
   void send_batches(Shard* shard);
   void end(const Streams& to, Shard* shard, const RoundReport& report);

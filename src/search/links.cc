@@ -5,13 +5,9 @@
 namespace ringcheck::search {
 namespace {
 
-constexpr size_t kFragmentBytes = size_t{128} << 10;
+constexpr size_t kFragmentsPerWindow = 8;
 constexpr size_t kMaxPayloadBytes = size_t{2} << 30;
-// Charged for each frame, so that the window also bounds their number.
-constexpr size_t kFrameCostBytes = 1024;
-constexpr uint64_t kWindowFrames = kWindowBytes / kFrameCostBytes + 1;
-
-size_t cost_of(const Message& frame) { return frame->size() + kFrameCostBytes; }
+constexpr size_t kWindowFrames = 1024;
 
 std::string_view payload_of(const Message& frame) {
   return std::string_view(*frame).substr(sizeof(FrameHeader));
@@ -19,10 +15,16 @@ std::string_view payload_of(const Message& frame) {
 
 }  // namespace
 
+size_t Link::window_bytes() const { return links_.tuning_.window_bytes; }
+
+// Each frame is charged a little more than its size, so that the window also bounds their number.
+size_t Link::cost_of(const Message& frame) const { return frame->size() + window_bytes() / kWindowFrames; }
+
 void Link::send(std::string_view head, std::string_view body) {
+  const size_t fragment_bytes = window_bytes() / kFragmentsPerWindow;
   do {
-    const size_t from_head = std::min(head.size(), kFragmentBytes);
-    const size_t from_body = std::min(body.size(), kFragmentBytes - from_head);
+    const size_t from_head = std::min(head.size(), fragment_bytes);
+    const size_t from_body = std::min(body.size(), fragment_bytes - from_head);
     std::string frame;
     frame.reserve(sizeof(FrameHeader) + from_head + from_body);
     frame.append(sizeof(FrameHeader), 0).append(head, 0, from_head).append(body, 0, from_body);
@@ -36,7 +38,7 @@ void Link::send(std::string_view head, std::string_view body) {
 }
 
 void Link::transmit() {
-  while (!unsent_.empty() && unconsumed_bytes_ < kWindowBytes) {
+  while (!unsent_.empty() && unconsumed_bytes_ < window_bytes()) {
     const FrameHeader header = stamp(header_of(unsent_.front()).kind, sent_++);
     Message frame = links_.framer_.seal(peer_, header, std::move(unsent_.front()));
     unsent_.pop_front();
@@ -96,7 +98,7 @@ void Link::take_credit(uint64_t consumed) {
 
 void Link::accept_data(uint64_t sequence, Message frame) {
   const bool own = peer_ == links_.framer_.self;
-  if (sequence < received_ || (!own && sequence > consumed_ + kWindowFrames)) {
+  if (sequence < received_ || (!own && sequence > consumed_ + kWindowFrames + 1)) {
     return;
   }
   if (sequence > received_) {
@@ -142,7 +144,7 @@ void Link::consume_frame() {
   inbox_.pop_front();
   --links_.waiting_[static_cast<size_t>(lane_)];
   ++consumed_;
-  if (uncredited_bytes_ >= kWindowBytes / 4) {
+  if (uncredited_bytes_ >= window_bytes() / 4) {
     signal(FrameKind::kCredit);
   }
 }

@@ -20,8 +20,6 @@
 
 namespace ringcheck::search {
 
-inline constexpr size_t kWindowBytes = size_t{1} << 20;
-
 class Links;
 
 // Both directions of one lane to one peer, which may be this member itself.
@@ -39,6 +37,7 @@ class Link {
   std::optional<std::string_view> peek();
   void pop();
   size_t waiting_bytes() const { return inbox_bytes_; }
+  size_t window_bytes() const;
 
   // While a payload is awaited, a silent peer is probed and then suspected.
   void await(bool awaited) { awaited_ = awaited; }
@@ -46,6 +45,7 @@ class Link {
  private:
   friend class Links;
 
+  size_t cost_of(const Message& frame) const;
   void accept(const FrameHeader& header, Message frame);
   void accept_data(uint64_t sequence, Message frame);
   void take_credit(uint64_t consumed);

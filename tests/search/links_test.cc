@@ -72,7 +72,7 @@ TEST_F(LinkPair, AReceiverThatTakesNothingHoldsOneWindowAndIsNoSuspect) {
     carry(0);
   }
   EXPECT_TRUE(out.blocked());
-  EXPECT_LT(in.waiting_bytes(), kWindowBytes + 102'000);
+  EXPECT_LT(in.waiting_bytes(), in.window_bytes() + 102'000);
   std::vector<MemberId> suspects;
   left.add_suspects(suspects);
   EXPECT_TRUE(suspects.empty());

@@ -26,6 +26,7 @@ SearchTuning draw_tuning(const Scenario& scenario, Dice& dice) {
   tuning.slice_states = spread(dice, 8, 128);
   if (scenario.workers <= kSmallFleet) {
     tuning.direct_members = dice.one_of({2, 3, 128});
+    tuning.window_bytes = dice.chance(60) ? spread(dice, 1024, 8192) : 1 << 20;
     tuning.suspect_after_us = dice.one_of({1, 2, 5}) * kSecond;
   }
   return tuning;
@@ -99,7 +100,7 @@ Scenario draw_scenario(uint64_t seed, Dice& dice) {
   scenario.sync_us = spread(dice, kMs, kSecond);
   scenario.store_us = spread(dice, kMs, 500 * kMs);
   scenario.scheduler.resize_gap_ms = spread(dice, 50, 1000);
-  scenario.worker.trial_states = spread(dice, 4, 512);
+  if (scenario.workers <= kSmallFleet) scenario.worker.trial_states = spread(dice, 4, 512);
   scenario.worker.copies =
       dice.one_of({CopyPolicy::kNever, CopyPolicy::kLazy, CopyPolicy::kLazy, CopyPolicy::kEager});
   scenario.worker.tuning = draw_tuning(scenario, dice);

@@ -10,17 +10,34 @@ constexpr uint32_t kThreads = 2;
 TEST(Simulator, HundredsOfNightsKeepEveryPromiseAndMeetEveryPath) {
   Summary summary = simulate_nights({.first_seed = 1, .seeds = 600, .threads = kThreads, .keep_going = true});
   EXPECT_THAT(summary.failures, testing::IsEmpty());
-  for (const char* what :
-       {"right results with a trace", "right results without a trace", "outcomes after a recovery",
-        "groups grown", "groups with members leaving", "groups with two hops", "pieces moved",
-        "messages of copying", "members evicted", "damaged logs found", "epochs out of memory",
-        "writes of unknown fate", "ambush: a recovery", "ambush: a move", "ambush: a checkpoint",
-        "ambush: the last levels", "ambush: the trace walk", "ambush: an unsaved result"}) {
+  for (const char* what : {"right results with a trace",
+                           "right results without a trace",
+                           "outcomes after a recovery",
+                           "groups grown",
+                           "groups with members leaving",
+                           "groups with two hops",
+                           "pieces moved",
+                           "messages of copying",
+                           "credits sent by themselves",
+                           "fragments of long payloads",
+                           "members evicted",
+                           "damaged logs found",
+                           "epochs out of memory",
+                           "writes of unknown fate",
+                           "ambush: a recovery",
+                           "ambush: a move",
+                           "ambush: a checkpoint",
+                           "ambush: the last levels",
+                           "ambush: the trace walk",
+                           "ambush: an unsaved result"}) {
     EXPECT_GT(summary.total.counts[what], 0) << what;
   }
 }
 
 TEST(Simulator, AThousandWorkersKeepEveryPromise) {
+#ifdef __SANITIZE_ADDRESS__
+  GTEST_SKIP() << "it takes minutes under the sanitizer, and smaller fleets run the same code";
+#endif
   Record record = simulate_night(0);
   EXPECT_EQ(record.failure, "");
   EXPECT_EQ(record.counts["nights with 1,000 workers"], 1);
