@@ -82,7 +82,8 @@ bool Explorer::work_on_round() {
   const bool pumped = exchange_.pump(auditing_ ? nullptr : &shard_, expands && !exchange_.finished());
   setting_.check_memory(shard_);
   setting_.check(!exchange_.broken(), "what arrived in a level is not what was sent");
-  return expands || pumped || record_frontier();
+  return expands || pumped || record_frontier() ||
+         (!auditing_ && !setting_.trouble && shard_.expand_ahead(context_.config.tuning.slice_states));
 }
 
 // Before a verdict every table entry is read. Elsewhere the tables' running totals will do.
@@ -123,8 +124,9 @@ RoundReport Explorer::make_report() {
     report.transitions = summary.transitions;
     report.finding = std::move(summary.least_finding);
     report.undecided = summary.stuck_undecided;
+    // A level that is expanded again is the last, and the expander may have seen states beyond it.
     if (const auto reached = shard_.expander().coverage();
-        has_new_points(reached, context_.knowledge.coverage)) {
+        !masks_cleared_ && has_new_points(reached, context_.knowledge.coverage)) {
       report.coverage.assign(reached.begin(), reached.end());
     }
   }

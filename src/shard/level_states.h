@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
+#include <span>
 #include <utility>
 
 #include "shard/fingerprint.h"
@@ -40,6 +41,22 @@ class LevelStates {
     });
   }
 
+  // The next few records in the order of their adding, or none if all have been read. More may come later.
+  std::span<const uint64_t> read(size_t max_states) {
+    if (cursor_.states == totals_.tally.count) return {};
+    if (cursor_.word == records_.block(cursor_.block).size()) {
+      ++cursor_.block;
+      cursor_.word = 0;
+    }
+    const std::span<const uint64_t> rest = records_.block(cursor_.block).subspan(cursor_.word);
+    const size_t count = std::min(max_states, rest.size() / records_.record_words());
+    cursor_.states += count;
+    cursor_.word += count * records_.record_words();
+    return rest.first(count * records_.record_words());
+  }
+  uint64_t states_read() const { return cursor_.states; }
+  void rewind() { cursor_ = {}; }
+
   const RecordList& records() const { return records_; }
   const Tally& tally() const { return totals_.tally; }
   Progress min_progress() const { return totals_.min_progress; }
@@ -50,13 +67,15 @@ class LevelStates {
     records_.clear();
     fingerprints_.clear();
     totals_ = {};
+    cursor_ = {};
   }
 
-  // Moves the states of `other` here, in place of these.
+  // Moves the states of `other` here, in place of these. Those that have been read stay so.
   void take(LevelStates& other) {
     records_.take(other.records_);
     fingerprints_.take(other.fingerprints_);
     totals_ = std::exchange(other.totals_, {});
+    cursor_ = std::exchange(other.cursor_, {});
   }
 
  private:
@@ -66,9 +85,16 @@ class LevelStates {
     Progress max_progress = 0;
   };
 
+  struct Cursor {
+    uint64_t states = 0;
+    size_t block = 0;
+    size_t word = 0;
+  };
+
   Totals totals_;
   RecordList records_;
   RecordList fingerprints_;
+  Cursor cursor_;
 };
 
 }  // namespace ringcheck::shard

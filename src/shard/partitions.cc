@@ -150,10 +150,7 @@ void Partitions::erase(Partition& partition, LevelStates& states) const {
 }
 
 void Partitions::start_level(size_t frontier_states) {
-  for (Partition* partition : owned_) {
-    partition->probes = 0;
-    partition->expanded = 0;
-  }
+  for (Partition* partition : owned_) partition->probes = 0;
   recent_.start_level(frontier_states);
 }
 

@@ -26,7 +26,6 @@ struct Partition {
 
   // The open level. Exactly the states of `found` have been added to `visited` in it.
   uint64_t probes = 0;
-  uint64_t expanded = 0;
   LevelStates found;
 
   VisitedSet visited;

@@ -10,6 +10,7 @@
 
 namespace ringcheck {
 
+using shard::LevelStates;
 using shard::Partition;
 using shard::Strays;
 
@@ -18,6 +19,21 @@ namespace {
 constexpr size_t kStatesPerExpansion = 256;
 // Shorter stretches of the frontier are copied together, to be expanded in one call.
 constexpr size_t kLeastStatesInPlace = 48;
+// The lookahead stops at the lesser of these. It is outside the budget, so that it never takes a state's
+// place.
+constexpr size_t kMostLookaheadBytes = size_t{32} << 20;
+constexpr size_t kBudgetsPerLookahead = 32;
+
+void keep_least(LevelSummary& summary, const StateFinding& finding) {
+  if (!summary.least_finding || finding < *summary.least_finding) summary.least_finding = finding;
+}
+
+void add_expansion(LevelSummary& summary, const LevelSummary& more) {
+  summary.expanded += more.expanded;
+  summary.transitions += more.transitions;
+  summary.stuck_undecided |= more.stuck_undecided;
+  if (more.least_finding) keep_least(summary, *more.least_finding);
+}
 
 }  // namespace
 
@@ -36,58 +52,98 @@ Shard::Impl::Impl(std::shared_ptr<const Model> model, const Layout& layout, cons
   if (!layout.projection.empty()) expander->order_for(layout.projection);
 }
 
-std::span<const uint64_t> Shard::Impl::next_records(size_t max_states) {
-  for (;; cursor_ = {cursor_.partition + 1}) {
-    ensure(cursor_.partition < partitions.all().size(), "the frontier is shorter than its count");
-    Partition& partition = *partitions.all()[cursor_.partition];
-    if (cursor_.block == partition.frontier.records().block_count()) continue;
-    const std::span<const uint64_t> rest =
-        partition.frontier.records().block(cursor_.block).subspan(cursor_.word);
-    const size_t count = std::min(max_states, rest.size() / partitions.record_words());
-    const std::span<const uint64_t> records = rest.first(count * partitions.record_words());
-    cursor_.word += records.size();
-    if (records.size() == rest.size()) cursor_ = {cursor_.partition, cursor_.block + 1};
-    partition.expanded += count;
-    frontier_expanded += count;
-    return records;
-  }
-}
-
-void Shard::Impl::expand_frontier(size_t max_states) {
+// Passes up to `max_states` unread states of all partitions to `use`, in runs that suit an expander, and
+// returns how many.
+template <typename Use>
+size_t Shard::Impl::read_states(LevelStates Partition::* states, size_t max_states, Use use) {
   const size_t stride = partitions.record_words();
-  const uint64_t stop =
-      frontier_expanded + std::min<uint64_t>(max_states, frontier_states - frontier_expanded);
-  while (frontier_expanded < stop) {
-    const auto records = next_records(std::min<uint64_t>(kStatesPerExpansion, stop - frontier_expanded));
-    if (records.size() >= kLeastStatesInPlace * stride) {
-      expand_records(records);
+  const std::span<Partition* const> all = partitions.all();
+  size_t count = 0;
+  gathered_.clear();
+  for (size_t exhausted = 0; count < max_states && exhausted < all.size();) {
+    reading_ = reading_ < all.size() ? reading_ : 0;
+    const auto records = (all[reading_]->*states).read(std::min(kStatesPerExpansion, max_states - count));
+    count += records.size() / stride;
+    if (records.empty()) {
+      ++exhausted;
+      ++reading_;
+    } else if (records.size() >= kLeastStatesInPlace * stride) {
+      use(records);
     } else {
       gathered_.insert(gathered_.end(), records.begin(), records.end());
     }
-    if (gathered_.size() + kLeastStatesInPlace * stride > kStatesPerExpansion * stride ||
-        (frontier_expanded == stop && !gathered_.empty())) {
-      expand_records(gathered_);
+    if (gathered_.size() + kLeastStatesInPlace * stride > kStatesPerExpansion * stride) {
+      use(gathered_);
       gathered_.clear();
     }
   }
+  if (!gathered_.empty()) use(gathered_);
+  return count;
 }
 
-void Shard::Impl::expand_records(std::span<const uint64_t> records) {
+void Shard::Impl::expand_frontier(size_t max_states) {
+  if (frontier_expanded == frontier_states) return;
+  size_t count = 0;
+  while (count < max_states && !lookahead_.empty()) {
+    if (frontier_expanded + count == 0) add_expansion(level, lookahead_.summary);
+    const shard::Lookahead::Piece piece = lookahead_.take();
+    absorb(piece.successors);
+    count += piece.states;
+  }
+  if (lookahead_.empty()) lookahead_.clear();
+  count += read_states(&Partition::frontier, max_states - std::min(count, max_states),
+                       [&](std::span<const uint64_t> records) { expand_records(records); });
+  frontier_expanded += count;
+  ensure(count > 0 && frontier_expanded <= frontier_states, "the frontier differs from its count");
+}
+
+bool Shard::Impl::expand_ahead(size_t max_states) {
+  const size_t most_bytes =
+      std::min(kMostLookaheadBytes, partitions.arena.budget_bytes() / kBudgetsPerLookahead);
+  if (frontier_expanded < frontier_states || lookahead_failed_ || lookahead_.bytes() >= most_bytes)
+    return false;
+  try {
+    return 0 < read_states(&Partition::found, max_states, [&](std::span<const uint64_t> records) {
+             lookahead_.add(records.size() / partitions.record_words(),
+                            successors_of(records, lookahead_.summary));
+           });
+  } catch (const InputError&) {
+    // The search may end with this level. If it does not, the next one meets the error again.
+    for (Partition* partition : partitions.all()) partition->found.rewind();
+    lookahead_.clear();
+    lookahead_failed_ = true;
+    return true;
+  }
+}
+
+void Shard::Impl::drop_lookahead() {
+  for (Partition* partition : partitions.all()) partition->frontier.rewind();
+  lookahead_.clear();
+}
+
+void Shard::Impl::expand_records(std::span<const uint64_t> records) { absorb(successors_of(records, level)); }
+
+std::span<const uint64_t> Shard::Impl::successors_of(std::span<const uint64_t> records,
+                                                     LevelSummary& summary) const {
   const size_t stride = partitions.record_words();
-  level_started = true;
   const Expansion expansion = expander->expand(records);
-  level.expanded += records.size() / stride;
-  level.transitions += expansion.records.size() / stride;
-  level.stuck_undecided |= expansion.stuck_undecided;
+  summary.expanded += records.size() / stride;
+  summary.transitions += expansion.records.size() / stride;
+  summary.stuck_undecided |= expansion.stuck_undecided;
   StateFinding candidate;
   for (const Finding& finding : expansion.findings) {
     const auto state = records.subspan(finding.record * stride, partitions.state_words());
     candidate.state.assign(state.begin(), state.end());
     candidate.kind = finding.kind;
     candidate.step = finding.step;
-    if (!level.least_finding || candidate < *level.least_finding) level.least_finding = candidate;
+    keep_least(summary, candidate);
   }
-  ensure(partitions.absorb(expansion.records, Strays::kRoute), "a successor's progress has been retired");
+  return expansion.records;
+}
+
+void Shard::Impl::absorb(std::span<const uint64_t> successors) {
+  level_started = true;
+  ensure(partitions.absorb(successors, Strays::kRoute), "a successor's progress has been retired");
 }
 
 void Shard::Impl::start_level() {
@@ -95,7 +151,8 @@ void Shard::Impl::start_level() {
   level_started = false;
   frontier_expanded = 0;
   level = {};
-  cursor_ = {};
+  lookahead_failed_ = false;
+  reading_ = 0;
 }
 
 Shard::Shard(std::shared_ptr<const Model> model, const Layout& layout, const ShardOptions& options)
@@ -105,6 +162,7 @@ Shard::~Shard() = default;
 
 void Shard::set_routes(std::span<const Route> routes) {
   impl_->ensure_between_levels();
+  impl_->drop_lookahead();
   impl_->partitions.set_routes(routes);
   impl_->frontier_states = 0;
   for (const Partition* partition : impl_->partitions.all()) {
@@ -125,6 +183,8 @@ void Shard::seed(std::span<const uint64_t> records) {
 }
 
 void Shard::expand(size_t max_states) { impl_->expand_frontier(std::max<size_t>(max_states, 1)); }
+
+bool Shard::expand_ahead(size_t max_states) { return impl_->expand_ahead(max_states); }
 
 uint64_t Shard::unexpanded() const { return impl_->frontier_states - impl_->frontier_expanded; }
 
@@ -149,9 +209,10 @@ LevelSummary Shard::summary() const {
   ensure(!out_of_memory(), "a level that ran out of memory has no summary");
   LevelSummary summary = impl_->level;
   for (const Partition* partition : impl_->partitions.all()) {
-    if (partition->probes == 0 && partition->expanded == 0) continue;
+    const uint64_t expanded = partition->frontier.states_read();
+    if (partition->probes == 0 && expanded == 0) continue;
     summary.partitions.push_back({partition->number, partition->found.tally(),
-                                  partition->found.max_progress(), partition->expanded, partition->probes});
+                                  partition->found.max_progress(), expanded, partition->probes});
     if (partition->found.tally().count == 0) continue;
     summary.found += partition->found.tally();
     summary.min_progress = std::min<uint64_t>(summary.min_progress, partition->found.min_progress());
@@ -162,6 +223,7 @@ LevelSummary Shard::summary() const {
 
 void Shard::clear_skip_masks() {
   impl_->ensure_between_levels();
+  impl_->drop_lookahead();
   const size_t mask_word = impl_->partitions.state_words();
   for (Partition* partition : impl_->partitions.all()) {
     partition->frontier.records().for_each([&](uint64_t* record) { record[mask_word] = 0; });
@@ -184,6 +246,7 @@ void Shard::abandon_level() {
   for (Partition* partition : impl_->partitions.all()) {
     impl_->partitions.erase(*partition, partition->found);
   }
+  impl_->drop_lookahead();
   impl_->partitions.outbox.clear();
   impl_->partitions.out_of_memory = false;
   impl_->start_level();

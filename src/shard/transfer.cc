@@ -99,6 +99,7 @@ std::optional<Tally> Shard::import_states(uint32_t partition, std::string_view b
 
 std::optional<Tally> Shard::import_frontier(uint32_t partition, std::string_view bytes) {
   impl_->ensure_between_levels();
+  impl_->drop_lookahead();
   Partitions& partitions = impl_->partitions;
   Partition& here = partitions.at(partition);
   impl_->frontier_states -= here.frontier.tally().count;
@@ -122,6 +123,7 @@ void Shard::import_retired(uint32_t partition, const Tally& retired) {
 
 void Shard::forget_frontier() {
   impl_->ensure_between_levels();
+  impl_->drop_lookahead();
   for (Partition* partition : impl_->partitions.all()) {
     impl_->partitions.erase(*partition, partition->frontier);
   }
@@ -130,6 +132,7 @@ void Shard::forget_frontier() {
 
 void Shard::clear(uint32_t partition) {
   impl_->ensure_between_levels();
+  impl_->drop_lookahead();
   impl_->frontier_states -= frontier_tally(partition).count;
   impl_->partitions.clear(partition);
   impl_->partitions.out_of_memory = false;
