@@ -36,6 +36,15 @@ std::string default_listen_host(const ClusterFile& cluster) {
   return "127.0.0.1";
 }
 
+std::vector<net::Address> worker_ports(const ClusterFile& cluster) {
+  std::vector<net::Address> addresses;
+  addresses.reserve(cluster.coordinators.size());
+  for (const CoordinatorAddress& coordinator : cluster.coordinators) {
+    addresses.push_back({coordinator.host, coordinator.worker_port});
+  }
+  return addresses;
+}
+
 net::Address advertised_address(const std::string& text, const std::string& host) {
   if (std::ranges::count(text, ':') == 1 || text.starts_with('[')) return net::parse_address(text);
   if (!text.empty()) return {text, 0};
@@ -56,9 +65,7 @@ ExitStatus serve_as_worker(const WorkerFlags& flags) {
     throw InputError("--memory must be at least 16M");
   }
   const ClusterFile cluster = read_cluster_file(flags.cluster);
-  for (const CoordinatorAddress& coordinator : cluster.coordinators) {
-    options.coordinators.push_back({coordinator.host, coordinator.worker_port});
-  }
+  options.list_coordinators = [path = flags.cluster] { return worker_ports(read_cluster_file(path)); };
   options.secret = cluster.worker_key();
   if (options.listen.host.empty()) options.listen.host = default_listen_host(cluster);
   options.advertise = advertised_address(flags.advertise, options.listen.host);

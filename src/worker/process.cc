@@ -53,7 +53,7 @@ class Process final : public WorkerHost {
     spdlog::info("worker {} of build {} at {}, with {} MiB of memory and {} MiB of disk", config.name,
                  build_id(), config.address, config.memory_bytes >> 20, config.disk_bytes >> 20);
     worker_.emplace(config, *this);
-    uplink_.emplace(options.coordinators, links_, config.name, uplink_events(options.hang_limit_s));
+    uplink_.emplace(options.list_coordinators, links_, config.name, uplink_events(options.hang_limit_s));
   }
 
   [[noreturn]] void run() {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -11,7 +12,8 @@
 namespace ringcheck::fleet {
 
 struct WorkerOptions {
-  std::vector<net::Address> coordinators;
+  // Called at the start, and again from another thread while one does not answer. It may throw InputError.
+  std::function<std::vector<net::Address>()> list_coordinators;
   std::string secret;
   std::filesystem::path dir;
   std::string name;           // Empty for its advertised address.

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/error.h"
 #include "base/printable.h"
 #include "net/build_id.h"
 
@@ -15,6 +16,7 @@ constexpr int64_t kUplinkTickMs = 250;
 constexpr int64_t kUplinkSilenceMs = 6000;
 constexpr int64_t kDialGapMs = 500;
 constexpr int64_t kPulseMs = 1500;
+constexpr int64_t kListGapMs = 2000;
 
 net::EndpointOptions for_control(net::EndpointOptions options) {
   options.frame_limit_bytes = kControlFrameLimitBytes;
@@ -23,14 +25,14 @@ net::EndpointOptions for_control(net::EndpointOptions options) {
 
 }  // namespace
 
-Uplink::Uplink(const std::vector<net::Address>& coordinators, net::EndpointOptions options, std::string name,
-               Events events)
-    : name_(std::move(name)),
+Uplink::Uplink(Listing listing, net::EndpointOptions options, std::string name, Events events)
+    : listing_(std::move(listing)),
+      name_(std::move(name)),
       events_(std::move(events)),
       endpoint_(loop_.io(), for_control(std::move(options)), *this),
       ticker_(loop_.io(), kUplinkTickMs, [this] { tick(); }),
       seconds_(loop_.io(), 1000, events_.second) {
-  for (const net::Address& address : coordinators)
+  for (const net::Address& address : listing_())
     coordinators_.push_back({.address = address, .heard_ms = -kDialGapMs});
   thread_ = std::jthread([this](const std::stop_token& stop) {
     tick();
@@ -56,12 +58,32 @@ void Uplink::tick() {
       drop(coordinator, "no answer");
     }
     if (coordinator.link == 0 && now_ms - coordinator.heard_ms >= kDialGapMs) {
+      if (!coordinator.complaint.empty() && !relisting_ && now_ms - listed_ms_ >= kListGapMs) relist();
       coordinator.link = endpoint_.dial(coordinator.address);
       coordinator.heard_ms = now_ms;
       endpoint_.send(coordinator.link, net::Bytes(name_.begin(), name_.end()));
     }
   }
   if (now_ms - spoken_ms_ > kPulseMs) send(spoken_link_, Pulse{});
+}
+
+void Uplink::relist() {
+  relisting_ = true;
+  lister_.add([this] {
+    std::vector<net::Address> addresses;
+    try {
+      addresses = listing_();
+    } catch (const InputError& error) {
+      spdlog::debug("keeping the last addresses of the coordinators: {}", error.what());
+    }
+    loop_.post([this, addresses = std::move(addresses)] {
+      for (size_t index = 0; index < std::min(addresses.size(), coordinators_.size()); ++index) {
+        coordinators_[index].address = addresses[index];
+      }
+      listed_ms_ = net::steady_ms();
+      relisting_ = false;
+    });
+  });
 }
 
 // Each complaint is logged once, not at every retry.

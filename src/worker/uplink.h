@@ -9,6 +9,7 @@
 #include "net/endpoint.h"
 #include "net/loop.h"
 #include "scheduler/protocol.h"
+#include "worker/helper.h"
 
 namespace ringcheck::fleet {
 
@@ -21,8 +22,10 @@ class Uplink final : private net::LinkHandler {
     std::function<void()> second;  // Once a second.
   };
 
-  Uplink(const std::vector<net::Address>& coordinators, net::EndpointOptions options, std::string name,
-         Events events);
+  using Listing = std::function<std::vector<net::Address>()>;
+
+  // While a coordinator does not answer, `listing` is asked again, since it may have been replaced elsewhere.
+  Uplink(Listing listing, net::EndpointOptions options, std::string name, Events events);
   ~Uplink() override = default;
 
   // Thread-safe.
@@ -38,22 +41,27 @@ class Uplink final : private net::LinkHandler {
   };
 
   void tick();
+  void relist();
   void drop(Coordinator& coordinator, const std::string& why);
   Coordinator& behind(LinkId link);
   void on_open(net::LinkId link, const net::Identity& peer) override;
   void on_frame(net::LinkId link, net::ByteView frame) override;
   void on_close(net::LinkId link, const std::string& why) override;
 
+  const Listing listing_;
   const std::string name_;
   const Events events_;
   std::vector<Coordinator> coordinators_;
   LinkId spoken_link_ = 0;
   int64_t spoken_ms_ = 0;
   int64_t ticked_ms_ = net::steady_ms();
+  int64_t listed_ms_ = ticked_ms_;
+  bool relisting_ = false;
   net::Loop loop_;
   net::Endpoint endpoint_;
   net::Ticker ticker_;
   net::Ticker seconds_;
+  Helper lister_;  // The listing may be on a slow disk, which must not silence the worker.
   std::jthread thread_;
 };
 

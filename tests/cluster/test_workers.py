@@ -1,9 +1,11 @@
 """Workers that die, pause, drain or do not belong. Lanes give the exact count of states to expect."""
+import ctypes
 import json
 import os
 import signal
 import socket
 import subprocess
+import threading
 from pathlib import Path
 
 import pytest
@@ -12,6 +14,7 @@ from local_cluster import COORDINATORS, RINGCHECK, ROOT, eventually, is_alive
 PORT = 25200
 LANES = ROOT / "examples" / "lanes.ring"
 STATES = 28 ** 5
+PTRACE_SEIZE, PTRACE_INTERRUPT = 0x4206, 0x4207
 
 
 @pytest.fixture(scope="module")
@@ -51,7 +54,12 @@ def start_worker(cluster, program, *flags, file=None):
 
 
 def await_line(worker, text):
-    assert any(text in line for line in worker.stderr)
+    """Kills a worker that does not say it, so that the test fails and does not hang."""
+    limit = threading.Timer(120, worker.kill)
+    limit.start()
+    said = any(text in line for line in worker.stderr)
+    limit.cancel()
+    assert said
 
 
 @pytest.mark.parametrize("size, victim", [(2, 0), (2, 1), (1, 0)])
@@ -104,6 +112,36 @@ def test_a_crash_inside_a_job_restarts_the_worker_in_place(cluster):
     eventually(lambda: "a job crashed this worker" in log.read_text() or not is_alive(pid))
     assert finish(cluster, job)["recoveries"] >= 1
     assert is_alive(pid) == ("a job crashed this worker" in log.read_text())
+
+
+def freeze_main_thread(pid):
+    """No signal stops one thread alone, so this does it as a debugger would."""
+    libc = ctypes.CDLL(None, use_errno=True)
+    for request in (PTRACE_SEIZE, PTRACE_INTERRUPT):
+        assert libc.ptrace(request, pid, None, None) == 0, os.strerror(ctypes.get_errno())
+
+
+def test_a_hung_worker_starts_afresh_and_its_job_goes_on(start_cluster, tmp_path):
+    alone = start_cluster(0, port_offset=40)
+    worker = start_worker(alone, RINGCHECK, "--dir", tmp_path, "--memory", "1G", "--hang-limit", "5")
+    job, _ = start_job(alone, 1)
+    freeze_main_thread(worker.pid)
+    await_line(worker, "this worker hung, and starts afresh")
+    assert finish(alone, job)["recoveries"] >= 1
+    assert is_alive(worker.pid)
+
+
+def test_a_running_worker_follows_coordinators_to_new_addresses(cluster, tmp_path):
+    listing = {**json.loads(cluster.file.read_text()), "credentials": str(cluster.dir / "credentials")}
+    file = tmp_path / "cluster.json"
+    old = [{**address, "worker_port": PORT + 60} for address in listing["coordinators"]]
+    file.write_text(json.dumps({**listing, "coordinators": old}))
+    worker = start_worker(cluster, RINGCHECK, "--dir", tmp_path / "dir", "--name", "late", file=file)
+    await_line(worker, f"coordinator 127.0.0.1:{PORT + 60}")
+    file.write_text(json.dumps(listing))
+    eventually(lambda: workers(cluster).get("late", {}).get("state") == "idle")
+    worker.kill()
+    eventually(lambda: workers(cluster).get("late", {}).get("state") != "idle")
 
 
 def test_a_job_too_big_for_the_workers_is_incomplete(start_cluster):
