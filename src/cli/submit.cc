@@ -1,5 +1,5 @@
 // `ringcheck submit`: saves one job for each file and each combination of swept values.
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
 #include <random>
@@ -63,10 +63,20 @@ std::vector<json> submission_entries(const SubmitOptions& options, const std::st
 
 void announce(const json& job, const SubmitOptions& options) {
   const std::string id = job.at("job");
-  if (options.show.json)
-    return options.wait ? print_note(fmt::format("Submitted job {}.", id))
-                        : print_output(json_line(job) + '\n');
+  if (options.show.json) return print_output(json_line(job) + '\n');
   print_output(printable(output_is_terminal() ? fmt::format("{}  {}", id, variant_label(job)) : id) + '\n');
+}
+
+// As "Submitted jobs 3, 7-150."
+void announce_together(const Jobs& jobs) {
+  if (jobs.empty()) return;
+  const auto id = [&](size_t index) { return std::stoull(jobs[index].at("job").get<std::string>()); };
+  std::vector<std::string> runs;
+  for (size_t first = 0, last = 0; first < jobs.size(); first = ++last) {
+    while (last + 1 < jobs.size() && id(last + 1) == id(last) + 1) ++last;
+    runs.push_back(first == last ? std::to_string(id(first)) : fmt::format("{}-{}", id(first), id(last)));
+  }
+  print_note(fmt::format("Submitted {} {}.", jobs.size() == 1 ? "job" : "jobs", fmt::join(runs, ", ")));
 }
 
 ExitStatus run_submit(const SubmitOptions& options) {
@@ -76,7 +86,11 @@ ExitStatus run_submit(const SubmitOptions& options) {
   if (entries.empty()) return status;
   Client client(options.client);
   Jobs jobs;
-  const auto saved = [&](const json& job) { announce(jobs.emplace_back(job), options); };
+  const bool output_is_results = options.wait && options.show.json;
+  const auto saved = [&](const json& job) {
+    jobs.push_back(job);
+    if (!output_is_results) announce(job, options);
+  };
   const auto refused = [&](const json& entry, const std::string& why) {
     status = ExitStatus::kBadInput;
     print_not_submitted(entry.at("file"), entry.at("variant").at("defines"), why);
@@ -84,6 +98,7 @@ ExitStatus run_submit(const SubmitOptions& options) {
   try {
     submit_entries(client, options.user, entries, saved, refused);
   } catch (const ApiError& error) {
+    if (output_is_results) announce_together(jobs);
     std::string fate =
         jobs.empty() ? "Nothing was saved."
                      : fmt::format("Only the first {} saved.",
@@ -94,6 +109,7 @@ ExitStatus run_submit(const SubmitOptions& options) {
           fmt::format("\nRun the same command with --key {} to retry it without making any job twice.", key);
     throw CommandError(worse(status, error.status), fmt::format("{}\n{}", error.what(), fate));
   }
+  if (output_is_results) announce_together(jobs);
   return options.wait ? worse(status, wait_and_show(client, jobs, options.show)) : status;
 }
 

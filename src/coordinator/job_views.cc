@@ -123,7 +123,7 @@ json JobViews::progress(JobId id) const {
     const double seconds = source.at("seconds");
     source["states_per_second"] = seconds > 0 ? static_cast<uint64_t>(job.ending->states / seconds) : 0;
     source["state"] = "finished";
-    levels = json::array();
+    levels = source.value("level_samples", json::array());
     for (const json& width : source.at("levels")) levels.push_back({levels.size(), width});
   }
   json progress = {{"job", std::to_string(id)}, {"levels", std::move(levels)}};

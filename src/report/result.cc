@@ -181,7 +181,8 @@ Result make_result(const Variant& variant, const Stopped& stopped) {
                  {"states", stopped.states},
                  {"depth", stopped.depth},
                  {"workers", stopped.workers},
-                 {"recoveries", stopped.recoveries}});
+                 {"recoveries", stopped.recoveries},
+                 {"level_samples", stopped.level_samples}});
   try {
     const Program program = build_program(variant);
     add_grounds(result, program, {});

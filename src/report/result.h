@@ -7,6 +7,8 @@
 #include <cstdint>
 #include <nlohmann/json_fwd.hpp>
 #include <string>
+#include <utility>
+#include <vector>
 
 #include "language/program.h"
 
@@ -47,6 +49,7 @@ struct Stopped {
   double seconds = 0;
   uint32_t workers = 0;
   uint32_t recoveries = 0;
+  std::vector<std::pair<uint32_t, uint64_t>> level_samples;  // Depth and width, by ascending depth.
 };
 
 // An `incomplete` result with all the keys, for a job that was cancelled or given up. The variant need not

@@ -198,12 +198,14 @@ void State::end(JobEntry& job, JobResult result) {
 void State::give_up(JobEntry& job, const std::string& reason) {
   if (job.result) return;
   host.log(fmt::format("job {} is incomplete: {}", job.id(), reason));
-  Result result = make_result(job.spec->variant, {.reason = reason,
-                                                  .states = job.progress.states,
-                                                  .depth = std::max(job.progress.closed_levels, 1U) - 1,
-                                                  .seconds = static_cast<double>(elapsed_ms(job)) / 1000,
-                                                  .workers = job.peak_workers,
-                                                  .recoveries = job.note.recoveries});
+  Stopped stopped{.reason = reason,
+                  .states = job.progress.states,
+                  .depth = std::max(job.progress.closed_levels, 1U) - 1,
+                  .seconds = static_cast<double>(elapsed_ms(job)) / 1000,
+                  .workers = job.peak_workers,
+                  .recoveries = job.note.recoveries};
+  for (const LevelSample& level : job.levels) stopped.level_samples.emplace_back(level.depth, level.width);
+  Result result = make_result(job.spec->variant, stopped);
   end(job, {std::move(result.json), std::move(result.trace)});
 }
 

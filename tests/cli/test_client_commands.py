@@ -21,6 +21,12 @@ def cluster(tmp_path_factory):
         shutil.rmtree(folder)
 
 
+def test_waiting_for_json_names_the_jobs_on_one_line(cluster):
+    done = run("submit", LANES, "-DSTATES=7,8,9", "--user=brief", "--wait", "--json", cluster, status=0)
+    first, _, last = (json.loads(line)["job"] for line in done.stdout.splitlines())
+    assert [line for line in done.stderr.splitlines() if "Sub" in line] == [f"Submitted jobs {first}-{last}."]
+
+
 def test_a_sweep_gives_the_answers_of_check(cluster):
     jobs = run_json("submit", LANES, "-DLANES=2,3", "-DSTATES=4,5", "--user=ada", "--wait", cluster, status=0)
     assert [job["states"] for job in jobs] == [16, 25, 64, 125]

@@ -1,4 +1,5 @@
 """Verdicts on a cluster, which must not depend on the size of a job's group."""
+import math
 import re
 
 import pytest
@@ -70,6 +71,8 @@ def test_a_wide_job_grows_and_small_jobs_pass_it(cluster):
     assert (small["verdict"], small["states"]) == ("safe", 17 ** 3)
     [cancelled] = cluster.jobs("cancel", large["job"])
     assert cancelled["verdict"] == "incomplete"
+    levels = cluster.call(0, f"/jobs/{large['job']}/progress")["levels"]
+    assert levels and all(width == math.comb(depth + 5, 5) for depth, width in levels if depth < 45)
 
 
 def test_logs_are_deleted_once_results_are_saved(cluster):

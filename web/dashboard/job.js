@@ -24,8 +24,9 @@ function figures(job, progress) {
 function charts({ levels, state }, rates) {
   if (levels.length === 0) return null;
   const [depth, width] = levels.reduce((widest, level) => level[1] > widest[1] ? level : widest);
-  // A running job gives only a sample of its levels, which may miss the widest.
-  const note = state === "running" ? `The latest level has ${commas(levels.at(-1)[1])}.`
+  // A running or cancelled job gives only a sample of its levels, which may miss the widest.
+  const sampled = state === "running" || levels.length <= levels.at(-1)[0];
+  const note = sampled ? `The latest level has ${commas(levels.at(-1)[1])}.`
     : `The widest level has ${commas(width)}, at depth ${depth}.`;
   return html("div", { class: "columns" },
     chart("New states at each depth", levels, note),
