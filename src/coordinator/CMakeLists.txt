@@ -4,8 +4,7 @@ find_package(spdlog REQUIRED)
 pkg_check_modules(httplib REQUIRED IMPORTED_TARGET cpp-httplib)
 pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
 
-ringcheck_layer(coordinator rc_report rc_net $<TARGET_NAME_IF_EXISTS:rc_compiler> $<TARGET_NAME_IF_EXISTS:rc_scheduler>
+ringcheck_layer(coordinator rc_report rc_net rc_compiler rc_scheduler
                 Boost::headers OpenSSL::SSL spdlog::spdlog PkgConfig::httplib PkgConfig::zstd)
 
-include(${PROJECT_SOURCE_DIR}/cmake/embed.cmake)
 ringcheck_embed(rc_coordinator web_file web)

@@ -10,6 +10,8 @@
 #include <stdexcept>
 #include <string>
 
+#include "base/varint.h"
+
 namespace ringcheck::coordinator {
 namespace {
 
@@ -39,22 +41,11 @@ struct WalMessage {
   std::string_view bytes;
 };
 
-std::optional<uint64_t> take_wal_varint(std::string_view& input) {
-  uint64_t value = 0;
-  for (int shift = 0; shift < 64 && !input.empty(); shift += 7) {
-    const auto byte = static_cast<unsigned char>(input.front());
-    input.remove_prefix(1);
-    value |= uint64_t{byte & 0x7fU} << shift;
-    if (byte < 0x80) return value;
-  }
-  return std::nullopt;
-}
-
 std::optional<WalMessage> parse_wal_message(std::string_view input) {
   WalMessage message;
   while (!input.empty()) {
-    const auto tag = take_wal_varint(input);
-    const auto value = take_wal_varint(input);
+    const auto tag = read_varint(input);
+    const auto value = read_varint(input);
     if (!tag || !value || *tag >> 3 == 0) return std::nullopt;
     if ((*tag & 7) == 2 && *value <= input.size()) {
       message.bytes = input.substr(0, *value);

@@ -11,7 +11,7 @@
 
 namespace ringcheck {
 
-// Tested only when a level closes, and a violation in that level wins.
+// Limits apply between levels, so a level that has a violation still reports it.
 struct SearchLimits {
   uint64_t max_states = 12'000'000'000;
   uint32_t max_depth = 100'000;

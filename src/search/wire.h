@@ -10,6 +10,7 @@
 #include <type_traits>
 #include <vector>
 
+#include "base/varint.h"
 #include "shard/shard.h"
 
 namespace ringcheck::search {
@@ -35,11 +36,7 @@ class Writer {
  private:
   template <Number T>
   void put(const T& number) {
-    auto rest = static_cast<uint64_t>(number);
-    for (; rest >= 0x80; rest >>= 7) {
-      bytes.push_back(static_cast<char>(rest | 0x80));
-    }
-    bytes.push_back(static_cast<char>(rest));
+    write_varint(static_cast<uint64_t>(number), bytes);
   }
   void put(const std::string& text) {
     put(text.size());

@@ -1,6 +1,6 @@
 #include "shard/fingerprint_list.h"
 
-#include "shard/varint.h"
+#include "base/varint.h"
 
 namespace ringcheck::shard {
 

@@ -6,7 +6,7 @@
 #include <string>
 #include <string_view>
 
-namespace ringcheck::shard {
+namespace ringcheck {
 
 inline void write_varint(uint64_t value, std::string& out) {
   for (; value >= 0x80; value >>= 7) out.push_back(static_cast<char>(value | 0x80));
@@ -25,4 +25,4 @@ inline std::optional<uint64_t> read_varint(std::string_view& bytes) {
   return std::nullopt;
 }
 
-}  // namespace ringcheck::shard
+}  // namespace ringcheck
