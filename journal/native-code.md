@@ -2,7 +2,7 @@
 
 ## The problem
 
-A small variant must be answered in 0.5 s, and a large one wants the fastest code. The research measured LLVM's `-O2` at 1 to
+A small variant must be answered in 0.5 s, and a large one wants the fastest code. Earlier measurements put LLVM's `-O2` at 1 to
 2.5 s for a model of 300 rules, and asmjit at under 1 ms.
 
 ## Options
@@ -19,7 +19,7 @@ selector. The second runs a short list of passes, and starts once a search passe
 | credit-ring RINGS=2 | 33 | 0.05 s | 0.38 s |
 | fetch-add-tail RINGS=2 FAULTS=2 | 66 | 0.06 s | 0.63 s |
 
-Both are well under the research's figures, because the builder folds constants before LLVM sees them: a variant with no reads
+Both are well under those earlier figures, because the builder folds constants before LLVM sees them: a variant with no reads
 has no code for reads. We use LLVM's C interface, whose headers cost the build and the linter almost nothing.
 
 ## Where the time went
@@ -28,7 +28,7 @@ Sorting a batch's states into a list for each action was half of the driver's ti
 64-by-64 bit transpositions.
 
 The search for progress was a fifth to a quarter of expansion. Merging removes mostly states that are not quiet, so it is asked
-more often than the research suggested. It scanned and sorted at every step, and first proved the state quiet. Now it tries
+more often than an earlier prototype suggested. It scanned and sorted at every step, and first proved the state quiet. Now it tries
 the delivering threads with no scan, and proves quietness only if the walk fails. Nanoseconds a state for expansion alone, on
 one-core machines, the better of two runs, with the scan also skipping idle directions:
 

@@ -2,8 +2,8 @@
 
 ## The problem
 
-With the enabled mask and a relation by whole arrays, the first version took 2.9 to 4.9 transitions a state. The prototype in
-the research took 1.2 to 2.0. Half of the time went to hashing and probing successors, most of them already known.
+With the enabled mask and a relation by whole arrays, the first version took 2.9 to 4.9 transitions a state. An earlier
+hand-written prototype took 1.2 to 2.0. Half of the time went to hashing and probing successors, most of them already known.
 
 Listing the benchmark's actions showed why. After merging, nearly all that is left is loads and placements, and they are on
 the same arrays: the consumer loads `tail` and `slot`, which the link writes, and the producer loads `head`, which the credits
@@ -44,7 +44,7 @@ way round the write must be made a second time. The pilot's orders then pruned f
 | a message's life, time-outs last | 1.60 | 1.34 | 1.59 | 1.71 | 1.10 |
 | a message's life: each thread, then all that it posts on (chosen) | 1.22 | 1.19 | 1.29 | 1.41 | 1.10 |
 
-The simplest order won, and it is the one that the research had recommended.
+The simplest order won, and it is the one that the earlier prototype had pointed to.
 
 ## Wrong guesses
 
