@@ -38,7 +38,7 @@ class LocalCluster {
   void start(LocalNode& node, std::vector<std::string> arguments) const;
 
   const std::filesystem::path dir;
-  uint16_t port = 0;  // The first one; 0 for a new cluster.
+  uint16_t port = 0;          // The first one; 0 for a new cluster.
   std::string worker_memory;  // As the user gave it; if empty, the workers share `memory_bytes`.
   uint64_t memory_bytes = 0;
   uint64_t disk_bytes = 0;  // For all workers together.
