@@ -16,7 +16,8 @@ enum Status : uint8_t {
   kNotEnabled,
   kNoMoreChoices,  // Nor is any later choice enabled.
   kAborted,
-  kOutOfRounds,     // The bits above the status are the line of the loop.
+  kOutOfRounds,  // For this and the next, the bits above the status are the line to blame.
+  kTooManyValues,
   kFirstViolation,  // Plus the kind.
 };
 

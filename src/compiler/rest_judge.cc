@@ -177,7 +177,8 @@ RestJudge::Verdict RestJudge::judge(const Kernel& kernel, const uint64_t* state,
       !is_quiet(state)) {
     return {};
   }
-  const Answer answer = search();
+  const Answer answer = gave_up_ ? Answer::kUndecided : search();
+  gave_up_ = answer == Answer::kUndecided;
   return {answer == Answer::kStuck ? std::optional(ViolationKind::kStuck) : std::nullopt,
           answer == Answer::kUndecided};
 }

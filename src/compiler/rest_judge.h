@@ -58,6 +58,8 @@ class RestJudge {
   std::array<std::vector<uint64_t>, kTiers> tiers_;  // A bit for each action.
   std::vector<Deliverer> deliverers_;
   std::unordered_set<std::string> hopeful_;  // States from which progress is possible.
+  // A search hit its limit, so the verdict cannot be `safe`. Each further one might take as long.
+  bool gave_up_ = false;
   int64_t progress_ = 0;
   std::vector<uint64_t> rest_;
   std::vector<uint64_t> here_;

@@ -12,12 +12,14 @@
 
 namespace ringcheck::compiler {
 
-inline constexpr uint32_t kMaxChoices = 1U << 24U;
-
 // Throws InputError if the step was given up.
 inline void expect_finished(int64_t status) {
   if ((status & kStatusMask) == kOutOfRounds) [[unlikely]] {
     give_up_on_rounds(status >> kStatusBits);
+  }
+  if ((status & kStatusMask) == kTooManyValues) [[unlikely]] {
+    throw InputError("the `any` at line " + std::to_string(status >> kStatusBits) +
+                     " has more than 16,777,216 values");
   }
 }
 
@@ -68,11 +70,8 @@ class Stepper {
         return;
       }
       visit(status, choice);
-      if (!declared.more_choices) {
+      if (!declared.more_choices || (status & kStatusMask) == kTooManyValues) {
         return;
-      }
-      if (choice == kMaxChoices) {
-        throw InputError("error: an `any` has more than 16,777,216 values");
       }
     }
   }

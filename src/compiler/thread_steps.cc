@@ -1,6 +1,7 @@
 // The code for each kind of step that a thread can take.
 #include "compiler/thread_code.h"
 #include "compiler/thread_writer.h"
+#include "language/limits.h"
 
 namespace ringcheck::compiler {
 
@@ -164,10 +165,14 @@ void ThreadWriter::write_step(Pc pc) {
     case Code::kFence:
       wait_if(state_.stores.size(code_), pc);
       break;
-    case Code::kAny:
-      code_.leave_if(below(value(at.last) - value(at.value), choice_), kNoMoreChoices);
+    case Code::kAny: {
+      const Value last_choice = value(at.last) - value(at.value);
+      code_.leave_if(!below(last_choice, limits::kAnyValues),
+                     kTooManyValues | int64_t{at.where.line} << kStatusBits);
+      code_.leave_if(below(last_choice, choice_), kNoMoreChoices);
       set(at.variable, value(at.value) + choice_);
       break;
+    }
     case Code::kAbort: {
       Value excused = 0;
       for (const DirectionCode& direction : directions_) {

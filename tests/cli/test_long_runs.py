@@ -19,6 +19,17 @@ host h { mem x: 0..90000; }
 process p on h { for (i in 1..90000) { x = i; } }
 """
 
+WIDE_ANY = """fabric { }
+host h { mem x: bool; }
+process p on h { x = any(x, 0x100000000); }
+"""
+
+UNDECIDED = """fabric { cpu = sc; }
+host h { mem wide[400]: 0..0x100000000; mem x: mod 1000000000; }
+service s on h { loop { x += 1; } }
+process p on h { await (wide[0] == 1); }
+"""
+
 
 def check(tmp_path, text, *options, status):
     (tmp_path / "long.ring").write_text(text)
@@ -51,3 +62,14 @@ def test_loops_past_the_limit_before_any_step_are_refused(tmp_path):
 
 def test_a_long_way_to_progress_is_not_searched_again_from_each_state(tmp_path):
     assert check(tmp_path, COUNTING, "--workers", 1, status=0)["states"] == 90001
+
+
+@ENGINES
+def test_an_any_with_too_many_values_is_incomplete(tmp_path, engine):
+    result = check(tmp_path, WIDE_ANY, *engine, status=3)
+    assert "`any`" in result["reason"] and "more than" in result["reason"]
+
+
+def test_an_undecided_search_for_progress_is_not_repeated(tmp_path):
+    result = check(tmp_path, UNDECIDED, "--workers", 1, "--max-depth", 300, status=3)
+    assert result["verdict"] == "incomplete" and result["depth"] >= 300
