@@ -12,6 +12,7 @@
 #include "coordinator/clock.h"
 #include "coordinator/durable_file.h"
 #include "coordinator/encoding.h"
+#include "net/secrets.h"
 
 namespace ringcheck::coordinator {
 namespace {
@@ -19,7 +20,7 @@ namespace {
 constexpr size_t kMaxUserBytes = 64;
 
 std::string token_signature(std::string_view key, std::string_view claims) {
-  return to_hex(keyed_hash(key, fmt::format("token {}", claims)).substr(0, 20));
+  return to_hex(net::keyed_hash(key, fmt::format("token {}", claims)).substr(0, 20));
 }
 
 }  // namespace
@@ -59,8 +60,8 @@ void make_credentials(const std::filesystem::path& folder) {
   const auto make = [&](const char* name, const std::string& secret) {
     if (!fs::exists(folder / name)) write_durably(folder / name, secret + "\n", 0600);
   };
-  make("coordinator.key", to_hex(random_bytes(32)));
-  make("worker.key", to_hex(random_bytes(32)));
+  make("coordinator.key", to_hex(net::random_bytes(32)));
+  make("worker.key", to_hex(net::random_bytes(32)));
   const std::string key = ClusterFile{.credentials = folder}.coordinator_key();
   make("token", make_token(key, {.user = "admin", .admin = true, .issued_ms = unix_time_ms()}));
 }

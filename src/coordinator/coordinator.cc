@@ -2,7 +2,6 @@
 
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 
 #include <csignal>
 
@@ -10,6 +9,7 @@
 #include "coordinator/gatekeeper.h"
 #include "net/address.h"
 #include "net/build_id.h"
+#include "net/endpoint.h"
 
 namespace ringcheck::coordinator {
 namespace {
@@ -24,10 +24,7 @@ sigset_t prepare_process() {
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGCHLD, SIG_DFL);
 
-  rlimit files{};
-  getrlimit(RLIMIT_NOFILE, &files);
-  files.rlim_cur = files.rlim_max;  // Each worker holds a connection.
-  setrlimit(RLIMIT_NOFILE, &files);
+  net::raise_descriptor_limit();  // Each worker holds a connection.
 
   spdlog::set_default_logger(spdlog::stderr_logger_mt("coordinator"));
   return endings;

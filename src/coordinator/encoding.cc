@@ -1,8 +1,6 @@
 #include "coordinator/encoding.h"
 
 #include <openssl/evp.h>
-#include <openssl/hmac.h>
-#include <openssl/rand.h>
 #include <openssl/sha.h>
 #include <zstd.h>
 
@@ -58,27 +56,6 @@ std::string content_hash(std::string_view bytes) {
   std::string digest(SHA256_DIGEST_LENGTH, '\0');
   SHA256(octets(bytes), bytes.size(), writable_octets(digest));
   return to_hex(digest.substr(0, 16));
-}
-
-std::string keyed_hash(std::string_view key, std::string_view message) {
-  std::string digest(SHA256_DIGEST_LENGTH, '\0');
-  ensure(HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()), octets(message), message.size(),
-              writable_octets(digest), nullptr) != nullptr,
-         "HMAC failed");
-  return digest;
-}
-
-std::string random_bytes(size_t count) {
-  std::string bytes(count, '\0');
-  ensure(RAND_bytes(writable_octets(bytes), static_cast<int>(count)) == 1,
-         "the system gives no random bytes");
-  return bytes;
-}
-
-uint64_t random_number() {
-  uint64_t number = 0;
-  std::memcpy(&number, random_bytes(sizeof number).data(), sizeof number);
-  return number;
 }
 
 std::string compress(std::string_view bytes) {

@@ -1,7 +1,6 @@
-// Hashes, randomness and encodings, from OpenSSL and zstd. Thread-safe.
+// Hashes and encodings, from OpenSSL and zstd. Thread-safe.
 #pragma once
 
-#include <cstdint>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -16,12 +15,6 @@ std::string from_base64(std::string_view text);
 
 // The first 128 bits of SHA-256, in hex.
 std::string content_hash(std::string_view bytes);
-
-// HMAC-SHA-256, as 32 bytes.
-std::string keyed_hash(std::string_view key, std::string_view message);
-
-std::string random_bytes(size_t count);
-uint64_t random_number();
 
 // One zstd frame with a checksum. expand() throws std::runtime_error if the frame is damaged.
 std::string compress(std::string_view bytes);

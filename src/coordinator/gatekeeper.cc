@@ -4,8 +4,8 @@
 
 #include <nlohmann/json.hpp>
 
-#include "coordinator/encoding.h"
 #include "coordinator/wal.h"
+#include "net/secrets.h"
 
 namespace ringcheck::coordinator {
 
@@ -26,14 +26,14 @@ Duration timeout_for(const GateOrder& order) {
 }  // namespace
 
 Gatekeeper::Gatekeeper(const Folder& folder, EtcdProcess& process, const EtcdClient& etcd, PeerPort& port)
-    : folder_(folder), process_(process), etcd_(etcd), port_(port), self_{.ticket = random_number()} {
+    : folder_(folder), process_(process), etcd_(etcd), port_(port), self_{.ticket = net::random_id()} {
   port_.handle("gate", [this](const nlohmann::json& order) { return obey(order.get<GateOrder>()); });
 }
 
 GateReport Gatekeeper::obey(const GateOrder& order) {
   const std::unique_lock lock(mutex_, std::try_to_lock);
   if (!lock) throw std::runtime_error("an earlier order is still being carried out");
-  if (self_.running && !process_.running()) self_ = {.ticket = random_number()};
+  if (self_.running && !process_.running()) self_ = {.ticket = net::random_id()};
   if (!order.applies_to(self_.ticket)) throw std::runtime_error("the ticket is out of date");
 
   if (order.kind == GateOrder::Kind::kStop) {
@@ -56,7 +56,7 @@ GateReport Gatekeeper::obey(const GateOrder& order) {
 
 void Gatekeeper::stop_etcd() {
   process_.stop();
-  self_ = {.ticket = random_number(), .disk = read_disk(folder_.data())};
+  self_ = {.ticket = net::random_id(), .disk = read_disk(folder_.data())};
   // What made etcd fail may have been put right, so the verdict on the disk lapses.
   if (Clock::now() - started_at_ > 90s) process_.forget_failures();
   if ((condemned_ || process_.failures() >= kFailuresForDamage) && !self_.disk.empty())
@@ -91,7 +91,7 @@ void Gatekeeper::start_etcd(const GateOrder& order) {
   spdlog::info("the gate opens ({}); this disk's log ends at term {}, index {}",
                first ? "first" : (order.kind == GateOrder::Kind::kStartCold ? "cold" : "warm"),
                self_.disk.term, self_.disk.index);
-  self_ = {.ticket = random_number(), .running = true, .disk = {.cluster = self_.disk.cluster}};
+  self_ = {.ticket = net::random_id(), .running = true, .disk = {.cluster = self_.disk.cluster}};
   started_at_ = Clock::now();
   process_.start(first ? std::optional(order.seed) : std::nullopt);
 }

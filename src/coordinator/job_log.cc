@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "coordinator/encoding.h"
 #include "coordinator/refusal.h"
+#include "net/secrets.h"
 
 namespace ringcheck::coordinator {
 namespace {
@@ -200,7 +201,7 @@ void JobLog::append(const std::function<Change(const JobIndex&)>& plan, uint32_t
   const std::unique_lock turn(append_mutex_, std::chrono::system_clock::now() + kPatience);
   if (!turn) throw Refusal(kUnavailable, ready() ? "the job log is too busy" : outlook_.problem());
   for (;;) {
-    LogEntry entry{.id = random_number()};
+    LogEntry entry{.id = net::random_id()};
     const uint64_t length = read([&](const JobIndex& index) {
       entry.change = plan(index);
       entry.previous = last_id_;

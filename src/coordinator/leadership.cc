@@ -8,7 +8,7 @@
 #include <future>
 #include <nlohmann/json.hpp>
 
-#include "coordinator/encoding.h"
+#include "net/secrets.h"
 
 namespace ringcheck::coordinator {
 namespace {
@@ -34,7 +34,7 @@ auto Leadership::on_fleet(Call call) {
 Leadership::Leadership(int index, const FleetOptions& options, const EtcdClient& etcd, JobLog& log,
                        JobStore& store, const Peers& peers, PeerPort& port)
     : index_(index),
-      process_(random_number()),
+      process_(net::random_id()),
       etcd_(etcd),
       log_(log),
       store_(store),

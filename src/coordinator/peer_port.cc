@@ -2,7 +2,6 @@
 // back, any number of times. If the call is "etcd", the link instead becomes a pipe to that member's etcd.
 #include "coordinator/peer_port.h"
 
-#include <openssl/ssl.h>
 #include <spdlog/spdlog.h>
 
 #include <boost/asio/ssl.hpp>
@@ -12,8 +11,9 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
-#include "coordinator/encoding.h"
 #include "coordinator/listen.h"
+#include "coordinator/shared_key_tls.h"
+#include "net/secrets.h"
 
 namespace ringcheck::coordinator {
 namespace {
@@ -26,35 +26,9 @@ constexpr size_t kMaxPeerMessageBytes = 64 << 20;
 constexpr Duration kGreetingTimeout = 3s;
 constexpr Duration kIdleTimeout = 30s;
 
-// Asio keeps its own pointer in the context's first slot.
-int link_key_slot() {
-  static const int kSlot = SSL_CTX_get_ex_new_index(0, nullptr, nullptr, nullptr, nullptr);
-  return kSlot;
-}
-
-unsigned copy_link_key(SSL* ssl, unsigned char* key, unsigned room) {
-  const auto* secret =
-      static_cast<const std::string*>(SSL_CTX_get_ex_data(SSL_get_SSL_CTX(ssl), link_key_slot()));
-  return secret->copy(reinterpret_cast<char*>(key), room);
-}
-
-// The one cipher suite allowed has no certificates, so the shared key is the only way through the handshake.
 asio::ssl::context make_link_context(std::string& key) {
   asio::ssl::context context(asio::ssl::context::tlsv12);
-  SSL_CTX* handle = context.native_handle();
-  ensure(SSL_CTX_set_cipher_list(handle, "ECDHE-PSK-CHACHA20-POLY1305") == 1,
-         "OpenSSL lacks the links' cipher");
-  SSL_CTX_set_options(handle, SSL_OP_NO_TICKET);
-  SSL_CTX_set_session_cache_mode(handle, SSL_SESS_CACHE_OFF);
-  SSL_CTX_set_ex_data(handle, link_key_slot(), &key);
-  SSL_CTX_set_psk_server_callback(handle, [](SSL* ssl, const char*, unsigned char* out, unsigned room) {
-    return copy_link_key(ssl, out, room);
-  });
-  SSL_CTX_set_psk_client_callback(handle, [](SSL* ssl, const char*, char* identity, unsigned identity_room,
-                                             unsigned char* out, unsigned room) {
-    std::snprintf(identity, identity_room, "coordinator");
-    return copy_link_key(ssl, out, room);
-  });
+  require_shared_key(context.native_handle(), key);
   return context;
 }
 
@@ -159,7 +133,7 @@ class PeerPort::Impl {
        const Folder& folder)
       : index_(index),
         own_etcd_(folder.socket_path(Folder::member_socket(index))),
-        key_(keyed_hash(read_cluster_file(cluster_file).coordinator_key(), "peer links")),
+        key_(net::keyed_hash(read_cluster_file(cluster_file).coordinator_key(), "peer links")),
         tls_(make_link_context(key_)) {
     for (int member = 0; member < kCoordinatorCount; ++member)
       addresses_.at(member).emplace(cluster_file, member);

@@ -10,6 +10,7 @@
 #include "coordinator/fields.h"
 #include "coordinator/refusal.h"
 #include "language/frontend.h"
+#include "net/secrets.h"
 #include "report/result.h"
 #include "search/outcome.h"
 
@@ -49,7 +50,7 @@ JobStore::NewJob check_job(const json& object, const std::string& user) {
 
   const SearchLimits defaults;
   Submission job{.user = user,
-                 .key = fields.text("key", 256).value_or(to_hex(random_bytes(12))),
+                 .key = fields.text("key", 256).value_or(to_hex(net::random_bytes(12))),
                  .file = fields.text("file", 4096).value_or(variant.files.at(0).name),
                  .params = params_json(program).dump(),
                  .tags = read_tags(fields.find("tags")),

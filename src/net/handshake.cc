@@ -1,13 +1,12 @@
 #include "net/handshake.h"
 
 #include <openssl/crypto.h>
-#include <openssl/hmac.h>
-#include <openssl/rand.h>
 
 #include <cstring>
 #include <string_view>
 
 #include "base/error.h"
+#include "net/secrets.h"
 
 namespace ringcheck::net {
 namespace {
@@ -17,38 +16,25 @@ constexpr size_t kNonceBytes = 32;
 constexpr size_t kNodeOffset = kMagic.size() + kNonceBytes;
 constexpr size_t kBuildOffset = kNodeOffset + sizeof(uint64_t);
 
-void fill_random(void* bytes, size_t size) {
-  ensure(RAND_bytes(static_cast<unsigned char*>(bytes), static_cast<int>(size)) == 1, "no randomness");
-}
-
 }  // namespace
-
-uint64_t random_id() {
-  uint64_t id = 0;
-  while (id == 0) fill_random(&id, sizeof id);
-  return id;
-}
 
 Handshake::Handshake(Role role, std::string secret, const Identity& self)
     : role_(role), secret_(std::move(secret)), hello_(kBuildOffset + self.build.size()) {
   std::memcpy(hello_.data(), kMagic.data(), kMagic.size());
-  fill_random(hello_.data() + kMagic.size(), kNonceBytes);
+  std::memcpy(hello_.data() + kMagic.size(), random_bytes(kNonceBytes).data(), kNonceBytes);
   std::memcpy(hello_.data() + kNodeOffset, &self.node, sizeof self.node);
   std::memcpy(hello_.data() + kBuildOffset, self.build.data(), self.build.size());
 }
 
 Bytes Handshake::proof_of(Role role) const {
   const bool dialer = role_ == Role::kDialer;
-  Bytes transcript{static_cast<uint8_t>(role)};
+  std::string transcript(1, static_cast<char>(role));
   for (const Bytes* hello : {dialer ? &hello_ : &peer_hello_, dialer ? &peer_hello_ : &hello_}) {
-    transcript.push_back(static_cast<uint8_t>(hello->size()));
-    transcript.insert(transcript.end(), hello->begin(), hello->end());
+    transcript.push_back(static_cast<char>(hello->size()));
+    transcript.append(hello->begin(), hello->end());
   }
-  Bytes proof(EVP_MD_get_size(EVP_sha256()));
-  ensure(HMAC(EVP_sha256(), secret_.data(), static_cast<int>(secret_.size()), transcript.data(),
-              transcript.size(), proof.data(), nullptr) != nullptr,
-         "HMAC failed");
-  return proof;
+  const std::string proof = keyed_hash(secret_, transcript);
+  return {proof.begin(), proof.end()};
 }
 
 std::optional<Bytes> Handshake::receive(ByteView frame) {

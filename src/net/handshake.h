@@ -23,9 +23,6 @@ struct Identity {
   uint64_t node = 0;
 };
 
-// From the operating system's source of randomness. Never 0.
-uint64_t random_id();
-
 class Handshake {
  public:
   enum class Role : uint8_t { kDialer, kListener };

@@ -10,7 +10,7 @@
 #include <map>
 
 #include "base/error.h"
-#include "net/handshake.h"
+#include "net/secrets.h"
 
 namespace ringcheck::fleet {
 namespace {

@@ -11,6 +11,7 @@
 #include "compiler/compile.h"
 #include "language/frontend.h"
 #include "net/build_id.h"
+#include "net/secrets.h"
 #include "report/result.h"
 #include "worker/blame.h"
 #include "worker/log_folder.h"

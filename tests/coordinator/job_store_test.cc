@@ -6,9 +6,9 @@
 
 #include <csignal>
 
-#include "coordinator/encoding.h"
 #include "coordinator/etcd_process.h"
 #include "coordinator/refusal.h"
+#include "net/secrets.h"
 
 namespace ringcheck::coordinator {
 namespace {
@@ -88,7 +88,7 @@ TEST_F(Store, ASchedulerThatMissedItsSuccessorSavesNothing) {
 TEST_F(Store, TheFirstResultStandsWithATraceLargerThanARequest) {
   const JobId job = submit("k");
   ASSERT_TRUE(store(0).claim({1, 0, 11}));
-  const JobResult violation = {R"({"verdict": "violation", "states": 2})", random_bytes(4 << 20)};
+  const JobResult violation = {R"({"verdict": "violation", "states": 2})", net::random_bytes(4 << 20)};
   store(0).save_results({{job, violation}}, 1);
   store(0).save_results({{job, kSafeResult}}, 1);
   const Ending saved = ending(job).value();

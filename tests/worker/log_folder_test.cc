@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/error.h"
-#include "net/handshake.h"
+#include "net/secrets.h"
 
 namespace ringcheck::fleet {
 namespace {
