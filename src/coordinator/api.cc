@@ -180,9 +180,14 @@ Response Api::cluster(const Request& request) {
 
 Response Api::metrics(const Request&) {
   json summary;
-  if (log_.ready()) {
-    const RunningJobs running = running_jobs(views_.live());
-    summary = log_.read([&](const JobIndex& index) { return JobQuery().summary(index, running); });
+  try {
+    if (log_.ready()) {
+      const RunningJobs running = running_jobs(views_.live());
+      log_.sync();
+      summary = log_.read([&](const JobIndex& index) { return JobQuery().summary(index, running); });
+    }
+  } catch (const Refusal&) {
+    summary = nullptr;  // The majority has just gone, which is when the other metrics matter most.
   }
   const json fleet = leadership_.ask({{"ask", "workers"}}).value_or(json());
   return {.content_type = "text/plain; version=0.0.4",
