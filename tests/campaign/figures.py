@@ -33,8 +33,8 @@ def rises(evidence):
             if progress["states"] > states.get(job, 0):
                 times[job].append(view["time"])
             states[job] = progress["states"]
-    for job, time in evidence.finished_at.items():
-        bisect.insort(times[job], time)
+    for job, result in evidence.results.items():  # Nobody waits for a job whose submission got no answer.
+        bisect.insort(times[job], result["finished_at"])
     return times
 
 

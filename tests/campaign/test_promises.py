@@ -24,7 +24,7 @@ def finished(job):
     answer = {key: value for key, value in ANSWERS[ENTRIES[job]["variant"]].items() if key != "trace_sha256"}
     cancelled = {"verdict": "incomplete", "reason": "It was cancelled.", "digest": None} if job == "3" else {}
     return {**queued(job), **answer, "state": "finished", "reason": None, "fingerprint_bits": 96,
-            "collision_probability": 1e-26, **cancelled}
+            "collision_probability": 1e-26, "finished_at": 95, **cancelled}
 
 
 def sound_history():
