@@ -260,15 +260,6 @@ bool Member::work() { return parts_->work(); }
 
 MemberStatus Member::status() const { return parts_->status(); }
 
-std::vector<uint64_t> Member::level_widths(uint32_t first_level) const {
-  const search::Ledger& ledger = parts_->context.knowledge.ledger;
-  std::vector<uint64_t> widths;
-  for (uint32_t level = first_level; level < ledger.size(); ++level) {
-    widths.push_back(ledger[level].states.count);
-  }
-  return widths;
-}
-
 const std::optional<SearchOutcome>& Member::outcome() const { return parts_->outcome; }
 
 SearchOutcome Member::partial_outcome(std::string reason) const {

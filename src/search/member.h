@@ -42,9 +42,6 @@ class Member {
 
   MemberStatus status() const;
 
-  // The widths of the closed levels from `first_level` on.
-  std::vector<uint64_t> level_widths(uint32_t first_level = 0) const;
-
   // Set on the leader once the search has ended and passed its audit, and unchanged from then on.
   const std::optional<SearchOutcome>& outcome() const;
 

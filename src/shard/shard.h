@@ -173,17 +173,10 @@ class Shard {
   // partition or do not fit in memory; then clear() the partition. Call retire() first: what is below it is
   // only tallied.
   std::optional<Tally> import_fingerprints(uint32_t partition, std::string_view bytes);
-  // An encode_frontier(), added to the visited set only.
-  std::optional<Tally> import_states(uint32_t partition, std::string_view bytes);
   // An encode_frontier(), which replaces the frontier. It does not touch the visited set.
   std::optional<Tally> import_frontier(uint32_t partition, std::string_view bytes);
   // Accounts for states whose logs were dropped because all of them are retired.
   void import_retired(uint32_t partition, const Tally& retired);
-
-  // Between levels. Takes the frontier's states out of the visited set and empties the frontier: the undoing
-  // of advance(), to be followed by import_frontier() of the level before, for each partition. It may be
-  // repeated to go back further, as far as the level whose frontier was given to retire().
-  void forget_frontier();
 
   // Between levels. Empties a partition, and clears out_of_memory().
   void clear(uint32_t partition);

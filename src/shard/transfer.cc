@@ -85,18 +85,6 @@ std::optional<Tally> Shard::import_fingerprints(uint32_t partition, std::string_
   return partitions.at(partition).visited.import(bytes, partitions.retired_below(), partitions.out_of_memory);
 }
 
-std::optional<Tally> Shard::import_states(uint32_t partition, std::string_view bytes) {
-  std::string list;
-  shard::FingerprintListWriter writer(list);
-  const auto add = [&](const uint64_t* state, shard::Fingerprint fingerprint) {
-    writer.add(impl_->partitions.fingerprinter().progress(state), fingerprint);
-    return true;
-  };
-  if (!read_partition_states(impl_->partitions, partition, bytes, add)) return std::nullopt;
-  writer.finish();
-  return import_fingerprints(partition, list);
-}
-
 std::optional<Tally> Shard::import_frontier(uint32_t partition, std::string_view bytes) {
   impl_->ensure_between_levels();
   impl_->drop_lookahead();
@@ -119,15 +107,6 @@ std::optional<Tally> Shard::import_frontier(uint32_t partition, std::string_view
 void Shard::import_retired(uint32_t partition, const Tally& retired) {
   impl_->ensure_between_levels();
   impl_->partitions.at(partition).visited.add_retired(retired);
-}
-
-void Shard::forget_frontier() {
-  impl_->ensure_between_levels();
-  impl_->drop_lookahead();
-  for (Partition* partition : impl_->partitions.all()) {
-    impl_->partitions.erase(*partition, partition->frontier);
-  }
-  impl_->frontier_states = 0;
 }
 
 void Shard::clear(uint32_t partition) {

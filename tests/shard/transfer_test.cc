@@ -87,15 +87,11 @@ TEST_F(Transfer, RebuildsFromWhatIsLeftOfTheFingerprintLog) {
   expect_right_ending();
 }
 
-TEST_F(Transfer, RebuildsFromStates) {
+TEST_F(Transfer, ALoggedFrontierDecodesToItsStates) {
   run_levels(15);
-  group_.owner_of(0).clear(0);
   for (const auto& level : log_) {
-    EXPECT_EQ(group_.owner_of(0).import_states(0, level[0].states), level[0].summary.found);
     EXPECT_EQ(decode_states(level[0].states, 10).value().size(), level[0].summary.found.count * 10);
   }
-  import_frontier(0);
-  expect_right_ending();
 }
 
 TEST_F(Transfer, RecomputesALostPartition) {
@@ -115,16 +111,6 @@ TEST_F(Transfer, RecomputesALostPartition) {
   }
 }
 
-TEST_F(Transfer, RewindsClosedLevels) {
-  run_levels(15);
-  for (int level = 0; level < 4; ++level) {
-    for (const auto& member : group_.members) member->forget_frontier();
-    log_.pop_back();
-    for (uint32_t partition = 0; partition < kLogPartitions; ++partition) import_frontier(partition);
-  }
-  expect_right_ending();
-}
-
 TEST_F(Transfer, ClearedMasksPruneNothing) {
   run_levels(5);
   Shard& shard = *group_.members[0];
@@ -142,7 +128,6 @@ TEST_F(Transfer, RefusesRepeatsStraysAndWhatDoesNotFit) {
   Shard& owner = group_.owner_of(0);
   EXPECT_FALSE(owner.import_fingerprints(0, log_.back()[0].fingerprints));
   EXPECT_FALSE(owner.import_frontier(0, log_.back()[1].states));
-  EXPECT_FALSE(owner.import_states(0, log_.back()[1].states));
   EXPECT_FALSE(owner.out_of_memory());
   owner.clear(0);
   owner.set_memory_budget(owner.memory_bytes() + 300);
