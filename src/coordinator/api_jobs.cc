@@ -68,9 +68,7 @@ Response Api::list(const Request& request) {
     return found;
   });
   json objects = views_.objects(jobs, live);
-  for (json& object : objects) {
-    for (const char* key : {"levels", "level_samples"}) object.erase(key);
-  }
+  for (json& object : objects) object.erase("levels");
   return json_response({{"jobs", std::move(objects)},
                         {"total", page.total},
                         {"next", page.more ? json(std::to_string(page.jobs.back())) : json()}});
