@@ -146,17 +146,25 @@ Value Emitter::table(const std::vector<uint64_t>& entries, Value index) {
   return {this, LLVMBuildLoad2(builder_, word_, address, "")};
 }
 
-Cell Emitter::cell() {
+Cell Emitter::unset_cell() {
   Block here = LLVMGetInsertBlock(builder_);
   enter(LLVMGetEntryBasicBlock(function_));
   const Cell made(*this, LLVMBuildAlloca(builder_, word_, ""));
+  enter(here);
+  return made;
+}
+
+Cell Emitter::cell() {
+  const Cell made = unset_cell();
+  Block here = LLVMGetInsertBlock(builder_);
+  enter(LLVMGetEntryBasicBlock(function_));
   made.set(0);
   enter(here);
   return made;
 }
 
 Cell Emitter::cell(Value initial) {
-  const Cell made = cell();
+  const Cell made = unset_cell();
   made.set(initial);
   return made;
 }

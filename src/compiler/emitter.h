@@ -59,7 +59,7 @@ Value shift_signed(Value a, Value b);
 Value divide_signed(Value a, Value b);  // Rounds towards zero.
 Value select(Value condition, Value if_true, Value if_false);
 
-// A local variable of the function being written. It starts at 0.
+// A local variable of the function being written. It starts at 0, unless it is made unset.
 class Cell {
  public:
   Cell(Emitter& emitter, LLVMOpaqueValue* address) : emitter_(&emitter), address_(address) {}
@@ -103,6 +103,9 @@ class Emitter {
 
   Cell cell();
   Cell cell(Value initial);
+  // It must be set before it is read. LLVM takes time for each cell that is set at the start of a function in
+  // proportion to the whole function, so this is for cells that are many.
+  Cell unset_cell();
 
   void when(Value condition, const Body& then, const Body& otherwise = {});
   void leave_if(Value condition, Value result);

@@ -21,8 +21,9 @@ ThreadWriter::ThreadWriter(const Context& context, std::vector<DirectionCode>& d
       all_rounds_(code_.cell()),
       entry_(code_.argument() & ((int64_t{1} << kChoiceShift) - 1)),
       choice_(code_.argument() >> kChoiceShift) {
-  for (const Variable& variable : thread_.variables) {
-    scalars_.push_back(code_.cell(variable.type.low));
+  for (uint32_t variable = 0; variable < thread_.variables.size(); ++variable) {
+    scalars_.push_back(live(0, variable) ? code_.cell(thread_.variables[variable].type.low)
+                                         : code_.unset_cell());
   }
   for (uint32_t loop = 0; loop < thread_.loops; ++loop) {
     rounds_.push_back(code_.cell());
