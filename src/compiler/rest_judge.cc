@@ -8,7 +8,7 @@ namespace ringcheck::compiler {
 namespace {
 
 // Most states reach progress within this many first choices, which needs no visited set.
-constexpr int kWalkSteps = 64;
+constexpr int kWalkSteps = 512;
 // The search gives up once its states take this much.
 constexpr size_t kSearchBytes = size_t{256} << 20U;
 constexpr size_t kHopefulBytes = size_t{16} << 20U;
@@ -92,10 +92,24 @@ bool RestJudge::walks_to_progress() {
     const auto [word, shift, bits] = thread.position;
     return std::ranges::any_of(thread.actions[here_[word] >> shift & ((uint64_t{1} << bits) - 1)], moves);
   };
+  // Threads take turns, or a producer would fill its whole window before the next thread in line saw a
+  // message.
+  uint32_t next_thread = 0;
+  const auto a_thread_moves = [&](uint32_t first, uint32_t end) {
+    return any_candidate(kProcesses, kServices, [&](uint32_t action) {
+      const uint32_t thread = actions_[action].actor;
+      if (thread < first || thread >= end || !moves(action)) {
+        return false;
+      }
+      next_thread = thread + 1;
+      return true;
+    });
+  };
   for (int steps = 0; steps < kWalkSteps; ++steps) {
     if (std::ranges::none_of(deliverers_, deliverer_moves)) {
       stepper_.scan(here_.data());
-      if (!any_candidate(kFabric, kServices, moves)) {
+      if (!any_candidate(kFabric, kFabric, moves) && !a_thread_moves(next_thread, kNone) &&
+          !a_thread_moves(0, next_thread)) {
         return false;
       }
     }
