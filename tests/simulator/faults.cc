@@ -35,6 +35,7 @@ std::span<const Storm::Fault> Storm::all_faults() {
 }
 
 void Storm::take_down(Machine& machine, bool power, int down_us) {
+  if (machine.up()) cluster_.judge.note_death();
   if (power) {
     cluster_.judge.note_disk_fault();
     machine.cut_power();

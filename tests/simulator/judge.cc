@@ -116,7 +116,8 @@ void Judge::see_saved(JobId job, const JobResult& result) {
     world_.count(right.trace.empty() ? "right results without a trace" : "right results with a trace");
   } else if (mentions(result.json, kCancelReason) && cancelled_.contains(job)) {
     world_.count("jobs cancelled");
-  } else if (mentions(result.json, "It lost a worker") && strikes_ > scenario_.scheduler.loss_budget) {
+  } else if (mentions(result.json, "It lost a worker") &&
+             std::min(strikes_, deaths_) > scenario_.scheduler.loss_budget) {
     world_.count("jobs past the retry budget");
   } else if (mentions(result.json, "It does not fit") && scenario_.memory == Memory::kCramped) {
     world_.count("jobs too big for a cramped fleet");
