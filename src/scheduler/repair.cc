@@ -135,6 +135,7 @@ void check_suspects(State& state, JobEntry& job) {
 }
 
 void check_deadlock(State& state, JobEntry& job) {
+  if (job.changed) return;  // The rest may have been waiting for a member that has just been taken out.
   const auto waits = [&](const Seat& seat) {
     return seat.run.term == job.term && seat.run.status.suspects.empty() && !state.quiet(*seat.worker) &&
            seat.run.idle_ms > kDeadlockMs << std::min(job.evictions, 6U);
