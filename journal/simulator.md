@@ -1,7 +1,7 @@
 # A simulator that counts a rewind as a failure
 
 The search and the scheduler each had a seeded test, in which the test played the other one. Nothing ran them together under faults,
-and all three bugs below sit between the two.
+and all four bugs below sit between the two.
 
 ## Making a seed cheap
 
@@ -20,15 +20,19 @@ window was a constant. It is now part of the tuning; that found no bug.
 
 ## What it found
 
-No wrong verdict, count, digest or trace. Three bugs cost a job its answer or its time:
+No wrong verdict, count, digest or trace. Four bugs cost a job its answer or its time:
 
 1. **A hang.** A group that ran out of memory while some members were leaving waited for more members. The leavers were never released,
    for lack of a plan, and could not be seated again. Six of the 16 seeds. The scheduler now recalls them.
 2. **"Does not fit" with the group mostly empty.** Plans give fast members more, one overflowed, and each overflow demanded one more member
    until none was left. On 4,999 nights with a fleet of 1.5 to 2.5 times the job's peak, 67 ended so. One more try with the same members
-   left 38, and balancing that try by memory alone left 9.
+   left 38, and balancing that try by memory alone left 9. The simulator's final nights no longer catch this when it is planted again, so
+   it has a test of its own, with one small member beside two large ones. That test still failed at 5 of 9 sizes from 8 to 30 KB, until
+   a level got up to four tries.
 3. **Out of memory beside idle workers.** Members dropped for slowness were barred from the job for up to 16 minutes, even when it could not
    go on without them. One seed, in the middle run of that comparison. They are no longer barred.
+4. **A needless restart.** When a leader that had been stuck for 20 s was lost, the same round took the other members' long wait for a
+   deadlock. One seed in the second run of 100,000, and none in the first.
 
 ## Where the test was wrong
 

@@ -45,6 +45,7 @@ struct Vitals {
   // The group's size and level when one member last ran out of memory though the others had room.
   uint32_t cramped_members = 0;
   uint32_t cramped_level = 0;
+  uint32_t cramped_tries = 0;
 };
 
 struct Context {

@@ -13,6 +13,7 @@ constexpr uint32_t kChecksToStartAfresh = 2;
 constexpr uint32_t kChecksToGiveUp = 4;
 constexpr double kFullFill = 0.92;
 constexpr double kLopsidedFill = 0.65;
+constexpr uint32_t kTriesPerLevel = 4;
 constexpr double kSlowSpeed = 1.0 / 3;
 
 // Members keep their order, and newcomers take the places of those that have gone. So most keep their keeper,
@@ -140,13 +141,18 @@ uint32_t Leader::members_to_fit() {
     }
   }
   // If one member ran out while the others had room, the plan was at fault. The next one evens out memory
-  // alone, and the same members get another try as long as each gets further than the last.
-  Vitals& vitals = context_.vitals;
-  if (context_.log && census_.members == too_few && held_bytes <= kLopsidedFill * budget_bytes &&
-      (vitals.cramped_members != too_few || vitals.level > vitals.cramped_level)) {
-    vitals.cramped_members = too_few;
-    vitals.cramped_level = vitals.level;
-    return 0;
+  // alone, and the same members try again. A level takes a few tries, since an overflow hides the sizes that
+  // the member's partitions would have reached.
+  if (context_.log && census_.members == too_few && held_bytes <= kLopsidedFill * budget_bytes) {
+    Vitals& vitals = context_.vitals;
+    if (vitals.cramped_members != too_few || vitals.level > vitals.cramped_level) {
+      vitals.cramped_members = too_few;
+      vitals.cramped_level = vitals.level;
+      vitals.cramped_tries = 0;
+    }
+    if (++vitals.cramped_tries <= kTriesPerLevel) {
+      return 0;
+    }
   }
   const bool fits = census_.members > too_few && used_bytes <= kFullFill * budget_bytes;
   return fits ? 0 : std::max(census_.members, too_few) + 1;

@@ -140,5 +140,18 @@ TEST(LargeGroup, RoutesInTwoHopsWithFewMessagesALevel) {
   expect_same_answer(group.finish(), on_one_thread(violating_lanes()));
 }
 
+TEST(Room, OneFullMemberDoesNotStopAGroupThatHasRoom) {
+  for (uint64_t memory_bytes = 8'000; memory_bytes <= 30'000; memory_bytes += 2'000) {
+    SCOPED_TRACE(memory_bytes);
+    TestGroup group(lanes_model(safe_lanes()), small_config());
+    group.add_members(2);
+    group.config.memory_bytes = memory_bytes;
+    group.add_members(1);
+    group.assign();
+    expect_same_answer(group.finish(), on_one_thread(safe_lanes()));
+    EXPECT_EQ(group.member(group.assignment.members.back()).status().last_trouble, "out of memory");
+  }
+}
+
 }  // namespace
 }  // namespace ringcheck
