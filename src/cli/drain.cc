@@ -28,15 +28,13 @@ std::vector<std::string> not_yet_drained(Client& client, std::vector<std::string
 
 ExitStatus run_drain(const DrainOptions& options) {
   Client client(options.client);
-  const nlohmann::json request = {{"workers", options.names}, {"draining", !options.undo}};
-  client.post("/drain", request);
+  client.post("/drain", {{"workers", options.names}, {"draining", !options.undo}});
   ProgressLine progress;
   while (options.wait) {
     const std::vector<std::string> left = not_yet_drained(client, options.names);
     if (left.empty()) break;
     progress.show(printable(fmt::format("waiting for {} to hand over", fmt::join(left, ", "))));
     std::this_thread::sleep_for(std::chrono::milliseconds(200));
-    client.post("/drain", request);  // The scheduler may have failed before it saved the last one.
   }
   const char* state = options.undo ? "back in service" : options.wait ? "drained" : "draining";
   for (const std::string& name : options.names)

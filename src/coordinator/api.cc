@@ -22,6 +22,7 @@ constexpr std::string_view kJobPath = "/api/v1/jobs/";
 constexpr std::chrono::microseconds kRequestCost{500};
 constexpr Duration kRequestBurst = 2s;
 constexpr size_t kMaxWorkersInRequest = 4096;
+constexpr Duration kDrainSavedWithin = 2s;
 
 bool needs_token(const Request& request) {
   return request.path.starts_with("/api/") || request.path == "/metrics";
@@ -134,7 +135,15 @@ Response Api::drain(const Request& request) {
   const Fields fields(body, {"workers", "draining"});
   const json names = fields.texts("workers", kMaxWorkersInRequest);
   const bool draining = fields.flag("draining").value_or(true);
-  const json unknown = ask_scheduler({{"ask", "drain"}, {"workers", names}, {"draining", draining}});
+  const json question = {{"ask", "drain"}, {"workers", names}, {"draining", draining}};
+  json answer = ask_scheduler(question);
+  // Each try repeats the order, in case the scheduler has changed.
+  for (const auto deadline = Clock::now() + kDrainSavedWithin; answer.at("saved") == false;) {
+    if (Clock::now() > deadline) throw Refusal(kFateUnknown, "the change is not yet saved; send it again");
+    std::this_thread::sleep_for(20ms);
+    answer = leadership_.ask(question).value_or(answer);
+  }
+  const json& unknown = answer.at("unknown");
   if (!unknown.empty())
     throw Refusal(kNotFound, fmt::format("there is no worker {:.200}", unknown[0].dump()));
   return json_response({{"workers", names}, {"draining", draining}});

@@ -148,10 +148,15 @@ json Leadership::answer(const json& question) {
   if (ask == "drain") {
     return leading([&] {
       json unknown = json::array();
+      bool saved = true;
       for (const json& name : question.at("workers")) {
-        if (!fleet_.drain(name, question.at("draining"))) unknown.push_back(name);
+        if (fleet_.drain(name, question.at("draining"))) {
+          saved = saved && fleet_.drain_is_saved(name);
+        } else {
+          unknown.push_back(name);
+        }
       }
-      return unknown;
+      return json{{"unknown", unknown}, {"saved", saved}};
     });
   }
   FleetStatus status = leading([&] { return fleet_.status(); });

@@ -40,7 +40,8 @@ class Leadership {
   //   {"ask": "job", "job": N}                   JobStatus, or null
   //   {"ask": "workers"}                         FleetStatus without jobs
   //   {"ask": "count"}                           the number of workers that take work
-  //   {"ask": "drain", "workers", "draining"}    the names that it does not know
+  //   {"ask": "drain", "workers", "draining"}    {"unknown": names, "saved": whether the rest would outlast
+  //   it}
   std::optional<nlohmann::json> ask(const nlohmann::json& question);
 
  private:

@@ -125,6 +125,10 @@ bool Fleet::drain(const std::string& worker, bool draining) {
   return leading() && impl_->scheduler->drain(worker, draining);
 }
 
+bool Fleet::drain_is_saved(const std::string& worker) const {
+  return impl_->scheduler->drain_is_saved(worker);
+}
+
 std::optional<JobStatus> Fleet::status(JobId job) const {
   return leading() ? impl_->scheduler->status(job) : std::nullopt;
 }

@@ -45,6 +45,8 @@ class Fleet {
   void cancel(JobId job, const std::string& reason);
   // Moves all work off the worker of this name and gives it no more, or ends that. False if there is none.
   bool drain(const std::string& worker, bool draining);
+  // Straight after a drain() that gave true: whether the next scheduler would know of it.
+  bool drain_is_saved(const std::string& worker) const;
 
   std::optional<JobStatus> status(JobId job) const;
   FleetStatus status() const;

@@ -86,8 +86,9 @@ void Saver::save_roster() {
   roster_in_flight_ = true;
   roster_due_ms_ = state_.now_ms + kRosterGapMs;
   store_.save_roster(json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace),
-                     track([this](bool saved) {
+                     track([this, drain_changes = state_.drain_changes](bool saved) {
                        roster_in_flight_ = false;
+                       if (saved) state_.saved_drain_changes = drain_changes;
                        state_.roster_changed |= !saved;
                      }));
 }
@@ -97,9 +98,9 @@ void Saver::flush() {
   while (!state_.ending.empty() && in_flight_ < kWritesInFlight) {
     save_result(state_.jobs.at(state_.ending.extract(state_.ending.begin()).value()));
   }
-  if (!roster_in_flight_ && state_.now_ms >= roster_due_ms_ && std::exchange(state_.roster_changed, false)) {
-    save_roster();
-  }
+  // Somebody is waiting to hear that a drain is saved.
+  const bool due = state_.now_ms >= roster_due_ms_ || state_.saved_drain_changes < state_.drain_changes;
+  if (!roster_in_flight_ && due && std::exchange(state_.roster_changed, false)) save_roster();
   if (state_.now_ms < notes_due_ms_) return;
   auto& changed = state_.notes_changed;
   for (auto id = changed.begin(); id != changed.end() && notes_in_flight_.size() < kNotesInFlight;) {

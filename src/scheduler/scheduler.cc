@@ -171,10 +171,16 @@ bool Scheduler::drain(const std::string& name, bool draining) {
   State& state = parts_->state;
   const auto worker = state.workers.find(name);
   if (worker == state.workers.end()) return false;
-  worker->second.draining = draining;
+  if (std::exchange(worker->second.draining, draining) == draining) return true;
+  worker->second.drain_change = ++state.drain_changes;
   state.roster_changed = true;
   state.urgent = true;
   return true;
+}
+
+bool Scheduler::drain_is_saved(const std::string& name) const {
+  const State& state = parts_->state;
+  return state.workers.at(name).drain_change <= state.saved_drain_changes;
 }
 
 std::optional<JobStatus> Scheduler::status(JobId id) const {

@@ -54,6 +54,7 @@ class Scheduler {
   void add(JobSpec job);
   void cancel(JobId id, const std::string& reason);
   bool drain(const std::string& name, bool draining);
+  bool drain_is_saved(const std::string& name) const;
   std::optional<JobStatus> status(JobId id) const;
   FleetStatus status() const;
 

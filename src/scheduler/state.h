@@ -23,6 +23,7 @@ struct WorkerEntry {
   uint64_t memory_limit_bytes = 0;
   uint64_t disk_limit_bytes = 0;
   bool draining = false;
+  uint64_t drain_change = 0;  // The number of the last change to `draining`.
 
   WorkerId id = 0;
   bool present = false;  // It has said hello, and has not been declared lost since.
@@ -137,6 +138,8 @@ struct State {
   int64_t regrouping_until_ms;  // Until then, many workers may be about to come back.
   bool urgent = true;           // Something has happened that the next tick should plan for.
   bool roster_changed = false;
+  uint64_t drain_changes = 0;
+  uint64_t saved_drain_changes = 0;
   std::set<JobId> notes_changed;
   std::set<JobId> ending;           // The jobs with a result to save.
   std::deque<uint32_t> peak_needs;  // Of the latest large jobs to end.

@@ -89,6 +89,14 @@ def test_a_drained_worker_can_be_stopped_at_no_cost(cluster):
     assert cluster.run("drain", "nobody").returncode == 2
 
 
+def test_an_acknowledged_drain_or_undo_outlasts_the_coordinators(cluster):
+    for flags, state in [([], "drained"), (["--undo"], "idle")]:
+        assert cluster.run("drain", "worker-1", *flags).returncode == 0
+        cluster.kill(*COORDINATORS)
+        cluster.up("--workers", 3, "--worker-memory", "1G")
+        eventually(lambda: workers(cluster).get("worker-1", {}).get("state") == state)
+
+
 def test_a_search_goes_on_without_coordinators(cluster):
     job, _ = start_job(cluster, 2)
     cluster.kill(*COORDINATORS)
