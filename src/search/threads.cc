@@ -130,7 +130,9 @@ class ThreadGroup {
       if (members_ < threads_ && (crowded || wide)) {
         assign(threads_);
       }
-      if (status.large && !std::exchange(optimising_, true)) {
+      // With a core to spare, this overlaps the pilot.
+      if ((status.large || (members_ > 1 && options_.spread_after_states > 0)) &&
+          !std::exchange(optimising_, true)) {
         optimise();
       }
       if (options_.progress && Steady::now() >= next_progress) {

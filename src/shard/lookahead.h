@@ -3,9 +3,12 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <cstring>
+#include <limits>
 #include <span>
-#include <vector>
 
+#include "shard/arena.h"
+#include "shard/record_list.h"
 #include "shard/shard.h"
 
 namespace ringcheck::shard {
@@ -13,45 +16,33 @@ namespace ringcheck::shard {
 // A queue that is filled, and then emptied. Its user bounds it, by bytes(). One thread at a time.
 class Lookahead {
  public:
-  struct Piece {
-    size_t states = 0;
-    std::span<const uint64_t> successors;  // Until the next add().
-  };
+  explicit Lookahead(size_t record_words) : successors_(arena_, record_words) {}
 
-  void add(size_t states, std::span<const uint64_t> successors) {
-    words_.insert(words_.end(), successors.begin(), successors.end());
-    ends_.push_back({states, words_.size()});
+  void add(std::span<const uint64_t> successors) {
+    const size_t stride = successors_.record_words();
+    for (size_t at = 0; at < successors.size(); at += stride) {
+      successors_.reserve();
+      std::memcpy(successors_.append(), &successors[at], stride * sizeof(uint64_t));
+    }
   }
 
-  bool empty() const { return taken_ == ends_.size(); }
-  size_t bytes() const { return words_.size() * sizeof(uint64_t) + ends_.size() * sizeof(End); }
+  size_t bytes() const { return arena_.used_bytes(); }
+  bool has_successors() const { return taken_blocks_ < successors_.block_count(); }
+  // Only if has_successors(). They last until clear().
+  std::span<const uint64_t> take_successors() { return successors_.block(taken_blocks_++); }
 
-  // Only if not empty().
-  Piece take() {
-    const size_t start = taken_ == 0 ? 0 : ends_[taken_ - 1].word;
-    const End end = ends_[taken_++];
-    return {end.states, std::span(words_).subspan(start, end.word - start)};
-  }
-
-  // Keeps its memory.
   void clear() {
-    words_.clear();
-    ends_.clear();
-    taken_ = 0;
+    successors_.clear();
+    taken_blocks_ = 0;
     summary = {};
   }
 
-  LevelSummary summary;  // The counts and findings of all that was added.
+  LevelSummary summary;  // The counts and findings of the states expanded.
 
  private:
-  struct End {
-    size_t states;
-    size_t word;
-  };
-
-  std::vector<uint64_t> words_;
-  std::vector<End> ends_;
-  size_t taken_ = 0;
+  Arena arena_{std::numeric_limits<size_t>::max()};
+  RecordList successors_;
+  size_t taken_blocks_ = 0;
 };
 
 }  // namespace ringcheck::shard

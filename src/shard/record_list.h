@@ -31,6 +31,7 @@ class RecordList {
   }
 
   size_t record_words() const { return record_words_; }
+  size_t block_count() const { return blocks_.size(); }
   std::span<uint64_t> block(size_t index) const {
     const Block& block = blocks_[index];
     return {block.start, index + 1 == blocks_.size() ? next_ : block.end};

@@ -48,7 +48,10 @@ std::strong_ordering StateFinding::operator<=>(const StateFinding& other) const 
 }
 
 Shard::Impl::Impl(std::shared_ptr<const Model> model, const Layout& layout, const ShardOptions& options)
-    : model(std::move(model)), expander(this->model->expander()), partitions(*this->model, layout, options) {
+    : model(std::move(model)),
+      expander(this->model->expander()),
+      partitions(*this->model, layout, options),
+      lookahead_(partitions.record_words()) {
   if (!layout.projection.empty()) expander->order_for(layout.projection);
 }
 
@@ -83,18 +86,28 @@ size_t Shard::Impl::read_states(LevelStates Partition::* states, size_t max_stat
 
 void Shard::Impl::expand_frontier(size_t max_states) {
   if (frontier_expanded == frontier_states) return;
-  size_t count = 0;
-  while (count < max_states && !lookahead_.empty()) {
-    if (frontier_expanded + count == 0) add_expansion(level, lookahead_.summary);
-    const shard::Lookahead::Piece piece = lookahead_.take();
-    absorb(piece.successors);
-    count += piece.states;
+  if (lookahead_.summary.expanded > 0) {
+    take_lookahead(max_states);
+    return;
   }
-  if (lookahead_.empty()) lookahead_.clear();
-  count += read_states(&Partition::frontier, max_states - std::min(count, max_states),
-                       [&](std::span<const uint64_t> records) { expand_records(records); });
+  const size_t count = read_states(&Partition::frontier, max_states,
+                                   [&](std::span<const uint64_t> records) { expand_records(records); });
+  ensure(count > 0, "the frontier is shorter than its count");
   frontier_expanded += count;
-  ensure(count > 0 && frontier_expanded <= frontier_states, "the frontier differs from its count");
+}
+
+// Its states count as expanded once the last of their successors has been taken.
+void Shard::Impl::take_lookahead(size_t max_successors) {
+  level_started = true;
+  for (size_t count = 0; count < max_successors && lookahead_.has_successors();) {
+    const std::span<const uint64_t> successors = lookahead_.take_successors();
+    absorb(successors);
+    count += successors.size() / partitions.record_words();
+  }
+  if (lookahead_.has_successors()) return;
+  add_expansion(level, lookahead_.summary);
+  frontier_expanded += lookahead_.summary.expanded;
+  lookahead_.clear();
 }
 
 bool Shard::Impl::expand_ahead(size_t max_states) {
@@ -104,8 +117,7 @@ bool Shard::Impl::expand_ahead(size_t max_states) {
     return false;
   try {
     return 0 < read_states(&Partition::found, max_states, [&](std::span<const uint64_t> records) {
-             lookahead_.add(records.size() / partitions.record_words(),
-                            successors_of(records, lookahead_.summary));
+             lookahead_.add(successors_of(records, lookahead_.summary));
            });
   } catch (const InputError&) {
     // The search may end with this level. If it does not, the next one meets the error again.

@@ -38,6 +38,7 @@ class Shard::Impl {
   template <typename Use>
   size_t read_states(shard::LevelStates shard::Partition::* states, size_t max_states, Use use);
   std::span<const uint64_t> successors_of(std::span<const uint64_t> records, LevelSummary& summary) const;
+  void take_lookahead(size_t max_successors);
   void absorb(std::span<const uint64_t> successors);
 
   // Of the frontier until that is all expanded, and then of the open level.
