@@ -19,8 +19,30 @@ expected obstacle, and there were none. The real cost is the longest unit: the c
 each, however many cores there are.
 
 The optimised build stays file by file, because developers rebuild it all day, and because it is the one that ships.
-clang-tidy stays so too, though it is the largest item. Checks such as `misc-unused-using-decls` look only at the main
-file, so with unity files they would silently check nothing.
 
-That adds up to about 6,400 s, or an hour on two cores. It has not been run on two. If it nears the limit, the next
-step is a unity pass of clang-tidy, with a second pass for only the checks of the main file.
+## clang-tidy in units
+
+It stayed file by file at first, for fear of checks that look only at the main file. With the simulator and the
+campaign added, the stages took these CPU seconds, on a machine with twice as many busy threads as cores:
+
+| release | cluster | address | thread | lint, file by file | lint, in units |
+|---|---|---|---|---|---|
+| 1,510 | 290 | 1,640 | 450 | 2,900 | 1,340 |
+
+Lint was over 40% of it, so `scripts/lint` now passes up to 15 more files of a target with `-include`. Ten planted
+findings, of nine checks and one compiler warning, were all reported both ways. `misc-unused-using-decls` is the check that
+needs the main file, so it gets a run of its own on each file that has such a declaration.
+`bugprone-suspicious-include` objects to the method itself, and is off.
+
+## What repeated runs found
+
+The tests on real processes were run side by side on the busy machine, and on two of its cores. Two failed now and
+then, and both were right to:
+
+- `/metrics` read the coordinator's index without first catching up, so it could count one job too few.
+- A drain, or its undoing, was acknowledged up to 2 s before the roster was saved. One test undid a drain and the next
+  killed the coordinators, so the worker came back drained and the tests after them timed out. The answer now waits for
+  the write.
+
+The tests that kill a worker in mid-search had the opposite risk. Their job of 17 million states took 1.4 s on two
+threads of the busy machine, so on an idle one it might end before the fault. It now has 45 million.

@@ -10,7 +10,7 @@ declare -A packages=(
            libfmt-dev libspdlog-dev libssl-dev libxxhash-dev libzstd-dev nlohmann-json3-dev libgtest-dev
            libgmock-dev etcd-server"
   [lint]="git clang-format-19 clang-tidy-19 flake8 mypy shellcheck eslint"
-  [test]="python3 python3-pytest python3-pytest-xdist python3-selenium chromium chromium-driver etcd-client
+  [test]="python3 python3-pytest python3-pytest-xdist python3-selenium chromium chromium-driver ccache
     iproute2 nftables"
   [package]="dpkg-dev file"
   [bench]="python3 python3-selenium chromium chromium-driver spin gcc"
