@@ -13,7 +13,7 @@ from local_cluster import COORDINATORS, RINGCHECK, ROOT, eventually, is_alive
 
 PORT = 25200
 LANES = ROOT / "examples" / "lanes.ring"
-STATES = 28 ** 5
+STATES = 34 ** 5  # Enough that a fast machine is still searching when the fault comes.
 PTRACE_SEIZE, PTRACE_INTERRUPT = 0x4206, 0x4207
 
 
@@ -36,7 +36,7 @@ def workers(cluster):
 
 def start_job(cluster, size):
     """A job that is well under way, and its workers."""
-    [job] = cluster.jobs("submit", LANES, "-D", "LANES=5", "-D", "STATES=28", "--workers", size, "--no-reuse")
+    [job] = cluster.jobs("submit", LANES, "-D", "LANES=5", "-D", "STATES=34", "--workers", size, "--no-reuse")
     eventually(lambda: (cluster.call(0, f"/jobs/{job['job']}")["states"] or 0) > STATES / 10)
     return job["job"], [name for name, worker in workers(cluster).items() if job["job"] in worker["jobs"]]
 
