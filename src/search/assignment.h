@@ -29,7 +29,7 @@ struct SearchTuning {
   uint32_t partitions = 128;  // Of a large job, or 8 for each member that it starts with if that is more.
   uint32_t batch_bytes = 56 << 10;
   uint32_t window_bytes = 1 << 20;  // What one link may have sent and not yet seen used. At least 1,024.
-  uint32_t direct_members = 128;    // Larger groups route in two hops.
+  uint32_t direct_members = 32;     // Larger groups route in two hops.
   uint32_t slice_states = 4'096;    // About how many states one call of work() expands.
 };
 
