@@ -46,6 +46,13 @@ blob made that coordinator refuse its job for ever, and a bad note kept it from 
 Refilling remains as the fallback for an entry that cannot be mended, such as one with a false key. Both failing seeds then
 passed. Damage to the newest entry's key or to `token` is still not noticed.
 
+A later round of 1,000 faults failed `results_never_change` in all four of its runs: in that build, a list and the job's own
+route disagreed on `level_samples` of a cancelled job. The coordinator was fixed, the checker was left alone, and the same seeds
+were run again.
+
+That round, of 1,020 faults, found one more bug, in one of its 7,179 jobs. A cancel was saved, the coordinator's etcd went away
+while it waited for the job to end, and the answer was 503, which promises that nothing was saved. It is now 504.
+
 ## Can it fail?
 
 Each check fails on a doctored history. I also planted two bugs in the coordinator, once, in builds that were not kept:

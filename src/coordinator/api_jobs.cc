@@ -120,7 +120,16 @@ Response Api::cancel(const Request& request) {
   std::optional<std::string> owner = named_user(fields, request.caller);
   if (!request.caller.admin) owner = request.caller.user;
   store_.cancel(jobs, owner.value_or(request.caller.user), owner);
-  return once_finished(jobs, jobs.size(), kCancelHold, false);
+  Response response = once_finished(jobs, jobs.size(), kCancelHold, false);
+  response.later = [answer = std::move(response.later)] {
+    try {
+      return answer();
+    } catch (const Refusal& refusal) {
+      // The refusal's own status would say that nothing was saved.
+      throw Refusal(kFateUnknown, fmt::format("the cancellation is saved, but: {}", refusal.what()));
+    }
+  };
+  return response;
 }
 
 Response Api::about_job(const std::string& rest_of_path) {

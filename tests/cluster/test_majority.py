@@ -209,3 +209,23 @@ def test_an_identical_job_reuses_its_result_also_after_a_restart(start_cluster):
     assert response.headers["Content-Security-Policy"].startswith("sandbox allow-scripts;")
     levels = cluster.call(1, f"/jobs/{job['job']}/progress")["levels"]
     assert sum(width for _, width in levels) == first["states"]
+
+
+def test_a_cancel_that_was_saved_is_never_called_refused(start_cluster):
+    """Its coordinator's etcd dies while some cancels are between their save and their answer."""
+    cluster = start_cluster(0, port_offset=60)
+    refused = []
+    for _ in range(4):
+        cluster.await_ready()
+        jobs = [job["job"] for job in cluster.submit(1, *[litmus_job()] * 200)]
+        (etcd,) = cluster.etcd_pids(1)
+        with ThreadPoolExecutor(16) as pool:
+            calls = [pool.submit(cluster.api, 1, "/api/v1/cancel", {"jobs": [job]}) for job in jobs]
+            calls[20].result()
+            os.kill(etcd, signal.SIGKILL)
+        refused += [job for job, call in zip(jobs, calls) if call.result()[0] == 503]
+    cluster.await_ready()
+    (last,) = cluster.submit(0, litmus_job())
+    cluster.call(0, "/cancel", {"jobs": [last["job"]]})
+    assert refused
+    assert {job["state"] for job in cluster.call(0, "/wait", {"jobs": refused})["jobs"]} == {"queued"}
