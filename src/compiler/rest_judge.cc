@@ -11,6 +11,8 @@ namespace {
 constexpr int kWalkSteps = 512;
 // The search gives up once its states take this much.
 constexpr size_t kSearchBytes = size_t{256} << 20U;
+// After that, a search costs about as much as a walk, and still finds a state that is plainly stuck.
+constexpr size_t kShortSearchStates = 1024;
 constexpr size_t kHopefulBytes = size_t{16} << 20U;
 constexpr size_t kBytesOfOverhead = 80;
 
@@ -134,7 +136,8 @@ RestJudge::Answer RestJudge::search() {
     }
   };
   for (push(rest_); !stack.empty();) {
-    if (seen.size() * (bytes + kBytesOfOverhead) > kSearchBytes) {
+    if (seen.size() * (bytes + kBytesOfOverhead) > kSearchBytes ||
+        (gave_up_ && seen.size() > kShortSearchStates)) {
       return Answer::kUndecided;
     }
     from = stack.back();
@@ -191,8 +194,8 @@ RestJudge::Verdict RestJudge::judge(const Kernel& kernel, const uint64_t* state,
       !is_quiet(state)) {
     return {};
   }
-  const Answer answer = gave_up_ ? Answer::kUndecided : search();
-  gave_up_ = answer == Answer::kUndecided;
+  const Answer answer = search();
+  gave_up_ = gave_up_ || answer == Answer::kUndecided;
   return {answer == Answer::kStuck ? std::optional(ViolationKind::kStuck) : std::nullopt,
           answer == Answer::kUndecided};
 }

@@ -2,7 +2,8 @@
 //
 // `stuck` is answered by a depth-first search for progress with no faults. It remembers the ways that it has
 // found, or a long run without a delivery would be searched again from each of its states. That can decide a
-// search that would have hit its limit, and changes no other answer. For one thread at a time.
+// search that would have hit its limit, and after one that did, later searches are cut short. So history can
+// change whether a state is decided, but never how. For one thread at a time.
 #pragma once
 
 #include <optional>

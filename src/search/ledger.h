@@ -1,4 +1,4 @@
-// What is known about a job, as opposed to held: the ledger, and how the search ended. Both are functions of
+// What is known about a job, as opposed to held: the ledger, and how the search ended. Both are facts about
 // the job alone, so every member keeps them, any member's are true, and they need no consensus.
 #pragma once
 
@@ -17,7 +17,9 @@ namespace ringcheck::search {
 struct Row {
   Tally states;
   uint64_t min_progress = 0;
-  bool undecided = false;    // A search for `stuck` from the level before hit its limit.
+  // A search for `stuck` from the level before hit its limit. Not in the chain: another expansion of that
+  // level may decide it. The first row stands, since false proves that none of its states is stuck.
+  bool undecided = false;
   uint64_t transitions = 0;  // Out of the level before. Not in the chain: it varies with arrival order.
   uint64_t chain = 0;        // A hash of the job's identity and the rows up to this one.
 };

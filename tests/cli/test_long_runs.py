@@ -30,6 +30,14 @@ service s on h { loop { x += 1; } }
 process p on h { await (wide[0] == 1); }
 """
 
+# One choice leads to a search that is undecided, and the other to a dead end.
+UNDECIDED_AND_STUCK = """param RUNS = 1;
+fabric { cpu = sc; }
+host h { mem wide[400]: 0..0x100000000; mem x: mod 1000000000; mem way: 0..2; }
+service s on h { await (way == RUNS); loop { x += 1; } }
+process p on h { way = any(1, 2); await (wide[0] == 1); }
+"""
+
 
 def check(tmp_path, text, *options, status):
     (tmp_path / "long.ring").write_text(text)
@@ -72,4 +80,11 @@ def test_an_any_with_too_many_values_is_incomplete(tmp_path, engine):
 
 def test_an_undecided_search_for_progress_is_not_repeated(tmp_path):
     result = check(tmp_path, UNDECIDED, "--workers", 1, "--max-depth", 300, status=3)
-    assert result["verdict"] == "incomplete" and result["depth"] >= 300
+    assert result["verdict"] == "incomplete" and result["depth"] == 300
+
+
+@pytest.mark.parametrize("runs", [1, 2])
+def test_an_undecided_search_does_not_hide_a_dead_end(tmp_path, runs):
+    result = check(tmp_path, UNDECIDED_AND_STUCK, f"-DRUNS={runs}", "--workers", 1, "--max-depth", 9, status=3)
+    assert "may or may not be stuck" in result["reason"]
+    assert result["violation"]["kind"] == "stuck"
