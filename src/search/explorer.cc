@@ -26,7 +26,8 @@ Explorer::Explorer(Setting& setting, Exchange& exchange)
       share_(*context_.share),
       shard_(share_.shard),
       pacer_(setting),
-      checkpoints_(setting) {
+      checkpoints_(setting),
+      roll_(roll_of(setting.plan.members)) {
   shard_.set_routes(exchange.routes(setting.plan.owners));
   context_.gauge.work.assign(share_.layout.partitions, 0);
   context_.gauge.busy_us = 0;
@@ -93,6 +94,7 @@ bool Explorer::audit_next_partition() {
       return true;
     }
     const uint32_t partition = share_.partitions[audited_];
+    audited_marks_ += mark_of(partition);
     visited_ += ending_ ? shard_.audit(partition) : shard_.tally(partition);
     read += ending_ ? shard_.memory_bytes(partition) / 16 : 0;
   }
@@ -103,6 +105,8 @@ RoundReport Explorer::make_report() {
   const uint64_t budget_bytes = context_.config.memory_bytes;
   RoundReport report{
       .orders = pacer_.orders(),
+      .members = mark_of(setting_.self),
+      .partitions = audited_marks_,
       .frontier = frontier_,
       .min_progress = min_progress_,
       .unprobed = unprobed_,
@@ -137,7 +141,8 @@ void Explorer::close_round(const RoundReport& all) {
   record_frontier();
   Knowledge& knowledge = context_.knowledge;
   const Row row{all.frontier, all.min_progress, undecided_, transitions_};
-  if (!setting_.check(all.unprobed == 0, "a level's successors were not all looked up") ||
+  if (!setting_.check(all.members == roll_, "a level closed without one report from each member") ||
+      !setting_.check(all.unprobed == 0, "a level's successors were not all looked up") ||
       !setting_.check(knowledge.ledger.record(share_.level, row),
                       "a level differs from its row in the ledger")) {
     return;
@@ -158,13 +163,15 @@ void Explorer::close_round(const RoundReport& all) {
 }
 
 void Explorer::close_audit(const RoundReport& all) {
-  if (!setting_.check(all.visited == context_.knowledge.ledger.states_before(share_.level + 1),
+  if (!setting_.check(all.partitions == roll_of(share_.layout.partitions),
+                      "an audit did not count each partition once") ||
+      !setting_.check(all.visited == context_.knowledge.ledger.states_before(share_.level + 1),
                       "the visited sets differ from the ledger")) {
     return;
   }
   auditing_ = false;
   audited_ = 0;
-  visited_ = {};
+  audited_marks_ = visited_ = {};
   if (ending_) {
     if (all.frontier.count == 0) {
       ending_->reason.clear();  // The limit was passed in the last level.

@@ -42,11 +42,13 @@ class Explorer {
   Shard& shard_;
   Pacer pacer_;
   Checkpoints checkpoints_;
+  const Tally roll_;  // Of the members.
 
   uint64_t due_us_ = 0;  // When the next call of work() is due.
 
   bool auditing_ = true;
   size_t audited_ = 0;  // Partitions.
+  Tally audited_marks_;
   Tally visited_;
   bool pausing_ = false;
   std::optional<Ending> ending_;  // It stands only if the audit passes.

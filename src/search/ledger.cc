@@ -7,6 +7,15 @@
 #include "search/round_report.h"
 
 namespace ringcheck::search {
+namespace {
+
+// One initial state, no empty level, and then a level that was closed empty.
+bool ran_to_its_end(const Ledger& ledger, std::span<const uint64_t> widths) {
+  return !widths.empty() && widths.front() == 1 && std::ranges::count(widths, 0U) == 0 &&
+         ledger.size() == widths.size() + 1 && ledger[widths.size()].states == Tally{};
+}
+
+}  // namespace
 
 std::vector<Row> Ledger::rows_from(uint32_t level) const {
   return {rows_.begin() + std::min(level, size()), rows_.end()};
@@ -93,6 +102,10 @@ SearchOutcome Knowledge::outcome_of(const Ending& end) const {
   if (end.trail) {
     outcome.violation = {
         end.trail->kind, outcome.depth, {end.trail->steps.rbegin(), end.trail->steps.rend()}};
+  }
+  if (outcome.reason.empty() && !end.trail && !ran_to_its_end(ledger, outcome.level_widths)) {
+    outcome.reason =
+        "the search failed its own checks: its levels do not lead from one initial state to an end";
   }
   if (outcome.reason.empty()) {
     outcome.verdict = end.trail ? Verdict::kViolation : Verdict::kSafe;

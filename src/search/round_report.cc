@@ -14,6 +14,16 @@ void keep_least(std::optional<T>& least, const std::optional<T>& other) {
 
 }  // namespace
 
+Tally mark_of(uint32_t index) { return {1, checksum(encode(index), 0)}; }
+
+Tally roll_of(uint32_t count) {
+  Tally roll;
+  for (uint32_t index = 0; index < count; ++index) {
+    roll += mark_of(index);
+  }
+  return roll;
+}
+
 void merge_coverage(std::vector<uint8_t>& into, const std::vector<uint8_t>& from) {
   into.resize(std::max(into.size(), from.size()));
   for (size_t point = 0; point < from.size(); ++point) {
@@ -23,6 +33,8 @@ void merge_coverage(std::vector<uint8_t>& into, const std::vector<uint8_t>& from
 
 void RoundReport::merge(const RoundReport& other) {
   orders |= other.orders;
+  members += other.members;
+  partitions += other.partitions;
   frontier += other.frontier;
   min_progress = std::min(min_progress, other.min_progress);
   unprobed += other.unprobed;

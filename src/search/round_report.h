@@ -34,8 +34,15 @@ enum Order : uint32_t {
   kAgeGauge = 64,
 };
 
+// Stands for a member or a partition in a sum, which then shows whether each was counted exactly once.
+Tally mark_of(uint32_t index);
+// The sum of the marks below `count`.
+Tally roll_of(uint32_t count);
+
 struct RoundReport {
   uint32_t orders = 0;
+  Tally members;     // The marks of those whose reports these are,
+  Tally partitions;  // and in an audit, of the partitions in `visited`.
 
   // The level as it was when the round began.
   Tally frontier;
@@ -68,8 +75,8 @@ struct RoundReport {
   bool fits(size_t state_words) const;
 };
 void fields(Like<RoundReport> auto& it, auto& io) {
-  io(it.orders, it.frontier, it.min_progress, it.unprobed, it.visited, it.expanded, it.transitions,
-     it.finding, it.undecided, it.coverage, it.predecessor, it.total_busy_us, it.most_busy_us,
+  io(it.orders, it.members, it.partitions, it.frontier, it.min_progress, it.unprobed, it.visited, it.expanded,
+     it.transitions, it.finding, it.undecided, it.coverage, it.predecessor, it.total_busy_us, it.most_busy_us,
      it.total_memory_bytes, it.most_memory_permille, it.keep_from, it.copied, it.most_uncopied_bytes);
 }
 

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "search/round_report.h"
+
 namespace ringcheck {
 namespace {
 
@@ -29,6 +31,29 @@ TEST(Ledger, ADoubtTravelsWithItsRowAndOutlastsARewind) {
   ASSERT_TRUE(newcomer.learn(knowledge_of({1, 2, 3, 0}, true).news_from(0), 1));
   ASSERT_TRUE(newcomer.ledger.record(2, {.states = {3, 3}}));
   EXPECT_EQ(newcomer.outcome_of({3}).verdict, Verdict::kIncomplete);
+}
+
+TEST(Ledger, OnlyLevelsFromOneInitialStateToAnEmptyOneAreSafe) {
+  EXPECT_EQ(knowledge_of({1, 0}).outcome_of({1}).verdict, Verdict::kSafe);
+  for (const std::vector<uint64_t>& widths :
+       std::vector<std::vector<uint64_t>>{{0}, {0, 0}, {2, 3, 0}, {1, 0, 3, 0}, {1, 2, 3}}) {
+    const SearchOutcome outcome = knowledge_of(widths).outcome_of({static_cast<uint32_t>(widths.size() - 1)});
+    EXPECT_EQ(outcome.verdict, Verdict::kIncomplete);
+    EXPECT_THAT(outcome.reason, testing::HasSubstr("failed its own checks"));
+  }
+}
+
+TEST(Roll, AReportThatIsMissingOrCountedTwiceShows) {
+  const auto merged = [](const std::vector<uint32_t>& members) {
+    search::RoundReport all;
+    for (const uint32_t member : members) {
+      all.merge({.members = search::mark_of(member)});
+    }
+    return all.members;
+  };
+  EXPECT_EQ(merged({2, 0, 3, 1}), search::roll_of(4));
+  EXPECT_NE(merged({0, 1, 2}), search::roll_of(4));
+  EXPECT_NE(merged({0, 0, 3, 3}), search::roll_of(4));
 }
 
 }  // namespace
