@@ -23,9 +23,9 @@ void visit_fields(T& m, Visit visit) {
   } else if constexpr (std::is_same_v<Plain, JobSpec>) {
     visit(m.id, m.user, m.variant.files, m.variant.defines, m.max_states, m.max_depth, m.workers);
   } else if constexpr (std::is_same_v<Plain, MemberStatus>) {
-    visit(m.phase, m.term, m.closed_levels, m.traced_steps, m.level, m.states, m.width, m.states_per_second,
-          m.memory_bytes, m.disk_bytes, m.group_memory_bytes, m.recoveries, m.failed_checks, m.large,
-          m.needed_members, m.useful_members, m.suspects, m.slow, m.released);
+    visit(m.phase, m.term, m.closed_levels, m.traced_steps, m.finding, m.level, m.states, m.width,
+          m.states_per_second, m.memory_bytes, m.disk_bytes, m.group_memory_bytes, m.recoveries,
+          m.failed_checks, m.large, m.needed_members, m.useful_members, m.suspects, m.slow, m.released);
   } else if constexpr (std::is_same_v<Plain, RunReport>) {
     visit(m.job, m.identity, m.member, m.term, m.group_size, m.leader, m.trial, m.recoveries, m.elapsed_ms,
           m.idle_ms, m.compiled, m.outgrown, m.status);

@@ -37,6 +37,7 @@ void take_progress(State& state, JobEntry& job, const MemberStatus& status) {
   }
   state.urgent |= status.needed_members > job.progress.needed_members || status.phase != job.progress.phase;
   job.progress = status;
+  if (!status.finding.empty()) job.finding = status.finding;
   sample_level(job, status);
   if (job.progress_term != job.term || job.changed) return;
   for (const MemberId member : status.released) {

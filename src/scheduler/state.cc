@@ -198,7 +198,9 @@ void State::end(JobEntry& job, JobResult result) {
 void State::give_up(JobEntry& job, const std::string& reason) {
   if (job.result) return;
   host.log(fmt::format("job {} is incomplete: {}", job.id(), reason));
-  Stopped stopped{.reason = reason,
+  const std::string found =
+      job.finding.empty() ? "" : fmt::format(" There is no trace, but {}.", job.finding);
+  Stopped stopped{.reason = reason + found,
                   .states = job.progress.states,
                   .depth = std::max(job.progress.closed_levels, 1U) - 1,
                   .seconds = static_cast<double>(elapsed_ms(job)) / 1000,

@@ -105,6 +105,7 @@ struct JobEntry {
   uint32_t evictions = 0;  // Of suspects or of all, since a new level last closed.
   uint32_t peak_workers = 0;
 
+  std::string finding;         // As in MemberStatus. It outlasts the group that reported it.
   MemberStatus progress;       // The leader's latest,
   uint64_t progress_term = 0;  // and the latest term that it had been told of then.
   std::vector<LevelSample> levels;

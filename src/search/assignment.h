@@ -79,6 +79,9 @@ struct MemberStatus {
   // `traced_steps` has grown.
   uint32_t closed_levels = 0;
   uint32_t traced_steps = 0;
+  // Once a violation is found, its kind and depth, as a clause for the reason of a job that ends without its
+  // trace.
+  std::string finding;
   uint32_t level = 0;   // The open level, which is below closed_levels after a rewind.
   uint64_t states = 0;  // In the closed levels.
   uint64_t width = 0;   // Of the last closed level.

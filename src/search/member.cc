@@ -30,6 +30,13 @@ search::Context make_context(std::shared_ptr<const Model> model, MemberConfig co
   return {std::move(model), std::move(config), environment, job, 0, {search::Ledger(job)}};
 }
 
+std::string finding_in(const search::Knowledge& knowledge) {
+  const std::optional<search::Ending>& ending = knowledge.ending;
+  return ending && ending->trail ? fmt::format("a violation ({}) had been found at depth {}",
+                                               name_of(ending->trail->kind), ending->levels - 1)
+                                 : "";
+}
+
 }  // namespace
 
 // Routes messages to their epoch, and decides when this member, as the leader, begins a new one.
@@ -212,6 +219,7 @@ MemberStatus Member::Parts::status() const {
       .term = effective_term_,
       .closed_levels = levels,
       .traced_steps = traces ? static_cast<uint32_t>(knowledge.ending->trail->steps.size()) : 0,
+      .finding = finding_in(knowledge),
       .level = context.vitals.level,
       .states = knowledge.ledger.states_before(levels).count,
       .width = levels > 0 ? knowledge.ledger[levels - 1].states.count : 0,
@@ -265,9 +273,8 @@ const std::optional<SearchOutcome>& Member::outcome() const { return parts_->out
 SearchOutcome Member::partial_outcome(std::string reason) const {
   ensure(!reason.empty(), "an incomplete outcome needs a reason");
   const search::Knowledge& knowledge = parts_->context.knowledge;
-  if (const std::optional<search::Ending>& ending = knowledge.ending; ending && ending->trail) {
-    reason += fmt::format("; a violation ({}) had been found at depth {}", name_of(ending->trail->kind),
-                          ending->levels - 1);
+  if (const std::string finding = finding_in(knowledge); !finding.empty()) {
+    reason += "; " + finding;
   }
   return knowledge.outcome_of({knowledge.ledger.size(), std::move(reason)});
 }

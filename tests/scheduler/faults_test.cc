@@ -62,6 +62,19 @@ TEST_F(Faults, ALeaderThatComesBackIsStopped) {
   expect_safe_with_no_work_repeated();
 }
 
+TEST(Findings, AJobThatDoesNotFitStillTellsOfItsViolation) {
+  ModelFleet fleet{2};
+  const JobId job = fleet.submit({.states = 1e9, .workers = 2});
+  fleet.run_for(10);
+  fleet.searches[job].status.finding = "a violation (stuck) had been found at depth 9";
+  fleet.run_for(3);
+  fleet.searches[job].status.finding.clear();
+  ASSERT_TRUE(fleet.finish(600));
+  EXPECT_THAT(fleet.searches[job].result.value_or(""),
+              testing::AllOf(testing::HasSubstr("It does not fit"),
+                             testing::HasSubstr("a violation (stuck) had been found at depth 9")));
+}
+
 TEST_F(Faults, AResetLinkCostsNothing) {
   for (const size_t node : group) fleet.reset_link(node);
   expect_safe_with_no_work_repeated();

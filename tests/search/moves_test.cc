@@ -127,6 +127,16 @@ TEST(Room, AFullGroupWaitsForMoreMembers) {
   EXPECT_GT(outcome.workers, 2);
 }
 
+TEST(Room, TheStatusTellsOfAViolationBeforeItHasATrace) {
+  TestGroup group(lanes_model(violating_lanes()), small_config());
+  group.add_members(2);
+  group.assign();
+  ASSERT_TRUE(group.run_to_level(20));
+  EXPECT_EQ(group.leader().status().finding, "");
+  ASSERT_TRUE(group.run_until([&] { return group.leader().status().phase == MemberPhase::kTracing; }));
+  EXPECT_EQ(group.leader().status().finding, "a violation (invariant) had been found at depth 22");
+}
+
 TEST(LargeGroup, RoutesInTwoHopsWithFewMessagesALevel) {
   MemberConfig config = small_config();
   config.tuning.probe_after_us = 100'000;

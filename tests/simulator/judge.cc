@@ -120,7 +120,8 @@ void Judge::see_saved(JobId job, const JobResult& result) {
              std::min(strikes_, deaths_) > scenario_.scheduler.loss_budget) {
     world_.count("jobs past the retry budget");
   } else if (mentions(result.json, "It does not fit") && scenario_.memory == Memory::kCramped) {
-    world_.count("jobs too big for a cramped fleet");
+    world_.count(mentions(result.json, "had been found") ? "traces too big for a cramped fleet"
+                                                         : "jobs too big for a cramped fleet");
   } else {
     const size_t reason = result.json.find("\"reason\"");
     world_.fail(fmt::format("job {} has an avoidable result: {}", job, result.json.substr(reason, 160)));
