@@ -48,7 +48,7 @@ std::vector<MemberId> listed_in(const Assignment& assignment) {
 
 Leader::Leader(Context& context, Links& links, const Assignment& assignment, Epoch established,
                const std::vector<MemberId>& previous)
-    : context_(context), links_(links), established_(established) {
+    : context_(context), links_(links), established_(established), previous_(previous) {
   std::vector<MemberId>& participants = census_.participants = seated_like(previous, assignment.members);
   census_.members = participants.size();
   participants.insert(participants.end(), assignment.leaving.begin(), assignment.leaving.end());
@@ -167,6 +167,42 @@ bool Leader::is_recovery(const Plan& plan) const {
          (paused_.empty() || std::ranges::any_of(census_.inventories, loses_work));
 }
 
+std::string Leader::reason_for(const Plan& plan) const {
+  if (losses_ > 0) {
+    return "a member was lost";
+  }
+  for (const Inventory& inventory : census_.inventories) {
+    if (inventory.trouble && inventory.trouble->kind != TroubleKind::kDeserted) {
+      return inventory.trouble->what;
+    }
+  }
+  if (previous_.empty()) {
+    return context_.knowledge.ledger.size() == 0 ? "the job starts" : "it has a new leader";
+  }
+  if (plan.participants != previous_) {
+    return "its group has changed";
+  }
+  if (is_recovery(plan)) {
+    return "the last epoch broke off";
+  }
+  if (plan.tracing) {
+    return "the trace needs an earlier level";
+  }
+  return plan.level == 0 ? "it takes a new layout" : "it evens out time or memory, or has a new assignment";
+}
+
+std::string Leader::note_on(const Plan& plan) const {
+  uint32_t moved = 0;
+  for (uint32_t partition = 0; partition < plan.sources.size(); ++partition) {
+    moved += plan.sources[partition] != plan.owners[partition] ? 1 : 0;
+  }
+  const uint32_t levels = context_.knowledge.ledger.size();
+  return fmt::format(
+      "begins an epoch on {} member(s) from level {} (last closed: {}), moving {} of {} partitions: {}",
+      plan.members, plan.level, levels == 0 ? "none" : std::to_string(levels - 1), moved,
+      plan.layout.partitions, reason_for(plan));
+}
+
 bool Leader::work() {
   Knowledge& knowledge = context_.knowledge;
   if (!awaited_.empty() || planned_ || wanted_members_ > 0 || knowledge.settled()) {
@@ -209,6 +245,7 @@ bool Leader::work() {
       slow_.push_back(census_.participants[place]);
     }
   }
+  note_ = note_on(plan);
   census_.inventories.clear();
   planned_ = true;
   return true;

@@ -48,6 +48,7 @@ class Member::Parts {
   void receive(MemberId from, const Message& message);
   bool work();
   MemberStatus status() const;
+  std::string take_epoch_note() { return leader_ ? leader_->take_note() : ""; }
 
   search::Context context;
   search::Follower follower{context};
@@ -265,6 +266,8 @@ void Member::link_reset(MemberId peer) {
 }
 
 bool Member::work() { return parts_->work(); }
+
+std::string Member::take_epoch_note() { return parts_->take_epoch_note(); }
 
 MemberStatus Member::status() const { return parts_->status(); }
 

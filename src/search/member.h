@@ -40,6 +40,9 @@ class Member {
   // do at once. Otherwise call it after the next input, and at least every 20 ms.
   bool work();
 
+  // For the operator's log, if the last work() planned an epoch; otherwise empty. It reads on from "job 7 ".
+  std::string take_epoch_note();
+
   MemberStatus status() const;
 
   // Set on the leader once the search has ended and passed its audit, and unchanged from then on.

@@ -107,6 +107,8 @@ bool Run::work() {
   }
   host_.entering({});
   worked_ |= more;
+  if (const std::string note = member_->take_epoch_note(); !note.empty())
+    host_.log(fmt::format("job {} {}", job_->id, note));
   if (member_->outcome() && !describing_) describe(*member_->outcome());
   return more;
 }

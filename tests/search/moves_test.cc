@@ -1,4 +1,5 @@
 // Changes to a healthy group: none may rewind the search.
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
@@ -45,6 +46,30 @@ TEST_F(Moves, GrowingTwiceInQuickSuccession) {
   }
   expect_to_finish_without_rewinding();
   EXPECT_EQ(group.finish().workers, 6);
+}
+
+TEST_F(Moves, TheLeaderTellsOfEachEpoch) {
+  const auto next_note = [&] {
+    std::string note;
+    group.run_until([&] { return !(note = group.leader().take_epoch_note()).empty(); });
+    return note;
+  };
+  group.config.tuning.balance_gap_us = 1'000'000'000;
+  start(2, 20);
+  EXPECT_EQ(next_note(),
+            "begins an epoch on 2 member(s) from level 0 (last closed: none), moving 0 of 32 partitions: the "
+            "job starts");
+  group.add_members(1);
+  group.assign();
+  const std::string grown = next_note();
+  EXPECT_THAT(grown, testing::StartsWith(
+                         fmt::format("begins an epoch on 3 member(s) from level {0} (last closed: {0})",
+                                     group.leader().status().closed_levels - 1)));
+  EXPECT_THAT(grown, testing::EndsWith("its group has changed"));
+  ASSERT_TRUE(group.run_to_level(30));
+  group.kill(group.assignment.members.back());
+  group.assign();
+  EXPECT_THAT(next_note(), testing::EndsWith("a member was lost"));
 }
 
 TEST_F(Moves, ALoneMemberTakesItsRealLayoutBeforeItGrows) {

@@ -73,11 +73,14 @@ void Judge::see_frame(Node from, JobId job, std::string_view frame) {
   on_moment(moved ? Moment::kMove : Moment::kCopy, from, job);
 }
 
-// A line about a job says why a member gave up an epoch. Faults explain only three of the reasons.
+// A line about a job tells of a new epoch, or says why a member gave one up. Faults explain only three of the
+// reasons.
 void Judge::see_worker_log(Node node, const std::string& line) {
   world_.log("worker {}: {}", node, line);
   if (!line.starts_with("job ")) return;
-  if (mentions(line, "a peer has left the epoch")) {
+  if (mentions(line, " begins an epoch on ")) {
+    world_.count("epochs planned");
+  } else if (mentions(line, "a peer has left the epoch")) {
     world_.count("epochs deserted");
   } else if (mentions(line, "out of memory") && scenario_.memory != Memory::kRoomy) {
     world_.count("epochs out of memory");
