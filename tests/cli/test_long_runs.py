@@ -79,12 +79,13 @@ def test_an_any_with_too_many_values_is_incomplete(tmp_path, engine):
 
 
 def test_an_undecided_search_for_progress_is_not_repeated(tmp_path):
-    result = check(tmp_path, UNDECIDED, "--workers", 1, "--max-depth", 300, status=3)
-    assert result["verdict"] == "incomplete" and result["depth"] == 300
+    result = check(tmp_path, UNDECIDED, "--workers", 1, "--max-depth", 2000, status=3)
+    assert result["verdict"] == "incomplete" and result["depth"] == 2000
 
 
 @pytest.mark.parametrize("runs", [1, 2])
 def test_an_undecided_search_does_not_hide_a_dead_end(tmp_path, runs):
-    result = check(tmp_path, UNDECIDED_AND_STUCK, f"-DRUNS={runs}", "--workers", 1, "--max-depth", 9, status=3)
+    result = check(tmp_path, UNDECIDED_AND_STUCK, f"-DRUNS={runs}", "--workers", 1, "--max-depth", 9,
+                   status=3)
     assert "may or may not be stuck" in result["reason"]
     assert result["violation"]["kind"] == "stuck"
