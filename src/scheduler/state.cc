@@ -198,8 +198,7 @@ void State::end(JobEntry& job, JobResult result) {
 void State::give_up(JobEntry& job, const std::string& reason) {
   if (job.result) return;
   host.log(fmt::format("job {} is incomplete: {}", job.id(), reason));
-  const std::string clause = reason.substr(0, reason.find_last_not_of('.') + 1);
-  Stopped stopped{.reason = job.finding.empty() ? reason : clause + "; " + job.finding,
+  Stopped stopped{.reason = job.finding.empty() ? reason : fmt::format("{} ({})", reason, job.finding),
                   .states = job.progress.states,
                   .depth = std::max(job.progress.closed_levels, 1U) - 1,
                   .seconds = static_cast<double>(elapsed_ms(job)) / 1000,

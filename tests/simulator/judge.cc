@@ -16,6 +16,11 @@ bool mentions(std::string_view text, std::string_view part) {
   return text.find(part) != std::string_view::npos;
 }
 
+bool is_finding_of(const SearchOutcome& right, const std::string& finding) {
+  return right.violation && mentions(finding, name_of(right.violation->kind)) &&
+         finding.ends_with(fmt::format(" depth {}", right.violation->depth));
+}
+
 bool leaves_out(const Assignment& now, const Assignment& before) {
   std::set<MemberId> listed(now.members.begin(), now.members.end());
   listed.insert(now.leaving.begin(), now.leaving.end());
@@ -51,6 +56,8 @@ void Judge::see(Node node, const fleet::Report& report) {
                status.suspects.size());
     if (status.failed_checks > 0)
       fail_unless_lenient(fmt::format("job {} failed a check of its own", run.job));
+    if (!status.finding.empty() && !is_finding_of(specimen_of(run.job).outcome, status.finding))
+      world_.fail(fmt::format("a wrong answer: job {} reports that {}", run.job, status.finding));
     if (status.phase == MemberPhase::kTracing) on_moment(Moment::kTraceWalk, node, run.job);
     if (status.phase == MemberPhase::kNeedsRoom) on_moment(Moment::kNoRoom, node, run.job);
     if (status.phase == MemberPhase::kSearching &&
