@@ -173,6 +173,18 @@ TEST(Budget, AJobThatKillsItsWorkersEndsBeforeTheFleetDoes) {
   EXPECT_THAT(*fleet.searches[bad].result, testing::HasSubstr("lost a worker 13 times"));
 }
 
+TEST(Budget, LossesWithNewLevelsBetweenThemDoNotAddUp) {
+  ModelFleet fleet(20);
+  const JobId job = fleet.submit({.states = 5e9, .live_share = 0.01, .workers = 4});
+  for (int losses = 0; losses < 30; ++losses) {
+    fleet.run_for(12);
+    ASSERT_EQ(fleet.searches[job].result, std::nullopt);
+    fleet.restart(fleet.group_of(job).back());
+  }
+  ASSERT_TRUE(fleet.finish(3'000));
+  EXPECT_EQ(fleet.searches[job].result, "safe");
+}
+
 TEST(Budget, AJobWaitsForAbsentWorkersThatItNeedsAndLetsOthersRun) {
   ModelFleet fleet(4);
   fleet.nodes[3].audible = false;
