@@ -40,7 +40,7 @@ in one later pair of runs.
 
 Remembering has a price. Whether a search hits its limit now depends on what that expander saw before. That can only turn an
 `incomplete` into a right answer, so we took it. An expander also stops searching after its first undecided search: two
-free-running counters had taken 30 s for 3 states.
+free-running counters had taken 30 s for 3 states. Both had a further price: see `five-gaps.md`.
 
 ## The rest
 

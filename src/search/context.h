@@ -81,6 +81,7 @@ struct Setting {
   Plan plan;
   uint32_t self = 0;            // An index into plan.participants.
   std::vector<uint32_t> owned;  // Ascending.
+  uint64_t planned_us = context.now_us();
 
   // Set by whichever part meets it. The epoch is then over for this member.
   std::optional<Trouble> trouble;

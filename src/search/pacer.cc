@@ -16,6 +16,9 @@ constexpr double kMoveUsPerByte = 0.003;
 constexpr double kPauseUs = 5'000;
 constexpr double kPauseUsPerMember = 500;
 constexpr double kTolerableWaste = 0.06;
+// Full disks or a slow network make a move cost far more than the figures above. So before a move for speed,
+// a group searches this many times as long as it took to load.
+constexpr uint64_t kLoadsApart = 4;
 // The time between snapshots, over the time that one takes.
 constexpr uint64_t kSnapshotsApart = 50;
 constexpr uint32_t kCrowdedPermille = 800;
@@ -63,6 +66,7 @@ void Pacer::closed_round(const RoundReport& all) {
   if (rounds_++ == 0) {
     first_memory_permille_ = all.most_memory_permille;
     started_us_ = aged_us_ = rate_us_ = now_us;
+    load_us_ = now_us - setting_.planned_us;
   }
   checkpoint_us_ = (all.orders & kCheckpoint) != 0 ? now_us : checkpoint_us_;
   aged_us_ = (all.orders & kAgeGauge) != 0 ? now_us : aged_us_;
@@ -190,7 +194,7 @@ bool Pacer::wants_move() const {
                          kMoveUsPerByte * excess_bytes;
   const auto elapsed_us = static_cast<double>(now_us_ - started_us_);
   const double patience = is_like(waste, context_.vitals.last_waste) ? context_.vitals.patience : 1;
-  return waste > kTolerableWaste &&
+  return waste > kTolerableWaste && now_us_ - started_us_ >= kLoadsApart * load_us_ &&
          elapsed_us >= patience * (1 - waste) * static_cast<double>(tuning_.balance_gap_us) &&
          waste * elapsed_us >= patience * 2 * move_us;
 }

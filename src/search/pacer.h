@@ -40,6 +40,7 @@ class Pacer {
   uint64_t started_us_;
   uint64_t now_us_;
   uint64_t checkpoint_us_;
+  uint64_t load_us_ = 0;  // From the plan to the end of the first round.
   uint64_t checkpoint_cost_us_ = 0;
   uint64_t aged_us_;
   uint32_t copy_level_ = 0;  // Of the last copy that was ordered.

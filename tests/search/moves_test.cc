@@ -131,6 +131,23 @@ TEST(Balance, ASlowMemberDoesNotSetThePace) {
   EXPECT_THAT(slow, ElementsAre(2));
 }
 
+TEST(Balance, AGroupThatWasSlowToLoadSearchesForLongerBeforeItMoves) {
+  MemberConfig config = small_config();
+  config.tuning.slice_states = 4;
+  TestGroup group(lanes_model({.lanes = 3, .length = 40}), config);
+  group.add_members(4);
+  group.assign();
+  const auto planned = [&] { return !group.leader().take_epoch_note().empty(); };
+  ASSERT_TRUE(group.run_until(planned));
+  std::vector<MemberId> others = group.assignment.members;
+  std::erase(others, group.assignment.leader);
+  group.pause(others[0], 500'000);
+  group.slow_down(others[1], 10);
+  ASSERT_TRUE(group.run_until(planned));
+  EXPECT_FALSE(group.leader().outcome());
+  EXPECT_GT(group.now_us, 5 * 500'000);
+}
+
 TEST(Room, AFullGroupWaitsForMoreMembers) {
   MemberConfig config = small_config();
   config.memory_bytes = 3 << 20;
