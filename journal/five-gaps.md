@@ -13,12 +13,13 @@ epoch offers its row with the flag clear.
 
 Reading this showed a second dependence. An expander that had given up ran no search at all, so it missed even a dead end of
 one state that another member would have reported. It now searches up to 1,024 states. That costs about 1 ms a quiet state on a
-state of 1.6 KB, and only in a job that can no longer be `safe`.
+state of 400 wide fields, and only in a job that can no longer be `safe`.
 
 ## A trace that does not fit
 
 In 14,998 simulated nights, 8 jobs found a violation and then ended as "does not fit". I guessed that the shelf took the room,
-and made a member that overflowed in a walk drop its shelf and keep a quarter as much. That gave 11, so it was not kept. The
+and made a member that overflowed in a walk drop its shelf and keep a quarter as much. That gave 11, so it was not kept. Nor was
+telling the leader the sizes of a walk's partitions, so that its retries could even them out: 14 in 24,998 nights, against 13. The
 reason now names the violation's kind and depth, and the simulator holds those against the right ones.
 
 My first wording cut the full stop off the job's reason to join the two. The simulator failed 145 nights, since it looks for a
@@ -41,7 +42,7 @@ The two changes to the bound have good reasons, but between those figures any "d
 with 3 times the peak. About 2% of nights have such a job. This was left as it is.
 
 **`test_long_runs.py`** took any `incomplete` for an undecided search, though its own limit on depth gives that too. A new case checks
-the reason. Two of its tests fail only by the time limit of 120 s, and 300 repeated searches of about half a second were too near
+the reason. Two of its tests fail only by the time limit of 120 s, and 300 repeated searches of under a second were too near
 that, so there are now 2,000.
 
 ## A stall of 100 s after a growth
