@@ -131,6 +131,8 @@ void JobLog::apply(const std::vector<KeyValue>& entries) {
     } catch (const std::exception& error) {
       die(fmt::format("cannot read {} of the job log: {}", key, error.what()));
     }
+    // A new process has seen no entry that the log could have lost, so this one lies under a false key.
+    if (!caught_up_ && entry.previous != last_id_) mend_next_entry();
     const std::unique_lock lock(index_mutex_);
     ensure(entry.previous == last_id_, kLostEntries);
     index_.apply(std::move(entry.change));
@@ -145,8 +147,10 @@ void JobLog::apply(const std::vector<KeyValue>& entries) {
 void JobLog::mend_next_entry() {
   const std::string key = entry_key(length_ + 1);
   try {
-    mend({key, ""},
-         [](const std::vector<KeyValue>& copy) { return copy.size() == 1 && try_expand(copy[0].value); });
+    mend({key, ""}, [this](const std::vector<KeyValue>& copy) {
+      return copy.size() == 1 && try_expand(copy[0].value) &&
+             decode_entry(copy[0].value).previous == last_id_;
+    });
   } catch (const EtcdError& error) {
     if (std::exchange(reported_damage_, length_ + 1) != length_ + 1) spdlog::error("{}", error.what());
     outlook_.beyond_mending();

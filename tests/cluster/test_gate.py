@@ -189,6 +189,20 @@ def test_a_database_with_a_false_key_is_refilled(cluster):
     shutil.rmtree(aside)
 
 
+@pytest.mark.parametrize("false_number", [2, 7])
+def test_an_entry_under_a_neighbours_key_is_put_right(start_cluster, false_number):
+    """One flipped bit makes entry 3 hide the one before it, or take the place after the last."""
+    cluster = start_cluster(0, port_offset=20)
+    jobs = [save_job(cluster, 1, 0, 2) for _ in range(5)]
+    time.sleep(0.5)
+    cluster.kill(1)
+    database = data(cluster, 1) / "member" / "snap" / "db"
+    database.write_bytes(database.read_bytes().replace(b"log/%012d" % 3, b"log/%012d" % false_number))
+    cluster.start_coordinator(1)
+    for job in jobs:
+        assert_everyone_has(cluster, job)
+
+
 def test_the_gate_stays_shut_if_the_only_copy_may_be_damaged(cluster, tmp_path):
     cluster.kill(2)
     job = save_job(cluster, 0, 1)
