@@ -142,6 +142,19 @@ def one_key_one_job(evidence, answers):
             yield f"{describe(call)} was answered with other jobs than it sent"
 
 
+def ids_rise(evidence, answers):
+    first_sent = {}
+    for call in evidence.submits:
+        for entry in call["entries"]:
+            first_sent.setdefault((call["user"], entry["key"]), call["sent"])
+    earliest = float("inf")  # When a job with a greater id was first known.
+    for job_id in sorted(evidence.jobs, key=int, reverse=True):
+        job = evidence.jobs[job_id]
+        if first_sent.get((job["user"], job["key"]), 0) > earliest:
+            yield f"job {job_id} was submitted after a job with a greater id was known"
+        earliest = min(earliest, evidence.known_at[job_id])
+
+
 def results_never_change(evidence, answers):
     for call, job in evidence.sightings:
         if job["state"] == "finished":
@@ -178,6 +191,16 @@ def results_are_exact(evidence, answers):
         for key in EXACT_KEYS:
             if job.get(key) != expected.get(key):
                 yield f"job {job['job']} ({variant}) has {key} {job.get(key)}, not {expected.get(key)}"
+
+
+def caveats_never_vary(evidence, answers):
+    first = {}
+    for job, variant in evidence.searched():
+        if job["verdict"] == "safe":
+            other = first.setdefault(variant, job)
+            for key in ("caveats", "coverage", "bounds", "assumptions"):
+                if job.get(key) != other.get(key):
+                    yield f"jobs {other['job']} and {job['job']} ({variant}) differ in {key}"
 
 
 def no_avoidable_incomplete(evidence, answers):
@@ -247,9 +270,10 @@ def nodes_stay_sound(evidence, answers):
 
 
 CHECKS = (history_is_whole, answers_are_documented, no_job_is_lost, every_job_ends, no_job_without_majority,
-          refused_is_not_saved, all_or_none_are_saved, one_key_one_job, results_never_change, no_stale_answer,
-          results_are_exact, no_avoidable_incomplete, traces_are_kept_and_exact, traces_replay,
-          collisions_are_unlikely, only_owners_cancel, other_builds_get_no_work, nodes_stay_sound)
+          refused_is_not_saved, all_or_none_are_saved, one_key_one_job, ids_rise, results_never_change,
+          no_stale_answer, results_are_exact, caveats_never_vary, no_avoidable_incomplete,
+          traces_are_kept_and_exact, traces_replay, collisions_are_unlikely, only_owners_cancel,
+          other_builds_get_no_work, nodes_stay_sound)
 
 
 def breaches(evidence, answers):

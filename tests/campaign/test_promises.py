@@ -91,6 +91,14 @@ def change_result(job_id, **fields):
     return doctor
 
 
+def add_job(job_id, key, **fields):
+    """Saves the submission that seemed lost, and shows its job in every last list."""
+    def doctor(history):
+        for index in range(3):
+            history[f"last list {index}"]["jobs"].append({**finished(key), "job": job_id, **fields})
+    return doctor
+
+
 DOCTORINGS = [
     (remove("end"), "history_is_whole"),
     (add("bug", message=""), "history_is_whole"),
@@ -106,6 +114,7 @@ DOCTORINGS = [
     (change("again", jobs=[queued("2"), queued("1")]), "one_key_one_job"),
     (change("again", outcome="conflict"), "one_key_one_job"),
     (change("conflict", outcome="ok", jobs=[queued("1")]), "one_key_one_job"),
+    (add_job("0", "5"), "ids_rise"),
     (change("status", jobs=[{**finished("1"), "seconds": 2}]), "results_never_change"),
     (change("status", jobs=[queued("1")]), "results_never_change"),
     (change("status", outcome="not_found", jobs=[]), "no_stale_answer"),
@@ -114,6 +123,7 @@ DOCTORINGS = [
     (change_result("1", digest="ab"), "results_are_exact"),
     (change_result("1", levels=[1, 2, 2, 3, 1]), "results_are_exact"),
     (change_result("2", verdict="safe"), "results_are_exact"),
+    (add_job("5", "5", caveats=["No fault fired."]), "caveats_never_vary"),
     (change_result("2", verdict="incomplete", reason="It lost a worker."), "no_avoidable_incomplete"),
     (change_result("2", verdict="incomplete", reason="It was cancelled."), "no_avoidable_incomplete"),
     (change("cancel", outcome="refused", jobs=[]), "no_avoidable_incomplete"),
