@@ -23,7 +23,7 @@ Its only change to `src/` is the fix below, in the coordinator's job log.
 |---|---|---|
 | campaign, seed 9201, three at once | 150 faults of all kinds | held |
 | campaign, seed 9202, three at once, `--kinds 'disk: coordinator'` | 60 faults | **`nodes_stay_sound` failed**; see below |
-| the same, under `setsid` | the first 41 faults | not yet judged |
+| the same, under `setsid` | 56 of the 60 faults, in the time that was left | held |
 | campaign, seeds 9203 and 9204, one at a time | 30 kills, 16 pauses and 4 isolations of workers | held |
 | `simulate_nights 100000 10000` | 10,000 nights | none failed |
 | `compare_variants 20000 500` | 500 variants | no disagreement |
@@ -46,6 +46,9 @@ pause. The other 19 checks held. [fault-campaign.md](fault-campaign.md) had seen
 
 It happens without ringcheck. I started two `sleep`s under the same `unshare`, paused one, and let the shell exit: the paused
 one died of SIGHUP, and the other lived. Under `setsid` both lived. So no code changed, and the manual now says to use `setsid`.
+
+The repeat had no majority for 92 s, and then recovered by itself. Coordinator 0's disk was full while coordinator 2's was emptied.
+The likely cause, not confirmed: a disk on which etcd fails twice counts as damaged, and that verdict lapses only after 90 s.
 
 ## The review
 
