@@ -9,7 +9,7 @@ declare -A packages=(
   [build]="g++ cmake ninja-build pkg-config mold llvm-14-dev libboost1.81-dev libcli11-dev libcpp-httplib-dev
            libfmt-dev libspdlog-dev libssl-dev libxxhash-dev libzstd-dev nlohmann-json3-dev libgtest-dev
            libgmock-dev etcd-server"
-  [lint]="git clang-format-19 clang-tidy-19 flake8 mypy shellcheck eslint"
+  [lint]="git clang-format-19 clang-tidy-19 libclang-rt-19-dev flake8 mypy shellcheck eslint"
   [test]="python3 python3-pytest python3-pytest-xdist python3-selenium chromium chromium-driver ccache
     iproute2 nftables"
   [package]="dpkg-dev file"
