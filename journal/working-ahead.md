@@ -79,3 +79,9 @@ The target is missed. I had expected the serial start and the barrier to be the 
 My guess is that the threads are bound by the caches and memory that they share, so that one thread's work ahead slows the
 others. I did not confirm it with counters. If so, the next things to try are fewer bytes for each frontier state (now 88), and
 a pilot that runs its trials on all the threads.
+
+## Taken out
+
+Working ahead never made a search faster by more than the noise, and it cost a second copy of every successor that it made,
+32 MiB a member outside the memory budget, and a rule in every call that changes the frontier. Version 0.1.0, commit 71e5243,
+is the last to have it.

@@ -83,8 +83,7 @@ bool Explorer::work_on_round() {
   const bool pumped = exchange_.pump(auditing_ ? nullptr : &shard_, expands && !exchange_.finished());
   setting_.check_memory(shard_);
   setting_.check(!exchange_.broken(), "what arrived in a level is not what was sent");
-  return expands || pumped || record_frontier() ||
-         (!auditing_ && !setting_.trouble && shard_.expand_ahead(context_.config.tuning.slice_states));
+  return expands || pumped || record_frontier();
 }
 
 // Before a verdict every table entry is read. Elsewhere the tables' running totals will do.

@@ -10,12 +10,6 @@ namespace {
 
 constexpr size_t kProbesPerRound = 64;
 
-// Records that were made ahead have left the caches by the time they are looked up.
-[[gnu::always_inline]] inline void fetch_words(std::span<const uint64_t> words) {
-  for (size_t at = 0; at < words.size(); at += kCacheLineBytes / sizeof(uint64_t))
-    __builtin_prefetch(&words[at]);
-}
-
 }  // namespace
 
 Partitions::Partitions(const Model& model, const Layout& layout, const ShardOptions& options)
@@ -68,7 +62,6 @@ bool Partitions::absorb(std::span<const uint64_t> records, Strays strays) {
     const std::span<WordSums> round_sums = std::span(all_sums).first(std::min(left, kProbesPerRound));
     fingerprinter_.sum(next, record_words_, round_sums);
     left -= round_sums.size();
-    fetch_words(records.last(left * record_words_).first(std::min(left, kProbesPerRound) * record_words_));
     size_t count = 0;
     for (const WordSums& sums : round_sums) {
       const uint64_t* record = std::exchange(next, next + record_words_);

@@ -19,20 +19,9 @@ namespace {
 constexpr size_t kStatesPerExpansion = 256;
 // Shorter stretches of the frontier are copied together, to be expanded in one call.
 constexpr size_t kLeastStatesInPlace = 48;
-// The lookahead stops at the lesser of these. It is outside the budget, so that it never takes a state's
-// place.
-constexpr size_t kMostLookaheadBytes = size_t{32} << 20;
-constexpr size_t kBudgetsPerLookahead = 32;
 
 void keep_least(LevelSummary& summary, const StateFinding& finding) {
   if (!summary.least_finding || finding < *summary.least_finding) summary.least_finding = finding;
-}
-
-void add_expansion(LevelSummary& summary, const LevelSummary& more) {
-  summary.expanded += more.expanded;
-  summary.transitions += more.transitions;
-  summary.stuck_undecided |= more.stuck_undecided;
-  if (more.least_finding) keep_least(summary, *more.least_finding);
 }
 
 }  // namespace
@@ -48,10 +37,7 @@ std::strong_ordering StateFinding::operator<=>(const StateFinding& other) const 
 }
 
 Shard::Impl::Impl(std::shared_ptr<const Model> model, const Layout& layout, const ShardOptions& options)
-    : model(std::move(model)),
-      expander(this->model->expander()),
-      partitions(*this->model, layout, options),
-      lookahead_(partitions.record_words()) {
+    : model(std::move(model)), expander(this->model->expander()), partitions(*this->model, layout, options) {
   if (!layout.projection.empty()) expander->order_for(layout.projection);
 }
 
@@ -86,51 +72,14 @@ size_t Shard::Impl::read_states(LevelStates Partition::* states, size_t max_stat
 
 void Shard::Impl::expand_frontier(size_t max_states) {
   if (frontier_expanded == frontier_states) return;
-  if (lookahead_.summary.expanded > 0) {
-    take_lookahead(max_states);
-    return;
-  }
   const size_t count = read_states(&Partition::frontier, max_states,
                                    [&](std::span<const uint64_t> records) { expand_records(records); });
   ensure(count > 0, "the frontier is shorter than its count");
   frontier_expanded += count;
 }
 
-// Its states count as expanded once the last of their successors has been taken.
-void Shard::Impl::take_lookahead(size_t max_successors) {
-  level_started = true;
-  for (size_t count = 0; count < max_successors && lookahead_.has_successors();) {
-    const std::span<const uint64_t> successors = lookahead_.take_successors();
-    absorb(successors);
-    count += successors.size() / partitions.record_words();
-  }
-  if (lookahead_.has_successors()) return;
-  add_expansion(level, lookahead_.summary);
-  frontier_expanded += lookahead_.summary.expanded;
-  lookahead_.clear();
-}
-
-bool Shard::Impl::expand_ahead(size_t max_states) {
-  const size_t most_bytes =
-      std::min(kMostLookaheadBytes, partitions.arena.budget_bytes() / kBudgetsPerLookahead);
-  if (frontier_expanded < frontier_states || lookahead_failed_ || lookahead_.bytes() >= most_bytes)
-    return false;
-  try {
-    return 0 < read_states(&Partition::found, max_states, [&](std::span<const uint64_t> records) {
-             lookahead_.add(successors_of(records, lookahead_.summary));
-           });
-  } catch (const InputError&) {
-    // The search may end with this level. If it does not, the next one meets the error again.
-    for (Partition* partition : partitions.all()) partition->found.rewind();
-    lookahead_.clear();
-    lookahead_failed_ = true;
-    return true;
-  }
-}
-
-void Shard::Impl::drop_lookahead() {
+void Shard::Impl::rewind_frontier() {
   for (Partition* partition : partitions.all()) partition->frontier.rewind();
-  lookahead_.clear();
 }
 
 void Shard::Impl::expand_records(std::span<const uint64_t> records) { absorb(successors_of(records, level)); }
@@ -163,7 +112,6 @@ void Shard::Impl::start_level() {
   level_started = false;
   frontier_expanded = 0;
   level = {};
-  lookahead_failed_ = false;
   reading_ = 0;
 }
 
@@ -174,7 +122,6 @@ Shard::~Shard() = default;
 
 void Shard::set_routes(std::span<const Route> routes) {
   impl_->ensure_between_levels();
-  impl_->drop_lookahead();
   impl_->partitions.set_routes(routes);
   impl_->frontier_states = 0;
   for (const Partition* partition : impl_->partitions.all()) {
@@ -195,8 +142,6 @@ void Shard::seed(std::span<const uint64_t> records) {
 }
 
 void Shard::expand(size_t max_states) { impl_->expand_frontier(std::max<size_t>(max_states, 1)); }
-
-bool Shard::expand_ahead(size_t max_states) { return impl_->expand_ahead(max_states); }
 
 uint64_t Shard::unexpanded() const { return impl_->frontier_states - impl_->frontier_expanded; }
 
@@ -235,7 +180,6 @@ LevelSummary Shard::summary() const {
 
 void Shard::clear_skip_masks() {
   impl_->ensure_between_levels();
-  impl_->drop_lookahead();
   const size_t mask_word = impl_->partitions.state_words();
   for (Partition* partition : impl_->partitions.all()) {
     partition->frontier.records().for_each([&](uint64_t* record) { record[mask_word] = 0; });
@@ -258,7 +202,7 @@ void Shard::abandon_level() {
   for (Partition* partition : impl_->partitions.all()) {
     impl_->partitions.erase(*partition, partition->found);
   }
-  impl_->drop_lookahead();
+  impl_->rewind_frontier();
   impl_->partitions.outbox.clear();
   impl_->partitions.out_of_memory = false;
   impl_->start_level();

@@ -111,12 +111,6 @@ class Shard {
   void expand(size_t max_states);
   uint64_t unexpanded() const;
 
-  // Work for a member that waits for the others. Once the frontier is all expanded, this expands up to
-  // `max_states` of the open level's states and holds the results back for the next level's expand(). Only
-  // coverage and the count of transitions can show that it was called. False if there was nothing to do, or
-  // no room to hold more.
-  bool expand_ahead(size_t max_states);
-
   // Expands the states of an encode_frontier() from any partition, as if they were part of the frontier. For
   // recomputing lost partitions. Returns their tally, or nothing if the bytes are malformed.
   std::optional<Tally> expand_encoded(std::string_view bytes);

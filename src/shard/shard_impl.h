@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "base/error.h"
-#include "shard/lookahead.h"
 #include "shard/partitions.h"
 #include "shard/shard.h"
 
@@ -18,10 +17,8 @@ class Shard::Impl {
 
   void expand_frontier(size_t max_states);
   void expand_records(std::span<const uint64_t> records);
-  bool expand_ahead(size_t max_states);
   void start_level();
-  // Forgets what has been expanded and not yet looked up. Needed before any change to the frontier.
-  void drop_lookahead();
+  void rewind_frontier();
   void ensure_between_levels() const { ensure(!level_started, "this is only allowed between levels"); }
 
   std::shared_ptr<const Model> model;
@@ -38,12 +35,7 @@ class Shard::Impl {
   template <typename Use>
   size_t read_states(shard::LevelStates shard::Partition::* states, size_t max_states, Use use);
   std::span<const uint64_t> successors_of(std::span<const uint64_t> records, LevelSummary& summary) const;
-  void take_lookahead(size_t max_successors);
   void absorb(std::span<const uint64_t> successors);
-
-  // Of the frontier until that is all expanded, and then of the open level.
-  shard::Lookahead lookahead_;
-  bool lookahead_failed_ = false;
 
   size_t reading_ = 0;  // An index into partitions.all().
   std::vector<uint64_t> gathered_;

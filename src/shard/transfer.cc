@@ -87,7 +87,6 @@ std::optional<Tally> Shard::import_fingerprints(uint32_t partition, std::string_
 
 std::optional<Tally> Shard::import_frontier(uint32_t partition, std::string_view bytes) {
   impl_->ensure_between_levels();
-  impl_->drop_lookahead();
   Partitions& partitions = impl_->partitions;
   Partition& here = partitions.at(partition);
   impl_->frontier_states -= here.frontier.tally().count;
@@ -111,7 +110,6 @@ void Shard::import_retired(uint32_t partition, const Tally& retired) {
 
 void Shard::clear(uint32_t partition) {
   impl_->ensure_between_levels();
-  impl_->drop_lookahead();
   impl_->frontier_states -= frontier_tally(partition).count;
   impl_->partitions.clear(partition);
   impl_->partitions.out_of_memory = false;
