@@ -1,6 +1,6 @@
 # ringcheck_layer(NAME [LIBRARY...]): the sources of the current folder, as the library rc_NAME.
 function(ringcheck_layer name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
   add_library(rc_${name} STATIC ${sources})
   target_include_directories(rc_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
   target_link_libraries(rc_${name} PUBLIC ${ARGN})

@@ -8,8 +8,8 @@
 #include "cli/command.h"
 #include "cli/local_cluster.h"
 #include "cli/terminal.h"
-#include "coordinator/access.h"
-#include "coordinator/durable_file.h"
+#include "coordinator/api/access.h"
+#include "coordinator/common/durable_file.h"
 #include "net/address.h"
 
 namespace ringcheck::cli {

@@ -13,7 +13,7 @@
 
 #include "base/error.h"
 #include "cli/terminal.h"
-#include "coordinator/durable_file.h"
+#include "coordinator/common/durable_file.h"
 
 namespace ringcheck::cli {
 

@@ -6,8 +6,8 @@
 #include "base/error.h"
 #include "cli/options.h"
 #include "cli/terminal.h"
-#include "coordinator/access.h"
-#include "coordinator/clock.h"
+#include "coordinator/api/access.h"
+#include "coordinator/common/clock.h"
 
 namespace ringcheck::cli {
 namespace {

@@ -14,7 +14,7 @@
 #include "cli/http.h"
 #include "cli/local_cluster.h"
 #include "cli/terminal.h"
-#include "coordinator/access.h"
+#include "coordinator/api/access.h"
 #include "search/free_memory.h"
 
 namespace ringcheck::cli {

@@ -5,8 +5,8 @@
 
 #include <csignal>
 
-#include "coordinator/api.h"
-#include "coordinator/gatekeeper.h"
+#include "coordinator/api/api.h"
+#include "coordinator/gate/gatekeeper.h"
 #include "net/address.h"
 #include "net/build_id.h"
 #include "net/endpoint.h"

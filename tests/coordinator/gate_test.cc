@@ -1,7 +1,7 @@
 // Explores every interleaving of the real GateRound with a small model of Raft, within bounds on terms and
 // faults. Members crash, disks go back to any earlier log, rounds are dropped, and orders arrive late.
 // The one fault left out is the loss of the last copy of a committed entry.
-#include "coordinator/gate.h"
+#include "coordinator/gate/gate.h"
 
 #include <gtest/gtest.h>
 

@@ -1,13 +1,13 @@
 // The job store on three real etcds, which reach each other through links to their sockets.
-#include "coordinator/job_store.h"
+#include "coordinator/store/job_store.h"
 
 #include <gtest/gtest.h>
 #include <unistd.h>
 
 #include <csignal>
 
-#include "coordinator/etcd_process.h"
-#include "coordinator/refusal.h"
+#include "coordinator/common/refusal.h"
+#include "coordinator/etcd/etcd_process.h"
 #include "net/secrets.h"
 
 namespace ringcheck::coordinator {

@@ -2,9 +2,9 @@
 
 #include <nlohmann/json.hpp>
 
-#include "coordinator/access.h"
-#include "coordinator/encoding.h"
-#include "coordinator/job_index.h"
+#include "coordinator/api/access.h"
+#include "coordinator/common/encoding.h"
+#include "coordinator/store/job_index.h"
 
 namespace ringcheck::coordinator {
 namespace {

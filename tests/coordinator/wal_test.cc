@@ -1,4 +1,4 @@
-#include "coordinator/wal.h"
+#include "coordinator/gate/wal.h"
 
 #include <gtest/gtest.h>
 #include <unistd.h>

@@ -1,0 +1,69 @@
+#include "coordinator/api/access.h"
+
+#include <fmt/format.h>
+#include <openssl/crypto.h>
+
+#include <boost/algorithm/string/split.hpp>
+#include <vector>
+
+#include "base/cluster_file.h"
+#include "base/error.h"
+#include "base/printable.h"
+#include "coordinator/common/clock.h"
+#include "coordinator/common/durable_file.h"
+#include "coordinator/common/encoding.h"
+#include "net/secrets.h"
+
+namespace ringcheck::coordinator {
+namespace {
+
+constexpr size_t kMaxUserBytes = 64;
+
+std::string token_signature(std::string_view key, std::string_view claims) {
+  return to_hex(net::keyed_hash(key, fmt::format("token {}", claims)).substr(0, 20));
+}
+
+}  // namespace
+
+void check_user_name(const std::string& user) {
+  if (user.empty() || user.size() > kMaxUserBytes || printable(user) != user ||
+      user.find_first_of("\t\n") != std::string::npos) {
+    throw InputError(fmt::format("a user's name has 1 to {} bytes, and no control character", kMaxUserBytes));
+  }
+}
+
+std::string make_token(std::string_view coordinator_key, const Caller& caller) {
+  check_user_name(caller.user);
+  const std::string claims =
+      fmt::format("rc1.{}.{}.{}", caller.admin ? "admin" : "user", to_hex(caller.user), caller.issued_ms);
+  return claims + "." + token_signature(coordinator_key, claims);
+}
+
+std::optional<Caller> read_token(std::string_view coordinator_key, std::string_view token) {
+  const size_t last_dot = token.rfind('.');
+  if (last_dot == std::string_view::npos) return std::nullopt;
+  const std::string claims(token.substr(0, last_dot));
+  const std::string_view given = token.substr(last_dot + 1);
+  const std::string wanted = token_signature(coordinator_key, claims);
+  if (given.size() != wanted.size() || CRYPTO_memcmp(given.data(), wanted.data(), wanted.size()) != 0) {
+    return std::nullopt;
+  }
+  std::vector<std::string> parts;
+  boost::split(parts, claims, [](char c) { return c == '.'; });
+  if (parts.size() != 4 || parts[0] != "rc1") return std::nullopt;
+  return Caller{from_hex(parts[2]).value(), parts[1] == "admin", std::stoll(parts[3])};
+}
+
+void make_credentials(const std::filesystem::path& folder) {
+  namespace fs = std::filesystem;
+  if (fs::create_directories(folder)) fs::permissions(folder, fs::perms::owner_all);
+  const auto make = [&](const char* name, const std::string& secret) {
+    if (!fs::exists(folder / name)) write_durably(folder / name, secret + "\n", 0600);
+  };
+  make("coordinator.key", to_hex(net::random_bytes(32)));
+  make("worker.key", to_hex(net::random_bytes(32)));
+  const std::string key = ClusterFile{.credentials = folder}.coordinator_key();
+  make("token", make_token(key, {.user = "admin", .admin = true, .issued_ms = unix_time_ms()}));
+}
+
+}  // namespace ringcheck::coordinator

@@ -1,0 +1,206 @@
+#include "coordinator/api/api.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/printable.h"
+#include "coordinator/api/fields.h"
+#include "coordinator/api/metrics.h"
+#include "net/build_id.h"
+
+namespace ringcheck {
+std::string_view web_file(std::string_view name);  // The build embeds web/.
+}
+
+namespace ringcheck::coordinator {
+namespace {
+
+using nlohmann::json;
+
+constexpr std::string_view kJobPath = "/api/v1/jobs/";
+constexpr std::chrono::microseconds kRequestCost{500};
+constexpr Duration kRequestBurst = 2s;
+constexpr size_t kMaxWorkersInRequest = 4096;
+constexpr Duration kDrainSavedWithin = 2s;
+
+bool needs_token(const Request& request) {
+  return request.path.starts_with("/api/") || request.path == "/metrics";
+}
+
+Refusal no_such_route(const Request& request) {
+  return {kNotFound, printable(fmt::format("there is no route {} {:.200}", request.method, request.path))};
+}
+
+Response dashboard_file(const Request& request) {
+  static const std::map<std::string, std::string> kTypes = {{".html", "text/html; charset=utf-8"},
+                                                            {".js", "text/javascript; charset=utf-8"},
+                                                            {".css", "text/css; charset=utf-8"},
+                                                            {".svg", "image/svg+xml"},
+                                                            {".png", "image/png"}};
+  const std::string name = request.path.size() <= 1 ? "index.html" : request.path.substr(1);
+  const auto type = kTypes.find(std::filesystem::path(name).extension());
+  const std::string_view bytes = web_file(name);
+  if (request.method != "GET" || type == kTypes.end() || bytes.empty()) throw no_such_route(request);
+  return {
+      .content_type = type->second, .body = std::string(bytes), .sandboxed = name.ends_with(".frame.html")};
+}
+
+void require_admin(const Caller& caller) {
+  if (!caller.admin) throw Refusal(kForbidden, "this needs an administrator's token");
+}
+
+}  // namespace
+
+Api::Api(std::string coordinator_key, int index, JobLog& log, JobStore& store, const Peers& peers,
+         Leadership& leadership)
+    : index_(index),
+      key_(std::move(coordinator_key)),
+      log_(log),
+      store_(store),
+      peers_(peers),
+      leadership_(leadership),
+      views_(log, store, leadership) {}
+
+void Api::admit(Request& request, std::string_view authorization) {
+  if (!needs_token(request)) return;
+  constexpr std::string_view kScheme = "Bearer ";
+  if (!authorization.starts_with(kScheme)) {
+    throw Refusal(kUnauthorized, "this needs a token, in the header `Authorization: Bearer TOKEN`");
+  }
+  const std::optional<Caller> caller = read_token(key_, authorization.substr(kScheme.size()));
+  if (!caller) throw Refusal(kUnauthorized, "this token was not made for this cluster");
+  check_not_revoked(*caller);
+  check_rate(caller->user);
+  request.caller = *caller;
+}
+
+void Api::check_not_revoked(const Caller& caller) const {
+  if (caller.issued_ms <
+      log_.read([&](const JobIndex& index) { return index.revoked_before_ms(caller.user); })) {
+    throw Refusal(kUnauthorized, "this token was revoked");
+  }
+}
+
+void Api::check_rate(const std::string& user) {
+  const auto now = Clock::now();
+  Clock::time_point& paid_until = paid_until_[user];
+  if (paid_until - now > kRequestBurst) {
+    throw Refusal(kBusy, fmt::format("a user may make {} requests a second", 1s / kRequestCost));
+  }
+  paid_until = std::max(paid_until, now) + kRequestCost;
+}
+
+bool Api::is_heavy(const Request& request) const {
+  return (request.method == "POST" && request.path == "/api/v1/jobs") ||
+         (request.path.starts_with(kJobPath) && request.path.ends_with(".html"));
+}
+
+Response Api::serve(const Request& request) {
+  static const std::map<std::string, Response (Api::*)(const Request&)> kRoutes = {
+      {"POST /api/v1/jobs", &Api::submit},    {"GET /api/v1/jobs", &Api::list},
+      {"GET /api/v1/summary", &Api::summary}, {"POST /api/v1/wait", &Api::wait},
+      {"POST /api/v1/cancel", &Api::cancel},  {"GET /api/v1/workers", &Api::workers},
+      {"POST /api/v1/drain", &Api::drain},    {"POST /api/v1/revoke", &Api::revoke},
+      {"GET /api/v1/cluster", &Api::cluster}, {"GET /metrics", &Api::metrics}};
+  if (!needs_token(request)) return dashboard_file(request);
+
+  // Until it has caught up, a coordinator tells only of itself. It does not even know what was revoked.
+  if (!log_.caught_up() && request.path != "/api/v1/cluster" && request.path != "/metrics") {
+    log_.sync();
+    check_not_revoked(request.caller);
+  }
+  if (const auto route = kRoutes.find(request.method + " " + request.path); route != kRoutes.end()) {
+    return (this->*route->second)(request);
+  }
+  if (request.method != "GET" || !request.path.starts_with(kJobPath)) throw no_such_route(request);
+  return about_job(request.path.substr(kJobPath.size()));
+}
+
+json Api::ask_scheduler(const json& question) {
+  std::optional<json> answer = leadership_.ask(question);
+  if (!answer) throw Refusal(kUnavailable, log_.ready() ? "a scheduler is being elected" : peers_.problem());
+  return std::move(*answer);
+}
+
+Response Api::workers(const Request&) {
+  json fleet = ask_scheduler({{"ask", "workers"}});
+  fleet.erase("jobs");
+  return json_response(fleet);
+}
+
+Response Api::drain(const Request& request) {
+  require_admin(request.caller);
+  const json body = parse_body(request.body);
+  const Fields fields(body, {"workers", "draining"});
+  const json names = fields.texts("workers", kMaxWorkersInRequest);
+  const bool draining = fields.flag("draining").value_or(true);
+  const json question = {{"ask", "drain"}, {"workers", names}, {"draining", draining}};
+  json answer = ask_scheduler(question);
+  // Each try repeats the order, in case the scheduler has changed.
+  for (const auto deadline = Clock::now() + kDrainSavedWithin; answer.at("saved") == false;) {
+    if (Clock::now() > deadline) throw Refusal(kFateUnknown, "the change is not yet saved; send it again");
+    std::this_thread::sleep_for(20ms);
+    answer = leadership_.ask(question).value_or(answer);
+  }
+  const json& unknown = answer.at("unknown");
+  if (!unknown.empty())
+    throw Refusal(kNotFound, fmt::format("there is no worker {:.200}", unknown[0].dump()));
+  return json_response({{"workers", names}, {"draining", draining}});
+}
+
+Response Api::revoke(const Request& request) {
+  require_admin(request.caller);
+  const json body = parse_body(request.body);
+  const std::string user = Fields(body, {"user"}).text("user", 1024).value_or("");
+  check_user_name(user);
+  store_.revoke({user, unix_time_ms()});
+  return json_response({{"user", user}});
+}
+
+json Api::cluster_object() const {
+  const bool ready = log_.ready() && peers_.majority_runs();
+  const std::optional<int> leader = leadership_.leader();
+  json object = {{"coordinator", index_},
+                 {"ready", ready},
+                 {"problem", ready ? json() : json(peers_.problem())},
+                 {"leader", leader ? json(*leader) : json()},
+                 {"token", log_.read([](const JobIndex& index) { return index.tenure().token; })},
+                 {"build", build_id()},
+                 {"time", api_time(unix_time_ms())},
+                 {"store_bytes", log_.used_bytes()},
+                 {"store_quota_bytes", store_.quota_bytes()}};
+  for (int member = 0; member < kCoordinatorCount; ++member) {
+    object["coordinators"].push_back({{"index", member},
+                                      {"host", peers_.address(member).host},
+                                      {"api_port", peers_.address(member).api_port},
+                                      {"state", peers_.status(member).state()}});
+  }
+  return object;
+}
+
+Response Api::cluster(const Request& request) {
+  json object = cluster_object();
+  object["workers"] = leadership_.ask({{"ask", "count"}}).value_or(json());
+  object["user"] = request.caller.user;
+  object["admin"] = request.caller.admin;
+  return json_response(object);
+}
+
+Response Api::metrics(const Request&) {
+  json summary;
+  try {
+    if (log_.ready()) {
+      const RunningJobs running = running_jobs(views_.live());
+      log_.sync();
+      summary = log_.read([&](const JobIndex& index) { return JobQuery().summary(index, running); });
+    }
+  } catch (const Refusal&) {
+    summary = nullptr;  // The majority has just gone, which is when the other metrics matter most.
+  }
+  const json fleet = leadership_.ask({{"ask", "workers"}}).value_or(json());
+  return {.content_type = "text/plain; version=0.0.4",
+          .body = metrics_text(cluster_object(), summary, fleet)};
+}
+
+}  // namespace ringcheck::coordinator

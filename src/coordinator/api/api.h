@@ -1,0 +1,54 @@
+// The routes of docs/api.md. api.cc admits and routes requests and answers those about the cluster;
+// api_jobs.cc answers those about jobs.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "coordinator/api/http_server.h"
+#include "coordinator/api/job_views.h"
+
+namespace ringcheck::coordinator {
+
+class Api final : public HttpService {
+ public:
+  Api(std::string coordinator_key, int index, JobLog& log, JobStore& store, const Peers& peers,
+      Leadership& leadership);
+
+  void admit(Request& request, std::string_view authorization) override;
+  bool is_heavy(const Request& request) const override;
+  Response serve(const Request& request) override;
+
+ private:
+  void check_rate(const std::string& user);
+  void check_not_revoked(const Caller& caller) const;
+
+  Response submit(const Request& request);
+  Response list(const Request& request);
+  Response summary(const Request& request);
+  Response wait(const Request& request);
+  Response cancel(const Request& request);
+  Response about_job(const std::string& rest_of_path);
+  Response once_finished(const std::vector<JobId>& jobs, size_t how_many, Duration hold, bool finished_only);
+
+  Response workers(const Request& request);
+  Response drain(const Request& request);
+  Response revoke(const Request& request);
+  Response cluster(const Request& request);
+  Response metrics(const Request& request);
+  nlohmann::json cluster_object() const;
+  nlohmann::json ask_scheduler(const nlohmann::json& question);
+
+  const int index_;
+  const std::string key_;
+  JobLog& log_;
+  JobStore& store_;
+  const Peers& peers_;
+  Leadership& leadership_;
+  JobViews views_;
+
+  // For each user, the time by which the requests so far are paid for. Only admit() uses it.
+  std::map<std::string, Clock::time_point> paid_until_;
+};
+
+}  // namespace ringcheck::coordinator

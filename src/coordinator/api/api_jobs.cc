@@ -1,0 +1,158 @@
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/printable.h"
+#include "coordinator/api/api.h"
+#include "coordinator/api/fields.h"
+#include "coordinator/api/submission.h"
+#include "language/frontend.h"
+#include "report/trace_html.h"
+
+namespace ringcheck::coordinator {
+namespace {
+
+using nlohmann::json;
+
+constexpr double kMaxHoldSeconds = 60;
+constexpr Duration kCancelHold = 2s;
+
+// The user that the request names, if its token may act for that user.
+std::optional<std::string> named_user(const Fields& fields, const Caller& caller) {
+  std::optional<std::string> user = fields.text("user", 1024);
+  if (user) check_user_name(*user);
+  if (user && !caller.admin && *user != caller.user) {
+    throw Refusal(kForbidden, fmt::format("this is {}'s token, and cannot act for {}", caller.user, *user));
+  }
+  return user;
+}
+
+}  // namespace
+
+Response Api::submit(const Request& request) {
+  const json body = parse_body(request.body);
+  const Fields fields(body, {"user", "login", "jobs"});
+  std::optional<std::string> user = named_user(fields, request.caller);
+  if (!user && request.caller.admin) user = fields.text("login", 1024);
+  if (user) check_user_name(*user);
+
+  auto jobs = check_jobs(fields.list("jobs", kMaxJobsInRequest), user.value_or(request.caller.user));
+  std::vector<std::string> keys;
+  keys.reserve(jobs.size());
+  for (const auto& job : jobs) keys.push_back(job.submission.key);
+  bool saved = false;
+  try {
+    const std::vector<JobId> ids = store_.submit(std::move(jobs));
+    saved = true;
+    return json_response({{"jobs", views_.objects(views_.known(ids), views_.last_live())}});
+  } catch (const Refusal& refusal) {
+    if (!saved && refusal.kind != kFateUnknown) throw;
+    Refusal unknown(
+        kFateUnknown,
+        fmt::format("fate unknown: the submission may yet be saved, so retry with the same key{} ({})",
+                    keys.size() == 1 ? ", " + json(keys[0]).dump() : "s", refusal.what()));
+    unknown.keys = std::move(keys);
+    return refusal_response(unknown);
+  }
+}
+
+Response Api::list(const Request& request) {
+  const JobQuery query(request.query);
+  const LiveJobs live = views_.live();
+  const RunningJobs running = running_jobs(live);
+  log_.sync();
+  std::vector<Job> jobs;
+  const JobQuery::Page page = log_.read([&](const JobIndex& index) {
+    JobQuery::Page found = query.page(index, running);
+    for (const JobId id : found.jobs) jobs.push_back(*index.find(id));
+    return found;
+  });
+  json objects = views_.objects(jobs, live);
+  for (json& object : objects) object.erase("levels");
+  return json_response({{"jobs", std::move(objects)},
+                        {"total", page.total},
+                        {"next", page.more ? json(std::to_string(page.jobs.back())) : json()}});
+}
+
+Response Api::summary(const Request& request) {
+  const JobQuery query(request.query);
+  const RunningJobs running = running_jobs(views_.live());
+  log_.sync();
+  return json_response(log_.read([&](const JobIndex& index) { return query.summary(index, running); }));
+}
+
+Response Api::once_finished(const std::vector<JobId>& jobs, size_t how_many, Duration hold,
+                            bool finished_only) {
+  const auto later = [=, this] {
+    const LiveJobs live = finished_only ? views_.last_live() : views_.live();
+    std::vector<Job> records = views_.fresh(jobs);
+    if (finished_only) std::erase_if(records, [](const Job& job) { return !job.ending; });
+    return json_response({{"jobs", views_.objects(records, live)}});
+  };
+  // A coordinator that has lost its majority ends the wait, so that the client turns to another.
+  const auto due = [=, this, seen = uint64_t{0}]() mutable {
+    if (!log_.ready()) return true;
+    const uint64_t length = log_.length();
+    if (std::exchange(seen, length) == length) return false;
+    return log_.read([&](const JobIndex& index) {
+      const auto finished =
+          std::ranges::count_if(jobs, [&](JobId id) { return !index.unfinished().contains(id); });
+      return static_cast<size_t>(finished) >= how_many;
+    });
+  };
+  return {.later = later, .due = due, .hold = hold};
+}
+
+Response Api::wait(const Request& request) {
+  const json body = parse_body(request.body);
+  const Fields fields(body, {"jobs", "timeout_s", "finished_only"});
+  const std::vector<JobId> jobs = fields.job_ids("jobs");
+  const Duration hold(
+      std::llround(std::min(fields.seconds("timeout_s").value_or(0), kMaxHoldSeconds) * 1000));
+  if (hold > 0ms) views_.fresh(jobs);  // An unknown job is refused before the wait.
+  return once_finished(jobs, 1, hold, fields.flag("finished_only").value_or(false));
+}
+
+Response Api::cancel(const Request& request) {
+  const json body = parse_body(request.body);
+  const Fields fields(body, {"user", "login", "jobs"});
+  const std::vector<JobId> jobs = fields.job_ids("jobs");
+  std::optional<std::string> owner = named_user(fields, request.caller);
+  if (!request.caller.admin) owner = request.caller.user;
+  store_.cancel(jobs, owner.value_or(request.caller.user), owner);
+  Response response = once_finished(jobs, jobs.size(), kCancelHold, false);
+  response.later = [answer = std::move(response.later)] {
+    try {
+      return answer();
+    } catch (const Refusal& refusal) {
+      // The refusal's own status would say that nothing was saved.
+      throw Refusal(kFateUnknown, fmt::format("the cancellation is saved, but: {}", refusal.what()));
+    }
+  };
+  return response;
+}
+
+Response Api::about_job(const std::string& rest_of_path) {
+  const size_t slash = std::min(rest_of_path.find('/'), rest_of_path.size());
+  const JobId id = parse_job_id(rest_of_path.substr(0, slash));
+  const std::string part = rest_of_path.substr(slash);
+  if (part == "/progress") return json_response(views_.progress(id));
+
+  const LiveJobs live = part.empty() ? views_.live() : nullptr;
+  const Job job = views_.fresh({id})[0];
+  if (part.empty()) return json_response(views_.objects({job}, live)[0]);
+  if (part == "/variant") return json_response(store_.load_specs({id})[0].variant);
+  if (part != "/trace" && part != "/trace.html") {
+    throw Refusal(kNotFound, fmt::format("a job has no {}", printable(part.substr(0, 64))));
+  }
+  if (!job.ending || job.ending->trace.empty()) {
+    throw Refusal(kNotFound,
+                  fmt::format("job {} has no trace: {}", id,
+                              job.ending ? "its verdict is " + job.ending->verdict : "it has not finished"));
+  }
+  std::string trace = store_.blobs().load_one(job.ending->trace);
+  if (part == "/trace") return {.content_type = "application/json", .body = std::move(trace)};
+  return {.content_type = "text/html; charset=utf-8", .body = trace_html(trace), .sandboxed = true};
+}
+
+}  // namespace ringcheck::coordinator

@@ -1,0 +1,40 @@
+// The API's port. One thread serves all sockets and handlers run on pools, so a slow, huge or malformed
+// request costs only its own connection. docs/api.md lists the limits.
+#pragma once
+
+#include <memory>
+
+#include "coordinator/api/http.h"
+
+namespace ringcheck::coordinator {
+
+class HttpService {
+ public:
+  virtual ~HttpService() = default;
+
+  // Looks at a request before its body is read, and fills in the caller. Throws Refusal. It runs on the
+  // network's thread, so it must not wait.
+  virtual void admit(Request& request, std::string_view authorization) = 0;
+
+  // Whether the request may compute for long. Those have threads of their own, so that they hold up no
+  // others.
+  virtual bool is_heavy(const Request& request) const = 0;
+
+  // Runs on many threads at once. Throws Refusal or InputError.
+  virtual Response serve(const Request& request) = 0;
+};
+
+class HttpServer {
+ public:
+  // Listens at once. Throws InputError if it cannot.
+  HttpServer(const std::string& host, uint16_t port, HttpService& service);
+  ~HttpServer();
+
+  void start();
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace ringcheck::coordinator

@@ -1,0 +1,166 @@
+#include "coordinator/api/job_query.h"
+
+#include <fmt/format.h>
+
+#include <charconv>
+#include <nlohmann/json.hpp>
+#include <ranges>
+
+#include "base/printable.h"
+#include "coordinator/api/fields.h"
+#include "coordinator/common/clock.h"
+#include "coordinator/common/refusal.h"
+
+namespace ringcheck::coordinator {
+namespace {
+
+using nlohmann::json;
+
+constexpr size_t kNightsListed = 400;
+
+[[noreturn]] void refuse_parameter(const std::string& name, std::string_view wanted) {
+  throw Refusal(kBadRequest, fmt::format("the parameter `{}` {}", printable(name.substr(0, 64)), wanted));
+}
+
+template <typename Number>
+Number number_parameter(const std::string& name, const std::string& text) {
+  Number number{};
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
+  if (error != std::errc() || end != text.data() + text.size()) refuse_parameter(name, "must be a number");
+  return number;
+}
+
+std::string choice_parameter(const std::string& name, const std::string& text,
+                             std::initializer_list<std::string_view> choices) {
+  if (std::ranges::find(choices, text) == choices.end()) {
+    refuse_parameter(name, fmt::format("must be one of {}", fmt::join(choices, ", ")));
+  }
+  return text;
+}
+
+bool is_date(std::string text) {
+  std::ranges::replace_if(text, [](char c) { return c >= '0' && c <= '9'; }, '0');
+  return text == "0000-00-00";
+}
+
+std::string_view state_of(const Job& job, const RunningJobs& running) {
+  if (job.ending) return "finished";
+  return running.contains(job.submission.job) ? "running" : "queued";
+}
+
+struct JobCounts {
+  uint64_t jobs = 0, queued = 0, running = 0, safe = 0, violation = 0, incomplete = 0, states = 0;
+
+  void add(const Job& job, const RunningJobs& running_jobs) {
+    ++jobs;
+    if (!job.ending) {
+      ++(running_jobs.contains(job.submission.job) ? running : queued);
+      return;
+    }
+    const std::string& verdict = job.ending->verdict;
+    ++(verdict == "safe" ? safe : (verdict == "violation" ? violation : incomplete));
+    states += job.ending->states;
+  }
+};
+
+void to_json(json& object, const JobCounts& counts) {
+  object = {{"jobs", counts.jobs},    {"queued", counts.queued},       {"running", counts.running},
+            {"safe", counts.safe},    {"violation", counts.violation}, {"incomplete", counts.incomplete},
+            {"states", counts.states}};
+}
+
+}  // namespace
+
+JobQuery::JobQuery(const std::map<std::string, std::string>& parameters) {
+  for (const auto& [name, value] : parameters) {
+    if (name == "user") {
+      user_ = value;
+    } else if (name == "file") {
+      file_ = value;
+    } else if (name == "state") {
+      state_ = choice_parameter(name, value, {"queued", "running", "finished", "unfinished"});
+    } else if (name == "verdict") {
+      verdict_ = choice_parameter(name, value, {"safe", "violation", "incomplete"});
+    } else if (name == "night") {
+      if (value != "latest" && !is_date(value)) refuse_parameter(name, "must be YYYY-MM-DD or latest");
+      night_ = value;
+    } else if (name == "tag") {
+      const size_t colon = value.find(':');
+      if (colon == std::string::npos) refuse_parameter(name, "must be NAME:VALUE");
+      tag_.emplace(value.substr(0, colon), value.substr(colon + 1));
+    } else if (name == "since" || name == "until") {
+      (name == "since" ? since_s_ : until_s_) = number_parameter<double>(name, value);
+    } else if (name == "before") {
+      before_ = number_parameter<JobId>(name, value);
+    } else if (name == "limit") {
+      limit_ = number_parameter<size_t>(name, value);
+      if (limit_ < 1 || limit_ > kMaxJobsInRequest) refuse_parameter(name, "must be from 1 to 1000");
+    } else {
+      refuse_parameter(name, "is unknown");
+    }
+  }
+}
+
+bool JobQuery::matches_apart_from_time(const Job& job, const RunningJobs& running) const {
+  const Submission& submission = job.submission;
+  if (tag_) {
+    const auto tag = submission.tags.find(tag_->first);
+    if (tag == submission.tags.end() || tag->second != tag_->second) return false;
+  }
+  return (user_.empty() || submission.user == user_) &&
+         (file_.empty() || submission.file.find(file_) != std::string::npos) &&
+         (verdict_.empty() || (job.ending && job.ending->verdict == verdict_)) &&
+         (state_.empty() || state_ == state_of(job, running) || (state_ == "unfinished" && !job.ending));
+}
+
+bool JobQuery::matches_time(const Job& job, const std::string& night) const {
+  const double time_s = api_time(job.submission.submitted_ms);
+  return time_s >= since_s_ && time_s < until_s_ && (night.empty() || job.submission.night == night);
+}
+
+// The latest night is that of all jobs, so that a filter never shows an older night as if it were the last.
+std::string JobQuery::wanted_night(const JobIndex& index) const {
+  return night_ == "latest" && !index.jobs().empty() ? index.jobs().back().submission.night : night_;
+}
+
+JobQuery::Page JobQuery::page(const JobIndex& index, const RunningJobs& running) const {
+  const std::string night = wanted_night(index);
+  Page page;
+  for (const Job& job : std::views::reverse(index.jobs())) {
+    if (!matches_time(job, night) || !matches_apart_from_time(job, running)) continue;
+    ++page.total;
+    if (job.submission.job >= before_) continue;
+    page.more = page.jobs.size() == limit_;
+    if (!page.more) page.jobs.push_back(job.submission.job);
+  }
+  return page;
+}
+
+json JobQuery::summary(const JobIndex& index, const RunningJobs& running) const {
+  const std::string night = wanted_night(index);
+  JobCounts all;
+  int64_t first_ms = INT64_MAX;
+  int64_t last_ms = 0;
+  std::map<std::string, JobCounts> users;
+  std::map<std::string, size_t, std::greater<>> nights;
+  for (const Job& job : index.jobs()) {
+    if (!matches_apart_from_time(job, running)) continue;
+    ++nights[job.submission.night];
+    if (!matches_time(job, night)) continue;
+    all.add(job, running);
+    first_ms = std::min(first_ms, job.submission.submitted_ms);
+    if (job.ending) last_ms = std::max(last_ms, job.ending->finished_ms);
+    users[job.submission.user].add(job, running);
+  }
+  json summary = all;
+  summary["first_submitted_at"] = all.jobs > 0 ? json(api_time(first_ms)) : json();
+  summary["last_finished_at"] = last_ms > 0 ? json(api_time(last_ms)) : json();
+  summary["users"] = users;
+  json& listed = summary["nights"] = json::array();
+  for (const auto& [date, jobs] : nights) {
+    if (listed.size() < kNightsListed) listed.push_back({{"night", date}, {"jobs", jobs}});
+  }
+  return summary;
+}
+
+}  // namespace ringcheck::coordinator

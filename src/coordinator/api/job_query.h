@@ -1,0 +1,47 @@
+// Lists and counts of jobs. A query walks the whole index, which takes milliseconds for a year of nights.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <nlohmann/json_fwd.hpp>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "coordinator/store/job_index.h"
+
+namespace ringcheck::coordinator {
+
+// The unfinished jobs that the scheduler is running. The others are queued.
+using RunningJobs = std::set<JobId>;
+
+class JobQuery {
+ public:
+  JobQuery() = default;
+
+  // From the parameters in docs/api.md. Throws Refusal.
+  explicit JobQuery(const std::map<std::string, std::string>& parameters);
+
+  struct Page {
+    std::vector<JobId> jobs;  // Newest first.
+    size_t total = 0;
+    bool more = false;
+  };
+  Page page(const JobIndex& index, const RunningJobs& running) const;
+
+  nlohmann::json summary(const JobIndex& index, const RunningJobs& running) const;
+
+ private:
+  bool matches_apart_from_time(const Job& job, const RunningJobs& running) const;
+  bool matches_time(const Job& job, const std::string& night) const;
+  std::string wanted_night(const JobIndex& index) const;
+
+  std::string user_, state_, verdict_, file_, night_;  // Empty for any.
+  std::optional<std::pair<std::string, std::string>> tag_;
+  double since_s_ = 0;
+  double until_s_ = 1e15;
+  JobId before_ = UINT64_MAX;
+  size_t limit_ = 100;
+};
+
+}  // namespace ringcheck::coordinator

@@ -1,0 +1,137 @@
+#include "coordinator/api/job_views.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "coordinator/common/refusal.h"
+
+namespace ringcheck::coordinator {
+namespace {
+
+using nlohmann::json;
+
+constexpr Duration kLiveFor = 100ms;
+
+json unfinished_object(const json& status) {
+  json object = {{"state", "queued"},    {"verdict", nullptr},     {"reason", nullptr},
+                 {"violation", nullptr}, {"digest", nullptr},      {"states", 0},
+                 {"depth", 0},           {"seconds", 0},           {"workers", 0},
+                 {"recoveries", 0},      {"states_per_second", 0}, {"waiting", nullptr}};
+  if (status.is_null()) return object;
+  for (const char* key : {"states", "depth", "seconds", "workers", "recoveries"})
+    object[key] = status.at(key);
+  object["states_per_second"] = status.at("states_per_s");
+  if (status.at("running") == true) {
+    object["state"] = "running";
+  } else if (!status.at("waiting").get<std::string>().empty()) {
+    object["waiting"] = status.at("waiting");
+  }
+  return object;
+}
+
+void add_record(json& object, const Job& job) {
+  const Submission& submission = job.submission;
+  object["job"] = std::to_string(submission.job);
+  object["user"] = submission.user;
+  object["key"] = submission.key;
+  object["file"] = submission.file;
+  object["params"] = json::parse(submission.params);
+  object["tags"] = submission.tags;
+  object["night"] = submission.night;
+  object["submitted_at"] = api_time(submission.submitted_ms);
+  object["finished_at"] = job.ending ? json(api_time(job.ending->finished_ms)) : json();
+  const bool reused = job.ending && job.ending->reused_from != 0;
+  object["reused_from"] = reused ? json(std::to_string(job.ending->reused_from)) : json();
+  object["has_trace"] = job.ending && !job.ending->trace.empty();
+  if (job.ending) object["state"] = "finished";
+}
+
+}  // namespace
+
+RunningJobs running_jobs(const LiveJobs& live) {
+  RunningJobs running;
+  for (const auto& job : live->items()) {
+    if (job.value().at("running") == true) running.insert(std::stoull(job.key()));
+  }
+  return running;
+}
+
+JobViews::JobViews(JobLog& log, const JobStore& store, Leadership& leadership)
+    : log_(log), store_(store), leadership_(leadership), live_(std::make_shared<json>(json::object())) {}
+
+LiveJobs JobViews::live() {
+  const std::lock_guard asking(asking_mutex_);
+  if (Clock::now() - live_at_ > kLiveFor) {
+    std::optional<json> jobs = leadership_.ask({{"ask", "jobs"}});
+    live_at_ = Clock::now();
+    const std::lock_guard lock(mutex_);
+    if (jobs) live_ = std::make_shared<json>(std::move(*jobs));
+  }
+  return last_live();
+}
+
+LiveJobs JobViews::last_live() const {
+  const std::lock_guard lock(mutex_);
+  return live_;
+}
+
+std::vector<Job> JobViews::fresh(const std::vector<JobId>& jobs) const {
+  const bool all_finished = log_.read([&](const JobIndex& index) {
+    return std::ranges::all_of(jobs,
+                               [&](JobId id) { return index.find(id) != nullptr && index.find(id)->ending; });
+  });
+  if (!all_finished || !log_.caught_up()) log_.sync();
+  return known(jobs);
+}
+
+std::vector<Job> JobViews::known(const std::vector<JobId>& jobs) const {
+  return log_.read([&](const JobIndex& index) {
+    std::vector<Job> records;
+    for (const JobId id : jobs) {
+      if (index.find(id) == nullptr) throw Refusal(kNotFound, fmt::format("there is no job {}", id));
+      records.push_back(*index.find(id));
+    }
+    return records;
+  });
+}
+
+json JobViews::objects(const std::vector<Job>& jobs, const LiveJobs& live) const {
+  std::vector<std::string> names;
+  for (const Job& job : jobs) {
+    if (job.ending) names.push_back(job.ending->result);
+  }
+  const std::vector<std::string> results = store_.blobs().load(names);
+  auto result = results.begin();
+  json objects = json::array();
+  for (const Job& job : jobs) {
+    objects.push_back(job.ending
+                          ? json::parse(*result++)
+                          : unfinished_object(live->value(std::to_string(job.submission.job), json())));
+    add_record(objects.back(), job);
+  }
+  return objects;
+}
+
+json JobViews::progress(JobId id) const {
+  const json status = leadership_.ask({{"ask", "job"}, {"job", id}}).value_or(json());
+  const Job job = fresh({id})[0];
+  json source = unfinished_object(status);
+  json levels = status.is_null() ? json::array() : status.at("levels");
+  if (job.ending) {
+    source = json::parse(store_.blobs().load_one(job.ending->result));
+    const double seconds = source.at("seconds");
+    source["states_per_second"] = seconds > 0 ? static_cast<uint64_t>(job.ending->states / seconds) : 0;
+    source["state"] = "finished";
+    levels = source.value("level_samples", json::array());
+    for (const json& width : source.at("levels")) levels.push_back({levels.size(), width});
+  }
+  json progress = {{"job", std::to_string(id)}, {"levels", std::move(levels)}};
+  for (const char* key :
+       {"state", "states", "depth", "seconds", "states_per_second", "workers", "recoveries"}) {
+    progress[key] = source.at(key);
+  }
+  return progress;
+}
+
+}  // namespace ringcheck::coordinator

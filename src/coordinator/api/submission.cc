@@ -1,0 +1,87 @@
+#include "coordinator/api/submission.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/error.h"
+#include "compiler/compile.h"
+#include "coordinator/api/fields.h"
+#include "coordinator/common/encoding.h"
+#include "coordinator/common/refusal.h"
+#include "language/frontend.h"
+#include "net/secrets.h"
+#include "report/result.h"
+#include "search/outcome.h"
+
+namespace ringcheck::coordinator {
+namespace {
+
+using nlohmann::json;
+
+constexpr size_t kMaxTags = 16;
+constexpr size_t kMaxTagBytes = 1024;
+constexpr uint32_t kMaxGroupSize = 4096;
+constexpr Duration kCheckingTime = 20s;
+
+std::map<std::string, std::string> read_tags(const json* tags) {
+  if (tags == nullptr) return {};
+  bool fit = tags->is_object() && tags->size() <= kMaxTags;
+  for (const auto& tag : tags->items()) {
+    fit = fit && tag.value().is_string() && tag.key().find(':') == std::string::npos &&
+          tag.key().size() + tag.value().get_ref<const std::string&>().size() <= kMaxTagBytes;
+  }
+  if (!fit) {
+    throw Refusal(kBadRequest,
+                  fmt::format("`tags` must map up to {} names without a colon to strings, with {} bytes "
+                              "at most for each pair",
+                              kMaxTags, kMaxTagBytes));
+  }
+  return tags->get<std::map<std::string, std::string>>();
+}
+
+JobStore::NewJob check_job(const json& object, const std::string& user) {
+  const Fields fields(object,
+                      {"variant", "file", "key", "max_states", "max_depth", "workers", "reuse", "tags"});
+  if (fields.find("variant") == nullptr) throw Refusal(kBadRequest, "a job needs a `variant`");
+  Variant variant = fields.find("variant")->get<Variant>();
+  const Program program = build_program(variant);
+  check_state_width(program);
+
+  const SearchLimits defaults;
+  Submission job{.user = user,
+                 .key = fields.text("key", 256).value_or(to_hex(net::random_bytes(12))),
+                 .file = fields.text("file", 4096).value_or(variant.files.at(0).name),
+                 .params = params_json(program).dump(),
+                 .tags = read_tags(fields.find("tags")),
+                 .max_states = fields.count("max_states", 1, UINT64_MAX).value_or(defaults.max_states),
+                 .max_depth = static_cast<uint32_t>(
+                     fields.count("max_depth", 1, UINT32_MAX).value_or(defaults.max_depth)),
+                 .workers = static_cast<uint32_t>(fields.count("workers", 0, kMaxGroupSize).value_or(0)),
+                 .reuse = fields.flag("reuse").value_or(true)};
+  return {std::move(job), std::move(variant)};
+}
+
+}  // namespace
+
+std::vector<JobStore::NewJob> check_jobs(const json& jobs, const std::string& user) {
+  const auto deadline = Clock::now() + kCheckingTime;
+  std::vector<JobStore::NewJob> checked;
+  for (const json& job : jobs) {
+    if (Clock::now() > deadline) {
+      throw Refusal(kTooLarge,
+                    fmt::format("checking the first {} variants took too long; submit fewer at a time",
+                                checked.size()));
+    }
+    try {
+      checked.push_back(check_job(job, user));
+    } catch (const InputError& error) {
+      throw Refusal(kBadVariant, error.what(), checked.size());
+    } catch (const Refusal& refusal) {
+      throw Refusal(refusal.kind, refusal.what(), checked.size());
+    }
+  }
+  return checked;
+}
+
+}  // namespace ringcheck::coordinator

@@ -1,0 +1,149 @@
+#include "coordinator/etcd/etcd_process.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <array>
+#include <csignal>
+#include <sstream>
+
+#include "base/error.h"
+#include "coordinator/common/clock.h"
+#include "coordinator/common/durable_file.h"
+
+namespace ringcheck::coordinator {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int kExecFailed = 127;
+constexpr uintmax_t kMaxEtcdLogBytes = 16 << 20;
+
+std::string find_etcd(const std::string& program) {
+  const char* path = std::getenv("PATH");
+  std::istringstream folders(program.find('/') != std::string::npos || path == nullptr ? "." : path);
+  for (std::string folder; std::getline(folders, folder, ':');) {
+    const fs::path candidate = fs::absolute(fs::path(folder) / program);
+    if (access(candidate.c_str(), X_OK) == 0 && fs::is_regular_file(candidate)) return candidate;
+  }
+  throw InputError(fmt::format("cannot run {}; install etcd-server, or give its path with --etcd", program));
+}
+
+// Runs between fork and exec, so it makes only system calls.
+[[noreturn]] void become_etcd(char* const* arguments, const char* log, int folder_fd, pid_t parent) {
+  // With no environment, no ETCD_* or proxy setting can change what the arguments say.
+  const std::array<char*, 1> environment = {nullptr};
+  const int log_fd = open(log, O_WRONLY | O_CREAT | O_APPEND, 0600);
+  sigset_t none;
+  sigemptyset(&none);
+  // Its standard input is the folder, so that etcd holds the folder's lock until it is really gone.
+  if (prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == parent && fchdir(folder_fd) == 0 &&
+      dup2(folder_fd, 0) >= 0 && dup2(log_fd, 1) >= 0 && dup2(log_fd, 2) >= 0) {
+    closefrom(3);
+    sigprocmask(SIG_SETMASK, &none, nullptr);
+    execve(arguments[0], arguments, environment.data());
+  }
+  _exit(kExecFailed);
+}
+
+void trim_etcd_log(const fs::path& log) {
+  std::error_code error;
+  if (fs::file_size(log, error) <= kMaxEtcdLogBytes || error) return;
+  fs::copy_file(log, log.string() + ".1", fs::copy_options::overwrite_existing, error);
+  fs::resize_file(log, 0, error);
+}
+
+}  // namespace
+
+EtcdProcess::EtcdProcess(const std::string& program, const Folder& folder, int member, uint64_t quota_bytes)
+    : program_(find_etcd(program)), folder_(folder), member_(member), quota_bytes_(quota_bytes) {}
+
+std::vector<std::string> EtcdProcess::arguments(std::optional<uint64_t> seed) const {
+  const auto url = [](int member) { return "unix://" + Folder::member_socket(member); };
+  return {program_,
+          fmt::format("--name=member{}", member_),
+          "--data-dir=" + folder_.data().string(),
+          "--listen-client-urls=unix://" + Folder::client_socket(),
+          "--advertise-client-urls=unix://" + Folder::client_socket(),
+          "--listen-peer-urls=" + url(member_),
+          "--initial-advertise-peer-urls=" + url(member_),
+          fmt::format("--initial-cluster=member0={},member1={},member2={}", url(0), url(1), url(2)),
+          fmt::format("--initial-cluster-state={}", seed ? "new" : "existing"),
+          fmt::format("--initial-cluster-token={}", seed.value_or(0)),
+          "--pre-vote",
+          "--heartbeat-interval=50",
+          "--election-timeout=500",
+          "--snapshot-count=10000",
+          "--max-txn-ops=2048",
+          "--auto-compaction-mode=revision",
+          "--auto-compaction-retention=1000",
+          fmt::format("--quota-backend-bytes={}", quota_bytes_),
+          "--logger=zap"};
+}
+
+void EtcdProcess::start(std::optional<uint64_t> seed) {
+  stop();
+  // etcd syncs its files and their folder, but not the folders that lead to it.
+  if (fs::create_directories(folder_.data() / "member")) {
+    fs::permissions(folder_.data(), fs::perms::owner_all);
+    for (fs::path path = folder_.data(); path.has_relative_path(); path = path.parent_path())
+      sync_folder(path);
+  }
+  const fs::path socket = folder_.socket_path(Folder::member_socket(member_));
+  fs::remove(socket);
+  fs::remove(folder_.socket_path(Folder::client_socket()));
+  {
+    const std::lock_guard lock(mutex_);
+    stopping_ = false;
+    running_ = true;
+  }
+  supervisor_ = std::thread(&EtcdProcess::supervise, this, arguments(seed));
+  const auto deadline = Clock::now() + 3s;
+  while (running_ && !fs::exists(socket) && Clock::now() < deadline) std::this_thread::sleep_for(5ms);
+}
+
+void EtcdProcess::stop() {
+  kill_and_wait();
+  if (supervisor_.joinable()) supervisor_.join();
+}
+
+void EtcdProcess::kill_and_wait() {
+  std::unique_lock lock(mutex_);
+  stopping_ = true;
+  if (pid_ > 0) kill(pid_, SIGKILL);
+  ended_.wait(lock, [&] { return !running_ || !stopping_; });
+}
+
+// The kernel sends the death signal when the thread that forked ends, so that thread waits for the child.
+void EtcdProcess::supervise(std::vector<std::string> arguments) {
+  std::vector<char*> pointers(arguments.size() + 1);
+  for (size_t i = 0; i < arguments.size(); ++i) pointers[i] = arguments[i].data();
+  const fs::path log = folder_.etcd_log();
+  const auto started = Clock::now();
+  const pid_t parent = getpid();
+
+  std::unique_lock lock(mutex_);
+  pid_ = stopping_ ? -1 : fork();
+  if (pid_ == 0) become_etcd(pointers.data(), log.c_str(), folder_.sockets_fd(), parent);
+  int status = 0;
+  while (pid_ > 0 && waitpid(pid_, &status, WNOHANG) == 0) {
+    lock.unlock();
+    trim_etcd_log(log);
+    std::this_thread::sleep_for(20ms);
+    lock.lock();
+  }
+  if (!stopping_) {
+    spdlog::warn("etcd ended with wait status {:#x}; see {}", status, log.string());
+    const bool gave_up = WIFEXITED(status) && WEXITSTATUS(status) != 0 && WEXITSTATUS(status) != kExecFailed;
+    failures_ = gave_up && Clock::now() - started < 60s ? failures_ + 1 : 0;
+  }
+  pid_ = 0;
+  running_ = false;
+  ended_.notify_all();
+}
+
+}  // namespace ringcheck::coordinator

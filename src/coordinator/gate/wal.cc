@@ -1,0 +1,149 @@
+// A log file is a run of frames: 8 bytes of length, then a protobuf record {1: type, 2: crc, 3: data}, padded
+// to 8 bytes. The crc is CRC-32C over the data of all records so far, carried from file to file by a crc
+// record. Zeros follow the last frame.
+#include "coordinator/gate/wal.h"
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+#include <fstream>
+#include <stdexcept>
+#include <string>
+
+#include "base/varint.h"
+
+namespace ringcheck::coordinator {
+namespace {
+
+namespace fs = std::filesystem;
+
+enum WalRecordType : uint64_t { kWalMetadata = 1, kWalEntry, kWalState, kWalCrc, kWalSnapshot };
+constexpr size_t kSectorBytes = 512;
+constexpr uint64_t kMaxWalRecordBytes = 10 << 20;
+
+uint32_t extend_crc32c(uint32_t crc, std::string_view bytes) {
+  static constexpr auto kTable = [] {
+    std::array<uint32_t, 256> table{};
+    for (uint32_t byte = 0; byte < table.size(); ++byte) {
+      table[byte] = byte;
+      for (int bit = 0; bit < 8; ++bit) table[byte] = (table[byte] >> 1) ^ ((table[byte] & 1) * 0x82f63b78);
+    }
+    return table;
+  }();
+  crc = ~crc;
+  for (const unsigned char byte : bytes) crc = kTable[(crc ^ byte) & 0xff] ^ (crc >> 8);
+  return ~crc;
+}
+
+// The numbers in fields 1 to 3 of a protobuf message, and its last field of bytes.
+struct WalMessage {
+  std::array<uint64_t, 4> number{};
+  std::string_view bytes;
+};
+
+std::optional<WalMessage> parse_wal_message(std::string_view input) {
+  WalMessage message;
+  while (!input.empty()) {
+    const auto tag = read_varint(input);
+    const auto value = read_varint(input);
+    if (!tag || !value || *tag >> 3 == 0) return std::nullopt;
+    if ((*tag & 7) == 2 && *value <= input.size()) {
+      message.bytes = input.substr(0, *value);
+      input.remove_prefix(*value);
+    } else if ((*tag & 7) != 0) {
+      return std::nullopt;
+    } else if (*tag >> 3 < message.number.size()) {
+      message.number[*tag >> 3] = *value;
+    }
+  }
+  return message;
+}
+
+// etcd's own test for a write that a power cut tore: the record's part of some sector is all zeros.
+bool has_blank_sector(std::string_view record, size_t offset) {
+  while (!record.empty()) {
+    const std::string_view part = record.substr(0, kSectorBytes - offset % kSectorBytes);
+    if (part.find_first_not_of('\0') == std::string_view::npos) return true;
+    record.remove_prefix(part.size());
+    offset += part.size();
+  }
+  return false;
+}
+
+class WalReader {
+ public:
+  // Throws on damage.
+  void read_file(const fs::path& path, bool is_last) {
+    std::ifstream file(path, std::ios::binary);
+    if (!file) throw std::runtime_error("unreadable log");
+    std::string frame;
+    uint64_t header = 0;
+    for (size_t offset = 8; file.read(reinterpret_cast<char*>(&header), 8) && header != 0;
+         offset += frame.size() + 8) {
+      const uint64_t size = header & ((uint64_t{1} << 56) - 1);
+      if (size >= kMaxWalRecordBytes) throw std::runtime_error("bad length");
+      frame.resize(size + (header >> 63 != 0 ? header >> 56 & 7 : 0));
+      const bool whole = !file.read(frame.data(), std::ssize(frame)).fail();
+      if (whole && accept(std::string_view(frame).substr(0, size))) continue;
+      if (is_last && !file.bad() && (!whole || has_blank_sector(frame, offset))) return;
+      throw std::runtime_error("bad record");
+    }
+    if (file.bad()) throw std::runtime_error("unreadable log");
+  }
+
+  DiskReport report() const {
+    Position last = last_entry_;
+    // A snapshot from the leader stands for entries that were never logged, once its index is committed.
+    for (const Position& snapshot : snapshots_) {
+      if (snapshot.second <= commit_) last = std::max(last, snapshot);
+    }
+    return {.cluster = last.second == 0 ? 0 : cluster_, .term = last.first, .index = last.second};
+  }
+
+ private:
+  using Position = std::pair<uint64_t, uint64_t>;  // Term, then index.
+
+  bool accept(std::string_view bytes) {
+    const auto record = parse_wal_message(bytes);
+    if (!record) return false;
+    const uint64_t type = record->number[1];
+    crc_ = type == kWalCrc && crc_ == 0 ? record->number[2] : extend_crc32c(crc_, record->bytes);
+    const auto data = parse_wal_message(record->bytes);
+    if (crc_ != record->number[2] || !data) return false;
+    if (type == kWalMetadata) cluster_ = data->number[2];
+    if (type == kWalEntry) last_entry_ = {data->number[2], data->number[3]};
+    if (type == kWalState) commit_ = data->number[3];
+    if (type == kWalSnapshot) snapshots_.emplace_back(data->number[2], data->number[1]);
+    return type >= kWalMetadata && type <= kWalSnapshot;
+  }
+
+  uint32_t crc_ = 0;
+  uint64_t cluster_ = 0;
+  uint64_t commit_ = 0;
+  Position last_entry_;
+  std::vector<Position> snapshots_;
+};
+
+}  // namespace
+
+DiskReport read_disk(const fs::path& data_dir) {
+  try {
+    const fs::path folder = data_dir / "member" / "wal";
+    if (!fs::exists(folder)) return {};
+    std::vector<fs::path> files;
+    for (const auto& entry : fs::directory_iterator(folder)) {
+      if (entry.path().extension() == ".wal") files.push_back(entry.path());
+    }
+    std::ranges::sort(files);
+    // etcd starts a new file only after 64 MB of records, so the last entry is in one of the last two.
+    WalReader reader;
+    for (size_t i = files.size() > 2 ? files.size() - 2 : 0; i < files.size(); ++i) {
+      reader.read_file(files[i], i + 1 == files.size());
+    }
+    return reader.report();
+  } catch (const std::runtime_error&) {
+    return {.damaged = true};
+  }
+}
+
+}  // namespace ringcheck::coordinator

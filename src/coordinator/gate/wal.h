@@ -1,0 +1,14 @@
+// Reads how far a stopped etcd's write-ahead log goes, without starting etcd. Thread-safe.
+#pragma once
+
+#include <filesystem>
+
+#include "coordinator/gate/gate.h"
+
+namespace ringcheck::coordinator {
+
+// The last entry that etcd 3.4 would find in `data_dir`. A torn last record does not count, since etcd drops
+// it. Any other bad record makes the disk damaged.
+DiskReport read_disk(const std::filesystem::path& data_dir);
+
+}  // namespace ringcheck::coordinator

@@ -1,0 +1,180 @@
+#include "coordinator/leader/leadership.h"
+
+#include <spdlog/spdlog.h>
+
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/post.hpp>
+#include <future>
+#include <nlohmann/json.hpp>
+
+#include "net/secrets.h"
+
+namespace ringcheck::coordinator {
+namespace {
+
+using nlohmann::json;
+
+constexpr Duration kHolderGrace = 1s;
+
+Tenure newest_tenure(const JobLog& log) {
+  return log.read([](const JobIndex& index) { return index.tenure(); });
+}
+
+}  // namespace
+
+template <typename Call>
+auto Leadership::on_fleet(Call call) {
+  std::packaged_task<decltype(call())()> task(std::move(call));
+  auto result = task.get_future();
+  boost::asio::post(*io_, [task = std::move(task)]() mutable { task(); });
+  return result.get();
+}
+
+Leadership::Leadership(int index, const FleetOptions& options, const EtcdClient& etcd, JobLog& log,
+                       JobStore& store, const Peers& peers, PeerPort& port)
+    : index_(index),
+      process_(net::random_id()),
+      etcd_(etcd),
+      log_(log),
+      store_(store),
+      peers_(peers),
+      port_(port),
+      io_(std::make_unique<boost::asio::io_context>()),
+      fleet_(*io_, options) {
+  port_.handle("scheduler", [this](const json& question) { return answer(question); });
+}
+
+Leadership::~Leadership() = default;
+
+void Leadership::start() {
+  fleet_thread_ = std::jthread([this](const std::stop_token& stop) {
+    const auto work = boost::asio::make_work_guard(*io_);
+    const std::stop_callback on_stop(stop, [this] { io_->stop(); });
+    io_->run();
+  });
+  election_thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
+}
+
+void Leadership::run(const std::stop_token& stop) {
+  while (!stop.stop_requested()) {
+    const uint64_t length = log_.length();
+    const Tenure tenure = newest_tenure(log_);
+    try {
+      if (writes_ && (tenure.token != token_ || !log_.ready())) leave_office();
+      if (!writes_ && should_claim(tenure)) take_office({tenure.token + 1, index_, process_});
+      if (writes_) feed();
+    } catch (const std::runtime_error& error) {
+      spdlog::debug("election: {}", error.what());
+    }
+    if (!writes_) token_ = 0;
+    log_.await_change(length, 50ms);
+  }
+}
+
+bool Leadership::should_claim(const Tenure& tenure) {
+  if (tenure.token != watched_token_ || leader()) holder_seen_at_ = Clock::now();
+  watched_token_ = tenure.token;
+  const bool vacant =
+      tenure.token == 0 || tenure.coordinator == index_ || Clock::now() - holder_seen_at_ > kHolderGrace;
+  return vacant && log_.ready() && etcd_.status(500ms).leader;
+}
+
+void Leadership::take_office(const Tenure& tenure) {
+  token_ = tenure.token;
+  if (!store_.claim(tenure)) return;
+  fed_up_to_ = log_.read([](const JobIndex& index) { return index.jobs().size(); });
+  cancels_fed_.clear();
+  StoredFleet stored = store_.load_fleet(tenure.token);
+  spdlog::info("scheduling under token {}, with {} unfinished jobs", tenure.token, stored.jobs.size());
+  writes_ = std::make_unique<SchedulerWrites>(
+      store_, tenure.token, [this](std::function<void()> call) { boost::asio::post(*io_, std::move(call)); });
+  on_fleet([&] { fleet_.lead(std::move(stored), *writes_); });
+}
+
+void Leadership::leave_office() {
+  spdlog::info("no longer scheduling: {}", log_.ready() ? "there is a newer token" : peers_.problem());
+  token_ = 0;
+  on_fleet([&] { fleet_.follow(); });
+  writes_.reset();
+}
+
+void Leadership::feed() {
+  std::vector<JobId> added;
+  std::map<JobId, std::string> cancelled;
+  log_.read([&](const JobIndex& index) {
+    added.assign(index.unfinished().upper_bound(fed_up_to_), index.unfinished().end());
+    std::erase_if(cancels_fed_, [&](JobId job) { return !index.cancelled().contains(job); });
+    for (const auto& cancel : index.cancelled()) {
+      if (!cancels_fed_.contains(cancel.first)) cancelled.insert(cancel);
+    }
+  });
+  if (added.empty() && cancelled.empty()) return;
+
+  std::vector<JobSpec> specs = store_.load_specs(added);
+  on_fleet([&] {
+    for (JobSpec& spec : specs) fleet_.add(std::move(spec));
+    for (const auto& [job, user] : cancelled) fleet_.cancel(job, "cancelled by " + user);
+  });
+  if (!added.empty()) fed_up_to_ = added.back();
+  for (const auto& cancel : cancelled) cancels_fed_.insert(cancel.first);
+}
+
+std::optional<int> Leadership::leader() const {
+  const Tenure tenure = newest_tenure(log_);
+  if (tenure.token == 0 || peers_.status(tenure.coordinator).token != tenure.token) return std::nullopt;
+  return tenure.coordinator;
+}
+
+std::optional<json> Leadership::ask(const json& question) {
+  const int holder = newest_tenure(log_).coordinator;
+  if (!peers_.status(holder).reachable) return std::nullopt;
+  return port_.call(holder, "scheduler", question, 700ms);
+}
+
+// Only the copy is made on the scheduler's thread.
+json Leadership::answer(const json& question) {
+  const auto leading = [&](auto call) {
+    return on_fleet([&] {
+      if (!fleet_.leading()) throw std::runtime_error("this coordinator is not scheduling");
+      return call();
+    });
+  };
+  const json& ask = question.at("ask");
+  if (ask == "job") {
+    const auto status = leading([&] { return fleet_.status(question.at("job").get<JobId>()); });
+    return status ? json(*status) : json();
+  }
+  if (ask == "drain") {
+    return leading([&] {
+      json unknown = json::array();
+      bool saved = true;
+      for (const json& name : question.at("workers")) {
+        if (fleet_.drain(name, question.at("draining"))) {
+          saved = saved && fleet_.drain_is_saved(name);
+        } else {
+          unknown.push_back(name);
+        }
+      }
+      return json{{"unknown", unknown}, {"saved", saved}};
+    });
+  }
+  FleetStatus status = leading([&] { return fleet_.status(); });
+  if (ask == "count") {
+    return std::ranges::count_if(status.workers, [](const WorkerStatus& worker) {
+      return worker.state == "idle" || worker.state == "busy";
+    });
+  }
+  if (ask == "workers") {
+    status.jobs.clear();
+    return status;
+  }
+  json jobs = json::object();
+  for (JobStatus& job : status.jobs) {
+    job.levels.clear();
+    jobs[std::to_string(job.job)] = job;
+  }
+  return jobs;
+}
+
+}  // namespace ringcheck::coordinator

@@ -1,0 +1,82 @@
+// Elects the scheduler, runs it while this coordinator holds the token, and feeds it from the job log.
+//
+// A coordinator claims the next token when its etcd leads and the holder has not been seen scheduling for a
+// while. Only etcd's leader claims, so two coordinators that cannot see each other do not take turns. The
+// holder gives up when it loses its majority, which sends its workers to look for a new one. Timing decides
+// only who tries: the token in every write is what keeps a deposed scheduler out.
+//
+// Thread-safe.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <nlohmann/json_fwd.hpp>
+#include <optional>
+#include <thread>
+
+#include "coordinator/gate/peers.h"
+#include "coordinator/leader/scheduler_writes.h"
+#include "coordinator/store/job_store.h"
+#include "scheduler/fleet.h"
+
+namespace ringcheck::coordinator {
+
+class Leadership {
+ public:
+  Leadership(int index, const FleetOptions& options, const EtcdClient& etcd, JobLog& log, JobStore& store,
+             const Peers& peers, PeerPort& port);
+  ~Leadership();
+
+  void start();
+
+  // The token under which this coordinator schedules, or is about to; else 0.
+  uint32_t token() const { return token_; }
+
+  // The coordinator that is scheduling now, as far as this one can tell.
+  std::optional<int> leader() const;
+
+  // Puts a question to the scheduler, wherever it runs. Nothing, if there is none in reach.
+  //   {"ask": "jobs"}                            {ID: JobStatus without levels}
+  //   {"ask": "job", "job": N}                   JobStatus, or null
+  //   {"ask": "workers"}                         FleetStatus without jobs
+  //   {"ask": "count"}                           the number of workers that take work
+  //   {"ask": "drain", "workers", "draining"}    {"unknown": names, "saved": whether the rest would outlast
+  //   it}
+  std::optional<nlohmann::json> ask(const nlohmann::json& question);
+
+ private:
+  void run(const std::stop_token& stop);
+  bool should_claim(const Tenure& tenure);
+  void take_office(const Tenure& tenure);
+  void leave_office();
+  void feed();
+  nlohmann::json answer(const nlohmann::json& question);
+
+  // Runs `call` on the scheduler's thread, and waits for it.
+  template <typename Call>
+  auto on_fleet(Call call);
+
+  const int index_;
+  const uint64_t process_;
+  const EtcdClient& etcd_;
+  JobLog& log_;
+  JobStore& store_;
+  const Peers& peers_;
+  PeerPort& port_;
+
+  std::unique_ptr<boost::asio::io_context> io_;
+  Fleet fleet_;
+  std::atomic<uint32_t> token_ = 0;
+
+  // The election's thread alone uses these.
+  std::unique_ptr<SchedulerWrites> writes_;
+  JobId fed_up_to_ = 0;
+  std::set<JobId> cancels_fed_;
+  uint32_t watched_token_ = 0;
+  Clock::time_point holder_seen_at_;
+
+  std::jthread fleet_thread_;
+  std::jthread election_thread_;
+};
+
+}  // namespace ringcheck::coordinator

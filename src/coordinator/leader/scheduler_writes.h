@@ -1,0 +1,49 @@
+// The store as one scheduler sees it: its writes, made under its token on a thread of their own. Results that
+// arrive while a write is under way share the next one.
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <thread>
+
+#include "coordinator/store/job_store.h"
+
+namespace ringcheck::coordinator {
+
+class SchedulerWrites final : public SchedulerStore {
+ public:
+  // `post` runs a function on the scheduler's thread. The queues are bounded by the scheduler, which has at
+  // most one write of each kind under way for a job.
+  using Post = std::function<void(std::function<void()>)>;
+  SchedulerWrites(JobStore& store, uint32_t token, Post post);
+
+  void save_result(JobId job, const JobResult& result, Done done) override;
+  void save_note(JobId job, const std::string& note, Done done) override;
+  void save_roster(const std::string& roster, Done done) override;
+
+ private:
+  struct QueuedResult {
+    std::pair<JobId, JobResult> result;
+    Done done;
+  };
+  struct QueuedHint {
+    std::function<void()> write;
+    Done done;
+  };
+
+  void run(const std::stop_token& stop);
+  void enqueue(QueuedHint hint);
+  void carry_out(const std::function<void()>& write, std::vector<Done> dones);
+
+  JobStore& store_;
+  const uint32_t token_;
+  const Post post_;
+  std::mutex mutex_;
+  std::condition_variable_any queued_;
+  std::deque<QueuedResult> results_;
+  std::deque<QueuedHint> hints_;
+  std::jthread writer_;
+};
+
+}  // namespace ringcheck::coordinator

@@ -1,0 +1,60 @@
+// The job log, folded into memory: every job's record, and the look-ups that decisions need. Texts, results
+// and traces stay in etcd. Not thread-safe.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <unordered_map>
+#include <unordered_set>
+
+#include "coordinator/store/records.h"
+
+namespace ringcheck::coordinator {
+
+struct Job {
+  Submission submission;
+  std::optional<Ending> ending;
+};
+
+class JobIndex {
+ public:
+  // The first ending of a job stands, and so does its first cancellation.
+  void apply(Change change);
+
+  // By ascending id, from 1 with no gaps.
+  const std::deque<Job>& jobs() const { return jobs_; }
+  const Job* find(JobId job) const { return job >= 1 && job <= jobs_.size() ? &jobs_[job - 1] : nullptr; }
+  const Job* find_by_key(const std::string& user, const std::string& key) const;
+
+  // The `safe` or `violation` that this build found for a job of this identity.
+  const Ending* reusable(const std::string& identity, std::string_view build) const;
+
+  bool has_blob(const std::string& name) const { return blobs_.contains(name); }
+  const std::set<JobId>& unfinished() const { return unfinished_; }
+  uint64_t unfinished_text_bytes() const { return unfinished_text_bytes_; }
+
+  // The unfinished jobs that were cancelled, and by whom.
+  const std::map<JobId, std::string>& cancelled() const { return cancelled_; }
+
+  const Tenure& tenure() const { return tenure_; }
+  int64_t revoked_before_ms(const std::string& user) const;
+
+ private:
+  void add(Submission submission);
+  void end(Ending ending);
+
+  std::deque<Job> jobs_;
+  std::unordered_map<std::string, JobId> by_key_;
+  std::unordered_map<std::string, JobId> by_identity_;
+  std::unordered_set<std::string> blobs_;  // Texts and traces, which many jobs share.
+  std::set<JobId> unfinished_;
+  uint64_t unfinished_text_bytes_ = 0;
+  std::map<JobId, std::string> cancelled_;
+  std::map<std::string, int64_t> revoked_;
+  Tenure tenure_;
+};
+
+}  // namespace ringcheck::coordinator

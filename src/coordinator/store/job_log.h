@@ -1,0 +1,112 @@
+// The job log: numbered entries in etcd that are only ever appended, and this coordinator's index of them.
+//
+// Entry N is written only if it does not exist, by a writer who has applied entries 1 to N-1. So whatever the
+// writer decided from its index (that a key is new, that a job has no result, that its token is the newest)
+// is true at the moment of the write, however stale its reads were. Nothing rests on watches, leases or
+// revisions.
+//
+// The index holds only committed entries, and never goes back. Thread-safe.
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <functional>
+#include <mutex>
+#include <shared_mutex>
+#include <thread>
+
+#include "coordinator/etcd/etcd_client.h"
+#include "coordinator/store/job_index.h"
+#include "coordinator/store/mender.h"
+
+namespace ringcheck::coordinator {
+
+inline constexpr const char* kTokenKey = "token";
+inline constexpr const char* kSerialKey = "serial";
+inline constexpr const char* kRosterKey = "roster";
+inline constexpr std::string_view kNotePrefix = "note/";
+std::string note_key(JobId job);
+std::string serial_text(uint64_t serial);  // Sorts as the numbers do.
+
+class JobLog {
+ public:
+  struct Outlook {
+    std::function<bool()> majority_runs;
+    std::function<std::string()> problem;
+    std::function<std::vector<KeyValue>(const KeyRange&, const SoundnessTest&)> mend;  // As Mender::mend.
+    std::function<void()> beyond_mending;  // An entry is damaged, and mend() did not help.
+  };
+
+  JobLog(const EtcdClient& etcd, Outlook outlook) : etcd_(etcd), outlook_(std::move(outlook)) {}
+
+  // Starts following the log.
+  void start();
+
+  // Returns once the index holds all that was saved before the call. Throws Refusal within a few seconds.
+  void sync();
+
+  // Saves what `plan` makes of the index, unless that is empty. `plan` runs again each time that the log has
+  // moved on, also by an earlier try of its own, so it must ask only for what is still missing. It may throw.
+  // With a token, the write also compares that. Throws Refusal: kUnavailable, kFateUnknown or kTooLarge.
+  void append(const std::function<Change(const JobIndex&)>& plan, uint32_t token = 0);
+
+  template <typename Reader>
+  auto read(const Reader& reader) const {
+    const std::shared_lock lock(index_mutex_);
+    return reader(index_);
+  }
+
+  // The number of entries applied. Cheap.
+  uint64_t length() const { return length_; }
+
+  // Waits for an entry after the first `length`.
+  void await_change(uint64_t length, Duration timeout) const;
+
+  // Whether this process has ever caught up, and whether it has also reached a majority in the last 3 s.
+  bool caught_up() const { return caught_up_; }
+  bool ready() const;
+
+  uint64_t used_bytes() const { return used_bytes_; }
+
+  // Runs a call to etcd until it succeeds, with rising time-outs. Throws Refusal (kUnavailable) in the end.
+  void persist(const std::function<void(Duration timeout)>& call) const;
+
+  // As Mender::mend.
+  std::vector<KeyValue> mend(const KeyRange& range, const SoundnessTest& is_sound) const {
+    return outlook_.mend(range, is_sound);
+  }
+
+ private:
+  void follow(const std::stop_token& stop);
+  void catch_up(Duration timeout);
+  void read_on(Duration timeout);
+  void apply(const std::vector<KeyValue>& entries);
+  void mend_next_entry();
+  void look_after_space();
+
+  const EtcdClient& etcd_;
+  const Outlook outlook_;
+
+  mutable std::shared_mutex index_mutex_;
+  JobIndex index_;
+  uint64_t last_id_ = 0;
+  std::atomic<uint64_t> length_ = 0;
+
+  std::mutex apply_mutex_;
+  uint64_t reported_damage_ = 0;  // The last entry that could not be mended. Guarded by apply_mutex_.
+  std::timed_mutex append_mutex_;
+
+  mutable std::mutex sync_mutex_;
+  mutable std::condition_variable_any changed_;
+  uint64_t syncs_wanted_ = 0;
+  uint64_t syncs_done_ = 0;
+  std::atomic<Clock::time_point> synced_at_{};
+  std::atomic<bool> failing_ = false;
+  std::atomic<bool> caught_up_ = false;
+
+  Clock::time_point space_checked_at_;
+  std::atomic<uint64_t> used_bytes_ = 0;
+  std::jthread follower_;
+};
+
+}  // namespace ringcheck::coordinator

@@ -1,0 +1,226 @@
+#include "coordinator/store/job_store.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "coordinator/common/encoding.h"
+#include "coordinator/common/refusal.h"
+#include "language/frontend.h"
+#include "net/build_id.h"
+
+namespace ringcheck::coordinator {
+namespace {
+
+using nlohmann::json;
+
+// The jobs of a submission that the log does not hold yet, each finished at once if its result is known.
+Change plan_submission(const JobIndex& index, const std::vector<JobStore::NewJob>& jobs) {
+  Change change;
+  std::map<std::string_view, const Submission*> in_request;
+  for (size_t i = 0; i < jobs.size(); ++i) {
+    const Submission& job = jobs[i].submission;
+    const Job* saved = index.find_by_key(job.user, job.key);
+    const Submission* earlier =
+        saved != nullptr ? &saved->submission : in_request.emplace(job.key, &job).first->second;
+    if (earlier->identity != job.identity || earlier->workers != job.workers || earlier->reuse != job.reuse) {
+      throw Refusal(
+          kKeyConflict,
+          fmt::format("the key {} belongs to {}, which has another text, parameters or options",
+                      json(job.key).dump(),
+                      saved != nullptr ? fmt::format("job {}", earlier->job) : "another job of this request"),
+          i);
+    }
+    if (earlier != &job) continue;
+
+    const JobId id = index.jobs().size() + change.submissions.size() + 1;
+    change.submissions.emplace_back(job).job = id;
+    if (const Ending* known = job.reuse ? index.reusable(job.identity, build_id()) : nullptr) {
+      Ending& ending = change.endings.emplace_back(*known);
+      ending.reused_from = known->job;
+      ending.job = id;
+      ending.finished_ms = job.submitted_ms;
+    }
+  }
+  return change;
+}
+
+}  // namespace
+
+std::vector<JobId> JobStore::submit(std::vector<NewJob> jobs) {
+  BlobBatch texts;
+  const int64_t now_ms = unix_time_ms();
+  for (auto& [job, variant] : jobs) {
+    // The jobs of a sweep share one text.
+    const std::string files = json(Variant{variant.files, {}}).dump();
+    job.text = texts.add(files);
+    job.text_bytes = files.size();
+    job.defines = variant.defines;
+    job.identity = content_hash(json{files, job.defines, job.max_states, job.max_depth}.dump());
+    job.submitted_ms = now_ms;
+    job.night = night_of(now_ms);
+  }
+  const auto plan = [&](const JobIndex& index) {
+    Change change = plan_submission(index, jobs);
+    if (!change.empty()) check_room(index, change);
+    return change;
+  };
+
+  // A proposal made without a majority can commit much later, so a refusal is certain only if it comes first.
+  log_.sync();
+  if (!log_.read(plan).empty()) {
+    blobs_.save(texts);
+    log_.append(plan);
+  }
+  return log_.read([&](const JobIndex& index) {
+    std::vector<JobId> ids;
+    ids.reserve(jobs.size());
+    for (const NewJob& job : jobs) {
+      ids.push_back(index.find_by_key(job.submission.user, job.submission.key)->submission.job);
+    }
+    return ids;
+  });
+}
+
+// The last quarter of the quota is kept for the results of jobs that were acknowledged.
+void JobStore::check_room(const JobIndex& index, const Change& change) const {
+  if (log_.used_bytes() > quota_bytes_ / 4 * 3) {
+    throw Refusal(kStoreFull,
+                  fmt::format("the job store holds {} MiB of its {} MiB and takes no more jobs; restart "
+                              "the coordinators with a larger --store-quota",
+                              log_.used_bytes() >> 20, quota_bytes_ >> 20));
+  }
+  uint64_t text_bytes = index.unfinished_text_bytes();
+  for (const Submission& job : change.submissions) text_bytes += job.text_bytes;
+  const size_t jobs = index.unfinished().size() + change.submissions.size() - change.endings.size();
+  if (jobs > kMaxUnfinishedJobs || text_bytes > kMaxUnfinishedTextBytes) {
+    throw Refusal(kBusy,
+                  fmt::format("the queue is full: it holds up to {} unfinished jobs, with {} MiB of text",
+                              kMaxUnfinishedJobs, kMaxUnfinishedTextBytes >> 20));
+  }
+}
+
+void JobStore::cancel(const std::vector<JobId>& jobs, const std::string& user,
+                      const std::optional<std::string>& owner) {
+  log_.sync();
+  log_.append([&](const JobIndex& index) {
+    Change change;
+    for (const JobId id : jobs) {
+      const Job* job = index.find(id);
+      if (job == nullptr) throw Refusal(kNotFound, fmt::format("there is no job {}", id));
+      if (owner && job->submission.user != *owner) {
+        throw Refusal(kForbidden, fmt::format("job {} belongs to {}, so {} cannot cancel it", id,
+                                              job->submission.user, *owner));
+      }
+      if (!job->ending && !index.cancelled().contains(id)) change.cancellations.push_back({id, user});
+    }
+    return change;
+  });
+}
+
+void JobStore::revoke(const Revocation& revocation) {
+  log_.sync();
+  log_.append([&](const JobIndex& index) {
+    const bool done = index.revoked_before_ms(revocation.user) >= revocation.before_ms;
+    return done ? Change() : Change{.revocations = {revocation}};
+  });
+}
+
+bool JobStore::claim(const Tenure& tenure) {
+  log_.append([&](const JobIndex& index) {
+    return index.tenure().token + 1 == tenure.token ? Change{.tenures = {tenure}} : Change();
+  });
+  const Tenure now = log_.read([](const JobIndex& index) { return index.tenure(); });
+  return now.token == tenure.token && now.process == tenure.process;
+}
+
+void JobStore::save_results(const std::vector<std::pair<JobId, JobResult>>& results, uint32_t token) {
+  BlobBatch batch;
+  std::vector<Ending> endings;
+  for (const auto& [job, result] : results) {
+    const json object = json::parse(result.json);
+    endings.push_back({.job = job,
+                       .verdict = object.at("verdict"),
+                       .states = object.at("states"),
+                       .result = batch.add(result.json),
+                       .trace = result.trace.empty() ? "" : batch.add(result.trace),
+                       .build = std::string(build_id()),
+                       .finished_ms = unix_time_ms()});
+  }
+  blobs_.save(batch);
+  log_.append(
+      [&](const JobIndex& index) {
+        Change change;
+        for (const Ending& ending : endings) {
+          if (index.unfinished().contains(ending.job)) change.endings.push_back(ending);
+        }
+        if (!change.empty() && index.tenure().token != token) throw Deposed();
+        return change;
+      },
+      token);
+}
+
+// A try that got no answer can commit after a later write. The serial keeps it from bringing back an older
+// value.
+void JobStore::save_for_scheduler(const std::string& key, const std::string& value, uint32_t token) {
+  const uint64_t serial = ++serial_;
+  const Transaction transaction{.if_equal = {{kTokenKey, std::to_string(token)}},
+                                .if_below = {{kSerialKey, serial_text(serial + 1)}},
+                                .puts = {{key, compress(value)}, {kSerialKey, serial_text(serial)}}};
+  log_.persist([&](Duration timeout) {
+    if (!etcd_.commit(transaction, timeout).succeeded) throw Deposed();
+  });
+}
+
+void JobStore::save_note(JobId job, const std::string& note, uint32_t token) {
+  if (log_.read([&](const JobIndex& index) { return index.unfinished().contains(job); })) {
+    save_for_scheduler(note_key(job), note, token);
+  }
+}
+
+void JobStore::save_roster(const std::string& roster, uint32_t token) {
+  save_for_scheduler(kRosterKey, roster, token);
+}
+
+StoredFleet JobStore::load_fleet(uint32_t token) const {
+  std::map<std::string, std::string> values;
+  log_.persist([&](Duration timeout) {
+    const KeyRange notes{std::string(kNotePrefix), std::string(kNotePrefix) + "~"};
+    for (const auto& pairs : etcd_.commit({.reads = {notes, {kRosterKey, ""}}}, timeout).reads) {
+      // A damaged note or roster is as good as none: the scheduler learns the rest from the workers.
+      for (const KeyValue& pair : pairs) values[pair.key] = try_expand(pair.value).value_or("");
+    }
+  });
+  const auto unfinished = log_.read([](const JobIndex& index) {
+    return std::vector<JobId>(index.unfinished().begin(), index.unfinished().end());
+  });
+  StoredFleet fleet{.token = token, .roster = values[kRosterKey]};
+  for (JobSpec& spec : load_specs(unfinished)) {
+    std::string note = values[note_key(spec.id)];
+    fleet.jobs.push_back({std::move(spec), std::move(note)});
+  }
+  return fleet;
+}
+
+std::vector<JobSpec> JobStore::load_specs(const std::vector<JobId>& jobs) const {
+  std::vector<JobSpec> specs;
+  std::map<std::string, std::vector<size_t>> users_of_text;
+  log_.read([&](const JobIndex& index) {
+    for (const JobId id : jobs) {
+      const Submission& job = index.find(id)->submission;
+      users_of_text[job.text].push_back(specs.size());
+      specs.push_back({id, job.user, {{}, job.defines}, job.max_states, job.max_depth, job.workers});
+    }
+  });
+  std::vector<std::string> names;
+  names.reserve(users_of_text.size());
+  for (const auto& text : users_of_text) names.push_back(text.first);
+  const std::vector<std::string> texts = blobs_.load(names);
+  for (size_t i = 0; i < names.size(); ++i) {
+    const auto files = json::parse(texts[i]).get<Variant>().files;
+    for (const size_t spec : users_of_text[names[i]]) specs[spec].variant.files = files;
+  }
+  return specs;
+}
+
+}  // namespace ringcheck::coordinator

@@ -1,0 +1,69 @@
+// Every change to the job log, as a user or the scheduler means it. Each call returns once its change is on
+// the disks of two coordinators, may be repeated, and throws Refusal. Thread-safe.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "coordinator/store/blobs.h"
+#include "coordinator/store/job_log.h"
+#include "scheduler/store.h"
+
+namespace ringcheck::coordinator {
+
+inline constexpr size_t kMaxUnfinishedJobs = 20000;
+inline constexpr uint64_t kMaxUnfinishedTextBytes = 512 << 20;  // The scheduler holds each job's text.
+
+// The write named a token that is no longer the newest.
+struct Deposed : std::runtime_error {
+  Deposed() : std::runtime_error("there is a newer scheduler") {}
+};
+
+class JobStore {
+ public:
+  JobStore(const EtcdClient& etcd, JobLog& log, uint64_t quota_bytes)
+      : etcd_(etcd), log_(log), blobs_(etcd, log), quota_bytes_(quota_bytes) {}
+
+  struct NewJob {
+    Submission
+        submission;  // The store fills in job, text, text_bytes, defines, identity, submitted_ms and night.
+    Variant variant;
+  };
+  // Saves all or none, and gives their ids. Every job has a key.
+  std::vector<JobId> submit(std::vector<NewJob> jobs);
+
+  // `owner`, if given, must own them all. The scheduler then ends them.
+  void cancel(const std::vector<JobId>& jobs, const std::string& user,
+              const std::optional<std::string>& owner);
+
+  void revoke(const Revocation& revocation);
+
+  // True if `tenure`, whose token must be one above the newest, is now in force.
+  bool claim(const Tenure& tenure);
+
+  // These three also throw Deposed. One thread at a time may call them.
+  void save_results(const std::vector<std::pair<JobId, JobResult>>& results, uint32_t token);
+  void save_note(JobId job, const std::string& note, uint32_t token);
+  void save_roster(const std::string& roster, uint32_t token);
+
+  // Call it once claim() has succeeded.
+  StoredFleet load_fleet(uint32_t token) const;
+  std::vector<JobSpec> load_specs(const std::vector<JobId>& jobs) const;
+
+  const Blobs& blobs() const { return blobs_; }
+  uint64_t quota_bytes() const { return quota_bytes_; }
+
+ private:
+  void save_for_scheduler(const std::string& key, const std::string& value, uint32_t token);
+  void check_room(const JobIndex& index, const Change& change) const;
+
+  const EtcdClient& etcd_;
+  JobLog& log_;
+  const Blobs blobs_;
+  const uint64_t quota_bytes_;
+  std::atomic<uint64_t> serial_ = 0;
+};
+
+}  // namespace ringcheck::coordinator

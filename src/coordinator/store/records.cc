@@ -1,0 +1,43 @@
+#include "coordinator/store/records.h"
+
+#include <fmt/chrono.h>
+
+#include <nlohmann/json.hpp>
+
+#include "coordinator/common/encoding.h"
+
+namespace ringcheck::coordinator {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Submission, job, user, key, file, text, text_bytes, defines, params, tags,
+                                   max_states, max_depth, workers, reuse, identity, submitted_ms, night)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Ending, job, verdict, states, result, trace, build, reused_from,
+                                   finished_ms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Cancellation, job, user)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tenure, token, coordinator, process)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Revocation, user, before_ms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Change, submissions, endings, cancellations, tenures, revocations)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogEntry, id, previous, change)
+
+std::string encode_entry(const LogEntry& entry) {
+  nlohmann::json json = entry;
+  json["format"] = kStoreFormat;
+  return compress(json.dump());
+}
+
+LogEntry decode_entry(const std::string& bytes) {
+  const nlohmann::json json = nlohmann::json::parse(expand(bytes));
+  if (json.at("format") != kStoreFormat) {
+    throw std::runtime_error(fmt::format("the job log is in format {}, and this program reads format {}",
+                                         json.at("format").dump(), kStoreFormat));
+  }
+  return json.get<LogEntry>();
+}
+
+std::string night_of(int64_t time_ms) {
+  std::tm time = fmt::localtime(static_cast<std::time_t>(time_ms / 1000));
+  if (time.tm_hour < 12) --time.tm_mday;
+  timegm(&time);  // Carries a day 0 into the month before.
+  return fmt::format("{:%Y-%m-%d}", time);
+}
+
+}  // namespace ringcheck::coordinator
