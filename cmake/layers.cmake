@@ -1,4 +1,4 @@
-# ringcheck_layer(NAME [LIBRARY...]): the sources of the current folder, as the library rc_NAME.
+# ringcheck_layer(NAME [LIBRARY...]): the sources of the current folder and those in it, as the library rc_NAME.
 function(ringcheck_layer name)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
   add_library(rc_${name} STATIC ${sources})

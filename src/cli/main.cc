@@ -8,7 +8,7 @@
 #include "base/error.h"
 #include "base/printable.h"
 #include "cli/command.h"
-#include "language/diagnostics.h"
+#include "language/syntax/diagnostics.h"
 #include "net/build_id.h"
 
 namespace ringcheck::cli {

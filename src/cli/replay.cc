@@ -9,7 +9,7 @@
 #include "cli/terminal.h"
 #include "cli/variants.h"
 #include "language/frontend.h"
-#include "reference/transplant.h"
+#include "reference/trace/transplant.h"
 #include "report/result.h"
 #include "report/trace_text.h"
 #include "report/verdict_text.h"

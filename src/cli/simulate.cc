@@ -1,5 +1,5 @@
 // `ringcheck simulate`: seeded random runs, which can find a bug but never say `safe`.
-#include "reference/simulate.h"
+#include "reference/checker/simulate.h"
 
 #include <fmt/core.h>
 

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "compiler/native_model.h"
-#include "compiler/stepper.h"
-#include "compiler/usual_changes.h"
+#include "compiler/actions/usual_changes.h"
+#include "compiler/expander/native_model.h"
+#include "compiler/expander/stepper.h"
 
 namespace ringcheck {
 namespace compiler {

@@ -1,10 +1,10 @@
 #include "language/frontend.h"
 
 #include "base/error.h"
-#include "language/diagnostics.h"
-#include "language/imports.h"
 #include "language/limits.h"
-#include "language/passes.h"
+#include "language/passes/passes.h"
+#include "language/syntax/diagnostics.h"
+#include "language/syntax/imports.h"
 
 namespace ringcheck {
 namespace language {

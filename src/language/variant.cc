@@ -6,10 +6,10 @@
 
 #include "base/error.h"
 #include "base/printable.h"
-#include "language/diagnostics.h"
 #include "language/frontend.h"
-#include "language/imports.h"
 #include "language/limits.h"
+#include "language/syntax/diagnostics.h"
+#include "language/syntax/imports.h"
 
 namespace ringcheck {
 namespace {

@@ -8,8 +8,8 @@
 #include <set>
 
 #include "language/frontend.h"
-#include "reference/simulate.h"
-#include "reference/state.h"
+#include "reference/checker/simulate.h"
+#include "reference/fabric/state.h"
 #include "report/words.h"
 
 namespace ringcheck {

@@ -7,10 +7,10 @@
 #include <nlohmann/json.hpp>
 
 #include "language/frontend.h"
-#include "reference/checker.h"
-#include "reference/merged.h"
-#include "reference/narration.h"
-#include "reference/simulate.h"
+#include "reference/checker/checker.h"
+#include "reference/checker/simulate.h"
+#include "reference/merged/merged.h"
+#include "reference/trace/narration.h"
 #include "report/caveats.h"
 #include "report/grounds.h"
 #include "search/outcome.h"

@@ -15,9 +15,9 @@
 namespace ringcheck {
 
 struct SearchOutcome;    // search/outcome.h
-struct ReferenceResult;  // reference/checker.h
-struct Simulation;       // reference/simulate.h
-struct Trace;            // reference/trace.h
+struct ReferenceResult;  // reference/checker/checker.h
+struct Simulation;       // reference/checker/simulate.h
+struct Trace;            // reference/trace/trace.h
 
 inline constexpr int kResultFormatVersion = 1;
 

@@ -6,7 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "language/frontend.h"
-#include "reference/narration.h"
+#include "reference/trace/narration.h"
 #include "report/page.h"
 #include "report/result.h"
 #include "report/verdict_text.h"

@@ -3,7 +3,7 @@
 
 #include <string>
 
-#include "reference/narration.h"
+#include "reference/trace/narration.h"
 #include "report/words.h"
 
 namespace ringcheck {

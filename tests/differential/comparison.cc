@@ -9,8 +9,8 @@
 
 #include "compiler/compile.h"
 #include "differential/situations.h"
-#include "reference/checker.h"
-#include "reference/merged.h"
+#include "reference/checker/checker.h"
+#include "reference/merged/merged.h"
 
 namespace ringcheck {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "reference/merged_run.h"
+#include "reference/merged/merged_run.h"
 
 namespace ringcheck {
 

@@ -9,7 +9,7 @@
 #include <string>
 
 #include "merge/plan.h"
-#include "reference/semantics.h"
+#include "reference/merged/semantics.h"
 
 namespace ringcheck {
 

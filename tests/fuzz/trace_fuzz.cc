@@ -8,8 +8,8 @@
 #include "fuzz/target.h"
 #include "language/frontend.h"
 #include "random/generator.h"
-#include "reference/narration.h"
-#include "reference/simulate.h"
+#include "reference/checker/simulate.h"
+#include "reference/trace/narration.h"
 
 namespace ringcheck {
 namespace {

@@ -4,7 +4,7 @@
 #include "base/error.h"
 #include "fuzz/target.h"
 #include "language/frontend.h"
-#include "language/instruction_fields.h"
+#include "language/passes/instruction_fields.h"
 #include "random/generator.h"
 
 namespace ringcheck {

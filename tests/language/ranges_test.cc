@@ -8,7 +8,7 @@
 #include "language/evaluate.h"
 #include "language/intervals.h"
 #include "language/operators.h"
-#include "language/passes.h"
+#include "language/passes/passes.h"
 #include "random/dice.h"
 #include "random/generator.h"
 

@@ -5,7 +5,7 @@
 #include <set>
 
 #include "language/frontend.h"
-#include "reference/checker.h"
+#include "reference/checker/checker.h"
 
 namespace ringcheck {
 namespace {

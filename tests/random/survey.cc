@@ -5,7 +5,7 @@
 #include <unordered_map>
 
 #include "language/evaluate.h"
-#include "reference/fabric.h"
+#include "reference/fabric/fabric.h"
 
 namespace ringcheck::generator {
 namespace {

@@ -3,9 +3,9 @@
 
 #include <gmock/gmock.h>
 
-#include "reference/narration.h"
-#include "reference/simulate.h"
-#include "reference/transplant.h"
+#include "reference/checker/simulate.h"
+#include "reference/trace/narration.h"
+#include "reference/trace/transplant.h"
 #include "reference/variants.h"
 
 namespace ringcheck {

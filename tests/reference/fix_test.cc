@@ -1,9 +1,9 @@
 // From a bug to its fix: random runs, and an old trace on a new variant.
 #include <gmock/gmock.h>
 
-#include "reference/narration.h"
-#include "reference/simulate.h"
-#include "reference/transplant.h"
+#include "reference/checker/simulate.h"
+#include "reference/trace/narration.h"
+#include "reference/trace/transplant.h"
 #include "reference/variants.h"
 
 namespace ringcheck {

@@ -1,12 +1,12 @@
-#include "reference/narration.h"
+#include "reference/trace/narration.h"
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "random/generator.h"
-#include "reference/merged.h"
-#include "reference/simulate.h"
-#include "reference/transplant.h"
+#include "reference/checker/simulate.h"
+#include "reference/merged/merged.h"
+#include "reference/trace/transplant.h"
 #include "reference/variants.h"
 
 namespace ringcheck {

@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "random/generator.h"
-#include "reference/state_set.h"
+#include "reference/stuck/state_set.h"
 #include "reference/variants.h"
 #include "support/expectations.h"
 

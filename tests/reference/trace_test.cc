@@ -1,4 +1,4 @@
-#include "reference/trace.h"
+#include "reference/trace/trace.h"
 
 #include <gmock/gmock.h>
 

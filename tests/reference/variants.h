@@ -6,7 +6,7 @@
 #include <string>
 
 #include "language/frontend.h"
-#include "reference/checker.h"
+#include "reference/checker/checker.h"
 
 namespace ringcheck {
 

@@ -5,8 +5,8 @@
 #include <nlohmann/json.hpp>
 
 #include "language/frontend.h"
-#include "reference/checker.h"
-#include "reference/merged.h"
+#include "reference/checker/checker.h"
+#include "reference/merged/merged.h"
 #include "report/verdict_text.h"
 #include "search/outcome.h"
 

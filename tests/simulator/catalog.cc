@@ -8,8 +8,8 @@
 
 #include "compiler/compile.h"
 #include "language/frontend.h"
-#include "reference/checker.h"
-#include "reference/merged.h"
+#include "reference/checker/checker.h"
+#include "reference/merged/merged.h"
 #include "report/result.h"
 #include "search/test_group.h"
 

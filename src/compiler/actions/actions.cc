@@ -1,0 +1,184 @@
+#include "compiler/actions/actions.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "compiler/actions/footprint.h"
+#include "compiler/actions/usual_changes.h"
+#include "compiler/code/thread_code.h"
+#include "compiler/code/view_code.h"
+
+namespace ringcheck::compiler {
+namespace {
+
+void add_thread_actions(const Plan& plan, const Layout& layout, uint32_t thread,
+                        std::vector<Action>& actions) {
+  const Thread& code = plan.program.threads[thread];
+  for (const Pc pc : layout.threads[thread].rests) {
+    const Instruction& at = code.code[pc];
+    const uint32_t arms = !starts_step(plan, thread, pc) ? 0 : at.code == Code::kChoose ? at.arms.size() : 1;
+    for (uint32_t arm = 0; arm < arms; ++arm) {
+      actions.push_back({ActionKind::kThread, thread, pc, 2 * arm, at.code == Code::kAny});
+      if (std::ranges::any_of(first_steps(code, actions.back()), [&](Pc first) {
+            return is_test(code.code[first].code) && !plan.usage.waits[thread][first] &&
+                   can_hasten(plan, code.code[first]);
+          })) {
+        actions.push_back({ActionKind::kThread, thread, pc, 2 * arm + 1});
+      }
+    }
+  }
+  if (layout.threads[thread].stores.capacity() != 0) {
+    actions.push_back({ActionKind::kCommitStore, thread});
+  }
+}
+
+void add_direction_actions(const Plan& plan, const Layout& layout, EndId end, std::vector<Action>& actions) {
+  const Program& program = plan.program;
+  const QueuePair& queue_pair = program.queue_pair_of(end);
+  const DirectionLayout& state = layout.directions[end];
+  const Timing timing = plan.directions[end].timing;
+  const auto longest = [&](std::initializer_list<Verb> verbs) {
+    uint32_t words = 0;
+    for (const Post* post : plan.usage.ends[end].posts) {
+      words = std::max(words, std::ranges::count(verbs, post->verb) != 0 ? post->words : 0);
+    }
+    return words;
+  };
+  // The first choice is an action of its own, because it is the same step in every state that it is skipped
+  // in.
+  const auto add = [&](ActionKind kind, bool exists, bool has_choices) {
+    if (exists) {
+      actions.push_back({kind, end});
+    }
+    if (exists && has_choices) {
+      actions.push_back({kind, end, kNone, 1, true});
+    }
+  };
+  const bool in_order = queue_pair.placement == Placement::kWord;
+  const bool reads = state.due_kinds.has(Due::kSample);
+  add(ActionKind::kFetch, state.item_kinds.has(Item::kSource), !in_order && longest({Verb::kWriteFrom}) > 1);
+  add(ActionKind::kAccept, timing != Timing::kEager, false);
+  add(ActionKind::kAtomic, state.item_kinds.has(Item::kUpdate), false);
+  const uint32_t written = longest({Verb::kWrite, Verb::kWriteFrom});
+  add(ActionKind::kPlace, true, !in_order && written > (queue_pair.placement == Placement::kAny ? 0 : 1));
+  add(ActionKind::kSample, reads || (timing != Timing::kEager && state.due_kinds.has(Due::kFlush)), true);
+  add(ActionKind::kAcknowledge, timing != Timing::kEager, false);
+  add(ActionKind::kReturn, state.due_kinds.has(Due::kResult) || state.due_kinds.has(Due::kReply),
+      longest({Verb::kRead}) > 1);
+  add(ActionKind::kVanish, timing == Timing::kExplicit && plan.can_fail[end], false);
+  const auto add_time_out = [&](ActionKind kind, bool exists) {
+    if (exists) {
+      actions.push_back({kind, end, kNone, 0, timing == Timing::kLazy});
+    }
+  };
+  add_time_out(ActionKind::kTimeOut, plan.can_fail[peer_of(end)]);
+  add_time_out(ActionKind::kTimeOutByLoss, !queue_pair.reliable && program.loss > 0);
+  add_time_out(ActionKind::kTimeOutByLinkFailure, !queue_pair.reliable && program.link_failures > 0);
+  add_time_out(ActionKind::kTimeOutOnFailedPath,
+               !queue_pair.reliable && program.link_failures + program.nic_failures > 0);
+}
+
+// In the order of a message's life, as far as the declarations show it: each thread, then what it posts on.
+std::vector<Action> list_actions(const Plan& plan, const Layout& layout) {
+  const Program& program = plan.program;
+  std::vector<Action> actions;
+  for (uint32_t thread = 0; thread < program.threads.size(); ++thread) {
+    add_thread_actions(plan, layout, thread, actions);
+    for (EndId end = 0; end < program.ends(); ++end) {
+      if (plan.directions[end].used && *plan.usage.ends[end].posters.begin() == thread) {
+        add_direction_actions(plan, layout, end, actions);
+      }
+    }
+  }
+  for (EndId end = 0; program.nic_failures > 0 && end < program.ends(); ++end) {
+    const std::vector<EndId> ends = unreliable_ends_of_adapter(program, end);
+    if (!ends.empty() && ends.front() == end) {
+      actions.push_back({ActionKind::kKillAdapter, end});
+    }
+  }
+  return actions;
+}
+
+// A direction's time-outs share a slot. If slots are short, so do a thread's actions for each arm, and lazy
+// steps that are seldom offered get none.
+void assign_slots(std::vector<Action>& actions, const std::vector<Footprint>& footprints) {
+  const bool short_of_slots = actions.size() > kSlots;
+  std::map<std::tuple<ActionKind, uint32_t, uint32_t, Pc>, uint32_t> slots;
+  for (size_t index = 0; index < actions.size(); ++index) {
+    Action& action = actions[index];
+    if (short_of_slots && action.kind < ActionKind::kVanish && footprints[index].watches_faults) {
+      continue;
+    }
+    const bool times_out = action.kind >= ActionKind::kTimeOut && action.kind != ActionKind::kKillAdapter;
+    const std::tuple key(times_out ? ActionKind::kTimeOut : action.kind, action.actor, action.choice,
+                         short_of_slots ? 0 : action.pc);
+    const uint32_t slot = slots.try_emplace(key, slots.size()).first->second;
+    action.slot = slot < kSlots ? slot : kNone;
+  }
+}
+
+}  // namespace
+
+ActionTable::ActionTable(const Plan& plan, const Layout& layout)
+    : actions(list_actions(plan, layout)), skips(kSlots), in_slot(kSlots) {
+  std::vector<Footprint> footprints;
+  for (Action& action : actions) {
+    action.viewed = action.kind == ActionKind::kThread ? viewed_load(plan, action) : kNone;
+    footprints.push_back(footprint_of(plan, layout, action));
+    action.changes = usual_changes(plan, layout, action, footprints.back());
+  }
+  assign_slots(actions, footprints);
+  for (uint32_t action = 0; action < actions.size(); ++action) {
+    if (actions[action].slot != kNone) {
+      in_slot[actions[action].slot].push_back(action);
+    }
+  }
+  for (uint32_t first = 0; first < kSlots; ++first) {
+    for (uint32_t second = 0; second < kSlots; ++second) {
+      Independence worst = Independence::kAlways;
+      bool first_loads = false;
+      bool second_loads = false;
+      for (const uint32_t a : in_slot[first]) {
+        for (const uint32_t b : in_slot[second]) {
+          const Independence found = independence(actions[a], footprints[a], actions[b], footprints[b]);
+          worst = std::max(worst, found);
+          (actions[a].viewed != kNone ? first_loads : second_loads) |= found == Independence::kUnlessSeen;
+        }
+      }
+      const uint64_t bit = uint64_t{1} << second;
+      if (worst == Independence::kAlways) {
+        skips[first].always |= bit;
+      } else if (worst == Independence::kUnlessSeen && !first_loads) {
+        skips[first].loaders |= bit;
+      } else if (worst == Independence::kUnlessSeen && !second_loads && in_slot[second].size() == 1 &&
+                 !actions[in_slot[second][0]].more_choices) {
+        skips[first].writers |= bit;
+      }
+    }
+  }
+}
+
+PruningOrder::PruningOrder(const ActionTable& table, std::span<const uint64_t> projection)
+    : actions(table.actions.size()), skips(table.actions.size()) {
+  std::vector<bool> moves(kSlots);
+  for (const Action& action : table.actions) {
+    for (size_t word = 0; action.slot != kNone && word < projection.size(); ++word) {
+      moves[action.slot] = moves[action.slot] || (action.changes[word] & projection[word]) != 0;
+    }
+  }
+  std::iota(actions.begin(), actions.end(), 0);
+  std::ranges::sort(actions, {}, [&](uint32_t action) {
+    const uint32_t slot = table.actions[action].slot;
+    return std::tuple(slot == kNone || !moves[slot], slot, action);
+  });
+  uint64_t lower = 0;
+  for (const uint32_t action : actions) {
+    if (const uint32_t slot = table.actions[action].slot; slot != kNone) {
+      const Skips& any_order = table.skips[slot];
+      skips[action] = {any_order.always & lower, any_order.loaders & lower, any_order.writers & lower};
+      lower |= uint64_t{1} << slot;
+    }
+  }
+}
+
+}  // namespace ringcheck::compiler

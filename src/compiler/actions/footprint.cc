@@ -1,0 +1,214 @@
+#include "compiler/actions/footprint.h"
+
+#include <algorithm>
+
+#include "compiler/code/thread_code.h"
+
+namespace ringcheck::compiler {
+namespace {
+
+bool overlap(const std::set<uint32_t>& a, const std::set<uint32_t>& b) {
+  return std::ranges::any_of(a, [&](uint32_t member) { return b.contains(member); });
+}
+
+bool overlap(const Spans& a, const Spans& b) {
+  return std::ranges::any_of(a, [&](const auto& one) {
+    return std::ranges::any_of(
+        b, [&](const auto& other) { return one.first <= other.second && other.first <= one.second; });
+  });
+}
+
+// Words that nothing reads are left out.
+void add_span(const Plan& plan, const WordRef& start, uint32_t words, Spans& spans) {
+  const Array& array = plan.program.arrays[start.array];
+  const Type index = start.index == kNone ? Type() : plan.program.exprs[start.index].range;
+  const auto address = [&](int64_t element) {
+    return array.first + std::clamp<int64_t>(element, 0, array.size - words);
+  };
+  if (plan.usage.arrays[start.array].read) {
+    spans.emplace(address(index.low), address(index.high) + words - 1);
+  }
+}
+
+void isolate(uint32_t queue_pair, Footprint& footprint) {
+  footprint.reaches.insert(queue_pair);
+  footprint.watches.insert(queue_pair);
+  footprint.cuts.insert(queue_pair);
+}
+
+void add_thread_step(const Plan& plan, uint32_t thread, Pc pc, Footprint& footprint) {
+  const Instruction& at = plan.program.threads[thread].code[pc];
+  if (at.code == Code::kLoad || (at.code == Code::kStore && !plan.program.tso)) {
+    add_span(plan, at.word, 1, at.code == Code::kLoad ? footprint.reads : footprint.writes);
+  }
+  if (at.code == Code::kDeliver) {
+    footprint.streams.insert(at.pick.ids.begin(), at.pick.ids.end());
+    return;
+  }
+  // These can tell whether another action's eager steps have been taken, or can cut those off.
+  const bool timed = at.code == Code::kClose || at.code == Code::kBeginSettle || at.code == Code::kDrained ||
+                     (is_test(at.code) && !plan.usage.waits[thread][pc]);
+  for (const EndId end : at.pick.ids) {
+    footprint.ends.insert(end);
+    footprint.reaches.insert(end / 2);
+    // How much it hastens depends on what else has completed, and on other threads' eager polls and posts.
+    if (can_hasten(plan, at)) {
+      footprint.hastens.insert(end);
+      footprint.spoiled_by_hastening.insert(end);
+    }
+    if (timed || (can_hasten(plan, at) && has_other(plan.usage.ends[end].senders(), thread))) {
+      isolate(end / 2, footprint);
+    }
+  }
+}
+
+void add_memory(const Plan& plan, const Action& action, Footprint& footprint) {
+  for (const Post* post : plan.usage.ends[action.actor].posts) {
+    const bool atomic = post->verb == Verb::kFetchAdd || post->verb == Verb::kCompareSwap;
+    const bool writes = post->verb == Verb::kWrite || post->verb == Verb::kWriteFrom;
+    if (action.kind == ActionKind::kFetch && post->verb == Verb::kWriteFrom) {
+      add_span(plan, post->local, post->words, footprint.reads);
+    } else if ((action.kind == ActionKind::kAtomic && atomic) ||
+               (action.kind == ActionKind::kSample && post->verb == Verb::kRead)) {
+      add_span(plan, post->remote, post->words, footprint.reads);
+    } else if (action.kind == ActionKind::kPlace && (atomic || writes)) {
+      add_span(plan, post->remote, post->words, footprint.writes);
+    } else if (action.kind == ActionKind::kReturn && (atomic || post->verb == Verb::kRead)) {
+      add_span(plan, post->local, post->words, footprint.writes);
+    }
+  }
+}
+
+void add_fabric_step(const Plan& plan, const Layout& layout, const Action& action, Footprint& footprint) {
+  const EndId end = action.actor;
+  const Direction& direction = plan.directions[end];
+  const bool lazy = direction.timing == Timing::kLazy;
+  add_memory(plan, action, footprint);
+  footprint.reaches.insert(end / 2);
+  if (action.more_choices) {
+    footprint.watches.insert(end / 2);
+  }
+  // Hastening can raise a notice that was the next thing to place, so that placing means something else.
+  const bool raises_notices =
+      lazy && direction.eager_notices && layout.directions[end].item_kinds.has(Item::kNotice);
+  if (raises_notices || (lazy && action.kind == ActionKind::kReturn)) {
+    footprint.hastens.insert(end);
+  }
+  if (raises_notices && action.kind == ActionKind::kPlace) {
+    footprint.spoiled_by_hastening.insert(end);
+  }
+  for (EndId other = 0; action.kind == ActionKind::kAtomic && other < plan.program.ends(); ++other) {
+    if (same_adapter(plan.program, other, peer_of(end))) {
+      footprint.adapter.insert(other);
+    }
+  }
+  const bool offered_lazily =
+      action.kind == ActionKind::kFetch
+          ? direction.lazy_sources
+          : lazy && (action.kind == ActionKind::kAccept || action.kind == ActionKind::kAcknowledge);
+  if (offered_lazily || action.kind >= ActionKind::kVanish) {
+    isolate(end / 2, footprint);
+    footprint.watches_faults = true;
+  }
+  footprint.spends_fault = is_fault(action.kind);
+  if (action.kind == ActionKind::kKillAdapter) {
+    for (const EndId killed : unreliable_ends_of_adapter(plan.program, end)) {
+      isolate(killed / 2, footprint);
+    }
+  }
+}
+
+// A change to a queue pair can let a thread take an eager step there, and go on to others.
+void follow_eager_steps(const Plan& plan, const Action& action, std::set<uint32_t>& reaches) {
+  std::vector<std::set<uint32_t>> eager_on(plan.program.threads.size());
+  for (uint32_t thread = 0; thread < eager_on.size(); ++thread) {
+    const std::vector<Instruction>& code = plan.program.threads[thread].code;
+    for (Pc pc = 0; pc < code.size(); ++pc) {
+      for (const EndId end : code[pc].pick.ids) {
+        if (plan.eager[thread][pc] && code[pc].code != Code::kDeliver) {
+          eager_on[thread].insert(end / 2);
+        }
+      }
+    }
+  }
+  if (action.kind <= ActionKind::kCommitStore) {
+    reaches.merge(eager_on[action.actor]);
+  }
+  for (size_t before = 0; before != reaches.size();) {
+    before = reaches.size();
+    for (const std::set<uint32_t>& queue_pairs : eager_on) {
+      if (overlap(queue_pairs, reaches)) {
+        reaches.insert(queue_pairs.begin(), queue_pairs.end());
+      }
+    }
+  }
+}
+
+// The clashes that have no direction.
+bool disturbs(const Footprint& a, const Footprint& b) {
+  return overlap(a.hastens, b.spoiled_by_hastening) || overlap(a.cuts, b.reaches) ||
+         (a.spends_fault && b.watches_faults);
+}
+
+}  // namespace
+
+std::vector<Pc> first_steps(const Thread& thread, const Action& action) {
+  const Instruction& at = thread.code[action.pc];
+  return at.code == Code::kChoose ? next_steps(thread, at.arms[action.choice / 2], true)
+                                  : std::vector{action.pc};
+}
+
+std::vector<EndId> unreliable_ends_of_adapter(const Program& program, EndId end) {
+  std::vector<EndId> ends;
+  for (EndId other = 0; other < program.ends(); ++other) {
+    if (same_adapter(program, other, end) && !program.queue_pair_of(other).reliable) {
+      ends.push_back(other);
+    }
+  }
+  return ends;
+}
+
+Footprint footprint_of(const Plan& plan, const Layout& layout, const Action& action) {
+  Footprint footprint;
+  if (action.kind == ActionKind::kThread) {
+    for (const Pc pc : first_steps(plan.program.threads[action.actor], action)) {
+      add_thread_step(plan, action.actor, pc, footprint);
+    }
+  } else if (action.kind == ActionKind::kCommitStore) {
+    for (const Instruction& instruction : plan.program.threads[action.actor].code) {
+      if (instruction.code == Code::kStore) {
+        add_span(plan, instruction.word, 1, footprint.writes);
+      }
+    }
+  } else {
+    add_fabric_step(plan, layout, action, footprint);
+  }
+  follow_eager_steps(plan, action, footprint.reaches);
+  return footprint;
+}
+
+Independence independence(const Action& first, const Footprint& of_first, const Action& second,
+                          const Footprint& of_second) {
+  const bool same_actor = first.actor == second.actor;
+  const bool one_thread =
+      same_actor && first.kind <= ActionKind::kCommitStore && second.kind <= ActionKind::kCommitStore;
+  if ((same_actor && first.kind == second.kind) || disturbs(of_first, of_second) ||
+      disturbs(of_second, of_first) || overlap(of_second.watches, of_first.reaches)) {
+    return Independence::kNever;
+  }
+  if (one_thread) {
+    return Independence::kAlways;  // A thread cannot tell whether its own store has reached memory.
+  }
+  if (overlap(of_first.writes, of_second.writes) || overlap(of_first.ends, of_second.ends) ||
+      overlap(of_first.streams, of_second.streams) || overlap(of_first.adapter, of_second.adapter)) {
+    return Independence::kNever;
+  }
+  const bool first_sees = overlap(of_first.reads, of_second.writes);
+  const bool second_sees = overlap(of_second.reads, of_first.writes);
+  if (!first_sees && !second_sees) {
+    return Independence::kAlways;
+  }
+  return (first_sees ? first : second).viewed != kNone ? Independence::kUnlessSeen : Independence::kNever;
+}
+
+}  // namespace ringcheck::compiler

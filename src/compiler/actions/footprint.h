@@ -1,0 +1,52 @@
+// What an action touches, and from that, which actions it lets a successor skip.
+//
+// For most actions only the first step counts, because the eager steps after it commute with every other
+// first step. Queues need no entry: a push and a pop commute, and two actions that each hasten lazy steps end
+// with the same ones taken in either order. The rest, such as time-outs, commute only with what cannot reach
+// their queue pair at all, not even by eager steps.
+#pragma once
+
+#include <set>
+
+#include "compiler/actions/actions.h"
+
+namespace ringcheck::compiler {
+
+using Spans = std::set<std::pair<uint32_t, uint32_t>>;  // Of addresses, both ends included.
+
+struct Footprint {
+  Spans reads;
+  Spans writes;
+  std::set<EndId> ends;  // Used by a thread.
+  std::set<uint32_t> streams;
+  std::set<EndId> hastens;  // Lazy directions on which it can accept or acknowledge.
+  std::set<EndId> spoiled_by_hastening;
+  std::set<EndId> adapter;  // Whose atomics exclude this one.
+
+  // Queue pairs.
+  std::set<uint32_t> reaches;  // That it can change, eager steps included.
+  std::set<uint32_t> watches;  // Any change to these can change what it does.
+  std::set<uint32_t> cuts;     // It can change what any step on these does.
+  bool spends_fault = false;
+  bool watches_faults = false;
+};
+
+Footprint footprint_of(const Plan& plan, const Layout& layout, const Action& action);
+
+enum class Independence : uint8_t {
+  kAlways,
+  kUnlessSeen,  // One writes what the other loads: see view_code.h.
+  kNever,
+};
+
+// Given a state in which both are enabled: whether `second` is still enabled after `first`, and leads only to
+// states that the other order also reaches.
+Independence independence(const Action& first, const Footprint& of_first, const Action& second,
+                          const Footprint& of_second);
+
+// The steps that a thread's action can start with, after any `choose`.
+std::vector<Pc> first_steps(const Thread& thread, const Action& action);
+
+std::vector<EndId> unreliable_ends_of_adapter(const Program& program, EndId end);
+
+}  // namespace ringcheck::compiler

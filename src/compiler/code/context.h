@@ -1,0 +1,63 @@
+// What all the writers of one module share, and the conventions between the functions that they write.
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "base/violation.h"
+#include "compiler/jit/emitter.h"
+#include "compiler/layout/layout.h"
+
+namespace ringcheck::compiler {
+
+// What a function that takes a step returns. Unless it is kTaken, the state is left half changed.
+enum Status : uint8_t {
+  kTaken,
+  kNotEnabled,
+  kNoMoreChoices,  // Nor is any later choice enabled.
+  kAborted,
+  kOutOfRounds,  // For this and the next, the bits above the status are the line to blame.
+  kTooManyValues,
+  kFirstViolation,  // Plus the kind.
+};
+
+constexpr int64_t status_of(ViolationKind kind) { return kFirstViolation + static_cast<int64_t>(kind); }
+
+// With kTaken, the bits above the status are a wake set: the threads and directions that may now have an
+// eager step. In a large program several share a bit.
+inline constexpr int64_t kStatusBits = 8;
+inline constexpr int64_t kStatusMask = (1 << kStatusBits) - 1;
+
+class Context {
+ public:
+  Context(const Plan& checked, const Layout& packed, Emitter& emitter);
+
+  // 0 for one that never has an eager step.
+  int64_t wake_thread(uint32_t thread) const { return wakes_[thread]; }
+  int64_t wake_direction(EndId end) const { return wakes_[program.threads.size() + end]; }
+  int64_t wake_threads(const ThreadSet& threads) const;
+
+  // Runs `body` for the array and index that an address stands for.
+  void for_word(const AddressSpace& space, Value address,
+                const std::function<void(uint32_t, Value)>& body) const;
+  Value load(const AddressSpace& space, Value address) const;
+
+  // What a word of type `to` holds once given a value from `from`. Leaves with a range violation if it does
+  // not fit.
+  Value fit(Value value, const Range& from, const Type& to) const;
+
+  // Reads an element of a thread's variable.
+  using Variables = std::function<Value(uint32_t variable, Value index)>;
+  // Leaves with a range violation if the expression fails. kNone gives 0.
+  Value evaluate(ExprId id, const Variables& variables) const;
+
+  const Plan& plan;
+  const Program& program;
+  const Layout& layout;
+  Emitter& code;
+
+ private:
+  std::vector<int64_t> wakes_;
+};
+
+}  // namespace ringcheck::compiler

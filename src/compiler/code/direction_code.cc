@@ -1,0 +1,136 @@
+// What threads do to a direction: post, poll, receive and settle.
+#include "compiler/code/direction_code.h"
+
+namespace ringcheck::compiler {
+
+DirectionCode::DirectionCode(const Context& context, EndId end)
+    : context_(context),
+      code_(context.code),
+      end_(end),
+      queue_pair_(context.program.queue_pair_of(end)),
+      plan_(context.plan.directions[end]),
+      state_(context.layout.directions[end]) {}
+
+Value DirectionCode::call(Routine routine, Value argument, const Emitter::Body& body) {
+  if (!routines_.contains(routine)) {
+    routines_[routine] = code_.define("", body);
+  }
+  return code_.call(routines_[routine], argument);
+}
+
+int64_t DirectionCode::wake_senders(uint32_t except_thread) const {
+  const EndUsage& usage = context_.plan.usage.ends[end_];
+  ThreadSet senders = usage.posters;
+  senders.insert(usage.pollers.begin(), usage.pollers.end());
+  senders.erase(except_thread);
+  return context_.wake_threads(senders);
+}
+
+int64_t DirectionCode::wake_receivers() const {
+  const EndUsage& usage = context_.plan.usage.ends[peer_of(end_)];
+  return context_.wake_threads(usage.receivers) | context_.wake_threads(usage.settlers);
+}
+
+void DirectionCode::complete(Value id) const {
+  state_.completions.push(code_, {{Part::kId, id}, {Part::kPlaces, state_.unsignaled.get(code_) + 1}});
+  state_.unsignaled.set(code_, 0);
+}
+
+void DirectionCode::push_items(const Post& post, const PostOperands& operands, Value fenced_by) const {
+  const auto push = [&](Item kind, bool last, Queue::Entry entry) {
+    entry.insert(entry.end(), {{Part::kKind, state_.item_kinds.code(kind)},
+                               {Part::kLast, last ? 1 : 0},
+                               {Part::kFence, std::exchange(fenced_by, 0)}});
+    state_.items.push(code_, entry);
+  };
+  const auto target = [&](uint32_t word) {
+    return std::pair(Part::kAddress, operands.remote + (state_.targets.base(post.remote.array) + word));
+  };
+  for (uint32_t word = 0; word < post.words; ++word) {
+    const bool last = word + 1 == post.words && post.notice == kNone;
+    if (post.verb == Verb::kWrite) {
+      push(Item::kWord, last, {target(word), {Part::kValue, operands.values[word]}});
+    } else if (post.verb == Verb::kWriteFrom) {
+      const Value source = operands.local + (state_.sources.base(post.local.array) + word);
+      push(Item::kSource, last, {target(word), {Part::kValue, source + state_.items.low(Part::kValue)}});
+    }
+  }
+  if (post.verb == Verb::kRead || post.verb == Verb::kFlush) {
+    push(Item::kProbe, true, {});
+  } else if (post.verb == Verb::kFetchAdd) {
+    push(Item::kAdd, true, {target(0), {Part::kValue, operands.values[0]}});
+  } else if (post.verb == Verb::kCompareSwap) {
+    push(Item::kSwap, true,
+         {target(0), {Part::kValue, operands.values[1]}, {Part::kExpected, operands.values[0]}});
+  } else if (post.notice != kNone) {
+    push(post.verb == Verb::kSend ? Item::kNotice : Item::kImmediate, true,
+         {{Part::kValue, operands.notice}});
+  }
+}
+
+void DirectionCode::push_dues(const Post& post, const PostOperands& operands) const {
+  const Due kind = first_due(context_.plan, end_, post);
+  const uint32_t entries = kind == Due::kSample ? post.words : 1;
+  for (uint32_t word = 0; word < entries; ++word) {
+    Queue::Entry entry = {{Part::kKind, state_.due_kinds.code(kind)},
+                          {Part::kLast, word + 1 == entries ? 1 : 0},
+                          {Part::kSignaled, operands.signaled},
+                          {Part::kId, operands.id}};
+    if (kind == Due::kSample) {
+      entry.emplace_back(Part::kAddress, operands.remote + (state_.sampled.base(post.remote.array) + word));
+    }
+    if (kind == Due::kSample || kind == Due::kResult) {
+      entry.emplace_back(Part::kLocal, operands.local + (state_.results.base(post.local.array) + word));
+    }
+    state_.requests.push(code_, entry);
+  }
+}
+
+void DirectionCode::post(const Post& post, PostOperands operands) const {
+  const Program& program = context_.program;
+  code_.leave_if(queue_pair_.overflows ? !has_room() : 0, status_of(ViolationKind::kOverflow));
+  for (uint32_t word = 0; post.verb == Verb::kWrite && word < post.words; ++word) {
+    const Type& from = program.exprs[post.values[word]].range;
+    operands.values[word] = context_.fit(operands.values[word], Range(from.low, from.high),
+                                         program.arrays[post.remote.array].type);
+  }
+  state_.places.add(code_, 1);
+  const auto join_queue = [&] {
+    const Cell replies_due = code_.cell(0);
+    code_.when(plan_.fences ? operands.fence : 0, [&] {
+      code_.for_range(0, state_.requests.size(code_), [&](Value index) {
+        replies_due.set(replies_due.get() + (due(index, Part::kLast) && !due_is(index, Due::kNothing)));
+      });
+    });
+    code_.when(!(plan_.drops_packets && responder_error()),
+               [&] { push_items(post, operands, replies_due.get()); });
+    push_dues(post, operands);
+  };
+  code_.when(!error(), join_queue, [&] {
+    complete(operands.id);
+    state_.failures.add(code_, 1);
+  });
+}
+
+std::pair<Value, Value> DirectionCode::take_completion() const {
+  const Queue& completions = state_.completions;
+  const Value id = completions.get(code_, 0, Part::kId);
+  const Value failed =
+      context_.plan.can_fail[end_] ? completions.size(code_) == state_.failures.get(code_) : 0;
+  const Value retry_exceeded = state_.retry_exceeded.get(code_);
+  state_.places.add(code_, 0 - completions.get(code_, 0, Part::kPlaces));
+  state_.failures.add(code_, 0 - failed);
+  state_.retry_exceeded.set(code_, retry_exceeded && !failed);
+  completions.remove(code_, 0);
+  return {select(failed, 2 - retry_exceeded, 0), id};
+}
+
+Value DirectionCode::take_notice() const {
+  const Value notice = state_.notices.get(code_, 0, Part::kValue);
+  state_.notices.remove(code_, 0);
+  return notice;
+}
+
+void DirectionCode::begin_settle(uint32_t thread) const { state_.settles.at(thread).set(code_, placing()); }
+
+}  // namespace ringcheck::compiler

@@ -1,0 +1,114 @@
+// Writes the code for one direction of a queue pair: all that happens to what one end posts.
+//
+// Transmitting is not written at all: an item is in flight unless it, or one before it, is an unread source
+// word or waits for a fence. Methods that are steps leave the function being written with their Status.
+#pragma once
+
+#include <map>
+
+#include "compiler/code/context.h"
+
+namespace ringcheck::compiler {
+
+// The operands of a post, evaluated.
+struct PostOperands {
+  Value remote;
+  Value local;
+  std::vector<Value> values;
+  Value notice;
+  Value signaled;
+  Value fence;
+  Value id;
+};
+
+class DirectionCode {
+ public:
+  DirectionCode(const Context& context, EndId end);
+
+  // Parts of threads' steps (direction_code.cc).
+  void post(const Post& post, PostOperands operands) const;
+  std::pair<Value, Value> take_completion() const;  // Its status and id.
+  Value take_notice() const;
+  void begin_settle(uint32_t thread) const;
+
+  // Each gives 1 if it took its step, after any lazy steps that it needs (direction_steps.cc).
+  Value try_accept();
+  Value try_acknowledge();
+
+  // Steps (direction_steps.cc).
+  void fetch(Value choice);
+  void run_atomic();
+  void place(Value index);
+  void sample(Value choice);
+  void return_result(Value choice);
+  void take_eager_steps();
+  void come_to_rest();
+
+  // Errors (direction_errors.cc).
+  void requester_fails(bool timed_out);
+  void responder_fails() const;
+  void lose_placement_queue();
+  void drop_packets() const;
+
+  Value error() const { return state_.error.get(code_); }
+  Value responder_error() const { return context_.layout.directions[peer_of(end_)].error.get(code_); }
+  Value placing() const { return state_.placing.get(code_); }
+  Value has_packets() const { return state_.items.size(code_) > placing(); }
+  Value has_requests() const { return state_.requests.size(code_) != 0; }
+  Value has_completion() const { return state_.completions.size(code_) != 0; }
+  Value has_room() const { return state_.places.get(code_) < queue_pair_.depth; }
+  Value has_notice() const { return state_.notices.size(code_) != 0; }
+  Value notices_full() const { return state_.notices.size(code_) >= queue_pair_.depth; }
+  Value drained() const { return error() && state_.items.size(code_) == 0; }
+  Value item(Value index, Part part) const { return state_.items.get(code_, index, part); }
+  Value item_is(Value index, Item kind) const { return state_.item_kinds.is(item(index, Part::kKind), kind); }
+  Value item_is_atomic(Value index) const {
+    return item_is(index, Item::kAdd) || item_is(index, Item::kSwap);
+  }
+  Value source_of(Value index) const { return item(index, Part::kValue) - state_.items.low(Part::kValue); }
+  bool lazy() const { return plan_.timing == Timing::kLazy; }
+
+  int64_t wake_self() const { return context_.wake_direction(end_); }
+  // A thread is left out before the set is made, as another may share its bit.
+  int64_t wake_senders(uint32_t except_thread = kNone) const;
+  int64_t wake_receivers() const;
+  // After an accept: on a lazy direction, only a notice can then move.
+  int64_t wake_on_accept() const { return !lazy() || moves_notices() ? wake_self() | wake_receivers() : 0; }
+
+ private:
+  enum class Routine : uint8_t { kAccept, kAcknowledge, kRemoveItem, kFetchSources, kFail };
+  // Calls a function of this direction, which is written at its first use.
+  Value call(Routine routine, Value argument, const Emitter::Body& body);
+
+  bool moves_notices() const { return plan_.eager_notices && state_.item_kinds.has(Item::kNotice); }
+  Value due(Value index, Part part) const { return state_.requests.get(code_, index, part); }
+  Value due_is(Value index, Due kind) const { return state_.due_kinds.is(due(index, Part::kKind), kind); }
+  void push_items(const Post& post, const PostOperands& operands, Value fenced_by) const;
+  void push_dues(const Post& post, const PostOperands& operands) const;
+  void complete(Value id) const;
+  void acknowledge_oldest() const;
+  void accept();
+  void accept_probe(Value at) const;
+  void note_accepted() const;
+  void fetch_item(Value index) const;
+  void fetch_sources();
+  Value first_untransmitted() const;
+  void remove_item(Value index);
+  void move_notice();
+  void finish_flush(Value index) const;
+  void truncate_items(Value size) const;
+  void forget_dead_completions() const;
+
+  const Context& context_;
+  Emitter& code_;
+  EndId end_;
+  const QueuePair& queue_pair_;
+  const Direction& plan_;
+  const DirectionLayout& state_;
+  std::map<Routine, Function> routines_;
+};
+
+// Puts an end in error, unless it is, and gives the wake set.
+int64_t fail_end(std::vector<DirectionCode>& directions, EndId end, bool timed_out);
+
+}  // namespace ringcheck::compiler

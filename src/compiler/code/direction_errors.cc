@@ -1,0 +1,70 @@
+// What an error at either end does to a direction.
+#include "compiler/code/direction_code.h"
+
+namespace ringcheck::compiler {
+
+// What is left of a request that is cut short counts as a whole one.
+void DirectionCode::truncate_items(Value size) const {
+  state_.items.truncate(code_, size);
+  code_.when(state_.has_long_requests && size > 0, [&] {
+    state_.placing_requests.add(code_, size == placing() && !item(size - 1, Part::kLast));
+    state_.items.set(code_, size - 1, Part::kLast, 1);
+  });
+}
+
+void DirectionCode::drop_packets() const { truncate_items(placing()); }
+
+void DirectionCode::requester_fails(bool timed_out) {
+  call(Routine::kFail, timed_out ? 1 : 0, [&] {
+    code_.leave_if(error(), 0);
+    fetch_sources();
+    truncate_items(first_untransmitted());
+    code_.for_range(0, state_.requests.size(code_), [&](Value index) {
+      code_.when(due(index, Part::kLast), [&] {
+        complete(due(index, Part::kId));
+        state_.failures.add(code_, 1);
+      });
+    });
+    state_.requests.truncate(code_, 0);
+    state_.accepted.set(code_, 0);
+    state_.retry_exceeded.set(code_, code_.argument());
+    state_.error.set(code_, 1);
+  });
+}
+
+void DirectionCode::responder_fails() const {
+  if (plan_.drops_packets) {
+    drop_packets();
+  }
+}
+
+void DirectionCode::lose_placement_queue() {
+  code_.repeat_while([&] { return placing() != 0; },
+                     [&] { call(Routine::kRemoveItem, 0, [&] { remove_item(0); }); });
+}
+
+void DirectionCode::forget_dead_completions() const {
+  Value dead = error();
+  for (const ThreadLayout& thread : context_.layout.threads) {
+    if (const auto needs = thread.needs.find(end_); needs != thread.needs.end()) {
+      dead = dead && !needs->second.get(code_);
+    }
+  }
+  code_.when(dead, [&] {
+    state_.completions.truncate(code_, 0);
+    for (const Column* count :
+         {&state_.failures, &state_.retry_exceeded, &state_.unsignaled, &state_.places}) {
+      count->set(code_, 0);
+    }
+  });
+}
+
+int64_t fail_end(std::vector<DirectionCode>& directions, EndId end, bool timed_out) {
+  DirectionCode& sending = directions[end];
+  const DirectionCode& receiving = directions[peer_of(end)];
+  sending.requester_fails(timed_out);
+  receiving.responder_fails();
+  return sending.wake_self() | sending.wake_senders() | receiving.wake_receivers();
+}
+
+}  // namespace ringcheck::compiler

@@ -1,0 +1,340 @@
+// The fabric's steps on one direction, from reading a source to returning a result.
+#include "compiler/code/direction_code.h"
+
+namespace ringcheck::compiler {
+
+void DirectionCode::fetch_item(Value index) const {
+  state_.items.set(code_, index, Part::kValue, context_.load(state_.sources, source_of(index)));
+  state_.items.set(code_, index, Part::kKind, state_.item_kinds.code(Item::kWord));
+}
+
+void DirectionCode::fetch_sources() {
+  if (plan_.lazy_sources) {
+    call(Routine::kFetchSources, 0, [&] {
+      code_.for_range(placing(), state_.items.size(code_), [&](Value index) {
+        code_.leave_if(item(index, Part::kFence), 0);
+        code_.when(item_is(index, Item::kSource), [&] { fetch_item(index); });
+      });
+    });
+  }
+}
+
+Value DirectionCode::first_untransmitted() const {
+  const Value size = state_.items.size(code_);
+  if (!plan_.fences && !state_.item_kinds.has(Item::kSource)) {
+    return size;
+  }
+  const Cell first = code_.cell(size);
+  code_.for_range(placing(), size, [&](Value index) {
+    const Value waits = item(index, Part::kFence) || item_is(index, Item::kSource);
+    first.set(select(waits && index < first.get(), index, first.get()));
+  });
+  return first.get();
+}
+
+void DirectionCode::fetch(Value choice) {
+  code_.leave_if(queue_pair_.placement == Placement::kWord ? choice : 0, kNoMoreChoices);
+  const Cell skipped = code_.cell(0);
+  code_.for_range(first_untransmitted(), state_.items.size(code_), [&](Value index) {
+    code_.leave_if(item(index, Part::kFence), kNoMoreChoices);
+    code_.when(item_is(index, Item::kSource), [&] {
+      code_.when(skipped.get() == choice, [&] {
+        fetch_item(index);
+        code_.leave(kTaken);
+      });
+      skipped.set(skipped.get() + 1);
+    });
+    code_.leave_if(item(index, Part::kLast), kNoMoreChoices);
+  });
+  code_.leave(kNoMoreChoices);
+}
+
+// A late packet has no request left to tell.
+void DirectionCode::note_accepted() const { state_.accepted.add(code_, !error()); }
+
+void DirectionCode::accept_probe(Value at) const {
+  state_.items.remove(code_, at);
+  code_.leave_if(error(), 1);
+  code_.for_range(state_.accepted.get(code_), state_.requests.size(code_), [&](Value index) {
+    state_.requests.set(code_, index, Part::kAhead, at);
+    state_.accepted.add(code_, 1);
+    code_.leave_if(due(index, Part::kLast), 1);
+  });
+}
+
+void DirectionCode::accept() {
+  const Value at = placing();
+  const Value unread = item_is(at, Item::kSource);
+  code_.leave_if(!has_packets() || (!plan_.drops_packets && responder_error()) || item(at, Part::kFence) ||
+                     item_is_atomic(at) || (!plan_.lazy_sources && unread),
+                 0);
+  code_.when(item_is(at, Item::kProbe), [&] { accept_probe(at); });
+  const auto wait_if = [&](Value full, Points::Queue queue) {
+    code_.when(full, [&] {
+      code_.reach(context_.program.points.full(end_ / 2, queue));
+      code_.leave(0);
+    });
+  };
+  const auto raise_early = [&](Value index) {
+    wait_if(notices_full(), Points::kNoticeQueue);
+    state_.notices.push(code_, {{Part::kValue, item(index, Part::kValue)}});
+    state_.items.remove(code_, index);
+  };
+  code_.when(queue_pair_.early_notice && item_is(at, Item::kNotice), [&] {
+    raise_early(at);
+    note_accepted();
+    code_.leave(1);
+  });
+  wait_if((state_.has_long_requests ? state_.placing_requests.get(code_) : at) >= queue_pair_.depth,
+          Points::kPlacementQueue);
+  const Cell last = code_.cell(item(at, Part::kLast));
+  code_.when(state_.item_kinds.has(Item::kImmediate) ? !last.get() && item_is(at + 1, Item::kImmediate) : 0,
+             [&] {
+               if (queue_pair_.early_notice) {
+                 raise_early(at + 1);
+                 state_.items.set(code_, at, Part::kLast, 1);
+               } else {
+                 state_.items.set(code_, at + 1, Part::kKind, state_.item_kinds.code(Item::kNotice));
+                 state_.placing.add(code_, 1);
+               }
+               last.set(1);
+             });
+  code_.when(plan_.lazy_sources && unread, [&] { fetch_item(at); });
+  state_.placing.add(code_, 1);
+  code_.when(state_.has_long_requests ? last.get() : 1, [&] {
+    state_.placing_requests.add(code_, 1);
+    note_accepted();
+  });
+  code_.leave(1);
+}
+
+Value DirectionCode::try_accept() {
+  return call(Routine::kAccept, 0, [&] { accept(); });
+}
+
+void DirectionCode::run_atomic() {
+  code_.repeat_while([&] { return lazy() && has_packets() && item_is(0, Item::kProbe); },
+                     [&] { code_.leave_if(!try_accept(), kNotEnabled); });
+  Value waits = !has_packets() || !item_is_atomic(0) || item(0, Part::kFence) || responder_error();
+  const Program& program = context_.program;
+  for (EndId other = 0; other < program.ends(); ++other) {
+    if (same_adapter(program, peer_of(other), peer_of(end_))) {
+      const DirectionCode neighbour(context_, other);
+      waits = waits || (neighbour.placing() != 0 && neighbour.item_is(0, Item::kUpdate));
+    }
+  }
+  code_.leave_if(waits, kNotEnabled);
+  const Value address = item(0, Part::kAddress);
+  const Value old = context_.load(state_.targets, address);
+  const Value adds = item_is(0, Item::kAdd);
+  const auto queue_update = [&](uint32_t array, Value /*index*/) {
+    const Value update = item(0, Part::kValue) + select(adds, old, 0);
+    state_.items.replace(
+        code_, 0,
+        {{Part::kKind, state_.item_kinds.code(Item::kUpdate)},
+         {Part::kLast, 1},
+         {Part::kAddress, address},
+         {Part::kValue, context_.fit(update, Range(INT64_MIN, INT64_MAX), program.arrays[array].type)}});
+    state_.placing.add(code_, 1);
+    state_.placing_requests.add(code_, 1);
+  };
+  code_.when(
+      adds || old == item(0, Part::kExpected),
+      [&] { context_.for_word(state_.targets, address, queue_update); },
+      [&] { state_.items.remove(code_, 0); });
+  code_.when(!error(), [&] {
+    const Value index = state_.accepted.get(code_);
+    code_.when(due_is(index, Due::kResult), [&] { state_.requests.set(code_, index, Part::kValue, old); });
+  });
+  note_accepted();
+  code_.leave(wake_on_accept());
+}
+
+void DirectionCode::remove_item(Value index) {
+  if (state_.has_long_requests) {
+    code_.when(item(index, Part::kLast), [&] {
+      const Value before = select(index > 0, index - 1, 0);
+      code_.when(
+          index > 0 && !item(before, Part::kLast), [&] { state_.items.set(code_, before, Part::kLast, 1); },
+          [&] { state_.placing_requests.add(code_, -1); });
+    });
+  }
+  state_.items.remove(code_, index);
+  state_.placing.add(code_, -1);
+  for (const auto& [thread, waiting] : state_.settles) {
+    waiting.add(code_, 0 - (index < waiting.get(code_)));
+  }
+  if (state_.item_kinds.has(Item::kProbe)) {
+    code_.for_range(0, state_.accepted.get(code_), [&](Value request) {
+      const Value ahead = due(request, Part::kAhead);
+      state_.requests.set(code_, request, Part::kAhead, ahead - (index < ahead));
+    });
+  }
+}
+
+void DirectionCode::move_notice() {
+  state_.notices.push(code_, {{Part::kValue, item(0, Part::kValue)}});
+  call(Routine::kRemoveItem, 0, [&] { remove_item(0); });
+}
+
+void DirectionCode::place(Value index) {
+  code_.repeat_while([&] { return placing() <= index; },
+                     [&] { code_.leave_if(lazy() ? !try_accept() : 1, kNoMoreChoices); });
+  code_.for_range(0, index, [&](Value earlier) {
+    const Value ordered = queue_pair_.placement == Placement::kAny ? 0 : item(earlier, Part::kLast);
+    code_.leave_if(ordered || !item_is(earlier, Item::kWord) || !item_is(index, Item::kWord), kNoMoreChoices);
+  });
+  const bool wakes_threads = !state_.settles.empty() || state_.item_kinds.has(Item::kNotice);
+  const int64_t wakes = wake_on_accept() | (wakes_threads ? wake_receivers() : 0);
+  code_.when(index.is(0) && item_is(0, Item::kNotice), [&] {
+    code_.when(notices_full(), [&] {
+      code_.reach(context_.program.points.full(end_ / 2, Points::kNoticeQueue));
+      code_.leave(kNoMoreChoices);
+    });
+    move_notice();
+    code_.leave(wakes);
+  });
+  // Any other word was made to fit when it was posted, or when its atomic ran.
+  Range unfitted;
+  for (const uint32_t source : state_.sources.arrays()) {
+    unfitted.include(context_.program.arrays[source].type.low, context_.program.arrays[source].type.high);
+  }
+  context_.for_word(state_.targets, item(index, Part::kAddress), [&](uint32_t array, Value word) {
+    const Array& target = context_.program.arrays[array];
+    const Column& memory = context_.layout.memory[array];
+    const Value value = item(index, Part::kValue);
+    const Value fitted = unfitted.empty ? value : context_.fit(value, unfitted, target.type);
+    code_.reach_if(memory.get(code_, word) != target.initial, context_.program.points.overwritten(array));
+    memory.set(code_, word, fitted);
+  });
+  remove_item(index);
+  code_.leave(wakes);
+}
+
+void DirectionCode::finish_flush(Value index) const {
+  state_.requests.set(code_, index, Part::kKind,
+                      state_.due_kinds.code(plan_.fences ? Due::kReply : Due::kNothing));
+}
+
+void DirectionCode::sample(Value choice) {
+  code_.leave_if(responder_error(), kNoMoreChoices);
+  const Cell skipped = code_.cell(0);
+  const auto sample_at = [&](Value index) {
+    code_.repeat_while([&] { return state_.accepted.get(code_) <= index; },
+                       [&] { code_.leave_if(lazy() ? !try_accept() : 1, kNoMoreChoices); });
+    code_.leave_if(due(index, Part::kAhead), kNoMoreChoices);  // A later request waits for no less.
+    code_.when(due_is(index, Due::kFlush), [&] { finish_flush(index); });
+    code_.when(due_is(index, Due::kSample), [&] {
+      state_.requests.set(code_, index, Part::kValue,
+                          context_.load(state_.sampled, due(index, Part::kAddress)));
+      state_.requests.set(code_, index, Part::kAddress, 0);
+      state_.requests.set(code_, index, Part::kKind, state_.due_kinds.code(Due::kResult));
+    });
+    code_.leave(wake_on_accept());
+  };
+  code_.for_range(0, state_.requests.size(code_), [&](Value index) {
+    code_.when(due_is(index, Due::kFlush) || due_is(index, Due::kSample), [&] {
+      code_.when(skipped.get() == choice, [&] { sample_at(index); });
+      skipped.set(skipped.get() + 1);
+    });
+  });
+  code_.leave(kNoMoreChoices);
+}
+
+void DirectionCode::acknowledge_oldest() const {
+  code_.when(
+      due(0, Part::kSignaled), [&] { complete(due(0, Part::kId)); },
+      [&] { queue_pair_.overflows ? state_.unsignaled.add(code_, 1) : state_.places.add(code_, -1); });
+  state_.requests.remove(code_, 0);
+  state_.accepted.add(code_, -1);
+}
+
+Value DirectionCode::try_acknowledge() {
+  return call(Routine::kAcknowledge, 0, [&] {
+    code_.leave_if(!has_requests() || !due_is(0, Due::kNothing), 0);
+    code_.repeat_while([&] { return state_.accepted.get(code_) == 0; },
+                       [&] { code_.leave_if(lazy() ? !try_accept() : 1, 0); });
+    acknowledge_oldest();
+    code_.leave(1);
+  });
+}
+
+void DirectionCode::return_result(Value choice) {
+  code_.repeat_while([&] { return lazy() ? try_acknowledge() : 0; }, [] {});
+  code_.leave_if(state_.accepted.get(code_) == 0, kNoMoreChoices);
+  const Cell words = code_.cell(0);
+  code_.repeat_while(
+      [&] {
+        const Value index = words.get();
+        code_.leave_if(!due_is(index, Due::kResult) && !due_is(index, Due::kReply), kNoMoreChoices);
+        words.set(index + 1);
+        return !due(index, Part::kLast);
+      },
+      [] {});
+  code_.leave_if(choice >= words.get(), kNoMoreChoices);
+  code_.when(due_is(choice, Due::kResult), [&] {
+    context_.for_word(state_.results, due(choice, Part::kLocal), [&](uint32_t array, Value word) {
+      const Value result = due(choice, Part::kValue);
+      context_.layout.memory[array].set(
+          code_, word,
+          context_.fit(result, state_.requests.range(Part::kValue), context_.program.arrays[array].type));
+    });
+  });
+  code_.when(
+      words.get() == 1,
+      [&] {
+        acknowledge_oldest();
+        code_.for_range(0, plan_.fences ? state_.items.size(code_) : 0, [&](Value index) {
+          const Value fenced_by = item(index, Part::kFence);
+          state_.items.set(code_, index, Part::kFence, fenced_by - (fenced_by != 0));
+        });
+      },
+      [&] {
+        state_.requests.remove(code_, choice);
+        state_.requests.set(code_, words.get() - 2, Part::kLast, 1);
+        state_.accepted.add(code_, -1);
+      });
+  code_.leave(wake_on_accept() | wake_senders());
+}
+
+void DirectionCode::take_eager_steps() {
+  forget_dead_completions();
+  const Cell wakes = code_.cell(0);
+  const Cell again = code_.cell(1);
+  const auto took = [&](int64_t woken) {
+    wakes.set(wakes.get() | woken);
+    again.set(1);
+  };
+  const auto take_one_of_each = [&] {
+    again.set(0);
+    if (plan_.timing == Timing::kEager) {
+      code_.when(try_accept(), [&] { took(queue_pair_.early_notice ? wake_receivers() : 0); });
+      code_.for_range(
+          0, state_.due_kinds.has(Due::kFlush) ? state_.accepted.get(code_) : 0, [&](Value index) {
+            code_.when(due_is(index, Due::kFlush) && !due(index, Part::kAhead), [&] { finish_flush(index); });
+          });
+      code_.when(try_acknowledge(), [&] { took(wake_senders()); });
+    }
+    code_.when(moves_notices() && placing() != 0 && item_is(0, Item::kNotice), [&] {
+      code_.reach_if(notices_full(), context_.program.points.full(end_ / 2, Points::kNoticeQueue));
+      code_.when(!notices_full(), [&] {
+        move_notice();
+        took(wake_receivers());
+      });
+    });
+  };
+  code_.repeat_while([&] { return again.get(); }, take_one_of_each);
+  code_.leave(wakes.get());
+}
+
+void DirectionCode::come_to_rest() {
+  code_.when(
+      error(), [&] { drop_packets(); },
+      [&] {
+        fetch_sources();
+        code_.repeat_while([&] { return try_accept(); }, [] {});
+        code_.repeat_while([&] { return try_acknowledge(); }, [] {});
+      });
+}
+
+}  // namespace ringcheck::compiler

@@ -1,0 +1,133 @@
+// Native code for expressions. Their ranges decide which checks and sign corrections can be left out.
+#include "base/error.h"
+#include "compiler/code/context.h"
+
+namespace ringcheck::compiler {
+namespace {
+
+constexpr int64_t kOutOfRange = status_of(ViolationKind::kRange);
+
+// The quotient, rounded down, and the remainder.
+std::pair<Value, Value> divide(Value a, Value b, bool both_positive) {
+  if (both_positive) {
+    return {a / b, a % b};
+  }
+  const Value negates = b == -1;  // The one division that can overflow.
+  const Value quotient = select(negates, 0 - a, divide_signed(a, select(negates, 1, b)));
+  const Value remainder = a - quotient * b;
+  const Value rounded_up = remainder != 0 && (remainder ^ b) < 0;
+  return {quotient - rounded_up, remainder + select(rounded_up, b, 0)};
+}
+
+// Whether evaluating it when its guard is false can do no harm.
+bool is_harmless(const Program& program, ExprId id) {
+  if (id == kNone) {
+    return true;
+  }
+  const Expr& expr = program.exprs[id];
+  const bool indexes = (expr.op == Op::kVar || expr.op == Op::kWord) && expr.a != kNone;
+  const bool divides = (expr.op == Op::kDiv || expr.op == Op::kMod) && program.exprs[expr.b].op != Op::kConst;
+  return !expr.may_fail && !indexes && !divides && expr.op != Op::kWrap && is_harmless(program, expr.a) &&
+         is_harmless(program, expr.b) && is_harmless(program, expr.c);
+}
+
+Value operate(Emitter& code, const Program& program, const Expr& expr, Value a, Value b) {
+  if (expr.may_fail && (expr.op == Op::kShl || expr.op == Op::kShr)) {
+    code.leave_if(!below(b, 64), kOutOfRange);
+  }
+  if (expr.op == Op::kDiv || expr.op == Op::kMod) {
+    code.leave_if(expr.may_fail ? b == 0 : 0, kOutOfRange);
+    const auto [quotient, remainder] =
+        divide(a, b, program.exprs[expr.a].range.low >= 0 && program.exprs[expr.b].range.low >= 0);
+    return expr.op == Op::kDiv ? quotient : remainder;
+  }
+  // clang-format off
+  switch (expr.op) {
+    case Op::kNeg: return 0 - a;
+    case Op::kNot: return !a;
+    case Op::kBitNot: return ~a;
+    case Op::kAdd: return a + b;
+    case Op::kSub: return a - b;
+    case Op::kMul: return a * b;
+    case Op::kShl: return a << b;
+    case Op::kShr: return shift_signed(a, b);
+    case Op::kBitAnd: return a & b;
+    case Op::kBitOr: return a | b;
+    case Op::kBitXor: return a ^ b;
+    case Op::kMin: return select(a < b, a, b);
+    case Op::kMax: return select(a < b, b, a);
+    case Op::kEq: return a == b;
+    case Op::kNe: return a != b;
+    case Op::kLt: return a < b;
+    case Op::kLe: return a <= b;
+    case Op::kGt: return a > b;
+    case Op::kGe: return a >= b;
+    default: die("an operator has no native code");
+  }
+  // clang-format on
+}
+
+}  // namespace
+
+Value Context::fit(Value value, const Range& from, const Type& to) const {
+  if (to.low <= from.low && from.high <= to.high) {
+    return value;
+  }
+  const Value outside = value < to.low || value > to.high;
+  if (!to.wraps) {
+    code.leave_if(outside, kOutOfRange);
+    return value;
+  }
+  const Cell held = code.cell(value);
+  code.when(outside, [&] {
+    code.reach(Points::kWrapped);
+    held.set(divide(value, Value(to.high) + 1, from.low >= 0).second);
+  });
+  return held.get();
+}
+
+Value Context::evaluate(ExprId id, const Variables& variables) const {
+  if (id == kNone) {
+    return 0;
+  }
+  const Expr& expr = program.exprs[id];
+  if (expr.op == Op::kConst) {
+    return expr.value;
+  }
+  const Value a = evaluate(expr.a, variables);
+  const auto of = [&](ExprId operand) { return evaluate(operand, variables); };
+  const auto fitted = [&](const Type& to) {
+    const Type& from = program.exprs[expr.a].range;
+    return fit(a, Range(from.low, from.high), to);
+  };
+  const auto choose = [&](const std::function<Value()>& if_true, const std::function<Value()>& if_false) {
+    const Cell chosen = code.cell();
+    code.when(a, [&] { chosen.set(if_true()); }, [&] { chosen.set(if_false()); });
+    return chosen.get();
+  };
+  const auto b_is_true = [&] { return of(expr.b) != 0; };
+  const bool branch_free = is_harmless(program, expr.b) && is_harmless(program, expr.c);
+  switch (expr.op) {
+    case Op::kVar:
+      return variables(expr.value, a);
+    case Op::kWord:
+      return layout.memory[expr.value].get(code, a);
+    case Op::kIndex:
+      return fitted({0, expr.value - 1});
+    case Op::kFit:
+      return fitted({expr.range.low, expr.range.high});
+    case Op::kWrap:
+      return fitted({0, expr.value - 1, true});
+    case Op::kAnd:
+      return branch_free ? a && of(expr.b) : choose(b_is_true, [] { return 0; });
+    case Op::kOr:
+      return branch_free ? a || of(expr.b) : choose([] { return 1; }, b_is_true);
+    case Op::kCond:
+      return branch_free ? select(a, of(expr.b), of(expr.c))
+                         : choose([&] { return of(expr.b); }, [&] { return of(expr.c); });
+    default:
+      return operate(code, program, expr, a, of(expr.b));
+  }
+}
+
+}  // namespace ringcheck::compiler

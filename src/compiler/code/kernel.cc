@@ -1,0 +1,224 @@
+#include "compiler/code/kernel.h"
+
+#include <fmt/format.h>
+
+#include "compiler/actions/footprint.h"
+#include "compiler/code/scan_code.h"
+#include "compiler/code/thread_code.h"
+#include "compiler/code/view_code.h"
+
+namespace ringcheck::compiler {
+namespace {
+
+std::vector<const Action*> viewers(const ActionTable& table, uint32_t slot) {
+  std::vector<const Action*> found;
+  for (const uint32_t action : table.in_slot[slot]) {
+    if (table.actions[action].viewed != kNone) {
+      found.push_back(&table.actions[action]);
+    }
+  }
+  return found;
+}
+
+class KernelWriter {
+ public:
+  KernelWriter(const Context& context, const ActionTable& table)
+      : context_(context),
+        code_(context.code),
+        program_(context.program),
+        layout_(context.layout),
+        table_(table) {
+    for (EndId end = 0; end < program_.ends(); ++end) {
+      directions_.emplace_back(context, end);
+    }
+    for (uint32_t thread = 0; thread < program_.threads.size(); ++thread) {
+      threads_.push_back(define_thread(context, directions_, thread));
+    }
+    take_eager_steps_ = code_.define("", [&] { take_eager_steps(); });
+  }
+
+  void write() {
+    constexpr int64_t kEveryone = ~kStatusMask;
+    code_.define("start", [&] {
+      for (uint32_t thread = 0; thread < threads_.size(); ++thread) {
+        leave_unless_taken(code_.call(threads_[thread], entry_to_start(layout_.threads[thread])));
+      }
+      code_.leave(code_.call(take_eager_steps_, kEveryone));
+    });
+    code_.define("finish", [&] { code_.leave(code_.call(take_eager_steps_, kEveryone)); });
+    code_.define("come_to_rest", [&] {
+      for (EndId end = 0; end < program_.ends(); ++end) {
+        if (context_.plan.directions[end].used && directions_[end].lazy()) {
+          directions_[end].come_to_rest();
+        }
+      }
+    });
+    define_checks(context_, directions_, table_);
+    for (uint32_t slot = 0; slot < kSlots; ++slot) {
+      if (const std::vector<const Action*> actions = viewers(table_, slot); !actions.empty()) {
+        code_.define(fmt::format("view{}", slot), [&] { write_view(context_, actions); });
+      }
+    }
+    for (size_t index = 0; index < table_.actions.size(); ++index) {
+      code_.define(fmt::format("action{}", index), [&] { write_action(table_.actions[index]); });
+    }
+  }
+
+ private:
+  void leave_unless_taken(Value result) { code_.leave_if(result & kStatusMask, result); }
+
+  // The argument is the wake set. The order is that of the reference checker, so that both meet the same
+  // violation.
+  void take_eager_steps() {
+    const Cell wakes = code_.cell(code_.argument());
+    const auto take_one_round = [&] {
+      int64_t group = 0;
+      Value awake = 0;
+      const auto run = [&](int64_t wake, Value able, const std::function<Value()>& agent) {
+        if (wake != 0 && wake != std::exchange(group, wake)) {
+          awake = wakes.get() & wake;
+          wakes.set(wakes.get() & ~wake);
+        }
+        code_.when(wake != 0 && awake && able, [&] {
+          const Value result = agent();
+          leave_unless_taken(result);
+          wakes.set(wakes.get() | result);
+        });
+      };
+      for (uint32_t thread = 0; thread < threads_.size(); ++thread) {
+        const Value position = layout_.threads[thread].position.get(code_);
+        const Value eager =
+            rests_where(context_, thread, [&](Pc pc) { return context_.plan.eager[thread][pc]; });
+        run(context_.wake_thread(thread), eager,
+            [&] { return code_.call(threads_[thread], entry_to_resume(position)); });
+      }
+      for (DirectionCode& direction : directions_) {
+        run(direction.wake_self(), 1,
+            [&] { return code_.call(code_.define("", [&] { direction.take_eager_steps(); })); });
+      }
+      wakes.set(wakes.get() & every_wake());
+    };
+    code_.repeat_while([&] { return wakes.get(); }, take_one_round);
+  }
+
+  int64_t every_wake() const {
+    int64_t wakes = 0;
+    for (uint32_t thread = 0; thread < threads_.size(); ++thread) {
+      wakes |= context_.wake_thread(thread);
+    }
+    for (const DirectionCode& direction : directions_) {
+      wakes |= direction.wake_self();
+    }
+    return wakes;
+  }
+
+  void write_action(const Action& action) {
+    code_.copy_other_to_state(layout_.words);
+    const auto choice = [&] { return action.more_choices ? code_.argument() : action.choice; };
+    const Value result =
+        action.kind == ActionKind::kThread
+            ? code_.call(threads_[action.actor],
+                         entry_to_step(layout_.threads[action.actor].position_of(action.pc), choice()))
+            : code_.call(code_.define("", [&] { write_fabric_step(action, choice()); }), choice());
+    code_.leave_if(result == kTaken || (result & kStatusMask), result);
+    code_.leave(code_.call(take_eager_steps_, result));
+  }
+
+  void commit_store(uint32_t thread) {
+    const ThreadLayout& state = layout_.threads[thread];
+    context_.for_word(state.stored, state.stores.get(code_, 0, Part::kAddress),
+                      [&](uint32_t array, Value index) {
+                        layout_.memory[array].set(code_, index, state.stores.get(code_, 0, Part::kValue));
+                      });
+    state.stores.remove(code_, 0);
+    code_.leave(context_.wake_thread(thread));
+  }
+
+  void time_out(const Action& action, Value acknowledgements) {
+    DirectionCode& direction = directions_[action.actor];
+    code_.for_range(0, acknowledgements,
+                    [&](Value) { code_.leave_if(!direction.try_acknowledge(), kNoMoreChoices); });
+    code_.leave_if(!direction.has_requests(), kNoMoreChoices);
+    if (action.kind == ActionKind::kTimeOutByLoss) {
+      layout_.loss.add(code_, -1);
+      code_.reach(Points::kLoss);
+    } else if (action.kind == ActionKind::kTimeOutByLinkFailure) {
+      layout_.link_failures.add(code_, -1);
+      layout_.failed_paths.set(code_, program_.queue_pair_of(action.actor).path, 1);
+      code_.reach(Points::kLinkFailure);
+    }
+    code_.leave(fail_end(directions_, action.actor, true) | direction.wake_on_accept());
+  }
+
+  void kill_adapter(EndId first) {
+    layout_.nic_failures.add(code_, -1);
+    layout_.failed_paths.set(code_, program_.queue_pair_of(first).path, 1);
+    code_.reach(Points::kNicFailure);
+    int64_t wakes = 0;
+    for (const EndId end : unreliable_ends_of_adapter(program_, first)) {
+      wakes |= fail_end(directions_, end, false);
+      directions_[peer_of(end)].lose_placement_queue();
+    }
+    code_.leave(wakes);
+  }
+
+  void write_fabric_step(const Action& action, Value choice) {
+    if (action.kind == ActionKind::kCommitStore) {
+      return commit_store(action.actor);
+    }
+    DirectionCode& direction = directions_[action.actor];
+    switch (action.kind) {
+      case ActionKind::kFetch:
+        return direction.fetch(choice);
+      case ActionKind::kAccept:
+        return code_.leave(
+            select(direction.try_accept(), direction.wake_self() | direction.wake_receivers(), kNotEnabled));
+      case ActionKind::kAtomic:
+        return direction.run_atomic();
+      case ActionKind::kPlace:
+        return direction.place(choice);
+      case ActionKind::kSample:
+        return direction.sample(choice);
+      case ActionKind::kAcknowledge:
+        return code_.leave(select(direction.try_acknowledge(),
+                                  direction.wake_on_accept() | direction.wake_senders(), kNotEnabled));
+      case ActionKind::kReturn:
+        return direction.return_result(choice);
+      case ActionKind::kVanish:
+        return direction.drop_packets();
+      case ActionKind::kKillAdapter:
+        return kill_adapter(action.actor);
+      default:
+        return time_out(action, choice);
+    }
+  }
+
+  const Context& context_;
+  Emitter& code_;
+  const Program& program_;
+  const Layout& layout_;
+  const ActionTable& table_;
+  std::vector<DirectionCode> directions_;
+  std::vector<Function> threads_;
+  Function take_eager_steps_ = nullptr;
+};
+
+}  // namespace
+
+Kernel::Kernel(const Plan& plan, const Layout& layout, const ActionTable& table, Effort effort)
+    : module(effort, [&](Emitter& code) { KernelWriter(Context(plan, layout, code), table).write(); }),
+      start(module.find("start")),
+      scan(module.find("scan")),
+      come_to_rest(module.find("come_to_rest")),
+      finish(module.find("finish")),
+      progress(module.find("progress")),
+      check_finals(module.find("check_finals")) {
+  for (size_t index = 0; index < table.actions.size(); ++index) {
+    actions.push_back(module.find(fmt::format("action{}", index)));
+  }
+  for (uint32_t slot = 0; slot < kSlots; ++slot) {
+    views.push_back(viewers(table, slot).empty() ? nullptr : module.find(fmt::format("view{}", slot)));
+  }
+}
+
+}  // namespace ringcheck::compiler

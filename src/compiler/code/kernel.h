@@ -1,0 +1,43 @@
+// The native functions of one variant. Immutable, and they keep no state of their own, so threads may share
+// them.
+#pragma once
+
+#include <vector>
+
+#include "compiler/actions/actions.h"
+#include "compiler/jit/native_module.h"
+
+namespace ringcheck::compiler {
+
+// What `scan` returns: these flags, and the Status of the invariants in the bits below them.
+enum ScanFlag : uint16_t {
+  kMayBeQuiet = 1 << 8,
+  kDone = 1 << 9,
+  // A store is about to overwrite a source word that is read lazily. Actions here do not commute as they
+  // usually do.
+  kSourceAtRisk = 1 << 10,
+};
+
+struct Kernel {
+  Kernel(const Plan& plan, const Layout& layout, const ActionTable& table, Effort effort);
+
+  NativeModule module;
+
+  // Takes a blank state to the initial one, and gives a Status.
+  NativeFunction start;
+  // Checks the state, and sets a bit of `other` for each action that may be enabled. Only those may be tried.
+  NativeFunction scan;
+  // For each action: writes to `state` what the choice in `argument` makes of `other`, and gives a Status.
+  std::vector<NativeFunction> actions;
+  // For each slot that has an action with a view; else null.
+  std::vector<NativeFunction> views;
+  // Takes all the lazy steps that can be taken, but lets late packets vanish.
+  NativeFunction come_to_rest;
+  // Takes all eager steps, and gives a Status.
+  NativeFunction finish;
+  // The messages delivered and the processes ended.
+  NativeFunction progress;
+  NativeFunction check_finals;  // Gives a Status.
+};
+
+}  // namespace ringcheck::compiler

@@ -1,0 +1,257 @@
+#include "compiler/code/scan_code.h"
+
+#include <algorithm>
+
+#include "compiler/code/kernel.h"
+
+namespace ringcheck::compiler {
+namespace {
+
+Value progress_made(const Context& context) {
+  Value progress = 0;
+  for (const StreamLayout& stream : context.layout.streams) {
+    progress = progress + stream.delivered.get(context.code);
+  }
+  for (uint32_t id = 0; id < context.program.threads.size(); ++id) {
+    const Thread& thread = context.program.threads[id];
+    progress = progress + rests_where(context, id, [&](Pc pc) {
+                 return !thread.is_service && thread.code[pc].code == Code::kEnd;
+               });
+  }
+  return progress;
+}
+
+int64_t progress_when_done(const Program& program) {
+  int64_t progress = std::ranges::count(program.threads, false, &Thread::is_service);
+  for (const Stream& stream : program.streams) {
+    progress += stream.messages;
+  }
+  return progress;
+}
+
+void check_properties(const Context& context, const std::vector<Property>& properties, ViolationKind kind) {
+  for (const Property& property : properties) {
+    context.code.leave_if(!context.evaluate(property.holds, {}), status_of(kind));
+  }
+}
+
+class ScanWriter {
+ public:
+  ScanWriter(const Context& context, const std::vector<DirectionCode>& directions)
+      : context_(context),
+        code_(context.code),
+        program_(context.program),
+        layout_(context.layout),
+        directions_(directions) {}
+
+  void write(const ActionTable& table) {
+    Value flags = code_.call(code_.define(
+        "", [&] { check_properties(context_, program_.invariants, ViolationKind::kInvariant); }));
+    for (const Property& cover : program_.covers) {
+      code_.call(code_.define("", [&] { code_.reach_if(context_.evaluate(cover.holds, {}), cover.point); }));
+    }
+    for (EndId end = 0; end < program_.ends(); ++end) {
+      at_risk_.push_back(context_.plan.directions[end].lazy_sources ? source_is_at_risk(end) : 0);
+      flags = flags | select(at_risk_[end], kSourceAtRisk, 0);
+    }
+    for (size_t first = 0; first < table.actions.size(); first += 64) {
+      code_.set_other_word(
+          first / 64,
+          candidates(
+              std::span(table.actions).subspan(first, std::min<size_t>(64, table.actions.size() - first))));
+    }
+    const Value done = progress_made(context_) == progress_when_done(program_);
+    code_.reach_if(done, Points::kDone);
+    code_.leave(flags | select(done, kDone, 0) | select(is_busy(), 0, kMayBeQuiet));
+  }
+
+ private:
+  Value candidates(std::span<const Action> actions) const {
+    Value bits = 0;
+    std::map<uint32_t, std::vector<uint64_t>> by_position;
+    std::map<EndId, std::vector<size_t>> by_end;
+    for (size_t index = 0; index < actions.size(); ++index) {
+      const Action& action = actions[index];
+      if (action.kind == ActionKind::kThread) {
+        const ThreadLayout& thread = layout_.threads[action.actor];
+        by_position[action.actor].resize(thread.rests.size());
+        by_position[action.actor][thread.position_of(action.pc)] |= uint64_t{1} << index;
+      } else if (action.kind == ActionKind::kCommitStore || action.kind == ActionKind::kPlace ||
+                 action.kind == ActionKind::kKillAdapter) {
+        bits = bits | (may_be_enabled(action) != 0) << index;
+      } else {
+        by_end[action.actor].push_back(index);
+      }
+    }
+    // Most directions are idle in most states, standbys above all.
+    for (const auto& [end, indices] : by_end) {
+      const Cell busy_bits = code_.cell();
+      code_.when(directions_[end].has_requests() || directions_[end].has_packets(), [&] {
+        for (const size_t index : indices) {
+          busy_bits.set(busy_bits.get() | (may_be_enabled(actions[index]) != 0) << index);
+        }
+      });
+      bits = bits | busy_bits.get();
+    }
+    for (const auto& [thread, masks] : by_position) {
+      bits = bits | code_.table(masks, layout_.threads[thread].position.get(code_));
+    }
+    return bits;
+  }
+
+  // True only if a step of the fabric or of a store buffer is enabled, whatever lazy steps are taken.
+  Value is_busy() const {
+    Value busy = 0;
+    for (const ThreadLayout& thread : layout_.threads) {
+      busy = busy || thread.stores.size(code_);
+    }
+    for (EndId end = 0; end < program_.ends(); ++end) {
+      const DirectionCode& direction = directions_[end];
+      const Value arrives =
+          direction.placing() != 0 || (direction.has_packets() && !direction.error() &&
+                                       !direction.responder_error() && !direction.item(0, Part::kFence));
+      const bool only_words = !layout_.directions[end].item_kinds.has(Item::kNotice);
+      busy = busy || (arrives && (only_words || !direction.notices_full()) &&
+                      (direction.placing() != 0 || !direction.item_is(0, Item::kProbe)));
+    }
+    return busy;
+  }
+
+  Value a_thread_rests_at(Code code, EndId end) const {
+    Value found = 0;
+    for (uint32_t thread = 0; thread < program_.threads.size(); ++thread) {
+      found = found || rests_where(context_, thread, [&](Pc pc) {
+                const Instruction& at = program_.threads[thread].code[pc];
+                return at.code == code && std::ranges::count(at.pick.ids, end) != 0;
+              });
+    }
+    return found;
+  }
+
+  Value source_is_at_risk(EndId end) const {
+    const DirectionCode& direction = directions_[end];
+    const DirectionLayout& state = layout_.directions[end];
+    const Cell at_risk = code_.cell(0);
+    for (uint32_t id = 0; id < program_.threads.size(); ++id) {
+      const ThreadLayout& thread = layout_.threads[id];
+      at_risk.set(at_risk.get() || (rests_where(context_, id,
+                                                [&](Pc pc) {
+                                                  const Instruction& at = program_.threads[id].code[pc];
+                                                  return !program_.tso && at.code == Code::kStore &&
+                                                         state.sources.has(at.word.array);
+                                                }) &&
+                                    direction.has_packets()));
+      if (std::ranges::none_of(thread.stored.arrays(),
+                               [&](uint32_t array) { return state.sources.has(array); })) {
+        continue;
+      }
+      code_.when(thread.stores.size(code_) && direction.has_packets(), [&] {
+        context_.for_word(thread.stored, thread.stores.get(code_, 0, Part::kAddress),
+                          [&](uint32_t array, Value word) {
+                            if (state.sources.has(array)) {
+                              code_.for_range(direction.placing(), state.items.size(code_), [&](Value index) {
+                                at_risk.set(at_risk.get() ||
+                                            (direction.item_is(index, Item::kSource) &&
+                                             direction.source_of(index) == word + state.sources.base(array)));
+                              });
+                            }
+                          });
+      });
+    }
+    return at_risk.get();
+  }
+
+  Value may_time_out(const Action& action) const {
+    const DirectionCode& direction = directions_[action.actor];
+    if (action.kind == ActionKind::kTimeOut) {
+      return direction.has_requests() && direction.responder_error();
+    }
+    const Value path_failed = layout_.failed_paths.get(code_, program_.queue_pair_of(action.actor).path);
+    const Column& budget = action.kind == ActionKind::kTimeOutByLoss ? layout_.loss : layout_.link_failures;
+    return direction.has_requests() && !direction.responder_error() &&
+           (action.kind == ActionKind::kTimeOutOnFailedPath ? path_failed
+                                                            : !path_failed && budget.get(code_));
+  }
+
+  Value can_time_out(EndId end) const {
+    Value can = may_time_out({ActionKind::kTimeOut, end});
+    for (const ActionKind kind :
+         {ActionKind::kTimeOutByLoss, ActionKind::kTimeOutByLinkFailure, ActionKind::kTimeOutOnFailedPath}) {
+      can = can || (!program_.queue_pair_of(end).reliable && may_time_out({kind, end}));
+    }
+    return can;
+  }
+
+  // A lazy step is offered by itself only where a step of another kind could cut it off.
+  Value may_be_enabled(const Action& action) const {
+    if (action.kind == ActionKind::kCommitStore) {
+      return layout_.threads[action.actor].stores.size(code_);
+    }
+    const EndId end = action.actor;
+    const DirectionCode& direction = directions_[end];
+    const DirectionLayout& state = layout_.directions[end];
+    const auto always = [&] {
+      return !direction.lazy() || (!program_.queue_pair_of(end).reliable && layout_.nic_failures.get(code_));
+    };
+    switch (action.kind) {
+      case ActionKind::kFetch:
+        return context_.plan.directions[end].lazy_sources ? at_risk_[end] : direction.has_packets();
+      case ActionKind::kAccept:
+        return direction.has_packets() &&
+               (always() || (direction.error() && direction.notices_full()) || can_time_out(peer_of(end)) ||
+                a_thread_rests_at(Code::kClose, peer_of(end)) ||
+                a_thread_rests_at(Code::kBeginSettle, peer_of(end)));
+      case ActionKind::kAtomic:
+        return direction.placing() == 0 && direction.has_packets() &&
+               (direction.item_is_atomic(0) || direction.item_is(0, Item::kProbe));
+      case ActionKind::kPlace:
+        return direction.placing() > action.choice ||
+               (direction.lazy() && state.items.size(code_) > action.choice && !direction.item_is_atomic(0));
+      case ActionKind::kSample:
+        return state.requests.size(code_) > action.choice;
+      case ActionKind::kAcknowledge:
+        return direction.has_requests() && (always() || a_thread_rests_at(Code::kClose, end));
+      case ActionKind::kReturn:
+        return state.accepted.get(code_) > action.choice;
+      case ActionKind::kVanish:
+        return direction.error() && direction.has_packets();
+      case ActionKind::kKillAdapter:
+        return layout_.nic_failures.get(code_);
+      default:
+        return may_time_out(action);
+    }
+  }
+
+  const Context& context_;
+  Emitter& code_;
+  const Program& program_;
+  const Layout& layout_;
+  const std::vector<DirectionCode>& directions_;
+  std::vector<Value> at_risk_;  // For each end.
+};
+
+}  // namespace
+
+Value rests_where(const Context& context, uint32_t thread, const std::function<bool(Pc)>& holds) {
+  const ThreadLayout& state = context.layout.threads[thread];
+  std::vector<uint64_t> bits((state.rests.size() + 63) / 64);
+  for (size_t position = 0; position < state.rests.size(); ++position) {
+    bits[position / 64] |= static_cast<uint64_t>(holds(state.rests[position])) << position % 64;
+  }
+  if (std::ranges::count(bits, 0) == std::ssize(bits)) {
+    return 0;
+  }
+  const Value position = state.position.get(context.code);
+  return bits.size() == 1 ? context.code.table(bits, 0) >> position & 1
+                          : context.code.table(bits, position >> 6) >> (position & 63) & 1;
+}
+
+void define_checks(const Context& context, const std::vector<DirectionCode>& directions,
+                   const ActionTable& table) {
+  context.code.define("scan", [&] { ScanWriter(context, directions).write(table); });
+  context.code.define("progress", [&] { context.code.leave(progress_made(context)); });
+  context.code.define("check_finals",
+                      [&] { check_properties(context, context.program.finals, ViolationKind::kFinal); });
+}
+
+}  // namespace ringcheck::compiler

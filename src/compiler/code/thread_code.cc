@@ -1,0 +1,219 @@
+#include "compiler/code/thread_code.h"
+
+#include <algorithm>
+
+#include "compiler/code/thread_writer.h"
+#include "language/rounds.h"
+
+namespace ringcheck::compiler {
+
+ThreadWriter::ThreadWriter(const Context& context, std::vector<DirectionCode>& directions, uint32_t thread)
+    : context_(context),
+      code_(context.code),
+      directions_(directions),
+      id_(thread),
+      thread_(context.program.threads[thread]),
+      state_(context.layout.threads[thread]),
+      wakes_(code_.cell()),
+      retried_(code_.cell()),
+      guard_due_(code_.cell()),
+      chosen_(code_.cell()),
+      all_rounds_(code_.cell()),
+      entry_(code_.argument() & ((int64_t{1} << kChoiceShift) - 1)),
+      choice_(code_.argument() >> kChoiceShift) {
+  for (uint32_t variable = 0; variable < thread_.variables.size(); ++variable) {
+    scalars_.push_back(live(0, variable) ? code_.cell(thread_.variables[variable].type.low)
+                                         : code_.unset_cell());
+  }
+  for (uint32_t loop = 0; loop < thread_.loops; ++loop) {
+    rounds_.push_back(code_.cell());
+  }
+  for (Pc pc = 0; pc < thread_.code.size(); ++pc) {
+    arrive_.push_back(code_.block());
+    take_.push_back(is_step(thread_.code[pc].code) ? code_.block() : nullptr);
+    rest_.push_back(state_.position_of(pc) >= 0 ? code_.block() : nullptr);
+  }
+}
+
+void ThreadWriter::write() {
+  write_entries();
+  for (Pc pc = 0; pc < thread_.code.size(); ++pc) {
+    code_.enter(arrive_[pc]);
+    if (take_[pc] == nullptr) {
+      write_local(pc);
+    } else {
+      write_arrival(pc);
+      code_.enter(take_[pc]);
+      write_step(pc);
+    }
+    if (rest_[pc] != nullptr) {
+      code_.enter(rest_[pc]);
+      write_rest(pc);
+    }
+  }
+}
+
+Value ThreadWriter::value(ExprId expr) const {
+  return context_.evaluate(expr, [&](uint32_t variable, Value index) {
+    return thread_.variables[variable].size > 1 ? state_.arrays.at(variable).get(code_, index)
+                                                : scalars_[variable].get();
+  });
+}
+
+void ThreadWriter::set(uint32_t variable, Value to) const {
+  if (variable != kNone) {
+    scalars_[variable].set(to);
+  }
+}
+
+void ThreadWriter::write_entries() {
+  std::vector<std::pair<int64_t, Block>> entries;
+  for (int64_t position = 0; position < std::ssize(state_.rests); ++position) {
+    const Pc pc = state_.rests[position];
+    if (context_.plan.eager[id_][pc]) {
+      entries.emplace_back(entry_to_resume(position).constant, code_.block());
+    }
+    if (starts_step(context_.plan, id_, pc)) {
+      entries.emplace_back(entry_to_step(position, 0).constant, code_.block());
+    }
+  }
+  code_.dispatch(entry_, entries, arrive_[0]);
+  for (const auto& [entry, block] : entries) {
+    const Pc pc = state_.rests[entry / 2];
+    code_.enter(block);
+    for (uint32_t variable = 0; variable < scalars_.size(); ++variable) {
+      if (state_.scalar_of[variable] != kNone && live(pc, variable)) {
+        set(variable,
+            state_.scalars[state_.scalar_of[variable]].get(code_) + thread_.variables[variable].type.low);
+      }
+    }
+    chosen_.set(entry % 2);
+    code_.jump(take_[pc]);
+  }
+}
+
+void ThreadWriter::write_arrival(Pc pc) {
+  if (context_.plan.eager[id_][pc]) {
+    chosen_.set(0);
+    return code_.jump(take_[pc]);
+  }
+  const Value goes_on = thread_.code[pc].in_guard ? guard_due_.get() : 0;
+  guard_due_.set(0);
+  code_.branch(goes_on, take_[pc], rest_[pc]);
+}
+
+void ThreadWriter::write_rest(Pc pc) {
+  const int64_t position = state_.position_of(pc);
+  if (thread_.code[pc].in_guard || thread_.code[pc].code == Code::kChoose) {
+    // A guard that fails at its first step leaves the thread as it was.
+    code_.leave_if(retried_.get() && entry_ == entry_to_step(position, 0), kNotEnabled);
+  }
+  std::vector<Value> stored(state_.scalars.size());
+  for (uint32_t variable = 0; variable < scalars_.size(); ++variable) {
+    if (state_.scalar_of[variable] != kNone && live(pc, variable)) {
+      stored[state_.scalar_of[variable]] = scalars_[variable].get() - thread_.variables[variable].type.low;
+    }
+  }
+  std::vector<std::pair<const Column*, Value>> fields = {{&state_.position, position}};
+  for (size_t column = 0; column < stored.size(); ++column) {
+    fields.emplace_back(&state_.scalars[column], stored[column]);
+  }
+  const Leftovers& leftovers = context_.plan.leftovers[id_];
+  Value valuation = 0;
+  for (const auto [variable, weight] : leftovers.selectors) {
+    if (live(pc, variable)) {
+      valuation = valuation + (scalars_[variable].get() - thread_.variables[variable].type.low) * weight;
+    }
+  }
+  Value wakes = wakes_.get();
+  for (const auto& [end, needed] : leftovers.needed) {
+    const Value needs = Value(static_cast<int64_t>(needed[pc])) >> valuation & 1;
+    wakes = wakes | select(needs == 0 && state_.needs.at(end).get(code_), directions_[end].wake_self(), 0);
+    fields.emplace_back(&state_.needs.at(end), needs);
+  }
+  Column::set_all(code_, fields);
+  for (const auto& [variable, array] : state_.arrays) {
+    if (!live(pc, variable)) {
+      array.truncate(code_, 0);
+    }
+  }
+  code_.leave(wakes);
+}
+
+void ThreadWriter::write_assignment(const Instruction& at) const {
+  const Value index = value(at.index);
+  const Value assigned = value(at.value);
+  const uint32_t size = thread_.variables[at.variable].size;
+  if (size == 1) {
+    set(at.variable, assigned);
+  } else if (at.index != kNone) {
+    state_.arrays.at(at.variable).set(code_, index, assigned);
+  } else {
+    code_.for_range(0, size, [&](Value each) { state_.arrays.at(at.variable).set(code_, each, assigned); });
+  }
+}
+
+void ThreadWriter::write_local(Pc pc) {
+  const Instruction& at = thread_.code[pc];
+  switch (at.code) {
+    case Code::kAssign:
+      write_assignment(at);
+      break;
+    case Code::kEvaluate:
+      value(at.value);
+      break;
+    case Code::kBranch:
+      return code_.branch(value(at.value), arrive_[at.next], arrive_[at.other]);
+    case Code::kAssert:
+      code_.leave_if(!value(at.value), status_of(ViolationKind::kAssertion));
+      break;
+    case Code::kFail:
+      return code_.leave(status_of(ViolationKind::kRange));
+    case Code::kReach:
+      code_.reach(at.number);
+      break;
+    case Code::kEnterLoop:
+      rounds_[at.number].set(0);
+      break;
+    case Code::kRound:
+      rounds_[at.number].set(rounds_[at.number].get() + 1);
+      code_.leave_if(rounds_[at.number].get() == kEndlessRounds, status_of(ViolationKind::kEndless));
+      all_rounds_.set(all_rounds_.get() + 1);
+      code_.leave_if(all_rounds_.get() == kMaxRounds, kOutOfRounds | int64_t{at.where.line} << kStatusBits);
+      break;
+    case Code::kAwait:
+      guard_due_.set(0);
+      break;
+    case Code::kRetry: {
+      const Value again = retried_.get();
+      retried_.set(1);
+      return code_.branch(again, rest_[at.next], arrive_[at.next]);
+    }
+    case Code::kEnd:
+      return code_.jump(rest_[pc]);
+    default:
+      break;
+  }
+  code_.jump(arrive_[at.next]);
+}
+
+bool can_hasten(const Plan& plan, const Instruction& instruction) {
+  const Code code = instruction.code;
+  return std::ranges::any_of(instruction.pick.ids, [&](EndId end) {
+    const bool for_room =
+        (code == Code::kPost || code == Code::kHasRoom) && !plan.program.queue_pair_of(end).overflows;
+    return (for_room || code == Code::kPoll || code == Code::kHasCompletion || code == Code::kDrained) &&
+           plan.directions[end].timing == Timing::kLazy;
+  });
+}
+
+bool starts_step(const Plan& plan, uint32_t thread, Pc pc) {
+  const Instruction& instruction = plan.program.threads[thread].code[pc];
+  return is_step(instruction.code) && (!plan.eager[thread][pc] || can_hasten(plan, instruction));
+}
+
+Function define_thread(const Context& context, std::vector<DirectionCode>& directions, uint32_t thread) {
+  return context.code.define("", [&] { ThreadWriter(context, directions, thread).write(); });
+}
+
+}  // namespace ringcheck::compiler

@@ -1,0 +1,28 @@
+// Writes one thread as one function. It is entered where the thread rests, runs on through local instructions
+// and eager steps, and returns a Status once the thread rests again.
+#pragma once
+
+#include "compiler/code/direction_code.h"
+
+namespace ringcheck::compiler {
+
+// The function's argument says how it is entered.
+inline constexpr int64_t kChoiceShift = 24;
+inline Value entry_to_start(const ThreadLayout& thread) { return 2 * std::ssize(thread.rests); }
+inline Value entry_to_resume(Value position) { return position * 2; }  // Takes eager steps only.
+inline Value entry_to_step(int64_t position, Value choice) {
+  return (choice << kChoiceShift) + (position * 2 + 1);
+}
+
+// Whether the step can need lazy steps before it can go ahead, or give true.
+bool can_hasten(const Plan& plan, const Instruction& instruction);
+
+// Whether a merged step starts at this pc.
+bool starts_step(const Plan& plan, uint32_t thread, Pc pc);
+
+// The word as the thread sees it, through its store buffer.
+Value load_word(const Context& context, uint32_t thread, uint32_t array, Value index);
+
+Function define_thread(const Context& context, std::vector<DirectionCode>& directions, uint32_t thread);
+
+}  // namespace ringcheck::compiler

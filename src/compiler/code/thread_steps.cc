@@ -1,0 +1,205 @@
+// The code for each kind of step that a thread can take.
+#include "compiler/code/thread_code.h"
+#include "compiler/code/thread_writer.h"
+#include "language/limits.h"
+
+namespace ringcheck::compiler {
+
+// A step that starts a merged step is simply not enabled. At a later, eager one the thread rests.
+void ThreadWriter::wait_if(Value blocked, Pc pc) const {
+  code_.when(blocked, [&] {
+    code_.leave_if(context_.plan.eager[id_][pc] ? chosen_.get() : 1, kNotEnabled);
+    code_.jump(rest_[pc]);
+  });
+}
+
+// Takes lazy acknowledgements until the step is ready. If they cannot make it so, it is not enabled.
+void ThreadWriter::hasten(Pc pc, EndId end, const std::function<Value()>& ready) const {
+  DirectionCode& direction = directions_[end];
+  code_.when(direction.lazy() && (context_.plan.eager[id_][pc] ? chosen_.get() : 1), [&] {
+    code_.repeat_while([&] { return !ready(); },
+                       [&] {
+                         code_.leave_if(!direction.try_acknowledge(), kNotEnabled);
+                         wake(direction.wake_on_accept() | direction.wake_senders(id_));
+                       });
+  });
+}
+
+Value load_word(const Context& context, uint32_t thread, uint32_t array, Value index) {
+  Emitter& code = context.code;
+  const ThreadLayout& state = context.layout.threads[thread];
+  const Cell loaded = code.cell(context.layout.memory[array].get(code, index));
+  if (state.stored.has(array)) {
+    code.for_range(0, state.stores.size(code), [&](Value entry) {
+      const Value matches = state.stores.get(code, entry, Part::kAddress) == index + state.stored.base(array);
+      loaded.set(select(matches, state.stores.get(code, entry, Part::kValue), loaded.get()));
+    });
+  }
+  return loaded.get();
+}
+
+void ThreadWriter::write_store(Pc pc) const {
+  const Instruction& at = thread_.code[pc];
+  if (!context_.program.tso) {
+    return context_.layout.memory[at.word.array].set(code_, value(at.word.index), value(at.value));
+  }
+  const Value full = state_.stores.size(code_) >= context_.program.stores;
+  code_.reach_if(full, Points::kStoresFull);
+  wait_if(full, pc);
+  state_.stores.push(code_, {{Part::kAddress, value(at.word.index) + state_.stored.base(at.word.array)},
+                             {Part::kValue, value(at.value)}});
+}
+
+void ThreadWriter::write_delivery(const Instruction& at, uint32_t stream) const {
+  const Stream& declared = context_.program.streams[stream];
+  const StreamLayout& state = context_.layout.streams[stream];
+  const Value index = value(at.value) - 1;
+  code_.leave_if(!below(index, declared.messages), status_of(ViolationKind::kCorrupt));
+  if (declared.ordered) {
+    const Value next = state.delivered.get(code_);
+    code_.leave_if(index != next, select(index < next, status_of(ViolationKind::kDuplicate),
+                                         status_of(ViolationKind::kSkipped)));
+  } else {
+    code_.leave_if(state.seen.get(code_, index), status_of(ViolationKind::kDuplicate));
+    state.seen.set(code_, index, 1);
+  }
+  state.delivered.add(code_, 1);
+}
+
+void ThreadWriter::write_post(Pc pc, EndId end) const {
+  const DirectionCode& direction = directions_[end];
+  wait_if(state_.stores.size(code_), pc);
+  if (!context_.program.queue_pair_of(end).overflows) {
+    code_.when(!direction.has_room(), [&] {
+      code_.reach(context_.program.points.full(end / 2, Points::kSendQueue));
+      hasten(pc, end, [&] { return direction.has_room(); });
+      wait_if(!direction.has_room(), pc);
+    });
+  }
+  const Post& post = thread_.code[pc].post;
+  PostOperands operands{
+      value(post.remote.index), value(post.local.index), {}, value(post.notice), value(post.signaled),
+      value(post.fence),        value(post.id)};
+  for (const ExprId each : post.values) {
+    operands.values.push_back(value(each));
+  }
+  direction.post(post, std::move(operands));
+  const bool eager = context_.plan.directions[end].timing == Timing::kEager;
+  wake((eager ? direction.wake_self() : 0) | direction.wake_senders(id_));
+}
+
+void ThreadWriter::write_test(Pc pc, EndId end) const {
+  const Instruction& at = thread_.code[pc];
+  const DirectionCode& direction = directions_[end];
+  const auto holds = [&] {
+    switch (at.code) {
+      case Code::kHasCompletion:
+        return direction.has_completion();
+      case Code::kHasRoom:
+        return direction.has_room();
+      case Code::kHasNotice:
+        return directions_[peer_of(end)].has_notice();
+      case Code::kFailed:
+        return direction.error();
+      default:
+        return direction.drained();
+    }
+  };
+  const bool only_waits = context_.plan.usage.waits[id_][pc];
+  code_.when(direction.lazy() && can_hasten(context_.plan, at) && (only_waits ? 1 : choice_ & 1), [&] {
+    code_.leave_if(only_waits ? 0 : holds(), kNotEnabled);
+    if (at.code == Code::kDrained) {
+      code_.when(direction.error(), [&] { direction.drop_packets(); });
+    } else if (at.code == Code::kHasCompletion || !context_.program.queue_pair_of(end).overflows) {
+      hasten(pc, end, holds);
+    }
+  });
+  const Value result = holds();
+  code_.reach_if(at.code == Code::kDrained && result, Points::kDrainedTrue);
+  set(at.variable, result);
+}
+
+void ThreadWriter::write_call(Pc pc, EndId end) const {
+  const Instruction& at = thread_.code[pc];
+  const DirectionCode& sending = directions_[end];
+  const DirectionCode& receiving = directions_[peer_of(end)];
+  switch (at.code) {
+    case Code::kPost:
+      return write_post(pc, end);
+    case Code::kPoll: {
+      hasten(pc, end, [&] { return sending.has_completion(); });
+      wait_if(!sending.has_completion(), pc);
+      const auto [status, id] = sending.take_completion();
+      set(at.variable, status);
+      set(at.id_variable, id);
+      return wake(sending.wake_senders(id_));
+    }
+    case Code::kRecv:
+      wait_if(!receiving.has_notice(), pc);
+      set(at.variable, receiving.take_notice());
+      return wake(receiving.wake_self());
+    case Code::kClose:
+      return wake(fail_end(directions_, end, false));
+    case Code::kBeginSettle:
+      return receiving.begin_settle(id_);
+    case Code::kFinishSettle:
+      return wait_if(context_.layout.directions[peer_of(end)].settles.at(id_).get(code_), pc);
+    default:
+      return write_test(pc, end);
+  }
+}
+
+void ThreadWriter::write_step(Pc pc) {
+  const Instruction& at = thread_.code[pc];
+  all_rounds_.set(0);
+  for (const Cell& rounds : rounds_) {
+    rounds.set(0);
+  }
+  switch (at.code) {
+    case Code::kLoad:
+      set(at.variable, load_word(context_, id_, at.word.array, value(at.word.index)));
+      break;
+    case Code::kStore:
+      write_store(pc);
+      break;
+    case Code::kFence:
+      wait_if(state_.stores.size(code_), pc);
+      break;
+    case Code::kAny: {
+      const Value last_choice = value(at.last) - value(at.value);
+      code_.leave_if(!below(last_choice, limits::kAnyValues),
+                     kTooManyValues | int64_t{at.where.line} << kStatusBits);
+      code_.leave_if(below(last_choice, choice_), kNoMoreChoices);
+      set(at.variable, value(at.value) + choice_);
+      break;
+    }
+    case Code::kAbort: {
+      Value excused = 0;
+      for (const DirectionCode& direction : directions_) {
+        excused = excused || direction.error();
+      }
+      code_.reach_if(excused, Points::kAborted);
+      return code_.leave(select(excused, kAborted, status_of(ViolationKind::kAbort)));
+    }
+    case Code::kChoose: {
+      std::vector<std::pair<int64_t, Block>> arms;
+      for (size_t arm = 1; arm < at.arms.size(); ++arm) {
+        arms.emplace_back(arm, arrive_[at.arms[arm]]);
+      }
+      guard_due_.set(1);
+      return code_.dispatch(choice_ >> 1, arms, arrive_[at.arms[0]]);
+    }
+    default: {
+      const Value index = value(at.pick.index);
+      for (size_t i = 0; i < at.pick.ids.size(); ++i) {
+        code_.when(i + 1 == at.pick.ids.size() ? 1 : index == i, [&] {
+          at.code == Code::kDeliver ? write_delivery(at, at.pick.ids[i]) : write_call(pc, at.pick.ids[i]);
+          code_.jump(arrive_[at.next]);
+        });
+      }
+    }
+  }
+  code_.jump(arrive_[at.next]);
+}
+
+}  // namespace ringcheck::compiler

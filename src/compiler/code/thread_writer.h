@@ -1,0 +1,57 @@
+// The inside of define_thread(). Control flow is in thread_code.cc, and the steps are in thread_steps.cc.
+#pragma once
+
+#include "compiler/code/direction_code.h"
+
+namespace ringcheck::compiler {
+
+class ThreadWriter {
+ public:
+  ThreadWriter(const Context& context, std::vector<DirectionCode>& directions, uint32_t thread);
+  void write();
+
+ private:
+  bool live(Pc pc, uint32_t variable) const { return context_.plan.liveness.live(id_, pc, variable); }
+  Value value(ExprId expr) const;
+  void set(uint32_t variable, Value to) const;
+  void wake(int64_t agents) const { wakes_.set(wakes_.get() | agents); }
+
+  void write_entries();
+  void write_arrival(Pc pc);
+  void write_rest(Pc pc);
+  void write_local(Pc pc);
+  void write_assignment(const Instruction& at) const;
+
+  void write_step(Pc pc);
+  void wait_if(Value blocked, Pc pc) const;
+  void hasten(Pc pc, EndId end, const std::function<Value()>& ready) const;
+
+  void write_store(Pc pc) const;
+  void write_delivery(const Instruction& at, uint32_t stream) const;
+  void write_post(Pc pc, EndId end) const;
+  void write_test(Pc pc, EndId end) const;
+  void write_call(Pc pc, EndId end) const;
+
+  const Context& context_;
+  Emitter& code_;
+  std::vector<DirectionCode>& directions_;
+  uint32_t id_;
+  const Thread& thread_;
+  const ThreadLayout& state_;
+
+  Cell wakes_;
+  Cell retried_;
+  Cell guard_due_;  // An arm has been picked, and the first step of its guard belongs to this merged step.
+  Cell chosen_;     // At an eager step: it starts the merged step, so it may hasten and must not wait.
+  Cell all_rounds_;
+  Value entry_;
+  Value choice_;
+  std::vector<Cell> scalars_;
+  std::vector<Cell> rounds_;
+  // By pc: where control arrives, where the step is taken, and where the thread comes to rest.
+  std::vector<Block> arrive_;
+  std::vector<Block> take_;
+  std::vector<Block> rest_;
+};
+
+}  // namespace ringcheck::compiler

@@ -1,0 +1,84 @@
+#include "compiler/code/view_code.h"
+
+#include "compiler/actions/footprint.h"
+#include "compiler/code/thread_code.h"
+
+namespace ringcheck::compiler {
+namespace {
+
+// Whether the expression has a value in every state in which the thread rests at `rest`, given `loaded`.
+bool is_known_at(const Plan& plan, uint32_t thread, Pc rest, ExprId id, uint32_t loaded) {
+  if (id == kNone) {
+    return true;
+  }
+  const Expr& expr = plan.program.exprs[id];
+  const auto known = [&](ExprId operand) { return is_known_at(plan, thread, rest, operand, loaded); };
+  const bool unknown =
+      expr.op == Op::kVar && expr.value != loaded && !plan.liveness.live(thread, rest, expr.value);
+  return !unknown && known(expr.a) && known(expr.b) && known(expr.c);
+}
+
+// The condition that is the only use of the loaded value, or kNone.
+ExprId only_use(const Plan& plan, const Action& action) {
+  const Thread& thread = plan.program.threads[action.actor];
+  const Instruction& load = thread.code[action.viewed];
+  const Instruction& use = thread.code[load.next];
+  const bool only = load.variable != kNone && use.code == Code::kBranch &&
+                    !plan.program.exprs[use.value].may_fail &&
+                    !plan.liveness.live(action.actor, use.next, load.variable) &&
+                    !plan.liveness.live(action.actor, use.other, load.variable) &&
+                    is_known_at(plan, action.actor, action.pc, use.value, load.variable);
+  return only ? use.value : kNone;
+}
+
+// Whether a guard reaches its load with no assignment, so that the thread's variables there are those of its
+// rest.
+bool only_branches_before(const Thread& thread, Pc pc, Pc load) {
+  const Instruction& at = thread.code[pc];
+  if (pc == load || at.code == Code::kRetry) {
+    return true;
+  }
+  return at.in_guard && (at.code == Code::kBranch || at.code == Code::kEvaluate) &&
+         only_branches_before(thread, at.next, load) &&
+         (at.code != Code::kBranch || only_branches_before(thread, at.other, load));
+}
+
+}  // namespace
+
+Pc viewed_load(const Plan& plan, const Action& action) {
+  const Thread& thread = plan.program.threads[action.actor];
+  const std::vector<Pc> steps = first_steps(thread, action);
+  if (steps.size() != 1 || thread.code[steps[0]].code != Code::kLoad) {
+    return kNone;
+  }
+  const Instruction& at = thread.code[action.pc];
+  return at.code != Code::kChoose || only_branches_before(thread, at.arms[action.choice / 2], steps[0])
+             ? steps[0]
+             : kNone;
+}
+
+// A view is asked for only if its action is enabled, so the load's index is in bounds.
+void write_view(const Context& context, const std::vector<const Action*>& actions) {
+  Emitter& code = context.code;
+  for (const Action* action : actions) {
+    const ThreadLayout& state = context.layout.threads[action->actor];
+    const Thread& thread = context.program.threads[action->actor];
+    const Instruction& load = thread.code[action->viewed];
+    code.when(state.position.get(code) == state.position_of(action->pc), [&] {
+      const Context::Variables at_rest = [&](uint32_t variable, Value index) {
+        return thread.variables[variable].size > 1
+                   ? state.arrays.at(variable).get(code, index)
+                   : state.scalars[state.scalar_of[variable]].get(code) + thread.variables[variable].type.low;
+      };
+      const Value loaded =
+          load_word(context, action->actor, load.word.array, context.evaluate(load.word.index, at_rest));
+      const ExprId use = only_use(context.plan, *action);
+      const auto with_loaded = [&](uint32_t variable, Value index) {
+        return variable == load.variable ? loaded : at_rest(variable, index);
+      };
+      code.leave(use == kNone ? loaded : context.evaluate(use, with_loaded) != 0);
+    });
+  }
+}
+
+}  // namespace ringcheck::compiler

@@ -1,0 +1,46 @@
+// The Model that compile() gives.
+#pragma once
+
+#include <atomic>
+#include <mutex>
+
+#include "compiler/code/kernel.h"
+#include "compiler/compile.h"
+
+namespace ringcheck::compiler {
+
+class NativeModel final : public Model {
+ public:
+  NativeModel(Program checked, const CompileOptions& chosen);
+
+  size_t state_words() const override { return layout.words; }
+  std::span<const uint64_t> initial_state() const override { return initial_state_; }
+  std::optional<ViolationKind> initial_violation() const override { return initial_violation_; }
+  std::span<const Component> components() const override { return components_; }
+  std::span<const BitField> progress_fields() const override { return progress_fields_; }
+  void optimise() const override;
+  std::unique_ptr<Expander> expander() const override;
+
+  const Kernel& kernel() const { return *current_.load(std::memory_order_acquire); }
+  const std::vector<uint8_t>& initial_coverage() const { return initial_coverage_; }
+
+  const Program program;
+  const CompileOptions options;
+  const Plan plan;
+  const Layout layout;
+  const ActionTable table;
+
+ private:
+  Kernel quick_;
+  mutable std::once_flag optimising_;
+  mutable std::optional<Kernel> optimised_;
+  mutable std::atomic<const Kernel*> current_;
+
+  std::vector<uint64_t> initial_state_;
+  std::optional<ViolationKind> initial_violation_;
+  std::vector<uint8_t> initial_coverage_;
+  std::vector<Component> components_;
+  std::vector<BitField> progress_fields_;
+};
+
+}  // namespace ringcheck::compiler

@@ -1,0 +1,292 @@
+#include "compiler/layout/layout.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "compiler/compile.h"
+#include "language/frontend.h"
+
+namespace ringcheck::compiler {
+namespace {
+
+Range range_of(const Type& type) { return {type.low, type.high}; }
+void include(Range& range, const Type& type) { range.include(type.low, type.high); }
+
+void place_counter(Column& column, int64_t highest, Packer& packer, size_t component) {
+  column = Column(Range(0, highest));
+  packer.add(column, component);
+}
+
+// Widens the items of a direction for one post, and gives how many items the post makes.
+uint32_t add_items(const Program& program, const Post& post, DirectionLayout& layout) {
+  Range& values = layout.items.range(Part::kValue);
+  const auto target = [&](Item kind) {
+    layout.item_kinds.add(kind);
+    layout.targets.add(program, post.remote.array);
+    include(values, program.arrays[post.remote.array].type);
+  };
+  uint32_t items = 1;
+  if (post.verb == Verb::kWrite || post.verb == Verb::kWriteFrom) {
+    target(Item::kWord);
+    items = post.words + (post.notice == kNone ? 0 : 1);
+  }
+  if (post.verb == Verb::kWriteFrom) {
+    layout.item_kinds.add(Item::kSource);
+    layout.sources.add(program, post.local.array);
+    include(values, program.arrays[post.local.array].type);
+  } else if (post.verb == Verb::kRead || post.verb == Verb::kFlush) {
+    layout.item_kinds.add(Item::kProbe);
+  } else if (post.verb == Verb::kFetchAdd || post.verb == Verb::kCompareSwap) {
+    target(Item::kUpdate);
+    layout.item_kinds.add(post.verb == Verb::kFetchAdd ? Item::kAdd : Item::kSwap);
+    include(values, program.exprs[post.values.back()].range);
+    if (post.verb == Verb::kCompareSwap) {
+      include(layout.items.range(Part::kExpected), program.exprs[post.values.front()].range);
+    }
+  }
+  if (post.notice != kNone) {
+    layout.item_kinds.add(Item::kNotice);
+    layout.item_kinds.add(post.verb == Verb::kSend ? Item::kNotice : Item::kImmediate);
+    include(values, program.exprs[post.notice].range);
+    include(layout.notices.range(Part::kValue), program.exprs[post.notice].range);
+  }
+  return items;
+}
+
+// Likewise for the unacknowledged requests.
+uint32_t add_dues(const Plan& plan, EndId end, const Post& post, DirectionLayout& layout) {
+  const Program& program = plan.program;
+  const Due due = first_due(plan, end, post);
+  layout.due_kinds.add(due);
+  include(layout.requests.range(Part::kSignaled), program.exprs[post.signaled].range);
+  if (plan.usage.ends[end].ids_read) {
+    include(layout.requests.range(Part::kId), program.exprs[post.id].range);
+  }
+  if (due == Due::kFlush) {
+    layout.due_kinds.add(plan.directions[end].fences ? Due::kReply : Due::kNothing);
+  }
+  if (due == Due::kSample) {
+    layout.sampled.add(program, post.remote.array);
+  }
+  if (due == Due::kSample || due == Due::kResult) {
+    layout.due_kinds.add(Due::kResult);
+    layout.results.add(program, post.local.array);
+    include(layout.requests.range(Part::kValue), program.arrays[post.remote.array].type);
+  }
+  return due == Due::kSample ? post.words : 1;
+}
+
+void lay_out_direction(const Plan& plan, EndId end, DirectionLayout& layout, Packer& packer,
+                       size_t component) {
+  const QueuePair& queue_pair = plan.program.queue_pair_of(end);
+  const uint32_t depth = plan.directions[end].used ? queue_pair.depth : 0;
+  uint32_t longest = 1;
+  uint32_t most_dues = 1;
+  for (const Post* post : plan.usage.ends[end].posts) {
+    longest = std::max(longest, add_items(plan.program, *post, layout));
+    most_dues = std::max(most_dues, add_dues(plan, end, *post, layout));
+  }
+  const auto counter = [&](Column& column, int64_t highest) {
+    place_counter(column, highest, packer, component);
+  };
+  const bool can_fail = plan.can_fail[end];
+  counter(layout.error, can_fail ? 1 : 0);
+
+  layout.has_long_requests = longest > 1;
+  Range& values = layout.items.range(Part::kValue);
+  if (layout.sources.size() > static_cast<int64_t>(uint64_t{1} << std::min(values.bits(), 62U))) {
+    // A source's address is stored as an offset from the lowest value, which may wrap.
+    values.high = static_cast<int64_t>(static_cast<uint64_t>(values.low) + layout.sources.size() - 1);
+  }
+  layout.items.range(Part::kKind) = layout.item_kinds.range();
+  layout.items.range(Part::kLast) = Range(longest > 1 ? 0 : 1, 1);
+  layout.items.range(Part::kAddress) = layout.targets.range();
+  layout.items.range(Part::kFence) = Range(0, plan.directions[end].fences ? depth : 0);
+  layout.items.lay_out(2 * depth * longest, packer, component);
+  counter(layout.placing, depth * longest);
+  counter(layout.placing_requests, longest > 1 ? depth : 0);
+  layout.notices.lay_out(layout.item_kinds.has(Item::kNotice) ? depth : 0, packer, component);
+  for (const uint32_t thread : plan.usage.ends[peer_of(end)].settlers) {
+    counter(layout.settles[thread], depth * longest);
+  }
+
+  layout.requests.range(Part::kKind) = layout.due_kinds.range();
+  layout.requests.range(Part::kLast) = Range(most_dues > 1 ? 0 : 1, 1);
+  layout.requests.range(Part::kAddress) = layout.sampled.range();
+  layout.requests.range(Part::kLocal) = layout.results.range();
+  layout.requests.range(Part::kAhead) = Range(0, layout.item_kinds.has(Item::kProbe) ? depth * longest : 0);
+  layout.requests.lay_out(depth * most_dues, packer, component);
+  counter(layout.accepted, depth * most_dues);
+
+  const bool completes = can_fail || layout.requests.range(Part::kSignaled).high != 0;
+  layout.completions.range(Part::kId) = layout.requests.range(Part::kId);
+  layout.completions.range(Part::kPlaces) = Range(1, queue_pair.overflows ? queue_pair.depth : 1);
+  layout.completions.lay_out(completes ? depth : 0, packer, component);
+  counter(layout.failures, can_fail ? depth : 0);
+  counter(layout.retry_exceeded, can_fail && depth > 0 ? 1 : 0);
+  counter(layout.unsignaled, queue_pair.overflows ? depth : 0);
+  counter(layout.places, depth);
+}
+
+bool can_rest(const Plan& plan, uint32_t thread, Pc pc) {
+  const Code code = plan.program.threads[thread].code[pc].code;
+  if (plan.eager[thread][pc] && (code == Code::kLoad || code == Code::kDeliver)) {
+    return false;
+  }
+  return is_step(code) || code == Code::kEnd || code == Code::kAwait;
+}
+
+void lay_out_scalars(const Plan& plan, uint32_t thread, ThreadLayout& layout) {
+  const std::vector<Variable>& variables = plan.program.threads[thread].variables;
+  std::vector<std::vector<bool>> busy;  // For each column and rest.
+  std::vector<uint32_t> bits;
+  layout.scalar_of.assign(variables.size(), kNone);
+  for (uint32_t variable = 0; variable < variables.size(); ++variable) {
+    std::vector<uint32_t> live_at;
+    for (uint32_t rest = 0; rest < layout.rests.size(); ++rest) {
+      if (plan.liveness.live(thread, layout.rests[rest], variable)) {
+        live_at.push_back(rest);
+      }
+    }
+    if (variables[variable].size > 1 || live_at.empty()) {
+      continue;
+    }
+    const auto free = std::ranges::find_if(busy, [&](const std::vector<bool>& column) {
+      return std::ranges::none_of(live_at, [&](uint32_t rest) { return column[rest]; });
+    });
+    const size_t column = layout.scalar_of[variable] = free - busy.begin();
+    busy.resize(std::max(busy.size(), column + 1), std::vector<bool>(layout.rests.size()));
+    bits.resize(busy.size());
+    bits[column] = std::max(bits[column], range_of(variables[variable].type).bits());
+    for (const uint32_t rest : live_at) {
+      busy[column][rest] = true;
+    }
+  }
+  for (const uint32_t width : bits) {
+    layout.scalars.emplace_back(Range(0, width == 0 ? 0 : static_cast<int64_t>(UINT64_MAX >> (64 - width))));
+  }
+}
+
+void lay_out_thread(const Plan& plan, uint32_t id, ThreadLayout& layout, Packer& packer, size_t component) {
+  const Program& program = plan.program;
+  const Thread& thread = program.threads[id];
+  for (Pc pc = 0; pc < thread.code.size(); ++pc) {
+    if (can_rest(plan, id, pc)) {
+      layout.rests.push_back(pc);
+    }
+    if (thread.code[pc].code == Code::kStore && program.tso) {
+      layout.stored.add(program, thread.code[pc].word.array);
+      include(layout.stores.range(Part::kValue), program.arrays[thread.code[pc].word.array].type);
+    }
+  }
+  place_counter(layout.position, std::max<int64_t>(std::ssize(layout.rests) - 1, 0), packer, component);
+  lay_out_scalars(plan, id, layout);
+  for (Column& column : layout.scalars) {
+    packer.add(column, component);
+  }
+  for (uint32_t variable = 0; variable < thread.variables.size(); ++variable) {
+    if (const Variable& declared = thread.variables[variable]; declared.size > 1) {
+      packer.add(layout.arrays[variable] = Column(range_of(declared.type), declared.size), component);
+    }
+  }
+  layout.stores.range(Part::kAddress) = layout.stored.range();
+  layout.stores.lay_out(layout.stored.size() == 0 ? 0 : program.stores, packer, component);
+  for (const auto& [end, needed] : plan.leftovers[id].needed) {
+    place_counter(layout.needs[end], 1, packer, component);
+  }
+}
+
+}  // namespace
+
+void AddressSpace::add(const Program& program, uint32_t array) {
+  if (bases_.try_emplace(array, size_).second) {
+    arrays_.push_back(array);
+    size_ += program.arrays[array].size;
+  }
+}
+
+int64_t ThreadLayout::position_of(Pc pc) const {
+  const auto found = std::ranges::lower_bound(rests, pc);
+  return found != rests.end() && *found == pc ? found - rests.begin() : -1;
+}
+
+Due first_due(const Plan& plan, EndId end, const Post& post) {
+  switch (post.verb) {
+    case Verb::kRead:
+      return Due::kSample;
+    case Verb::kFlush:
+      return Due::kFlush;
+    case Verb::kFetchAdd:
+    case Verb::kCompareSwap:
+      if (!plan.result_is_dead(post.remote.array, post.local.array)) {
+        return Due::kResult;
+      }
+      return plan.directions[end].fences ? Due::kReply : Due::kNothing;
+    default:
+      return Due::kNothing;
+  }
+}
+
+Layout::Layout(const Plan& plan)
+    : memory(plan.program.arrays.size()),
+      threads(plan.program.threads.size()),
+      directions(plan.program.ends()),
+      streams(plan.program.streams.size()) {
+  const Program& program = plan.program;
+  Packer packer;
+  const auto component = [&](std::string name) {
+    components.push_back({std::move(name)});
+    return components.size() - 1;
+  };
+  for (size_t index = 0; index < memory.size(); ++index) {
+    const Array& array = program.arrays[index];
+    memory[index] =
+        Column(plan.usage.arrays[index].read ? range_of(array.type) : Range(array.initial, array.initial),
+               array.size);
+    packer.add(memory[index], component(program.hosts[array.host] + "." + array.name));
+  }
+  for (uint32_t thread = 0; thread < threads.size(); ++thread) {
+    lay_out_thread(plan, thread, threads[thread], packer, component(program.threads[thread].name));
+  }
+  for (EndId end = 0; end < directions.size(); ++end) {
+    lay_out_direction(
+        plan, end, directions[end], packer,
+        component(program.queue_pair_of(end).name + " from " + program.hosts[program.host_of(end)]));
+  }
+  for (size_t index = 0; index < streams.size(); ++index) {
+    const Stream& stream = program.streams[index];
+    place_counter(streams[index].delivered, stream.messages, packer, component(stream.name));
+    packer.add(streams[index].seen = Column(Range(0, 1), stream.ordered ? 0 : stream.messages),
+               components.size() - 1);
+  }
+  const size_t faults = component("faults");
+  place_counter(loss, program.loss, packer, faults);
+  place_counter(link_failures, program.link_failures, packer, faults);
+  place_counter(nic_failures, program.nic_failures, packer, faults);
+  failed_paths =
+      Column(Range(0, program.link_failures + program.nic_failures > 0 ? 1 : 0), program.paths.size());
+  packer.add(failed_paths, faults);
+
+  words = packer.pack(components, kMaxStateBytes / sizeof(uint64_t));
+  if (words * sizeof(uint64_t) > kMaxStateBytes) {
+    throw InputError(
+        fmt::format("{}:1: error: a state of this variant is wider than the limit of {} bytes; use smaller "
+                    "arrays, types or depths",
+                    file_and_line(program.variant, {0, 1, 1}), kMaxStateBytes));
+  }
+}
+
+std::vector<uint64_t> Layout::blank_state(const Program& program) const {
+  std::vector<uint64_t> state(words);
+  for (size_t array = 0; array < memory.size(); ++array) {
+    memory[array].initialise(state, program.arrays[array].initial);
+  }
+  loss.initialise(state, program.loss);
+  link_failures.initialise(state, program.link_failures);
+  nic_failures.initialise(state, program.nic_failures);
+  return state;
+}
+
+}  // namespace ringcheck::compiler

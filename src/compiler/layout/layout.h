@@ -1,0 +1,146 @@
+// The packed state of one variant: a column or a queue for everything that its merged steps can tell apart.
+//
+// A part that the variant never uses takes no bits, and reads as a constant. Immutable once built.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "compiler/layout/storage.h"
+#include "merge/plan.h"
+
+namespace ringcheck::compiler {
+
+// Numbers the words of some arrays from 0, so that a queue entry needs few bits for an address.
+class AddressSpace {
+ public:
+  void add(const Program& program, uint32_t array);
+  int64_t base(uint32_t array) const { return bases_.at(array); }
+  bool has(uint32_t array) const { return bases_.contains(array); }
+  int64_t size() const { return size_; }
+  Range range() const { return size_ == 0 ? Range() : Range(0, size_ - 1); }
+  const std::vector<uint32_t>& arrays() const { return arrays_; }  // By ascending base.
+
+ private:
+  std::vector<uint32_t> arrays_;
+  std::map<uint32_t, int64_t> bases_;
+  int64_t size_ = 0;
+};
+
+// Numbers the kinds that a queue's entries can really have from 0.
+template <typename Kind>
+class KindCodes {
+ public:
+  void add(Kind kind) { codes_.try_emplace(kind, codes_.size()); }
+  bool has(Kind kind) const { return codes_.contains(kind); }
+  int64_t code(Kind kind) const { return codes_.at(kind); }
+  Range range() const { return codes_.empty() ? Range() : Range(0, codes_.size() - 1); }
+  Value is(Value stored, Kind kind) const { return has(kind) ? stored == code(kind) : 0; }
+
+ private:
+  std::map<Kind, int64_t> codes_;
+};
+
+// One word or notice on its way from the send queue to its place, or a packet that carries neither.
+enum class Item : uint8_t {
+  kWord,       // kAddress, kValue.
+  kSource,     // A word not yet read: kValue holds its source's address.
+  kUpdate,     // An accepted atomic's word.
+  kNotice,     // kValue.
+  kImmediate,  // A notice that is accepted together with the word before it.
+  kProbe,      // A read or a flush.
+  kAdd,
+  kSwap,
+};
+
+// What an unacknowledged request still needs besides being accepted. A read has one of these for each word.
+enum class Due : uint8_t {
+  kNothing,
+  kReply,   // Nothing, but a fence may be waiting for its acknowledgement.
+  kFlush,   // To be sampled, once kAhead is 0.
+  kSample,  // Likewise: kAddress, for kLocal.
+  kResult,  // kValue, once accepted, to be returned to kLocal.
+};
+
+// All that an end has posted, up to its peer's notice queue. In both queues kLast marks a request's last
+// entry.
+struct DirectionLayout {
+  Column error;  // Of the requester.
+
+  // The peer's placement queue, which is the first `placing` items, and then all that is yet to be accepted.
+  Queue items;
+  Column placing;
+  Column placing_requests;  // Those of them that are whole; left out where each item is a request.
+  bool has_long_requests = false;
+  KindCodes<Item> item_kinds;
+  Queue notices;
+  std::map<uint32_t, Column> settles;  // For each thread that can settle: how many items it still waits for.
+
+  Queue requests;
+  Column accepted;  // How many entries of `requests` have been.
+  KindCodes<Due> due_kinds;
+
+  Queue completions;  // Those that are OK, then perhaps a RETRY_EXC, then the FLUSHED.
+  Column failures;    // How many are not OK.
+  Column retry_exceeded;
+  Column unsignaled;  // Places held under `overflow` for a later completion.
+  Column places;      // All that are taken in the send queue.
+
+  AddressSpace targets;  // Of items.
+  AddressSpace sources;
+  AddressSpace sampled;  // Of reads.
+  AddressSpace results;
+};
+
+struct ThreadLayout {
+  std::vector<Pc> rests;  // Where it can rest. `position` is an index in this.
+  Column position;
+  // A scalar is stored only at rests where it is live, so those that are never live together share a column.
+  std::vector<Column> scalars;
+  std::vector<uint32_t> scalar_of;    // For each variable, or kNone.
+  std::map<uint32_t, Column> arrays;  // By variable.
+  Queue stores;
+  AddressSpace stored;
+  std::map<EndId, Column> needs;  // It may yet use the end's send queue. See merge/leftovers.h.
+
+  int64_t position_of(Pc pc) const;  // -1 if it never rests there.
+};
+
+struct StreamLayout {
+  Column delivered;
+  Column seen;
+};
+
+struct Layout {
+  // Throws InputError if a state would be wider than kMaxStateBytes.
+  explicit Layout(const Plan& plan);
+
+  size_t words = 0;
+  std::vector<Column> memory;  // For each array. One that nothing reads has no bits.
+  std::vector<ThreadLayout> threads;
+  std::vector<DirectionLayout> directions;  // For each end.
+  std::vector<StreamLayout> streams;
+  Column loss;
+  Column link_failures;
+  Column nic_failures;
+  Column failed_paths;
+
+  // Those of the arrays, the threads, the directions and the streams, then the faults'. Some may be empty.
+  std::vector<Component> components;
+  size_t thread_component(uint32_t thread) const { return memory.size() + thread; }
+  size_t direction_component(EndId end) const { return thread_component(threads.size()) + end; }
+  size_t stream_component(uint32_t stream) const { return direction_component(directions.size()) + stream; }
+
+  // Before any thread has run.
+  std::vector<uint64_t> blank_state(const Program& program) const;
+};
+
+inline bool same_adapter(const Program& program, EndId a, EndId b) {
+  return program.host_of(a) == program.host_of(b) &&
+         program.queue_pair_of(a).path == program.queue_pair_of(b).path;
+}
+
+// What a request of this post is due at first.
+Due first_due(const Plan& plan, EndId end, const Post& post);
+
+}  // namespace ringcheck::compiler

@@ -1,0 +1,231 @@
+#include "compiler/layout/storage.h"
+
+#include <algorithm>
+#include <bit>
+#include <map>
+
+namespace ringcheck::compiler {
+namespace {
+
+int64_t ones(uint32_t bits) { return bits >= 64 ? -1 : static_cast<int64_t>((uint64_t{1} << bits) - 1); }
+
+}  // namespace
+
+void Range::include(int64_t lowest, int64_t highest) {
+  *this = empty ? Range(lowest, highest) : Range(std::min(low, lowest), std::max(high, highest));
+}
+
+uint32_t Range::bits() const {
+  return std::bit_width(static_cast<uint64_t>(high) - static_cast<uint64_t>(low));
+}
+
+uint32_t Column::elements_in(uint32_t word) const { return std::min(per_word(), size_ - word * per_word()); }
+
+int64_t Column::mask_of(uint32_t word) const { return ones(elements_in(word) * bits_) << shift_; }
+
+// The bits of one of the column's words that belong to the elements before `index`.
+Value Column::mask_below(uint32_t word, Value index) const {
+  const Value within = index - word * per_word();
+  const Value some = ((Value(1) << within * bits_) - 1) << shift_;
+  const Value mask = select(within >= elements_in(word), mask_of(word), some);
+  return word == 0 ? mask : select(within <= 0, 0, mask);
+}
+
+std::pair<Value, Value> Column::locate(Value index) const {
+  if (size_ == 1) {
+    return {word_, shift_};
+  }
+  if (words() == 1) {
+    return {word_, index * bits_ + shift_};
+  }
+  // A column has at most 2^15 elements, for which this product gives the quotient.
+  const Value word = index * ((int64_t{1} << 24) / per_word() + 1) >> 24;
+  return {word + word_, (index - word * per_word()) * bits_};
+}
+
+Value Column::get(Emitter& code, Value index) const {
+  if (words() == 0) {
+    return low_;
+  }
+  const auto [word, shift] = locate(index);
+  return (code.state_word(word) >> shift & ones(bits_)) + low_;
+}
+
+void Column::set(Emitter& code, Value index, Value value) const {
+  if (words() != 0) {
+    const auto [word, shift] = locate(index);
+    code.set_state_word(word, (code.state_word(word) & ~(ones(bits_) << shift)) | (value - low_) << shift);
+  }
+}
+
+void Column::set_all(Emitter& code, const std::vector<std::pair<const Column*, Value>>& columns) {
+  std::map<uint32_t, std::pair<int64_t, Value>>
+      changes;  // For each word, the bits that change and their values.
+  for (const auto& [column, value] : columns) {
+    if (column->words() != 0) {
+      auto& [mask, bits] = changes[column->word_];
+      mask |= column->mask_of(0);
+      bits = bits | (value - column->low_) << column->shift_;
+    }
+  }
+  for (const auto& [word, change] : changes) {
+    code.set_state_word(word, (code.state_word(word) & ~change.first) | change.second);
+  }
+}
+
+void Column::add(Emitter& code, Value amount) const {
+  if (words() != 0 && !amount.is(0)) {
+    code.set_state_word(word_, code.state_word(word_) + (amount << shift_));
+  }
+}
+
+void Column::fill(Emitter& code, Value index, Value value) const {
+  if (words() != 0 && !value.is(low_)) {
+    const auto [word, shift] = locate(index);
+    code.set_state_word(word, code.state_word(word) | (value - low_) << shift);
+  }
+}
+
+void Column::remove(Emitter& code, Value index) const {
+  for (uint32_t word = 0; word < words(); ++word) {
+    const Value old = code.state_word(word_ + word);
+    Value moved = elements_in(word) == 1 ? 0 : (old & mask_of(word)) >> bits_;
+    if (word + 1 < words()) {
+      moved = moved | (code.state_word(word_ + word + 1) & ones(bits_)) << (per_word() - 1) * bits_;
+    }
+    const Value changed = ~mask_below(word, index) & mask_of(word);
+    code.set_state_word(word_ + word, (old & ~changed) | (moved & changed));
+  }
+}
+
+void Column::truncate(Emitter& code, Value size) const {
+  for (uint32_t word = 0; word < words(); ++word) {
+    code.set_state_word(word_ + word,
+                        code.state_word(word_ + word) & (mask_below(word, size) | ~mask_of(word)));
+  }
+}
+
+void Column::initialise(std::vector<uint64_t>& state, int64_t value) const {
+  for (uint32_t index = 0; bits_ != 0 && index < size_; ++index) {
+    state[word_ + index / per_word()] |= (static_cast<uint64_t>(value) - low_)
+                                         << (shift_ + index % per_word() * bits_);
+  }
+}
+
+void Column::mark(std::vector<uint64_t>& mask, uint32_t first, uint32_t last) const {
+  for (uint32_t index = first; bits_ != 0 && index <= last; ++index) {
+    mask[word_ + index / per_word()] |= static_cast<uint64_t>(ones(bits_))
+                                        << (shift_ + index % per_word() * bits_);
+  }
+}
+
+size_t Packer::pack(std::vector<Component>& components, size_t max_words) {
+  // Columns of several words go first. Each other one takes the tightest gap, the widest first.
+  std::multimap<uint64_t, std::pair<Column*, size_t>, std::greater<>> by_width;
+  for (const auto& entry : columns_) {
+    by_width.emplace(entry.first->total_bits(), entry);
+  }
+  std::vector<uint32_t> used_bits;
+  for (const auto& [width, entry] : by_width) {
+    const auto [column, component] = entry;
+    if (column->words() == 0 || used_bits.size() > max_words) {
+      continue;
+    }
+    column->word_ = used_bits.size();
+    for (uint32_t word = 0; column->words() == 1 && word < used_bits.size(); ++word) {
+      if (used_bits[word] + column->total_bits() <= 64 && used_bits[word] >= column->shift_) {
+        column->word_ = word;
+        column->shift_ = used_bits[word];
+      }
+    }
+    used_bits.resize(std::max<size_t>(used_bits.size(), column->word_ + column->words()));
+    components[component].mask.resize(used_bits.size());
+    for (uint32_t word = 0; word < column->words(); ++word) {
+      used_bits[column->word_ + word] += column->elements_in(word) * column->bits_;
+      components[component].mask[column->word_ + word] |= column->mask_of(word);
+    }
+  }
+  const size_t words = std::max<size_t>(used_bits.size(), 1);
+  for (Component& component : components) {
+    component.mask.resize(std::min(words, max_words));
+  }
+  return words;
+}
+
+void Queue::lay_out(uint32_t capacity, Packer& packer, size_t component) {
+  capacity_ = capacity;
+  std::vector<uint32_t> lane_bits = {0};
+  for (size_t part = 0; part < kParts; ++part) {
+    if (lane_bits.back() + ranges_[part].bits() > 64) {
+      lane_bits.push_back(0);
+    }
+    places_[part] = {static_cast<uint32_t>(lane_bits.size() - 1), lane_bits.back()};
+    lane_bits.back() += ranges_[part].bits();
+  }
+  for (const uint32_t bits : lane_bits) {
+    lanes_.emplace_back(Range(0, ones(bits)), capacity);
+  }
+  size_ = Column(Range(0, capacity));
+  packer.add(size_, component);
+  for (Column& lane : lanes_) {
+    packer.add(lane, component);
+  }
+}
+
+Value Queue::get(Emitter& code, Value index, Part part) const {
+  const Range& range = ranges_[static_cast<size_t>(part)];
+  if (range.bits() == 0) {
+    return range.low;
+  }
+  const auto [lane, shift] = places_[static_cast<size_t>(part)];
+  return (lanes_[lane].get(code, index) >> shift & ones(range.bits())) + range.low;
+}
+
+void Queue::set(Emitter& code, Value index, Part part, Value value) const {
+  if (const uint32_t bits = ranges_[static_cast<size_t>(part)].bits(); bits != 0) {
+    const auto [lane, shift] = places_[static_cast<size_t>(part)];
+    const Value rest = lanes_[lane].get(code, index) & ~(ones(bits) << shift);
+    lanes_[lane].set(code, index, rest | pack(lane, {{part, value}}));
+  }
+}
+
+Value Queue::pack(size_t lane, const Entry& entry) const {
+  Value packed = 0;
+  for (const auto& [part, value] : entry) {
+    const auto index = static_cast<size_t>(part);
+    if (places_[index].lane == lane && ranges_[index].bits() != 0) {
+      packed = packed | (value - ranges_[index].low) << places_[index].shift;
+    }
+  }
+  return packed;
+}
+
+void Queue::push(Emitter& code, const Entry& entry) const {
+  const Value index = size(code);
+  for (size_t lane = 0; lane < lanes_.size(); ++lane) {
+    lanes_[lane].fill(code, index, pack(lane, entry));
+  }
+  size_.add(code, 1);
+}
+
+void Queue::replace(Emitter& code, Value index, const Entry& entry) const {
+  for (size_t lane = 0; lane < lanes_.size(); ++lane) {
+    lanes_[lane].set(code, index, pack(lane, entry));
+  }
+}
+
+void Queue::remove(Emitter& code, Value index) const {
+  for (const Column& lane : lanes_) {
+    lane.remove(code, index);
+  }
+  size_.add(code, -1);
+}
+
+void Queue::truncate(Emitter& code, Value size) const {
+  for (const Column& lane : lanes_) {
+    lane.truncate(code, size);
+  }
+  size_.set(code, size);
+}
+
+}  // namespace ringcheck::compiler

@@ -1,0 +1,133 @@
+// Where values lie among the bits of a state, and the code that reaches them.
+//
+// A value is stored less the lowest of its range, in as few bits as the range needs, and never across two
+// words. Whatever is not in use is all zeros, so that equal states have equal bits.
+#pragma once
+
+#include <array>
+#include <initializer_list>
+#include <vector>
+
+#include "compiler/jit/emitter.h"
+#include "compiler/model.h"
+
+namespace ringcheck::compiler {
+
+// It starts empty.
+struct Range {
+  Range() = default;
+  Range(int64_t lowest, int64_t highest) : low(lowest), high(highest), empty(false) {}
+  void include(int64_t lowest, int64_t highest);
+  uint32_t bits() const;
+
+  int64_t low = 0;
+  int64_t high = 0;
+  bool empty = true;
+};
+
+// `size` values of one range. Those that do not fit in one word go on from bit 0 of the next ones.
+class Column {
+ public:
+  Column() = default;
+  explicit Column(Range range, uint32_t size = 1) : low_(range.low), bits_(range.bits()), size_(size) {}
+
+  Value get(Emitter& code, Value index = 0) const;
+  void set(Emitter& code, Value index, Value value) const;
+  void set(Emitter& code, Value value) const { set(code, 0, value); }
+  // Sets columns of one value each, with one store a word.
+  static void set_all(Emitter& code, const std::vector<std::pair<const Column*, Value>>& columns);
+  // The sum must be in range.
+  void add(Emitter& code, Value amount) const;
+  // The element must be unused.
+  void fill(Emitter& code, Value index, Value value) const;
+  void remove(Emitter& code, Value index) const;
+  void truncate(Emitter& code, Value size) const;
+
+  void initialise(std::vector<uint64_t>& state, int64_t value) const;
+  // Sets the bits of the elements `first` to `last`.
+  void mark(std::vector<uint64_t>& mask, uint32_t first, uint32_t last) const;
+  BitField bit_field() const { return {word_, shift_, bits_}; }
+  uint64_t total_bits() const { return uint64_t{bits_} * size_; }
+
+ private:
+  friend class Packer;
+  uint32_t per_word() const { return 64 / bits_; }
+  uint32_t words() const { return total_bits() == 0 ? 0 : (size_ + per_word() - 1) / per_word(); }
+  uint32_t elements_in(uint32_t word) const;
+  int64_t mask_of(uint32_t word) const;
+  Value mask_below(uint32_t word, Value index) const;
+  std::pair<Value, Value> locate(Value index) const;
+
+  int64_t low_ = 0;
+  uint32_t bits_ = 0;
+  uint32_t size_ = 0;
+  uint32_t word_ = 0;
+  uint32_t shift_ = 0;
+};
+
+// Gives columns their places.
+class Packer {
+ public:
+  // The column must stay where it is until pack().
+  void add(Column& column, size_t component) { columns_.emplace_back(&column, component); }
+
+  // Gives the width of a state in words, and fills in the mask of each component. Past `max_words` it gives
+  // up, and gives the width so far.
+  size_t pack(std::vector<Component>& components, size_t max_words);
+
+ private:
+  std::vector<std::pair<Column*, size_t>> columns_;
+};
+
+// The parts that an entry of a queue can have.
+enum class Part : uint8_t {
+  kKind,
+  kLast,
+  kAddress,
+  kValue,
+  kExpected,
+  kFence,
+  kSignaled,
+  kId,
+  kLocal,
+  kAhead,
+  kPlaces
+};
+inline constexpr size_t kParts = 11;
+
+// A bounded queue, oldest first. A part that is given no range takes no bits.
+class Queue {
+ public:
+  Range& range(Part part) { return ranges_[static_cast<size_t>(part)]; }
+  const Range& range(Part part) const { return ranges_[static_cast<size_t>(part)]; }
+  int64_t low(Part part) const { return range(part).low; }
+  void lay_out(uint32_t capacity, Packer& packer, size_t component);
+
+  Value size(Emitter& code) const { return size_.get(code); }
+  // The index must be below the capacity. An entry that is not in use reads as its lowest values.
+  Value get(Emitter& code, Value index, Part part) const;
+  void set(Emitter& code, Value index, Part part, Value value) const;
+  using Entry = std::vector<std::pair<Part, Value>>;
+  // Parts that are left out take their lowest value.
+  void push(Emitter& code, const Entry& entry) const;
+  void replace(Emitter& code, Value index, const Entry& entry) const;
+  void remove(Emitter& code, Value index) const;
+  void truncate(Emitter& code, Value size) const;
+  uint32_t capacity() const { return capacity_; }
+
+ private:
+  Value pack(size_t lane, const Entry& entry) const;
+
+  // The parts of an entry lie side by side in lanes of at most 64 bits, each a column.
+  struct Place {
+    uint32_t lane = 0;
+    uint32_t shift = 0;
+  };
+  std::array<Range, kParts> ranges_;
+  std::array<Place, kParts> places_;
+  std::vector<Column> lanes_;
+  Column size_;
+  uint32_t capacity_ = 0;
+};
+
+}  // namespace ringcheck::compiler

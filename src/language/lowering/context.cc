@@ -1,0 +1,179 @@
+#include "language/lowering/context.h"
+
+#include <algorithm>
+#include <functional>
+#include <numeric>
+
+#include "language/evaluate.h"
+#include "language/limits.h"
+#include "language/syntax/diagnostics.h"
+
+namespace ringcheck::language {
+
+uint32_t elements_of(const std::vector<uint32_t>& shape) {
+  return std::accumulate(shape.begin(), shape.end(), 1U, std::multiplies<>());
+}
+
+const std::vector<std::string>& builtin_names() {
+  static const std::vector<std::string> kNames = {
+      "write",   "write_from",     "read",       "fetch_add", "compare_swap", "flush",   "send",  "poll",
+      "recv",    "has_completion", "has_notice", "has_room",  "failed",       "drained", "close", "settle",
+      "deliver", "assert",         "cover",      "any",       "min",          "max"};
+  return kNames;
+}
+
+void Context::spend_term(Location where, int64_t count) {
+  terms_ += count;
+  if (terms_ > limits::kTerms) {
+    refuse(where,
+           "with its arrays expanded and its routines inlined, the variant is past the limit of {} terms",
+           limits::kTerms);
+  }
+}
+
+void Context::spend_instruction(Location where) {
+  if (++instructions_ > limits::kInstructions) {
+    refuse(
+        where,
+        "with its arrays expanded and its routines inlined, the variant is past the limit of {} instructions",
+        limits::kInstructions);
+  }
+}
+
+int64_t Context::fold(const Node& node, const Scope& scope, bool live) {
+  spend_term(node.where);
+  if (node.kind == Node::kNumber) {
+    return node.number;
+  }
+  if (node.kind == Node::kReference && node.host.text.empty()) {
+    const Symbol& symbol = scope.get(node.name);
+    if (symbol.kind != Symbol::kConstant) {
+      refuse(node.where, "'{}' is {}, but a constant is needed here", node.name.text, describe(symbol.kind));
+    }
+    if (!node.children.empty()) {
+      refuse(node.where, "'{}' is not an array", node.name.text);
+    }
+    return symbol.value;
+  }
+  if (node.kind != Node::kOperator) {
+    refuse(node.where, "a constant is needed here");
+  }
+  const int64_t a = fold(node.children[0], scope, live);
+  if (node.op == Op::kCond) {
+    const int64_t b = fold(node.children[1], scope, live && a != 0);
+    const int64_t c = fold(node.children[2], scope, live && a == 0);
+    return a != 0 ? b : c;
+  }
+  const bool skips = (node.op == Op::kAnd && a == 0) || (node.op == Op::kOr && a != 0);
+  const int64_t b = node.children.size() > 1 ? fold(node.children[1], scope, live && !skips) : 0;
+  const std::optional<int64_t> value = apply(node.op, a, b);
+  if (!value && live) {
+    refuse(node.where, "{}, in a constant", why_undefined(node.op, b));
+  }
+  return value.value_or(0);
+}
+
+uint32_t Context::bounded(const Node& node, const Scope& scope, std::string_view what, int64_t low,
+                          int64_t high) {
+  const int64_t value = constant(node, scope);
+  if (value < low) {
+    refuse(node.where, "{} is {}, but must be at least {}", what, value, low);
+  }
+  if (value > high) {
+    refuse(node.where, "{} is {}, past the limit of {}", what, value, high);
+  }
+  return static_cast<uint32_t>(value);
+}
+
+Type Context::type(const TypeSyntax& syntax, const Scope& scope) {
+  spend_term(syntax.where);
+  switch (syntax.kind) {
+    case TypeSyntax::kBool:
+      return {0, 1};
+    case TypeSyntax::kMod: {
+      const int64_t modulus = constant(syntax.operands[0], scope);
+      if (modulus < 1) {
+        refuse(syntax.where, "the type mod {} is empty", modulus);
+      }
+      return {0, modulus - 1, true};
+    }
+    case TypeSyntax::kRange: {
+      const Type range{constant(syntax.operands[0], scope), constant(syntax.operands[1], scope)};
+      if (range.low > range.high) {
+        refuse(syntax.where, "the type {} is empty", to_string(range));
+      }
+      return range;
+    }
+    case TypeSyntax::kEnum: {
+      const Name& name = syntax.operands[0].name;
+      if (const Symbol* symbol = scope.find(name.text, Symbol::kEnum)) {
+        return symbol->type;
+      }
+      std::vector<std::string> types = scope.visible_names(Symbol::kEnum);
+      types.emplace_back("bool");
+      const std::string hint = suggestion(name.text, types);
+      refuse(name.where, "unknown type '{}'{}", name.text,
+             hint.empty() ? "; a type is LOW..HIGH, bool, mod K or an enum" : hint);
+    }
+    default:
+      refuse(syntax.where, "only a routine's parameter can have the type qp");
+  }
+}
+
+std::vector<uint32_t> Context::shape(const Binding& binding, const Scope& scope, int64_t& total) {
+  std::vector<uint32_t> dimensions;
+  dimensions.reserve(binding.shape.size());
+  for (const Node& size : binding.shape) {
+    dimensions.push_back(
+        bounded(size, scope, fmt::format("the size of '{}'", binding.name.text), 1, limits::kElements));
+  }
+  total += elements_of(dimensions);
+  if (total > limits::kElements) {
+    refuse(binding.name.where, "'{}' takes the variant past the limit of {} elements", binding.name.text,
+           limits::kElements);
+  }
+  return dimensions;
+}
+
+void Context::declare_routine(const Routine& routine, Scope& scope) {
+  const std::string& name = routine.name.text;
+  const bool is_contextual = name == "has_room" || name == "cover";
+  if (!is_contextual && std::ranges::count(builtin_names(), name) != 0) {
+    refuse(routine.name.where, "'{}' is built in, so it cannot name a routine", name);
+  }
+  Scope parameters;
+  for (const Binding& parameter : routine.parameters) {
+    spend_term(parameter.name.where);
+    parameters.declare(parameter.name, {});
+    if (parameter.type->kind != TypeSyntax::kQueuePair) {
+      type(*parameter.type, scope);
+    }
+  }
+  if (routine.result) {
+    type(*routine.result, scope);
+  }
+  spend_term(routine.name.where);
+  scope.declare(routine.name, {.kind = Symbol::kRoutine, .routine = &routine});
+}
+
+uint32_t Context::statement_mark(Location where) {
+  const auto [found, added] =
+      statement_marks_.try_emplace({where.file, where.line, where.column}, marks.size());
+  if (added) {
+    marks.push_back({where});
+  }
+  return found->second;
+}
+
+uint32_t Context::goal_mark(const Name& name) {
+  if (name.text.empty()) {
+    refuse(name.where, "a cover needs a name");
+  }
+  const auto [found, added] = goal_marks_.try_emplace(name.text, marks.size());
+  if (added) {
+    marks.push_back({name.where, true, name.text});
+  }
+  return found->second;
+}
+
+}  // namespace ringcheck::language

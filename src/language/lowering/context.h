@@ -1,0 +1,66 @@
+// What the declarations of one variant share while they are lowered: the program so far, the top-level names,
+// and the budgets that keep the work bounded. Every member function may throw SourceError.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "language/lowering/scope.h"
+
+namespace ringcheck::language {
+
+// What a kReach or a cover's `point` refers to until number_points() has run.
+struct Mark {
+  Location where;
+  bool is_goal = false;
+  std::string name;  // Of a goal.
+};
+
+class Context {
+ public:
+  explicit Context(Program& target) : program(target) {}
+
+  // Counts one node of the syntax tree, or one instruction, against its limit.
+  void spend_term(Location where, int64_t count = 1);
+  void spend_instruction(Location where);
+
+  // The value of a K.
+  int64_t constant(const Node& node, const Scope& scope) { return fold(node, scope, true); }
+  // Likewise, for one that must lie in low..high. `what` names it in the message.
+  uint32_t bounded(const Node& node, const Scope& scope, std::string_view what, int64_t low, int64_t high);
+  Type type(const TypeSyntax& syntax, const Scope& scope);
+  // An array's dimensions. Adds its elements to `total`, which has a limit.
+  std::vector<uint32_t> shape(const Binding& binding, const Scope& scope, int64_t& total);
+
+  // Checks the signature; the body is checked at each call.
+  void declare_routine(const Routine& routine, Scope& scope);
+
+  uint32_t statement_mark(Location where);
+  uint32_t goal_mark(const Name& name);
+
+  Program& program;
+  Scope globals;
+  std::deque<Scope> words;               // Of each host.
+  std::vector<bool> signals_by_default;  // For each queue pair.
+  std::vector<Mark> marks;
+  int64_t variable_elements = 0;
+
+ private:
+  // An operand that a short circuit skips is not `live`: its names are checked, but it may divide by zero.
+  int64_t fold(const Node& node, const Scope& scope, bool live);
+
+  int64_t terms_ = 0;
+  int64_t instructions_ = 0;
+  std::map<std::tuple<uint32_t, uint32_t, uint32_t>, uint32_t> statement_marks_;
+  std::map<std::string, uint32_t> goal_marks_;
+};
+
+uint32_t elements_of(const std::vector<uint32_t>& shape);
+
+// The calls that the language provides.
+const std::vector<std::string>& builtin_names();
+
+}  // namespace ringcheck::language

@@ -1,0 +1,59 @@
+// Appends instructions to one thread, and expressions to the program.
+//
+// What it makes is correct but loose: every check is present, every temporary has the widest type, and only
+// constants are folded. So a kConst always comes from literals and parameters. tighten() does the rest.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "language/lowering/context.h"
+
+namespace ringcheck::language {
+
+class Emitter {
+ public:
+  Emitter(Context& context, Thread& thread) : context_(context), thread_(thread) {}
+
+  // Expressions.
+  ExprId constant(int64_t value, Location where);
+  ExprId read(uint32_t variable, Location where, ExprId index = kNone);
+  ExprId word(const WordRef& word, Location where);
+  ExprId operation(Op op, Location where, ExprId a, ExprId b = kNone, ExprId c = kNone);
+  ExprId truth(ExprId value, Location where);
+  // `subject` says in a range violation what was indexed or stored to.
+  ExprId checked_index(ExprId index, uint32_t size, std::string subject, Location where);
+  ExprId fitted(ExprId value, const Type& type, std::string subject, Location where);
+  std::optional<int64_t> constant_of(ExprId id) const;
+
+  uint32_t variable(std::string name, const Type& type, uint32_t size = 1);
+  uint32_t temporary();
+
+  // Instructions. Each follows the one before, unless that one ended the flow.
+  Pc emit(Instruction instruction);
+  void assign(uint32_t variable, ExprId value, Location where, ExprId index = kNone);
+  // Evaluates `value` now, and gives an expression for using it later. If its variables `may_change` in
+  // between, that is a copy.
+  ExprId keep(ExprId value, bool may_change);
+
+  // A label is a kJump that can be targeted before it is placed.
+  Pc label(Location where);
+  void place(Pc label);
+  // These end the flow.
+  void jump(Pc label);
+  void branch(ExprId condition, Pc if_true, Pc if_false, Location where);
+  Pc finish(Instruction instruction);
+
+  bool in_guard = false;
+
+ private:
+  ExprId add(Expr expr);
+  Pc append(Instruction instruction);
+  void link(Pc target);
+
+  Context& context_;
+  Thread& thread_;
+  Pc tail_ = kNone;  // The instruction whose `next` is still to be set.
+};
+
+}  // namespace ringcheck::language

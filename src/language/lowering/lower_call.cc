@@ -1,0 +1,262 @@
+#include <algorithm>
+#include <array>
+
+#include "language/limits.h"
+#include "language/lowering/lowering.h"
+#include "language/syntax/diagnostics.h"
+
+namespace ringcheck::language {
+namespace {
+
+constexpr std::array<std::pair<std::string_view, Code>, 5> kTests = {{
+    {"has_completion", Code::kHasCompletion},
+    {"has_notice", Code::kHasNotice},
+    {"has_room", Code::kHasRoom},
+    {"failed", Code::kFailed},
+    {"drained", Code::kDrained},
+}};
+
+void expect_arguments(const Node& call, size_t least, size_t most) {
+  const size_t given = call.children.size();
+  if (given < least || given > most) {
+    refuse(call.where, "'{}' takes {} argument{}, not {}", call.name.text,
+           least == most ? std::to_string(least) : fmt::format("{} or {}", least, most), most == 1 ? "" : "s",
+           given);
+  }
+}
+
+const Name& string_argument(const Node& node) {
+  if (node.kind != Node::kString) {
+    refuse(node.where, "expected a string in double quotes");
+  }
+  return node.name;
+}
+
+// `misuse` says what is wrong if the call is a built-in one.
+[[noreturn]] void refuse_call(const Node& call, const Scope& scope, std::string_view misuse) {
+  const std::string& name = call.name.text;
+  if (std::ranges::count(builtin_names(), name) != 0) {
+    refuse(call.where, "'{}' {}", name, misuse);
+  }
+  if (const Symbol* symbol = scope.find(name)) {
+    refuse(call.where, "'{}' is {}, not a routine", name, describe(symbol->kind));
+  }
+  std::vector<std::string> known = scope.visible_names(Symbol::kRoutine);
+  known.insert(known.end(), builtin_names().begin(), builtin_names().end());
+  known.emplace_back("await");
+  if (name.ends_with("_imm")) {
+    refuse(call.where,
+           "unknown routine or verb '{}'; an immediate is an option: write(q, word, value, imm = E)", name);
+  }
+  refuse(call.where, "unknown routine or verb '{}'{}", name, suggestion(name, known));
+}
+
+// One of the consecutive ids that an array of queue pairs or streams has.
+Pick pick_of(uint32_t first, uint32_t stride, uint32_t count, ExprId index, std::optional<int64_t> known) {
+  if (known) {
+    return {{first + stride * static_cast<uint32_t>(*known)}};
+  }
+  Pick pick{.index = index};
+  for (uint32_t i = 0; i < count; ++i) {
+    pick.ids.push_back(first + stride * i);
+  }
+  return pick;
+}
+
+}  // namespace
+
+void Lowering::call_statement(const Node& call) {
+  const std::string& name = call.name.text;
+  if (const Symbol* routine = routine_of(call)) {
+    inline_routine(*routine, call, false);
+  } else if (name == "poll" || name == "recv") {
+    call_value(call);
+  } else if (name == "assert") {
+    assertion(call);
+  } else if (name == "deliver") {
+    deliver(call);
+  } else if (name == "cover") {
+    expect_arguments(call, 1, 1);
+    out_.emit({.code = Code::kReach,
+               .where = call.where,
+               .number = context_.goal_mark(string_argument(call.children[0]))});
+  } else if (name == "close" || name == "settle") {
+    expect_arguments(call, 1, 1);
+    const Pick pick = end(call.children[0], false);
+    out_.emit(
+        {.code = name == "close" ? Code::kClose : Code::kBeginSettle, .where = call.where, .pick = pick});
+    if (name == "settle") {
+      out_.emit({.code = Code::kFinishSettle, .where = call.where, .pick = pick});
+    }
+  } else if (!post(call)) {
+    refuse_call(call, *scope_, "gives a value, which must be used");
+  }
+}
+
+ExprId Lowering::call_value(const Node& call) {
+  const std::string& name = call.name.text;
+  if (is_property()) {
+    refuse(call.where, "a property reads only words and constants, so it cannot call '{}'", name);
+  }
+  if (name == "any" || routine_of(call) != nullptr) {
+    refuse(call.where, "a call of '{}' cannot be part of an expression; assign its value to a variable first",
+           name);
+  }
+  if (name == "poll" || name == "recv") {
+    if (out_.in_guard) {
+      refuse(call.where, "'{}' takes what it finds, so it cannot stand in a guard; test with '{}'", name,
+             name == "poll" ? "has_completion" : "has_notice");
+    }
+    return name == "poll" ? poll(call) : step_on_end(Code::kRecv, call);
+  }
+  for (const auto& [test, code] : kTests) {
+    if (name == test) {
+      return step_on_end(code, call);
+    }
+  }
+  refuse_call(call, *scope_, "gives no value");
+}
+
+ExprId Lowering::inline_routine(const Symbol& symbol, const Node& call, bool needs_result) {
+  const Routine& routine = *symbol.routine;
+  const std::string& name = routine.name.text;
+  if (std::ranges::count(frames_, &routine, &Frame::routine) != 0) {
+    refuse(call.where, "'{}' calls itself, but a routine cannot be recursive", name);
+  }
+  if (needs_result && !routine.result) {
+    refuse(call.where, "'{}' gives no value", name);
+  }
+  expect_arguments(call, routine.parameters.size(), routine.parameters.size());
+  const Scope signature(symbol.home, symbol.home->words(), symbol.order);
+  Scope body(symbol.home, scope_->words(), symbol.order + 1);
+  for (size_t i = 0; i < call.children.size(); ++i) {
+    const Binding& parameter = routine.parameters[i];
+    const Node& argument = call.children[i];
+    if (parameter.type->kind == TypeSyntax::kQueuePair) {
+      body.declare(parameter.name, {.kind = Symbol::kEnd, .pick = end(argument, true)});
+      continue;
+    }
+    Symbol variable{.kind = Symbol::kVariable, .type = context_.type(*parameter.type, signature)};
+    variable.id = out_.variable(parameter.name.text, variable.type);
+    store({&variable}, value(argument), parameter.name, argument.where);
+    body.declare(parameter.name, std::move(variable));
+  }
+
+  Frame frame{.routine = &routine, .exit = out_.label(routine.end)};
+  if (routine.result) {
+    frame.result = out_.temporary();
+    frame.result_type = context_.type(*routine.result, signature);
+  }
+  const Entered entered(*this, body);
+  frames_.push_back(frame);
+  statements(routine.body);
+  frames_.pop_back();
+  if (routine.result) {
+    out_.finish(
+        {.code = Code::kFail, .where = routine.end, .text = fmt::format("'{}' ends without a value", name)});
+  }
+  out_.place(frame.exit);
+  return needs_result ? out_.read(frame.result, call.where) : kNone;
+}
+
+ExprId Lowering::any(const Node& call) {
+  expect_arguments(call, 2, 2);
+  const Location where = call.where;
+  const ExprId first = out_.keep(value(call.children[0]), sets_variable(call.children[1]));
+  const ExprId last = value(call.children[1]);
+  const std::optional<int64_t> low = out_.constant_of(first);
+  const std::optional<int64_t> high = out_.constant_of(last);
+  if (low && high && __int128{*high} - *low >= limits::kAnyValues) {
+    refuse(where, "this 'any' has more than the limit of {} values", limits::kAnyValues);
+  }
+  const Pc filled = out_.label(where);
+  const Pc empty = out_.label(where);
+  out_.branch(out_.operation(Op::kLe, where, first, last), filled, empty, where);
+  out_.place(empty);
+  out_.finish({.code = Code::kFail, .where = where, .text = "the range of 'any' is empty"});
+  out_.place(filled);
+  const uint32_t chosen = out_.temporary();
+  out_.emit({.code = Code::kAny, .where = where, .variable = chosen, .value = first, .last = last});
+  return out_.read(chosen, where);
+}
+
+ExprId Lowering::poll(const Node& call) {
+  expect_arguments(call, 1, 2);
+  if (call.children.size() == 1) {
+    return step_on_end(Code::kPoll, call);
+  }
+  const Node& target = call.children[1];
+  Pick pick = end(call.children[0], sets_variable(target));
+  if (target.kind != Node::kReference || resolve(target).kind != Symbol::kVariable) {
+    refuse(target.where, "'poll' needs a variable for the id");
+  }
+  const Place place = own_place(target);
+  out_.keep(place.index, false);
+  const uint32_t status = out_.temporary();
+  const uint32_t id = out_.temporary();
+  out_.emit({.code = Code::kPoll,
+             .where = call.where,
+             .variable = status,
+             .id_variable = id,
+             .pick = std::move(pick)});
+  store(place, out_.read(id, call.where), target.name, call.where);
+  return out_.read(status, call.where);
+}
+
+ExprId Lowering::step_on_end(Code code, const Node& call) {
+  expect_arguments(call, 1, 1);
+  Pick pick = end(call.children[0], false);
+  const uint32_t result = out_.temporary();
+  out_.emit({.code = code, .where = call.where, .variable = result, .pick = std::move(pick)});
+  return out_.read(result, call.where);
+}
+
+void Lowering::assertion(const Node& call) {
+  expect_arguments(call, 1, 2);
+  const ExprId holds = value(call.children[0]);
+  std::string text = call.children.size() > 1 ? string_argument(call.children[1]).text : "";
+  out_.emit({.code = Code::kAssert, .where = call.where, .value = holds, .text = std::move(text)});
+}
+
+void Lowering::deliver(const Node& call) {
+  expect_arguments(call, 2, 2);
+  const Node& target = call.children[0];
+  if (target.kind != Node::kReference || !target.host.text.empty()) {
+    refuse(target.where, "expected a stream");
+  }
+  const Symbol* found = scope_->find(target.name.text);
+  const Symbol& stream = found != nullptr ? *found : scope_->get(target.name, Symbol::kStream);
+  if (stream.kind != Symbol::kStream) {
+    refuse(target.where, "'{}' is {}, not a stream", target.name.text, describe(stream.kind));
+  }
+  const ExprId index = out_.keep(index_into(stream, target), sets_variable(call.children[1]));
+  Pick pick =
+      pick_of(stream.id, 1, elements_of(stream.shape), index, index == kNone ? 0 : out_.constant_of(index));
+  const ExprId message = out_.keep(value(call.children[1]), false);
+  out_.emit({.code = Code::kDeliver, .where = call.where, .value = message, .pick = std::move(pick)});
+}
+
+Pick Lowering::end(const Node& node, bool may_change) {
+  context_.spend_term(node.where);
+  if (node.kind != Node::kReference || !node.host.text.empty()) {
+    refuse(node.where, "expected a queue pair");
+  }
+  const Symbol* found = scope_->find(node.name.text);
+  const Symbol& symbol = found != nullptr ? *found : scope_->get(node.name, Symbol::kQueuePair);
+  if (symbol.kind != Symbol::kQueuePair && symbol.kind != Symbol::kEnd) {
+    refuse(node.where, "'{}' is {}, not a queue pair", node.name.text, describe(symbol.kind));
+  }
+  const ExprId index = out_.keep(index_into(symbol, node), may_change);
+  if (symbol.kind == Symbol::kEnd) {
+    return symbol.pick;
+  }
+  const Program& program = context_.program;
+  const EndId first = 2 * symbol.id + (program.host_of(2 * symbol.id) == thread_.host ? 0 : 1);
+  if (program.host_of(first) != thread_.host) {
+    refuse(node.where, "'{}' has no end on '{}', where '{}' runs", node.name.text,
+           program.hosts[thread_.host], thread_.name);
+  }
+  return pick_of(first, 2, elements_of(symbol.shape), index, index == kNone ? 0 : out_.constant_of(index));
+}
+
+}  // namespace ringcheck::language

@@ -1,0 +1,216 @@
+#include <algorithm>
+
+#include "language/evaluate.h"
+#include "language/limits.h"
+#include "language/lowering/lowering.h"
+#include "language/lowering/parameters.h"
+#include "language/lowering/settings.h"
+#include "language/passes/passes.h"
+#include "language/syntax/diagnostics.h"
+
+namespace ringcheck::language {
+namespace {
+
+class Declarations {
+ public:
+  explicit Declarations(Context& context)
+      : context_(context), program_(context.program), globals_(context.globals) {
+    globals_.declare({"OK"}, {.value = 0});
+    globals_.declare({"RETRY_EXC"}, {.value = 1});
+    globals_.declare({"FLUSHED"}, {.value = 2});
+  }
+
+  void add(const Declaration& declaration) {
+    switch (declaration.kind) {
+      case Declaration::kImport:
+        return;
+      case Declaration::kParam:
+        return declare_parameter(context_, declaration.bindings[0]);
+      case Declaration::kConst:
+        return globals_.declare(declaration.bindings[0].name,
+                                {.value = context_.constant(*declaration.bindings[0].value, globals_)});
+      case Declaration::kEnum:
+        return enumeration(declaration);
+      case Declaration::kRequire:
+        return requirement(declaration);
+      case Declaration::kFabric:
+        return fabric(declaration);
+      case Declaration::kHost:
+        return host(declaration);
+      case Declaration::kQueuePair:
+        return expand(declaration, Symbol::kQueuePair, program_.queue_pairs, limits::kQueuePairs);
+      case Declaration::kStream:
+        return expand(declaration, Symbol::kStream, program_.streams, limits::kStreams);
+      case Declaration::kProcess:
+      case Declaration::kService:
+        return expand(declaration, Symbol::kThread, program_.threads, limits::kThreads);
+      case Declaration::kRoutine:
+        return context_.declare_routine(*declaration.routine, globals_);
+      case Declaration::kInvariant:
+        return program_.invariants.push_back(property(declaration));
+      case Declaration::kFinal:
+        return program_.finals.push_back(property(declaration));
+      case Declaration::kCover:
+        return program_.covers.push_back(property(declaration));
+    }
+  }
+
+  void finish() {
+    if (!has_fabric_) {
+      refuse({0, 1, 1}, "the variant has no fabric block; add one, such as 'fabric {{ loss = 1; }}'");
+    }
+    std::vector<int64_t>& paths = program_.paths;
+    paths = path_numbers_;
+    std::ranges::sort(paths);
+    paths.erase(std::unique(paths.begin(), paths.end()), paths.end());
+    for (size_t i = 0; i < path_numbers_.size(); ++i) {
+      program_.queue_pairs[i].path = std::ranges::lower_bound(paths, path_numbers_[i]) - paths.begin();
+    }
+  }
+
+ private:
+  void enumeration(const Declaration& declaration) {
+    const int64_t count = std::ssize(declaration.members);
+    globals_.declare(declaration.name,
+                     {.kind = Symbol::kEnum, .type = {0, count - 1}, .members = &declaration});
+    for (int64_t i = 0; i < count; ++i) {
+      globals_.declare(declaration.members[i], {.value = i, .members = &declaration});
+    }
+  }
+
+  void requirement(const Declaration& declaration) {
+    if (context_.constant(*declaration.value, globals_) == 0) {
+      const std::string& message = declaration.name.text;
+      refuse(declaration.where, "the parameters break a requirement{}{}", message.empty() ? "" : ": ",
+             message);
+    }
+  }
+
+  void fabric(const Declaration& declaration) {
+    if (has_fabric_) {
+      refuse(declaration.where, "the variant already has a fabric block");
+    }
+    has_fabric_ = true;
+    const Settings settings(context_, globals_, declaration.settings,
+                            {"loss", "link_failures", "nic_failures", "cpu", "stores"});
+    program_.loss = settings.bounded("loss", 0, 0, limits::kFaults);
+    program_.link_failures = settings.bounded("link_failures", 0, 0, limits::kFaults);
+    program_.nic_failures = settings.bounded("nic_failures", 0, 0, limits::kFaults);
+    program_.tso = settings.choice("cpu", {"tso", "sc"}) == 0;
+    program_.stores = settings.bounded("stores", program_.stores, 1, limits::kStores);
+  }
+
+  void host(const Declaration& declaration) {
+    const auto id = static_cast<uint32_t>(program_.hosts.size());
+    if (id >= limits::kHosts) {
+      refuse(declaration.name.where, "the variant has more than the limit of {} hosts", limits::kHosts);
+    }
+    globals_.declare(declaration.name, {.kind = Symbol::kHost, .id = id});
+    program_.hosts.push_back(declaration.name.text);
+    Scope& words = context_.words.emplace_back();
+    for (const Binding& binding : declaration.bindings) {
+      Array array = memory(binding, id);
+      words.declare(binding.name, {.kind = Symbol::kWord,
+                                   .id = static_cast<uint32_t>(program_.arrays.size()),
+                                   .shape = array.shape,
+                                   .type = array.type});
+      program_.words += array.size;
+      program_.arrays.push_back(std::move(array));
+    }
+  }
+
+  Array memory(const Binding& binding, uint32_t host) {
+    Array array{.name = binding.name.text, .host = host, .first = program_.words};
+    int64_t total = program_.words;
+    array.shape = context_.shape(binding, globals_, total);
+    array.size = elements_of(array.shape);
+    array.type = context_.type(*binding.type, globals_);
+    const int64_t given = binding.value ? context_.constant(*binding.value, globals_) : array.type.low;
+    const std::optional<int64_t> initial = fit(array.type, given);
+    if (!initial) {
+      refuse(binding.value->where, "{} does not fit '{}', which holds {}", given, array.name,
+             to_string(array.type));
+    }
+    array.initial = *initial;
+    return array;
+  }
+
+  // Adds one item, or one for each element of an array of them.
+  template <typename Item>
+  void expand(const Declaration& declaration, Symbol::Kind kind, std::vector<Item>& items, int64_t limit) {
+    const std::string& name = declaration.name.text;
+    Symbol symbol{.kind = kind, .id = static_cast<uint32_t>(items.size())};
+    if (declaration.count) {
+      symbol.shape = {
+          context_.bounded(*declaration.count, globals_, fmt::format("the size of '{}'", name), 1, limit)};
+    }
+    const uint32_t count = elements_of(symbol.shape);
+    if (std::ssize(items) + count > limit) {
+      refuse(declaration.name.where, "the variant has more than the limit of {} {}s", limit,
+             describe(kind).substr(2));
+    }
+    globals_.declare(declaration.name, std::move(symbol));
+    for (uint32_t i = 0; i < count; ++i) {
+      Scope scope(&globals_);
+      if (!declaration.index.text.empty()) {
+        scope.declare(declaration.index, {.value = i});
+      }
+      Item item{.name = declaration.count ? fmt::format("{}[{}]", name, i) : name};
+      fill(declaration, scope, item);
+      items.push_back(std::move(item));
+    }
+  }
+
+  void fill(const Declaration& declaration, const Scope& scope, QueuePair& pair) {
+    pair.hosts[0] = globals_.get(declaration.members[0], Symbol::kHost).id;
+    pair.hosts[1] = globals_.get(declaration.members[1], Symbol::kHost).id;
+    if (pair.hosts[0] == pair.hosts[1]) {
+      refuse(declaration.members[1].where, "a queue pair joins two different hosts");
+    }
+    const Settings settings(context_, scope, declaration.settings,
+                            {"path", "reliable", "depth", "when_full", "placement", "notice", "signaled"});
+    path_numbers_.push_back(settings.number("path", 0));
+    pair.reliable = settings.number("reliable", 0) != 0;
+    pair.depth = settings.bounded("depth", pair.depth, 1, limits::kDepth);
+    pair.overflows = settings.choice("when_full", {"wait", "overflow"}) == 1;
+    pair.placement = static_cast<Placement>(settings.choice("placement", {"message", "word", "any"}));
+    pair.early_notice = settings.choice("notice", {"ordered", "early"}) == 1;
+    context_.signals_by_default.push_back(settings.number("signaled", 1) != 0);
+  }
+
+  void fill(const Declaration& declaration, const Scope& scope, Stream& stream) {
+    stream.ordered = !declaration.unordered;
+    stream.messages = context_.bounded(*declaration.value, scope, "the number of messages", 0,
+                                       stream.ordered ? limits::kMessages : limits::kUnorderedMessages);
+  }
+
+  void fill(const Declaration& declaration, const Scope& scope, Thread& thread) {
+    thread.host = globals_.get(declaration.members[0], Symbol::kHost).id;
+    thread.is_service = declaration.kind == Declaration::kService;
+    Lowering::lower_thread(context_, declaration, scope, thread);
+  }
+
+  Property property(const Declaration& declaration) {
+    return {Lowering::lower_property(context_, *declaration.value), declaration.where,
+            declaration.kind == Declaration::kCover ? context_.goal_mark(declaration.name) : kNone};
+  }
+
+  Context& context_;
+  Program& program_;
+  Scope& globals_;
+  bool has_fabric_ = false;
+  std::vector<int64_t> path_numbers_;  // Of each queue pair.
+};
+
+}  // namespace
+
+void lower_declarations(Context& context, const std::vector<Declaration>& declarations) {
+  check_defines(context.program.variant, declarations);
+  Declarations lowered(context);
+  for (const Declaration& declaration : declarations) {
+    lowered.add(declaration);
+  }
+  lowered.finish();
+}
+
+}  // namespace ringcheck::language

@@ -1,0 +1,190 @@
+#include <algorithm>
+
+#include "language/lowering/lowering.h"
+#include "language/syntax/diagnostics.h"
+
+namespace ringcheck::language {
+
+ExprId Lowering::lower_property(Context& context, const Node& node) {
+  Thread nobody{.host = kNone};
+  return Lowering(context, nobody, context.globals).value(node);
+}
+
+bool Lowering::takes_step(const Node& node) {
+  if (is_property()) {
+    return false;
+  }
+  context_.spend_term(node.where);
+  if (node.kind == Node::kCall || (node.kind == Node::kReference && resolve(node).kind == Symbol::kWord)) {
+    return true;
+  }
+  return std::ranges::any_of(node.children, [&](const Node& child) { return takes_step(child); });
+}
+
+bool Lowering::sets_variable(const Node& node) {
+  context_.spend_term(node.where);
+  if (node.kind == Node::kCall &&
+      ((node.name.text == "poll" && node.children.size() > 1) || routine_of(node) != nullptr)) {
+    return true;
+  }
+  return arguments_set_variable(node);
+}
+
+bool Lowering::arguments_set_variable(const Node& call) {
+  return std::ranges::any_of(call.children, [&](const Node& child) { return sets_variable(child); });
+}
+
+ExprId Lowering::value(const Node& node) {
+  switch (node.kind) {
+    case Node::kNumber:
+      return out_.constant(node.number, node.where);
+    case Node::kReference:
+      return reference(node);
+    case Node::kOperator:
+      return operation(node);
+    case Node::kCall:
+      return call_value(node);
+    case Node::kOption:
+      refuse(node.where, "expected a value, found the option '{}'", node.name.text);
+    default:
+      refuse(node.where, "expected a value, found {}", node.kind == Node::kString ? "a string" : "a list");
+  }
+}
+
+ExprId Lowering::right_side(const Node& node) {
+  if (node.kind != Node::kCall) {
+    return value(node);
+  }
+  if (const Symbol* routine = routine_of(node)) {
+    return inline_routine(*routine, node, true);
+  }
+  return node.name.text == "any" ? any(node) : value(node);
+}
+
+ExprId Lowering::operation(const Node& node) {
+  const std::vector<Node>& operands = node.children;
+  const bool steps_follow =
+      std::any_of(operands.begin() + 1, operands.end(), [&](const Node& each) { return takes_step(each); });
+  if (steps_follow && (node.op == Op::kAnd || node.op == Op::kOr || node.op == Op::kCond)) {
+    return select(node);
+  }
+  ExprId a = value(operands[0]);
+  if (steps_follow) {
+    a = out_.keep(a, sets_variable(operands[1]));
+  }
+  const ExprId b = operands.size() > 1 ? value(operands[1]) : kNone;
+  const ExprId c = operands.size() > 2 ? value(operands[2]) : kNone;
+  return out_.operation(node.op, node.where, a, b, c);
+}
+
+// A short circuit that may skip a step.
+ExprId Lowering::select(const Node& node) {
+  const bool is_conditional = node.op == Op::kCond;
+  const uint32_t result = out_.temporary();
+  const Pc if_true = out_.label(node.where);
+  const Pc if_false = out_.label(node.where);
+  const Pc after = out_.label(node.where);
+  branch_on(is_conditional ? node.children[0] : node, if_true, if_false);
+  out_.place(if_true);
+  out_.assign(result, is_conditional ? value(node.children[1]) : out_.constant(1, node.where), node.where);
+  out_.jump(after);
+  out_.place(if_false);
+  out_.assign(result, is_conditional ? value(node.children[2]) : out_.constant(0, node.where), node.where);
+  out_.place(after);
+  return out_.read(result, node.where);
+}
+
+void Lowering::branch_on(const Node& node, Pc if_true, Pc if_false) {
+  const bool is_logical =
+      node.kind == Node::kOperator && (node.op == Op::kAnd || node.op == Op::kOr || node.op == Op::kNot);
+  if (!is_logical || !takes_step(node)) {
+    out_.branch(value(node), if_true, if_false, node.where);
+  } else if (node.op == Op::kNot) {
+    branch_on(node.children[0], if_false, if_true);
+  } else {
+    const Pc second = out_.label(node.where);
+    branch_on(node.children[0], node.op == Op::kAnd ? second : if_true,
+              node.op == Op::kAnd ? if_false : second);
+    out_.place(second);
+    branch_on(node.children[1], if_true, if_false);
+  }
+}
+
+const Symbol& Lowering::resolve(const Node& node) {
+  if (!node.host.text.empty()) {
+    return context_.words[scope_->get(node.host, Symbol::kHost).id].get(node.name, Symbol::kWord);
+  }
+  if (const Symbol* symbol = scope_->find(node.name.text)) {
+    return *symbol;
+  }
+  for (size_t host = 0; host < context_.words.size(); ++host) {
+    if (context_.words[host].find(node.name.text) != nullptr) {
+      refuse(node.where, "unknown name '{0}'; did you mean '{1}.{0}'?", node.name.text,
+             context_.program.hosts[host]);
+    }
+  }
+  return scope_->get(node.name);
+}
+
+ExprId Lowering::index_into(const Symbol& symbol, const Node& node) {
+  const std::string subject = fmt::format("'{}'", node.name.text);
+  const std::vector<uint32_t>& shape = symbol.shape;
+  if (node.children.size() != shape.size()) {
+    refuse(node.where, "{} {}", subject,
+           shape.empty()       ? "is not an array"
+           : shape.size() == 1 ? "is an array, and needs one index"
+                               : "is an array, and needs two indices");
+  }
+  if (shape.empty()) {
+    return kNone;
+  }
+  ExprId row = out_.checked_index(value(node.children[0]), shape[0], subject, node.where);
+  if (shape.size() == 1) {
+    return row;
+  }
+  if (takes_step(node.children[1])) {
+    row = out_.keep(row, sets_variable(node.children[1]));
+  }
+  const ExprId start = out_.operation(Op::kMul, node.where, row, out_.constant(shape[1], node.where));
+  return out_.operation(Op::kAdd, node.where, start,
+                        out_.checked_index(value(node.children[1]), shape[1], subject, node.where));
+}
+
+Lowering::Place Lowering::own_place(const Node& node) {
+  const Symbol& symbol = resolve(node);
+  if (symbol.kind != Symbol::kVariable && symbol.kind != Symbol::kWord) {
+    refuse(node.where, "'{}' is {}, not a variable or a word", node.name.text, describe(symbol.kind));
+  }
+  if (symbol.kind == Symbol::kWord && !is_property() &&
+      context_.program.arrays[symbol.id].host != thread_.host) {
+    refuse(node.where, "'{}' runs on '{}', so only a verb can reach the words of '{}'", thread_.name,
+           context_.program.hosts[thread_.host], node.host.text);
+  }
+  return {&symbol, index_into(symbol, node)};
+}
+
+ExprId Lowering::reference(const Node& node) {
+  if (const Symbol& symbol = resolve(node); symbol.kind == Symbol::kConstant) {
+    return out_.constant(context_.constant(node, *scope_), node.where);
+  }
+  const Place place = own_place(node);
+  if (place.symbol->kind == Symbol::kWord && !is_property()) {
+    out_.keep(place.index, false);
+  }
+  return read(place, node.where);
+}
+
+ExprId Lowering::read(const Place& place, Location where) {
+  if (place.symbol->kind == Symbol::kVariable) {
+    return out_.read(place.symbol->id, where, place.index);
+  }
+  const WordRef word{place.symbol->id, place.index};
+  if (is_property()) {
+    return out_.word(word, where);
+  }
+  const uint32_t loaded = out_.temporary();
+  out_.emit({.code = Code::kLoad, .where = where, .variable = loaded, .word = word});
+  return out_.read(loaded, where);
+}
+
+}  // namespace ringcheck::language

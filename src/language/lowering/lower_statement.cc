@@ -1,0 +1,257 @@
+#include "language/intervals.h"
+#include "language/lowering/lowering.h"
+#include "language/syntax/nesting.h"
+
+namespace ringcheck::language {
+
+void Lowering::lower_thread(Context& context, const Declaration& declaration, const Scope& scope,
+                            Thread& thread) {
+  Scope body(&scope, &context.words[thread.host]);
+  Lowering lowering(context, thread, body);
+  Emitter& out = lowering.out_;
+  out.place(out.label(declaration.where));
+  const Pc exit = out.label(declaration.end);
+  lowering.frames_.push_back({.exit = exit});
+  lowering.statements(declaration.body);
+  out.place(exit);
+  out.finish({.code = Code::kEnd, .where = declaration.end});
+}
+
+void Lowering::block(const Block& body) {
+  Scope inner(scope_);
+  const Entered entered(*this, inner);
+  statements(body);
+}
+
+void Lowering::statements(const Block& body) {
+  for (const Statement& each : body) {
+    const Nested nested(depth_, each.where, "blocks and calls");
+    if (each.kind != Statement::kConst && each.kind != Statement::kRoutine) {
+      out_.emit({.code = Code::kReach, .where = each.where, .number = context_.statement_mark(each.where)});
+    }
+    statement(each);
+  }
+}
+
+void Lowering::statement(const Statement& statement) {
+  switch (statement.kind) {
+    case Statement::kVar:
+      return declare_variable(*statement.binding, statement.where);
+    case Statement::kConst:
+      return scope_->declare(statement.binding->name,
+                             {.value = context_.constant(*statement.binding->value, *scope_)});
+    case Statement::kRoutine:
+      return context_.declare_routine(*statement.routine, *scope_);
+    case Statement::kAssign:
+      return assignment(statement);
+    case Statement::kCall:
+      return call_statement(statement.operands[0]);
+    case Statement::kIf:
+      return conditional(statement);
+    case Statement::kLoop:
+      return loop(statement);
+    case Statement::kFor:
+      return counted_loop(statement);
+    case Statement::kAwait:
+      return await(statement);
+    case Statement::kChoose:
+      return choose(statement);
+    case Statement::kReturn:
+      return return_from(statement);
+    case Statement::kBreak:
+    case Statement::kContinue:
+      return leave_round(statement);
+    case Statement::kAbort:
+      out_.finish({.code = Code::kAbort, .where = statement.where});
+      return;
+    case Statement::kFence:
+      out_.emit({.code = Code::kFence, .where = statement.where});
+      return;
+  }
+}
+
+void Lowering::declare_variable(const Binding& binding, Location where) {
+  Symbol symbol{.kind = Symbol::kVariable};
+  if (!binding.shape.empty()) {
+    symbol.shape = context_.shape(binding, *scope_, context_.variable_elements);
+  }
+  symbol.type = context_.type(*binding.type, *scope_);
+  symbol.id = out_.variable(binding.name.text, symbol.type, elements_of(symbol.shape));
+  const ExprId initial = binding.value ? right_side(*binding.value) : out_.constant(symbol.type.low, where);
+  store({&symbol}, initial, binding.name, where);
+  scope_->declare(binding.name, std::move(symbol));
+}
+
+void Lowering::assignment(const Statement& statement) {
+  const Node& target = statement.operands[0];
+  const Node& source = statement.operands[1];
+  const bool may_change = sets_variable(source);
+  Place place = own_place(target);
+  place.index = out_.keep(place.index, may_change);
+  ExprId result = kNone;
+  if (statement.op == Op::kConst) {
+    result = right_side(source);
+  } else {
+    const ExprId old =
+        out_.keep(read(place, target.where), may_change && place.symbol->kind != Symbol::kWord);
+    result = out_.operation(statement.op, statement.where, old, right_side(source));
+  }
+  store(place, result, target.name, statement.where);
+}
+
+void Lowering::store(const Place& place, ExprId value, const Name& name, Location where) {
+  const Symbol& symbol = *place.symbol;
+  if (symbol.read_only) {
+    refuse(name.where, "'{}' counts the rounds of a for loop, so it is read-only", name.text);
+  }
+  const ExprId fitted = out_.fitted(value, symbol.type, fmt::format("'{}'", name.text), where);
+  if (symbol.kind == Symbol::kVariable) {
+    out_.assign(symbol.id, fitted, where, place.index);
+  } else {
+    out_.keep(fitted, false);
+    out_.emit({.code = Code::kStore, .where = where, .value = fitted, .word = {symbol.id, place.index}});
+  }
+}
+
+void Lowering::conditional(const Statement& statement) {
+  const Pc after = out_.label(statement.where);
+  for (const Arm& arm : statement.arms) {
+    const Pc otherwise = out_.label(statement.where);
+    if (arm.condition) {
+      const Pc then = out_.label(statement.where);
+      branch_on(*arm.condition, then, otherwise);
+      out_.place(then);
+    }
+    block(arm.body);
+    out_.jump(after);
+    out_.place(otherwise);
+  }
+  out_.place(after);
+}
+
+// Every loop counts its rounds here. drop_needless_counters() relies on the layout: kEnterLoop, then the
+// condition and the body, then kRound.
+void Lowering::loop(const Statement& statement) {
+  const Arm& arm = statement.arms[0];
+  const uint32_t number = thread_.loops++;
+  const Pc head = out_.label(statement.where);
+  const Pc exit = out_.label(statement.where);
+  out_.emit({.code = Code::kEnterLoop, .where = statement.where, .number = number});
+  out_.place(head);
+  if (arm.condition) {
+    const Pc body = out_.label(statement.where);
+    branch_on(*arm.condition, body, exit);
+    out_.place(body);
+  }
+  rounds(arm.body, number, exit, statement.where);
+  out_.jump(head);
+  out_.place(exit);
+}
+
+// The counter is tested before it is raised, so it never passes the last value.
+void Lowering::counted_loop(const Statement& statement) {
+  const Location where = statement.where;
+  const ExprId first = out_.keep(value(statement.operands[0]), sets_variable(statement.operands[1]));
+  const ExprId last = out_.keep(value(statement.operands[1]), true);
+  const std::optional<int64_t> low = out_.constant_of(first);
+  const std::optional<int64_t> high = out_.constant_of(last);
+  const Type type{low.value_or(INT64_MIN), std::max(low.value_or(INT64_MIN), high.value_or(INT64_MAX))};
+  const Name& name = statement.binding->name;
+  const uint32_t counter = out_.variable(name.text, type);
+  Scope inner(scope_);
+  inner.declare(name, {.kind = Symbol::kVariable, .id = counter, .type = type, .read_only = true});
+  const Entered entered(*this, inner);
+
+  const uint32_t number = thread_.loops++;
+  const Pc start = out_.label(where);
+  const Pc body = out_.label(where);
+  const Pc raise = out_.label(where);
+  const Pc exit = out_.label(where);
+  out_.branch(out_.operation(Op::kLe, where, first, last), start, exit, where);
+  out_.place(start);
+  out_.assign(counter, first, where);
+  out_.emit({.code = Code::kEnterLoop, .where = where, .number = number});
+  out_.place(body);
+  rounds(statement.arms[0].body, number, exit, where);
+  const ExprId current = out_.read(counter, where);
+  out_.branch(out_.operation(Op::kLt, where, current, last), raise, exit, where);
+  out_.place(raise);
+  // The min changes no value. It shows the range analysis that the counter stays within `last`.
+  const ExprId one = out_.constant(1, where);
+  const ExprId below =
+      high ? current : out_.operation(Op::kMin, where, current, out_.operation(Op::kSub, where, last, one));
+  out_.assign(counter, out_.operation(Op::kAdd, where, below, one), where);
+  out_.jump(body);
+  out_.place(exit);
+}
+
+void Lowering::rounds(const Block& body, uint32_t number, Pc exit, Location where) {
+  const Pc again = out_.label(where);
+  frames_.back().loops.push_back({again, exit});
+  block(body);
+  frames_.back().loops.pop_back();
+  out_.place(again);
+  out_.emit({.code = Code::kRound, .where = where, .number = number});
+}
+
+void Lowering::leave_round(const Statement& statement) {
+  const bool breaks = statement.kind == Statement::kBreak;
+  const std::vector<Loop>& loops = frames_.back().loops;
+  if (loops.empty()) {
+    refuse(statement.where, "'{}' is outside any loop", breaks ? "break" : "continue");
+  }
+  out_.jump(breaks ? loops.back().exit : loops.back().again);
+}
+
+void Lowering::await(const Statement& statement) {
+  out_.in_guard = true;
+  guard(statement.operands[0], out_.emit({.code = Code::kAwait, .where = statement.where}), statement.where);
+}
+
+void Lowering::choose(const Statement& statement) {
+  if (std::ssize(statement.arms) > limits::kArms) {
+    refuse(statement.where, "this choose has more than the limit of {} arms", limits::kArms);
+  }
+  const Pc choice = out_.finish({.code = Code::kChoose, .where = statement.where});
+  const Pc after = out_.label(statement.where);
+  for (const Arm& arm : statement.arms) {
+    const Pc start = out_.label(arm.condition->where);
+    thread_.code[choice].arms.push_back(start);
+    out_.place(start);
+    guard(*arm.condition, choice, statement.where);
+    block(arm.body);
+    out_.jump(after);
+  }
+  out_.place(after);
+}
+
+void Lowering::guard(const Node& condition, Pc retry_at, Location where) {
+  out_.in_guard = true;
+  const Pc passed = out_.label(where);
+  const Pc failed = out_.label(where);
+  branch_on(condition, passed, failed);
+  out_.place(failed);
+  out_.finish({.code = Code::kRetry, .where = where, .next = retry_at});
+  out_.in_guard = false;
+  out_.place(passed);
+}
+
+void Lowering::return_from(const Statement& statement) {
+  const Frame frame = frames_.back();  // A copy, as the value may be a call.
+  if (frame.result == kNone && !statement.operands.empty()) {
+    refuse(statement.where, "{} returns no value",
+           frame.routine == nullptr ? "a thread" : fmt::format("'{}'", frame.routine->name.text));
+  }
+  if (frame.result != kNone) {
+    const std::string subject = fmt::format("the result of '{}'", frame.routine->name.text);
+    if (statement.operands.empty()) {
+      refuse(statement.where, "this return needs a value, {}", subject);
+    }
+    out_.assign(frame.result,
+                out_.fitted(right_side(statement.operands[0]), frame.result_type, subject, statement.where),
+                statement.where);
+  }
+  out_.jump(frame.exit);
+}
+
+}  // namespace ringcheck::language

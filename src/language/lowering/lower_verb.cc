@@ -1,0 +1,207 @@
+#include <algorithm>
+#include <array>
+#include <set>
+
+#include "language/limits.h"
+#include "language/lowering/lowering.h"
+#include "language/syntax/diagnostics.h"
+
+namespace ringcheck::language {
+namespace {
+
+struct VerbForm {
+  std::string_view name;
+  Verb verb;
+  // What follows the queue pair: a remote word, a local word, a value, inline data, or a notice.
+  std::string_view operands;
+  std::string_view usage;
+};
+
+constexpr std::array<VerbForm, 7> kVerbs = {{
+    {"write", Verb::kWrite, "rd", "write(q, remote, value)"},
+    {"write_from", Verb::kWriteFrom, "rl", "write_from(q, remote, local)"},
+    {"read", Verb::kRead, "rl", "read(q, remote, local)"},
+    {"fetch_add", Verb::kFetchAdd, "rvl", "fetch_add(q, remote, addend, local)"},
+    {"compare_swap", Verb::kCompareSwap, "rvvl", "compare_swap(q, remote, expected, new, local)"},
+    {"flush", Verb::kFlush, "", "flush(q)"},
+    {"send", Verb::kSend, "n", "send(q, value)"},
+}};
+
+std::vector<std::string> options_of(Verb verb) {
+  std::vector<std::string> names = {"signaled", "fence", "id"};
+  if (verb == Verb::kWrite || verb == Verb::kWriteFrom) {
+    names.emplace_back("imm");
+  }
+  if (verb == Verb::kRead || verb == Verb::kWriteFrom) {
+    names.emplace_back("words");
+  }
+  return names;
+}
+
+void check_arguments(const Node& call, const VerbForm& form) {
+  const auto is_option = [](const Node& node) { return node.kind == Node::kOption; };
+  const auto first_option = std::ranges::find_if(call.children, is_option);
+  if (first_option - call.children.begin() != 1 + std::ssize(form.operands) ||
+      !std::all_of(first_option, call.children.end(), is_option)) {
+    refuse(call.where, "expected {}, with any options after these and by name", form.usage);
+  }
+  const std::vector<std::string> known = options_of(form.verb);
+  std::set<std::string> seen;
+  for (auto option = first_option; option != call.children.end(); ++option) {
+    const std::string& name = option->name.text;
+    if (std::ranges::count(known, name) == 0) {
+      refuse(option->where, "'{}' has no option '{}'{}", form.name, name, suggestion_or_list(name, known));
+    }
+    if (!seen.insert(name).second) {
+      refuse(option->where, "the option '{}' is given twice", name);
+    }
+  }
+}
+
+// How many values an item of a list stands for. More than the limit counts as one more than the limit.
+int64_t repeats(Context& context, const Scope& scope, const Node& item) {
+  if (item.kind != Node::kRepeat) {
+    return 1;
+  }
+  const __int128 first = context.constant(item.children[1], scope);
+  const __int128 last = context.constant(item.children[2], scope);
+  return static_cast<int64_t>(std::clamp<__int128>(last - first + 1, 0, limits::kSpanWords + 1));
+}
+
+}  // namespace
+
+bool Lowering::post(const Node& call) {
+  const auto* form = std::ranges::find(kVerbs, call.name.text, &VerbForm::name);
+  if (form == kVerbs.end()) {
+    return false;
+  }
+  check_arguments(call, *form);
+  const bool may_change = arguments_set_variable(call);
+  Pick pick = end(call.children[0], may_change);
+  Post post{.verb = form->verb, .words = span_words(call, form->verb)};
+  size_t next = 1;
+  for (const char operand : form->operands) {
+    const Node& argument = call.children[next++];
+    if (operand == 'r') {
+      post.remote = span(argument, context_.program.host_of(peer_of(pick.ids[0])), post.words, may_change);
+    } else if (operand == 'l') {
+      post.local = span(argument, thread_.host, post.words, may_change);
+    } else if (operand == 'd') {
+      post.values = inline_values(argument, may_change);
+    } else if (operand == 'v') {
+      post.values.push_back(out_.keep(value(argument), may_change));
+    } else {
+      post.notice = out_.keep(value(argument), may_change);
+    }
+  }
+  options(call, next, post, may_change);
+  post.signaled =
+      post.signaled != kNone ? post.signaled : default_signaled(pick, 0, pick.ids.size(), call.where);
+  post.fence = post.fence != kNone ? post.fence : out_.constant(0, call.where);
+  post.id = post.id != kNone ? post.id : out_.constant(0, call.where);
+  out_.emit({.code = Code::kPost, .where = call.where, .pick = std::move(pick), .post = std::move(post)});
+  return true;
+}
+
+uint32_t Lowering::span_words(const Node& call, Verb verb) {
+  if (verb == Verb::kWrite && call.children[2].kind == Node::kList) {
+    const Node& list = call.children[2];
+    int64_t words = 0;
+    for (const Node& item : list.children) {
+      words += repeats(context_, *scope_, item);
+    }
+    if (words == 0) {
+      refuse(list.where, "this list is empty, but a write needs at least one word");
+    }
+    if (words > limits::kSpanWords) {
+      refuse(list.where, "this list is longer than the limit of {} words", limits::kSpanWords);
+    }
+    return static_cast<uint32_t>(words);
+  }
+  for (const Node& argument : call.children) {
+    if (argument.kind == Node::kOption && argument.name.text == "words") {
+      return context_.bounded(argument.children[0], *scope_, "'words'", 1, limits::kSpanWords);
+    }
+  }
+  return 1;
+}
+
+WordRef Lowering::span(const Node& node, uint32_t host, uint32_t words, bool may_change) {
+  const Symbol* symbol = node.kind == Node::kReference ? &resolve(node) : nullptr;
+  if (symbol == nullptr || symbol->kind != Symbol::kWord ||
+      context_.program.arrays[symbol->id].host != host) {
+    refuse(node.where, "expected a word of '{0}', {1}, as in {0}.NAME", context_.program.hosts[host],
+           host == thread_.host ? "this thread's own host" : "the queue pair's other host");
+  }
+  ExprId index = index_into(*symbol, node);
+  if (words > 1) {
+    if (symbol->shape.empty()) {
+      refuse(node.where, "'{}' is a single word, but a span of {} words needs an array", node.name.text,
+             words);
+    }
+    const uint32_t size = elements_of(symbol->shape);
+    const std::string subject = fmt::format("a span of {} words in '{}'", words, node.name.text);
+    if (words > size) {
+      out_.finish({.code = Code::kFail,
+                   .where = node.where,
+                   .text = fmt::format("{} runs past its {} words", subject, size)});
+    } else {
+      index = out_.checked_index(index, size - words + 1, subject, node.where);
+    }
+  }
+  return {symbol->id, out_.keep(index, may_change)};
+}
+
+std::vector<ExprId> Lowering::inline_values(const Node& node, bool may_change) {
+  if (node.kind != Node::kList) {
+    return {out_.keep(value(node), may_change)};
+  }
+  std::vector<ExprId> values;
+  for (const Node& item : node.children) {
+    if (item.kind != Node::kRepeat) {
+      values.push_back(out_.keep(value(item), may_change));
+      continue;
+    }
+    const int64_t first = context_.constant(item.children[1], *scope_);
+    const int64_t count = repeats(context_, *scope_, item);
+    for (int64_t i = 0; i < count; ++i) {
+      Scope inner(scope_);
+      inner.declare(item.name, {.value = first + i});
+      const Entered entered(*this, inner);
+      values.push_back(out_.keep(value(item.children[0]), may_change));
+    }
+  }
+  return values;
+}
+
+void Lowering::options(const Node& call, size_t first, Post& post, bool may_change) {
+  for (size_t i = first; i < call.children.size(); ++i) {
+    const Node& option = call.children[i];
+    const std::string& name = option.name.text;
+    if (name == "words") {
+      continue;
+    }
+    const ExprId given = value(option.children[0]);
+    if (name == "id" || name == "imm") {
+      (name == "id" ? post.id : post.notice) = out_.keep(given, may_change);
+    } else {
+      (name == "fence" ? post.fence : post.signaled) = out_.keep(out_.truth(given, option.where), may_change);
+    }
+  }
+}
+
+// The queue pairs of one array may differ in their default, so this is a search by the pick's index.
+ExprId Lowering::default_signaled(const Pick& pick, size_t first, size_t count, Location where) {
+  const auto signals = [&](EndId end) -> bool { return context_.signals_by_default[end / 2]; };
+  const auto begin = pick.ids.begin() + first;
+  if (std::all_of(begin, begin + count, [&](EndId end) { return signals(end) == signals(*begin); })) {
+    return out_.constant(signals(*begin) ? 1 : 0, where);
+  }
+  const size_t half = count / 2;
+  const ExprId in_first_half = out_.operation(Op::kLt, where, pick.index, out_.constant(first + half, where));
+  const ExprId lower = default_signaled(pick, first, half, where);
+  const ExprId upper = default_signaled(pick, first + half, count - half, where);
+  return out_.operation(Op::kCond, where, in_first_half, lower, upper);
+}
+
+}  // namespace ringcheck::language

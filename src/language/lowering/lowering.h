@@ -1,0 +1,117 @@
+// Checks the body of one thread and lowers it to instructions, in four files: lower_statement.cc,
+// lower_expression.cc, lower_call.cc and lower_verb.cc.
+//
+// Lowering an expression emits its steps, left to right, and gives a pure expression for the rest. That rest
+// is evaluated later, so an operand that has steps to its right goes through Emitter::keep(): its range
+// violation then comes before those steps, and they cannot change its value.
+#pragma once
+
+#include <vector>
+
+#include "language/lowering/emitter.h"
+
+namespace ringcheck::language {
+
+class Lowering {
+ public:
+  // Both throw SourceError.
+  static void lower_thread(Context& context, const Declaration& declaration, const Scope& scope,
+                           Thread& thread);
+  static ExprId lower_property(Context& context, const Node& node);
+
+ private:
+  struct Loop {
+    Pc again;
+    Pc exit;
+  };
+  // The thread's own body, or a routine that is being inlined.
+  struct Frame {
+    const Routine* routine = nullptr;
+    Pc exit = kNone;
+    uint32_t result = kNone;
+    Type result_type;
+    std::vector<Loop> loops;
+  };
+  // A variable or word, or an element of one.
+  struct Place {
+    const Symbol* symbol = nullptr;
+    ExprId index = kNone;
+  };
+  // Makes a scope the current one while it lives.
+  class Entered {
+   public:
+    Entered(Lowering& lowering, Scope& scope) : slot_(lowering.scope_), outer_(slot_) { slot_ = &scope; }
+    ~Entered() { slot_ = outer_; }
+    Entered(const Entered&) = delete;
+    Entered& operator=(const Entered&) = delete;
+
+   private:
+    Scope*& slot_;
+    Scope* outer_;
+  };
+
+  Lowering(Context& context, Thread& thread, Scope& scope)
+      : context_(context), thread_(thread), out_(context, thread), scope_(&scope) {}
+
+  // Statements.
+  void block(const Block& body);
+  void statements(const Block& body);
+  void statement(const Statement& statement);
+  void declare_variable(const Binding& binding, Location where);
+  void assignment(const Statement& statement);
+  void store(const Place& place, ExprId value, const Name& name, Location where);
+  void conditional(const Statement& statement);
+  void loop(const Statement& statement);
+  void counted_loop(const Statement& statement);
+  void rounds(const Block& body, uint32_t number, Pc exit, Location where);
+  void leave_round(const Statement& statement);
+  void await(const Statement& statement);
+  void choose(const Statement& statement);
+  void guard(const Node& condition, Pc retry_at, Location where);
+  void return_from(const Statement& statement);
+
+  // Expressions.
+  ExprId value(const Node& node);
+  ExprId right_side(const Node& node);  // May also be `any` or a routine's call.
+  ExprId operation(const Node& node);
+  ExprId select(const Node& node);
+  void branch_on(const Node& node, Pc if_true, Pc if_false);
+  ExprId reference(const Node& node);
+  ExprId read(const Place& place, Location where);
+  const Symbol& resolve(const Node& node);
+  ExprId index_into(const Symbol& symbol, const Node& node);
+  Place own_place(const Node& node);
+  bool takes_step(const Node& node);
+  bool sets_variable(const Node& node);
+  bool arguments_set_variable(const Node& call);
+  bool is_property() const { return thread_.host == kNone; }
+
+  // Calls.
+  void call_statement(const Node& call);
+  ExprId call_value(const Node& call);
+  ExprId inline_routine(const Symbol& symbol, const Node& call, bool needs_result);
+  ExprId any(const Node& call);
+  ExprId poll(const Node& call);
+  ExprId step_on_end(Code code, const Node& call);
+  void assertion(const Node& call);
+  void deliver(const Node& call);
+  Pick end(const Node& node, bool may_change);
+  const Symbol* routine_of(const Node& call) const { return scope_->find(call.name.text, Symbol::kRoutine); }
+
+  // Verbs. post() gives false if the call is not one.
+  bool post(const Node& call);
+  uint32_t span_words(const Node& call, Verb verb);
+  WordRef span(const Node& node, uint32_t host, uint32_t words, bool may_change);
+  std::vector<ExprId> inline_values(const Node& node, bool may_change);
+  void options(const Node& call, size_t first, Post& post, bool may_change);
+  ExprId default_signaled(const Pick& pick, size_t first, size_t count, Location where);
+
+  Context& context_;
+  Thread& thread_;
+  Emitter out_;
+  Scope* scope_;
+  std::vector<Frame> frames_;
+  int64_t depth_ = 0;
+};
+
+}  // namespace ringcheck::language

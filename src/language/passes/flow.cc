@@ -1,0 +1,190 @@
+// The passes that look only at the flow of control.
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+#include "base/error.h"
+#include "language/passes/instruction_fields.h"
+#include "language/passes/passes.h"
+
+namespace ringcheck::language {
+namespace {
+
+// Whether a condition holds, if its constants decide that: `x && OFF` never does.
+std::optional<bool> known_truth(const Program& program, ExprId id) {
+  const Expr& expr = program.exprs[id];
+  if (expr.op == Op::kConst) {
+    return expr.value != 0;
+  }
+  if (expr.op == Op::kNot) {
+    const std::optional<bool> operand = known_truth(program, expr.a);
+    return operand ? std::optional(!*operand) : std::nullopt;
+  }
+  const bool decisive = expr.op == Op::kOr;
+  if ((expr.op == Op::kAnd || expr.op == Op::kOr) &&
+      (known_truth(program, expr.a) == decisive || known_truth(program, expr.b) == decisive)) {
+    return decisive;
+  }
+  return std::nullopt;
+}
+
+// With `use_constants`, a branch that its constants decide goes only its one way.
+std::vector<bool> reachable(const Program& program, const Thread& thread, bool use_constants) {
+  std::vector<bool> seen(thread.code.size());
+  std::vector<Pc> open;
+  const auto visit = [&](Pc pc) {
+    if (!seen[pc]) {
+      seen[pc] = true;
+      open.push_back(pc);
+    }
+  };
+  visit(0);
+  while (!open.empty()) {
+    const Instruction& instruction = thread.code[open.back()];
+    open.pop_back();
+    const std::optional<bool> truth = use_constants && instruction.code == Code::kBranch
+                                          ? known_truth(program, instruction.value)
+                                          : std::nullopt;
+    if (truth) {
+      visit(*truth ? instruction.next : instruction.other);
+    } else {
+      for_each_target(instruction, visit);
+    }
+  }
+  return seen;
+}
+
+// Which marks some thread can reach.
+std::vector<bool> reachable_marks(const Program& program, size_t marks, bool use_constants) {
+  std::vector<bool> found(marks);
+  for (const Thread& thread : program.threads) {
+    const std::vector<bool> seen = reachable(program, thread, use_constants);
+    for (Pc pc = 0; pc < thread.code.size(); ++pc) {
+      if (seen[pc] && thread.code[pc].code == Code::kReach) {
+        found[thread.code[pc].number] = true;
+      }
+    }
+  }
+  return found;
+}
+
+// The first instruction from `pc` on that is no jump. Every cycle holds a step, a kRound or a kRetry, so
+// there is one.
+Pc past_jumps(std::vector<Instruction>& code, Pc pc) {
+  Pc target = pc;
+  while (code[target].code == Code::kJump) {
+    target = code[target].next;
+  }
+  while (pc != target) {
+    pc = std::exchange(code[pc].next, target);
+  }
+  return target;
+}
+
+bool has_step_free_round(const Thread& thread, Pc enter, Pc round) {
+  std::vector<bool> seen(round - enter + 1);
+  std::vector<Pc> open = {enter};
+  while (!open.empty() && !seen.back()) {
+    const Instruction& instruction = thread.code[open.back()];
+    open.pop_back();
+    if (is_step(instruction.code) || instruction.code == Code::kRetry) {
+      continue;
+    }
+    for_each_target(instruction, [&](Pc pc) {
+      if (pc > enter && pc <= round && !seen[pc - enter]) {
+        seen[pc - enter] = true;
+        open.push_back(pc);
+      }
+    });
+  }
+  return seen.back();
+}
+
+}  // namespace
+
+void number_points(Program& program, const std::vector<Mark>& marks) {
+  const std::vector<bool> with_constants = reachable_marks(program, marks.size(), true);
+  const std::vector<bool> without_constants = reachable_marks(program, marks.size(), false);
+  Points& points = program.points;
+  points.first_overwritten = points.full(program.queue_pairs.size(), Points::kSendQueue);
+  points.count = points.overwritten(program.arrays.size());
+  std::vector<uint32_t> point_of(marks.size(), kNone);
+  for (size_t i = 0; i < marks.size(); ++i) {
+    if (marks[i].is_goal) {
+      point_of[i] = points.count++;
+      points.goals.push_back({point_of[i], marks[i].name});
+    } else if (with_constants[i] || !without_constants[i]) {
+      point_of[i] = points.count++;
+      points.statements.push_back({point_of[i], marks[i].where});
+    }
+  }
+  std::ranges::sort(points.statements, {}, [](const Points::Statement& statement) {
+    return std::tuple(statement.where.file, statement.where.line, statement.where.column);
+  });
+  for (Property& cover : program.covers) {
+    cover.point = point_of[cover.point];
+  }
+  for (Thread& thread : program.threads) {
+    for (Instruction& instruction : thread.code) {
+      if (instruction.code == Code::kReach) {
+        instruction.number = point_of[instruction.number];
+        instruction.code = instruction.number == kNone ? Code::kJump : Code::kReach;
+      }
+    }
+  }
+}
+
+void simplify_flow(const Program& program, Thread& thread) {
+  std::vector<Instruction>& code = thread.code;
+  for (Instruction& instruction : code) {
+    if (instruction.code != Code::kBranch) {
+      continue;
+    }
+    if (const std::optional<bool> truth = known_truth(program, instruction.value)) {
+      instruction.code = program.exprs[instruction.value].may_fail ? Code::kEvaluate : Code::kJump;
+      instruction.next = *truth ? instruction.next : instruction.other;
+      instruction.other = kNone;
+    }
+  }
+  const std::vector<bool> seen = reachable(program, thread, false);
+  std::vector<Pc> kept;
+  std::vector<Pc> moved_to(code.size(), kNone);
+  for (Pc pc = 0; pc < code.size(); ++pc) {
+    if (seen[pc] && code[pc].code != Code::kJump) {
+      moved_to[pc] = static_cast<Pc>(kept.size());
+      kept.push_back(pc);
+    }
+  }
+  ensure(moved_to[past_jumps(code, 0)] == 0, "a thread starts at its first instruction");
+  std::vector<Instruction> result;
+  result.reserve(kept.size());
+  for (const Pc pc : kept) {
+    for_each_target(result.emplace_back(code[pc]),
+                    [&](Pc& target) { target = moved_to[past_jumps(code, target)]; });
+  }
+  code = std::move(result);
+}
+
+void drop_needless_counters(Thread& thread) {
+  std::vector<Pc> round_of(thread.loops, kNone);
+  for (Pc pc = 0; pc < thread.code.size(); ++pc) {
+    if (thread.code[pc].code == Code::kRound) {
+      round_of[thread.code[pc].number] = pc;
+    }
+  }
+  thread.loops = 0;
+  for (Pc pc = 0; pc < thread.code.size(); ++pc) {
+    if (thread.code[pc].code != Code::kEnterLoop) {
+      continue;
+    }
+    const Pc round = round_of[thread.code[pc].number];
+    const bool counts = round != kNone && has_step_free_round(thread, pc, round);
+    for (const Pc part : {pc, round == kNone ? pc : round}) {
+      thread.code[part].number = thread.loops;
+      thread.code[part].code = counts ? thread.code[part].code : Code::kJump;
+    }
+    thread.loops += counts ? 1 : 0;
+  }
+}
+
+}  // namespace ringcheck::language

@@ -1,0 +1,90 @@
+#include "language/syntax/imports.h"
+
+#include <algorithm>
+#include <filesystem>
+
+#include "language/limits.h"
+#include "language/syntax/diagnostics.h"
+#include "language/syntax/text.h"
+
+namespace ringcheck::language {
+namespace {
+
+class Importer {
+ public:
+  Importer(Variant& variant, const ReadFile& read) : files_(variant.files), read_(read) {}
+
+  std::vector<Declaration> run() {
+    for (uint32_t file = 0; file < files_.size(); ++file) {
+      admit(file, Location{});
+    }
+    visit(0);
+    return std::move(declarations_);
+  }
+
+ private:
+  void admit(uint32_t file, Location blame) {
+    std::string& text = files_[file].text;
+    if (file >= limits::kFiles) {
+      refuse(blame, "the variant has more than the limit of {} files", limits::kFiles);
+    }
+    if (text.starts_with("\xff\xfe") || text.starts_with("\xfe\xff")) {
+      refuse({.file = file}, "this file is UTF-16; save it as UTF-8");
+    }
+    // A file that is too large may have been cut short, so it must not shrink to within the limit.
+    if (std::ssize(text) <= limits::kSourceBytes) {
+      text = normalized(text);
+    }
+    bytes_ += std::ssize(text);
+    if (bytes_ > limits::kSourceBytes) {
+      refuse(blame, "the variant is larger than the limit of {} bytes, imports included",
+             limits::kSourceBytes);
+    }
+  }
+
+  uint32_t resolve(const Name& import) {
+    const std::filesystem::path importer = files_[import.where.file].name;
+    const std::string name = (importer.parent_path() / import.text).lexically_normal();
+    const auto file =
+        static_cast<uint32_t>(std::ranges::find(files_, name, &Variant::File::name) - files_.begin());
+    if (file == files_.size()) {
+      if (std::ssize(name) > limits::kStringBytes) {
+        refuse(import.where, "this file's path is longer than the limit of {} bytes", limits::kStringBytes);
+      }
+      files_.push_back({name, read_(name, import.where)});
+      admit(file, import.where);
+    }
+    return file;
+  }
+
+  void visit(uint32_t file) {
+    // One file can have two names, through a link or "../folder/". With no disk to ask, its text tells.
+    const bool is_alias = std::ranges::any_of(
+        visited_, [&](uint32_t other) { return files_[other].text == files_[file].text; });
+    visited_.push_back(file);
+    for (Declaration& declaration : parse(files_[file].text, file)) {
+      if (declaration.kind == Declaration::kImport) {
+        const uint32_t imported = resolve(declaration.name);
+        if (std::ranges::find(visited_, imported) == visited_.end()) {
+          visit(imported);
+        }
+      } else if (!is_alias) {
+        declarations_.push_back(std::move(declaration));
+      }
+    }
+  }
+
+  std::vector<Variant::File>& files_;
+  const ReadFile& read_;
+  int64_t bytes_ = 0;
+  std::vector<uint32_t> visited_;
+  std::vector<Declaration> declarations_;
+};
+
+}  // namespace
+
+std::vector<Declaration> gather_declarations(Variant& variant, const ReadFile& read) {
+  return Importer(variant, read).run();
+}
+
+}  // namespace ringcheck::language

@@ -1,0 +1,175 @@
+#include <algorithm>
+
+#include "language/syntax/diagnostics.h"
+#include "language/syntax/parser.h"
+
+namespace ringcheck::language {
+namespace {
+
+// In the order of Declaration::Kind.
+const std::vector<std::string>& keywords() {
+  static const std::vector<std::string> kWords = {"import",  "param", "const",     "enum",   "require",
+                                                  "fabric",  "host",  "qp",        "stream", "process",
+                                                  "service", "fn",    "invariant", "final",  "cover"};
+  return kWords;
+}
+
+}  // namespace
+
+std::vector<Declaration> parse(std::string_view text, uint32_t file) {
+  return Parser(tokenize(text, file)).file();
+}
+
+std::vector<Declaration> Parser::file() {
+  std::vector<Declaration> declarations;
+  while (peek().kind != Token::kEnd) {
+    if (!accept(";")) {
+      declarations.push_back(declaration());
+    }
+  }
+  return declarations;
+}
+
+Declaration Parser::declaration() {
+  if (peek().kind != Token::kWord) {
+    expected("a declaration");
+  }
+  const Token& keyword = take();
+  const auto found = std::ranges::find(keywords(), keyword.text);
+  if (found == keywords().end()) {
+    refuse(keyword.where, "unknown declaration '{}'{}", keyword.text,
+           suggestion_or_list(keyword.text, keywords()));
+  }
+  Declaration result{.kind = static_cast<Declaration::Kind>(found - keywords().begin()),
+                     .where = keyword.where};
+  switch (result.kind) {
+    case Declaration::kEnum:
+      enumeration(result);
+      return result;
+    case Declaration::kFabric:
+      result.settings = settings();
+      return result;
+    case Declaration::kHost:
+      host(result);
+      return result;
+    case Declaration::kQueuePair:
+      queue_pair(result);
+      return result;
+    case Declaration::kProcess:
+    case Declaration::kService:
+      thread(result);
+      return result;
+    case Declaration::kRoutine:
+      result.routine = routine();
+      return result;
+    case Declaration::kImport:
+      result.name = string();
+      break;
+    case Declaration::kParam:
+      parameter(result);
+      break;
+    case Declaration::kConst:
+      result.bindings.push_back(constant());
+      break;
+    case Declaration::kRequire:
+      result.value = expression();
+      result.name = accept(",") ? string() : Name{};
+      break;
+    case Declaration::kStream:
+      array_head(result);
+      expect(":");
+      result.value = expression();
+      result.unordered = accept("unordered");
+      break;
+    case Declaration::kCover:
+      result.name = string();
+      expect(":");
+      result.value = expression();
+      break;
+    case Declaration::kInvariant:
+    case Declaration::kFinal:
+      result.value = expression();
+      break;
+  }
+  expect(";");
+  return result;
+}
+
+void Parser::parameter(Declaration& declaration) {
+  Binding binding{.name = name()};
+  if (accept(":")) {
+    binding.type = type();
+  }
+  expect("=");
+  binding.value = expression();
+  declaration.bindings.push_back(std::move(binding));
+}
+
+void Parser::enumeration(Declaration& declaration) {
+  declaration.name = name();
+  expect("{");
+  do {
+    declaration.members.push_back(name());
+  } while (accept(",") && !at("}"));
+  expect("}");
+}
+
+void Parser::host(Declaration& declaration) {
+  declaration.name = name();
+  expect("{");
+  while (!accept("}")) {
+    if (!accept("mem")) {
+      expected("'mem' or '}'");
+    }
+    declaration.bindings.push_back(storage());
+    expect(";");
+  }
+}
+
+void Parser::queue_pair(Declaration& declaration) {
+  array_head(declaration);
+  expect(":");
+  declaration.members.push_back(name());
+  expect("<->");
+  declaration.members.push_back(name());
+  if (at("{")) {
+    declaration.settings = settings();
+  } else {
+    expect(";");
+  }
+}
+
+void Parser::thread(Declaration& declaration) {
+  array_head(declaration);
+  expect("on");
+  declaration.members.push_back(name());
+  declaration.body = block(true);
+  declaration.end = last_location();
+}
+
+void Parser::array_head(Declaration& declaration) {
+  declaration.name = name();
+  if (!accept("[")) {
+    return;
+  }
+  if (at("in", 1)) {
+    declaration.index = name();
+    take();
+  }
+  declaration.count = expression();
+  expect("]");
+}
+
+std::vector<Setting> Parser::settings() {
+  std::vector<Setting> settings;
+  expect("{");
+  while (!accept("}")) {
+    Name key = name();
+    expect("=");
+    settings.push_back({std::move(key), expression()});
+    expect(";");
+  }
+  return settings;
+}
+
+}  // namespace ringcheck::language

@@ -1,0 +1,258 @@
+#include <algorithm>
+#include <array>
+#include <utility>
+
+#include "language/operators.h"
+#include "language/syntax/nesting.h"
+#include "language/syntax/parser.h"
+
+namespace ringcheck::language {
+namespace {
+
+constexpr std::array<std::string_view, 17> kReserved = {
+    "abort", "await", "break",  "choose", "continue", "else", "false", "fn",   "for",
+    "if",    "loop",  "mfence", "return", "true",     "var",  "when",  "while"};
+
+bool is_reserved(std::string_view word) { return std::ranges::find(kReserved, word) != kReserved.end(); }
+
+// A long chain of operators makes a deep tree without any recursion in the parser, so each node is checked.
+void adopt(Node& parent, Node child) {
+  parent.height = std::max(parent.height, child.height + 1);
+  check_nesting(parent.height, parent.where, "expressions");
+  parent.children.push_back(std::move(child));
+}
+
+Node operation(Op op, Location where, Node first) {
+  Node node{.kind = Node::kOperator, .where = where, .op = op};
+  adopt(node, std::move(first));
+  return node;
+}
+
+}  // namespace
+
+const Token& Parser::take() {
+  const Token& token = peek();
+  next_ += token.kind == Token::kEnd ? 0 : 1;
+  return token;
+}
+
+bool Parser::at(std::string_view text, size_t ahead) const {
+  return peek(ahead).kind != Token::kString && peek(ahead).text == text;
+}
+
+bool Parser::accept(std::string_view text) {
+  const bool found = at(text);
+  next_ += found ? 1 : 0;
+  return found;
+}
+
+void Parser::expect(std::string_view text) {
+  if (accept(text)) {
+    return;
+  }
+  if (text == ";" && next_ > 0 && last_location().line != peek().where.line) {
+    Location after = last_location();
+    after.column += tokens_[next_ - 1].columns;
+    refuse(after, "expected ';' at the end of this line");
+  }
+  expected(fmt::format("'{}'", text));
+}
+
+void Parser::expected(std::string_view what) const {
+  const Token& token = peek();
+  refuse(token.where, "expected {}, found {}", what,
+         token.kind == Token::kEnd      ? "the end of the file"
+         : token.kind == Token::kString ? "a string"
+                                        : fmt::format("'{}'", token.text));
+}
+
+Name Parser::name() {
+  if (peek().kind != Token::kWord) {
+    expected("a name");
+  }
+  const Token& token = take();
+  if (is_reserved(token.text)) {
+    refuse(token.where, "'{}' is a keyword, so it cannot be a name", token.text);
+  }
+  return {token.text, token.where};
+}
+
+Name Parser::string() {
+  if (peek().kind != Token::kString) {
+    expected("a string in double quotes");
+  }
+  const Token& token = take();
+  return {token.text, token.where};
+}
+
+Node Parser::expression() {
+  const Nested nested(expression_depth_, peek().where, "expressions");
+  Node condition = binary(1);
+  if (!at("?")) {
+    return condition;
+  }
+  Node node = operation(Op::kCond, take().where, std::move(condition));
+  adopt(node, expression());
+  expect(":");
+  adopt(node, expression());
+  return node;
+}
+
+Node Parser::binary(int least_precedence) {
+  Node left = unary();
+  while (true) {
+    const auto* found =
+        std::ranges::find_if(kBinaryOperators, [&](const BinaryOperator& each) { return at(each.symbol); });
+    if (found == kBinaryOperators.end() || found->precedence < least_precedence) {
+      return left;
+    }
+    const Nested nested(expression_depth_, peek().where, "expressions");
+    left = operation(found->op, take().where, std::move(left));
+    adopt(left, binary(found->precedence + 1));
+  }
+}
+
+Node Parser::unary() {
+  if (at("-") && peek(1).kind == Token::kNumber) {
+    return number(true);
+  }
+  if (!at("-") && !at("!") && !at("~") && !at("+")) {
+    return primary();
+  }
+  const Token& sign = take();
+  const Nested nested(expression_depth_, sign.where, "expressions");
+  if (sign.text == "+") {
+    return unary();
+  }
+  return operation(sign.text == "-"   ? Op::kNeg
+                   : sign.text == "!" ? Op::kNot
+                                      : Op::kBitNot,
+                   sign.where, unary());
+}
+
+Node Parser::primary() {
+  if (peek().kind == Token::kNumber) {
+    return number(false);
+  }
+  if (at("true") || at("false")) {
+    const Token& token = take();
+    return {.where = token.where, .number = token.text == "true" ? 1 : 0};
+  }
+  if (at("(")) {
+    return parenthesized();
+  }
+  if (peek().kind != Token::kWord || is_reserved(peek().text)) {
+    expected("an expression");
+  }
+  return at("(", 1) ? call() : reference();
+}
+
+Node Parser::number(bool negative) {
+  const Location where = peek().where;
+  const std::string sign = negative ? take().text : "";
+  const std::string text = sign + take().text;
+  const std::optional<int64_t> value = parse_integer(text);
+  if (!value) {
+    refuse(where, "'{}' is not a decimal or 0x number that fits in 64 bits", text);
+  }
+  return {.where = where, .number = *value};
+}
+
+Node Parser::reference() {
+  Node node{.kind = Node::kReference, .where = peek().where, .name = name()};
+  if (accept(".")) {
+    node.host = std::exchange(node.name, name());
+  }
+  while (accept("[")) {
+    adopt(node, expression());
+    expect("]");
+  }
+  return node;
+}
+
+Node Parser::call() {
+  Node node{.kind = Node::kCall, .where = peek().where, .name = name()};
+  expect("(");
+  if (!at(")")) {
+    do {
+      adopt(node, argument());
+    } while (accept(","));
+  }
+  expect(")");
+  if (node.name.text == "min" || node.name.text == "max") {
+    if (node.children.size() != 2) {
+      refuse(node.where, "'{}' takes 2 arguments", node.name.text);
+    }
+    node.kind = Node::kOperator;
+    node.op = node.name.text == "min" ? Op::kMin : Op::kMax;
+  }
+  return node;
+}
+
+Node Parser::argument() {
+  if (peek().kind == Token::kString) {
+    return {.kind = Node::kString, .where = peek().where, .name = string()};
+  }
+  if (at("{")) {
+    return list();
+  }
+  if (peek().kind != Token::kWord || !at("=", 1)) {
+    return expression();
+  }
+  Node option{.kind = Node::kOption, .where = peek().where, .name = name()};
+  expect("=");
+  adopt(option, expression());
+  return option;
+}
+
+Node Parser::list() {
+  Node node{.kind = Node::kList, .where = take().where};
+  do {
+    Node item = expression();
+    if (at("for")) {
+      Node repeat{.kind = Node::kRepeat, .where = take().where, .name = name()};
+      adopt(repeat, std::move(item));
+      expect("in");
+      adopt(repeat, expression());
+      expect("..");
+      adopt(repeat, expression());
+      item = std::move(repeat);
+    }
+    adopt(node, std::move(item));
+  } while (accept(","));
+  expect("}");
+  return node;
+}
+
+Node Parser::parenthesized() {
+  expect("(");
+  Node node = expression();
+  if (at("=")) {
+    refuse(peek().where, "an assignment is a statement; did you mean '=='?");
+  }
+  expect(")");
+  return node;
+}
+
+TypeSyntax Parser::type() {
+  TypeSyntax type{.where = peek().where};
+  if (accept("bool")) {
+    type.kind = TypeSyntax::kBool;
+  } else if (accept("qp")) {
+    type.kind = TypeSyntax::kQueuePair;
+  } else if (accept("mod")) {
+    type.kind = TypeSyntax::kMod;
+    type.operands.push_back(expression());
+  } else {
+    type.operands.push_back(expression());
+    type.kind = accept("..") ? TypeSyntax::kRange : TypeSyntax::kEnum;
+    if (type.kind == TypeSyntax::kRange) {
+      type.operands.push_back(expression());
+    } else if (!type.operands[0].is_bare_name()) {
+      refuse(type.where, "expected a type: LOW..HIGH, bool, mod K or an enum");
+    }
+  }
+  return type;
+}
+
+}  // namespace ringcheck::language

@@ -1,0 +1,183 @@
+#include "language/syntax/nesting.h"
+#include "language/syntax/parser.h"
+
+namespace ringcheck::language {
+
+Block Parser::block(bool may_hold_routines) {
+  const Location start = peek().where;
+  const Nested nested(block_depth_, start, "blocks");
+  expect("{");
+  Block statements;
+  while (!accept("}")) {
+    if (peek().kind == Token::kEnd) {
+      refuse(start, "this '{{' has no closing '}}'");
+    }
+    if (!accept(";")) {
+      statements.push_back(statement(may_hold_routines));
+    }
+  }
+  return statements;
+}
+
+Statement Parser::statement(bool may_be_routine) {
+  Statement statement{.where = peek().where};
+  if (accept("fn")) {
+    if (!may_be_routine) {
+      refuse(statement.where, "a routine belongs at top level, or among a process's top-level statements");
+    }
+    statement.kind = Statement::kRoutine;
+    statement.routine = routine();
+  } else if (!compound_statement(statement)) {
+    simple_statement(statement);
+    expect(";");
+  }
+  return statement;
+}
+
+bool Parser::compound_statement(Statement& statement) {
+  const auto arm = [&](bool has_condition) {
+    Arm& added = statement.arms.emplace_back();
+    if (has_condition) {
+      added.condition = parenthesized();
+    }
+    added.body = block();
+  };
+  if (accept("if")) {
+    statement.kind = Statement::kIf;
+    arm(true);
+    while (statement.arms.back().condition && accept("else")) {
+      arm(accept("if"));
+    }
+  } else if (at("while") || at("loop")) {
+    statement.kind = Statement::kLoop;
+    arm(take().text == "while");
+  } else if (accept("for")) {
+    statement.kind = Statement::kFor;
+    expect("(");
+    statement.binding = std::make_unique<Binding>(Binding{.name = name()});
+    expect("in");
+    statement.operands.push_back(expression());
+    expect("..");
+    statement.operands.push_back(expression());
+    expect(")");
+    arm(false);
+  } else if (accept("choose")) {
+    statement.kind = Statement::kChoose;
+    expect("{");
+    do {
+      expect("when");
+      arm(true);
+    } while (!accept("}"));
+  } else {
+    return false;
+  }
+  return true;
+}
+
+void Parser::simple_statement(Statement& statement) {
+  if (accept("var")) {
+    statement.kind = Statement::kVar;
+    statement.binding = std::make_unique<Binding>(storage());
+  } else if (peek(1).kind == Token::kWord && accept("const")) {
+    statement.kind = Statement::kConst;
+    statement.binding = std::make_unique<Binding>(constant());
+  } else if (accept("await")) {
+    statement.kind = Statement::kAwait;
+    statement.operands.push_back(parenthesized());
+  } else if (accept("return")) {
+    statement.kind = Statement::kReturn;
+    if (!at(";")) {
+      statement.operands.push_back(expression());
+    }
+  } else if (accept("break")) {
+    statement.kind = Statement::kBreak;
+  } else if (accept("continue")) {
+    statement.kind = Statement::kContinue;
+  } else if (accept("abort")) {
+    statement.kind = Statement::kAbort;
+  } else if (accept("mfence")) {
+    statement.kind = Statement::kFence;
+  } else {
+    assignment_or_call(statement);
+  }
+}
+
+void Parser::assignment_or_call(Statement& statement) {
+  if (peek().kind != Token::kWord || at("else") || at("when")) {
+    expected("a statement");
+  }
+  const std::string first = peek().text;
+  const auto hint = [&] {
+    return suggestion(first, {"var", "const", "if", "while", "loop", "for", "await", "choose", "return",
+                              "break", "continue", "abort", "mfence"});
+  };
+  if (at("(", 1)) {
+    statement.kind = Statement::kCall;
+    statement.operands.push_back(call());
+    if (at("{") && !hint().empty()) {
+      refuse(statement.where, "unknown statement '{}'{}", first, hint());
+    }
+    return;
+  }
+  statement.kind = Statement::kAssign;
+  statement.operands.push_back(reference());
+  if (!at("=") && !at("+=") && !at("-=")) {
+    if (statement.operands[0].is_bare_name() && !hint().empty()) {
+      refuse(statement.where, "unknown statement '{}'{}", first, hint());
+    }
+    expected(at("+") || at("-") ? "'=', '+=' or '-=' (there is no '++' or '--')" : "'=', '+=' or '-='");
+  }
+  statement.op = at("+=") ? Op::kAdd : at("-=") ? Op::kSub : Op::kConst;
+  take();
+  statement.operands.push_back(expression());
+}
+
+Binding Parser::storage() {
+  Binding binding{.name = name()};
+  while (accept("[")) {
+    if (binding.shape.size() == 2) {
+      refuse(last_location(), "an array has at most 2 dimensions");
+    }
+    binding.shape.push_back(expression());
+    expect("]");
+  }
+  if (at("=") || at(";")) {
+    refuse(binding.name.where, "'{0}' needs a type, as in `{0}: 0..3` or `{0}: bool`", binding.name.text);
+  }
+  expect(":");
+  binding.type = type();
+  if (accept("=")) {
+    binding.value = expression();
+  }
+  return binding;
+}
+
+Binding Parser::constant() {
+  Binding binding{.name = name()};
+  expect("=");
+  binding.value = expression();
+  return binding;
+}
+
+std::unique_ptr<Routine> Parser::routine() {
+  auto routine = std::make_unique<Routine>();
+  routine->name = name();
+  expect("(");
+  if (!at(")")) {
+    do {
+      Binding parameter{.name = name()};
+      expect(":");
+      parameter.type = type();
+      routine->parameters.push_back(std::move(parameter));
+    } while (accept(","));
+  }
+  expect(")");
+  if (accept("->")) {
+    routine->result = type();
+  }
+  routine->body = block();
+  routine->end = last_location();
+  return routine;
+}
+
+}  // namespace ringcheck::language

@@ -1,0 +1,199 @@
+#include "reference/checker/checker.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <utility>
+
+#include "base/error.h"
+#include "reference/stuck/state_set.h"
+#include "reference/stuck/stuck.h"
+
+namespace ringcheck {
+namespace {
+
+class BreadthFirstSearch {
+ public:
+  BreadthFirstSearch(const Semantics& semantics, const ReferenceOptions& options)
+      : semantics_(semantics),
+        fabric_(semantics.fabric()),
+        options_(options),
+        coverage_(fabric_.program()),
+        progress_(fabric_, options.max_states) {}
+
+  ReferenceResult run() {
+    semantics_.start(&coverage_, [&](const Transition& start) { take(kNone, start); });
+    close_level();
+    while (!frontier_.empty() && (options_.all_kinds || findings_.empty())) {
+      if (result_.states > options_.max_states) {
+        result_.reason = fmt::format("the search passed its limit of {} states", options_.max_states);
+        break;
+      }
+      result_.reason = options_.why_stop ? options_.why_stop(result_) : "";
+      if (!result_.reason.empty()) {
+        break;
+      }
+      if (!try_to_expand_level()) {
+        break;
+      }
+      const bool goes_deeper = std::ranges::any_of(
+          findings_, [&](const auto& finding) { return finding.second.depth > result_.depth; });
+      const bool ends_here = !options_.all_kinds && std::ranges::any_of(findings_, [&](const auto& finding) {
+        return finding.second.depth == result_.depth;
+      });
+      if (ends_here || (next_.empty() && !goes_deeper)) {
+        break;
+      }
+      close_level();
+    }
+    return conclude();
+  }
+
+ private:
+  // How a state was first reached, or how a failing step is.
+  struct Origin {
+    uint32_t parent = kNone;
+    StepId step = 0;
+  };
+  struct Found {
+    uint64_t depth = 0;
+    Origin origin;
+  };
+
+  void take(uint32_t parent, const Transition& transition) {
+    if (transition.outcome.kind == Outcome::kViolation) {
+      note(transition.outcome.violation.kind, result_.levels.size(), {parent, transition.id});
+    } else if (transition.outcome.ok()) {
+      semantics_.key(transition.state, bytes_);
+      if (visited_.insert(bytes_).is_new) {
+        next_digest_ += StateSet::hash(bytes_);
+        origins_.push_back({parent, transition.id});
+        encode(transition.state, bytes_);
+        next_.push_back(bytes_);
+      }
+    }
+  }
+
+  void note(ViolationKind kind, uint64_t depth, Origin origin) {
+    const auto [found, is_new] = findings_.try_emplace(kind, Found{depth, origin});
+    if (!is_new && depth < found->second.depth) {
+      found->second = {depth, origin};
+    }
+  }
+
+  void close_level() {
+    frontier_ = std::exchange(next_, {});
+    result_.depth = result_.levels.size();
+    result_.levels.push_back(frontier_.size());
+    result_.states += frontier_.size();
+    result_.digest += std::exchange(next_digest_, 0);
+    if (options_.on_level) {
+      options_.on_level(result_);
+    }
+  }
+
+  // A step can pass a limit of the language. The rest of its level might have held a shallower violation than
+  // the failing steps found so far.
+  bool try_to_expand_level() {
+    try {
+      expand_level();
+      return true;
+    } catch (const InputError& error) {
+      result_.reason = error.what();
+      std::erase_if(findings_, [&](const auto& finding) { return finding.second.depth > result_.depth; });
+      return false;
+    }
+  }
+
+  void expand_level() {
+    State state;
+    uint32_t index = result_.states - frontier_.size();
+    const TransitionVisitor visit = [&](const Transition& transition) {
+      ++result_.transitions;
+      take(index, transition);
+    };
+    for (const std::string& bytes : frontier_) {
+      decode(bytes, state);
+      judge(state, origins_[index]);
+      semantics_.expand(state, &coverage_, visit);
+      ++index;
+    }
+  }
+
+  void judge(const State& state, Origin origin) {
+    if (const auto broken = fabric_.broken_invariant(state)) {
+      note(broken->kind, result_.depth, origin);
+    }
+    if (!semantics_.quiet(state)) {
+      return;
+    }
+    State rest = state;
+    for (const Step step : semantics_.steps_to_rest(state)) {
+      ensure(fabric_.enabled(rest, step) && fabric_.apply(rest, step).ok(), "the steps to rest can be taken");
+    }
+    ensure(fabric_.quiet(rest), "the steps to rest end in a quiet state");
+    if (fabric_.done(rest)) {
+      if (const auto broken = fabric_.broken_final(rest)) {
+        note(broken->kind, result_.depth, origin);
+      }
+    } else if (!findings_.contains(ViolationKind::kStuck) && !stuck_undecided_) {
+      const ProgressSearch::Answer answer = progress_.from(rest);
+      stuck_undecided_ = answer == ProgressSearch::kUndecided;
+      if (answer == ProgressSearch::kImpossible) {
+        note(ViolationKind::kStuck, result_.depth, origin);
+      }
+    }
+  }
+
+  ReferenceResult conclude() {
+    std::vector<std::pair<ViolationKind, Found>> ordered(findings_.begin(), findings_.end());
+    std::ranges::sort(ordered, {},
+                      [](const auto& finding) { return std::pair(finding.second.depth, finding.first); });
+    if (!options_.all_kinds && !ordered.empty()) {
+      ordered.resize(1);
+    }
+    for (const auto& [kind, found] : ordered) {
+      std::vector<StepId> path;
+      for (Origin origin = found.origin; origin.parent != kNone; origin = origins_[origin.parent]) {
+        path.push_back(origin.step);
+      }
+      std::ranges::reverse(path);
+      result_.traces.push_back(make_trace(semantics_, path, kind));
+    }
+    if (stuck_undecided_) {
+      result_.reason =
+          fmt::format("a search for progress passed the limit of {} states", options_.max_states);
+    }
+    if (!ordered.empty() && !stuck_undecided_) {
+      result_.verdict = ReferenceResult::kViolation;
+    } else if (!result_.reason.empty()) {
+      result_.verdict = ReferenceResult::kIncomplete;
+    }
+    result_.coverage = std::move(coverage_.flags);
+    return std::move(result_);
+  }
+
+  const Semantics& semantics_;
+  const Fabric& fabric_;
+  const ReferenceOptions& options_;
+  Coverage coverage_;
+  ProgressSearch progress_;
+  bool stuck_undecided_ = false;
+  StateSet visited_;                   // Keys.
+  std::vector<Origin> origins_;        // By index in visited_.
+  std::vector<std::string> frontier_;  // Whole states, in the order of visited_.
+  std::vector<std::string> next_;
+  uint64_t next_digest_ = 0;
+  std::string bytes_;
+  std::map<ViolationKind, Found> findings_;  // The first of each kind at its least depth.
+  ReferenceResult result_;
+};
+
+}  // namespace
+
+ReferenceResult check_reference(const Semantics& semantics, const ReferenceOptions& options) {
+  return BreadthFirstSearch(semantics, options).run();
+}
+
+}  // namespace ringcheck

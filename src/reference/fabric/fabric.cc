@@ -1,0 +1,261 @@
+#include "reference/fabric/fabric.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "language/frontend.h"
+#include "reference/fabric/names.h"
+#include "reference/fabric/rules.h"
+
+namespace ringcheck {
+namespace {
+
+using rules::Wait;
+
+constexpr uint64_t kMaxChoices = uint64_t{1} << 24;
+
+// An end that has no step of any kind.
+bool idle(const EndState& end) {
+  return end.requests.empty() && end.in_flight.empty() && end.placement.empty();
+}
+
+// No Step::which of this kind, actor and request is enabled from here up.
+uint32_t which_limit(const State& state, StepKind kind, EndId id, uint32_t request) {
+  const EndState& end = state.ends[id];
+  switch (kind) {
+    case StepKind::kFetch: {
+      const uint32_t next = rules::next_to_transmit(end);
+      return next == kNone ? 0 : end.requests[next].data.size();
+    }
+    case StepKind::kPlace:
+      return end.placement.size();
+    case StepKind::kSample:
+      return end.requests[request].data.size();
+    case StepKind::kAcknowledge:
+      return end.requests.empty() ? 0 : std::max<size_t>(end.requests.front().data.size(), 1);
+    default:
+      return 1;
+  }
+}
+
+}  // namespace
+
+namespace rules {
+
+void Move::reach(uint32_t point) const {
+  if (observer != nullptr) {
+    observer->reached(point);
+  }
+}
+
+void Move::write(uint32_t address, int64_t value) const {
+  if (observer != nullptr) {
+    observer->wrote(address, value);
+  }
+  state.memory[address] = value;
+}
+
+void Move::violate(ViolationKind kind, std::string message, Location where) {
+  if (outcome.ok()) {
+    outcome.kind = Outcome::kViolation;
+    outcome.violation = {kind, std::move(message), where};
+  }
+}
+
+std::optional<int64_t> Move::fitted(uint32_t address, int64_t value, std::string_view source,
+                                    Location where) {
+  const Type& type = program.arrays[fabric.array_of(address)].type;
+  const std::optional<int64_t> held = fit(type, value);
+  if (!held) {
+    violate(ViolationKind::kRange,
+            fmt::format("{} gives {}, but {} holds {}", source, value, word_name(fabric, address),
+                        to_string(type)),
+            where);
+  } else if (*held != value) {
+    reach(Points::kWrapped);
+  }
+  return held;
+}
+
+}  // namespace rules
+
+Fabric::Fabric(const Program& program, FabricOptions options)
+    : program_(program), options_(options), liveness_(program), array_of_(program.words) {
+  for (EndId end = 0; end < program.ends(); ++end) {
+    const uint32_t host = program.host_of(end);
+    const uint32_t path = program.queue_pair_of(end).path;
+    auto adapter = std::ranges::find_if(adapters_, [&](const Adapter& candidate) {
+      return candidate.host == host && candidate.path == path;
+    });
+    if (adapter == adapters_.end()) {
+      adapter = adapters_.insert(adapter, {host, path, {}});
+    }
+    adapter->ends.push_back(end);
+    adapter_of_.push_back(adapter - adapters_.begin());
+  }
+  for (uint32_t array = 0; array < program.arrays.size(); ++array) {
+    std::fill_n(array_of_.begin() + program.arrays[array].first, program.arrays[array].size, array);
+  }
+  for (const Thread& thread : program.threads) {
+    std::vector<uint32_t>& offsets = offsets_.emplace_back(1, 0);
+    for (const Variable& variable : thread.variables) {
+      offsets.push_back(offsets.back() + variable.size);
+    }
+  }
+}
+
+Outcome Fabric::start(State& state, Observer* observer) const {
+  state = {.ends = std::vector<EndState>(program_.ends()),
+           .loss = program_.loss,
+           .link_failures = program_.link_failures,
+           .nic_failures = program_.nic_failures,
+           .failed_paths = std::vector<uint8_t>(program_.paths.size())};
+  for (const uint32_t array : array_of_) {
+    state.memory.push_back(program_.arrays[array].initial);
+  }
+  for (const Stream& stream : program_.streams) {
+    state.streams.push_back({.seen = std::vector<uint8_t>(stream.ordered ? 0 : stream.messages)});
+  }
+  for (const Thread& thread : program_.threads) {
+    std::vector<int64_t>& variables = state.threads.emplace_back().variables;
+    for (const Variable& variable : thread.variables) {
+      variables.insert(variables.end(), variable.size, variable.type.low);
+    }
+  }
+  rules::Move move{*this, program_, state, observer};
+  for (uint32_t thread = 0; thread < program_.threads.size() && move.outcome.ok(); ++thread) {
+    rules::run_locals(move, thread);
+  }
+  return std::move(move.outcome);
+}
+
+uint32_t Fabric::actors(StepKind kind) const {
+  if (is_of_thread(kind)) {
+    return program_.threads.size();
+  }
+  return is_of_end(kind) ? program_.ends() : adapters_.size();
+}
+
+bool Fabric::enabled(const State& state, Step step) const {
+  const auto [kind, actor, which, request] = step;
+  if (actor >= actors(kind) || (request != 0 && kind != StepKind::kSample)) {
+    return false;
+  }
+  switch (kind) {
+    case StepKind::kThread:
+      return rules::thread_wait(*this, state, actor) == Wait::kNot &&
+             which <= rules::last_choice(*this, state, actor);
+    case StepKind::kCommitStore:
+      return which == 0 && !state.threads[actor].stores.empty();
+    case StepKind::kFetch:
+      return rules::can_fetch(program_, state, actor, which);
+    case StepKind::kTransmit:
+      return which == 0 && rules::can_transmit(state.ends[actor]);
+    case StepKind::kAccept:
+      return which == 0 && rules::accept_wait(*this, state, actor) == Wait::kNot;
+    case StepKind::kPlace:
+      return rules::place_wait(program_, state, actor, which) == Wait::kNot;
+    case StepKind::kSample:
+      return rules::can_sample(state, actor, request, which);
+    case StepKind::kAcknowledge:
+      return rules::can_acknowledge(state.ends[actor], which);
+    case StepKind::kVanish:
+      return which == 0 && state.ends[actor].error && !state.ends[actor].in_flight.empty();
+    case StepKind::kTimeOut:
+    case StepKind::kTimeOutByLoss:
+    case StepKind::kTimeOutByLinkFailure:
+    case StepKind::kTimeOutOnFailedPath:
+      return which == 0 && rules::can_time_out(program_, state, actor, kind);
+    case StepKind::kLosePacket:
+    case StepKind::kLoseAcknowledgement:
+      return which == 0 && options_.repaired_losses && rules::can_repair_loss(program_, state, actor, kind);
+    case StepKind::kKillAdapter:
+      return which == 0 && rules::can_kill(*this, state, actor);
+  }
+  return false;
+}
+
+Outcome Fabric::apply(State& state, Step step, Observer* observer) const {
+  const auto [kind, actor, which, request] = step;
+  rules::Move move{*this, program_, state, observer};
+  // clang-format off
+  switch (kind) {
+    case StepKind::kThread: rules::run_thread(move, actor, which); break;
+    case StepKind::kCommitStore: rules::commit_store(move, actor); break;
+    case StepKind::kFetch: rules::fetch(move, actor, which); break;
+    case StepKind::kTransmit: rules::transmit(state.ends[actor]); break;
+    case StepKind::kAccept: rules::accept(move, actor); break;
+    case StepKind::kPlace: rules::place(move, actor, which); break;
+    case StepKind::kSample: rules::sample(move, actor, request, which); break;
+    case StepKind::kAcknowledge: rules::acknowledge(move, actor, which); break;
+    case StepKind::kVanish: state.ends[actor].in_flight.clear(); break;
+    case StepKind::kTimeOut:
+    case StepKind::kTimeOutByLoss:
+    case StepKind::kTimeOutByLinkFailure:
+    case StepKind::kTimeOutOnFailedPath: rules::time_out(move, actor, kind); break;
+    case StepKind::kLosePacket:
+    case StepKind::kLoseAcknowledgement: rules::repair_loss(move, actor, kind); break;
+    case StepKind::kKillAdapter: rules::kill(move, actor); break;
+  }
+  // clang-format on
+  return std::move(move.outcome);
+}
+
+void Fabric::list(const State& state, StepKind kind, uint32_t actor, std::vector<Step>& steps) const {
+  if (kind == StepKind::kThread) {
+    if (rules::thread_wait(*this, state, actor) != Wait::kNot) {
+      return;
+    }
+    const uint64_t last = rules::last_choice(*this, state, actor);
+    if (last >= kMaxChoices) {
+      throw InputError(fmt::format("{}: error: this `any` has more than {} values",
+                                   file_and_line(program_.variant, instruction(state, actor).where),
+                                   kMaxChoices));
+    }
+    for (uint32_t which = 0; which <= last; ++which) {
+      steps.push_back({kind, actor, which});
+    }
+    return;
+  }
+  const size_t requests = kind == StepKind::kSample ? state.ends[actor].requests.size() : 1;
+  for (uint32_t request = 0; request < requests; ++request) {
+    const uint32_t limit = is_of_end(kind) ? which_limit(state, kind, actor, request) : 1;
+    for (Step step{kind, actor, 0, request}; step.which < limit; ++step.which) {
+      if (enabled(state, step)) {
+        steps.push_back(step);
+      }
+    }
+  }
+}
+
+void Fabric::list_all(const State& state, std::vector<Step>& steps) const {
+  for (size_t index = 0; index < kStepNames.size(); ++index) {
+    const auto kind = static_cast<StepKind>(index);
+    for (uint32_t actor = 0; actor < actors(kind); ++actor) {
+      if (!is_of_end(kind) || !idle(state.ends[actor])) {
+        list(state, kind, actor, steps);
+      }
+    }
+  }
+}
+
+const Instruction& Fabric::instruction(const State& state, uint32_t thread) const {
+  return program_.threads[thread].code[state.threads[thread].pc];
+}
+
+int64_t Fabric::operand(const State& state, uint32_t thread, ExprId expr) const {
+  return expr == kNone ? 0 : rules::evaluate_in(*this, state, thread, expr).value;
+}
+
+uint32_t Fabric::picked(const State& state, uint32_t thread) const {
+  const Pick& pick = instruction(state, thread).pick;
+  return pick.ids[operand(state, thread, pick.index)];
+}
+
+uint32_t Fabric::address(const State& state, uint32_t thread, const WordRef& word) const {
+  return word.array == kNone ? 0 : program_.arrays[word.array].first + operand(state, thread, word.index);
+}
+
+}  // namespace ringcheck

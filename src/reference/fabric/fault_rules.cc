@@ -1,0 +1,112 @@
+// Faults, and what an end does when it goes into error.
+#include <algorithm>
+
+#include "reference/fabric/rules.h"
+
+namespace ringcheck::rules {
+
+void go_into_error(EndState& end, Status first) {
+  end.error = true;
+  Status status = first;
+  for (const Request& request : end.requests) {
+    complete(end, status, request.id);
+    status = Status::kFlushed;
+  }
+  end.requests.clear();
+}
+
+// Lose either, and time out. On a path that has failed it is free, so the two that cost are not offered
+// there: they would reach the same state with less budget.
+
+bool can_time_out(const Program& program, const State& state, EndId end, StepKind kind) {
+  if (state.ends[end].requests.empty()) {
+    return false;
+  }
+  if (state.ends[peer_of(end)].error) {
+    return kind == StepKind::kTimeOut;
+  }
+  const QueuePair& queue_pair = program.queue_pair_of(end);
+  if (queue_pair.reliable) {
+    return false;
+  }
+  if (state.failed_paths[queue_pair.path] != 0) {
+    return kind == StepKind::kTimeOutOnFailedPath;
+  }
+  return (kind == StepKind::kTimeOutByLoss && state.loss > 0) ||
+         (kind == StepKind::kTimeOutByLinkFailure && state.link_failures > 0);
+}
+
+void time_out(Move& move, EndId end, StepKind kind) {
+  if (kind == StepKind::kTimeOutByLoss) {
+    --move.state.loss;
+    move.reach(Points::kLoss);
+  } else if (kind == StepKind::kTimeOutByLinkFailure) {
+    --move.state.link_failures;
+    move.state.failed_paths[move.program.queue_pair_of(end).path] = 1;
+    move.reach(Points::kLinkFailure);
+  }
+  go_into_error(move.state.ends[end], Status::kRetryExceeded);
+}
+
+// Lose a packet or an acknowledgement, and retransmit.
+
+bool can_repair_loss(const Program& program, const State& state, EndId end, StepKind kind) {
+  const EndState& requester = state.ends[end];
+  if (state.loss == 0 || program.queue_pair_of(end).reliable || requester.error ||
+      state.ends[peer_of(end)].error) {
+    return false;
+  }
+  if (kind == StepKind::kLosePacket) {
+    return !requester.in_flight.empty();
+  }
+  if (!ready_to_acknowledge(requester)) {
+    return false;
+  }
+  const Request& oldest = requester.requests.front();
+  return !has_result(oldest.verb) || std::ranges::count(oldest.data, Datum::kPassed, &Datum::stage) == 0;
+}
+
+void repair_loss(Move& move, EndId end, StepKind kind) {
+  EndState& requester = move.state.ends[end];
+  --move.state.loss;
+  move.reach(Points::kLoss);
+  if (kind == StepKind::kLoseAcknowledgement) {
+    if (Request& oldest = requester.requests.front(); oldest.verb == Verb::kRead) {
+      std::ranges::fill(oldest.data, Datum{});
+    }
+    return;
+  }
+  requester.in_flight.clear();
+  for (Request& request : requester.requests) {
+    request.transmitted = request.accepted;
+    if (request.verb == Verb::kWriteFrom) {
+      std::fill(request.data.begin() + request.accepted, request.data.end(), Datum{});
+    }
+  }
+}
+
+// Kill an adapter.
+
+bool can_kill(const Fabric& fabric, const State& state, uint32_t adapter) {
+  return state.nic_failures > 0 && std::ranges::any_of(fabric.adapters()[adapter].ends, [&](EndId end) {
+           return !fabric.program().queue_pair_of(end).reliable;
+         });
+}
+
+void kill(Move& move, uint32_t adapter) {
+  State& state = move.state;
+  --state.nic_failures;
+  state.failed_paths[move.fabric.adapters()[adapter].path] = 1;
+  move.reach(Points::kNicFailure);
+  for (const EndId end : move.fabric.adapters()[adapter].ends) {
+    if (move.program.queue_pair_of(end).reliable) {
+      continue;
+    }
+    go_into_error(state.ends[end], Status::kFlushed);
+    for (std::vector<Pending>& queue = state.ends[end].placement; !queue.empty(); queue.pop_back()) {
+      note_departure(state, end, queue.size() - 1);
+    }
+  }
+}
+
+}  // namespace ringcheck::rules

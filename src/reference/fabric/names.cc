@@ -1,0 +1,58 @@
+#include "reference/fabric/names.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+
+#include "language/frontend.h"
+
+namespace ringcheck {
+
+std::string element_name(const Array& array, uint32_t element) {
+  std::string indices;
+  for (size_t dimension = array.shape.size(); dimension-- > 0;) {
+    indices.insert(0, fmt::format("[{}]", element % array.shape[dimension]));
+    element /= array.shape[dimension];
+  }
+  return array.name + indices;
+}
+
+std::string word_name(const Fabric& fabric, uint32_t address) {
+  const Array& array = fabric.program().arrays[fabric.array_of(address)];
+  return fabric.program().hosts[array.host] + "." + element_name(array, address - array.first);
+}
+
+std::string end_name(const Program& program, EndId end) {
+  return program.queue_pair_of(end).name + " at " + program.hosts[program.host_of(end)];
+}
+
+std::string adapter_name(const Fabric& fabric, uint32_t adapter) {
+  const Adapter& found = fabric.adapters()[adapter];
+  return fmt::format("{} adapter {}", fabric.program().hosts[found.host], fabric.program().paths[found.path]);
+}
+
+std::string statement_at(const Variant& variant, Location where) {
+  constexpr size_t kMaxBytes = 120;
+  std::string line = source_line(variant, where);
+  line.resize(std::min(line.size(), line.find("//")));
+  line.erase(0, line.find_first_not_of(" \t"));
+  line.resize(line.find_last_not_of(" \t;{") + 1);
+  if (line.size() > kMaxBytes) {
+    line.resize(line.find_last_of(" ,;", kMaxBytes) + 1);
+    line += "...";
+  }
+  return line;
+}
+
+std::string_view name_of(Verb verb) {
+  constexpr std::array kNames = {"write", "write_from", "read", "fetch_add", "compare_swap", "flush", "send"};
+  return kNames[static_cast<size_t>(verb)];
+}
+
+std::string_view name_of(Status status) {
+  constexpr std::array kNames = {"OK", "RETRY_EXC", "FLUSHED"};
+  return kNames[static_cast<size_t>(status)];
+}
+
+}  // namespace ringcheck

@@ -1,0 +1,30 @@
+// The user's names for the parts of a program, for messages and traces.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "reference/fabric/fabric.h"
+
+namespace ringcheck {
+
+// "slot[1]", "grid[0][2]", or "tail".
+std::string element_name(const Array& array, uint32_t element);
+
+// "rx.slot[1]".
+std::string word_name(const Fabric& fabric, uint32_t address);
+
+// "link[0] at tx".
+std::string end_name(const Program& program, EndId end);
+
+// "tx adapter 0".
+std::string adapter_name(const Fabric& fabric, uint32_t adapter);
+
+// The source line, without its indentation or its comment, and cut short if it is long.
+std::string statement_at(const Variant& variant, Location where);
+
+// As the language spells them.
+std::string_view name_of(Verb verb);
+std::string_view name_of(Status status);
+
+}  // namespace ringcheck

@@ -1,0 +1,140 @@
+// What holds of a state by itself: expressions, `done`, `quiet`, properties, and the bounds that make steps
+// wait.
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "reference/fabric/names.h"
+#include "reference/fabric/rules.h"
+
+namespace ringcheck {
+namespace {
+
+using rules::Wait;
+
+class StateEnvironment final : public Environment {
+ public:
+  StateEnvironment(const Fabric& fabric, const State& state, uint32_t thread)
+      : fabric_(fabric), state_(state), thread_(thread) {}
+  int64_t variable(uint32_t variable, uint32_t element) const override {
+    return state_.threads[thread_].variables[fabric_.offset_of(thread_, variable) + element];
+  }
+  int64_t word(uint32_t address) const override { return state_.memory[address]; }
+
+ private:
+  const Fabric& fabric_;
+  const State& state_;
+  uint32_t thread_;
+};
+
+// Notes the words that a property reads.
+class WordsRead final : public Environment {
+ public:
+  WordsRead(const Fabric& fabric, const State& state) : fabric_(fabric), state_(state) {}
+  int64_t variable(uint32_t /*variable*/, uint32_t /*element*/) const override {
+    die("a property reads a variable");
+  }
+  int64_t word(uint32_t address) const override {
+    const std::string text = fmt::format("{} = {}", word_name(fabric_, address), state_.memory[address]);
+    if (texts.size() < kMaxWordsShown && std::ranges::count(texts, text) == 0) {
+      texts.push_back(text);
+    }
+    return state_.memory[address];
+  }
+
+  mutable std::vector<std::string> texts;
+
+ private:
+  static constexpr size_t kMaxWordsShown = 8;
+  const Fabric& fabric_;
+  const State& state_;
+};
+
+std::optional<Violation> first_broken(const Fabric& fabric, const State& state,
+                                      const std::vector<Property>& properties, ViolationKind kind) {
+  for (const Property& property : properties) {
+    const Evaluation result = rules::evaluate_in(fabric, state, kNone, property.holds);
+    if (result.failure) {
+      return Violation{ViolationKind::kRange, result.failure->message, result.failure->where};
+    }
+    if (result.value == 0) {
+      const WordsRead words(fabric, state);
+      evaluate(fabric.program(), property.holds, words);
+      return Violation{
+          kind,
+          fmt::format("`{}` is false{}{}", statement_at(fabric.program().variant, property.where),
+                      words.texts.empty() ? "" : ", with ", fmt::join(words.texts, ", ")),
+          property.where};
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Evaluation rules::evaluate_in(const Fabric& fabric, const State& state, uint32_t thread, ExprId expr) {
+  return evaluate(fabric.program(), expr, StateEnvironment(fabric, state, thread));
+}
+
+bool Fabric::done(const State& state) const {
+  for (uint32_t thread = 0; thread < program_.threads.size(); ++thread) {
+    if (!program_.threads[thread].is_service && instruction(state, thread).code != Code::kEnd) {
+      return false;
+    }
+  }
+  return std::ranges::equal(state.streams, program_.streams, {}, &StreamState::delivered, &Stream::messages);
+}
+
+bool Fabric::quiet(const State& state) const {
+  std::vector<Step> steps;
+  for (auto kind = StepKind::kCommitStore; !is_fault(kind);
+       kind = static_cast<StepKind>(static_cast<int>(kind) + 1)) {
+    for (uint32_t actor = 0; actor < actors(kind); ++actor) {
+      list(state, kind, actor, steps);
+      if (!steps.empty()) {
+        return false;
+      }
+    }
+  }
+  return true;
+}
+
+std::optional<Violation> Fabric::broken_invariant(const State& state) const {
+  return first_broken(*this, state, program_.invariants, ViolationKind::kInvariant);
+}
+
+std::optional<Violation> Fabric::broken_final(const State& state) const {
+  return first_broken(*this, state, program_.finals, ViolationKind::kFinal);
+}
+
+void Fabric::observe(const State& state, Observer& observer) const {
+  if (done(state)) {
+    observer.reached(Points::kDone);
+  }
+  for (const Property& cover : program_.covers) {
+    if (rules::evaluate_in(*this, state, kNone, cover.holds).value != 0) {
+      observer.reached(cover.point);
+    }
+  }
+  for (uint32_t thread = 0; thread < program_.threads.size(); ++thread) {
+    const Wait wait = rules::thread_wait(*this, state, thread);
+    if (wait == Wait::kForStoreRoom) {
+      observer.reached(Points::kStoresFull);
+    } else if (wait == Wait::kForSendRoom) {
+      observer.reached(program_.points.full(picked(state, thread) / 2, Points::kSendQueue));
+    }
+  }
+  for (EndId end = 0; end < program_.ends(); ++end) {
+    const Wait accepting = rules::accept_wait(*this, state, end);
+    if (accepting == Wait::kForPlacementRoom) {
+      observer.reached(program_.points.full(end / 2, Points::kPlacementQueue));
+    }
+    if (accepting == Wait::kForNoticeRoom ||
+        rules::place_wait(program_, state, end, 0) == Wait::kForNoticeRoom) {
+      observer.reached(program_.points.full(end / 2, Points::kNoticeQueue));
+    }
+  }
+}
+
+}  // namespace ringcheck

@@ -1,0 +1,266 @@
+// The life of a request after its post: transmit, accept, place, sample, acknowledge.
+#include <algorithm>
+
+#include "reference/fabric/rules.h"
+
+namespace ringcheck::rules {
+namespace {
+
+bool any_at(const Request& request, Datum::Stage stage) {
+  return std::ranges::find(request.data, stage, &Datum::stage) != request.data.end();
+}
+
+bool update_pending(const Fabric& fabric, const State& state, EndId responder) {
+  return std::ranges::any_of(fabric.adapters()[fabric.adapter_of(responder)].ends, [&](EndId end) {
+    const std::vector<Pending>& queue = state.ends[end].placement;
+    return std::ranges::find(queue, Pending::kUpdate, &Pending::kind) != queue.end();
+  });
+}
+
+// Gives the word's old value.
+int64_t run_atomic(Move& move, const Packet& packet, EndState& responder) {
+  const int64_t old = move.state.memory[packet.address];
+  const bool adds = packet.verb == Verb::kFetchAdd;
+  if (adds || old == packet.expected) {
+    const int64_t update = adds ? *apply(Op::kAdd, old, packet.value) : packet.value;
+    if (const auto fitted = move.fitted(packet.address, update, adds ? "a fetch_add" : "a compare_swap")) {
+      responder.placement.push_back({.kind = Pending::kUpdate, .address = packet.address, .value = *fitted});
+    }
+  }
+  return old;
+}
+
+}  // namespace
+
+// 2. Transmit.
+
+uint32_t next_to_transmit(const EndState& end) {
+  bool reply_due = false;  // An earlier read, atomic or flush is not acknowledged.
+  for (uint32_t index = 0; index < end.requests.size(); ++index) {
+    const Request& request = end.requests[index];
+    if (request.transmitted < packets_of(request)) {
+      return request.fence && reply_due ? kNone : index;
+    }
+    reply_due = reply_due || is_sampled(request.verb) || is_atomic(request.verb);
+  }
+  return kNone;
+}
+
+bool can_fetch(const Program& program, const State& state, EndId end, uint32_t word) {
+  const uint32_t index = next_to_transmit(state.ends[end]);
+  if (index == kNone) {
+    return false;
+  }
+  const Request& request = state.ends[end].requests[index];
+  if (request.verb != Verb::kWriteFrom || word >= request.data.size() ||
+      request.data[word].stage != Datum::kAwaited) {
+    return false;
+  }
+  const bool in_address_order = word == 0 || request.data[word - 1].stage != Datum::kAwaited;
+  return in_address_order || program.queue_pair_of(end).placement != Placement::kWord;
+}
+
+void fetch(Move& move, EndId end, uint32_t word) {
+  EndState& requester = move.state.ends[end];
+  Request& request = requester.requests[next_to_transmit(requester)];
+  request.data[word] = {Datum::kHeld, move.state.memory[request.local + word]};
+}
+
+bool can_transmit(const EndState& end) {
+  const uint32_t index = next_to_transmit(end);
+  if (index == kNone) {
+    return false;
+  }
+  const Request& request = end.requests[index];
+  return !is_write(request.verb) || request.data[request.transmitted].stage == Datum::kHeld;
+}
+
+void transmit(EndState& end) {
+  Request& request = end.requests[next_to_transmit(end)];
+  const uint32_t word = request.transmitted++;
+  Packet packet{.verb = request.verb, .first = word == 0, .last = request.transmitted == packets_of(request)};
+  if (is_write(request.verb)) {
+    packet.address = request.remote + word;
+    packet.value = request.data[word].value;
+  } else if (is_atomic(request.verb)) {
+    packet.address = request.remote;
+    packet.value = request.operand;
+    packet.expected = request.expected;
+  }
+  if (request.verb == Verb::kWriteFrom) {
+    request.data[word] = {Datum::kPassed, 0};
+  }
+  if (packet.last) {
+    packet.notice = request.notice;
+  }
+  end.in_flight.push_back(packet);
+}
+
+// 3. Accept.
+
+Wait accept_wait(const Fabric& fabric, const State& state, EndId requester) {
+  const EndState& responder = state.ends[peer_of(requester)];
+  if (state.ends[requester].in_flight.empty() || responder.error) {
+    return Wait::kForOthers;
+  }
+  const Packet& packet = state.ends[requester].in_flight.front();
+  if (is_atomic(packet.verb)) {
+    const bool clear = responder.placement.empty() && !update_pending(fabric, state, peer_of(requester));
+    return clear ? Wait::kNot : Wait::kForOthers;
+  }
+  const QueuePair& queue_pair = fabric.program().queue_pair_of(requester);
+  const bool joins = is_write(packet.verb) || (packet.verb == Verb::kSend && !queue_pair.early_notice);
+  if (joins && packet.first && placement_places(responder) >= queue_pair.depth) {
+    return Wait::kForPlacementRoom;
+  }
+  if (packet.notice && queue_pair.early_notice && responder.notices.size() >= queue_pair.depth) {
+    return Wait::kForNoticeRoom;
+  }
+  return Wait::kNot;
+}
+
+void accept(Move& move, EndId requester) {
+  EndState& sender = move.state.ends[requester];
+  EndState& responder = move.state.ends[peer_of(requester)];
+  const Packet packet = take_oldest(sender.in_flight);
+  const bool early = move.program.queue_pair_of(requester).early_notice;
+
+  if (is_write(packet.verb)) {
+    const bool last = packet.last && (!packet.notice || early);
+    responder.placement.push_back({Pending::kWord, last, packet.address, packet.value});
+  }
+  if (packet.notice && early) {
+    responder.notices.push_back(*packet.notice);
+  } else if (packet.notice) {
+    responder.placement.push_back({.kind = Pending::kNotice, .value = *packet.notice});
+  }
+  const int64_t old = is_atomic(packet.verb) ? run_atomic(move, packet, responder) : 0;
+
+  if (sender.error) {
+    return;  // A late packet: its request is gone, so any result is dropped.
+  }
+  Request& request = *std::ranges::find_if(
+      sender.requests, [](const Request& candidate) { return candidate.accepted < candidate.transmitted; });
+  ++request.accepted;
+  if (is_atomic(request.verb)) {
+    request.data[0] = {Datum::kHeld, old};
+  } else if (is_sampled(request.verb)) {
+    request.ahead = responder.placement.size();
+  }
+}
+
+// 4. Place.
+
+Wait place_wait(const Program& program, const State& state, EndId end, uint32_t item) {
+  const std::vector<Pending>& queue = state.ends[end].placement;
+  const QueuePair& queue_pair = program.queue_pair_of(end);
+  if (item >= queue.size()) {
+    return Wait::kForOthers;
+  }
+  const auto can_pass = [&](const Pending& earlier) {
+    return queue[item].kind == Pending::kWord && earlier.kind == Pending::kWord &&
+           (queue_pair.placement == Placement::kAny ||
+            (queue_pair.placement == Placement::kMessage && !earlier.last));
+  };
+  if (!std::all_of(queue.begin(), queue.begin() + item, can_pass)) {
+    return Wait::kForOthers;
+  }
+  const bool full =
+      queue[item].kind == Pending::kNotice && state.ends[end].notices.size() >= queue_pair.depth;
+  return full ? Wait::kForNoticeRoom : Wait::kNot;
+}
+
+void place(Move& move, EndId end, uint32_t item) {
+  EndState& responder = move.state.ends[end];
+  const Pending pending = responder.placement[item];
+  responder.placement.erase(responder.placement.begin() + item);
+  if (pending.last && item > 0) {
+    responder.placement[item - 1].last = true;
+  }
+  note_departure(move.state, end, item);
+
+  if (pending.kind == Pending::kNotice) {
+    responder.notices.push_back(pending.value);
+  } else if (const auto fitted = move.fitted(pending.address, pending.value, "a write_from")) {
+    const uint32_t array = move.fabric.array_of(pending.address);
+    if (move.state.memory[pending.address] != move.program.arrays[array].initial) {
+      move.reach(move.program.points.overwritten(array));
+    }
+    move.write(pending.address, *fitted);
+  }
+}
+
+void note_departure(State& state, EndId end, uint32_t item) {
+  for (Request& request : state.ends[peer_of(end)].requests) {
+    request.ahead -= item < request.ahead ? 1 : 0;
+  }
+  for (ThreadState& thread : state.threads) {
+    if (thread.settle_end == end && item < thread.settle_ahead) {
+      --thread.settle_ahead;
+      thread.settle_end = thread.settle_ahead == 0 ? 0 : end;
+    }
+  }
+}
+
+// 5. Sample.
+
+bool can_sample(const State& state, EndId requester, uint32_t index, uint32_t word) {
+  const std::vector<Request>& requests = state.ends[requester].requests;
+  if (index >= requests.size() || state.ends[peer_of(requester)].error) {
+    return false;
+  }
+  const Request& request = requests[index];
+  return is_sampled(request.verb) && request.accepted == 1 && request.ahead == 0 &&
+         word < request.data.size() && request.data[word].stage == Datum::kAwaited;
+}
+
+void sample(Move& move, EndId requester, uint32_t index, uint32_t word) {
+  Request& request = move.state.ends[requester].requests[index];
+  request.data[word] = {Datum::kHeld,
+                        request.verb == Verb::kRead ? move.state.memory[request.remote + word] : 0};
+}
+
+// 6. Acknowledge.
+
+bool ready_to_acknowledge(const EndState& end) {
+  return !end.requests.empty() && end.requests.front().accepted == packets_of(end.requests.front()) &&
+         !any_at(end.requests.front(), Datum::kAwaited);
+}
+
+bool can_acknowledge(const EndState& end, uint32_t word) {
+  if (!ready_to_acknowledge(end)) {
+    return false;
+  }
+  const Request& request = end.requests.front();
+  return has_result(request.verb) ? word < request.data.size() && request.data[word].stage == Datum::kHeld
+                                  : word == 0;
+}
+
+void acknowledge(Move& move, EndId end, uint32_t word) {
+  EndState& requester = move.state.ends[end];
+  if (Request& request = requester.requests.front(); has_result(request.verb)) {
+    const auto fitted = move.fitted(request.local + word, request.data[word].value,
+                                    request.verb == Verb::kRead ? "a read" : "an atomic's result");
+    if (!fitted) {
+      return;
+    }
+    move.write(request.local + word, *fitted);
+    request.data[word] = {Datum::kPassed, 0};
+    if (any_at(request, Datum::kHeld)) {
+      return;
+    }
+  }
+  const Request request = take_oldest(requester.requests);
+  if (request.signaled) {
+    complete(requester, Status::kOk, request.id);
+  } else if (move.program.queue_pair_of(end).overflows) {
+    ++requester.unsignaled;
+  }
+}
+
+void complete(EndState& end, Status status, int64_t id) {
+  end.completions.push_back({status, id, 1 + end.unsignaled});
+  end.unsignaled = 0;
+}
+
+}  // namespace ringcheck::rules

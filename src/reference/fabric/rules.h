@@ -1,0 +1,83 @@
+// The rules behind Fabric: for each step of docs/fabric.md, when it is enabled and what it does. They are in
+// thread_rules.cc, request_rules.cc and fault_rules.cc, in the order of that page.
+#pragma once
+
+#include "language/evaluate.h"
+#include "reference/fabric/fabric.h"
+
+namespace ringcheck::rules {
+
+// One step in the taking.
+struct Move {
+  void reach(uint32_t point) const;
+  void write(uint32_t address, int64_t value) const;
+  void violate(ViolationKind kind, std::string message, Location where = {});
+  // What the word at `address` would hold. If the value does not fit, that is a range violation by `source`.
+  std::optional<int64_t> fitted(uint32_t address, int64_t value, std::string_view source,
+                                Location where = {});
+
+  const Fabric& fabric;
+  const Program& program;
+  State& state;
+  Observer* observer;
+  Outcome outcome;
+};
+
+// Why a step must wait.
+enum class Wait : uint8_t {
+  kNot,
+  kForEver,  // The thread has ended, or rests at an await that can never pass.
+  kForOthers,
+  kForOwnStores,
+  kForStoreRoom,  // These four are the bounds.
+  kForSendRoom,
+  kForPlacementRoom,
+  kForNoticeRoom,
+};
+
+template <typename Item>
+Item take_oldest(std::vector<Item>& queue) {
+  Item oldest = std::move(queue.front());
+  queue.erase(queue.begin());
+  return oldest;
+}
+
+// Evaluates an expression of `thread`, or a property if that is kNone.
+Evaluation evaluate_in(const Fabric& fabric, const State& state, uint32_t thread, ExprId expr);
+
+Wait thread_wait(const Fabric& fabric, const State& state, uint32_t thread);
+// The greatest Step::which of a thread that need not wait.
+uint64_t last_choice(const Fabric& fabric, const State& state, uint32_t thread);
+void run_thread(Move& move, uint32_t thread, uint32_t which);
+void run_locals(Move& move, uint32_t thread);
+void commit_store(Move& move, uint32_t thread);
+
+// The index of the request that is next to be transmitted and past its fence, or kNone.
+uint32_t next_to_transmit(const EndState& end);
+bool can_fetch(const Program& program, const State& state, EndId end, uint32_t word);
+void fetch(Move& move, EndId end, uint32_t word);
+bool can_transmit(const EndState& end);
+void transmit(EndState& end);
+Wait accept_wait(const Fabric& fabric, const State& state, EndId requester);
+void accept(Move& move, EndId requester);
+Wait place_wait(const Program& program, const State& state, EndId end, uint32_t item);
+void place(Move& move, EndId end, uint32_t item);
+bool can_sample(const State& state, EndId requester, uint32_t index, uint32_t word);
+void sample(Move& move, EndId requester, uint32_t index, uint32_t word);
+bool ready_to_acknowledge(const EndState& end);
+bool can_acknowledge(const EndState& end, uint32_t word);
+void acknowledge(Move& move, EndId end, uint32_t word);
+// Adds a completion, which takes over the places of the unsignaled requests before it.
+void complete(EndState& end, Status status, int64_t id);
+// Item `item` has left the placement queue of `end`: tells the reads and the settles that waited for it.
+void note_departure(State& state, EndId end, uint32_t item);
+
+bool can_time_out(const Program& program, const State& state, EndId end, StepKind kind);
+void time_out(Move& move, EndId end, StepKind kind);
+bool can_repair_loss(const Program& program, const State& state, EndId end, StepKind kind);
+void repair_loss(Move& move, EndId end, StepKind kind);
+bool can_kill(const Fabric& fabric, const State& state, uint32_t adapter);
+void kill(Move& move, uint32_t adapter);
+void go_into_error(EndState& end, Status first);
+
+}  // namespace ringcheck::rules

@@ -1,0 +1,360 @@
+// What a thread's steps do: loads, stores, posts, calls and tests, and the local instructions after each.
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "language/rounds.h"
+#include "reference/fabric/names.h"
+#include "reference/fabric/rules.h"
+
+namespace ringcheck::rules {
+namespace {
+
+class ThreadRun {
+ public:
+  ThreadRun(Move& move, uint32_t thread)
+      : move_(move),
+        state_(move.state),
+        index_(thread),
+        thread_(move.program.threads[thread]),
+        self_(move.state.threads[thread]) {}
+
+  void take_step(uint32_t which) {
+    const Instruction& at = thread_.code[self_.pc];
+    switch (at.code) {
+      case Code::kLoad:
+        give(at, load(address(at.word)));
+        break;
+      case Code::kStore:
+        store(address(at.word), value(at.value));
+        break;
+      case Code::kDeliver:
+        deliver(at, picked(at), value(at.value));
+        break;
+      case Code::kAbort:
+        abort_run(at);
+        break;
+      case Code::kAny:
+        give(at, value(at.value) + which);
+        break;
+      case Code::kFence:
+      case Code::kChoose:
+        break;
+      default:
+        use_end(at, picked(at));
+    }
+    if (move_.outcome.ok()) {
+      self_.pc = at.code == Code::kChoose ? at.arms[which] : at.next;
+      run_locals();
+    }
+  }
+
+  void run_locals() {
+    std::vector<uint32_t> rounds(thread_.loops);
+    int retries = 0;
+    while (retries < 2) {
+      const Instruction& at = thread_.code[self_.pc];
+      if (is_step(at.code) || at.code == Code::kEnd) {
+        break;
+      }
+      retries += at.code == Code::kRetry ? 1 : 0;
+      const Pc next = run_local(at, rounds);
+      if (!move_.outcome.ok()) {
+        return;
+      }
+      self_.pc = next;
+    }
+    move_.outcome.retried = retries > 0;
+    if (thread_.code[self_.pc].code == Code::kEnd && !thread_.is_service) {
+      move_.outcome.progress = true;
+    }
+    for (uint32_t variable = 0; variable < thread_.variables.size(); ++variable) {
+      if (!move_.fabric.liveness().live(index_, self_.pc, variable)) {
+        set(variable, thread_.variables[variable].type.low);
+      }
+    }
+  }
+
+ private:
+  Pc run_local(const Instruction& at, std::vector<uint32_t>& rounds) {
+    switch (at.code) {
+      case Code::kAssign:
+        assign(at);
+        break;
+      case Code::kEvaluate:
+        value(at.value);
+        break;
+      case Code::kBranch:
+        return value(at.value) != 0 ? at.next : at.other;
+      case Code::kAssert:
+        if (value(at.value) == 0) {
+          move_.violate(ViolationKind::kAssertion,
+                        at.text.empty()
+                            ? fmt::format("`{}` fails", statement_at(move_.program.variant, at.where))
+                            : at.text,
+                        at.where);
+        }
+        break;
+      case Code::kFail:
+        move_.violate(ViolationKind::kRange, at.text, at.where);
+        break;
+      case Code::kReach:
+        move_.reach(at.number);
+        break;
+      case Code::kEnterLoop:
+        rounds[at.number] = 0;
+        break;
+      case Code::kRound:
+        if (++rounds[at.number] == kEndlessRounds) {
+          move_.violate(ViolationKind::kEndless,
+                        fmt::format("{} runs 100,000 rounds of a loop without taking a step", thread_.name),
+                        at.where);
+        } else if (++all_rounds_ == kMaxRounds) {
+          give_up_on_rounds(at.where.line);
+        }
+        break;
+      default:  // kJump, kAwait and kRetry only lead on.
+        break;
+    }
+    return at.next;
+  }
+
+  void assign(const Instruction& at) {
+    const int64_t element = at.index == kNone ? 0 : value(at.index);
+    const int64_t assigned = value(at.value);
+    if (!move_.outcome.ok()) {
+      return;
+    }
+    if (at.index == kNone) {
+      set(at.variable, assigned);
+    } else {
+      self_.variables[move_.fabric.offset_of(index_, at.variable) + element] = assigned;
+    }
+  }
+
+  int64_t load(uint32_t address) const {
+    const auto newest = std::find_if(self_.stores.rbegin(), self_.stores.rend(),
+                                     [&](const BufferedStore& store) { return store.address == address; });
+    return newest == self_.stores.rend() ? state_.memory[address] : newest->value;
+  }
+
+  void store(uint32_t address, int64_t stored) {
+    if (move_.program.tso) {
+      self_.stores.push_back({address, stored});
+    } else {
+      move_.write(address, stored);
+    }
+  }
+
+  void deliver(const Instruction& at, uint32_t index, int64_t message) {
+    const Stream& stream = move_.program.streams[index];
+    StreamState& sofar = state_.streams[index];
+    const auto violate = [&](ViolationKind kind, const std::string& detail) {
+      move_.violate(kind, fmt::format("{} delivers {} on {}, {}", thread_.name, message, stream.name, detail),
+                    at.where);
+    };
+    if (message < 1 || message > stream.messages) {
+      violate(ViolationKind::kCorrupt, fmt::format("which is not one of 1..{}", stream.messages));
+    } else if (stream.ordered ? message <= sofar.delivered : sofar.seen[message - 1] != 0) {
+      violate(ViolationKind::kDuplicate, "which was already delivered");
+    } else if (stream.ordered && message != sofar.delivered + 1) {
+      violate(ViolationKind::kSkipped, fmt::format("but {} is next", sofar.delivered + 1));
+    } else {
+      ++sofar.delivered;
+      if (!stream.ordered) {
+        sofar.seen[message - 1] = 1;
+      }
+      move_.outcome.progress = true;
+    }
+  }
+
+  void abort_run(const Instruction& at) {
+    if (std::ranges::any_of(state_.ends, &EndState::error)) {
+      move_.outcome.kind = Outcome::kAborted;
+      move_.reach(Points::kAborted);
+    } else {
+      move_.violate(ViolationKind::kAbort, thread_.name + " aborts, though no queue pair is in error",
+                    at.where);
+    }
+  }
+
+  void use_end(const Instruction& at, EndId id) {
+    EndState& end = state_.ends[id];
+    switch (at.code) {
+      case Code::kPost:
+        return post(at, id);
+      case Code::kPoll: {
+        const Completion completion = take_oldest(end.completions);
+        give(at, static_cast<int64_t>(completion.status));
+        return set(at.id_variable, completion.id);
+      }
+      case Code::kRecv:
+        return give(at, take_oldest(end.notices));
+      case Code::kHasCompletion:
+        return give(at, !end.completions.empty());
+      case Code::kHasNotice:
+        return give(at, !end.notices.empty());
+      case Code::kHasRoom:
+        return give(at, send_places(end) < move_.program.queue_pair_of(id).depth);
+      case Code::kFailed:
+        return give(at, end.error);
+      case Code::kDrained: {
+        const bool drained = end.error && end.in_flight.empty() && state_.ends[peer_of(id)].placement.empty();
+        if (drained) {
+          move_.reach(Points::kDrainedTrue);
+        }
+        return give(at, drained);
+      }
+      case Code::kClose:
+        return go_into_error(end, Status::kFlushed);
+      case Code::kBeginSettle:
+        self_.settle_ahead = end.placement.size();
+        self_.settle_end = end.placement.empty() ? 0 : id;
+        return;
+      case Code::kFinishSettle:
+        return;
+      default:
+        die("a thread rests at an instruction that is not a step");
+    }
+  }
+
+  // 1. Post.
+  void post(const Instruction& at, EndId id) {
+    EndState& end = state_.ends[id];
+    const QueuePair& queue_pair = move_.program.queue_pair_of(id);
+    if (send_places(end) >= queue_pair.depth) {
+      return move_.violate(ViolationKind::kOverflow,
+                           fmt::format("{} posts to the full send queue of {} (depth = {})", thread_.name,
+                                       queue_pair.name, queue_pair.depth),
+                           at.where);
+    }
+    Request request = request_of(at);
+    if (!move_.outcome.ok()) {
+      return;
+    }
+    if (end.error) {
+      complete(end, Status::kFlushed, request.id);
+    } else {
+      end.requests.push_back(std::move(request));
+    }
+  }
+
+  Request request_of(const Instruction& at) {
+    const Post& post = at.post;
+    Request request{.verb = post.verb,
+                    .signaled = value(post.signaled) != 0,
+                    .fence = value(post.fence) != 0,
+                    .id = value(post.id),
+                    .remote = address(post.remote),
+                    .local = address(post.local)};
+    if (post.notice != kNone) {
+      request.notice = value(post.notice);
+    }
+    if (post.verb == Verb::kWrite) {
+      for (const ExprId word : post.values) {
+        const auto fitted =
+            move_.fitted(request.remote + request.data.size(), value(word), "an inline write", at.where);
+        request.data.push_back({Datum::kHeld, fitted.value_or(0)});
+      }
+    } else if (post.verb != Verb::kSend) {
+      request.data.resize(post.verb == Verb::kWriteFrom || post.verb == Verb::kRead ? post.words : 1);
+    }
+    if (is_atomic(post.verb)) {
+      request.expected = post.verb == Verb::kCompareSwap ? value(post.values.front()) : 0;
+      request.operand = value(post.values.back());
+    }
+    return request;
+  }
+
+  int64_t value(ExprId expr) {
+    Evaluation result = evaluate_in(move_.fabric, state_, index_, expr);
+    if (result.failure) {
+      move_.violate(ViolationKind::kRange, std::move(result.failure->message), result.failure->where);
+    }
+    if (result.wrapped) {
+      move_.reach(Points::kWrapped);
+    }
+    return result.value;
+  }
+
+  uint32_t address(const WordRef& word) const { return move_.fabric.address(state_, index_, word); }
+  uint32_t picked(const Instruction& at) {
+    return at.pick.ids[at.pick.index == kNone ? 0 : value(at.pick.index)];
+  }
+
+  void give(const Instruction& at, int64_t result) {
+    if (move_.observer != nullptr) {
+      move_.observer->gave(result);
+    }
+    set(at.variable, result);
+  }
+
+  void set(uint32_t variable, int64_t to) {
+    if (variable != kNone) {
+      std::fill_n(self_.variables.begin() + move_.fabric.offset_of(index_, variable),
+                  thread_.variables[variable].size, to);
+    }
+  }
+
+  Move& move_;
+  State& state_;
+  uint32_t index_;
+  const Thread& thread_;
+  ThreadState& self_;
+  int64_t all_rounds_ = 0;
+};
+
+}  // namespace
+
+Wait thread_wait(const Fabric& fabric, const State& state, uint32_t thread) {
+  const Program& program = fabric.program();
+  const ThreadState& self = state.threads[thread];
+  const auto wait_if = [](bool condition, Wait why) { return condition ? why : Wait::kNot; };
+  switch (fabric.instruction(state, thread).code) {
+    case Code::kEnd:
+    case Code::kAwait:
+      return Wait::kForEver;
+    case Code::kStore:
+      return wait_if(self.stores.size() >= program.stores, Wait::kForStoreRoom);
+    case Code::kFence:
+      return wait_if(!self.stores.empty(), Wait::kForOwnStores);
+    case Code::kPost: {
+      if (!self.stores.empty()) {
+        return Wait::kForOwnStores;
+      }
+      const EndId end = fabric.picked(state, thread);
+      const QueuePair& queue_pair = program.queue_pair_of(end);
+      return wait_if(!queue_pair.overflows && send_places(state.ends[end]) >= queue_pair.depth,
+                     Wait::kForSendRoom);
+    }
+    case Code::kPoll:
+      return wait_if(state.ends[fabric.picked(state, thread)].completions.empty(), Wait::kForOthers);
+    case Code::kRecv:
+      return wait_if(state.ends[fabric.picked(state, thread)].notices.empty(), Wait::kForOthers);
+    case Code::kFinishSettle:
+      return wait_if(self.settle_ahead > 0, Wait::kForOthers);
+    default:
+      return Wait::kNot;
+  }
+}
+
+uint64_t last_choice(const Fabric& fabric, const State& state, uint32_t thread) {
+  const Instruction& at = fabric.instruction(state, thread);
+  if (at.code == Code::kAny) {
+    return static_cast<uint64_t>(fabric.operand(state, thread, at.last)) -
+           static_cast<uint64_t>(fabric.operand(state, thread, at.value));
+  }
+  return at.code == Code::kChoose ? at.arms.size() - 1 : 0;
+}
+
+void run_thread(Move& move, uint32_t thread, uint32_t which) { ThreadRun(move, thread).take_step(which); }
+
+void run_locals(Move& move, uint32_t thread) { ThreadRun(move, thread).run_locals(); }
+
+void commit_store(Move& move, uint32_t thread) {
+  const BufferedStore store = take_oldest(move.state.threads[thread].stores);
+  move.write(store.address, store.value);
+}
+
+}  // namespace ringcheck::rules

@@ -1,0 +1,350 @@
+#include "reference/merged/merged.h"
+
+#include <algorithm>
+
+#include "merge/action.h"
+#include "reference/fabric/rules.h"
+#include "reference/merged/merged_key.h"
+#include "reference/merged/merged_run.h"
+
+namespace ringcheck {
+namespace {
+
+using merged::Run;
+
+constexpr std::pair<StepKind, ActionKind> kTimeOuts[] = {
+    {StepKind::kTimeOut, ActionKind::kTimeOut},
+    {StepKind::kTimeOutByLoss, ActionKind::kTimeOutByLoss},
+    {StepKind::kTimeOutByLinkFailure, ActionKind::kTimeOutByLinkFailure},
+    {StepKind::kTimeOutOnFailedPath, ActionKind::kTimeOutOnFailedPath}};
+
+// Lists the merged steps out of one state.
+class MergedSteps {
+ public:
+  MergedSteps(const Run& start, const TransitionVisitor& visit)
+      : start_(start), plan_(start.plan), fabric_(start.fabric), state_(start.state), visit_(visit) {}
+
+  void list() const {
+    for (uint32_t thread = 0; thread < state_.threads.size(); ++thread) {
+      list_thread(thread);
+      if (!state_.threads[thread].stores.empty()) {
+        offer(ActionKind::kCommitStore, thread, 0,
+              [&](Run& run) { return run.take({StepKind::kCommitStore, thread}); });
+      }
+    }
+    for (EndId end = 0; end < state_.ends.size(); ++end) {
+      const EndState& requester = state_.ends[end];
+      if (!requester.requests.empty() || !requester.in_flight.empty() ||
+          !state_.ends[peer_of(end)].placement.empty()) {
+        list_sending(end);
+        list_placements(end);
+        list_samples(end);
+        list_returns(end);
+        list_time_outs(end);
+      }
+    }
+    list_kills();
+  }
+
+ private:
+  // Visits the step that `act` makes from `from`, if it makes one.
+  template <typename Act>
+  void offer(ActionKind kind, uint32_t actor, uint32_t choice, const Run& from, const Act& act) const {
+    Run run = from;
+    if (act(run)) {
+      run.finish();
+      visit_({step_id(kind, actor, choice), run.steps, run.outcome, run.state});
+    }
+  }
+  template <typename Act>
+  void offer(ActionKind kind, uint32_t actor, uint32_t choice, const Act& act) const {
+    offer(kind, actor, choice, start_, act);
+  }
+
+  bool lazy(EndId end) const { return plan_.directions[end].timing == Timing::kLazy; }
+
+  // Takes the lazy steps that the thread's next step needs in order to go ahead, or to give true. Says
+  // whether it took any and they were enough.
+  bool hasten(Run& run, uint32_t thread) const {
+    const Instruction& at = fabric_.instruction(run.state, thread);
+    if (at.pick.ids.empty() || at.code == Code::kDeliver || !lazy(fabric_.picked(run.state, thread))) {
+      return false;
+    }
+    const EndId id = fabric_.picked(run.state, thread);
+    const EndState& end = run.state.ends[id];
+    const QueuePair& queue_pair = plan_.program.queue_pair_of(id);
+    if (at.code == Code::kDrained) {
+      return run.take({StepKind::kVanish, id});
+    }
+    const auto lacks = [&] {
+      if (at.code == Code::kPoll || at.code == Code::kHasCompletion) {
+        return end.completions.empty();
+      }
+      return (at.code == Code::kPost || at.code == Code::kHasRoom) && !queue_pair.overflows &&
+             send_places(end) >= queue_pair.depth;
+    };
+    const bool lacked = lacks();
+    while (lacks() && run.acknowledge(id)) {
+    }
+    return lacked && !lacks();
+  }
+
+  bool take_thread_step(Run& run, uint32_t thread, uint32_t arm, bool hastened) const {
+    const Pc origin = run.state.threads[thread].pc;
+    const Thread& code = plan_.program.threads[thread];
+    bool step_due = true;
+    if (code.code[origin].code == Code::kChoose) {
+      run.take({StepKind::kThread, thread, arm});
+      const std::vector<Pc> in_guard = next_steps(code, code.code[origin].arms[arm], true);
+      step_due = run.outcome.ok() && std::ranges::count(in_guard, run.state.threads[thread].pc) != 0;
+    }
+    if (step_due) {
+      const Pc pc = run.state.threads[thread].pc;
+      const bool two_way = is_test(code.code[pc].code) && !plan_.usage.waits[thread][pc];
+      if (two_way ? hastened && !hasten(run, thread) : hastened) {
+        return false;
+      }
+      if (!two_way) {
+        hasten(run, thread);
+      }
+      if (code.code[pc].code == Code::kClose) {
+        run.fetch_sources(fabric_.picked(run.state, thread));
+      }
+      if (!run.take({StepKind::kThread, thread})) {
+        return false;
+      }
+    }
+    if ((hastened && !step_due) || (run.outcome.retried && run.state.threads[thread].pc == origin)) {
+      return false;
+    }
+    run.finish_thread(thread);
+    return true;
+  }
+
+  void list_thread(uint32_t thread) const {
+    const Instruction& at = fabric_.instruction(state_, thread);
+    if (at.code == Code::kAny) {
+      std::vector<Step> steps;
+      fabric_.list(state_, StepKind::kThread, thread, steps);
+      for (const Step step : steps) {
+        offer(ActionKind::kThread, thread, step.which, [&](Run& run) {
+          run.take(step);
+          run.finish_thread(thread);
+          return true;
+        });
+      }
+    } else if (is_step(at.code)) {
+      const uint32_t choices = at.code == Code::kChoose ? 2 * at.arms.size() : is_test(at.code) ? 2 : 1;
+      for (uint32_t choice = 0; choice < choices; ++choice) {
+        offer(ActionKind::kThread, thread, choice,
+              [&](Run& run) { return take_thread_step(run, thread, choice / 2, choice % 2 != 0); });
+      }
+    }
+  }
+
+  bool a_thread_rests_at(Code code, EndId end) const {
+    for (uint32_t thread = 0; thread < state_.threads.size(); ++thread) {
+      const Instruction& at = fabric_.instruction(state_, thread);
+      if (at.code == code && std::ranges::count(at.pick.ids, end) != 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  bool can_time_out(EndId end) const {
+    return std::ranges::any_of(
+        kTimeOuts, [&](const auto& kinds) { return fabric_.enabled(state_, {kinds.first, end}); });
+  }
+
+  bool a_source_is_at_risk(EndId end) const {
+    for (uint32_t thread = 0; thread < state_.threads.size(); ++thread) {
+      const Instruction& at = fabric_.instruction(state_, thread);
+      const std::vector<BufferedStore>& stores = state_.threads[thread].stores;
+      if (!plan_.program.tso && at.code == Code::kStore &&
+          plan_.usage.ends[end].reads_source(at.word.array)) {
+        return true;
+      }
+      for (const Request& request : state_.ends[end].requests) {
+        const uint32_t word = stores.empty() ? kNone : stores.front().address - request.local;
+        if (request.verb == Verb::kWriteFrom && word < request.data.size() &&
+            request.data[word].stage == Datum::kAwaited) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  // The steps that are explicit, and the lazy ones that a step of another kind could cut off.
+  void list_sending(EndId end) const {
+    const Direction& direction = plan_.directions[end];
+    const QueuePair& queue_pair = plan_.program.queue_pair_of(end);
+    const EndId peer = peer_of(end);
+    const bool always = direction.timing == Timing::kExplicit ||
+                        (lazy(end) && state_.nic_failures > 0 && !queue_pair.reliable);
+    if (!merged::packets_are_dead(plan_, state_, end) &&
+        (!direction.lazy_sources || a_source_is_at_risk(end))) {
+      std::vector<Step> steps;
+      fabric_.list(state_, StepKind::kFetch, end, steps);
+      for (uint32_t choice = 0; choice < steps.size(); ++choice) {
+        offer(ActionKind::kFetch, end, choice, [&](Run& run) { return run.take(steps[choice]); });
+      }
+    }
+    const bool notices_block = state_.ends[end].error && state_.ends[peer].notices.size() >= queue_pair.depth;
+    if (always ||
+        (lazy(end) && (notices_block || can_time_out(peer) || a_thread_rests_at(Code::kClose, peer) ||
+                       a_thread_rests_at(Code::kBeginSettle, peer)))) {
+      offer(ActionKind::kAccept, end, 0, [&](Run& run) { return run.accept(end); });
+    }
+    if (always || (lazy(end) && a_thread_rests_at(Code::kClose, end))) {
+      offer(ActionKind::kAcknowledge, end, 0, [&](Run& run) { return run.acknowledge(end); });
+    }
+    if (direction.timing == Timing::kExplicit) {
+      offer(ActionKind::kVanish, end, 0, [&](Run& run) { return run.take({StepKind::kVanish, end}); });
+    }
+    offer(ActionKind::kAtomic, end, 0, [&](Run& run) {
+      const std::vector<Packet>& in_flight = run.state.ends[end].in_flight;
+      while (lazy(end) && !in_flight.empty() && is_sampled(in_flight.front().verb) && run.accept(end)) {
+      }
+      return !in_flight.empty() && is_atomic(in_flight.front().verb) && run.take({StepKind::kAccept, end});
+    });
+  }
+
+  void list_placements(EndId end) const {
+    Run from = start_;
+    const std::vector<Pending>& queue = from.state.ends[peer_of(end)].placement;
+    for (uint32_t item = 0;; ++item) {
+      while (lazy(end) && queue.size() <= item && from.accept(end)) {
+      }
+      const Step place{StepKind::kPlace, peer_of(end), item};
+      if (!fabric_.enabled(from.state, place)) {
+        return;
+      }
+      offer(ActionKind::kPlace, end, item, from, [&](Run& run) { return run.take(place); });
+    }
+  }
+
+  void list_samples(EndId end) const {
+    const std::vector<Request>& requests = state_.ends[end].requests;
+    uint32_t choice = 0;
+    for (uint32_t index = 0; index < requests.size(); ++index) {
+      for (uint32_t word = 0; is_sampled(requests[index].verb) && word < requests[index].data.size();
+           ++word) {
+        if (requests[index].data[word].stage == Datum::kAwaited) {
+          offer(ActionKind::kSample, end, choice++, [&](Run& run) {
+            while (lazy(end) && run.state.ends[end].requests[index].accepted == 0 && run.accept(end)) {
+            }
+            return run.take({StepKind::kSample, end, word, index});
+          });
+        }
+      }
+    }
+  }
+
+  void list_returns(EndId end) const {
+    Run from = start_;
+    while (lazy(end) && from.acknowledge(end)) {
+    }
+    const std::vector<Request>& requests = from.state.ends[end].requests;
+    if (requests.empty() || merged::is_plain(plan_, fabric_, end, requests.front())) {
+      return;
+    }
+    std::vector<Step> steps;
+    fabric_.list(from.state, StepKind::kAcknowledge, end, steps);
+    for (uint32_t choice = 0; choice < steps.size(); ++choice) {
+      offer(ActionKind::kReturn, end, choice, from, [&](Run& run) { return run.take(steps[choice]); });
+    }
+  }
+
+  void list_time_outs(EndId end) const {
+    for (const auto& [literal, kind] : kTimeOuts) {
+      const Step time_out{literal, end};
+      if (!fabric_.enabled(state_, time_out)) {
+        continue;
+      }
+      Run from = start_;
+      uint32_t acknowledged = 0;
+      do {
+        offer(kind, end, acknowledged++, from, [&](Run& run) {
+          run.fetch_sources(end);
+          return run.take(time_out);
+        });
+      } while (lazy(end) && from.acknowledge(end));
+    }
+  }
+
+  void list_kills() const {
+    for (uint32_t adapter = 0; adapter < fabric_.adapters().size(); ++adapter) {
+      const Step kill{StepKind::kKillAdapter, adapter};
+      if (!fabric_.enabled(state_, kill)) {
+        continue;
+      }
+      std::vector<EndId> ends = fabric_.adapters()[adapter].ends;
+      std::erase_if(ends, [&](EndId end) { return plan_.program.queue_pair_of(end).reliable; });
+      offer(ActionKind::kKillAdapter, ends.front(), 0, [&](Run& run) {
+        for (const EndId end : ends) {
+          run.fetch_sources(end);
+        }
+        return run.take(kill);
+      });
+    }
+  }
+
+  const Run& start_;
+  const Plan& plan_;
+  const Fabric& fabric_;
+  const State& state_;
+  const TransitionVisitor& visit_;
+};
+
+class MergedSemantics final : public Semantics {
+ public:
+  MergedSemantics(const Program& program, MergeOptions options) : fabric_(program), plan_(program, options) {}
+
+  const Fabric& fabric() const override { return fabric_; }
+
+  void start(Observer* observer, const TransitionVisitor& visit) const override {
+    Run run{plan_, fabric_, observer};
+    run.outcome = fabric_.start(run.state, observer);
+    run.finish();
+    visit({0, run.steps, run.outcome, run.state});
+  }
+
+  void expand(const State& state, Observer* observer, const TransitionVisitor& visit) const override {
+    if (observer != nullptr) {
+      fabric_.observe(state, *observer);
+    }
+    MergedSteps(Run{plan_, fabric_, observer, state}, visit).list();
+  }
+
+  void key(const State& state, std::string& bytes) const override {
+    merged::write_key(plan_, fabric_, state, bytes);
+  }
+
+  bool quiet(const State& state) const override {
+    return std::ranges::all_of(state.threads,
+                               [](const ThreadState& thread) { return thread.stores.empty(); }) &&
+           fabric_.quiet(at_rest(state).state);
+  }
+
+  std::vector<Step> steps_to_rest(const State& state) const override { return at_rest(state).steps; }
+
+ private:
+  Run at_rest(const State& state) const {
+    Run run{plan_, fabric_, nullptr, state};
+    run.come_to_rest();
+    return run;
+  }
+
+  Fabric fabric_;
+  Plan plan_;
+};
+
+}  // namespace
+
+std::unique_ptr<Semantics> merged_semantics(const Program& program, MergeOptions options) {
+  return std::make_unique<MergedSemantics>(program, options);
+}
+
+}  // namespace ringcheck

@@ -1,0 +1,197 @@
+#include "reference/merged/merged_key.h"
+
+#include <algorithm>
+
+#include "reference/merged/merged_run.h"
+
+namespace ringcheck::merged {
+namespace {
+
+// A packet, or an item of a placement queue, reduced to what can still matter.
+struct KeyItem {
+  enum Kind : uint8_t { kWord, kUpdate, kNotice, kImmediate, kSource, kProbe, kAdd, kSwap };
+  Kind kind = kWord;
+  bool last = true;
+  uint32_t address = 0;
+  int64_t value = 0;
+  int64_t expected = 0;
+  uint32_t fenced_by = 0;
+};
+
+void add_packet(const Packet& packet, std::vector<KeyItem>& items) {
+  if (is_write(packet.verb)) {
+    items.push_back({KeyItem::kWord, packet.last && !packet.notice, packet.address, packet.value});
+  } else if (is_atomic(packet.verb)) {
+    const KeyItem::Kind kind = packet.verb == Verb::kFetchAdd ? KeyItem::kAdd : KeyItem::kSwap;
+    items.push_back({kind, true, packet.address, packet.value, packet.expected});
+  } else if (is_sampled(packet.verb)) {
+    items.push_back({KeyItem::kProbe});
+  }
+  if (packet.notice) {
+    items.push_back(
+        {is_write(packet.verb) ? KeyItem::kImmediate : KeyItem::kNotice, true, 0, *packet.notice});
+  }
+}
+
+void add_untransmitted(const EndState& end, std::vector<KeyItem>& items) {
+  uint32_t replies_due = 0;
+  for (const Request& request : end.requests) {
+    for (uint32_t word = request.transmitted; word < packets_of(request); ++word) {
+      const size_t at = items.size();
+      const bool last = word + 1 == packets_of(request);
+      add_packet({.verb = request.verb,
+                  .last = last,
+                  .address = request.remote + word,
+                  .value = is_write(request.verb) ? request.data[word].value : request.operand,
+                  .expected = request.expected,
+                  .notice = last ? request.notice : std::nullopt},
+                 items);
+      if (request.verb == Verb::kWriteFrom && request.data[word].stage == Datum::kAwaited) {
+        items[at].kind = KeyItem::kSource;
+        items[at].value = request.local + word;
+      }
+      items[at].fenced_by = word == 0 && request.fence ? replies_due : 0;
+    }
+    replies_due += is_sampled(request.verb) || is_atomic(request.verb) ? 1 : 0;
+  }
+}
+
+class KeyWriter {
+ public:
+  KeyWriter(const Plan& plan, const Fabric& fabric, const State& state, std::string& bytes)
+      : plan_(plan), fabric_(fabric), state_(state), bytes_(bytes) {}
+
+  void write() {
+    for (uint32_t address = 0; address < state_.memory.size(); ++address) {
+      put(plan_.usage.arrays[fabric_.array_of(address)].read ? state_.memory[address] : 0);
+    }
+    for (const ThreadState& thread : state_.threads) {
+      put(thread.pc, thread.settle_ahead, thread.stores.size());
+      put_all(thread.variables);
+      for (const BufferedStore& store : thread.stores) {
+        put(store.address, store.value);
+      }
+    }
+    for (EndId end = 0; end < state_.ends.size(); ++end) {
+      put(state_.ends[end].error);
+      put_all(state_.ends[end].notices);
+      put_completions(end);
+      put_requests(end);
+      put_items(end);
+    }
+    put(state_.loss, state_.link_failures, state_.nic_failures);
+    put_all(state_.failed_paths);
+    for (const StreamState& stream : state_.streams) {
+      put(stream.delivered);
+      put_all(stream.seen);
+    }
+  }
+
+ private:
+  template <typename... Numbers>
+  void put(Numbers... numbers) {
+    (put_number(static_cast<int64_t>(numbers), bytes_), ...);
+  }
+
+  template <typename Number>
+  void put_all(const std::vector<Number>& numbers) {
+    put(numbers.size());
+    for (const Number number : numbers) {
+      put(number);
+    }
+  }
+
+  bool may_use(uint32_t thread, EndId end) const {
+    const Leftovers& leftovers = plan_.leftovers[thread];
+    const ThreadState& self = state_.threads[thread];
+    uint64_t valuation = 0;
+    for (const auto [variable, weight] : leftovers.selectors) {
+      const int64_t low = plan_.program.threads[thread].variables[variable].type.low;
+      valuation += (self.variables[fabric_.offset_of(thread, variable)] - low) * weight;
+    }
+    const auto needed = leftovers.needed.find(end);
+    return needed != leftovers.needed.end() && (needed->second[self.pc] >> valuation & 1U) != 0;
+  }
+
+  int64_t live_id(EndId end, int64_t id) const { return plan_.usage.ends[end].ids_read ? id : 0; }
+
+  void put_completions(EndId id) {
+    const EndState& end = state_.ends[id];
+    bool dead = end.error;
+    for (uint32_t thread = 0; dead && thread < state_.threads.size(); ++thread) {
+      dead = !may_use(thread, id);
+    }
+    if (dead) {
+      return put(0, 0);
+    }
+    put(end.unsignaled, end.completions.size());
+    for (const Completion& completion : end.completions) {
+      put(completion.status, live_id(id, completion.id), completion.places);
+    }
+  }
+
+  void put_requests(EndId id) {
+    enum Due : uint8_t { kEnd, kNothing, kReply, kFlush, kSample, kResult };
+    put(state_.ends[id].requests.size());
+    for (const Request& request : state_.ends[id].requests) {
+      put(request.signaled, live_id(id, request.id), request.accepted == packets_of(request));
+      if (is_plain(plan_, fabric_, id, request)) {
+        put(kNothing);
+      } else if (request.verb == Verb::kFlush && request.data[0].stage == Datum::kAwaited) {
+        put(kFlush, request.ahead);
+      } else if (request.verb == Verb::kFlush ||
+                 (is_atomic(request.verb) &&
+                  plan_.result_is_dead(fabric_.array_of(request.remote), fabric_.array_of(request.local)))) {
+        put(kReply);
+      } else {
+        for (uint32_t word = 0; word < request.data.size(); ++word) {
+          const Datum& datum = request.data[word];
+          if (request.verb == Verb::kRead && datum.stage == Datum::kAwaited) {
+            put(kSample, request.remote + word, request.local + word, request.ahead);
+          } else if (datum.stage != Datum::kPassed) {
+            put(kResult, request.local + word, datum.value);
+          }
+        }
+      }
+      put(kEnd);
+    }
+  }
+
+  void put_items(EndId id) {
+    const EndState& end = state_.ends[id];
+    const bool dead = packets_are_dead(plan_, state_, id);
+    std::vector<KeyItem> items;
+    for (const Pending& pending : state_.ends[peer_of(id)].placement) {
+      items.push_back(
+          {static_cast<KeyItem::Kind>(pending.kind), pending.last, pending.address, pending.value});
+    }
+    put(items.size());
+    if (!dead) {
+      for (const Packet& packet : end.in_flight) {
+        add_packet(packet, items);
+      }
+      add_untransmitted(end, items);
+    }
+    if (!items.empty()) {
+      items.back().last = true;  // Nothing more of its request can come.
+    }
+    put(items.size());
+    for (const KeyItem& item : items) {
+      put(item.kind, item.last, item.address, item.value, item.expected, item.fenced_by);
+    }
+  }
+
+  const Plan& plan_;
+  const Fabric& fabric_;
+  const State& state_;
+  std::string& bytes_;
+};
+
+}  // namespace
+
+void write_key(const Plan& plan, const Fabric& fabric, const State& state, std::string& bytes) {
+  bytes.clear();
+  KeyWriter(plan, fabric, state, bytes).write();
+}
+
+}  // namespace ringcheck::merged

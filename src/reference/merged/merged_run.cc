@@ -1,0 +1,119 @@
+#include "reference/merged/merged_run.h"
+
+#include "reference/fabric/rules.h"
+
+namespace ringcheck::merged {
+
+bool is_plain(const Plan& plan, const Fabric& fabric, EndId end, const Request& request) {
+  if (!is_sampled(request.verb) && !is_atomic(request.verb)) {
+    return true;
+  }
+  if (plan.directions[end].fences || request.verb == Verb::kRead) {
+    return false;
+  }
+  return request.verb == Verb::kFlush
+             ? request.data[0].stage != Datum::kAwaited
+             : plan.result_is_dead(fabric.array_of(request.remote), fabric.array_of(request.local));
+}
+
+bool packets_are_dead(const Plan& plan, const State& state, EndId end) {
+  return plan.directions[end].drops_packets && state.ends[peer_of(end)].error;
+}
+
+bool Run::take(Step step) {
+  if (!outcome.ok() || !fabric.enabled(state, step)) {
+    return false;
+  }
+  steps.push_back(step);
+  const bool progress = outcome.progress;
+  outcome = fabric.apply(state, step, observer);
+  outcome.progress = outcome.progress || progress;
+  return true;
+}
+
+void Run::finish_thread(uint32_t thread) {
+  while (plan.eager[thread][state.threads[thread].pc] && take({StepKind::kThread, thread})) {
+  }
+}
+
+bool Run::take_eager(EndId end) {
+  const Direction& direction = plan.directions[end];
+  const EndState& requester = state.ends[end];
+  const EndState& responder = state.ends[peer_of(end)];
+  if (take({StepKind::kTransmit, end}) ||
+      (packets_are_dead(plan, state, end) && take({StepKind::kVanish, end}))) {
+    return true;
+  }
+  if (direction.eager_notices && !responder.placement.empty() &&
+      responder.placement.front().kind == Pending::kNotice && take({StepKind::kPlace, peer_of(end)})) {
+    return true;
+  }
+  if (direction.timing != Timing::kEager) {
+    return false;
+  }
+  for (uint32_t index = 0; index < requester.requests.size(); ++index) {
+    if (requester.requests[index].verb == Verb::kFlush && take({StepKind::kSample, end, 0, index})) {
+      return true;
+    }
+  }
+  return accept(end) || acknowledge(end);
+}
+
+void Run::finish() {
+  for (size_t before = SIZE_MAX; before != steps.size();) {
+    before = steps.size();
+    for (uint32_t thread = 0; thread < state.threads.size(); ++thread) {
+      finish_thread(thread);
+    }
+    for (EndId end = 0; end < state.ends.size(); ++end) {
+      while (plan.directions[end].used && take_eager(end)) {
+      }
+    }
+  }
+}
+
+bool Run::fetch_next(EndId end) {
+  const uint32_t next = rules::next_to_transmit(state.ends[end]);
+  if (!plan.directions[end].lazy_sources || next == kNone || packets_are_dead(plan, state, end) ||
+      !take({StepKind::kFetch, end, state.ends[end].requests[next].transmitted})) {
+    return false;
+  }
+  while (take({StepKind::kTransmit, end})) {
+  }
+  return true;
+}
+
+void Run::fetch_sources(EndId end) {
+  while (fetch_next(end)) {
+  }
+}
+
+bool Run::accept(EndId end) {
+  const std::vector<Packet>& in_flight = state.ends[end].in_flight;
+  return (!in_flight.empty() || fetch_next(end)) && !is_atomic(in_flight.front().verb) &&
+         take({StepKind::kAccept, end});
+}
+
+bool Run::acknowledge(EndId end) {
+  const std::vector<Request>& requests = state.ends[end].requests;
+  if (requests.empty() || !is_plain(plan, fabric, end, requests.front())) {
+    return false;
+  }
+  while (plan.directions[end].timing == Timing::kLazy &&
+         requests.front().accepted < packets_of(requests.front()) && accept(end)) {
+  }
+  return take({StepKind::kAcknowledge, end});
+}
+
+void Run::come_to_rest() {
+  for (EndId end = 0; end < state.ends.size(); ++end) {
+    if (plan.directions[end].timing == Timing::kLazy) {
+      take({StepKind::kVanish, end});
+      fetch_sources(end);
+      while (accept(end) || acknowledge(end)) {
+      }
+    }
+  }
+}
+
+}  // namespace ringcheck::merged

@@ -1,0 +1,47 @@
+// One merged step in the making: a literal state, and the literal steps that have led to it.
+#pragma once
+
+#include <vector>
+
+#include "merge/plan.h"
+#include "reference/fabric/fabric.h"
+
+namespace ringcheck::merged {
+
+// Whether acknowledging the request, once it is accepted, does nothing but complete it.
+bool is_plain(const Plan& plan, const Fabric& fabric, EndId end, const Request& request);
+
+// Whether the packets that the end has yet to get accepted are dead.
+bool packets_are_dead(const Plan& plan, const State& state, EndId end);
+
+// Each method that gives a bool says whether it got where it was going. If not, it may have gone part of the
+// way.
+struct Run {
+  // Takes the step if it is enabled and the run is not over.
+  bool take(Step step);
+
+  // Takes eager steps until there are none: each thread's in turn, then each direction's, and round again.
+  void finish();
+  void finish_thread(uint32_t thread);
+
+  // These take the least lazy steps that make their last step possible.
+  bool accept(EndId end);       // Any packet but an atomic's.
+  bool acknowledge(EndId end);  // A plain request.
+  void fetch_sources(EndId end);
+
+  // Takes all the lazy steps that can be taken, but lets late packets vanish.
+  void come_to_rest();
+
+  const Plan& plan;
+  const Fabric& fabric;
+  Observer* observer;
+  State state;
+  std::vector<Step> steps;
+  Outcome outcome;
+
+ private:
+  bool fetch_next(EndId end);
+  bool take_eager(EndId end);
+};
+
+}  // namespace ringcheck::merged

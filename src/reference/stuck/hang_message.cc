@@ -1,0 +1,104 @@
+#include "reference/stuck/hang_message.h"
+
+#include <fmt/format.h>
+
+#include "language/frontend.h"
+#include "reference/fabric/names.h"
+#include "reference/fabric/rules.h"
+
+namespace ringcheck {
+
+using rules::Wait;
+
+HangMessage::HangMessage(const Fabric& fabric)
+    : fabric_(fabric),
+      threads_(fabric.program().threads.size()),
+      placement_blocked_(fabric.program().ends(), true),
+      notices_blocked_(fabric.program().ends(), true) {}
+
+void HangMessage::add(const State& state) {
+  for (uint32_t thread = 0; thread < threads_.size(); ++thread) {
+    Activity& activity = threads_[thread];
+    const Instruction& at = fabric_.instruction(state, thread);
+    const bool guard = at.in_guard || at.code == Code::kChoose;
+    activity.moves = activity.moves || rules::thread_wait(fabric_, state, thread) == Wait::kNot;
+    activity.only_polls = activity.only_polls && guard;
+    if (activity.where.line == 0 ||
+        std::pair(!guard, at.where.line) < std::pair(!activity.where_is_guard, activity.where.line)) {
+      activity.where = at.where;
+      activity.where_is_guard = guard;
+    }
+  }
+  for (EndId end = 0; end < state.ends.size(); ++end) {
+    const Wait accepting = rules::accept_wait(fabric_, state, peer_of(end));
+    const Wait placing = rules::place_wait(fabric_.program(), state, end, 0);
+    placement_blocked_[end] = placement_blocked_[end] && accepting == Wait::kForPlacementRoom;
+    notices_blocked_[end] =
+        notices_blocked_[end] && (accepting == Wait::kForNoticeRoom || placing == Wait::kForNoticeRoom);
+  }
+}
+
+std::string HangMessage::about_thread(const State& rest, uint32_t thread) const {
+  const Program& program = fabric_.program();
+  const Activity& activity = threads_[thread];
+  const std::string place = file_and_line(program.variant, activity.where);
+  const Code code = fabric_.instruction(rest, thread).code;
+  if (code == Code::kAwait || (activity.moves && activity.only_polls)) {
+    return fmt::format("waits at {} for `{}`", place, statement_at(program.variant, activity.where));
+  }
+  if (activity.moves) {
+    return fmt::format("loops for ever through {}, `{}`", place,
+                       statement_at(program.variant, activity.where));
+  }
+  const EndId end = fabric_.picked(rest, thread);
+  const QueuePair& queue_pair = program.queue_pair_of(end);
+  const std::string on = queue_pair.name + (rest.ends[end].error ? ", which is in error" : "");
+  switch (code) {
+    case Code::kPost:
+      return fmt::format("waits at {} for room in the send queue of {} (the bound depth = {} blocks it)",
+                         place, on, queue_pair.depth);
+    case Code::kPoll:
+      return fmt::format("waits at {} for a completion on {}", place, on);
+    case Code::kRecv:
+      return fmt::format("waits at {} for a notice on {}", place, on);
+    default:
+      return fmt::format("waits at {} to settle {}", place, on);
+  }
+}
+
+Violation HangMessage::violation(const State& rest) const {
+  const Program& program = fabric_.program();
+  Violation violation{.kind = ViolationKind::kStuck};
+  std::vector<std::string> clauses;
+  for (const bool services : {false, true}) {
+    for (uint32_t thread = 0; thread < threads_.size(); ++thread) {
+      if (program.threads[thread].is_service == services &&
+          fabric_.instruction(rest, thread).code != Code::kEnd) {
+        violation.where = clauses.empty() ? threads_[thread].where : violation.where;
+        clauses.push_back(program.threads[thread].name + " " + about_thread(rest, thread));
+      }
+    }
+  }
+  if (clauses.empty()) {
+    clauses.emplace_back("every process has ended");
+  }
+  for (EndId end = 0; end < program.ends(); ++end) {
+    for (const auto& [blocked, queue] :
+         {std::pair(notices_blocked_[end], "notice"), std::pair(placement_blocked_[end], "placement")}) {
+      if (blocked) {
+        clauses.push_back(fmt::format("the {} queue of {} is full (the bound depth = {} blocks it)", queue,
+                                      end_name(program, end), program.queue_pair_of(end).depth));
+      }
+    }
+  }
+  for (size_t stream = 0; stream < program.streams.size(); ++stream) {
+    if (rest.streams[stream].delivered < program.streams[stream].messages) {
+      clauses.push_back(fmt::format("stream {} has delivered {} of {}", program.streams[stream].name,
+                                    rest.streams[stream].delivered, program.streams[stream].messages));
+    }
+  }
+  violation.message = fmt::format("no progress is possible: {}", fmt::join(clauses, "; "));
+  return violation;
+}
+
+}  // namespace ringcheck

@@ -1,0 +1,38 @@
+// Puts a hang into words: what each thread waits for, which bounds block, and what is left undelivered.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "reference/fabric/fabric.h"
+
+namespace ringcheck {
+
+// Not thread-safe.
+class HangMessage {
+ public:
+  explicit HangMessage(const Fabric& fabric);
+
+  // To be called with every state of the hang.
+  void add(const State& state);
+
+  // `rest` is a quiet one of those states.
+  Violation violation(const State& rest) const;
+
+ private:
+  struct Activity {
+    bool moves = false;      // It has a step in some state of the hang.
+    bool only_polls = true;  // It never gets past a guard.
+    Location where;          // Its first statement that tests a guard, or else its first.
+    bool where_is_guard = false;
+  };
+
+  std::string about_thread(const State& rest, uint32_t thread) const;
+
+  const Fabric& fabric_;
+  std::vector<Activity> threads_;
+  std::vector<bool> placement_blocked_;  // For each responder, whether that holds in every state of the hang.
+  std::vector<bool> notices_blocked_;
+};
+
+}  // namespace ringcheck

@@ -1,0 +1,160 @@
+#include "reference/trace/cells.h"
+
+#include <fmt/format.h>
+
+#include "language/frontend.h"
+#include "reference/fabric/names.h"
+
+namespace ringcheck {
+namespace {
+
+// The oldest entries of a queue, each given by `show(index)`.
+template <typename Show>
+std::string listed(size_t size, const Show& show) {
+  constexpr size_t kMaxShown = 16;
+  std::string text;
+  for (size_t index = 0; index < std::min(size, kMaxShown); ++index) {
+    text += (index == 0 ? "" : ", ") + show(index);
+  }
+  return size > kMaxShown ? fmt::format("{}, and {} more", text, size - kMaxShown) : text;
+}
+
+}  // namespace
+
+Cells::Cells(const Fabric& fabric, const History& history, const State& initial)
+    : fabric_(fabric), history_(history) {
+  const Program& program = fabric.program();
+  for (uint32_t address = 0; address < program.words; ++address) {
+    const Array& array = program.arrays[fabric.array_of(address)];
+    cells_.push_back({Cell::kWord, program.hosts[array.host], element_name(array, address - array.first),
+                      std::to_string(initial.memory[address])});
+  }
+  for (uint32_t thread = 0; thread < program.threads.size(); ++thread) {
+    add_block(Cell::kVariable, thread, initial);
+  }
+  for (EndId end = 0; end < program.ends(); ++end) {
+    add_block(Cell::kQueue, end, initial);
+  }
+  add_block(Cell::kBudget, 0, initial);
+  for (const Cell& cell : cells_) {
+    values_.push_back(cell.initial);
+  }
+}
+
+void Cells::add_block(Cell::Kind kind, uint32_t index, const State& state) {
+  blocks_.push_back({kind, index, static_cast<uint32_t>(cells_.size())});
+  for (Cell& cell : show(blocks_.back(), state)) {
+    cells_.push_back(std::move(cell));
+  }
+}
+
+std::vector<Event::Update> Cells::changes(const State& before, const State& after) {
+  std::vector<Event::Update> updates;
+  for (uint32_t address = 0; address < after.memory.size(); ++address) {
+    if (before.memory[address] != after.memory[address]) {
+      updates.push_back({address, std::to_string(after.memory[address])});
+    }
+  }
+  for (const Block& block : blocks_) {
+    if ((block.kind == Cell::kVariable && before.threads[block.index] == after.threads[block.index]) ||
+        (block.kind == Cell::kQueue && before.ends[block.index] == after.ends[block.index])) {
+      continue;
+    }
+    uint32_t index = block.first_cell;
+    for (Cell& cell : show(block, after)) {
+      if (cell.initial != values_[index]) {
+        values_[index] = cell.initial;
+        updates.push_back({index, std::move(cell.initial)});
+      }
+      ++index;
+    }
+  }
+  return updates;
+}
+
+std::vector<Cell> Cells::show(const Block& block, const State& state) const {
+  if (block.kind == Cell::kVariable) {
+    return show_thread(block.index, state);
+  }
+  return block.kind == Cell::kQueue ? show_end(block.index, state) : show_rest(state);
+}
+
+std::vector<Cell> Cells::show_thread(uint32_t thread, const State& state) const {
+  const Program& program = fabric_.program();
+  const Thread& declared = program.threads[thread];
+  const ThreadState& self = state.threads[thread];
+  const Instruction& at = declared.code[self.pc];
+  std::vector<Cell> cells = {{Cell::kPosition, declared.name, "at",
+                              at.code == Code::kEnd ? "ended" : file_and_line(program.variant, at.where)}};
+  for (uint32_t index = 0; index < declared.variables.size(); ++index) {
+    const Variable& variable = declared.variables[index];
+    if (!variable.name.empty()) {
+      const int64_t* values = &self.variables[fabric_.offset_of(thread, index)];
+      const std::string text =
+          listed(variable.size, [&](size_t element) { return std::to_string(values[element]); });
+      // A dead variable has been reset, so its value would mislead.
+      cells.push_back({Cell::kVariable, declared.name, variable.name,
+                       fabric_.liveness().live(thread, self.pc, index) ? text : "-"});
+    }
+  }
+  if (program.tso) {
+    cells.push_back(
+        {Cell::kStoreBuffer, declared.name, "store buffer", listed(self.stores.size(), [&](size_t index) {
+           return fmt::format("{} = {}", word_name(fabric_, self.stores[index].address),
+                              self.stores[index].value);
+         })});
+  }
+  return cells;
+}
+
+std::vector<Cell> Cells::show_end(EndId id, const State& state) const {
+  const EndState& end = state.ends[id];
+  const History::EndNumbers& numbers = history_.numbers(id);
+  const std::string owner = end_name(fabric_.program(), id);
+  std::vector<Cell> cells = {{Cell::kQueue, owner, "state", end.error ? "in error" : ""}};
+  // A step that ends the run can leave the two of different lengths.
+  const auto add = [&](const char* name, const std::vector<uint32_t>& of, const auto& queue,
+                       const auto& show) {
+    cells.push_back({Cell::kQueue, owner, name, listed(std::min(of.size(), queue.size()), [&](size_t index) {
+                       return fmt::format("#{} {}", of[index], show(queue[index]));
+                     })});
+  };
+  const auto assigns = [&](uint32_t address, int64_t value) {
+    return fmt::format("{} = {}", word_name(fabric_, address), value);
+  };
+  add("send queue", numbers.requests, end.requests,
+      [](const Request& request) { return name_of(request.verb); });
+  add("in flight", numbers.in_flight, end.in_flight, [&](const Packet& packet) {
+    return is_write(packet.verb) ? assigns(packet.address, packet.value) : std::string(name_of(packet.verb));
+  });
+  add("completions", numbers.completions, end.completions,
+      [](const Completion& completion) { return name_of(completion.status); });
+  add("placement queue", numbers.placement, end.placement, [&](const Pending& pending) {
+    return pending.kind == Pending::kNotice ? fmt::format("notice {}", pending.value)
+                                            : assigns(pending.address, pending.value);
+  });
+  add("notices", numbers.notices, end.notices, [](int64_t value) { return fmt::format("notice {}", value); });
+  return cells;
+}
+
+std::vector<Cell> Cells::show_rest(const State& state) const {
+  const Program& program = fabric_.program();
+  std::vector<Cell> cells;
+  cells.reserve(program.streams.size());
+  for (size_t stream = 0; stream < program.streams.size(); ++stream) {
+    cells.push_back(
+        {Cell::kStream, program.streams[stream].name, "delivered",
+         fmt::format("{} of {}", state.streams[stream].delivered, program.streams[stream].messages)});
+  }
+  const auto add = [&](const char* name, uint32_t left, uint32_t budget) {
+    if (budget > 0) {
+      cells.push_back({Cell::kBudget, "fabric", name, fmt::format("{} of {} left", left, budget)});
+    }
+  };
+  add("loss", state.loss, program.loss);
+  add("link_failures", state.link_failures, program.link_failures);
+  add("nic_failures", state.nic_failures, program.nic_failures);
+  return cells;
+}
+
+}  // namespace ringcheck

@@ -1,0 +1,192 @@
+#include "reference/trace/history.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "reference/fabric/rules.h"
+#include "reference/trace/step_words.h"
+
+namespace ringcheck {
+
+using rules::take_oldest;
+
+uint32_t History::concerned(const State& before, Step step) const {
+  if (step.kind == StepKind::kThread) {
+    const Code code = fabric_.instruction(before, step.actor).code;
+    if (code == Code::kPoll || code == Code::kRecv) {
+      const EndNumbers& end = ends_[fabric_.picked(before, step.actor)];
+      return code == Code::kPoll ? end.completions.front() : end.notices.front();
+    }
+    return code == Code::kPost ? stories_.size() + 1 : kNone;
+  }
+  if (!is_of_end(step.kind)) {
+    return kNone;
+  }
+  const EndNumbers& end = ends_[step.actor];
+  switch (step.kind) {
+    case StepKind::kFetch:
+    case StepKind::kTransmit:
+      return end.requests[rules::next_to_transmit(before.ends[step.actor])];
+    case StepKind::kAccept:
+    case StepKind::kVanish:
+    case StepKind::kLosePacket:
+      return end.in_flight.front();
+    case StepKind::kPlace:
+      return end.placement[step.which];
+    default:
+      return end.requests[step.request];
+  }
+}
+
+void History::follow(const State& before, const State& after, bool ok, uint32_t index, Event& event) {
+  const Step step = event.step;
+  event.request = concerned(before, step);
+  if (step.kind == StepKind::kThread) {
+    follow_thread(before, index, event);
+  } else if (step.kind == StepKind::kKillAdapter) {
+    follow_kill(index, event);
+  } else if (is_of_end(step.kind)) {
+    event.late = story(event.request).failed != kNone && step.kind != StepKind::kVanish;
+    if (ok) {
+      follow_end(before, after, index, event);
+    } else if (step.kind == StepKind::kAccept) {  // An atomic whose update does not fit has still run.
+      ++(event.late ? progress_[event.request - 1].accepted_late : progress_[event.request - 1].accepted);
+    }
+  }
+}
+
+void History::post(const State& before, uint32_t thread, uint32_t index) {
+  const Instruction& at = fabric_.instruction(before, thread);
+  const EndId end = fabric_.picked(before, thread);
+  const Verb verb = at.post.verb;
+  PostWords words = words_for_post(fabric_, before, thread);
+  const std::string payload = fmt::format("{} {}", fabric_.program().host_of(end), words.payload);
+  RequestStory story{thread, end, verb, at.where, std::move(words.call), Fate::kOutstanding, index};
+  if (const auto earlier = not_repeated_.lower_bound(payload);
+      !before.ends[end].error && earlier != not_repeated_.end() && earlier->first == payload) {
+    story.repeats = earlier->second;
+    not_repeated_.erase(earlier);
+  }
+  const uint32_t size = verb == Verb::kWrite ? at.post.values.size() : at.post.words;
+  stories_.push_back(std::move(story));
+  progress_.push_back(
+      {.packets = is_write(verb) ? size : 1, .to_sample = is_sampled(verb) ? size : 0, .payload = payload});
+  ends_[end].requests.push_back(stories_.size());
+}
+
+void History::follow_thread(const State& before, uint32_t index, Event& event) {
+  const uint32_t thread = event.step.actor;
+  if (event.code != Code::kPost && event.code != Code::kPoll && event.code != Code::kRecv &&
+      event.code != Code::kClose) {
+    return;
+  }
+  const EndId end = fabric_.picked(before, thread);
+  if (event.code == Code::kPost) {
+    post(before, thread, index);
+  }
+  if (event.code == Code::kPoll) {
+    take_oldest(ends_[end].completions);
+  } else if (event.code == Code::kRecv) {
+    take_oldest(ends_[end].notices);
+  } else if (event.code == Code::kClose || before.ends[end].error) {
+    fail_all(end, index, event);
+  }
+}
+
+void History::follow_end(const State& before, const State& after, uint32_t index, Event& event) {
+  const EndId id = event.step.actor;
+  const uint32_t number = event.request;
+  EndNumbers& end = ends_[id];
+  Progress& progress = progress_[number - 1];
+  switch (event.step.kind) {
+    case StepKind::kTransmit:
+      event.packet = before.ends[id].requests[rules::next_to_transmit(before.ends[id])].transmitted;
+      end.in_flight.push_back(number);
+      break;
+    case StepKind::kAccept:
+      event.packet = progress.accepted + progress.accepted_late;
+      ++(event.late ? progress.accepted_late : progress.accepted);
+      take_oldest(end.in_flight);
+      ends_[peer_of(id)].placement.resize(after.ends[peer_of(id)].placement.size(), number);
+      ends_[peer_of(id)].notices.resize(after.ends[peer_of(id)].notices.size(), number);
+      break;
+    case StepKind::kPlace:
+      ++progress.placed;
+      end.placement.erase(end.placement.begin() + event.step.which);
+      end.notices.resize(after.ends[id].notices.size(), number);
+      break;
+    case StepKind::kSample:
+      ++progress.sampled;
+      break;
+    case StepKind::kAcknowledge:
+      if (after.ends[id].requests.size() < end.requests.size()) {
+        stories_[take_oldest(end.requests) - 1].fate = Fate::kAcknowledged;
+        end.completions.resize(after.ends[id].completions.size(), number);
+      }
+      break;
+    case StepKind::kVanish:
+    case StepKind::kLosePacket:
+      std::ranges::unique_copy(std::exchange(end.in_flight, {}), std::back_inserter(event.lost));
+      break;
+    case StepKind::kLoseAcknowledgement:
+      progress.sampled = story(number).verb == Verb::kRead ? 0 : progress.sampled;
+      break;
+    default:
+      if (is_time_out(event.step.kind)) {
+        fail_all(id, index, event);
+      }
+  }
+}
+
+void History::follow_kill(uint32_t index, Event& event) {
+  for (const EndId end : fabric_.adapters()[event.step.actor].ends) {
+    if (!fabric_.program().queue_pair_of(end).reliable) {
+      fail_all(end, index, event);
+      std::ranges::unique_copy(std::exchange(ends_[end].placement, {}), std::back_inserter(event.lost));
+    }
+  }
+  for (const uint32_t number : event.lost) {
+    stories_[number - 1].lost_with_adapter = true;
+  }
+}
+
+void History::fail_all(EndId end, uint32_t index, Event& event) {
+  for (const uint32_t number : std::exchange(ends_[end].requests, {})) {
+    stories_[number - 1].failed = index;
+    ends_[end].completions.push_back(number);
+    event.failed.push_back(number);
+    not_repeated_.emplace(progress_[number - 1].payload, number);
+  }
+}
+
+Fate History::fate_of(uint32_t number, const State& last) const {
+  const Progress& progress = progress_[number - 1];
+  const EndId end = story(number).end;
+  if (story(number).lost_with_adapter) {
+    return progress.placed > 0 ? Fate::kRanInPart : Fate::kNeverRan;
+  }
+  if (progress.accepted_late > 0) {
+    return Fate::kArrivedLate;
+  }
+  if (progress.accepted == progress.packets && progress.sampled == progress.to_sample) {
+    return Fate::kAcknowledgementLost;
+  }
+  if (progress.to_sample > 0 ? progress.sampled > 0 : progress.accepted > 0) {
+    return Fate::kRanInPart;
+  }
+  const bool may_arrive =
+      !last.ends[peer_of(end)].error && std::ranges::count(ends_[end].in_flight, number) > 0;
+  return may_arrive ? Fate::kStillInFlight : Fate::kNeverRan;
+}
+
+void History::conclude(const State& last) {
+  for (uint32_t number = 1; number <= stories_.size(); ++number) {
+    if (story(number).failed != kNone) {
+      stories_[number - 1].fate = fate_of(number, last);
+    }
+  }
+}
+
+}  // namespace ringcheck

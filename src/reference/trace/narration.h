@@ -1,0 +1,103 @@
+// A replayed trace in the engineer's words, as data for a renderer. Its size grows with what each step
+// changes, not with the size of a state. Strings hold users' names and messages unescaped.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "reference/trace/trace.h"
+
+namespace ringcheck {
+
+struct Lane {
+  enum Kind : uint8_t { kProcess, kAdapter, kMemory };
+  Kind kind = kProcess;
+  uint32_t host = 0;
+  std::string name;  // "producer", "tx adapter 0", "rx memory".
+};
+
+// What became of a request. All but the first two are fates of a request that ended in an error completion.
+enum class Fate : uint8_t {
+  kOutstanding,  // Neither acknowledged nor failed when the trace ends.
+  kAcknowledged,
+  kAcknowledgementLost,  // It ran, and only the acknowledgement was lost.
+  kRanInPart,
+  kNeverRan,
+  kArrivedLate,    // It ran, at least in part, after the error.
+  kStillInFlight,  // It has not run when the trace ends, but still may.
+};
+
+// "it ran, and only the acknowledgement was lost".
+std::string_view describe(Fate fate);
+
+// Requests are numbered from 1 in the order of their posts: request #n is Narration::requests[n - 1].
+struct RequestStory {
+  uint32_t thread = 0;
+  EndId end = 0;
+  Verb verb = Verb::kWrite;
+  Location where;
+  std::string text;  // "fetch_add(link[0], rx.tail, 1)".
+  Fate fate = Fate::kOutstanding;
+  uint32_t posted = 0;             // Indices in Narration::events.
+  uint32_t failed = kNone;         // Where it became an error completion.
+  uint32_t repeats = kNone;        // The number of the failed request that this one posts again.
+  bool lost_with_adapter = false;  // Accepted, but not all visible when the responder's adapter died.
+};
+
+// One thing that a stepping view shows. The first Program::words cells are the words of memory, by address.
+struct Cell {
+  enum Kind : uint8_t { kWord, kVariable, kPosition, kStoreBuffer, kQueue, kStream, kBudget };
+  Kind kind = kWord;
+  std::string owner;  // A host, a thread, an end ("link[0] at tx"), a stream, or "fabric".
+  std::string name;   // "slot[1]", "sent", "in flight".
+  std::string initial;
+};
+
+struct Event {
+  // One literal step. This tells a thread's steps apart; Step::kind does so for the rest.
+  Step step;
+  Code code = Code::kJump;  // Only for StepKind::kThread.
+
+  uint32_t depth = 0;         // Which step of the search it belongs to, from 1; 0 in the opening.
+  bool continuation = false;  // Past the end of a `stuck` trace, on the way to the hang itself.
+  bool minor = false;         // Only polls or picks a guard, so a short account can leave it out.
+  bool late = false;          // Part of a request whose end had already gone into error.
+  uint32_t lane = 0;          // Where it happens or starts.
+  uint32_t to_lane = kNone;   // Where it ends, if it is an arrow.
+  Location where;             // The statement; for the fabric's steps, the post. Line 0 if there is none.
+  uint32_t queue_pair = kNone;
+  uint32_t request = kNone;      // The number of the request that it concerns.
+  uint32_t packet = 0;           // Which of that request's packets, for kTransmit and kAccept.
+  std::vector<uint32_t> failed;  // The numbers of the requests that it turns into error completions.
+  std::vector<uint32_t> lost;    // Those whose packets vanish, or whose words die with an adapter.
+  std::string text;              // With the lane as its subject: "posts #2 fetch_add(link[0], rx.tail, 1)".
+
+  struct Write {
+    uint32_t address = 0;
+    int64_t before = 0;
+    int64_t after = 0;
+  };
+  std::vector<Write> writes;  // To memory.
+
+  struct Update {
+    uint32_t cell = 0;
+    std::string value;
+  };
+  std::vector<Update> updates;
+};
+
+struct Narration {
+  Violation violation;  // For `stuck`, the message says what each process waits for.
+  uint32_t depth = 0;
+  std::vector<std::string> summary;  // A few plain sentences to open with. The last states the violation.
+  std::vector<Lane> lanes;           // Host by host. Only the adapters that the trace uses have one.
+  std::vector<Cell> cells;
+  std::vector<RequestStory> requests;
+  std::vector<Event> events;
+};
+
+// Replays the trace, and throws as replay() does. `program` is build_program(trace.variant). Thread-safe.
+Narration narrate(const Program& program, const Trace& trace);
+
+}  // namespace ringcheck

@@ -1,0 +1,155 @@
+#include "reference/trace/summary.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "language/frontend.h"
+#include "reference/fabric/names.h"
+
+namespace ringcheck {
+namespace {
+
+// The two hangs that most often come from the model and not from the protocol. Empty for any other.
+std::string usual_cause_of_hang(const Fabric& fabric, const State& last) {
+  const Program& program = fabric.program();
+  const bool all_delivered =
+      !program.streams.empty() &&
+      std::ranges::equal(last.streams, program.streams, {}, &StreamState::delivered, &Stream::messages);
+  std::string cause;
+  for (uint32_t thread = 0; thread < program.threads.size(); ++thread) {
+    const std::string& name = program.threads[thread].name;
+    const Code code = fabric.instruction(last, thread).code;
+    if (code == Code::kPost) {
+      const EndId end = fabric.picked(last, thread);
+      if (!last.ends[end].completions.empty() &&
+          last.ends[end].completions.size() >= program.queue_pair_of(end).depth) {
+        return fmt::format("{}'s send queue on {} is full of completions that nothing has polled.", name,
+                           program.queue_pair_of(end).name);
+      }
+    } else if (all_delivered && cause.empty() && code != Code::kEnd && !program.threads[thread].is_service) {
+      cause = fmt::format(
+          "Every message was delivered, but {} has not ended, as a `process` must. Only a "
+          "`service` may wait for ever.",
+          name);
+    }
+  }
+  return cause;
+}
+
+constexpr size_t kMaxHazards = 4;
+
+bool took_effect(Fate fate) {
+  return fate == Fate::kAcknowledgementLost || fate == Fate::kArrivedLate || fate == Fate::kRanInPart;
+}
+
+std::string_view what_happened(Fate fate) {
+  switch (fate) {
+    case Fate::kAcknowledgementLost:
+      return "ran, but its acknowledgement was lost";
+    case Fate::kArrivedLate:
+      return "failed, but arrived after the error";
+    case Fate::kRanInPart:
+      return "ran only in part";
+    case Fate::kStillInFlight:
+      return "failed, and has not arrived";
+    default:
+      return "never ran";
+  }
+}
+
+}  // namespace
+
+Summary::Summary(const Fabric& fabric, const History& history)
+    : fabric_(fabric),
+      history_(history),
+      words_(fabric.program().words),
+      facts_(1),
+      readers_(fabric.program().threads.size()) {}
+
+std::string Summary::named(uint32_t number) const {
+  const RequestStory& story = history_.story(number);
+  return fmt::format("{}'s #{} {}", fabric_.program().threads[story.thread].name, number, story.text);
+}
+
+std::string Summary::why_failed(const Narration& narration, uint32_t number) const {
+  const RequestStory& story = history_.story(number);
+  const Step step = narration.events[story.failed].step;
+  const std::string& queue_pair = fabric_.program().queue_pair_of(story.end).name;
+  if (step.kind == StepKind::kKillAdapter) {
+    return adapter_name(fabric_, step.actor) + " died";
+  }
+  if (story.failed == story.posted) {
+    return queue_pair + " was already in error";
+  }
+  return queue_pair + (step.kind == StepKind::kThread ? " was closed" : " timed out");
+}
+
+// Tells of the retry that did most harm: an atomic or a notice that ran twice, or else a write. Without one,
+// tells of the first failure that has a sentence worth reading.
+void Summary::explain_failures(const Narration& narration) {
+  const auto account = [&](uint32_t number) {
+    return fmt::format("{} {} ({}).", named(number), what_happened(history_.story(number).fate),
+                       why_failed(narration, number));
+  };
+  bool counts_twice = false;
+  uint32_t worst = kNone;
+  for (uint32_t number = 1; number < facts_.size(); ++number) {
+    const RequestStory& story = history_.story(number);
+    if (story.failed != kNone && !narration.events[story.failed].continuation &&
+        (worst == kNone || (took_effect(story.fate) && !took_effect(history_.story(worst).fate)))) {
+      worst = number;
+    }
+    if (story.repeats == kNone || facts_[number].ran == kNone || is_sampled(story.verb) ||
+        !took_effect(history_.story(story.repeats).fate)) {
+      continue;
+    }
+    const bool counts = is_atomic(story.verb) || facts_[number].notifies;
+    if (counts || (!counts_twice && story.repeats != landed_on_newer_)) {
+      counts_twice = counts;
+      const bool second = facts_[number].ran > facts_[story.repeats].ran;
+      found_[Hazard::kRanTwice] = {history_.story(story.repeats).failed,
+                                   fmt::format("{} The retry on {}, #{}, {}{}.", account(story.repeats),
+                                               fabric_.program().queue_pair_of(story.end).name, number,
+                                               second ? "ran it again" : "had already run it",
+                                               is_atomic(story.verb) ? facts_[number].effect : "")};
+    }
+  }
+  if (worst != kNone && worst != landed_on_newer_ && !found_.contains(Hazard::kRanTwice)) {
+    found_[Hazard::kFailure] = {history_.story(worst).failed, account(worst)};
+  }
+}
+
+std::vector<std::string> Summary::sentences(const Narration& narration, const State& last) {
+  explain_failures(narration);
+  const Violation& violation = narration.violation;
+  if (!is_of_state(violation.kind) && !narration.events.empty() &&
+      narration.events.back().step.kind == StepKind::kThread && !found_.contains(Hazard::kReadTooSoon)) {
+    const Reader& reader = readers_[narration.events.back().step.actor];
+    found_[Hazard::kOverrun] = reader.overrun;
+    found_[Hazard::kLastLoad] = reader.last_load;
+  }
+  std::multimap<uint32_t, std::string> kept;  // In the order of the run.
+  for (const auto& [hazard, sentence] : found_) {
+    if (!sentence.text.empty() && kept.size() < kMaxHazards) {
+      kept.emplace(sentence.event, sentence.text);
+    }
+  }
+  std::vector<std::string> texts;
+  std::ranges::transform(kept, std::back_inserter(texts), [](const auto& entry) { return entry.second; });
+  const std::string_view message = violation.message;
+  const std::string stated = fmt::format("{}{}", message, message.ends_with('.') ? "" : ".");
+  if (violation.kind == ViolationKind::kStuck) {
+    if (std::string cause = usual_cause_of_hang(fabric_, last); !cause.empty()) {
+      texts.push_back(std::move(cause));
+    }
+    texts.push_back("In the end " + stated);
+  } else {
+    const bool in_users_words = violation.kind == ViolationKind::kAssertion && !message.starts_with('`');
+    texts.push_back(fmt::format("At {}, {}{}", file_and_line(fabric_.program().variant, violation.where),
+                                in_users_words ? "an assertion fails: " : "", stated));
+  }
+  return texts;
+}
+
+}  // namespace ringcheck

@@ -1,0 +1,91 @@
+// The sentences that open a trace.
+//
+// It watches a run for the hazards of one-sided protocols: a request that ran twice, a write that landed
+// late, a flag seen before its data, and so on. Each sentence states only what happened in the run. Of each
+// hazard it keeps the instance nearest the violation.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "reference/trace/history.h"
+#include "reference/trace/step_words.h"
+
+namespace ringcheck {
+
+// Not thread-safe.
+class Summary {
+ public:
+  Summary(const Fabric& fabric, const History& history);
+
+  // Call for each step of the trace itself, once the history has followed it.
+  void watch(const State& before, const Event& event, uint32_t index, const Effects& effects);
+
+  // Call once the history has concluded, in the state `last`.
+  std::vector<std::string> sentences(const Narration& narration, const State& last);
+
+ private:
+  // When there are too many sentences, the first of these are kept.
+  enum class Hazard : uint8_t {
+    kRanTwice,
+    kLandedOnNewer,
+    kLostWithAdapter,
+    kSourceChanged,
+    kAtomicRaced,
+    kReadTooSoon,
+    kFailure,
+    kSampledLate,
+    kOverrun,
+    kLastLoad,
+  };
+  struct Sentence {
+    uint32_t event = 0;
+    std::string text;
+  };
+  struct Word {
+    uint32_t written = kNone;  // The event that last wrote it.
+    uint32_t request = kNone;  // Which did so, if a request did.
+    std::string writer;
+    uint32_t loads = 0;   // Since then.
+    std::string overran;  // What that write replaced before anything had read it.
+    // The posted requests that have yet to write it, with their values where these are known.
+    std::map<uint32_t, std::optional<int64_t>> awaited;
+  };
+  struct Facts {
+    uint32_t ran = kNone;         // The event in which its first packet was accepted.
+    std::string effect;           // ", taking rx.tail from 1 to 2".
+    std::vector<int64_t> source;  // Of a write_from, when it was posted.
+    bool notifies = false;        // It was accepted with a notice.
+  };
+  struct Reader {
+    uint32_t newest_seen = 0;  // The greatest number of a request whose effect the thread has seen.
+    std::string how;           // "saw rx.flag = 1".
+    Sentence last_load;
+    Sentence overrun;
+  };
+
+  void watch_thread(const State& before, const Event& event, uint32_t index, int64_t result);
+  void watch_post(const State& before, const Event& event);
+  void watch_load(uint32_t address, const Event& event, uint32_t index, int64_t value);
+  void watch_early_read(const State& before, uint32_t reading, uint32_t address, uint32_t index,
+                        const std::string& read);
+  void watch_sample(const State& before, const Event& event, uint32_t index);
+  void watch_fetch(const State& before, const Event& event, uint32_t index);
+  void watch_write(const Event& event, uint32_t index, const Event::Write& write);
+  void explain_failures(const Narration& narration);
+  std::string named(uint32_t number) const;
+  std::string why_failed(const Narration& narration, uint32_t number) const;
+  std::string why_overtaken(uint32_t earlier, uint32_t later) const;
+
+  const Fabric& fabric_;
+  const History& history_;
+  std::vector<Word> words_;
+  std::vector<Facts> facts_;  // By request number.
+  std::vector<Reader> readers_;
+  std::map<Hazard, Sentence> found_;
+  uint32_t landed_on_newer_ = kNone;  // The request that this hazard tells of.
+};
+
+}  // namespace ringcheck

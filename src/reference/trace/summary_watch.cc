@@ -1,0 +1,227 @@
+// The half of Summary that spots hazards as the run goes.
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "reference/fabric/names.h"
+#include "reference/fabric/rules.h"
+#include "reference/trace/summary.h"
+
+namespace ringcheck {
+namespace {
+
+bool has_buffered(const ThreadState& thread, uint32_t address) {
+  return std::ranges::count(thread.stores, address, &BufferedStore::address) > 0;
+}
+
+}  // namespace
+
+void Summary::watch(const State& before, const Event& event, uint32_t index, const Effects& effects) {
+  const Step step = event.step;
+  if (step.kind == StepKind::kThread) {
+    watch_thread(before, event, index, effects.result);
+  } else if (step.kind == StepKind::kFetch) {
+    watch_fetch(before, event, index);
+  } else if (step.kind == StepKind::kSample) {
+    watch_sample(before, event, index);
+  } else if (step.kind == StepKind::kAccept) {
+    const Packet& packet = before.ends[step.actor].in_flight.front();
+    facts_[event.request].ran = std::min(facts_[event.request].ran, index);
+    facts_[event.request].notifies = packet.notice.has_value();
+    if (packet.verb == Verb::kFetchAdd ||
+        (packet.verb == Verb::kCompareSwap && before.memory[packet.address] == packet.expected)) {
+      words_[packet.address].awaited[event.request] = std::nullopt;
+    }
+  } else if (step.kind == StepKind::kKillAdapter && !event.lost.empty()) {
+    const uint32_t number = event.lost.front();
+    found_[Hazard::kLostWithAdapter] = {
+        index, fmt::format("{} was {}, but {} died before it became visible.", named(number),
+                           history_.story(number).fate == Fate::kAcknowledged ? "acknowledged" : "accepted",
+                           adapter_name(fabric_, step.actor))};
+  }
+  for (const Event::Write& write : event.writes) {
+    watch_write(event, index, write);
+  }
+}
+
+void Summary::watch_thread(const State& before, const Event& event, uint32_t index, int64_t result) {
+  const uint32_t thread = event.step.actor;
+  const Instruction& at = fabric_.instruction(before, thread);
+  if (at.code == Code::kPost) {
+    watch_post(before, event);
+  } else if (at.code == Code::kRecv) {
+    readers_[thread].newest_seen = event.request;
+    readers_[thread].how = "received the notice";
+  } else if (at.code == Code::kLoad) {
+    const uint32_t address = fabric_.address(before, thread, at.word);
+    if (!at.in_guard) {
+      watch_early_read(before, thread, address, index,
+                       fmt::format("loaded {} = {}", word_name(fabric_, address), result));
+    }
+    if (!has_buffered(before.threads[thread], address)) {
+      watch_load(address, event, index, result);
+    }
+  }
+}
+
+void Summary::watch_post(const State& before, const Event& event) {
+  const uint32_t thread = event.step.actor;
+  const Post& post = fabric_.instruction(before, thread).post;
+  const uint32_t local = fabric_.address(before, thread, post.local);
+  Facts& facts = facts_.emplace_back();
+  if (post.verb == Verb::kWriteFrom) {
+    facts.source.assign(before.memory.begin() + local, before.memory.begin() + local + post.words);
+  }
+  if ((is_write(post.verb) || has_result(post.verb)) && event.failed.empty()) {
+    const uint32_t first = is_write(post.verb) ? fabric_.address(before, thread, post.remote) : local;
+    const size_t count = post.verb == Verb::kWrite ? post.values.size() : post.words;
+    for (size_t word = 0; word < count; ++word) {
+      words_[first + word].awaited[event.request] =
+          post.verb == Verb::kWrite ? std::optional(fabric_.operand(before, thread, post.values[word]))
+                                    : std::nullopt;
+    }
+  }
+}
+
+void Summary::watch_load(uint32_t address, const Event& event, uint32_t index, int64_t value) {
+  Word& word = words_[address];
+  Reader& reader = readers_[event.step.actor];
+  const std::string& thread = fabric_.program().threads[event.step.actor].name;
+  const std::string loaded = fmt::format("{} = {}", word_name(fabric_, address), value);
+  if (word.request != kNone && word.request > reader.newest_seen) {
+    reader.newest_seen = word.request;
+    reader.how = "saw " + loaded;
+  }
+  const std::string origin = word.written == kNone
+                                 ? "which nothing had written yet"
+                                 : fmt::format("which {} wrote{}", word.writer,
+                                               word.loads > 0 ? " and which had been read before" : "");
+  reader.last_load = {index, fmt::format("{} loaded {}, {}.", thread, loaded, origin)};
+  reader.overrun = {word.written, word.overran};
+  ++word.loads;
+}
+
+// The thread, or its write_from, reads a word that is about to change, and has some reason to think it has.
+void Summary::watch_early_read(const State& before, uint32_t reading, uint32_t address, uint32_t index,
+                               const std::string& read) {
+  const Program& program = fabric_.program();
+  const Reader& reader = readers_[reading];
+  const std::string& thread = program.threads[reading].name;
+  for (uint32_t other = 0; other < before.threads.size(); ++other) {
+    if (other != reading && has_buffered(before.threads[other], address)) {
+      found_[Hazard::kReadTooSoon] = {
+          index, fmt::format("{} {} while {}'s store to it was still in a store buffer.", thread, read,
+                             program.threads[other].name)};
+    }
+  }
+  for (const auto& [number, value] : words_[address].awaited) {
+    const RequestStory& story = history_.story(number);
+    std::string text;
+    if (story.failed != kNone || story.lost_with_adapter || value == before.memory[address]) {
+      continue;
+    }
+    if (program.host_of(story.end) == program.threads[reading].host) {
+      text = fmt::format("{} {} before the result of {} had come back.", thread, read, named(number));
+    } else if (reader.newest_seen >= number && history_.story(reader.newest_seen).thread == story.thread) {
+      text = fmt::format("{} {} from #{}, then {} while {} was not yet visible: {}.", thread, reader.how,
+                         reader.newest_seen, read, named(number), why_overtaken(number, reader.newest_seen));
+    } else if (story.fate == Fate::kAcknowledged) {
+      text = fmt::format("{} was acknowledged, but not yet visible when {} {}.", named(number), thread, read);
+    } else {
+      continue;
+    }
+    found_[Hazard::kReadTooSoon] = {index, std::move(text)};
+    return;
+  }
+}
+
+std::string Summary::why_overtaken(uint32_t earlier, uint32_t later) const {
+  const RequestStory& first = history_.story(earlier);
+  const QueuePair& queue_pair = fabric_.program().queue_pair_of(first.end);
+  if (first.end != history_.story(later).end) {
+    return first.fate == Fate::kAcknowledged ? "it had been acknowledged, which does not make it visible"
+                                             : "nothing orders two queue pairs";
+  }
+  if (queue_pair.early_notice && facts_[later].notifies) {
+    return "with notice = early, a notice can come before the data";
+  }
+  if (earlier != later) {
+    return "with placement = any, writes become visible in any order";
+  }
+  return queue_pair.placement == Placement::kWord ? "the words of one write become visible one at a time"
+                                                  : "the words of one write become visible in any order";
+}
+
+void Summary::watch_fetch(const State& before, const Event& event, uint32_t index) {
+  const EndState& end = before.ends[event.step.actor];
+  const Request& request = end.requests[rules::next_to_transmit(end)];
+  const uint32_t address = request.local + event.step.which;
+  words_[request.remote + event.step.which].awaited[event.request] = before.memory[address];
+  const int64_t posted = facts_[event.request].source[event.step.which];
+  ++words_[address].loads;
+  watch_early_read(
+      before, history_.story(event.request).thread, address, index,
+      fmt::format("sent {} = {} in #{}", word_name(fabric_, address), before.memory[address], event.request));
+  if (before.memory[address] != posted) {
+    found_[Hazard::kSourceChanged] = {
+        index,
+        fmt::format("The source of {} was refilled before the adapter read it: {} changed {} from {} to {}.",
+                    named(event.request), words_[address].writer, word_name(fabric_, address), posted,
+                    before.memory[address])};
+  }
+}
+
+void Summary::watch_sample(const State& before, const Event& event, uint32_t index) {
+  const Request& read = before.ends[event.step.actor].requests[event.step.request];
+  if (read.verb != Verb::kRead) {
+    return;
+  }
+  const uint32_t address = read.remote + event.step.which;
+  Word& word = words_[address];
+  ++word.loads;
+  if (word.written != kNone && word.written > facts_[event.request].ran) {
+    found_[Hazard::kSampledLate] = {
+        index,
+        fmt::format("{} had been accepted when {} wrote {} = {}, and sampled that new value.",
+                    named(event.request), word.writer, word_name(fabric_, address), before.memory[address])};
+  }
+}
+
+void Summary::watch_write(const Event& event, uint32_t index, const Event::Write& write) {
+  Word& word = words_[write.address];
+  const std::string name = word_name(fabric_, write.address);
+  const uint32_t number = event.request;
+  std::string overran;
+  if (event.step.kind == StepKind::kPlace) {
+    const RequestStory& story = history_.story(number);
+    const bool replaces = word.written != kNone && write.before != write.after;
+    const std::string change = fmt::format("replaced {} = {}, which {} wrote, with {}", name, write.before,
+                                           word.writer, write.after);
+    facts_[number].effect = fmt::format(", taking {} from {} to {}", name, write.before, write.after);
+    if (is_atomic(story.verb) && word.written != kNone && word.written > facts_[number].ran) {
+      found_[Hazard::kAtomicRaced] = {
+          index, fmt::format(
+                     "{} wrote {} after {} had read it, and the atomic's update then overwrote that with {}.",
+                     word.writer, name, named(number), write.after)};
+    } else if (is_write(story.verb) && replaces && word.request != kNone && word.request > number) {
+      found_[Hazard::kLandedOnNewer] = {
+          index, fmt::format("{} {}, and {}.", named(number),
+                             story.failed != kNone ? "failed, but landed late" : "landed after a later write",
+                             change)};
+      landed_on_newer_ = number;
+    } else if (is_write(story.verb) && replaces && word.loads == 0) {
+      overran = fmt::format("{} {} before anything had read it.", named(number), change);
+    }
+  }
+  if (is_of_end(event.step.kind)) {
+    word.awaited.erase(number);
+  }
+  word.written = index;
+  word.request = event.step.kind == StepKind::kPlace ? number : kNone;
+  word.writer = is_of_thread(event.step.kind) ? fabric_.program().threads[event.step.actor].name
+                                              : fmt::format("#{}", number);
+  word.loads = 0;
+  word.overran = std::move(overran);
+}
+
+}  // namespace ringcheck

@@ -1,0 +1,55 @@
+// A run that ends in a violation, and its file. docs/traces.md describes the format.
+//
+// A trace holds literal steps, so replaying it needs nothing of the merges that found it. These functions
+// keep no state, so any number of threads may call them.
+#pragma once
+
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/error.h"
+#include "reference/merged/semantics.h"
+
+namespace ringcheck {
+
+inline constexpr int kTraceFormatVersion = 1;
+inline constexpr size_t kMaxTraceBytes = size_t{64} << 20;
+
+struct Trace {
+  Variant variant;
+  std::vector<Step> opening;              // Before the search's first state.
+  std::vector<std::vector<Step>> groups;  // The literal steps of each step of the search.
+  std::vector<Step> closing;              // From the search's last state to the one that has the violation.
+  Violation violation;
+
+  size_t depth() const { return groups.size(); }
+  std::vector<Step> steps() const;  // All three parts, in order.
+};
+
+// A trace that is damaged, or does not end in its violation.
+class ReplayError : public InputError {
+ public:
+  using InputError::InputError;
+};
+
+// The same trace always gives the same bytes.
+std::string write_trace(const Trace& trace);
+
+// Throws ReplayError if the text is not a trace of this format, or its checksum is wrong. Does not replay it.
+Trace read_trace(std::string_view text);
+
+// The trace of a path from the initial state. For the violation of a step, the last StepId is the failing
+// step. Throws ReplayError unless the path's literal steps replay to a violation of this kind.
+Trace make_trace(const Semantics& semantics, std::span<const StepId> path, ViolationKind kind);
+
+// The trace of a run that is given as literal steps, one to a group. Throws as make_trace() does.
+Trace make_trace(const Program& program, std::span<const Step> steps, ViolationKind kind);
+
+// Runs the steps on the literal fabric of `program`, which is build_program(trace.variant), and returns the
+// violation that they end in. Throws ReplayError if a step is not enabled, if the run ends early, or if it
+// does not end in a violation of the stated kind on the stated line. narrate() does this too.
+Violation replay(const Program& program, const Trace& trace);
+
+}  // namespace ringcheck

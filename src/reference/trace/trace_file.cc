@@ -1,0 +1,178 @@
+// The trace file. Its checksum covers the text that write_trace() gives for the trace, so a file may be
+// reformatted, or have its line endings changed, and still be read.
+#include <fmt/format.h>
+#include <xxhash.h>
+
+#include <algorithm>
+#include <charconv>
+#include <nlohmann/json.hpp>
+
+#include "language/frontend.h"
+#include "reference/trace/trace.h"
+
+namespace ringcheck {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr std::string_view kTraceFormat = "ringcheck-trace";
+constexpr size_t kMaxTraceNesting = 8;
+
+[[noreturn]] void reject(std::string_view why) {
+  throw ReplayError(fmt::format("not a valid trace: {}", why));
+}
+
+std::string compact(const Json& json) { return json.dump(-1, ' ', false, Json::error_handler_t::replace); }
+
+std::string steps_text(const std::vector<Step>& steps) {
+  std::vector<std::string> words;
+  for (const Step step : steps) {
+    std::string word = fmt::format("\"{} {}", name_of(step.kind), step.actor);
+    if (step.which != 0 || step.request != 0) {
+      word += fmt::format(" {}", step.which);
+    }
+    if (step.request != 0) {
+      word += fmt::format(" {}", step.request);
+    }
+    words.push_back(word + '"');
+  }
+  return fmt::format("[{}]", fmt::join(words, ", "));
+}
+
+// All that the checksum covers.
+std::string body_text(const Trace& trace) {
+  const Violation& violation = trace.violation;
+  const Json stated = {{"kind", name_of(violation.kind)},
+                       {"message", violation.message},
+                       {"file", violation.where.file},
+                       {"line", violation.where.line},
+                       {"column", violation.where.column}};
+  std::string groups;
+  for (const std::vector<Step>& group : trace.groups) {
+    groups += (groups.empty() ? "\n  " : ",\n  ") + steps_text(group);
+  }
+  return fmt::format(
+      " \"violation\": {},\n \"depth\": {},\n \"variant\": {},\n \"opening\": {},\n \"steps\": [{}],\n"
+      " \"closing\": {}",
+      compact(stated), trace.depth(), compact(trace.variant), steps_text(trace.opening), groups,
+      steps_text(trace.closing));
+}
+
+std::string checksum_of(std::string_view body) {
+  const XXH128_hash_t hash = XXH3_128bits(body.data(), body.size());
+  return fmt::format("{:016x}{:016x}", hash.high64, hash.low64);
+}
+
+// Each level of nesting costs the JSON parser far more memory than its one byte of input.
+void limit_nesting(std::string_view text) {
+  size_t nesting = 0;
+  bool in_string = false;
+  for (size_t at = 0; at < text.size(); ++at) {
+    if (in_string) {
+      in_string = text[at] != '"';
+      at += text[at] == '\\' ? 1 : 0;
+    } else if (text[at] == '"') {
+      in_string = true;
+    } else if ((text[at] == '[' || text[at] == '{') && ++nesting > kMaxTraceNesting) {
+      reject(fmt::format("it is nested more than {} deep", kMaxTraceNesting));
+    } else if ((text[at] == ']' || text[at] == '}') && nesting > 0) {
+      --nesting;
+    }
+  }
+}
+
+template <typename Enum, typename Names>
+Enum named(const Names& names, std::string_view name, std::string_view what) {
+  const auto found = std::ranges::find(names, name);
+  if (found == names.end()) {
+    reject(fmt::format("it has an unknown kind of {}", what));
+  }
+  return static_cast<Enum>(found - names.begin());
+}
+
+uint32_t number_at(const Json& object, const char* key) {
+  const Json& value = object.at(key);
+  if (!value.is_number_unsigned() || value.get<uint64_t>() > UINT32_MAX) {
+    reject(fmt::format("`{}` is not a whole number of 32 bits", key));
+  }
+  return value.get<uint32_t>();
+}
+
+Step parse_step(std::string_view text) {
+  const std::string_view name = text.substr(0, text.find(' '));
+  Step step{named<StepKind>(kStepNames, name, "step")};
+  text.remove_prefix(name.size());
+  for (uint32_t* number : {&step.actor, &step.which, &step.request}) {
+    if (text.starts_with(' ')) {
+      const auto [rest, error] = std::from_chars(text.data() + 1, text.data() + text.size(), *number);
+      text.remove_prefix(error == std::errc() ? rest - text.data() : 0);
+    }
+  }
+  if (!text.empty()) {
+    reject("a step is not a name and up to three numbers");
+  }
+  return step;
+}
+
+std::vector<Step> parse_steps(const Json& json) {
+  std::vector<Step> steps;
+  for (const Json& step : json.get_ref<const Json::array_t&>()) {
+    steps.push_back(parse_step(step.get_ref<const std::string&>()));
+  }
+  return steps;
+}
+
+Trace parse_trace(const Json& json) {
+  if (!json.is_object() || json.value("format", Json()) != kTraceFormat) {
+    reject(fmt::format("its `format` is not \"{}\"", kTraceFormat));
+  }
+  if (const uint32_t version = number_at(json, "version"); version != kTraceFormatVersion) {
+    reject(fmt::format("it has format version {}, and this ringcheck reads version {}", version,
+                       kTraceFormatVersion));
+  }
+  const Json& stated = json.at("violation");
+  Trace trace{
+      .variant = json.at("variant").get<Variant>(),
+      .opening = parse_steps(json.at("opening")),
+      .closing = parse_steps(json.at("closing")),
+      .violation = {named<ViolationKind>(kViolationNames, stated.at("kind").get<std::string>(), "violation"),
+                    stated.at("message").get<std::string>(),
+                    {number_at(stated, "file"), number_at(stated, "line"), number_at(stated, "column")}}};
+  for (const Json& group : json.at("steps").get_ref<const Json::array_t&>()) {
+    trace.groups.push_back(parse_steps(group));
+  }
+  // This compares the checksum, and also finds anything that parsing passed over.
+  if (json != Json::parse(write_trace(trace))) {
+    reject("its checksum does not match, so it was damaged or edited");
+  }
+  return trace;
+}
+
+}  // namespace
+
+std::string write_trace(const Trace& trace) {
+  const std::string body = body_text(trace);
+  return fmt::format("{{\"format\": \"{}\",\n \"version\": {},\n \"checksum\": \"{}\",\n{}}}\n", kTraceFormat,
+                     kTraceFormatVersion, checksum_of(body), body);
+}
+
+Trace read_trace(std::string_view text) {
+  if (text.size() > kMaxTraceBytes) {
+    reject(fmt::format("it is larger than {} MiB", kMaxTraceBytes >> 20));
+  }
+  limit_nesting(text);
+  try {
+    return parse_trace(Json::parse(text));
+  } catch (const Json::parse_error& error) {
+    reject(fmt::format("it is not JSON from byte {} on", error.byte));
+  } catch (const Json::exception& error) {
+    const std::string_view what = error.what();
+    reject(what.substr(what.find(' ') + 1));  // Without the library's tag.
+  } catch (const ReplayError&) {
+    throw;
+  } catch (const InputError& error) {
+    reject(error.what());
+  }
+}
+
+}  // namespace ringcheck

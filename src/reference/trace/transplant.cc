@@ -1,0 +1,282 @@
+// The old trace becomes a list of events in words, and the new variant is searched for a run that has the
+// same events in the same order.
+//
+// A fix usually adds steps, such as a flush and the poll for it, so the run may take others in between. These
+// may not be faults, or events that the old trace has yet to reach. Nor may they be further posts, stores or
+// deliveries by a statement that the old trace ran, or the run could get round a fix by working through other
+// messages. Events that only poll or carry a request along may be left out. The search always goes on from
+// the furthest event that it has matched, and backs up only when that fails.
+#include "reference/trace/transplant.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <deque>
+#include <map>
+#include <set>
+#include <unordered_map>
+
+#include "language/frontend.h"
+#include "reference/fabric/names.h"
+#include "reference/stuck/state_set.h"
+#include "reference/stuck/stuck.h"
+#include "reference/trace/step_words.h"
+
+namespace ringcheck {
+namespace {
+
+constexpr uint32_t kSpareStates = 200'000;  // Beyond a few for each event.
+constexpr uint32_t kStatesPerEvent = 16;
+
+struct Deed {
+  std::string actor;
+  StepWords words;
+  bool optional = false;
+  Location where;    // Only for a thread's step.
+  std::string work;  // For a post, a store or a delivery: the thread and the text of its statement.
+
+  std::string text() const { return actor + " " + words.action + words.detail; }
+};
+
+std::string actor_name(const Fabric& fabric, Step step) {
+  const Program& program = fabric.program();
+  if (is_of_thread(step.kind)) {
+    return program.threads[step.actor].name;
+  }
+  if (step.kind == StepKind::kKillAdapter) {
+    return adapter_name(fabric, step.actor);
+  }
+  const bool at_peer = step.kind == StepKind::kAccept || step.kind == StepKind::kSample;
+  return program.hosts[program.host_of(at_peer ? peer_of(step.actor) : step.actor)] + "'s adapter";
+}
+
+// Takes the step from `before` into `after`.
+Deed perform(const Fabric& fabric, const State& before, Step step, State& after, Outcome& outcome) {
+  Effects effects;
+  after = before;
+  outcome = fabric.apply(after, step, &effects);
+  Deed deed{actor_name(fabric, step), words_for(fabric, before, step, effects, "")};
+  deed.optional = step.kind == StepKind::kTransmit || step.kind == StepKind::kCommitStore;
+  if (step.kind == StepKind::kThread) {
+    const Instruction& at = fabric.instruction(before, step.actor);
+    deed.optional = at.in_guard || at.code == Code::kChoose || at.code == Code::kFence;
+    deed.where = at.where;
+    if (at.code == Code::kPost || at.code == Code::kStore || at.code == Code::kDeliver) {
+      const std::string line = source_line(fabric.program().variant, at.where);
+      const size_t start = std::min<size_t>(at.where.column - 1, line.size());
+      deed.work = deed.actor + " " + line.substr(start, line.find(';', start) - start);
+    }
+  }
+  return deed;
+}
+
+class Matcher {
+ public:
+  Matcher(const Program& program, const Trace& trace, const Program& other)
+      : fabric_(other), kind_(trace.violation.kind), progress_(fabric_, kSpareStates) {
+    const Fabric old(program, {.repaired_losses = true});
+    State state;
+    State next;
+    Outcome outcome = old.start(state);
+    for (const Step step : trace.steps()) {
+      deeds_.push_back(perform(old, state, step, next, outcome));
+      std::swap(state, next);
+      if (!deeds_.back().work.empty()) {
+        old_work_.insert(deeds_.back().work);
+      }
+      if (!deeds_.back().optional) {
+        last_due_[deeds_.back().text()] = deeds_.size() - 1;
+      }
+    }
+  }
+
+  Transplant run() {
+    State state;
+    if (const Outcome outcome = fabric_.start(state); !outcome.ok()) {
+      return violates({}, outcome.violation.kind);
+    }
+    add(state, {});
+    while (!open_.empty() && nodes_.size() < kSpareStates + kStatesPerEvent * deeds_.size()) {
+      const auto furthest = std::prev(open_.end());
+      const uint32_t node = furthest->second.front();
+      furthest->second.pop_front();
+      if (furthest->second.empty()) {
+        open_.erase(furthest);
+      }
+      if (std::optional<Transplant> found = expand(node)) {
+        return std::move(*found);
+      }
+    }
+    return nodes_[furthest_].matched == deeds_.size() ? harmless() : blocked();
+  }
+
+ private:
+  struct Node {
+    uint32_t parent = kNone;
+    std::optional<Step> step;  // Nothing if it only leaves an event out.
+    uint32_t matched = 0;      // Events so far.
+  };
+
+  void add(const State& state, const Node& node) {
+    encode(state, bytes_);
+    bytes_ += fmt::format(" {}", node.matched);  // decode() does not look past the state.
+    if (const auto [index, is_new] = seen_.insert(bytes_); is_new) {
+      nodes_.push_back(node);
+      open_[node.matched].push_back(index);
+      if (node.matched > nodes_[furthest_].matched) {
+        furthest_ = index;
+        instead_.reset();
+      }
+    }
+  }
+
+  std::optional<Transplant> expand(uint32_t index) {
+    const Node node = nodes_[index];
+    const Deed* due = node.matched < deeds_.size() ? &deeds_[node.matched] : nullptr;
+    decode(seen_[index], state_);
+    if (has_old_violation(due == nullptr)) {
+      return violates(node, kind_);
+    }
+    std::vector<Step> steps;
+    fabric_.list_all(state_, steps);
+    for (const Step step : steps) {
+      Outcome outcome;
+      const Deed deed = perform(fabric_, state_, step, next_, outcome);
+      const std::string text = deed.text();
+      const bool matches = due != nullptr && text == due->text();
+      if (!matches && due != nullptr && node.matched == nodes_[furthest_].matched) {
+        consider_instead(*due, deed);
+      }
+      const auto last = last_due_.find(text);
+      const bool comes_later = !deed.optional && last != last_due_.end() && last->second >= node.matched;
+      const bool works_ahead = due != nullptr && old_work_.contains(deed.work);
+      if (!matches && (is_fault(step.kind) || comes_later || works_ahead)) {
+        continue;
+      }
+      const Node child{index, step, node.matched + (matches ? 1 : 0)};
+      if (outcome.ok()) {
+        add(next_, child);
+      } else if (outcome.kind == Outcome::kViolation && (matches || outcome.violation.kind == kind_)) {
+        return violates(child, outcome.violation.kind);
+      }
+    }
+    if (due != nullptr && due->optional) {
+      add(state_, {index, std::nullopt, node.matched + 1});
+    }
+    return std::nullopt;
+  }
+
+  bool has_old_violation(bool at_the_end) {
+    if (kind_ == ViolationKind::kStuck) {
+      return at_the_end && !fabric_.done(state_) && fabric_.quiet(state_) &&
+             progress_.from(state_) == ProgressSearch::kImpossible;
+    }
+    std::optional<Violation> broken = fabric_.broken_invariant(state_);
+    if (!broken && fabric_.done(state_) && fabric_.quiet(state_)) {
+      broken = fabric_.broken_final(state_);
+    }
+    return broken && broken->kind == kind_;
+  }
+
+  // Keeps what best explains why `due` does not happen: the same action with other values, or else the first
+  // thing of note that its thread does.
+  void consider_instead(const Deed& due, const Deed& deed) {
+    if (deed.actor != due.actor) {
+      return;
+    }
+    const auto same_action = [&](const Deed& candidate) {
+      return candidate.words.action == due.words.action;
+    };
+    if (same_action(deed) ? !instead_ || !same_action(*instead_)
+                          : !instead_ && !deed.optional && deed.where.line != 0) {
+      instead_ = deed;
+    }
+  }
+
+  Transplant violates(const Node& last, ViolationKind kind) const {
+    std::vector<Step> steps;
+    for (const Node* node = &last; node->parent != kNone; node = &nodes_[node->parent]) {
+      if (node->step) {
+        steps.push_back(*node->step);
+      }
+    }
+    std::ranges::reverse(steps);
+    Trace trace = make_trace(fabric_.program(), steps, kind);
+    const std::string how = last.matched == deeds_.size()
+                                ? "The old execution is still possible, and ends"
+                                : fmt::format(
+                                      "The first {} of the {} events of the old execution are still "
+                                      "possible, and can lead on",
+                                      last.matched, deeds_.size());
+    std::string explanation =
+        fmt::format("{} {} a violation ({}): {}.", how, last.matched == deeds_.size() ? "in" : "to",
+                    name_of(kind), trace.violation.message);
+    return {Transplant::kViolates, last.matched, trace.violation.where, std::move(explanation),
+            std::move(trace)};
+  }
+
+  Transplant harmless() const {
+    return {
+        .result = Transplant::kHarmless,
+        .event = nodes_[furthest_].matched,
+        .explanation = fmt::format("Every event of the old execution is still possible, but {}.",
+                                   open_.empty() ? "without further faults its violation cannot follow"
+                                                 : "its violation was not found in the states that follow")};
+  }
+
+  Transplant blocked() {
+    const Program& program = fabric_.program();
+    const uint32_t event = nodes_[furthest_].matched;
+    Transplant result{.result = Transplant::kBlocked, .event = event};
+    result.explanation = fmt::format("The old execution stops being possible at event {} of {}, where {}. ",
+                                     event + 1, deeds_.size(), deeds_[event].text());
+    const auto thread = std::ranges::find(program.threads, deeds_[event].actor, &Thread::name);
+    if (instead_) {
+      result.where = instead_->where;
+      const bool located = result.where.line != 0;
+      result.explanation +=
+          fmt::format("Now {}{}.", instead_->text(),
+                      located ? ", at " + file_and_line(program.variant, result.where) : "");
+    } else if (thread != program.threads.end()) {
+      decode(seen_[furthest_], state_);
+      const Instruction& at = fabric_.instruction(state_, thread - program.threads.begin());
+      result.where = at.code == Code::kEnd ? Location{} : at.where;
+      result.explanation += at.code == Code::kEnd
+                                ? fmt::format("Now {} has ended by then.", thread->name)
+                                : fmt::format("Now {} does not get past {}, `{}`.", thread->name,
+                                              file_and_line(program.variant, at.where),
+                                              statement_at(program.variant, at.where));
+    } else {
+      result.explanation += "The new variant has no such step at that point.";
+    }
+    if (!open_.empty()) {
+      result.explanation +=
+          fmt::format(" The search for a way round stopped after {} states.", nodes_.size());
+    }
+    return result;
+  }
+
+  Fabric fabric_;
+  ViolationKind kind_;
+  ProgressSearch progress_;
+  std::vector<Deed> deeds_;
+  std::unordered_map<std::string, uint32_t> last_due_;  // The last event with this text that is not optional.
+  std::set<std::string> old_work_;
+  StateSet seen_;
+  std::vector<Node> nodes_;                        // By index in seen_.
+  std::map<uint32_t, std::deque<uint32_t>> open_;  // Nodes to expand, by Node::matched.
+  uint32_t furthest_ = 0;                          // The first node that matched the most events.
+  std::optional<Deed> instead_;
+  State state_;
+  State next_;
+  std::string bytes_;
+};
+
+}  // namespace
+
+Transplant transplant(const Program& program, const Trace& trace, const Program& other) {
+  replay(program, trace);
+  return Matcher(program, trace, other).run();
+}
+
+}  // namespace ringcheck
