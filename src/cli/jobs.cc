@@ -106,6 +106,12 @@ json identity_json(const std::string& user) {
   return identity;
 }
 
+std::string owner_of_jobs(Client& client, const std::string& user) {
+  if (!user.empty()) return user;
+  const json caller = client.get("/cluster");
+  return caller.at("admin") == true ? identity_json("").at("login") : caller.at("user");
+}
+
 void submit_entries(Client& client, const std::string& user, const std::vector<json>& entries,
                     const std::function<void(const json& job)>& saved,
                     const std::function<void(const json& entry, const std::string& why)>& refused) {

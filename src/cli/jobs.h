@@ -33,6 +33,9 @@ void print_not_submitted(const std::string& file, const Defines& defines, const 
 // The keys of a request that say who asks. `user` may be empty.
 nlohmann::json identity_json(const std::string& user);
 
+// Whose the jobs will be that are submitted with `user`, which may be empty.
+std::string owner_of_jobs(Client& client, const std::string& user);
+
 // Submits `entries`, the elements of the API's `jobs`, each of which has a key. Calls `saved` with each job
 // as it is acknowledged, and `refused` with each entry that does not compile. Any other failure throws
 // ApiError, and the later entries are not sent.

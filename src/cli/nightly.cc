@@ -1,9 +1,14 @@
-// `ringcheck nightly`: submits a manifest. It keeps no state of its own: each job's key is a hash of all that
-// the job is and of the night, so running it again finds the jobs that were saved and adds only the others.
+// `ringcheck nightly`: submits a manifest.
+//
+// It keeps no state of its own. A job's key is a hash of all that the job is and of the night, followed by
+// the id of the job that it replaces, if any. So running it again adds only what is missing or has changed,
+// and a user's last job for each entry is always the one for the text that they submitted last.
 #include <fmt/chrono.h>
 #include <xxhash.h>
 
 #include <nlohmann/json.hpp>
+#include <ranges>
+#include <utility>
 
 #include "base/error.h"
 #include "cli/manifest.h"
@@ -17,6 +22,8 @@ namespace ringcheck::cli {
 namespace {
 
 using nlohmann::json;
+
+constexpr size_t kMostErrorBytes = 4096;
 
 struct NightlyOptions {
   ClientOptions client;
@@ -40,46 +47,91 @@ std::string content_hash(const std::string& text) {
   return fmt::format("{:016x}{:016x}", hash.high64, hash.low64);
 }
 
-json nightly_entry(const Manifest& manifest, const ManifestEntry& listed, const std::string& night,
-                   bool reuse) {
-  json entry = job_entry(listed.file, load_program(manifest.folder / listed.file, listed.defines).variant,
-                         listed.limits, reuse);
-  entry["tags"] = {{kManifestTag, manifest.name},
-                   {kRunTag, fmt::format("{}/{}", manifest.name, night)},
-                   {kEntryTag, content_hash(variant_label(listed.file, listed.defines))},
-                   {kExpectTag, listed.expect}};
-  if (listed.require_covers) entry["tags"][kCoversTag] = "required";
+json with_key(json entry) {
+  entry.erase("key");
   entry["key"] = "nightly/" + content_hash(json_line(entry));
   return entry;
 }
 
-NightRow unsubmitted_row(const std::string& file, const Defines& defines, const std::string& why) {
+// Takes the place of a variant that does not compile, so that no report shows an earlier text's verdict for
+// it.
+json error_entry(const std::string& file, const Defines& defines, json tags, const std::string& why) {
   print_not_submitted(file, defines, why);
-  return {.standing = NightRow::kNotSubmitted,
-          .file = file,
-          .label = variant_label(file, defines),
-          .verdict = "not submitted",
-          .problem = why.substr(0, why.find('\n'))};
+  json entry = job_entry(file, {{{"unread", ""}}, defines}, {}, false);
+  tags.erase(kToFollowTag);
+  entry.update({{"tags", tags}, {"error", why.substr(0, kMostErrorBytes)}});
+  return with_key(entry);
 }
 
-Jobs submit_night(Client& client, const std::vector<json>& entries, const NightlyOptions& options,
-                  const std::string& night, std::vector<NightRow>& unsubmitted) {
-  Jobs jobs;
+json nightly_entry(const Manifest& manifest, const ManifestEntry& listed, const std::string& night,
+                   bool reuse) {
+  json tags = {{kManifestTag, manifest.name},
+               {kRunTag, fmt::format("{}/{}", manifest.name, night)},
+               {kEntryTag, content_hash(variant_label(listed.file, listed.defines))},
+               {kExpectTag, listed.expect}};
+  if (listed.require_covers) tags[kCoversTag] = "required";
   try {
-    submit_entries(
-        client, options.user, entries, [&](const json& job) { jobs.push_back(job); },
-        [&](const json& entry, const std::string& why) {
-          unsubmitted.push_back(unsubmitted_row(entry.at("file"), entry.at("variant").at("defines"), why));
-        });
-  } catch (const ApiError& error) {
-    throw CommandError(
-        error.status, fmt::format("{}\n{} of {} are saved{}. Run the same command with --night {} to resume.",
-                                  error.what(), jobs.size(), counted(entries.size(), "job"),
-                                  error.fate_unknown ? ", and the fate of the next is unknown" : "", night));
+    json entry = job_entry(listed.file, load_program(manifest.folder / listed.file, listed.defines).variant,
+                           listed.limits, reuse);
+    entry["tags"] = tags;
+    return with_key(entry);
+  } catch (const InputError& error) {
+    return error_entry(listed.file, listed.defines, tags, error.what());
   }
+}
+
+using JobsByEntry = std::map<std::string, json>;
+
+// Makes each entry the last job of its kind in `last`. Returns the entries that stand for those refused.
+std::vector<json> submit_changes(Client& client, const std::string& user, const std::vector<json>& entries,
+                                 JobsByEntry& last) {
+  std::vector<json> changed;
+  for (const json& entry : entries) {
+    const std::string key = entry.at("key");
+    const auto old = last.find(entry.at("tags").at(kEntryTag));
+    if (old == last.end()) {
+      changed.push_back(entry);
+    } else if (!old->second.at("key").get<std::string>().starts_with(key)) {
+      changed.emplace_back(entry)["key"] = key + "/after-" + old->second.at("job").get<std::string>();
+    }
+  }
+  for (size_t i = 0; i + 1 < changed.size(); ++i) {
+    changed[i]["tags"][kToFollowTag] = std::to_string(changed.size() - 1 - i);
+  }
+  std::vector<json> errors;
+  submit_entries(
+      client, user, changed, [&](const json& job) { last[job.at("tags").at(kEntryTag)] = job; },
+      [&](const json& entry, const std::string& why) {
+        errors.push_back(
+            error_entry(entry.at("file"), entry.at("variant").at("defines"), entry.at("tags"), why));
+      });
+  return errors;
+}
+
+// One job for each entry, by ascending id.
+Jobs submit_night(Client& client, const std::vector<json>& entries, NightScope scope,
+                  const std::string& night) {
+  JobsByEntry last;
+  try {
+    const std::string user = std::exchange(scope.user, owner_of_jobs(client, scope.user));
+    for (const json& job : list_jobs(client, scope.filters(night), UINT64_MAX).jobs) {
+      last[job.at("tags").value(kEntryTag, "")] = job;
+    }
+    if (!submit_changes(client, user, submit_changes(client, user, entries, last), last).empty()) {
+      throw InputError("error: the cluster refused to record a variant that does not compile");
+    }
+  } catch (const ApiError& error) {
+    throw CommandError(error.status, fmt::format("{}\nThe night is not all saved. Run the same command with "
+                                                 "--night {} to resume.",
+                                                 error.what(), night));
+  }
+  Jobs jobs;
+  for (const json& entry : entries) jobs.push_back(last.at(entry.at("tags").at(kEntryTag)));
   std::ranges::sort(jobs, {}, [](const json& job) { return std::stoull(job.at("job").get<std::string>()); });
   return jobs;
 }
+
+bool compiles(const json& entry_or_job) { return !entry_or_job.contains("error"); }
 
 ExitStatus run_nightly(const NightlyOptions& options) {
   check_report_outputs(options.report);
@@ -89,33 +141,32 @@ ExitStatus run_nightly(const NightlyOptions& options) {
     throw InputError(
         "error: --night must be a date, or 1 to 64 letters, digits, dots, dashes and underscores");
   std::vector<json> entries;
-  std::vector<NightRow> unsubmitted;
+  entries.reserve(manifest.entries.size());
   for (const ManifestEntry& listed : manifest.entries) {
-    try {
-      entries.push_back(nightly_entry(manifest, listed, date, !options.no_reuse));
-    } catch (const InputError& error) {
-      unsubmitted.push_back(unsubmitted_row(listed.file, listed.defines, error.what()));
-    }
+    entries.push_back(nightly_entry(manifest, listed, date, !options.no_reuse));
   }
-  const auto status = [&] { return unsubmitted.empty() ? ExitStatus::kOk : ExitStatus::kBadInput; };
+  const auto status = [](const std::vector<json>& all) {
+    return std::ranges::all_of(all, compiles) ? ExitStatus::kOk : ExitStatus::kBadInput;
+  };
   if (options.dry_run) {
-    print_note(fmt::format("{} of {} compile. Nothing was submitted.", entries.size(),
-                           counted(manifest.entries.size(), "variant")));
-    return status();
+    print_note(fmt::format("{} of {} compile. Nothing was submitted.",
+                           std::ranges::count_if(entries, compiles), counted(entries.size(), "variant")));
+    return status(entries);
   }
   Client client(options.client);
-  Jobs jobs = submit_night(client, entries, options, date, unsubmitted);
+  Jobs jobs = submit_night(client, entries, {manifest.name, options.user}, date);
   print_note(fmt::format("{}, night of {}: the cluster has its {}.", manifest.name, date,
-                         counted(jobs.size(), "job")));
+                         counted(std::ranges::count_if(jobs, compiles), "job")));
   if (!options.wait && options.report.junit.empty() && options.report.html.empty()) {
-    for (const json& job : jobs)
+    for (const json& job : jobs | std::views::filter(compiles))
       print_output((options.report.json ? json_line(job) : job.at("job").get<std::string>()) + '\n');
-    return status();
+    return status(jobs);
   }
   wait_for(client, jobs, [](const json&) {});
-  Night night = compare_night(client, {.manifest = manifest.name}, date, {jobs, jobs.size()}, options.report);
-  night.rows.insert(night.rows.end(), unsubmitted.begin(), unsubmitted.end());
-  return write_report(night, options.report);
+  for (json& job : jobs) job["tags"].erase(kToFollowTag);  // All have been submitted by now.
+  return write_report(
+      compare_night(client, {.manifest = manifest.name}, date, {jobs, jobs.size()}, options.report),
+      options.report);
 }
 
 Action define_nightly(CLI::App& app) {

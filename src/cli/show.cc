@@ -28,6 +28,10 @@ void check_outputs(const ShowOptions& options) {
 ExitStatus status_of(const nlohmann::json& job, const ShowOptions& options) {
   if (job.at("verdict") == "violation") return ExitStatus::kViolation;
   if (job.at("verdict") == "incomplete") return ExitStatus::kIncomplete;
+  if (const std::string why = vacuity(job); !why.empty()) {
+    print_note(fmt::format("{}: error: it is safe, but {}", variant_label(job), why));
+    return ExitStatus::kIncomplete;
+  }
   if (!options.require_covers) return ExitStatus::kOk;
   const std::vector<std::string> missed = missed_covers(job);
   for (const std::string& name : missed) {

@@ -22,7 +22,7 @@ struct ShowOptions {
 // Throws InputError if the options clash, or a file could not be written. Call it before the work.
 void check_outputs(const ShowOptions& options);
 
-// kOk for a job that has not finished. Says on standard error which covers fail it, if any do.
+// kOk for a job that has not finished. Says on standard error why a `safe` fails, if it does.
 ExitStatus status_of(const nlohmann::json& job, const ShowOptions& options);
 
 // The events of a trace file, as text. Throws InputError unless it replays.

@@ -84,6 +84,13 @@ bool is_safe_result(const json& result) { return result.value("verdict", json())
 
 }  // namespace
 
+std::string vacuity(const json& result) {
+  if (!is_safe_result(result)) return "";
+  const json progress = result.value("progress_reached", json());
+  if (progress.is_boolean()) return progress == true ? "" : "no run makes progress";
+  return result.at("done_reached") == true ? "" : "no run finishes";
+}
+
 std::vector<std::string> missed_covers(const json& result) {
   std::vector<std::string> names;
   if (!is_safe_result(result)) return names;

@@ -10,6 +10,10 @@ namespace ringcheck {
 // Sentences on what weakens a `safe` result: none for any other result, or if nothing does.
 std::vector<std::string> caveats(const nlohmann::json& result);
 
+// Why a `safe` result must not pass: no run of the variant does its work. Empty if some run does, and for any
+// other result.
+std::string vacuity(const nlohmann::json& result);
+
 // The names of the user's covers that a `safe` result did not reach.
 std::vector<std::string> missed_covers(const nlohmann::json& result);
 

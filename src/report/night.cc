@@ -40,6 +40,10 @@ std::string identity_of(const json& job) {
                        : fmt::format("{}/{}", tag_of(job, kManifestTag), entry);
 }
 
+std::string outcome_of(const json& job) {
+  return job.contains("error") ? "not submitted" : verdict_label(job);
+}
+
 void judge_row(NightRow& row, const json& job, bool require_covers) {
   const json& verdict = job.at("verdict");
   const std::vector<std::string_view> kinds = expected_kinds(row.expected);
@@ -48,11 +52,19 @@ void judge_row(NightRow& row, const json& job, bool require_covers) {
                     : verdict == "violation" &&
                           std::ranges::count(kinds, job.at("violation").at("kind").get<std::string>()) > 0;
   const std::vector<std::string> missed = missed_covers(job);
-  if (!matches) {
+  if (job.contains("error")) {
+    const std::string error = job.at("error");
+    row.standing = NightRow::kNotSubmitted;
+    row.problem = error.substr(0, error.find('\n'));
+    row.findings.clear();
+  } else if (!matches) {
     row.standing =
         verdict.is_null() || verdict == "incomplete" ? NightRow::kUndecided : NightRow::kUnexpected;
     row.problem = fmt::format("expected {}, but it is {}{}", row.expected, verdict.is_null() ? "still " : "",
                               row.verdict);
+  } else if (const std::string why = vacuity(job); !why.empty()) {
+    row.standing = NightRow::kUndecided;
+    row.problem = "safe, but " + why;
   } else if (!missed.empty() && (require_covers || tag_of(job, kCoversTag) == "required")) {
     row.standing = NightRow::kUndecided;
     row.problem = "safe, but a required cover was never reached: " + listed(missed);
@@ -64,7 +76,7 @@ NightRow row_of(const json& job, bool require_covers) {
                .user = job.at("user"),
                .file = job.at("file"),
                .label = variant_label(job),
-               .verdict = verdict_label(job),
+               .verdict = outcome_of(job),
                .expected = is_expectation(tag_of(job, kExpectTag)) ? tag_of(job, kExpectTag) : "safe",
                .findings = job.at("verdict") == "violation"
                                ? job.at("violation").at("summary").get<std::vector<std::string>>()
@@ -75,10 +87,39 @@ NightRow row_of(const json& job, bool require_covers) {
   return row;
 }
 
-std::map<std::string, const json*> last_of_each(const std::vector<json>& jobs) {
-  std::map<std::string, const json*> last;
-  for (const json& job : jobs) last[identity_of(job)] = &job;
-  return last;
+// The last job of each variant: of any user, and of each.
+struct LastJobs {
+  explicit LastJobs(const std::vector<json>& jobs) {
+    for (const json& job : jobs)
+      of_anyone[identity_of(job)] = of_user[{identity_of(job), job.at("user")}] = &job;
+  }
+
+  // Of the same user if there is one. Null if there is none at all.
+  const json* like(const json& job) const {
+    const auto own = of_user.find({identity_of(job), job.at("user")});
+    if (own != of_user.end()) return own->second;
+    const auto other = of_anyone.find(identity_of(job));
+    return other == of_anyone.end() ? nullptr : other->second;
+  }
+
+  std::map<std::string, const json*> of_anyone;
+  std::map<std::pair<std::string, std::string>, const json*> of_user;
+};
+
+// A `nightly` that was cut short leaves, as its user's newest job of the run, one with jobs still to follow.
+void add_unfinished_submissions(Night& night, const std::vector<json>& jobs) {
+  std::map<std::pair<std::string, std::string>, const json*> newest;
+  for (const json& job : jobs) newest[{job.at("user"), tag_of(job, kRunTag)}] = &job;
+  for (const auto& [run, job] : newest) {
+    const std::string to_follow = tag_of(*job, kToFollowTag);
+    if (to_follow.empty()) continue;
+    night.rows.push_back(
+        {.standing = NightRow::kNotSubmitted,
+         .user = run.first,
+         .label = fmt::format("the rest of {}, by {}", run.second, run.first),
+         .verdict = "not submitted",
+         .problem = fmt::format("`nightly` stopped with {} more to submit; run it again", to_follow)});
+  }
 }
 
 }  // namespace
@@ -124,22 +165,22 @@ std::string Night::omissions() const {
 
 void judge_night(Night& night, const std::vector<json>& jobs, const std::vector<json>& before,
                  bool require_covers) {
-  const auto tonight = last_of_each(jobs);
-  const auto earlier = last_of_each(before);
+  const LastJobs tonight(jobs);
+  const LastJobs earlier(before);
   for (const json& job : jobs) {
-    const std::string identity = identity_of(job);
-    if (!tag_of(job, kEntryTag).empty() && tonight.at(identity) != &job) continue;
+    if (!tag_of(job, kEntryTag).empty() && tonight.like(job) != &job) continue;
     NightRow& row = night.rows.emplace_back(row_of(job, require_covers));
-    const auto old = earlier.find(identity);
-    if (old == earlier.end() || old->second->at("verdict").is_null()) continue;
-    row.job_before = old->second->at("job");
-    row.verdict_before = verdict_label(*old->second);
+    const json* old = earlier.like(job);
+    if (old == nullptr || old->at("verdict").is_null()) continue;
+    row.job_before = old->at("job");
+    row.verdict_before = outcome_of(*old);
     row.changed = !job.at("verdict").is_null() && row.verdict != row.verdict_before;
   }
-  for (const auto& [identity, job] : earlier) {
-    if (night.unread == 0 && !tonight.contains(identity)) night.gone.push_back(variant_label(*job));
+  for (const auto& [identity, job] : earlier.of_anyone) {
+    if (night.unread == 0 && !tonight.of_anyone.contains(identity)) night.gone.push_back(variant_label(*job));
   }
   std::ranges::sort(night.gone);
+  add_unfinished_submissions(night, jobs);
 }
 
 std::string night_json_lines(const Night& night) {

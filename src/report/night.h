@@ -17,6 +17,7 @@ inline constexpr const char* kRunTag = "run";
 inline constexpr const char* kEntryTag = "entry";
 inline constexpr const char* kExpectTag = "expect";
 inline constexpr const char* kCoversTag = "covers";
+inline constexpr const char* kToFollowTag = "to_follow";
 
 // Whether this is "safe", "incomplete", "violation", or "violation KIND|KIND...".
 bool is_expectation(std::string_view text);
@@ -25,7 +26,7 @@ struct NightRow {
   // Most pressing first.
   enum Standing : uint8_t { kNotSubmitted, kUnexpected, kUndecided, kAsExpected };
   Standing standing = kAsExpected;
-  std::string job;  // Empty if it was not submitted.
+  std::string job;  // Empty if the cluster has no record of it.
   std::string user;
   std::string file;
   std::string label;
@@ -55,8 +56,8 @@ struct Night {
   std::string omissions() const;  // Sentences on the unread jobs; empty if there are none.
 };
 
-// Fills `rows` and `gone` from jobs by ascending id. Of several jobs for one entry of a manifest, the last
-// counts. A job without an expectation is expected to be safe. While jobs are unread, none is gone.
+// Fills `rows` and `gone` from jobs by ascending id. Of one user's jobs for one entry of a manifest, the
+// last counts. A job without an expectation is expected to be safe. While jobs are unread, none is gone.
 void judge_night(Night& night, const std::vector<nlohmann::json>& jobs,
                  const std::vector<nlohmann::json>& before, bool require_covers);
 

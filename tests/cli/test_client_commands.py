@@ -4,10 +4,12 @@ import shutil
 from xml.etree import ElementTree
 
 import pytest
-from cli_support import (BLIND_RETRY, LANES, MARKUP, MARKUP_NAME, MARKUP_VARIANT, RESULT_KEYS, WEAK_SAFE,
-                         one_line, run, run_json)
+from cli_support import (BLIND_RETRY, LANES, MARKUP, MARKUP_NAME, MARKUP_VARIANT, RESULT_KEYS, ROOT,
+                         WEAK_SAFE, one_line, run, run_json)
 
 PORT = 27100
+TOO_WIDE = """fabric { } host h { mem m[16000]: 0..1000000000; }
+process p on h { for (i in 0..15999) { m[i] = m[15999 - i] + i; } }"""
 
 
 @pytest.fixture(scope="module")
@@ -116,6 +118,48 @@ def test_two_nights(cluster, tmp_path):
     rows = run_json("report", "rings", cluster, status=0)
     assert len(rows) == 3 and all(row["job_before"] and not row["changed"] for row in rows)
     assert run("report", cluster, status=1).stdout.startswith("Night of ")
+
+
+def test_a_report_shows_the_text_that_was_submitted_last(cluster, tmp_path):
+    sound = LANES.read_text()
+    buggy = sound.replace("REPEAT = false", "REPEAT = true")
+    manifest = write_manifest(tmp_path, "undone", [{"file": "lanes.ring"}, {"file": str(LANES)}])
+    for text, status in [(buggy, 1), (sound, 0), (buggy, 1), (sound, 0), ("fabric {", 2), (sound, 0), (buggy, 1)]:
+        (tmp_path / "lanes.ring").write_text(text)
+        run("nightly", manifest, "--wait", cluster, status=status)
+        rows = run_json("report", manifest, cluster, status=status)
+        run("nightly", manifest, "--wait", cluster, status=status)
+        assert len(rows) == 2 and run_json("report", manifest, cluster, status=status) == rows
+
+
+def test_one_user_does_not_hide_the_violation_of_another(cluster, tmp_path):
+    manifest = write_manifest(tmp_path, "common", [{"file": "lanes.ring"}])
+    (tmp_path / "lanes.ring").write_text(LANES.read_text().replace("REPEAT = false", "REPEAT = true"))
+    run("nightly", manifest, "--user=ada", "--wait", cluster, status=1)
+    shutil.copy(LANES, tmp_path)
+    run("nightly", manifest, "--user=bo", "--wait", cluster, status=0)
+    rows = run_json("report", manifest, cluster, status=1)
+    assert [(row["user"], row["standing"]) for row in rows] == [("ada", "unexpected"), ("bo", "as_expected")]
+    run("report", manifest, "--user=bo", cluster, status=0)
+
+
+def test_a_variant_that_only_the_cluster_refuses_fails_the_report(cluster, tmp_path):
+    (tmp_path / "huge.ring").write_text(TOO_WIDE)
+    manifest = write_manifest(tmp_path, "refused", [{"file": "huge.ring"}, {"file": str(LANES)}])
+    for _ in range(2):
+        run("nightly", manifest, "--wait", cluster, status=2)
+        rows = run_json("report", manifest, cluster, status=2)
+        assert [row["standing"] for row in rows] == ["as_expected", "not_submitted"]
+
+
+def test_a_safe_in_which_no_run_finishes_fails(cluster, tmp_path):
+    aborts = ROOT / "tests/cli/every-run-aborts.ring"
+    for command in (["check"], ["check", "--reference"], ["submit", "--wait", cluster]):
+        assert "safe, but no run finishes" in run(*command, aborts, status=3).stderr
+    manifest = write_manifest(tmp_path, "aborts", [{"file": str(aborts)}])
+    run("nightly", manifest, "--wait", cluster, status=3)
+    [row] = run_json("report", manifest, cluster, status=3)
+    assert (row["standing"], row["problem"]) == ("undecided", "safe, but no run finishes")
 
 
 def test_a_night_with_troubles(cluster, tmp_path):

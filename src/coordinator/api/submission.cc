@@ -21,6 +21,7 @@ using nlohmann::json;
 
 constexpr size_t kMaxTags = 16;
 constexpr size_t kMaxTagBytes = 1024;
+constexpr size_t kMaxErrorBytes = 64 << 10;
 constexpr uint32_t kMaxGroupSize = 4096;
 constexpr Duration kCheckingTime = 20s;
 
@@ -41,25 +42,34 @@ std::map<std::string, std::string> read_tags(const json* tags) {
 }
 
 JobStore::NewJob check_job(const json& object, const std::string& user) {
-  const Fields fields(object,
-                      {"variant", "file", "key", "max_states", "max_depth", "workers", "reuse", "tags"});
+  const Fields fields(
+      object, {"variant", "error", "file", "key", "max_states", "max_depth", "workers", "reuse", "tags"});
   if (fields.find("variant") == nullptr) throw Refusal(kBadRequest, "a job needs a `variant`");
   Variant variant = fields.find("variant")->get<Variant>();
-  const Program program = build_program(variant);
-  check_state_width(program);
+  json result;
+  json params;
+  if (const auto error = fields.text("error", kMaxErrorBytes)) {
+    result = json::parse(make_result(variant, Stopped{.reason = "the variant does not compile"}).json);
+    result["error"] = *error;
+    params = result.at("params");
+  } else {
+    const Program program = build_program(variant);
+    check_state_width(program);
+    params = params_json(program);
+  }
 
   const SearchLimits defaults;
   Submission job{.user = user,
                  .key = fields.text("key", 256).value_or(to_hex(net::random_bytes(12))),
                  .file = fields.text("file", 4096).value_or(variant.files.at(0).name),
-                 .params = params_json(program).dump(),
+                 .params = params.dump(),
                  .tags = read_tags(fields.find("tags")),
                  .max_states = fields.count("max_states", 1, UINT64_MAX).value_or(defaults.max_states),
                  .max_depth = static_cast<uint32_t>(
                      fields.count("max_depth", 1, UINT32_MAX).value_or(defaults.max_depth)),
                  .workers = static_cast<uint32_t>(fields.count("workers", 0, kMaxGroupSize).value_or(0)),
                  .reuse = fields.flag("reuse").value_or(true)};
-  return {std::move(job), std::move(variant)};
+  return {std::move(job), std::move(variant), result.is_null() ? "" : json_line(result)};
 }
 
 }  // namespace

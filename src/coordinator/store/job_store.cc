@@ -35,7 +35,13 @@ Change plan_submission(const JobIndex& index, const std::vector<JobStore::NewJob
 
     const JobId id = index.jobs().size() + change.submissions.size() + 1;
     change.submissions.emplace_back(job).job = id;
-    if (const Ending* known = job.reuse ? index.reusable(job.identity, build_id()) : nullptr) {
+    if (!jobs[i].result.empty()) {
+      change.endings.push_back({.job = id,
+                                .verdict = "incomplete",
+                                .result = jobs[i].result,
+                                .build = std::string(build_id()),
+                                .finished_ms = job.submitted_ms});
+    } else if (const Ending* known = job.reuse ? index.reusable(job.identity, build_id()) : nullptr) {
       Ending& ending = change.endings.emplace_back(*known);
       ending.reused_from = known->job;
       ending.job = id;
@@ -50,7 +56,8 @@ Change plan_submission(const JobIndex& index, const std::vector<JobStore::NewJob
 std::vector<JobId> JobStore::submit(std::vector<NewJob> jobs) {
   BlobBatch texts;
   const int64_t now_ms = unix_time_ms();
-  for (auto& [job, variant] : jobs) {
+  for (auto& [job, variant, result] : jobs) {
+    if (!result.empty()) result = texts.add(result);  // From here on it is the blob's name.
     // The jobs of a sweep share one text.
     const std::string files = json(Variant{variant.files, {}}).dump();
     job.text = texts.add(files);

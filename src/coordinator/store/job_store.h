@@ -30,6 +30,7 @@ class JobStore {
     Submission
         submission;  // The store fills in job, text, text_bytes, defines, identity, submitted_ms and night.
     Variant variant;
+    std::string result;  // If not empty, the job is `incomplete` from the start, with this result.
   };
   // Saves all or none, and gives their ids. Every job has a key.
   std::vector<JobId> submit(std::vector<NewJob> jobs);
