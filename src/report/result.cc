@@ -64,11 +64,12 @@ void add_grounds(json& result, const Program& program, std::vector<bool> reached
 }
 
 // Replays the trace.
-json violation_json(const Program& program, const Trace& trace) {
+json violation_json(const Program& program, const Trace& trace, bool minimal) {
   const Narration narration = narrate(program, trace);
   const Location where = narration.violation.where;
   return {{"kind", name_of(narration.violation.kind)},
           {"depth", trace.depth()},
+          {"minimal", minimal},
           {"message", narration.violation.message},
           {"file", where.line == 0 ? json() : json(program.variant.files[where.file].name)},
           {"line", where.line == 0 ? json() : json(where.line)},
@@ -82,7 +83,7 @@ std::string add_violation(json& result, const Program& program, const FoundViola
     if (trace.depth() != found.depth) {
       throw ReplayError(fmt::format("its path has {} steps", trace.depth()));
     }
-    result["violation"] = violation_json(program, trace);
+    result["violation"] = violation_json(program, trace, found.minimal);
     return write_trace(trace);
   } catch (const ReplayError& error) {
     result["verdict"] = "incomplete";
@@ -144,7 +145,10 @@ Result make_result(const Program& program, const ReferenceResult& found, const s
   if (found.verdict == ReferenceResult::kSafe) result["verdict"] = "safe";
   if (found.verdict == ReferenceResult::kViolation) result["verdict"] = "violation";
   if (!found.reason.empty()) result["reason"] = found.reason;
-  for (const Trace& trace : found.traces) result["violations"].push_back(violation_json(program, trace));
+  for (const Trace& trace : found.traces) {
+    const bool minimal = trace.depth() <= found.undecided_depth.value_or(UINT64_MAX);
+    result["violations"].push_back(violation_json(program, trace, minimal));
+  }
   if (!found.traces.empty()) result["violation"] = result["violations"][0];
   add_grounds(result, program, found.coverage);
   return finished(result, found.traces.empty() ? "" : write_trace(found.traces[0]));
@@ -157,7 +161,7 @@ Result make_result(const Program& program, const Simulation& simulation, double 
       {"started", simulation.runs}, {"done", simulation.runs_done}, {"aborted", simulation.runs_aborted}};
   if (simulation.trace) {
     result["verdict"] = "violation";
-    result["violation"] = violation_json(program, *simulation.trace);
+    result["violation"] = violation_json(program, *simulation.trace, false);
   } else {
     result["reason"] =
         "no random run met a violation, but only `ringcheck check` can show that there is none";
@@ -168,8 +172,9 @@ Result make_result(const Program& program, const Simulation& simulation, double 
 
 Result make_result(const Program& program, const Trace& trace) {
   json result = blank_result(program.variant, "replay", 0);
-  result.update(
-      {{"verdict", "violation"}, {"violation", violation_json(program, trace)}, {"depth", trace.depth()}});
+  result.update({{"verdict", "violation"},
+                 {"violation", violation_json(program, trace, false)},
+                 {"depth", trace.depth()}});
   add_grounds(result, program, {});
   result["coverage"] = nullptr;
   return finished(result, write_trace(trace));

@@ -156,6 +156,12 @@ std::string verdict_text(const json& job, const TextStyle& style) {
     out += style.paragraph("  ", "Waiting: " + why);
   for (const json& caveat : field(job, "caveats"))
     out += style.paragraph("  ! ", plain(caveat), TextStyle::kYellow);
+  if (field(violation, "minimal") == false) {
+    const char* why = field(job, "engine") == "simulate" ? "it comes from a random run"
+                                                         : "an earlier state may or may not be stuck";
+    out += style.paragraph("  ! ", fmt::format("This may not be the shortest violation: {}.", why),
+                           TextStyle::kYellow);
+  }
   if (!violation.is_null()) {
     out += '\n';
     for (const json& sentence : violation.at("summary")) out += style.paragraph("  ", plain(sentence));

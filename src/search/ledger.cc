@@ -89,19 +89,24 @@ SearchOutcome Knowledge::outcome_of(const Ending& end) const {
   for (uint32_t level = 0; level < end.levels; ++level) {
     outcome.level_widths.push_back(ledger[level].states.count);
   }
-  // A row tells of the expansion of the level before it. A doubt at a violation's own depth changes nothing.
+  // A row tells of the expansion of the level before it.
+  std::optional<uint32_t> undecided_depth;
   for (uint32_t level = 0; level < std::min(end.levels + 1, ledger.size()); ++level) {
     outcome.transitions += ledger[level].transitions;
-    if (ledger[level].undecided && outcome.reason.empty() && (!end.trail || level < end.levels)) {
-      outcome.reason = fmt::format(
-          "the search for progress from a quiet state at depth {} hit its limit, so that state "
-          "may or may not be stuck",
-          level - 1);
+    if (ledger[level].undecided && !undecided_depth) {
+      undecided_depth = level - 1;
     }
   }
   if (end.trail) {
-    outcome.violation = {
-        end.trail->kind, outcome.depth, {end.trail->steps.rbegin(), end.trail->steps.rend()}};
+    outcome.violation = {end.trail->kind,
+                         outcome.depth,
+                         {end.trail->steps.rbegin(), end.trail->steps.rend()},
+                         undecided_depth.value_or(outcome.depth) >= outcome.depth};
+  } else if (undecided_depth && outcome.reason.empty()) {
+    outcome.reason = fmt::format(
+        "the search for progress from a quiet state at depth {} hit its limit, so that state "
+        "may or may not be stuck",
+        *undecided_depth);
   }
   if (outcome.reason.empty() && !end.trail && !ran_to_its_end(ledger, outcome.level_widths)) {
     outcome.reason =

@@ -24,6 +24,7 @@ struct FoundViolation {
   uint32_t depth = 0;
   // The `depth` steps from the initial state. If a step fails, it is the last.
   std::vector<StepId> path;
+  bool minimal = true;  // False if a search for `stuck` was undecided at a lesser depth.
 };
 
 struct SearchOutcome {
@@ -37,9 +38,7 @@ struct SearchOutcome {
   uint64_t digest = 0;
   std::vector<uint64_t> level_widths;
 
-  // Set for kViolation. Also set for kIncomplete if a search for `stuck` was undecided at a lesser depth, so
-  // that this violation may not be the shortest.
-  std::optional<FoundViolation> violation;
+  std::optional<FoundViolation> violation;  // Set for kViolation.
 
   // These can depend on the order in which states arrived.
   uint64_t transitions = 0;

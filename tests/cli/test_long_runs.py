@@ -1,4 +1,6 @@
 """`check` ends on variants that run for long without a step, or without a delivery."""
+from pathlib import Path
+
 import pytest
 from cli_support import run, run_json
 
@@ -86,6 +88,13 @@ def test_an_undecided_search_for_progress_is_not_repeated(tmp_path):
 @pytest.mark.parametrize("runs", [1, 2])
 def test_an_undecided_search_does_not_hide_a_dead_end(tmp_path, runs):
     result = check(tmp_path, UNDECIDED_AND_STUCK, f"-DRUNS={runs}", "--workers", 1, "--max-depth", 9,
-                   status=3)
-    assert "may or may not be stuck" in result["reason"]
+                   status=1)
     assert result["violation"]["kind"] == "stuck"
+
+
+@pytest.mark.parametrize("engine", [[], ["--reference", "--max-states", 100000]], ids=["fast", "reference"])
+def test_a_violation_beyond_an_undecided_search_is_reported(engine):
+    file = Path(__file__).with_name("bug-beside-a-long-counter.ring")
+    result = run_json("check", file, *engine, status=1)[0]
+    assert (result["verdict"], result["reason"]) == ("violation", None)
+    assert (result["violation"]["kind"], result["violation"]["minimal"]) == ("corrupt", False)

@@ -76,14 +76,15 @@ TEST(Result, APathThatDoesNotReplayIsIncompleteAndKept) {
   }
 }
 
-TEST(Result, AnUndecidedSearchKeepsItsDeeperViolation) {
+TEST(Result, SaysWhenAViolationMayNotBeTheShortest) {
   const Program program = program_of(kDeliversTwice);
   SearchOutcome outcome = outcome_of_only_run(program);
-  outcome.verdict = Verdict::kIncomplete;
-  outcome.reason = "undecided";
-  const Result result = make_result(program, outcome, 1);
-  EXPECT_EQ(json::parse(result.json).at("verdict"), "incomplete");
-  EXPECT_FALSE(result.trace.empty());
+  outcome.violation->minimal = false;
+  json result = json::parse(make_result(program, outcome, 1).json);
+  EXPECT_EQ(result.at("verdict"), "violation");
+  EXPECT_THAT(verdict_text(result, {}), HasSubstr("may not be the shortest"));
+  result.at("violation").erase("minimal");  // As 0.1.0 wrote it.
+  EXPECT_THAT(verdict_text(result, {}), testing::Not(HasSubstr("shortest")));
 }
 
 TEST(Result, AStoppedJobHasEveryKey) {

@@ -39,6 +39,7 @@ inline void expect_same_answer(const SearchOutcome& got, const SearchOutcome& wa
   if (got.violation) {
     EXPECT_EQ(got.violation->kind, wanted.violation->kind);
     EXPECT_EQ(got.violation->depth, wanted.violation->depth);
+    EXPECT_EQ(got.violation->minimal, wanted.violation->minimal);
     EXPECT_EQ(got.violation->path, wanted.violation->path);
   }
 }

@@ -70,14 +70,14 @@ TEST(Threads, AnUndecidedSearchIsNeverSafe) {
   }
 }
 
-TEST(Threads, OnlyAShallowerDoubtDemotesAViolation) {
+TEST(Threads, OnlyAShallowerDoubtMakesAViolationNotMinimal) {
   LanesOptions lanes = violating_lanes();
   lanes.undecided_at = {7, 7, 7, 1};
-  EXPECT_EQ(on_one_thread(lanes).verdict, Verdict::kViolation);
+  EXPECT_TRUE(on_one_thread(lanes).violation->minimal);
   lanes.undecided_at = {7, 7, 7, 0};
   const SearchOutcome outcome = on_one_thread(lanes);
-  EXPECT_EQ(outcome.verdict, Verdict::kIncomplete);
-  ASSERT_TRUE(outcome.violation);
+  ASSERT_EQ(outcome.verdict, Verdict::kViolation);
+  EXPECT_FALSE(outcome.violation->minimal);
   EXPECT_EQ(outcome.violation->path, on_one_thread(violating_lanes()).violation->path);
 }
 

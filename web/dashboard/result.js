@@ -40,6 +40,9 @@ function violationFindings(job) {
   const href = linkTo(`job/${job.job}/trace`);
   return section(`What happened (depth ${violation.depth}${place})`,
     html("div", { class: "story" }, violation.summary.map((text) => html("p", {}, prose(text)))),
+    violation.minimal === false
+      ? list("caveats", ["This may not be the shortest violation: an earlier state may or may not be stuck."])
+      : null,
     job.has_trace ? html("p", {}, html("a", { class: "button primary", href }, "Step through the trace"))
       : null);
 }

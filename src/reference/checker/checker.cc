@@ -137,10 +137,11 @@ class BreadthFirstSearch {
       if (const auto broken = fabric_.broken_final(rest)) {
         note(broken->kind, result_.depth, origin);
       }
-    } else if (!findings_.contains(ViolationKind::kStuck) && !stuck_undecided_) {
+    } else if (!findings_.contains(ViolationKind::kStuck) && !result_.undecided_depth) {
       const ProgressSearch::Answer answer = progress_.from(rest);
-      stuck_undecided_ = answer == ProgressSearch::kUndecided;
-      if (answer == ProgressSearch::kImpossible) {
+      if (answer == ProgressSearch::kUndecided) {
+        result_.undecided_depth = result_.depth;
+      } else if (answer == ProgressSearch::kImpossible) {
         note(ViolationKind::kStuck, result_.depth, origin);
       }
     }
@@ -161,11 +162,11 @@ class BreadthFirstSearch {
       std::ranges::reverse(path);
       result_.traces.push_back(make_trace(semantics_, path, kind));
     }
-    if (stuck_undecided_) {
+    if (result_.undecided_depth && (ordered.empty() || options_.all_kinds)) {
       result_.reason =
           fmt::format("a search for progress passed the limit of {} states", options_.max_states);
     }
-    if (!ordered.empty() && !stuck_undecided_) {
+    if (!ordered.empty()) {
       result_.verdict = ReferenceResult::kViolation;
     } else if (!result_.reason.empty()) {
       result_.verdict = ReferenceResult::kIncomplete;
@@ -179,7 +180,6 @@ class BreadthFirstSearch {
   const ReferenceOptions& options_;
   Coverage coverage_;
   ProgressSearch progress_;
-  bool stuck_undecided_ = false;
   StateSet visited_;                   // Keys.
   std::vector<Origin> origins_;        // By index in visited_.
   std::vector<std::string> frontier_;  // Whole states, in the order of visited_.

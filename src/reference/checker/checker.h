@@ -7,6 +7,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -27,6 +28,8 @@ struct ReferenceResult {
   std::vector<bool> coverage;  // For each of Program::points.
   std::vector<Trace>
       traces;  // The least violation; with all_kinds the least of each kind, by depth then kind.
+  // Of the first state that may or may not be stuck. A deeper trace may not be the shortest.
+  std::optional<uint64_t> undecided_depth;
 };
 
 struct ReferenceOptions {
