@@ -6,7 +6,7 @@ cd "$(dirname "${BASH_SOURCE[0]}")/.."
 
 # The Debian 12 packages that the project uses, by purpose.
 declare -A packages=(
-  [build]="g++ cmake ninja-build pkg-config mold llvm-14-dev libboost1.81-dev libcli11-dev libcpp-httplib-dev
+  [build]="g++ cmake ninja-build pkg-config mold llvm-14-dev libboost1.81-dev libcli11-dev
            libfmt-dev libspdlog-dev libssl-dev libxxhash-dev libzstd-dev nlohmann-json3-dev libgtest-dev
            libgmock-dev etcd-server"
   [lint]="git clang-format-19 clang-tidy-19 libclang-rt-19-dev flake8 mypy shellcheck eslint"

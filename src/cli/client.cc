@@ -8,12 +8,14 @@
 #include <thread>
 
 #include "base/error.h"
-#include "cli/http.h"
 #include "cli/terminal.h"
+#include "net/http_client.h"
 
 namespace ringcheck::cli {
 namespace {
 
+using net::HttpReply;
+using net::HttpRequest;
 using nlohmann::json;
 
 // Long enough for the coordinators to elect a leader, and short enough for a refusal to be quick.
@@ -21,7 +23,7 @@ constexpr double kRefusalPatienceS = 4;
 constexpr double kUnknownFatePatienceS = 15;
 constexpr double kOutagePatienceS = 3600;
 // A paused coordinator takes connections and never answers. The limit doubles each round, for a slow one.
-constexpr double kProbeTimeoutS = 1;
+constexpr std::chrono::seconds kProbeTimeout{1};
 constexpr double kFirstTimeoutS = 3;
 constexpr double kLastTimeoutS = 24;
 
@@ -86,8 +88,7 @@ void Client::find_a_live_coordinator() {
   std::vector<HttpRequest> probes;
   for (size_t i = 0; i < count; ++i) {
     const CoordinatorAddress& address = cluster_.coordinators[(current_ + i) % count];
-    probes.push_back(
-        {.host = address.host, .port = address.api_port, .target = "/", .timeout_s = kProbeTimeoutS});
+    probes.push_back({.server = {address.host, address.api_port}, .target = "/", .timeout = kProbeTimeout});
   }
   const std::vector<HttpReply> replies = http_race(probes);
   const auto first = std::ranges::find_if(replies, &HttpReply::status);
@@ -104,8 +105,12 @@ std::string Client::call(const Call& request) {
   for (double timeout_s = kFirstTimeoutS;; timeout_s = std::min(2 * timeout_s, kLastTimeoutS)) {
     for (size_t tried = 0; tried < count; ++tried, current_ = (current_ + 1) % count) {
       const CoordinatorAddress& address = cluster_.coordinators[current_];
-      const HttpRequest attempt{address.host, address.api_port, "/api/v1" + request.target,
-                                token_,       request.body,     timeout_s + request.hold_s};
+      const HttpRequest attempt{
+          .server = {address.host, address.api_port},
+          .target = "/api/v1" + request.target,
+          .token = token_,
+          .body = request.body,
+          .timeout = std::chrono::milliseconds(std::lround(1000 * (timeout_s + request.hold_s)))};
       HttpReply reply = http_exchange(attempt);
       ever_answered_ |= reply.status != 0;
       if (reply.status / 100 == 2) return std::move(reply.body);

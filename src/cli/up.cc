@@ -11,10 +11,10 @@
 
 #include "base/error.h"
 #include "cli/command.h"
-#include "cli/http.h"
 #include "cli/local_cluster.h"
 #include "cli/terminal.h"
 #include "coordinator/api/access.h"
+#include "net/http_client.h"
 #include "search/free_memory.h"
 
 namespace ringcheck::cli {
@@ -111,7 +111,10 @@ std::string last_log_line(const std::filesystem::path& path) {
 // What the cluster still lacks; empty once it is ready.
 std::string lacking(const LocalCluster& cluster, const ClusterFile& file, const std::string& token) {
   const auto get = [&](const CoordinatorAddress& address, const char* target) {
-    const HttpReply reply = http_exchange({address.host, address.api_port, target, token, "", 2});
+    const net::HttpReply reply = net::http_exchange({.server = {address.host, address.api_port},
+                                                     .target = target,
+                                                     .token = token,
+                                                     .timeout = std::chrono::seconds(2)});
     if (reply.status == 401 && reply.body.find("revoked") != std::string::npos) {
       throw InputError(fmt::format("The token in {} was revoked; delete it to get a new one.",
                                    (file.credentials / "token").string()));

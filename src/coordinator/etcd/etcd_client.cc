@@ -1,12 +1,12 @@
 #include "coordinator/etcd/etcd_client.h"
 
 #include <fmt/format.h>
-#include <httplib.h>
 
 #include <nlohmann/json.hpp>
 
 #include "coordinator/common/encoding.h"
 #include "coordinator/common/folder.h"
+#include "net/http_client.h"
 
 namespace ringcheck::coordinator {
 namespace {
@@ -71,17 +71,12 @@ json delete_operation(const std::string& key) {
 }  // namespace
 
 json EtcdClient::post(const char* path, const json& body, Duration timeout) const {
-  httplib::Client client(socket_path_, 80);
-  client.set_address_family(AF_UNIX);
-  client.set_connection_timeout(timeout);
-  client.set_read_timeout(timeout);
-  client.set_write_timeout(timeout);
-  const httplib::Headers headers = {{"Host", "localhost"}, {"Accept-Encoding", "identity"}};
-  const httplib::Result response = client.Post(path, headers, body.dump(), "application/json");
-  if (!response) throw EtcdError("etcd did not answer");
-  json answer = json::parse(response->body, nullptr, false);
-  if (response->status != 200 || !answer.is_object()) {
-    throw EtcdError(fmt::format("etcd answered {}: {:.200}", response->status, response->body));
+  const net::HttpReply reply = net::http_exchange(
+      {.socket_path = socket_path_, .target = path, .body = body.dump(), .timeout = timeout});
+  if (reply.status == 0) throw EtcdError("etcd did not answer: " + reply.body);
+  json answer = json::parse(reply.body, nullptr, false);
+  if (reply.status != 200 || !answer.is_object()) {
+    throw EtcdError(fmt::format("etcd answered {}: {:.200}", reply.status, reply.body));
   }
   return answer;
 }

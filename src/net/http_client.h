@@ -1,19 +1,21 @@
 // HTTP exchanges, each on a connection of its own and within a time limit. Thread-safe.
 #pragma once
 
-#include <cstdint>
+#include <chrono>
 #include <string>
 #include <vector>
 
-namespace ringcheck::cli {
+#include "net/address.h"
+
+namespace ringcheck::net {
 
 struct HttpRequest {
-  std::string host;
-  uint16_t port = 0;
+  Address server;
+  std::string socket_path;  // If given, the server is behind this Unix socket instead.
   std::string target;
-  std::string token;
-  std::string body;      // JSON for a POST; empty for a GET.
-  double timeout_s = 0;  // For the answer to start.
+  std::string token;                    // Sent as a bearer token, if given.
+  std::string body;                     // JSON for a POST; empty for a GET.
+  std::chrono::milliseconds timeout{};  // For the answer to start.
 };
 
 struct HttpReply {
@@ -27,4 +29,4 @@ HttpReply http_exchange(const HttpRequest& request);
 // Sends them all at once, and returns as soon as one is answered or all have failed.
 std::vector<HttpReply> http_race(const std::vector<HttpRequest>& requests);
 
-}  // namespace ringcheck::cli
+}  // namespace ringcheck::net
