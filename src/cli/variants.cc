@@ -60,7 +60,9 @@ Defines parse_defines(const std::vector<std::string>& options) {
 
 Program load_program(const std::filesystem::path& path, const Defines& defines) {
   try {
-    return build_program(load_variant(path, defines));
+    Program program = build_program(load_variant(path, defines));
+    require_goal(program);
+    return program;
   } catch (const InputError& error) {
     // A variant names its files from the main file's folder, but an editor needs the path from here.
     const std::string message = error.what();

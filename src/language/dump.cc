@@ -11,11 +11,12 @@ namespace ringcheck {
 namespace {
 
 // In the order of Code, and of Verb.
-constexpr std::array<std::string_view, 30> kCodes = {
-    "assign",        "evaluate",       "branch",     "jump",     "assert", "fail",    "reach", "enter_loop",
-    "round",         "await",          "retry",      "end",      "load",   "store",   "post",  "poll",
-    "recv",          "has_completion", "has_notice", "has_room", "failed", "drained", "close", "begin_settle",
-    "finish_settle", "deliver",        "abort",      "mfence",   "any",    "choose"};
+constexpr std::array<std::string_view, 31> kCodes = {
+    "assign",   "evaluate",   "branch", "jump",         "assert",         "fail",       "reach",
+    "progress", "enter_loop", "round",  "await",        "retry",          "end",        "load",
+    "store",    "post",       "poll",   "recv",         "has_completion", "has_notice", "has_room",
+    "failed",   "drained",    "close",  "begin_settle", "finish_settle",  "deliver",    "abort",
+    "mfence",   "any",        "choose"};
 static_assert(kCodes.size() == static_cast<size_t>(Code::kChoose) + 1);
 constexpr std::array<std::string_view, 7> kVerbs = {"write",        "write_from", "read", "fetch_add",
                                                     "compare_swap", "flush",      "send"};

@@ -1,5 +1,7 @@
 #include "language/frontend.h"
 
+#include <algorithm>
+
 #include "base/error.h"
 #include "language/limits.h"
 #include "language/passes/passes.h"
@@ -51,6 +53,18 @@ Program build_program(const Variant& variant) {
     language::simplify_flow(program, thread);
   }
   return program;
+}
+
+void require_goal(const Program& program) {
+  if (!program.has_progress && std::ranges::all_of(program.threads, &Thread::is_service) &&
+      std::ranges::all_of(program.streams, [](const Stream& stream) { return stream.messages == 0; })) {
+    const Location where = program.threads.empty() ? Location{0, 1, 1} : program.threads[0].code[0].where;
+    throw InputError(language::render(
+        program.variant,
+        {where,
+         "nothing in this variant has to happen, so no hang could be found; add 'progress;' where a service "
+         "has done a piece of its work, or a process that must end, or a stream with messages"}));
+  }
 }
 
 }  // namespace ringcheck

@@ -20,6 +20,10 @@ Variant load_variant(const std::filesystem::path& path, std::map<std::string, st
 // Throws InputError with "FILE:LINE:COLUMN: error: ...", then the source line and a caret.
 Program build_program(const Variant& variant);
 
+// Throws InputError if every state is done, so that no hang could be found. Every search must call it first.
+// A replay need not, as 0.1.0 wrote traces of such variants.
+void require_goal(const Program& program);
+
 // The line that `where` lies on, with no line ending and with control characters made harmless. It is empty
 // if there is no such line.
 std::string source_line(const Variant& variant, Location where);

@@ -147,6 +147,7 @@ enum class Code : uint8_t {
   kAssert,     // An assertion violation, with `text`, if `value` is 0.
   kFail,       // A range violation, with `text`.
   kReach,      // Reaches the coverage point `number`.
+  kProgress,   // The statement `progress`. Reaches Points::kProgress.
   kEnterLoop,  // Zeroes the rounds of loop `number`. Every step zeroes all rounds, so they are not state.
   kRound,      // Counts a round of loop `number`; the 100,000th is an endless violation.
   kAwait,      // Marks the start of an await's condition. A thread rests here only if it can never pass.
@@ -219,6 +220,7 @@ struct Points {
   // Points 0 to kFixed - 1 mean the same in every program.
   enum : uint32_t {
     kDone,
+    kProgress,
     kAborted,
     kLoss,
     kLinkFailure,
@@ -259,6 +261,9 @@ struct Program {
   uint32_t nic_failures = 0;
   bool tso = true;
   uint32_t stores = 2;
+  // Some thread has a `progress` statement, even one that constants switch off. Then no state is done, and
+  // neither a delivery nor the end of a process is progress.
+  bool has_progress = false;
 
   std::vector<std::string> hosts;
   std::vector<Array> arrays;

@@ -104,7 +104,9 @@ std::vector<std::string> caveats(const json& result) {
   Sentences out;
   if (!is_safe_result(result)) return out;
   const json& coverage = result.at("coverage");
-  if (!result.at("done_reached"))
+  const json progressed = result.value("progress_reached", json());
+  if (progressed == false) out.emplace_back("No run reached a `progress` statement.");
+  if (progressed.is_null() && !result.at("done_reached"))
     out.emplace_back("No run finished: no state has every process ended and every message delivered.");
   if (result.at("aborts_reached"))
     out.emplace_back("Some runs end in `abort`, after a queue pair went into error.");

@@ -40,6 +40,7 @@ json blank_result(const Variant& variant, const std::string& engine, double seco
                  {"seconds", std::round(seconds * 1000) / 1000},
                  {"workers", 1},
                  {"done_reached", false},
+                 {"progress_reached", nullptr},
                  {"aborts_reached", false}};
   for (const char* key :
        {"job", "user", "reason", "digest", "fingerprint_bits", "violation", "bounds", "coverage"}) {
@@ -56,6 +57,7 @@ void add_grounds(json& result, const Program& program, std::vector<bool> reached
   reached.resize(program.points.count);
   result["params"] = params_json(program);
   result["done_reached"] = static_cast<bool>(reached[Points::kDone]);
+  if (program.has_progress) result["progress_reached"] = static_cast<bool>(reached[Points::kProgress]);
   result["aborts_reached"] = static_cast<bool>(reached[Points::kAborted]);
   result["bounds"] = bounds_json(program, reached);
   result["assumptions"] = assumptions_json(program, reached);

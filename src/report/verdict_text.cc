@@ -74,6 +74,7 @@ std::string covered_sentence(const json& job) {
   const json& coverage = job.at("coverage");
   std::vector<std::string> items;
   if (job.at("done_reached")) items.emplace_back("runs that finish");
+  if (field(job, "progress_reached") == true) items.emplace_back("runs that make progress");
   if (coverage.at("unreached_statements").empty()) items.emplace_back("every statement");
   if (coverage.at("fault_fired") && coverage.at("unfired_faults").empty())
     items.emplace_back("every kind of fault allowed");

@@ -115,6 +115,7 @@ class Process final : public WorkerHost {
 
   Compiled compile(const JobSpec& job) override {
     auto program = std::make_shared<const Program>(build_program(job.variant));
+    require_goal(*program);
     return {ringcheck::compile(*program), [program](const SearchOutcome& outcome, double seconds) {
               Result result = make_result(*program, outcome, seconds);
               return JobResult{std::move(result.json), std::move(result.trace)};

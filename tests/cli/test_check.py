@@ -193,3 +193,18 @@ def test_completion(typed, offered):
 
 def test_version_names_the_build():
     assert "(build " in run("--version", status=0).stdout
+
+
+def test_an_endless_ring_needs_progress(tmp_path):
+    marked = ROOT / "tests/litmus/progress-endless-ring.ring"
+    [result] = run_json("check", marked, "-DCREDIT=1", status=0)
+    assert (result["progress_reached"], result["done_reached"]) == (True, False)
+    assert not any("No run" in caveat for caveat in result["caveats"])
+    unmarked = tmp_path / "unmarked.ring"
+    unmarked.write_text(marked.read_text().replace("progress;", ""))
+    for command in (["check"], ["check", "--reference"], ["simulate"]):
+        assert "add 'progress;'" in run(*command, unmarked, status=2).stderr
+
+
+def test_an_old_trace_of_services_alone_replays():
+    assert "assertion" in run("replay", ROOT / "tests/report/golden/services.trace", status=1).stdout

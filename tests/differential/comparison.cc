@@ -36,7 +36,8 @@ std::set<std::string_view> kinds_of(const ReferenceResult& result) {
 template <typename Flags>
 void expect_same_points(const Program& program, const std::vector<bool>& literal, const Flags& other,
                         std::string_view name) {
-  std::vector<uint32_t> points = {Points::kDone, Points::kAborted, Points::kDrainedTrue, Points::kNicFailure};
+  std::vector<uint32_t> points = {Points::kDone, Points::kProgress, Points::kAborted, Points::kDrainedTrue,
+                                  Points::kNicFailure};
   std::ranges::transform(program.points.statements, std::back_inserter(points), &Points::Statement::point);
   std::ranges::transform(program.points.goals, std::back_inserter(points), &Points::Goal::point);
   for (const uint32_t point : points) {

@@ -17,6 +17,19 @@ TEST(Errors, ShowThePositionTheLineACaretAndASuggestion) {
             "\t        ^");
 }
 
+TEST(Errors, AskForSomethingThatHasToHappen) {
+  const auto refusal = [](const std::string& more) {
+    return refusal_of([&] { require_goal(build("fabric { } host h { }\n" + more)); });
+  };
+  for (const char* idle : {"", "service s on h { }", "stream m: 0;", "fn unused() { progress; }"}) {
+    EXPECT_THAT(refusal(idle), HasSubstr("add 'progress;'")) << idle;
+  }
+  for (const char* goal : {"process p on h { }", "stream m: 1;", "service s on h { progress; }"}) {
+    EXPECT_EQ(refusal(goal), "accepted") << goal;
+  }
+  EXPECT_THAT(refusal("service s on h { progress; } final true;"), HasSubstr("never be checked"));
+}
+
 TEST(Errors, PutAMissingSemicolonOnItsOwnLine) {
   EXPECT_THAT(error_of("param N = 20\nfabric { }"), StartsWith("t.ring:1:13: error: expected ';'"));
 }

@@ -19,7 +19,7 @@ service poller on tx {
   poll(link);
 }
 
-service starter on tx { go = 1; }
+process starter on tx { go = 1; }
 
 service idle[60] on rx {
   await (never == 1);

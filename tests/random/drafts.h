@@ -14,4 +14,7 @@ void draft_skeleton(World& world);
 // Traffic both ways on one queue pair that can fail.
 void draft_duplex(World& world);
 
+// The whole text of a ring that never ends. Whether it can always reach its `progress` is left to chance.
+std::string endless_ring(Dice& dice);
+
 }  // namespace ringcheck::generator

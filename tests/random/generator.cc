@@ -13,6 +13,7 @@ namespace ringcheck {
 namespace generator {
 namespace {
 
+constexpr uint64_t kEndlessOneIn = 16;
 constexpr size_t kLeastStates = 100;
 constexpr size_t kMostObservations = 48;
 constexpr size_t kEffortOfDraft = 5;
@@ -145,6 +146,9 @@ std::optional<std::string> attempt(Dice& dice, const Wish& wish, size_t& effort)
 
 std::string random_variant(uint64_t seed) {
   generator::Dice dice(seed);
+  if (seed % generator::kEndlessOneIn == generator::kEndlessOneIn - 1) {
+    return fmt::format("// Random variant {}.\n{}", seed, generator::endless_ring(dice));
+  }
   generator::Wish wish = generator::draw_wish(dice);
   size_t effort = 0;
   while (true) {

@@ -6,11 +6,12 @@ import { assignments, commas, counted, sentence } from "./words.js";
 
 const list = (kind, items) => html("ul", { class: kind }, items.map((item) => html("li", {}, prose(item))));
 
-function covered({ coverage, done_reached: done, bounds }) {
+function covered({ coverage, done_reached: done, progress_reached: progress, bounds }) {
   const unreached = coverage.unreached_statements.length;
   const reused = coverage.remote_targets.filter((target) => target.is_array && target.rewritten);
   return [
     done && "Runs that finish.",
+    progress && "Runs that make progress.",
     unreached === 0 ? "Every statement."
       : `${commas(coverage.statements - unreached)} of ${counted(coverage.statements, "statement")}.`,
     coverage.fault_fired && coverage.unfired_faults.length === 0 && "Every kind of fault allowed.",

@@ -12,6 +12,7 @@ syntax keyword ringType bool mod
 syntax keyword ringConstant true false OK RETRY_EXC FLUSHED
 
 " These words are free for use as names, so they are matched only where they have their meaning.
+syntax match ringStatement '\v(^|[;{}])\s*\zsprogress\ze\s*;'
 syntax match ringCall '\v<(write|write_from|read|fetch_add|compare_swap|flush|send|poll|recv|close|settle)\ze\s*\('
 syntax match ringCall '\v<(has_completion|has_notice|has_room|failed|drained|deliver|assert|any|min|max)\ze\s*\('
 syntax match ringSetting '\v<(loss|link_failures|nic_failures|cpu|stores|path|reliable|depth)\ze\s*\=\=@!'

@@ -35,7 +35,7 @@ struct Kernel {
   NativeFunction come_to_rest;
   // Takes all eager steps, and gives a Status.
   NativeFunction finish;
-  // The messages delivered and the processes ended.
+  // The messages delivered and the processes ended; 0 in a variant with `progress`.
   NativeFunction progress;
   NativeFunction check_finals;  // Gives a Status.
 };

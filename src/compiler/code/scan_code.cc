@@ -60,7 +60,7 @@ class ScanWriter {
           candidates(
               std::span(table.actions).subspan(first, std::min<size_t>(64, table.actions.size() - first))));
     }
-    const Value done = progress_made(context_) == progress_when_done(program_);
+    const Value done = program_.has_progress ? 0 : progress_made(context_) == progress_when_done(program_);
     code_.reach_if(done, Points::kDone);
     code_.leave(flags | select(done, kDone, 0) | select(is_busy(), 0, kMayBeQuiet));
   }
@@ -249,7 +249,8 @@ Value rests_where(const Context& context, uint32_t thread, const std::function<b
 void define_checks(const Context& context, const std::vector<DirectionCode>& directions,
                    const ActionTable& table) {
   context.code.define("scan", [&] { ScanWriter(context, directions).write(table); });
-  context.code.define("progress", [&] { context.code.leave(progress_made(context)); });
+  context.code.define("progress",
+                      [&] { context.code.leave(context.program.has_progress ? 0 : progress_made(context)); });
   context.code.define("check_finals",
                       [&] { check_properties(context, context.program.finals, ViolationKind::kFinal); });
 }

@@ -172,6 +172,9 @@ void ThreadWriter::write_local(Pc pc) {
     case Code::kReach:
       code_.reach(at.number);
       break;
+    case Code::kProgress:
+      code_.reach(Points::kProgress);
+      break;
     case Code::kEnterLoop:
       rounds_[at.number].set(0);
       break;

@@ -54,6 +54,7 @@ JobStore::NewJob check_job(const json& object, const std::string& user) {
     params = result.at("params");
   } else {
     const Program program = build_program(variant);
+    require_goal(program);
     check_state_width(program);
     params = params_json(program);
   }

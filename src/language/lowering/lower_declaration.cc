@@ -59,6 +59,11 @@ class Declarations {
     if (!has_fabric_) {
       refuse({0, 1, 1}, "the variant has no fabric block; add one, such as 'fabric {{ loss = 1; }}'");
     }
+    if (program_.has_progress && !program_.finals.empty()) {
+      refuse(program_.finals[0].where,
+             "a variant with 'progress' is never done, so this final would never be checked; "
+             "use an invariant or an assert");
+    }
     std::vector<int64_t>& paths = program_.paths;
     paths = path_numbers_;
     std::ranges::sort(paths);

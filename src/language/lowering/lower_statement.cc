@@ -67,6 +67,10 @@ void Lowering::statement(const Statement& statement) {
     case Statement::kFence:
       out_.emit({.code = Code::kFence, .where = statement.where});
       return;
+    case Statement::kProgress:
+      context_.program.has_progress = true;
+      out_.emit({.code = Code::kProgress, .where = statement.where});
+      return;
   }
 }
 

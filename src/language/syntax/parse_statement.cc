@@ -97,6 +97,8 @@ void Parser::simple_statement(Statement& statement) {
     statement.kind = Statement::kAbort;
   } else if (accept("mfence")) {
     statement.kind = Statement::kFence;
+  } else if (at(";", 1) && accept("progress")) {
+    statement.kind = Statement::kProgress;
   } else {
     assignment_or_call(statement);
   }
@@ -109,7 +111,7 @@ void Parser::assignment_or_call(Statement& statement) {
   const std::string first = peek().text;
   const auto hint = [&] {
     return suggestion(first, {"var", "const", "if", "while", "loop", "for", "await", "choose", "return",
-                              "break", "continue", "abort", "mfence"});
+                              "break", "continue", "abort", "mfence", "progress"});
   };
   if (at("(", 1)) {
     statement.kind = Statement::kCall;

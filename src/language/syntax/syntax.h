@@ -88,6 +88,7 @@ struct Statement {
     kContinue,
     kAbort,
     kFence,
+    kProgress,
   };
   Kind kind = kCall;
   Location where;

@@ -83,7 +83,8 @@ bool Fabric::done(const State& state) const {
       return false;
     }
   }
-  return std::ranges::equal(state.streams, program_.streams, {}, &StreamState::delivered, &Stream::messages);
+  return !program_.has_progress &&
+         std::ranges::equal(state.streams, program_.streams, {}, &StreamState::delivered, &Stream::messages);
 }
 
 bool Fabric::quiet(const State& state) const {

@@ -67,7 +67,7 @@ struct Violation {
 struct Outcome {
   enum Kind : uint8_t { kOk, kAborted, kViolation };
   Kind kind = kOk;        // Unless it is kOk the run is over, and the state is only good for showing.
-  bool progress = false;  // A message was delivered, or a `process` ended.
+  bool progress = false;  // `progress` ran; in a variant without it, a delivery or a process's end.
   bool retried = false;   // A thread found a guard false: it passed a kRetry.
   Violation violation;
   bool ok() const { return kind == kOk; }

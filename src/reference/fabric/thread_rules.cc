@@ -67,7 +67,7 @@ class ThreadRun {
     }
     move_.outcome.retried = retries > 0;
     if (thread_.code[self_.pc].code == Code::kEnd && !thread_.is_service) {
-      move_.outcome.progress = true;
+      come_nearer_to_done();
     }
     for (uint32_t variable = 0; variable < thread_.variables.size(); ++variable) {
       if (!move_.fabric.liveness().live(index_, self_.pc, variable)) {
@@ -77,6 +77,8 @@ class ThreadRun {
   }
 
  private:
+  void come_nearer_to_done() { move_.outcome.progress |= !move_.program.has_progress; }
+
   Pc run_local(const Instruction& at, std::vector<uint32_t>& rounds) {
     switch (at.code) {
       case Code::kAssign:
@@ -101,6 +103,10 @@ class ThreadRun {
         break;
       case Code::kReach:
         move_.reach(at.number);
+        break;
+      case Code::kProgress:
+        move_.reach(Points::kProgress);
+        move_.outcome.progress = true;
         break;
       case Code::kEnterLoop:
         rounds[at.number] = 0;
@@ -165,7 +171,7 @@ class ThreadRun {
       if (!stream.ordered) {
         sofar.seen[message - 1] = 1;
       }
-      move_.outcome.progress = true;
+      come_nearer_to_done();
     }
   }
 

@@ -80,7 +80,7 @@ Violation HangMessage::violation(const State& rest) const {
     }
   }
   if (clauses.empty()) {
-    clauses.emplace_back("every process has ended");
+    clauses.emplace_back(program.has_progress ? "every thread has ended" : "every process has ended");
   }
   for (EndId end = 0; end < program.ends(); ++end) {
     for (const auto& [blocked, queue] :
@@ -97,7 +97,9 @@ Violation HangMessage::violation(const State& rest) const {
                                     rest.streams[stream].delivered, program.streams[stream].messages));
     }
   }
-  violation.message = fmt::format("no progress is possible: {}", fmt::join(clauses, "; "));
+  violation.message =
+      fmt::format("{}: {}", program.has_progress ? "no run reaches `progress`" : "no progress is possible",
+                  fmt::join(clauses, "; "));
   return violation;
 }
 

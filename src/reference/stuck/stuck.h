@@ -1,6 +1,6 @@
 // The property `stuck`, decided exactly, over literal steps.
 //
-// Progress is a delivered message, an ended `process`, an abort, or a violation of another kind. A state is
+// Progress is what Outcome::progress says, an abort, or a violation of another kind. A state is
 // stuck if it is quiet, not done, and no run without faults makes progress from it.
 #pragma once
 
