@@ -17,12 +17,12 @@ NativeModel::NativeModel(Program checked, const CompileOptions& chosen)
       table(plan, layout),
       quick_(plan, layout, table, Effort::kQuickToCompile),
       current_(&quick_),
-      initial_state_(layout.blank_state(program)),
-      initial_coverage_(program.points.count) {
-  if (const int64_t status = quick_.start(initial_state_.data(), initial_coverage_.data(), 0, nullptr);
-      status != kTaken) {
+      initial_state_(layout.blank_state(program)) {
+  Stepper stepper(table, layout.words, program.points.count);
+  if (const int64_t status = stepper.run(quick_.start, initial_state_.data()); status != kTaken) {
     initial_violation_ = violation_of(status);
   }
+  initial_coverage_.assign(stepper.coverage().begin(), stepper.coverage().end());
   components_ = fine_components(plan, layout, table);
   for (const StreamLayout& stream : layout.streams) {
     if (stream.delivered.total_bits() != 0) {

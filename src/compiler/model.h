@@ -6,6 +6,7 @@
 // is immutable and may be shared by threads; each thread makes an Expander of its own.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
@@ -27,34 +28,40 @@ struct Finding {
   StepId step = 0;  // The failing step; 0 for a violation of the state.
 };
 
-// What one call of expand() gave. The spans last until the next call.
+// The step that gave a successor.
+struct Origin {
+  uint32_t record = 0;  // Index in the batch.
+  StepId step = 0;
+};
+
+// What one call of an expander gave. The spans last until the next call.
 struct Expansion {
   std::span<const uint64_t> records;  // The successors, one record after another, in no stated order.
-  // Those of states are all here. Skip masks can hide some of those of steps, but never all of a level's;
-  // with masks of 0, the least of every record is here.
+  // A batch gives all those of states. Skip masks can hide some of those of steps, but never all of a
+  // level's; with masks of 0, it gives the least of every record.
   std::span<const Finding> findings;
-  bool stuck_undecided = false;  // The search for progress from one of the states hit its limit.
+  bool stuck_undecided = false;     // The search for progress from one of the states hit its limit.
+  bool unfinished = false;          // resume() has more of the batch to give.
+  uint64_t work = 0;                // Roughly nanoseconds, but counted and not timed.
+  std::span<const Origin> origins;  // After take_steps(), one for each successor.
 };
 
-struct Successor {
-  StepId step = 0;
-  std::vector<uint64_t> state;
-};
-
+// One state can have millions of successors, or take hours. So each call stops after about a millisecond, or
+// the one step in which that time ran out, and gives at most a few hundred kilobytes.
 class Expander {
  public:
   virtual ~Expander() = default;
 
-  // Checks each record's state, `stuck` included, and takes its steps. About 256 records a call work best.
+  // Begins a batch, in place of any that is unfinished. Checks each record's state, `stuck` included, and
+  // takes its steps. About 256 records a batch work best. They must last until it is finished.
   virtual Expansion expand(std::span<const uint64_t> records) = 0;
 
-  // The same steps with nothing checked or skipped, for walking back a trace: the index of each record that
-  // has a step to `state`, ascending.
-  virtual std::vector<uint32_t> predecessors(std::span<const uint64_t> records,
-                                             std::span<const uint64_t> state) = 0;
+  // Likewise, but takes every step that does not fail, with nothing checked or skipped, and gives origins.
+  // For walking back a trace.
+  virtual Expansion take_steps(std::span<const uint64_t> records) = 0;
 
-  // Every step out of a state that does not fail, by ascending StepId.
-  virtual std::vector<Successor> successors(std::span<const uint64_t> state) = 0;
+  // Goes on with an unfinished batch.
+  virtual Expansion resume() = 0;
 
   // Orders the actions for pruning so that those which can change the bits of `projection` come lowest, which
   // makes a state's surviving last step tend to keep its owner. Every expander of one level must use the same
@@ -64,6 +71,26 @@ class Expander {
   // One byte a coverage point, 1 once any call has reached it.
   virtual std::span<const uint8_t> coverage() const = 0;
 };
+
+// Passes `first` to `visit`, and then the rest of its batch, however long that takes.
+template <typename Visit>
+void finish_batch(Expander& expander, Expansion first, const Visit& visit) {
+  for (visit(first); first.unfinished; visit(first)) first = expander.resume();
+}
+
+// The steps that lead from any of the records to `state`, however long it takes to find them.
+inline std::vector<Origin> steps_to(Expander& expander, std::span<const uint64_t> records,
+                                    std::span<const uint64_t> state) {
+  std::vector<Origin> steps;
+  finish_batch(expander, expander.take_steps(records), [&](const Expansion& part) {
+    for (size_t index = 0; index < part.origins.size(); ++index) {
+      if (std::ranges::equal(part.records.subspan(index * (state.size() + 1), state.size()), state)) {
+        steps.push_back(part.origins[index]);
+      }
+    }
+  });
+  return steps;
+}
 
 // A part of the state that steps tend to change together: a thread, a host's array, one direction of a queue
 // pair.

@@ -165,7 +165,7 @@ void Tracer::scan_states(std::span<const uint64_t> states) {
     if (records.empty() || (records.size() < kRecordsPerCall * (words + 1) && at + words < states.size())) {
       continue;
     }
-    for (const uint32_t index : expander_->predecessors(records, trail_.state)) {
+    for (const auto [index, step] : steps_to(*expander_, records, trail_.state)) {
       const auto found = std::span(records).subspan(index * (words + 1), words);
       Predecessor candidate{differing_bits(found, trail_.state, reach_bits_), {found.begin(), found.end()}};
       if (!best || candidate < *best) {
@@ -186,12 +186,13 @@ void Tracer::close_scan_round(const RoundReport& all) {
     reach_bits_ *= 2;
     return;
   }
-  const std::vector<Successor> steps = expander_->successors(all.predecessor->state);
-  const auto step = std::ranges::find(steps, trail_.state, &Successor::state);
-  if (!setting_.check(step != steps.end(), "a predecessor has no step to the trace")) {
+  std::vector<uint64_t> record = all.predecessor->state;
+  record.push_back(0);
+  const std::vector<Origin> steps = steps_to(*expander_, record, trail_.state);
+  if (!setting_.check(!steps.empty(), "a predecessor has no step to the trace")) {
     return;
   }
-  trail_.steps.push_back(step->step);
+  trail_.steps.push_back(std::ranges::min(steps, {}, &Origin::step).step);
   trail_.state = all.predecessor->state;
   --trail_.level;
   reach_bits_ = std::max(reach_bits_ - reach_bits_ / 8, all.predecessor->distance);

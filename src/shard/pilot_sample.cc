@@ -1,3 +1,4 @@
+// Of a state that one call cannot expand, the first successors stand for all.
 #include "shard/pilot_sample.h"
 
 #include <algorithm>
@@ -19,6 +20,7 @@ constexpr size_t kPilotWidth = 30'000;
 constexpr size_t kPilotStates = 400'000;
 constexpr size_t kPilotLevels = 5'000;
 constexpr size_t kPilotLevelWords = 8 << 20;  // Of one level's successors, for variants that branch widely.
+constexpr uint64_t kPilotWork = 300 << 20;    // Of each stage, for variants whose steps are slow.
 constexpr size_t kStatesPerLook = 16;
 
 constexpr size_t kDiveLevels = 300;
@@ -67,12 +69,14 @@ std::vector<uint64_t> dive(const Model& model) {
   std::vector<std::vector<uint64_t>> beams = {{model.initial_state().begin(), model.initial_state().end()}};
   beams[0].push_back(0);
   std::unordered_set<uint64_t> seen;
-  for (size_t words_made = 0; beams.size() <= kDiveLevels && !beams.back().empty();) {
+  for (uint64_t words_made = 0, work = 0; beams.size() <= kDiveLevels && !beams.back().empty();) {
     std::map<uint64_t, std::vector<uint64_t>> next;
     for (size_t at = 0; at < beams.back().size(); at += stride) {
       const Expansion expansion = expander->expand({&beams.back()[at], stride});
       words_made += expansion.records.size();
-      if (!expansion.findings.empty() || words_made > kPilotLevelWords) return some_of_each(beams, stride);
+      work += expansion.work;
+      if (!expansion.findings.empty() || words_made > kPilotLevelWords || work > kPilotWork)
+        return some_of_each(beams, stride);
       for (const uint64_t* child = expansion.records.data();
            child != expansion.records.data() + expansion.records.size(); child += stride) {
         const uint64_t key = fingerprinter.fingerprint(child).high;
@@ -96,7 +100,7 @@ std::vector<PilotLevel> search_some_levels(const Model& model) {
   shard.seed(dive(model));
   shard.advance();
   std::vector<PilotLevel> levels;
-  for (size_t states = 0; shard.unexpanded() > 0;) {
+  for (uint64_t states = 0, work = 0; shard.unexpanded() > 0;) {
     levels.push_back({shard.unexpanded()});
     shard.encode_frontier(0, levels.back().states);
     states += shard.unexpanded();
@@ -104,8 +108,11 @@ std::vector<PilotLevel> search_some_levels(const Model& model) {
     while (shard.unexpanded() > 0) {
       shard.expand(kStatesPerLook);
       const LevelSummary level = shard.summary();
-      if (level.least_finding || level.transitions * model.state_words() > kPilotLevelWords) return levels;
+      if (level.least_finding || level.transitions * model.state_words() > kPilotLevelWords ||
+          work + level.work > kPilotWork)
+        return levels;
     }
+    work += shard.summary().work;
     shard.advance();
   }
   return levels;
@@ -148,9 +155,11 @@ std::vector<uint64_t> parents_of(const std::vector<uint64_t>& states, const Pilo
   const std::vector<uint64_t> candidates = decode_states(before.states, words).value();
   std::vector<uint64_t> record(words + 1);
   std::vector<uint64_t> parents;
-  for (size_t at = 0; at < candidates.size(); at += words) {
+  for (size_t at = 0, work = 0; at < candidates.size() && work < kPilotWork; at += words) {
     std::copy_n(&candidates[at], words, record.begin());
-    const std::span<const uint64_t> children = expander->expand(record).records;
+    const Expansion expansion = expander->expand(record);
+    work += expansion.work;
+    const std::span<const uint64_t> children = expansion.records;
     for (size_t child = 0; child < children.size(); child += words + 1) {
       if (!wanted.contains(fingerprinter.fingerprint(&children[child]).high)) continue;
       parents.insert(parents.end(), record.begin(), record.end());

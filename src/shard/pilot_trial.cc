@@ -3,9 +3,7 @@
 namespace ringcheck::shard {
 namespace {
 
-// A successor counts as its words and so many more.
-constexpr uint64_t kSuccessorOverheadWords = 32;
-constexpr uint64_t kAllowanceWords = 300'000'000;
+constexpr uint64_t kAllowedWork = 500 << 20;
 
 }  // namespace
 
@@ -19,17 +17,16 @@ PilotTrial::PilotTrial(const Model& model, const PilotSample& sample)
   }
 }
 
-bool PilotTrial::spent() const {
-  return successors_made_ * (words_ + kSuccessorOverheadWords) > kAllowanceWords;
-}
+bool PilotTrial::spent() const { return work_ > kAllowedWork; }
 
 // It leaves the skip masks at zero.
 template <typename Visit>
 void PilotTrial::for_each_step(Visit visit) {
   for (size_t at = 0; at < records_.size() && !spent(); at += words_ + 1) {
-    const std::span<const uint64_t> next = expander_->expand({&records_[at], words_ + 1}).records;
+    const Expansion expansion = expander_->expand({&records_[at], words_ + 1});
+    const std::span<const uint64_t> next = expansion.records;
     for (size_t child = 0; child < next.size(); child += words_ + 1) visit(&records_[at], &next[child]);
-    successors_made_ += next.size() / (words_ + 1);
+    work_ += expansion.work;
     records_[at + words_] = 0;
   }
 }
@@ -37,12 +34,14 @@ void PilotTrial::for_each_step(Visit visit) {
 Traffic PilotTrial::traffic(PartSet projection) {
   const std::vector<uint64_t> mask = sample_.mask_of(projection);
   expander_->order_for(mask);
-  const std::span<const uint64_t> arrivals = expander_->expand(sample_.trial_parents).records;
-  successors_made_ += arrivals.size() / (words_ + 1);
-  for (size_t at = 0; at < arrivals.size(); at += words_ + 1) {
-    if (arrivals[at + words_] == 0) continue;
-    const auto found = skip_mask_at_.find(fingerprinter_.fingerprint(&arrivals[at]).high);
-    if (found != skip_mask_at_.end()) records_[found->second] |= arrivals[at + words_];
+  for (Expansion part = expander_->expand(sample_.trial_parents);; part = expander_->resume()) {
+    work_ += part.work;
+    for (size_t at = 0; at < part.records.size(); at += words_ + 1) {
+      if (part.records[at + words_] == 0) continue;
+      const auto found = skip_mask_at_.find(fingerprinter_.fingerprint(&part.records[at]).high);
+      if (found != skip_mask_at_.end()) records_[found->second] |= part.records[at + words_];
+    }
+    if (!part.unfinished || spent()) break;
   }
   Traffic traffic;
   const double share = 1 / static_cast<double>(skip_mask_at_.size());

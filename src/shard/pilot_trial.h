@@ -42,7 +42,7 @@ class PilotTrial {
   size_t words_;
   Fingerprinter fingerprinter_;
   std::unique_ptr<Expander> expander_;
-  uint64_t successors_made_ = 0;
+  uint64_t work_ = 0;
   std::vector<uint64_t> records_;
   std::unordered_map<uint64_t, size_t> skip_mask_at_;  // From a trial state's fingerprint, into records_.
 };

@@ -10,15 +10,16 @@
 
 namespace ringcheck {
 
-using shard::LevelStates;
 using shard::Partition;
 using shard::Strays;
 
 namespace {
 
-constexpr size_t kStatesPerExpansion = 256;
-// Shorter stretches of the frontier are copied together, to be expanded in one call.
-constexpr size_t kLeastStatesInPlace = 48;
+constexpr size_t kStatesPerBatch = 256;
+constexpr size_t kWordsPerBatch = 16 << 10;
+// A call of expand() stops sooner if its states prove much dearer than usual.
+constexpr uint64_t kWorkPerState = 1024;
+constexpr uint64_t kWorkPerSuccessorWord = 8;
 
 void keep_least(LevelSummary& summary, const StateFinding& finding) {
   if (!summary.least_finding || finding < *summary.least_finding) summary.least_finding = finding;
@@ -41,65 +42,57 @@ Shard::Impl::Impl(std::shared_ptr<const Model> model, const Layout& layout, cons
   if (!layout.projection.empty()) expander->order_for(layout.projection);
 }
 
-// Passes up to `max_states` unread states of all partitions to `use`, in runs that suit an expander, and
-// returns how many.
-template <typename Use>
-size_t Shard::Impl::read_states(LevelStates Partition::* states, size_t max_states, Use use) {
+// False if the whole frontier has been read.
+bool Shard::Impl::gather_batch(size_t max_states) {
   const size_t stride = partitions.record_words();
   const std::span<Partition* const> all = partitions.all();
-  size_t count = 0;
-  gathered_.clear();
-  for (size_t exhausted = 0; count < max_states && exhausted < all.size();) {
-    reading_ = reading_ < all.size() ? reading_ : 0;
-    const auto records = (all[reading_]->*states).read(std::min(kStatesPerExpansion, max_states - count));
-    count += records.size() / stride;
-    if (records.empty()) {
-      ++exhausted;
-      ++reading_;
-    } else if (records.size() >= kLeastStatesInPlace * stride) {
-      use(records);
-    } else {
-      gathered_.insert(gathered_.end(), records.begin(), records.end());
-    }
-    if (gathered_.size() + kLeastStatesInPlace * stride > kStatesPerExpansion * stride) {
-      use(gathered_);
-      gathered_.clear();
-    }
+  const size_t most = std::min({max_states, kStatesPerBatch, kWordsPerBatch / stride});
+  batch_.clear();
+  while (batch_.size() < most * stride && reading_ < all.size()) {
+    const auto records = all[reading_]->frontier.read(most - batch_.size() / stride);
+    batch_.insert(batch_.end(), records.begin(), records.end());
+    reading_ += records.empty() ? 1 : 0;
   }
-  if (!gathered_.empty()) use(gathered_);
-  return count;
+  return !batch_.empty();
 }
 
 void Shard::Impl::expand_frontier(size_t max_states) {
-  if (frontier_expanded == frontier_states) return;
-  const size_t count = read_states(&Partition::frontier, max_states,
-                                   [&](std::span<const uint64_t> records) { expand_records(records); });
-  ensure(count > 0, "the frontier is shorter than its count");
-  frontier_expanded += count;
+  const uint64_t first = frontier_expanded;
+  for (uint64_t work = 0; frontier_expanded < frontier_states && frontier_expanded - first < max_states &&
+                          work / kWorkPerState < max_states;) {
+    ensure(in_batch_ || gather_batch(max_states), "the frontier is shorter than its count");
+    const Expansion expansion = in_batch_ ? expander->resume() : expander->expand(batch_);
+    take_expansion(expansion, batch_);
+    work += expansion.work + kWorkPerSuccessorWord * expansion.records.size();
+    in_batch_ = expansion.unfinished;
+    frontier_expanded += in_batch_ ? 0 : batch_.size() / partitions.record_words();
+  }
 }
 
 void Shard::Impl::rewind_frontier() {
   for (Partition* partition : partitions.all()) partition->frontier.rewind();
 }
 
-void Shard::Impl::expand_records(std::span<const uint64_t> records) { absorb(successors_of(records, level)); }
+void Shard::Impl::expand_records(std::span<const uint64_t> records) {
+  finish_batch(*expander, expander->expand(records),
+               [&](const Expansion& part) { take_expansion(part, records); });
+}
 
-std::span<const uint64_t> Shard::Impl::successors_of(std::span<const uint64_t> records,
-                                                     LevelSummary& summary) const {
+void Shard::Impl::take_expansion(const Expansion& expansion, std::span<const uint64_t> records) {
   const size_t stride = partitions.record_words();
-  const Expansion expansion = expander->expand(records);
-  summary.expanded += records.size() / stride;
-  summary.transitions += expansion.records.size() / stride;
-  summary.stuck_undecided |= expansion.stuck_undecided;
+  level.expanded += expansion.unfinished ? 0 : records.size() / stride;
+  level.transitions += expansion.records.size() / stride;
+  level.work += expansion.work;
+  level.stuck_undecided |= expansion.stuck_undecided;
   StateFinding candidate;
   for (const Finding& finding : expansion.findings) {
     const auto state = records.subspan(finding.record * stride, partitions.state_words());
     candidate.state.assign(state.begin(), state.end());
     candidate.kind = finding.kind;
     candidate.step = finding.step;
-    keep_least(summary, candidate);
+    keep_least(level, candidate);
   }
-  return expansion.records;
+  absorb(expansion.records);
 }
 
 void Shard::Impl::absorb(std::span<const uint64_t> successors) {
@@ -113,6 +106,7 @@ void Shard::Impl::start_level() {
   frontier_expanded = 0;
   level = {};
   reading_ = 0;
+  in_batch_ = false;
 }
 
 Shard::Shard(std::shared_ptr<const Model> model, const Layout& layout, const ShardOptions& options)

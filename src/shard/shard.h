@@ -78,6 +78,7 @@ struct LevelSummary {
   uint64_t max_progress = 0;
   uint64_t expanded = 0;
   uint64_t transitions = 0;
+  uint64_t work = 0;                          // As in Expansion.
   std::optional<StateFinding> least_finding;  // Among the states expanded.
   bool stuck_undecided = false;
   std::vector<PartitionSummary> partitions;  // Ascending; only those with any load.
@@ -106,8 +107,8 @@ class Shard {
   // Likewise any records, for a search that starts elsewhere.
   void seed(std::span<const uint64_t> records);
 
-  // Expands about `max_states` more states of the frontier (at least one, if any is left). Successors are
-  // probed here or added to batches.
+  // Expands about `max_states` more states of the frontier, or fewer, or a part of one, if they take
+  // unusually much work. Successors are probed here or added to batches.
   void expand(size_t max_states);
   uint64_t unexpanded() const;
 

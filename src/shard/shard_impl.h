@@ -32,13 +32,13 @@ class Shard::Impl {
   LevelSummary level;  // What expansion has given; the partitions hold the rest.
 
  private:
-  template <typename Use>
-  size_t read_states(shard::LevelStates shard::Partition::* states, size_t max_states, Use use);
-  std::span<const uint64_t> successors_of(std::span<const uint64_t> records, LevelSummary& summary) const;
+  bool gather_batch(size_t max_states);
+  void take_expansion(const Expansion& expansion, std::span<const uint64_t> records);
   void absorb(std::span<const uint64_t> successors);
 
   size_t reading_ = 0;  // An index into partitions.all().
-  std::vector<uint64_t> gathered_;
+  std::vector<uint64_t> batch_;
+  bool in_batch_ = false;  // The expander has not finished it.
 };
 
 }  // namespace ringcheck

@@ -78,19 +78,21 @@ class NativeSearch {
     std::optional<std::pair<Finding, Words>> least;
     for (size_t first = 0; first < frontier.size(); first += words_ + 1) {
       const Words parent = state_at(frontier, first / (words_ + 1));
-      const Expansion expansion = expander_->expand(std::span(frontier).subspan(first, words_ + 1));
-      expect(!expansion.stuck_undecided, "a search for progress was undecided");
-      for (const Finding& finding : expansion.findings) {
-        if (!least || (finding.step == 0 && least->first.step != 0)) {
-          least = {finding, parent};
+      const auto take = [&](const Expansion& expansion) {
+        expect(!expansion.stuck_undecided, "a search for progress was undecided");
+        for (const Finding& finding : expansion.findings) {
+          if (!least || (finding.step == 0 && least->first.step != 0)) {
+            least = {finding, parent};
+          }
         }
-      }
-      for (size_t index = 0; index < expansion.records.size() / (words_ + 1); ++index) {
-        if (parents_.try_emplace(state_at(expansion.records, index), parent).second) {
-          std::ranges::copy(expansion.records.subspan(index * (words_ + 1), words_ + 1),
-                            std::back_inserter(next));
+        for (size_t index = 0; index < expansion.records.size() / (words_ + 1); ++index) {
+          if (parents_.try_emplace(state_at(expansion.records, index), parent).second) {
+            std::ranges::copy(expansion.records.subspan(index * (words_ + 1), words_ + 1),
+                              std::back_inserter(next));
+          }
         }
-      }
+      };
+      finish_batch(*expander_, expander_->expand(std::span(frontier).subspan(first, words_ + 1)), take);
     }
     if (least ? least->first.step != 0 : !next.empty()) {
       levels.push_back(next.size() / (words_ + 1));
@@ -107,8 +109,9 @@ class NativeSearch {
       path.push_back(failing);
     }
     for (; !parents_.at(state).empty(); state = parents_.at(state)) {
-      const std::vector<Successor> successors = expander_->successors(parents_.at(state));
-      path.push_back(std::ranges::find(successors, state, &Successor::state)->step);
+      Words record = parents_.at(state);
+      record.push_back(0);
+      path.push_back(std::ranges::min(steps_to(*expander_, record, state), {}, &Origin::step).step);
     }
     std::ranges::reverse(path);
   }

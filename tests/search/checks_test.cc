@@ -22,13 +22,8 @@ class MeddledExpander : public Expander {
     meddle_(expansion);
     return expansion;
   }
-  std::vector<uint32_t> predecessors(std::span<const uint64_t> records,
-                                     std::span<const uint64_t> state) override {
-    return real_->predecessors(records, state);
-  }
-  std::vector<Successor> successors(std::span<const uint64_t> state) override {
-    return real_->successors(state);
-  }
+  Expansion take_steps(std::span<const uint64_t> records) override { return real_->take_steps(records); }
+  Expansion resume() override { return real_->resume(); }
   void order_for(std::span<const uint64_t> projection) override { real_->order_for(projection); }
   std::span<const uint8_t> coverage() const override { return real_->coverage(); }
 

@@ -61,36 +61,30 @@ class LanesExpander final : public Expander {
         findings_.push_back({index, kind, is_of_state(kind) ? 0 : kLanesFailingStep});
       }
       undecided |= std::ranges::equal(state, undecided_);
-      out = take_steps(state.data(), records[index * stride + words_], out);
+      out = take_pruned_steps(state.data(), records[index * stride + words_], out);
     }
     return {{successors_.data(), out}, findings_, undecided};
   }
 
-  std::vector<uint32_t> predecessors(std::span<const uint64_t> records,
-                                     std::span<const uint64_t> state) override {
-    std::vector<uint32_t> found;
+  Expansion take_steps(std::span<const uint64_t> records) override {
+    successors_.clear();
+    origins_.clear();
     for (uint32_t index = 0; index * (words_ + 1) < records.size(); ++index) {
-      const auto next = successors(records.subspan(index * (words_ + 1), words_));
-      if (std::ranges::any_of(next,
-                              [&](const Successor& one) { return std::ranges::equal(one.state, state); })) {
-        found.push_back(index);
+      const uint64_t* state = &records[index * (words_ + 1)];
+      const auto step = [&](StepId id, uint32_t lane, uint64_t amount) {
+        origins_.push_back({index, id});
+        add_to_lane(options_, &*successors_.insert(successors_.end(), state, state + words_), lane, amount);
+        successors_.push_back(0);
+      };
+      for (uint32_t lane = 0; lane < options_.lanes; ++lane) {
+        if (can_rise(state, lane)) step(2 * lane, lane, 1);
+        if (can_fall(state, lane)) step(2 * lane + 1, lane, ~uint64_t{0});
       }
     }
-    return found;
+    return {.records = successors_, .origins = origins_};
   }
 
-  std::vector<Successor> successors(std::span<const uint64_t> state) override {
-    std::vector<Successor> found;
-    const auto step = [&](StepId id, uint32_t lane, uint64_t amount) {
-      found.push_back({id, {state.begin(), state.end()}});
-      add_to_lane(options_, found.back().state.data(), lane, amount);
-    };
-    for (uint32_t lane = 0; lane < options_.lanes; ++lane) {
-      if (can_rise(state.data(), lane)) step(2 * lane, lane, 1);
-      if (can_fall(state.data(), lane)) step(2 * lane + 1, lane, ~uint64_t{0});
-    }
-    return found;
-  }
+  Expansion resume() override { return {}; }
 
   void order_for(std::span<const uint64_t> projection) override {
     lower_lanes_.assign(options_.lanes, 0);
@@ -114,7 +108,7 @@ class LanesExpander final : public Expander {
     return options_.back_edges && lane >= options_.progress_lanes && counter_of(state, lane) > 0;
   }
 
-  uint64_t* take_steps(const uint64_t* state, uint64_t skip, uint64_t* out) {
+  uint64_t* take_pruned_steps(const uint64_t* state, uint64_t skip, uint64_t* out) {
     const auto step = [&](uint32_t lane, uint64_t amount, uint64_t next_skip) {
       std::copy_n(state, words_, out);
       add_to_lane(options_, out, lane, amount);
@@ -138,6 +132,7 @@ class LanesExpander final : public Expander {
   std::vector<uint64_t> lower_lanes_;
   std::vector<uint64_t> successors_;
   std::vector<Finding> findings_;
+  std::vector<Origin> origins_;
   std::vector<uint8_t> coverage_;
 };
 

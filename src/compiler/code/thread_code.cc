@@ -179,6 +179,7 @@ void ThreadWriter::write_local(Pc pc) {
       rounds_[at.number].set(0);
       break;
     case Code::kRound:
+      code_.count_work();
       rounds_[at.number].set(rounds_[at.number].get() + 1);
       code_.leave_if(rounds_[at.number].get() == kEndlessRounds, status_of(ViolationKind::kEndless));
       all_rounds_.set(all_rounds_.get() + 1);

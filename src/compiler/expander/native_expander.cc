@@ -10,6 +10,7 @@ namespace ringcheck::compiler {
 namespace {
 
 constexpr size_t kBlock = std::tuple_size_v<BitMatrix>;
+constexpr size_t kMostSuccessorWords = 32 << 10;  // Of one call.
 
 class NativeExpander final : public Expander {
  public:
@@ -19,68 +20,35 @@ class NativeExpander final : public Expander {
         stride_(model.state_words() + 1),
         stepper_(model.table, model.state_words(), model.program.points.count),
         judge_(model.plan, model.layout, model.table),
-        order_(model.table, {}),
-
-        scratch_(model.state_words()) {
-    stepper_.coverage = model.initial_coverage();
+        order_(model.table, {}) {
+    std::ranges::copy(model.initial_coverage(), stepper_.coverage().begin());
     for (const Action& action : actions_) {
       const bool prunes = action.slot != kNone && model.options.pruning != Pruning::kOff;
       slot_bits_.push_back(prunes ? uint64_t{1} << action.slot : 0);
     }
   }
 
-  Expansion expand(std::span<const uint64_t> records) override {
+  Expansion expand(std::span<const uint64_t> records) override { return begin(records, false); }
+  Expansion take_steps(std::span<const uint64_t> records) override { return begin(records, true); }
+
+  Expansion resume() override {
     stepper_.kernel = &model_.kernel();
     findings_.clear();
+    origins_.clear();
     undecided_ = false;
     written_ = 0;
-    parents_.resize(records.size() / stride_);
-    blocks_ = (parents_.size() + kBlock - 1) / kBlock;
-    candidates_.assign(blocks_ * stepper_.candidates.size(), {});
-    skipped_.assign(blocks_, {});
-    for (uint32_t record = 0; record < parents_.size(); ++record) {
-      examine(record, &records[record * stride_]);
-    }
-    std::ranges::for_each(candidates_, transpose<>);
-    std::ranges::for_each(skipped_, transpose<>);
-    for (const uint32_t action : order_.actions) {
-      const uint32_t slot = actions_[action].slot;
-      for (size_t block = 0; block < blocks_; ++block) {
-        const uint64_t takers = candidates_[action / 64 * blocks_ + block][action % 64] &
-                                ~(slot == kNone ? 0 : skipped_[block][slot]);
-        if (takers != 0) {
-          take(action, records.data(), block * kBlock, takers);
-        }
-      }
-    }
-    return {{successors_.data(), written_}, findings_, undecided_};
-  }
-
-  std::vector<uint32_t> predecessors(std::span<const uint64_t> records,
-                                     std::span<const uint64_t> state) override {
-    std::vector<uint32_t> found;
-    for (uint32_t record = 0; record < records.size() / stride_; ++record) {
-      for_each_successor(&records[record * stride_], [&](StepId) {
-        if (std::ranges::equal(scratch_, state) && (found.empty() || found.back() != record)) {
-          found.push_back(record);
-        }
-      });
-    }
-    return found;
-  }
-
-  std::vector<Successor> successors(std::span<const uint64_t> state) override {
-    std::vector<Successor> all;
-    for_each_successor(state.data(), [&](StepId step) { all.push_back({step, scratch_}); });
-    std::ranges::sort(all, {}, &Successor::step);
-    return all;
+    const uint64_t work_before = stepper_.work();
+    stop_work_ = work_before + Stepper::kSliceWork;
+    const bool finished = examine_records() && (plain_ ? take_actions<true>() : take_actions<false>());
+    return {{successors_.data(), written_}, findings_, undecided_, !finished,
+            stepper_.work() - work_before,  origins_};
   }
 
   void order_for(std::span<const uint64_t> projection) override {
     order_ = PruningOrder(model_.table, projection);
   }
 
-  std::span<const uint8_t> coverage() const override { return stepper_.coverage; }
+  std::span<const uint8_t> coverage() const override { return stepper_.coverage(); }
 
  private:
   struct Parent {
@@ -93,31 +61,46 @@ class NativeExpander final : public Expander {
     return step_id(actions_[action].kind, actions_[action].actor, choice);
   }
 
-  template <typename Visit>
-  void for_each_successor(const uint64_t* state, const Visit& visit) {
-    stepper_.kernel = &model_.kernel();
-    stepper_.scan(state);
-    stepper_.for_each_candidate([&](uint32_t action) {
-      stepper_.take_all(
-          action, state, [&] { return scratch_.data(); },
-          [&](int64_t status, uint32_t choice) {
-            if (status == kTaken) {
-              visit(step_of(action, choice));
-            }
-          });
-    });
+  Expansion begin(std::span<const uint64_t> records, bool plain) {
+    records_ = records.data();
+    plain_ = plain;
+    next_ = {};
+    parents_.resize(records.size() / stride_);
+    blocks_ = (parents_.size() + kBlock - 1) / kBlock;
+    candidates_.assign(blocks_ * stepper_.candidates.size(), {});
+    skipped_.assign(blocks_, {});
+    return resume();
+  }
+
+  // This and the calls below give false if they stopped short.
+  bool examine_records() {
+    if (next_.record == parents_.size()) {
+      return true;
+    }
+    for (; next_.record < parents_.size(); ++next_.record) {
+      if (stepper_.work() >= stop_work_) {
+        return false;
+      }
+      examine(next_.record, records_ + next_.record * stride_);
+    }
+    std::ranges::for_each(candidates_, transpose<>);
+    std::ranges::for_each(skipped_, transpose<>);
+    return true;
   }
 
   void examine(uint32_t record, const uint64_t* state) {
-    if (model_.options.pruning == Pruning::kChecked) {
+    if (model_.options.pruning == Pruning::kChecked && !plain_) {
       check_commutation(model_.table, stepper_, state);
     }
     const int64_t flags = stepper_.scan(state);
-    const uint64_t skipped = state[stride_ - 1];
+    const uint64_t skipped = plain_ ? 0 : state[stride_ - 1];
     parents_[record] = {skipped, (flags & kSourceAtRisk) != 0 ? 0 : UINT64_MAX};
     skipped_[record / kBlock][record % kBlock] = skipped;
     for (size_t word = 0; word < stepper_.candidates.size(); ++word) {
       candidates_[word * blocks_ + record / kBlock][record % kBlock] = stepper_.candidates[word];
+    }
+    if (plain_) {
+      return;
     }
     if ((flags & kStatusMask) != kTaken) {
       findings_.push_back({record, violation_of(flags), 0});
@@ -131,33 +114,69 @@ class NativeExpander final : public Expander {
     }
   }
 
-  // Lower actions have been taken, so it is known which of them are enabled.
-  void take(uint32_t action, const uint64_t* records, uint32_t first, uint64_t takers) {
+  template <bool kPlain>
+  bool take_actions() {
+    for (; next_.action < order_.actions.size(); ++next_.action) {
+      const uint32_t action = order_.actions[next_.action];
+      const uint32_t slot = actions_[action].slot;
+      for (size_t block = 0; block < blocks_; ++block) {
+        uint64_t& takers = candidates_[action / 64 * blocks_ + block][action % 64];
+        takers &= ~(slot == kNone ? 0 : skipped_[block][slot]);
+        if (takers != 0 && !take<kPlain>(action, block * kBlock, takers)) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  // Clears each bit of `takers` as that record is done. Lower actions have been taken, so it is known which
+  // of them are enabled.
+  template <bool kPlain>
+  bool take(uint32_t action, uint32_t first, uint64_t& takers) {
     const Skips skips = order_.skips[action];
     const uint32_t slot = actions_[action].slot;
     const uint64_t slot_bit = slot_bits_[action];
-    const auto room = [&] {
-      if (written_ + stride_ > successors_.size()) [[unlikely]] {
-        successors_.resize(2 * (written_ + stride_));
+    while (takers != 0) {
+      if (stepper_.work() >= stop_work_ || (written_ + stride_ > successors_.size() && !make_room()))
+          [[unlikely]] {
+        return false;
       }
-      return &successors_[written_];
-    };
-    for (; takers != 0; takers &= takers - 1) {
       const uint32_t record = first + std::countr_zero(takers);
-      const uint64_t* state = records + record * stride_;
-      stepper_.take_all(action, state, room, [&](int64_t status, uint32_t choice) {
-        if (status == kTaken) [[likely]] {
+      const uint64_t* state = records_ + record * stride_;
+      uint64_t* successor = &successors_[written_];
+      const uint32_t choice = actions_[action].choice + next_.choice;
+      const int64_t status = stepper_.take(action, choice, state, successor);
+      if (status == kTaken) [[likely]] {
+        written_ += stride_;
+        if constexpr (kPlain) {
+          successor[stride_ - 1] = 0;
+          origins_.push_back({record, step_of(action, choice)});
+        } else {
           Parent& parent = parents_[record];
-          uint64_t* successor = &successors_[written_];
           successor[stride_ - 1] =
               stepper_.skip_mask(slot, skips, parent.enabled & parent.may_prune, state, successor);
-          written_ += stride_;
           parent.enabled |= slot_bit;
-        } else if (status != kAborted) {
-          findings_.push_back({record, violation_of(status), step_of(action, choice)});
         }
-      });
+      } else if (!kPlain && is_enabled(status) && status != kAborted) {
+        findings_.push_back({record, violation_of(status), step_of(action, choice)});
+      }
+      if (stepper_.has_next_choice(action, status)) {
+        ++next_.choice;
+      } else {
+        next_.choice = 0;
+        takers &= takers - 1;
+      }
     }
+    return true;
+  }
+
+  bool make_room() {
+    if (successors_.size() >= kMostSuccessorWords) {
+      return false;
+    }
+    successors_.resize(2 * (written_ + stride_));
+    return true;
   }
 
   const NativeModel& model_;
@@ -167,6 +186,16 @@ class NativeExpander final : public Expander {
   RestJudge judge_;
   PruningOrder order_;
   std::vector<uint64_t> slot_bits_;
+
+  // The batch, and where to go on with it.
+  const uint64_t* records_ = nullptr;
+  bool plain_ = false;  // Nothing is checked or skipped.
+  struct {
+    uint32_t record = 0;  // To examine.
+    uint32_t action = 0;  // An index into order_.actions.
+    uint32_t choice = 0;  // Past the action's first, for its first taker.
+  } next_;
+  uint64_t stop_work_ = 0;
 
   // One matrix for each block of records, and for candidates also for each 64 actions. They are filled with a
   // row for each record, and read with a row for each action or slot.
@@ -178,7 +207,7 @@ class NativeExpander final : public Expander {
   size_t written_ = 0;
   std::vector<Finding> findings_;
   bool undecided_ = false;
-  std::vector<uint64_t> scratch_;
+  std::vector<Origin> origins_;
 };
 
 }  // namespace

@@ -83,7 +83,7 @@ int64_t RestJudge::take_first_choice(uint32_t action) {
 
 bool RestJudge::is_progress(int64_t status, const uint64_t* state) {
   expect_finished(status);
-  return status != kTaken || stepper_.coverage[Points::kProgress] != 0 ||
+  return status != kTaken || stepper_.coverage()[Points::kProgress] != 0 ||
          stepper_.run(stepper_.kernel->progress, state) != progress_;
 }
 
@@ -189,7 +189,7 @@ RestJudge::Verdict RestJudge::judge(const Kernel& kernel, const uint64_t* state,
     const int64_t finals = stepper_.run(kernel.check_finals, state);
     return {finals != kTaken && is_quiet(state) ? std::optional(violation_of(finals)) : std::nullopt};
   }
-  stepper_.coverage[Points::kProgress] = 0;
+  stepper_.coverage()[Points::kProgress] = 0;
   progress_ = stepper_.run(kernel.progress, state);
   come_to_rest(state, rest_);
   if (is_progress(stepper_.run(kernel.finish, rest_.data()), rest_.data()) || walks_to_progress() ||

@@ -32,15 +32,28 @@ inline bool is_enabled(int64_t status) { return status != kNotEnabled && status 
 
 class Stepper {
  public:
+  // About a millisecond of work().
+  static constexpr uint64_t kSliceWork = 1 << 20;
+
   Stepper(const ActionTable& table, size_t state_words, size_t points)
       : words(state_words),
-        coverage(points),
         candidates((table.actions.size() + 63) / 64),
         table_(table),
+        points_(points),
+        counters_(1 + (points + 7) / 8),
         scratch_(state_words) {}
 
+  // Grows with each call of native code, and with each round of a loop inside one. It depends on the calls
+  // alone, and a unit is roughly a nanosecond.
+  uint64_t work() const { return counters_[0]; }
+  void count_work(uint64_t work) { counters_[0] += work; }
+
+  std::span<uint8_t> coverage() { return {reinterpret_cast<uint8_t*>(counters_.data() + 1), points_}; }
+  std::span<const uint8_t> coverage() const { return const_cast<Stepper*>(this)->coverage(); }
+
   int64_t run(NativeFunction function, const uint64_t* state) {
-    return function(const_cast<uint64_t*>(state), coverage.data(), 0, candidates.data());
+    count_work(kCallWork + words);
+    return function(const_cast<uint64_t*>(state), coverage().data(), 0, candidates.data());
   }
 
   // Gives the ScanFlags, and fills `candidates`.
@@ -56,21 +69,26 @@ class Stepper {
   }
 
   int64_t take(uint32_t action, uint32_t choice, const uint64_t* from, uint64_t* to) {
-    return kernel->actions[action](to, coverage.data(), choice, const_cast<uint64_t*>(from));
+    count_work(kCallWork + words);
+    return kernel->actions[action](to, coverage().data(), choice, const_cast<uint64_t*>(from));
   }
 
-  // Tries each choice of a candidate. `room()` says where to write the next successor, and `visit(status,
-  // choice)` is told of each choice that is enabled.
+  // Whether the choice after one that gave `status` must be tried too.
+  bool has_next_choice(uint32_t action, int64_t status) const {
+    return table_.actions[action].more_choices && is_enabled(status) &&
+           (status & kStatusMask) != kTooManyValues;
+  }
+
+  // Tries each choice of a candidate, of which there can be millions. `room()` says where to write the next
+  // successor, and `visit(status, choice)` is told of each choice that is enabled.
   template <typename Room, typename Visit>
   void take_all(uint32_t action, const uint64_t* from, const Room& room, const Visit& visit) {
-    const Action& declared = table_.actions[action];
-    for (uint32_t choice = declared.choice;; ++choice) {
+    for (uint32_t choice = table_.actions[action].choice;; ++choice) {
       const int64_t status = take(action, choice, from, room());
-      if (!is_enabled(status)) {
-        return;
+      if (is_enabled(status)) {
+        visit(status, choice);
       }
-      visit(status, choice);
-      if (!declared.more_choices || (status & kStatusMask) == kTooManyValues) {
+      if (!has_next_choice(action, status)) {
         return;
       }
     }
@@ -95,15 +113,18 @@ class Stepper {
 
   const Kernel* kernel = nullptr;
   size_t words;
-  std::vector<uint8_t> coverage;
   std::vector<uint64_t> candidates;
 
  private:
+  static constexpr uint64_t kCallWork = 24;
+
   bool same_view(uint32_t slot, const uint64_t* a, const uint64_t* b) {
     return run(kernel->views[slot], a) == run(kernel->views[slot], b);
   }
 
   const ActionTable& table_;
+  size_t points_;
+  std::vector<uint64_t> counters_;  // As native code finds them: work, and then coverage.
   std::vector<uint64_t> scratch_;
 };
 

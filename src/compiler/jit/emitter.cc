@@ -112,6 +112,11 @@ void Emitter::copy_other_to_state(size_t words) {
                   LLVMGetParam(function_, kOtherParameter), sizeof(uint64_t), wide(words * sizeof(uint64_t)));
 }
 
+void Emitter::count_work() {
+  LLVMValueRef counter = element(kCoverageParameter, word_, -1);
+  LLVMBuildStore(builder_, wide(Value(this, LLVMBuildLoad2(builder_, word_, counter, "")) + 1), counter);
+}
+
 void Emitter::reach(uint32_t point) {
   LLVMBuildStore(builder_, LLVMConstInt(byte_, 1, 0), element(kCoverageParameter, byte_, point));
 }

@@ -74,7 +74,8 @@ class Cell {
 using Block = LLVMOpaqueBasicBlock*;
 using Function = LLVMOpaqueValue*;
 
-// Every function has this type. `other` is a second array of words, which only some use.
+// Every function has this type. `other` is a second array of words, which only some use. The word
+// before `coverage` counts work.
 using NativeFunction = int64_t (*)(uint64_t* state, uint8_t* coverage, int64_t argument, uint64_t* other);
 
 class Emitter {
@@ -97,6 +98,7 @@ class Emitter {
   void set_state_word(Value index, Value value);
   void set_other_word(Value index, Value value);
   void copy_other_to_state(size_t words);
+  void count_work();
   void reach(uint32_t point);
   void reach_if(Value condition, uint32_t point);
   Value table(const std::vector<uint64_t>& entries, Value index);
