@@ -6,25 +6,25 @@
 
 #include "base/error.h"
 #include "cli/terminal.h"
+#include "language/frontend.h"
 
 namespace ringcheck::cli {
 namespace {
 
-// Empty if there is none.
-std::string night_before(Client& client, const NightScope& scope, const std::string& date, const Jobs& jobs) {
+// The last dated night before `date`, or before now if that is a label. Empty if there is none. A labelled
+// run is somebody's trial of a commit, and so is never what another run is compared with.
+std::string night_before(Client& client, const NightScope& scope, const std::string& date) {
+  const nlohmann::json summary = client.get(fmt::format("/summary?by_tag={}{}", kRunTag, scope.filters()));
+  std::string before;
+  const auto consider = [&](const std::string& night) {
+    if (is_date(night) && (night < date || !is_date(date))) before = std::max(before, night);
+  };
   if (scope.manifest.empty()) {
-    const nlohmann::json summary = client.get("/summary?" + scope.filters(date).substr(1));
-    for (const nlohmann::json& night : summary.at("nights")) {
-      if (night.at("night") < date) return night.at("night");
-    }
-    return "";
+    for (const nlohmann::json& night : summary.at("nights")) consider(night.at("night"));
+  } else {
+    for (const auto& run : summary.at("by_tag").items()) consider(run.key().substr(run.key().find('/') + 1));
   }
-  // A night can hold jobs older than `jobs`, for files that have been edited since.
-  for (std::string id = jobs.empty() ? "" : jobs[0].at("job");;) {
-    std::string found = newest_night(client, scope, id);
-    if (found != date) return found;
-    id = list_jobs(client, scope.filters(date), UINT64_MAX).jobs.at(0).at("job");
-  }
+  return before;
 }
 
 }  // namespace
@@ -59,29 +59,30 @@ void check_report_outputs(const ReportOptions& options) {
   check_writable(options.html);
 }
 
-std::string newest_night(Client& client, const NightScope& scope, const std::string& before) {
-  const Jobs newest =
-      list_jobs(client, scope.filters() + (before.empty() ? "" : "&before=" + before), 1).jobs;
+std::string newest_night(Client& client, const NightScope& scope) {
+  const Jobs newest = list_jobs(client, scope.filters(), 1).jobs;
   if (newest.empty()) return "";
-  if (scope.manifest.empty()) return newest[0].at("night");
-  const std::string run = newest[0].at("tags").value(kRunTag, "");
-  return run.substr(run.find('/') + 1);
+  return scope.manifest.empty() ? newest[0].at("night").get<std::string>() : run_of(newest[0]);
 }
 
 Night compare_night(Client& client, const NightScope& scope, const std::string& date, const JobList& tonight,
                     const ReportOptions& options) {
   Night night{.manifest = scope.manifest,
               .date = date,
-              .date_before =
-                  options.against.empty() ? night_before(client, scope, date, tonight.jobs) : options.against,
+              .date_before = options.against.empty() ? night_before(client, scope, date) : options.against,
               .unread = tonight.total - tonight.jobs.size()};
-  const JobList before = night.date_before.empty()
-                             ? JobList()
-                             : list_jobs(client, scope.filters(night.date_before), scope.most_jobs);
+  JobList before = night.date_before.empty()
+                       ? JobList()
+                       : list_jobs(client, scope.filters(night.date_before), scope.most_jobs);
   if (before.jobs.empty() && !options.against.empty())
     throw InputError(fmt::format("The night of {} has no jobs to compare with.", options.against));
   night.unread_before = before.total - before.jobs.size();
-  judge_night(night, tonight.jobs, before.jobs, options.require_covers);
+  if (scope.manifest.empty()) {
+    std::erase_if(before.jobs, [](const auto& job) { return !run_of(job).empty() && !is_date(run_of(job)); });
+  }
+  judge_night(night, tonight.jobs, before.jobs, options.require_covers, [&](const nlohmann::json& job) {
+    return client.get(fmt::format("/jobs/{}/variant", job.at("job").get<std::string>())).get<Variant>();
+  });
   return night;
 }
 

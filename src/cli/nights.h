@@ -33,9 +33,8 @@ void add_report_options(CLI::App& app, ReportOptions& options);
 // Throws InputError if the options clash, or a file could not be written.
 void check_report_outputs(const ReportOptions& options);
 
-// The night of the newest job in scope, among those with an id below `before` unless that is empty. It is
-// empty if there is no such job.
-std::string newest_night(Client& client, const NightScope& scope, const std::string& before);
+// The night of the newest job in scope. It is empty if there is no such job.
+std::string newest_night(Client& client, const NightScope& scope);
 
 // Judges `tonight` against the night before theirs.
 Night compare_night(Client& client, const NightScope& scope, const std::string& date, const JobList& tonight,

@@ -30,7 +30,7 @@ ExitStatus run_report(const ReportCommandOptions& options) {
   if (!scope.manifest.empty() && is_path) scope.manifest = read_manifest(scope.manifest).name;
   if (scope.manifest.empty() && !options.all) scope.most_jobs = kMostJobsWithoutManifest;
   Client client(options.client);
-  const std::string date = options.night == "latest" ? newest_night(client, scope, "") : options.night;
+  const std::string date = options.night == "latest" ? newest_night(client, scope) : options.night;
   const JobList tonight = date.empty() ? JobList() : list_jobs(client, scope.filters(date), scope.most_jobs);
   if (tonight.jobs.empty()) {
     throw InputError(fmt::format(

@@ -6,6 +6,7 @@
 #include <map>
 #include <nlohmann/json.hpp>
 #include <ranges>
+#include <set>
 
 #include "base/violation.h"
 #include "report/caveats.h"
@@ -124,6 +125,16 @@ void add_unfinished_submissions(Night& night, const std::vector<json>& jobs) {
 
 }  // namespace
 
+std::string run_of(const json& job) {
+  const std::string run = tag_of(job, kRunTag);
+  return run.substr(run.find('/') + 1);
+}
+
+bool is_date(std::string text) {
+  std::ranges::replace_if(text, [](char c) { return c >= '0' && c <= '9'; }, '0');
+  return text == "0000-00-00";
+}
+
 bool is_expectation(std::string_view text) {
   const std::vector<std::string_view> kinds = expected_kinds(text);
   if (kinds.empty()) return text == "safe" || text == "violation" || text == "incomplete";
@@ -164,20 +175,25 @@ std::string Night::omissions() const {
 }
 
 void judge_night(Night& night, const std::vector<json>& jobs, const std::vector<json>& before,
-                 bool require_covers) {
-  const LastJobs tonight(jobs);
+                 bool require_covers, const VariantOfJob& variant_of) {
+  std::set<std::string> present;
+  const auto place_of = [](const json& job) { return json{identity_of(job), job.at("user"), run_of(job)}; };
+  std::map<json, const json*> last;
+  for (const json& job : jobs) last[place_of(job)] = &job;
   const LastJobs earlier(before);
   for (const json& job : jobs) {
-    if (!tag_of(job, kEntryTag).empty() && tonight.like(job) != &job) continue;
+    if (!tag_of(job, kEntryTag).empty() && last.at(place_of(job)) != &job) continue;
+    present.insert(identity_of(job));
     NightRow& row = night.rows.emplace_back(row_of(job, require_covers));
     const json* old = earlier.like(job);
     if (old == nullptr || old->at("verdict").is_null()) continue;
     row.job_before = old->at("job");
     row.verdict_before = outcome_of(*old);
     row.changed = !job.at("verdict").is_null() && row.verdict != row.verdict_before;
+    row.no_longer_reached = lost_coverage(job, *old, variant_of);
   }
   for (const auto& [identity, job] : earlier.of_anyone) {
-    if (night.unread == 0 && !tonight.of_anyone.contains(identity)) night.gone.push_back(variant_label(*job));
+    if (night.unread == 0 && !present.contains(identity)) night.gone.push_back(variant_label(*job));
   }
   std::ranges::sort(night.gone);
   add_unfinished_submissions(night, jobs);
@@ -201,7 +217,8 @@ std::string night_json_lines(const Night& night) {
                       {"findings", row.findings},
                       {"job_before", or_null(row.job_before)},
                       {"outcome_before", or_null(row.verdict_before)},
-                      {"changed", row.changed}});
+                      {"changed", row.changed},
+                      {"no_longer_reached", row.no_longer_reached}});
     out += '\n';
   }
   return out;

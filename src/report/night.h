@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "report/lost_coverage.h"
 #include "report/words.h"
 
 namespace ringcheck {
@@ -21,6 +22,12 @@ inline constexpr const char* kToFollowTag = "to_follow";
 
 // Whether this is "safe", "incomplete", "violation", or "violation KIND|KIND...".
 bool is_expectation(std::string_view text);
+
+// Whether this has the form 2027-01-31. Any other name of a run is a label.
+bool is_date(std::string text);
+
+// The night, or the label, that a job of a manifest was submitted under. Empty for any other job.
+std::string run_of(const nlohmann::json& job);
 
 struct NightRow {
   // Most pressing first.
@@ -39,6 +46,7 @@ struct NightRow {
   std::string job_before;  // Both empty if the night before has no verdict for it.
   std::string verdict_before;
   bool changed = false;
+  std::vector<std::string> no_longer_reached;  // Covers and statements that the night before did reach.
 };
 
 struct Night {
@@ -56,10 +64,12 @@ struct Night {
   std::string omissions() const;  // Sentences on the unread jobs; empty if there are none.
 };
 
-// Fills `rows` and `gone` from jobs by ascending id. Of one user's jobs for one entry of a manifest, the
-// last counts. A job without an expectation is expected to be safe. While jobs are unread, none is gone.
+// Fills `rows` and `gone` from jobs by ascending id. Of one user's jobs for one entry in one run of a
+// manifest, the last counts. A job without an expectation is expected to be safe. While jobs are unread, none
+// is gone.
 void judge_night(Night& night, const std::vector<nlohmann::json>& jobs,
-                 const std::vector<nlohmann::json>& before, bool require_covers);
+                 const std::vector<nlohmann::json>& before, bool require_covers,
+                 const VariantOfJob& variant_of);
 
 // Unless `every_row`, it leaves out the rows that are as expected, have not changed and have no caveat.
 std::string night_text(const Night& night, const TextStyle& style, bool every_row);

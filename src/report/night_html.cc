@@ -16,6 +16,8 @@ std::string verdict_badge(const std::string& verdict) {
 
 std::string html_row(const NightRow& row) {
   std::string notes = row.problem.empty() ? "" : fmt::format("<p><b>{}</b></p>", markup_escaped(row.problem));
+  for (const std::string& lost : row.no_longer_reached)
+    notes += fmt::format("<p>No longer reached: {}</p>", markup_escaped(lost));
   std::string findings;
   for (const std::string& finding : row.findings)
     findings += fmt::format("<p>{}</p>", markup_escaped(finding));
@@ -53,6 +55,8 @@ std::string night_html(const Night& night) {
                                      : fmt::format("<p>No verdict changed since the night of {}.</p>\n",
                                                    markup_escaped(night.date_before));
   }
+  body += html_section(night, "Reaches less than on the night of " + night.date_before,
+                       [](const NightRow& row) { return !row.no_longer_reached.empty(); });
   for (const auto& [standing, heading] :
        {std::pair(NightRow::kNotSubmitted, "Not submitted"), std::pair(NightRow::kUnexpected, "Unexpected"),
         std::pair(NightRow::kUndecided, "Undecided"), std::pair(NightRow::kAsExpected, "As expected")}) {

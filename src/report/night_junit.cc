@@ -16,6 +16,7 @@ std::string junit_case(const Night& night, const NightRow& row) {
     lines.push_back(fmt::format("Job {}: {}, {}.", row.job, row.verdict, counted(row.states, "state")));
   if (row.changed)
     lines.push_back(fmt::format("On the night of {} it was {}.", night.date_before, row.verdict_before));
+  for (const std::string& lost : row.no_longer_reached) lines.push_back("No longer reached: " + lost);
   lines.insert(lines.end(), row.findings.begin(), row.findings.end());
   const std::string text = markup_escaped(fmt::format("{}", fmt::join(lines, "\n")));
   const std::string body =

@@ -44,6 +44,13 @@ std::string night_text(const Night& night, const TextStyle& style, bool every_ro
                ? row_lines(row, fmt::format("{} -> {}", row.verdict_before, row.verdict), false, style)
                : "";
   });
+  section(
+      fmt::format("Reached on the night of {}, but no longer:", night.date_before), [&](const NightRow& row) {
+        std::string lines = row.no_longer_reached.empty() ? "" : row_lines(row, row.verdict, false, style);
+        for (const std::string& lost : row.no_longer_reached)
+          lines += style.paragraph("      ", lost, TextStyle::kYellow);
+        return lines;
+      });
   for (const auto& [standing, heading] :
        {std::pair(NightRow::kNotSubmitted, "Not submitted:"), std::pair(NightRow::kUnexpected, "Unexpected:"),
         std::pair(NightRow::kUndecided, "Undecided:")}) {

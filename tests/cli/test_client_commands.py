@@ -124,8 +124,8 @@ def test_a_report_shows_the_text_that_was_submitted_last(cluster, tmp_path):
     sound = LANES.read_text()
     buggy = sound.replace("REPEAT = false", "REPEAT = true")
     manifest = write_manifest(tmp_path, "undone", [{"file": "lanes.ring"}, {"file": str(LANES)}])
-    for text, status in [(buggy, 1), (sound, 0), (buggy, 1), (sound, 0), ("fabric {", 2), (sound, 0), (buggy, 1)]:
-        (tmp_path / "lanes.ring").write_text(text)
+    for status in [1, 0, 1, 0, 2, 0, 1]:
+        (tmp_path / "lanes.ring").write_text([sound, buggy, "fabric {"][status])
         run("nightly", manifest, "--wait", cluster, status=status)
         rows = run_json("report", manifest, cluster, status=status)
         run("nightly", manifest, "--wait", cluster, status=status)
@@ -160,6 +160,50 @@ def test_a_safe_in_which_no_run_finishes_fails(cluster, tmp_path):
     run("nightly", manifest, "--wait", cluster, status=3)
     [row] = run_json("report", manifest, cluster, status=3)
     assert (row["standing"], row["problem"]) == ("undecided", "safe, but no run finishes")
+
+
+def test_a_labelled_run_is_no_baseline_and_hides_nothing(cluster, tmp_path):
+    manifest = write_manifest(tmp_path, "labels", [{"file": "lanes.ring"}])
+
+    def night(name, status):
+        repeat = f"REPEAT = {'true' if status else 'false'}"
+        (tmp_path / "lanes.ring").write_text(LANES.read_text().replace("REPEAT = false", repeat))
+        [row] = run_json("nightly", manifest, "--wait", "--user=lab", "--night", name, cluster, status=status)
+        return row
+
+    first = night("2027-01-01", 0)
+    for later in (night("9f3c2ab", 1), night("2027-01-02", 1)):
+        assert later["job_before"] == first["job"] and later["changed"]
+    assert night("2027-01-01", 0)["job_before"] is None
+    night("77aa001", 0)
+    assert len(run_json("report", "--user=lab", cluster, status=1)) == 4
+
+
+COUNTER = """fabric { } host h { mem x: 0..9; }
+process p on h {
+  for (i in 0..LAST) {
+    if (i == 5) { x = 1; }
+    if (i == 1) { cover("early"); }
+    MORE
+  }
+}
+cover "late": h.x == 1;
+"""
+
+
+def test_a_report_lists_what_is_no_longer_reached(cluster, tmp_path):
+    manifest = write_manifest(tmp_path, "reach", [{"file": "a.ring"}])
+    (tmp_path / "a.ring").write_text(COUNTER.replace("LAST", "6").replace("MORE", 'cover("dropped");'))
+    run("nightly", manifest, "--wait", "--night=2027-01-01", cluster, status=0)
+    shorter = COUNTER.replace("LAST", "3").replace("MORE", "if (i == 7) { x = 2; }")
+    (tmp_path / "a.ring").write_text("// Every line has moved.\n" + shorter)
+    [row] = run_json("nightly", manifest, "--wait", "--night=2027-01-02", cluster, status=0)
+    assert sorted(row["no_longer_reached"]) == [
+        "a.ring:5: if (i == 5) { x = 1; }", 'the cover "dropped", which is no longer in the file',
+        'the cover "late"']
+    done = run("report", manifest, "--junit=j.xml", "--html=p.html", cluster, status=0, cwd=tmp_path)
+    for text in (done.stdout, (tmp_path / "j.xml").read_text(), (tmp_path / "p.html").read_text()):
+        assert "a.ring:5: if (i == 5)" in text
 
 
 def test_a_night_with_troubles(cluster, tmp_path):

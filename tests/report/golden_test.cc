@@ -35,7 +35,7 @@ TEST(Golden, ResultsOpen) {
   }
   EXPECT_THAT(job_table(jobs, {}, true), HasSubstr("third slot"));
   Night night{.date = "2027-01-04", .date_before = "2027-01-03"};
-  judge_night(night, jobs, jobs, false);
+  judge_night(night, jobs, jobs, false, {});
   EXPECT_EQ(night.tally(), "3 variants: 1 as expected, 1 unexpected, 1 undecided.");
   EXPECT_THAT(night_text(night, {}, true), HasSubstr("No verdict changed"));
   EXPECT_THAT(night_junit(night), HasSubstr(R"(tests="3" failures="1" errors="1")"));

@@ -20,13 +20,13 @@ nlohmann::json safe_job(int id, const std::string& entry, const std::string& to_
 TEST(Night, OneThatWasSubmittedOnlyInPartDoesNotPass) {
   std::vector<nlohmann::json> jobs = {safe_job(1, "a", "2"), safe_job(2, "b", "1")};
   Night cut_short;
-  judge_night(cut_short, jobs, {}, false);
+  judge_night(cut_short, jobs, {}, false, {});
   EXPECT_EQ(cut_short.tally(), "3 variants: 2 as expected, 1 not submitted.");
   EXPECT_THAT(cut_short.rows.back().problem, testing::HasSubstr("1 more to submit"));
 
   jobs.push_back(safe_job(3, "c", ""));
   Night resumed;
-  judge_night(resumed, jobs, {}, false);
+  judge_night(resumed, jobs, {}, false, {});
   EXPECT_EQ(resumed.tally(), "3 variants: 3 as expected.");
 }
 

@@ -10,6 +10,7 @@
 #include "coordinator/api/fields.h"
 #include "coordinator/common/clock.h"
 #include "coordinator/common/refusal.h"
+#include "report/night.h"
 
 namespace ringcheck::coordinator {
 namespace {
@@ -36,11 +37,6 @@ std::string choice_parameter(const std::string& name, const std::string& text,
     refuse_parameter(name, fmt::format("must be one of {}", fmt::join(choices, ", ")));
   }
   return text;
-}
-
-bool is_date(std::string text) {
-  std::ranges::replace_if(text, [](char c) { return c >= '0' && c <= '9'; }, '0');
-  return text == "0000-00-00";
 }
 
 std::string_view state_of(const Job& job, const RunningJobs& running) {
@@ -88,6 +84,8 @@ JobQuery::JobQuery(const std::map<std::string, std::string>& parameters) {
       const size_t colon = value.find(':');
       if (colon == std::string::npos) refuse_parameter(name, "must be NAME:VALUE");
       tag_.emplace(value.substr(0, colon), value.substr(colon + 1));
+    } else if (name == "by_tag") {
+      by_tag_ = value;
     } else if (name == "since" || name == "until") {
       (name == "since" ? since_s_ : until_s_) = number_parameter<double>(name, value);
     } else if (name == "before") {
@@ -142,6 +140,7 @@ json JobQuery::summary(const JobIndex& index, const RunningJobs& running) const 
   int64_t first_ms = INT64_MAX;
   int64_t last_ms = 0;
   std::map<std::string, JobCounts> users;
+  std::map<std::string, size_t> by_tag;
   std::map<std::string, size_t, std::greater<>> nights;
   for (const Job& job : index.jobs()) {
     if (!matches_apart_from_time(job, running)) continue;
@@ -151,11 +150,14 @@ json JobQuery::summary(const JobIndex& index, const RunningJobs& running) const 
     first_ms = std::min(first_ms, job.submission.submitted_ms);
     if (job.ending) last_ms = std::max(last_ms, job.ending->finished_ms);
     users[job.submission.user].add(job, running);
+    if (const auto tag = job.submission.tags.find(by_tag_); tag != job.submission.tags.end())
+      ++by_tag[tag->second];
   }
   json summary = all;
   summary["first_submitted_at"] = all.jobs > 0 ? json(api_time(first_ms)) : json();
   summary["last_finished_at"] = last_ms > 0 ? json(api_time(last_ms)) : json();
   summary["users"] = users;
+  if (!by_tag_.empty()) summary["by_tag"] = by_tag;
   json& listed = summary["nights"] = json::array();
   for (const auto& [date, jobs] : nights) {
     if (listed.size() < kNightsListed) listed.push_back({{"night", date}, {"jobs", jobs}});

@@ -38,6 +38,7 @@ class JobQuery {
 
   std::string user_, state_, verdict_, file_, night_;  // Empty for any.
   std::optional<std::pair<std::string, std::string>> tag_;
+  std::string by_tag_;  // The tag whose values a summary counts.
   double since_s_ = 0;
   double until_s_ = 1e15;
   JobId before_ = UINT64_MAX;

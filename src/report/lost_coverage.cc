@@ -1,0 +1,83 @@
+// An edit moves lines, so statements are paired by their file and text. Several can share those, and then the
+// numbers tell: one was lost if fewer of them are reached and more are not. A statement that is new, or was
+// deleted, changes only one of the two numbers.
+#include "report/lost_coverage.h"
+
+#include <fmt/core.h>
+
+#include <map>
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "base/error.h"
+#include "language/frontend.h"
+
+namespace ringcheck {
+namespace {
+
+using nlohmann::json;
+
+struct Twins {
+  size_t reached = 0;
+  std::vector<std::string> unreached;  // Each as a phrase.
+};
+
+std::map<std::string, Twins> statements_by_text(const json& job, const Variant& variant) {
+  std::set<std::tuple<std::string, uint32_t, uint32_t>> unreached;
+  for (const json& place : job.at("coverage").at("unreached_statements")) {
+    unreached.emplace(place.at("file"), place.at("line"), place.at("column"));
+  }
+  std::map<std::string, Twins> by_text;
+  const Program program = build_program(variant);
+  for (const auto& [point, where] : program.points.statements) {
+    const std::string& file = variant.files[where.file].name;
+    std::string line = source_line(variant, where);
+    line.erase(0, line.find_first_not_of(" \t"));
+    std::string text = line.substr(0, line.find("//"));
+    std::erase_if(text, [](char c) { return c == ' ' || c == '\t'; });
+    Twins& twins = by_text[fmt::format("{}\n{}", file, text)];
+    if (unreached.contains({file, where.line, where.column})) {
+      twins.unreached.push_back(fmt::format("{}:{}: {}", file, where.line, line));
+    } else {
+      ++twins.reached;
+    }
+  }
+  return by_text;
+}
+
+void add_lost_statements(const json& job, const json& earlier, const VariantOfJob& variant_of,
+                         std::vector<std::string>& lost) {
+  const json& unreached = job.at("coverage").at("unreached_statements");
+  if (unreached.empty() || unreached == earlier.at("coverage").at("unreached_statements")) return;
+  try {
+    auto before = statements_by_text(earlier, variant_of(earlier));
+    for (const auto& [text, now] : statements_by_text(job, variant_of(job))) {
+      if (now.reached >= before[text].reached || now.unreached.size() <= before[text].unreached.size())
+        continue;
+      const std::set<std::string> lines(now.unreached.begin(), now.unreached.end());
+      lost.insert(lost.end(), lines.begin(), lines.end());
+    }
+  } catch (const InputError&) {
+    lost.emplace_back(
+        "its statements could not be compared, because this release does not compile one of the texts");
+  }
+}
+
+}  // namespace
+
+std::vector<std::string> lost_coverage(const json& job, const json& earlier, const VariantOfJob& variant_of) {
+  std::vector<std::string> lost;
+  if (job.at("verdict") != "safe" || earlier.value("coverage", json()).is_null()) return lost;
+  std::map<std::string, bool> reached;
+  for (const json& cover : job.at("coverage").at("covers")) reached[cover.at("name")] = cover.at("reached");
+  for (const json& cover : earlier.at("coverage").at("covers")) {
+    const std::string name = cover.at("name");
+    const char* const note = reached.contains(name) ? "" : ", which is no longer in the file";
+    if (cover.at("reached") == true && !reached[name])
+      lost.push_back(fmt::format("the cover \"{}\"{}", name, note));
+  }
+  add_lost_statements(job, earlier, variant_of, lost);
+  return lost;
+}
+
+}  // namespace ringcheck
