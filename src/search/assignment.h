@@ -24,7 +24,6 @@ struct SearchTuning {
   uint64_t checkpoint_gap_us = 2'000'000;  // At least; more if checkpoints prove costly.
   uint64_t balance_gap_us = 500'000;       // How long a slight imbalance is borne, at least.
   uint64_t large_states = 1'000'000;       // A search is large from here on: see MemberStatus::large.
-  uint64_t keep_all_bytes = 8 << 20;       // Every level is kept for the trace until they fill this.
   uint64_t segment_bytes = 8 << 20;        // Fingerprints wait in memory until there are this many bytes.
   uint32_t partitions = 128;  // Of a large job, or 8 for each member that it starts with if that is more.
   uint32_t batch_bytes = 56 << 10;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -13,7 +14,6 @@
 #include "search/links.h"
 #include "search/log.h"
 #include "search/recorder.h"
-#include "search/shelf.h"
 
 namespace ringcheck::search {
 
@@ -24,6 +24,9 @@ struct Share {
   Recorder recorder;
   uint32_t level = 0;                // Of the frontier.
   std::vector<uint32_t> partitions;  // Ascending.
+  // Only for an exact walk: the last few frontiers that this member has had, encoded. They are not logged.
+  std::map<uint32_t, std::vector<std::string>> whole_levels;
+  uint64_t whole_bytes = 0;
 };
 
 // Where this member's time has lately gone. Work is states expanded plus successors looked up.
@@ -58,20 +61,17 @@ struct Context {
   Knowledge knowledge;
   std::unique_ptr<Log> log;  // Null without a disk.
   std::unique_ptr<Share> share;
-  Shelf shelf;
-  uint32_t shelf_stride = 1;  // The search puts every so many levels on the shelf.
   Gauge gauge;
   Vitals vitals;
 
   uint64_t now_us() const { return environment.clock->now_us(); }
-  uint64_t memory_bytes() const { return shelf.bytes() + (share ? share->shard.memory_bytes() : 0); }
+  uint64_t memory_bytes() const {
+    return share ? share->shard.memory_bytes() + share->recorder.samples.bytes() + share->whole_bytes : 0;
+  }
   bool is_large() const {
     return knowledge.ledger.states_before(knowledge.ledger.size()).count >= config.tuning.large_states;
   }
-  // For a Shard, beside what the shelf holds now.
-  ShardOptions shard_options() const {
-    return {config.memory_bytes - std::min(config.memory_bytes, shelf.bytes()), config.tuning.batch_bytes};
-  }
+  ShardOptions shard_options() const { return {config.memory_bytes, config.tuning.batch_bytes}; }
 };
 
 // One epoch, as one of its participants sees it.

@@ -6,9 +6,10 @@ namespace ringcheck::search {
 
 bool Plan::is_sound(size_t state_words) const {
   return is_valid(layout, state_words) && members > 0 && members <= participants.size() &&
-         members < kMaxMembers && shelf_stride > 0 && std::ranges::is_sorted(shelf_levels) &&
-         owners.size() == layout.partitions && sources.size() == (level == 0 ? 0 : layout.partitions) &&
-         std::ranges::all_of(owners, [&](uint32_t owner) { return owner < members; }) &&
+         members < kMaxMembers && owners.size() == layout.partitions &&
+         sources.size() == (level == 0 ? 0 : layout.partitions) &&
+         std::ranges::all_of(
+             owners, [&](uint32_t owner) { return owner < members; }) &&
          std::ranges::all_of(sources, [&](uint32_t source) { return source < participants.size(); });
 }
 

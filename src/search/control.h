@@ -10,7 +10,6 @@
 #include "search/frame.h"
 #include "search/ledger.h"
 #include "search/piece.h"
-#include "search/shelf.h"
 
 namespace ringcheck::search {
 
@@ -24,7 +23,14 @@ enum class Control : uint8_t {
   kAlarm,  // The sender has given up the epoch.
 };
 
-enum class TroubleKind : uint8_t { kDeserted, kDamagedLog, kOutOfMemory, kBadVariant, kFailedCheck };
+enum class TroubleKind : uint8_t {
+  kDeserted,
+  kDamagedLog,
+  kOutOfMemory,
+  kBadVariant,
+  kSearchAgain,
+  kFailedCheck
+};
 
 struct Trouble {
   TroubleKind kind = TroubleKind::kFailedCheck;
@@ -72,14 +78,10 @@ struct Inventory {
 
   std::optional<Layout> log_layout;
   std::vector<Holding> checkpoints;
-  std::vector<Holding> frontiers;
-  std::vector<ShelfEntry> shelf;
-  uint32_t shelf_stride = 1;
 };
 void fields(Like<Inventory> auto& it, auto& io) {
   io(it.news, it.known_levels, it.paused, it.halted, it.trouble, it.group_size, it.layout, it.loads,
-     it.memory_level, it.budget_bytes, it.work_per_second, it.log_layout, it.checkpoints, it.frontiers,
-     it.shelf, it.shelf_stride);
+     it.memory_level, it.budget_bytes, it.work_per_second, it.log_layout, it.checkpoints);
 }
 
 struct Plan {
@@ -89,8 +91,7 @@ struct Plan {
   MemberId leader = 0;
 
   Layout layout;
-  bool tracing = false;
-  // The checkpoint to go on from or, when tracing, the frontier to put on the shelf. 0 needs no sources.
+  // The checkpoint to go on from. 0 needs no sources.
   uint32_t level = 0;
   std::vector<uint32_t> owners;  // For each partition, an index into `participants`.
   std::vector<uint32_t> sources;
@@ -98,15 +99,13 @@ struct Plan {
   bool logging = false;
   bool wipe_logs = false;
   bool lost_holders = false;  // Logs or copies have gone, or are about to.
-  std::vector<uint32_t> shelf_levels;
-  uint32_t shelf_stride = 1;
 
   // For a plan that came from a peer.
   bool is_sound(size_t state_words) const;
 };
 void fields(Like<Plan> auto& it, auto& io) {
-  io(it.participants, it.members, it.leader, it.layout, it.tracing, it.level, it.owners, it.sources,
-     it.logging, it.wipe_logs, it.lost_holders, it.shelf_levels, it.shelf_stride);
+  io(it.participants, it.members, it.leader, it.layout, it.level, it.owners, it.sources, it.logging,
+     it.wipe_logs, it.lost_holders);
 }
 
 }  // namespace ringcheck::search

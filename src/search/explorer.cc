@@ -7,8 +7,8 @@
 namespace ringcheck::search {
 namespace {
 
-// Once not every level fits on the shelf, few are kept: packing them all would slow a safe search.
-constexpr uint32_t kLeastShelfStride = 32;
+// Whole levels may take one part in so many of a member's memory.
+constexpr uint64_t kWholeLevelsShare = 8;
 
 // As Member::work() asks of its host, with some slack.
 constexpr uint64_t kLongestIdleUs = 25'000;
@@ -35,6 +35,7 @@ Explorer::Explorer(Setting& setting, Exchange& exchange)
     for (const uint32_t partition : share_.partitions) {
       frontier_ += shard_.frontier_tally(partition);
     }
+    shard_.set_sampling(sample_threshold(context_.knowledge.ledger, share_.level));
     return;
   }
   shard_.seed();
@@ -115,12 +116,6 @@ RoundReport Explorer::make_report() {
       .total_memory_bytes = context_.memory_bytes(),
       .most_memory_permille = static_cast<uint32_t>(context_.memory_bytes() / (budget_bytes / 1000 + 1))};
   checkpoints_.add_to(report);
-  const uint64_t shelf_room_bytes = context_.shelf_stride == 1
-                                        ? context_.config.tuning.keep_all_bytes / setting_.plan.members
-                                        : budget_bytes;
-  if (!setting_.plan.logging && context_.shelf.bytes() > std::min(shelf_room_bytes, budget_bytes / 8)) {
-    report.orders |= kThinShelf;
-  }
   if (!auditing_) {
     LevelSummary summary = shard_.summary();
     report.expanded = summary.expanded;
@@ -179,6 +174,7 @@ void Explorer::close_audit(const RoundReport& all) {
   } else {
     setting_.paused = pausing_;
   }
+  arrived_ = ending_ || reaches_trail();
 }
 
 void Explorer::close_level(const RoundReport& all) {
@@ -194,15 +190,14 @@ void Explorer::close_level(const RoundReport& all) {
     return;
   }
   ending_ = ending_after(all);
-  auditing_ = ending_ || pausing_;
-  if (all.frontier.count == 0) {
-    return;
+  if (all.frontier.count > 0) {
+    transitions_ = all.transitions;
+    undecided_ = all.undecided;
+    ++share_.level;
+    advance();
+    shard_.retire(context_.knowledge.ledger.floor_at(share_.level));
   }
-  transitions_ = all.transitions;
-  undecided_ = all.undecided;
-  ++share_.level;
-  advance();
-  shard_.retire(context_.knowledge.ledger.floor_at(share_.level));
+  auditing_ = ending_ || pausing_ || reaches_trail();
 }
 
 void Explorer::advance() {
@@ -215,9 +210,8 @@ void Explorer::advance() {
     unprobed_ -= part.probes;
     context_.gauge.work[part.partition] += part.expanded + part.probes;
   }
-  if (!ending_) {
-    unrecorded_ = std::move(summary);
-  }
+  unrecorded_ = std::move(summary);
+  shard_.set_sampling(sample_threshold(context_.knowledge.ledger, share_.level));
 }
 
 // Left until this member waits for the others, if it does, since it then costs the group nothing.
@@ -227,11 +221,41 @@ bool Explorer::record_frontier() {
   }
   share_.recorder.record_level(shard_, *unrecorded_, share_.level);
   unrecorded_.reset();
-  if (!setting_.plan.logging && share_.level % context_.shelf_stride == 0) {
-    context_.shelf.keep(share_.level, shard_, share_.partitions);
-    shard_.set_memory_budget(context_.shard_options().memory_budget_bytes);
+  for (const uint32_t partition : share_.partitions) {
+    share_.recorder.samples.add(partition, share_.level, shard_.frontier_sample(partition));
+  }
+  if (const std::optional<Ending>& known = context_.knowledge.ending; known && known->trail->exact) {
+    keep_whole_level();
   }
   return true;
+}
+
+// The earliest levels give way to it.
+void Explorer::keep_whole_level() {
+  auto& levels = share_.whole_levels;
+  const auto drop = [&](uint32_t level) {
+    for (const std::string& part : levels[level]) {
+      share_.whole_bytes -= part.size();
+    }
+    levels.erase(level);
+  };
+  drop(share_.level);
+  while (share_.whole_bytes > context_.config.memory_bytes / kWholeLevelsShare) {
+    drop(levels.begin()->first);
+  }
+  for (const uint32_t partition : share_.partitions) {
+    std::string part;
+    shard_.encode_frontier(partition, part);
+    if (!part.empty()) {
+      share_.whole_bytes += part.size();
+      levels[share_.level].push_back(std::move(part));
+    }
+  }
+}
+
+bool Explorer::reaches_trail() const {
+  const std::optional<Ending>& known = context_.knowledge.ending;
+  return known && share_.level + 1 >= known->trail->level;
 }
 
 std::optional<Ending> Explorer::ending_after(const RoundReport& all) const {
@@ -257,11 +281,6 @@ std::optional<Ending> Explorer::ending_after(const RoundReport& all) const {
 }
 
 void Explorer::follow_orders(const RoundReport& all) {
-  if ((all.orders & kThinShelf) != 0) {
-    context_.shelf_stride = std::clamp(2 * context_.shelf_stride, kLeastShelfStride, 1U << 30);
-    context_.shelf.thin(0, context_.shelf_stride);
-    shard_.set_memory_budget(context_.shard_options().memory_budget_bytes);
-  }
   if ((all.orders & kAgeGauge) != 0) {
     context_.gauge.busy_us /= 2;
     for (uint64_t& work : context_.gauge.work) {

@@ -19,9 +19,15 @@ class Explorer {
   // The context's share must be loaded.
   Explorer(Setting& setting, Exchange& exchange);
 
-  // Returns true if it did anything. Not to be called once the setting is paused or in trouble, or the
-  // knowledge has an ending.
+  // Returns true if it did anything. Not to be called once the setting is paused or in trouble, or it has
+  // arrived.
   bool work();
+
+  // The search has ended or, if a violation was known, is again as deep as the rest of its trace needs. The
+  // share is between levels, and has passed an audit.
+  bool arrived() const { return arrived_; }
+  // Once it has arrived. Returns true if it did anything.
+  bool move_copies() { return checkpoints_.work(); }
 
  private:
   bool work_on_round();
@@ -32,6 +38,8 @@ class Explorer {
   void close_level(const RoundReport& all);
   void advance();
   bool record_frontier();
+  void keep_whole_level();
+  bool reaches_trail() const;
   std::optional<Ending> ending_after(const RoundReport& all) const;
   void follow_orders(const RoundReport& all);
 
@@ -52,6 +60,7 @@ class Explorer {
   Tally visited_;
   bool pausing_ = false;
   std::optional<Ending> ending_;  // It stands only if the audit passes.
+  bool arrived_ = false;
   bool masks_cleared_ = false;
 
   // What the round that found the frontier gave: this member's part, and then the group's.

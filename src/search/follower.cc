@@ -107,10 +107,7 @@ void Follower::send_inventory() {
   if (const Log* log = context_.log.get()) {
     inventory.log_layout = log->layout();
     inventory.checkpoints = log->checkpoints();
-    inventory.frontiers = log->frontiers();
   }
-  inventory.shelf = context_.shelf.entries();
-  inventory.shelf_stride = context_.shelf_stride;
   links_->to(leader_, Lane::kControl).send(encode(Control::kInventory, inventory));
   survey_.reset();
   answered_ = true;
@@ -131,8 +128,7 @@ void Follower::take_plan(std::string_view bytes) {
   const size_t state_words = context_.model->state_words();
   const bool sound = reader.ok() && plan.is_sound(state_words) && knowledge.learn(news, state_words) &&
                      std::ranges::count(plan.participants, context_.config.self) == 1 &&
-                     (plan.level == 0 || plan.level < knowledge.ledger.size()) &&
-                     plan.tracing == knowledge.ending.has_value();
+                     (plan.level == 0 || plan.level < knowledge.ledger.size());
   if (!sound) {
     context_.share.reset();
     last_.halted = links_->epoch();

@@ -160,8 +160,7 @@ uint32_t Leader::members_to_fit() {
 
 bool Leader::is_recovery(const Plan& plan) const {
   const auto loses_work = [&](const Inventory& inventory) {
-    return gave_up(inventory) ||
-           (inventory.memory_level > plan.level && inventory.layout == plan.layout && !plan.tracing);
+    return gave_up(inventory) || (inventory.memory_level > plan.level && inventory.layout == plan.layout);
   };
   return context_.knowledge.ledger.size() > 0 &&
          (paused_.empty() || std::ranges::any_of(census_.inventories, loses_work));
@@ -184,9 +183,6 @@ std::string Leader::reason_for(const Plan& plan) const {
   }
   if (is_recovery(plan)) {
     return "the last epoch broke off";
-  }
-  if (plan.tracing) {
-    return "the trace needs an earlier level";
   }
   return plan.level == 0 ? "it takes a new layout" : "it evens out time or memory, or has a new assignment";
 }
@@ -231,7 +227,9 @@ bool Leader::work() {
     return true;
   }
   census_.by_memory = context_.vitals.cramped_members == census_.members;
-  Plan plan = make_plan(context_, census_, failed_check && history.failed_checks >= kChecksToStartAfresh);
+  const bool afresh = (failed_check && history.failed_checks >= kChecksToStartAfresh) ||
+                      trouble_of_kind(TroubleKind::kSearchAgain) != nullptr;
+  Plan plan = make_plan(context_, census_, afresh);
   history.recoveries += is_recovery(plan) ? 1 : 0;
   history.losses += losses_;
   plan.lost_holders = is_recovery(plan) || plan.participants.size() > plan.members;

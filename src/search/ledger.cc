@@ -69,7 +69,9 @@ bool Knowledge::learn(const News& news, size_t state_words) {
                  trail->level + trail->steps.size() + 1 != news.ending->levels))) {
     return false;
   }
-  if (!ending || (trail && ending->trail && trail->level < ending->trail->level)) {
+  if (!ending ||
+      (trail && ending->trail &&
+       std::pair(trail->level, !trail->exact) < std::pair(ending->trail->level, !ending->trail->exact))) {
     ending = news.ending;
   }
   return true;

@@ -59,8 +59,8 @@ struct Trail {
   uint32_t level = 0;
   std::vector<uint64_t> state;  // Of that level.
   std::vector<StepId> steps;    // From there to the violation, last first.
+  bool exact = false;  // The samples gave no hop from some state, so the rest is walked in whole levels.
 };
-void fields(Like<Trail> auto& it, auto& io) { io(it.kind, it.level, it.state, it.steps); }
 
 // Made only after the audit has passed, unless it gives a reason.
 struct Ending {

@@ -26,19 +26,16 @@ Loader::Loader(Setting& setting)
 
 void Loader::prepare_share() {
   std::unique_ptr<Share>& share = context_.share;
-  if (share &&
-      (plan_.tracing || plan_.level == 0 || share->level != plan_.level || share->layout != plan_.layout)) {
+  if (share && (plan_.level == 0 || share->level != plan_.level || share->layout != plan_.layout)) {
     share.reset();
-  }
-  if (plan_.tracing) {
-    return;
   }
   if (!share) {
     // Neither Shard nor Share can be moved, so make_unique cannot build one.
-    share.reset(new Share{// NOLINT(modernize-make-unique)
-                          plan_.layout, Shard(context_.model, plan_.layout, context_.shard_options()),
-                          Recorder(setting_.log(), stamp_, context_.config.tuning.segment_bytes),
-                          plan_.level});
+    share.reset(new Share{
+        // NOLINT(modernize-make-unique)
+        plan_.layout, Shard(context_.model, plan_.layout, context_.shard_options()),
+        Recorder(setting_.log(), stamp_, context_.config.tuning.segment_bytes, context_.model->state_words()),
+        plan_.level});
     share->shard.retire(context_.knowledge.ledger.floor_at(plan_.level));
   }
   std::vector<Route> routes(plan_.layout.partitions, kRouteNowhere);
@@ -88,6 +85,9 @@ bool Loader::send_next(Queue& queue) {
     const Snapshot whole = share.recorder.snapshot(share.shard, partition, plan_.level);
     deliver(whole.segment);
     deliver(whole.frontier);
+    for (const Piece& piece : share.recorder.samples.pieces(partition)) {
+      deliver(piece);
+    }
     deliver(whole.manifest);
     share.shard.clear(partition);
     share.recorder.forget(partition);
@@ -118,11 +118,7 @@ bool Loader::open_from_log(Queue& queue) {
   if (log == nullptr || log->layout() != plan_.layout) {
     return false;
   }
-  if (plan_.tracing) {
-    if (const std::optional<uint64_t> id = log->frontier_id(plan_.level, queue.partitions.front())) {
-      queue.piece_ids = {*id};
-    }
-  } else if (const Manifest* manifest = log->checkpoint(plan_.level, queue.partitions.front())) {
+  if (const Manifest* manifest = log->checkpoint(plan_.level, queue.partitions.front())) {
     const std::vector<uint64_t> ids = manifest->piece_ids();
     queue.piece_ids.assign(ids.begin(), ids.end());
     queue.manifest = *manifest;
@@ -169,8 +165,9 @@ void Loader::take(const PieceLabel& label, std::string_view bytes) {
   }
   Arrival& arrival = found->second;
   handled_bytes_ += bytes.size();
-  if (plan_.tracing) {
-    shelve(bytes);
+  if (label.kind == PieceKind::kSample) {
+    context_.share->recorder.samples.load({label, std::string(bytes)});
+    arrival.piece_ids.push_back(label.id);
   } else if (label.kind == PieceKind::kManifest) {
     take_manifest(decode<Manifest>(bytes).value_or(Manifest{}), arrival);
   } else {
@@ -186,7 +183,7 @@ void Loader::take(const PieceLabel& label, std::string_view bytes) {
   if (Log* log = setting_.log(); log != nullptr && label.kind != PieceKind::kManifest && !setting_.trouble) {
     log->put(label, bytes);
   }
-  if (plan_.tracing || label.kind == PieceKind::kManifest) {
+  if (label.kind == PieceKind::kManifest) {
     const uint32_t source = plan_.sources[label.partition];
     link_to(source).await(--awaited_[source] > 0);
     arrivals_.erase(found);
@@ -205,8 +202,5 @@ void Loader::take_manifest(const Manifest& manifest, const Arrival& arrival) {
     context_.share->recorder.adopt(manifest);
   }
 }
-
-// The tally is left for the tracer to find, as it expands these states.
-void Loader::shelve(std::string_view bytes) { context_.shelf.add(plan_.level, std::string(bytes), {}); }
 
 }  // namespace ringcheck::search

@@ -47,7 +47,6 @@ class Loader {
   bool receive_next();
   void take(const PieceLabel& label, std::string_view bytes);
   void take_manifest(const Manifest& manifest, const Arrival& arrival);
-  void shelve(std::string_view bytes);
   Link& link_to(uint32_t participant) const;
 
   Setting& setting_;

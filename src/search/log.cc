@@ -94,16 +94,10 @@ void Log::read_index(uint32_t file) {
   }
 }
 
-void Log::index(const Place& place) {
-  pieces_[place.label.id] = place;
-  if (place.label.kind == PieceKind::kFrontier) {
-    frontiers_[{place.label.level, place.label.partition}] = place.label.id;
-  }
-}
+void Log::index(const Place& place) { pieces_[place.label.id] = place; }
 
 void Log::reset(const Layout& layout) {
   pieces_.clear();
-  frontiers_.clear();
   manifests_.clear();
   remove_empty_files();
   layout_ = layout;
@@ -173,25 +167,12 @@ const Manifest* Log::checkpoint(uint32_t level, uint32_t partition) const {
   return nullptr;
 }
 
-std::optional<uint64_t> Log::frontier_id(uint32_t level, uint32_t partition) const {
-  const auto found = frontiers_.find({level, partition});
-  return found == frontiers_.end() ? std::nullopt : std::optional(found->second);
-}
-
 std::vector<Holding> Log::checkpoints() const {
   std::vector<Holding> holdings;
   for (auto it = manifests_.begin(); it != manifests_.end(); it = manifests_.upper_bound(it->first)) {
     if (const auto [level, partition] = it->first; checkpoint(level, partition) != nullptr) {
       add_to_holdings(holdings, level, partition);
     }
-  }
-  return holdings;
-}
-
-std::vector<Holding> Log::frontiers() const {
-  std::vector<Holding> holdings;
-  for (const auto& [slot, id] : frontiers_) {
-    add_to_holdings(holdings, slot.first, slot.second);
   }
   return holdings;
 }
@@ -227,34 +208,11 @@ void Log::collect(uint32_t keep_from, uint32_t keep_level, std::set<uint64_t> pi
     pinned.insert(ids.begin(), ids.end());
     pinned.insert(entry.first);
   }
-  std::erase_if(pieces_, [&](const auto& entry) {
-    return entry.second.label.kind != PieceKind::kFrontier && !pinned.contains(entry.first);
-  });
-  thin_frontiers(pinned);
+  std::erase_if(pieces_, [&](const auto& entry) { return !pinned.contains(entry.first); });
   remove_empty_files();
 }
 
-// Old frontiers may fill a quarter of the budget. All members drop them in the same scattered order of
-// levels, so that what stays is whole and evenly spread.
-void Log::thin_frontiers(const std::set<uint64_t>& needed) {
-  std::multimap<uint32_t, uint64_t> spare;
-  uint64_t spare_bytes = 0;
-  for (const auto& [id, place] : pieces_) {
-    if (!needed.contains(id)) {
-      spare.emplace(place.label.level * 0x9e3779b9U, id);
-      spare_bytes += kRecordHeaderBytes + place.bytes;
-    }
-  }
-  for (auto it = spare.begin(); spare_bytes > budget_bytes_ / 4;) {
-    for (const auto end = spare.upper_bound(it->first); it != end; ++it) {
-      spare_bytes -= kRecordHeaderBytes + size_of(it->second);
-      pieces_.erase(it->second);
-    }
-  }
-}
-
 void Log::remove_empty_files() {
-  std::erase_if(frontiers_, [&](const auto& entry) { return !has(entry.second); });
   std::erase_if(manifests_, [&](const auto& entry) { return !has(entry.second.first); });
   std::set<uint32_t> used;
   for (const auto& [id, place] : pieces_) {

@@ -38,9 +38,7 @@ class Log {
 
   // Null unless the log has every piece that the manifest lists.
   const Manifest* checkpoint(uint32_t level, uint32_t partition) const;
-  std::optional<uint64_t> frontier_id(uint32_t level, uint32_t partition) const;
   std::vector<Holding> checkpoints() const;
-  std::vector<Holding> frontiers() const;
 
   // Saves the ledger's new rows. Later pieces go to new files.
   void commit(const Knowledge& knowledge);
@@ -49,7 +47,7 @@ class Log {
   bool synced() { return disk_.synced(); }
 
   // Drops the checkpoints before `keep_from`, but for that of `keep_level`, and the segments that only they
-  // need. Their frontiers stay, for traces, while there is room. Pieces in `pinned` stay too.
+  // need. Pieces in `pinned` stay too.
   void collect(uint32_t keep_from, uint32_t keep_level, std::set<uint64_t> pinned);
 
   uint64_t bytes() const { return bytes_; }
@@ -66,7 +64,6 @@ class Log {
   void read_ledger(Knowledge& knowledge, size_t state_words);
   void read_index(uint32_t file);
   void index(const Place& place);
-  void thin_frontiers(const std::set<uint64_t>& needed);
   void remove_empty_files();
 
   MemberDisk& disk_;
@@ -77,7 +74,6 @@ class Log {
   uint64_t stamp_ = 0;
 
   std::map<uint64_t, Place> pieces_;
-  std::map<Slot, uint64_t> frontiers_;
   std::multimap<Slot, std::pair<uint64_t, Manifest>> manifests_;  // Each with the id of its own piece.
   std::map<uint32_t, uint64_t> files_;                            // Their sizes.
   uint64_t bytes_ = 0;

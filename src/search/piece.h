@@ -16,6 +16,7 @@ enum class PieceKind : uint8_t {
   kSegment,   // Fingerprints: chunks for Shard::import_fingerprints(), each after its length in 4 bytes.
   kFrontier,  // A Shard::encode_frontier().
   kManifest,
+  kSample,  // See samples.h.
 };
 
 struct PieceLabel {
@@ -59,6 +60,7 @@ struct Manifest {
   Tally retired;  // The visited states that are in none of the segments.
   std::vector<Segment> segments;
   uint64_t frontier_id = 0;
+  std::vector<uint64_t> sample_ids;
 
   std::vector<uint64_t> piece_ids() const {
     std::vector<uint64_t> ids;
@@ -67,11 +69,12 @@ struct Manifest {
       ids.push_back(segment.id);
     }
     ids.push_back(frontier_id);
+    ids.insert(ids.end(), sample_ids.begin(), sample_ids.end());
     return ids;
   }
 };
 void fields(Like<Manifest> auto& it, auto& io) {
-  io(it.partition, it.level, it.retired, it.segments, it.frontier_id);
+  io(it.partition, it.level, it.retired, it.segments, it.frontier_id, it.sample_ids);
 }
 
 // The partitions that a member has of one level.

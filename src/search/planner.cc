@@ -37,10 +37,10 @@ std::vector<Layout> layouts_in(const Census& census, size_t state_words) {
 }
 
 // The latest one before `end_level`, or level 0.
-Start latest_start(const Census& census, const Layout& layout, uint32_t end_level, bool tracing) {
+Start latest_start(const Census& census, const Layout& layout, uint32_t end_level) {
   std::map<uint32_t, std::vector<std::pair<uint32_t, uint32_t>>, std::greater<>>
       offers;  // Partition, holder.
-  for (uint32_t holder = 0; holder < census.inventories.size() && !tracing; ++holder) {
+  for (uint32_t holder = 0; holder < census.inventories.size(); ++holder) {
     if (const Inventory& inventory = census.inventories[holder];
         inventory.memory_level && inventory.layout == layout) {
       for (const PartitionLoad& load : inventory.loads) {
@@ -50,7 +50,7 @@ Start latest_start(const Census& census, const Layout& layout, uint32_t end_leve
   }
   for (uint32_t holder = 0; holder < census.inventories.size(); ++holder) {
     if (const Inventory& inventory = census.inventories[holder]; inventory.log_layout == layout) {
-      for (const Holding& holding : tracing ? inventory.frontiers : inventory.checkpoints) {
+      for (const Holding& holding : inventory.checkpoints) {
         for (const uint32_t partition : holding.partitions) {
           offers[holding.level].emplace_back(partition, holder);
         }
@@ -75,11 +75,11 @@ Start latest_start(const Census& census, const Layout& layout, uint32_t end_leve
 
 Start choose_start(const Context& context, const Census& census, bool afresh) {
   const std::optional<Ending>& ending = context.knowledge.ending;
-  const uint32_t end_level = afresh ? 0 : ending ? ending->trail->level : context.knowledge.ledger.size();
+  const uint32_t end_level = afresh ? 0 : context.knowledge.ledger.size();
   const bool shared = census.members > 1 || (context.log && context.is_large());
   std::optional<Start> best;
   for (const Layout& layout : layouts_in(census, context.model->state_words())) {
-    Start start = latest_start(census, layout, end_level, ending.has_value());
+    Start start = latest_start(census, layout, end_level);
     const bool suits = layout.partitions > 1 || !shared;
     const bool fine_enough =
         ending || layout.partitions == 1 || !outgrows(context, layout.partitions, census.members);
@@ -156,23 +156,6 @@ void place_partitions(const Census& census, const Start& start, Plan& plan) {
   }
 }
 
-// The levels of which the members' shelves together hold exactly the ledger's states.
-std::vector<uint32_t> whole_shelf_levels(const Census& census, const Ledger& ledger) {
-  std::map<uint32_t, Tally> shelved;
-  for (uint32_t member = 0; member < census.members; ++member) {
-    for (const ShelfEntry& entry : census.inventories[member].shelf) {
-      shelved[entry.level] += entry.states;
-    }
-  }
-  std::vector<uint32_t> levels;
-  for (const auto& [level, states] : shelved) {
-    if (level < ledger.size() && states == ledger[level].states) {
-      levels.push_back(level);
-    }
-  }
-  return levels;
-}
-
 }  // namespace
 
 std::vector<double> relative_speeds(const Census& census) {
@@ -194,25 +177,13 @@ std::vector<double> relative_speeds(const Census& census) {
 }
 
 Plan make_plan(const Context& context, const Census& census, bool afresh) {
-  Start start = choose_start(context, census, afresh);
+  const Start start = choose_start(context, census, afresh);
   Plan plan{.participants = census.participants,
             .members = census.members,
             .leader = context.config.self,
             .layout = start.layout,
-            .tracing = context.knowledge.ending.has_value(),
             .logging = context.log && start.layout.partitions > 1,
             .wipe_logs = afresh};
-  if (!afresh && (plan.tracing || start.level > 0)) {
-    plan.shelf_levels = whole_shelf_levels(census, context.knowledge.ledger);
-    plan.shelf_stride = std::ranges::max(census.inventories, {}, &Inventory::shelf_stride).shelf_stride;
-  }
-  if (plan.tracing) {
-    std::erase_if(plan.shelf_levels,
-                  [&](uint32_t level) { return level >= context.knowledge.ending->trail->level; });
-    if (!plan.shelf_levels.empty() && plan.shelf_levels.back() >= start.level) {
-      start = {start.layout};
-    }
-  }
   plan.level = start.level;
   place_partitions(census, start, plan);
   return plan;

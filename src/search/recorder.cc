@@ -45,7 +45,6 @@ std::optional<Tally> import_segment(Shard& shard, uint32_t partition, std::strin
 }
 
 void Recorder::adopt(const Manifest& manifest) {
-  forget(manifest.partition);
   Chain& chain = chains_[manifest.partition] = {manifest.retired, manifest.segments};
   for (const Segment& segment : chain.segments) {
     chain.max_progress = std::max(chain.max_progress, segment.max_progress);
@@ -53,6 +52,7 @@ void Recorder::adopt(const Manifest& manifest) {
 }
 
 void Recorder::forget(uint32_t partition) {
+  samples.forget(partition);
   if (const auto chain = chains_.extract(partition)) {
     open_bytes_ -= chain.mapped().open_bytes.size();
   }
@@ -132,14 +132,19 @@ std::vector<Manifest> Recorder::checkpoint(const Shard& shard, std::span<const u
     }
     const Piece frontier = frontier_piece(shard, partition, level, stamp_);
     Manifest manifest{partition, level, chain.retired, chain.segments, frontier.label.id};
-    if (log_->put(frontier.label, frontier.bytes) && is_whole(chain) && log_->put(manifest)) {
+    bool sampled = true;
+    for (const Piece& piece : samples.pieces(partition)) {
+      sampled = sampled && log_->put(piece.label, piece.bytes);
+      manifest.sample_ids.push_back(piece.label.id);
+    }
+    if (sampled && log_->put(frontier.label, frontier.bytes) && is_whole(chain) && log_->put(manifest)) {
       manifests.push_back(std::move(manifest));
     }
   }
   return manifests;
 }
 
-Snapshot Recorder::snapshot(const Shard& shard, uint32_t partition, uint32_t level) const {
+Snapshot Recorder::snapshot(const Shard& shard, uint32_t partition, uint32_t level) {
   std::string visited;
   append_chunk(visited, [&](std::string& out) { shard.encode_visited(partition, out); });
   Snapshot whole{make_piece(PieceKind::kSegment, partition, level, std::move(visited), stamp_),
@@ -149,6 +154,9 @@ Snapshot Recorder::snapshot(const Shard& shard, uint32_t partition, uint32_t lev
   const Segment segment{whole.segment.label.id, shard.tally(partition),
                         log_ == nullptr ? kNoProgress : recorded};
   whole.manifest = {partition, level, {}, {segment}, whole.frontier.label.id};
+  for (const Piece& piece : samples.pieces(partition)) {
+    whole.manifest.sample_ids.push_back(piece.label.id);
+  }
   return whole;
 }
 

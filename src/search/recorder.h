@@ -11,6 +11,7 @@
 
 #include "search/log.h"
 #include "search/piece.h"
+#include "search/samples.h"
 #include "shard/shard.h"
 
 namespace ringcheck::search {
@@ -27,8 +28,8 @@ std::optional<Tally> import_segment(Shard& shard, uint32_t partition, std::strin
 
 class Recorder {
  public:
-  Recorder(Log* log, uint64_t stamp, uint64_t segment_bytes)
-      : log_(log), stamp_(stamp), segment_bytes_(segment_bytes) {}
+  Recorder(Log* log, uint64_t stamp, uint64_t segment_bytes, size_t state_words)
+      : samples(state_words, stamp), log_(log), stamp_(stamp), segment_bytes_(segment_bytes) {}
 
   // The partition's log goes on from this checkpoint.
   void adopt(const Manifest& manifest);
@@ -46,10 +47,12 @@ class Recorder {
   // `mend`, a partition that is not gets a snapshot first.
   std::vector<Manifest> checkpoint(const Shard& shard, std::span<const uint32_t> partitions, uint32_t level,
                                    uint64_t floor, bool mend);
-  Snapshot snapshot(const Shard& shard, uint32_t partition, uint32_t level) const;
+  Snapshot snapshot(const Shard& shard, uint32_t partition, uint32_t level);
 
   // The segments that the next checkpoint may need.
   std::set<uint64_t> segment_ids() const;
+
+  Samples samples;
 
  private:
   struct Chain {

@@ -44,7 +44,8 @@ void RoundReport::merge(const RoundReport& other) {
   keep_least(finding, other.finding);
   undecided = undecided || other.undecided;
   merge_coverage(coverage, other.coverage);
-  keep_least(predecessor, other.predecessor);
+  seeds.merge(other.seeds);
+  keep_least(hop, other.hop);
   total_busy_us += other.total_busy_us;
   most_busy_us = std::max(most_busy_us, other.most_busy_us);
   total_memory_bytes += other.total_memory_bytes;
@@ -55,8 +56,11 @@ void RoundReport::merge(const RoundReport& other) {
 }
 
 bool RoundReport::fits(size_t state_words) const {
+  const auto whole = [&](const Candidate& candidate) { return candidate.state.size() == state_words; };
   return (!finding || (finding->state.size() == state_words && finding->kind <= ViolationKind::kStuck)) &&
-         (!predecessor || predecessor->state.size() == state_words);
+         (!hop || whole(hop->from)) && std::ranges::all_of(seeds.levels, [&](const auto& level) {
+           return std::ranges::all_of(level.second, whole);
+         });
 }
 
 }  // namespace ringcheck::search

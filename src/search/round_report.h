@@ -2,26 +2,17 @@
 // all of them, so all take the same decisions without asking the leader.
 #pragma once
 
-#include <compare>
 #include <cstdint>
 #include <limits>
 #include <optional>
 #include <vector>
 
+#include "search/beam.h"
 #include "search/wire.h"
 
 namespace ringcheck::search {
 
 inline constexpr uint32_t kNoLevel = std::numeric_limits<uint32_t>::max();
-
-// A predecessor of a trace's state. The one that differs from it in the fewest bits is taken.
-struct Predecessor {
-  uint32_t distance = 0;
-  std::vector<uint64_t> state;
-
-  auto operator<=>(const Predecessor&) const = default;
-};
-void fields(Like<Predecessor> auto& it, auto& io) { io(it.distance, it.state); }
 
 // What one member asks of all, for the end of this round.
 enum Order : uint32_t {
@@ -30,8 +21,7 @@ enum Order : uint32_t {
   kSnapshot = 4,    // With kCheckpoint: log the visited set from memory, unless it is.
   kCopy = 8,        // With kSnapshot.
   kStream = 16,     // Log the next level's fingerprints.
-  kThinShelf = 32,  // A member's shelf is full.
-  kAgeGauge = 64,
+  kAgeGauge = 32,
 };
 
 // Stands for a member or a partition in a sum, which then shows whether each was counted exactly once.
@@ -59,7 +49,9 @@ struct RoundReport {
   bool undecided = false;
   std::vector<uint8_t> coverage;  // Empty unless it has something new.
 
-  std::optional<Predecessor> predecessor;
+  // In a walk.
+  Seeds seeds;
+  std::optional<Hop> hop;
 
   uint64_t total_busy_us = 0;
   uint64_t most_busy_us = 0;
@@ -74,11 +66,6 @@ struct RoundReport {
   // For a report that came from a peer.
   bool fits(size_t state_words) const;
 };
-void fields(Like<RoundReport> auto& it, auto& io) {
-  io(it.orders, it.members, it.partitions, it.frontier, it.min_progress, it.unprobed, it.visited, it.expanded,
-     it.transitions, it.finding, it.undecided, it.coverage, it.predecessor, it.total_busy_us, it.most_busy_us,
-     it.total_memory_bytes, it.most_memory_permille, it.keep_from, it.copied, it.most_uncopied_bytes);
-}
 
 // Adds the points of `from` to `into`.
 void merge_coverage(std::vector<uint8_t>& into, const std::vector<uint8_t>& from);

@@ -19,13 +19,7 @@ Run::Run(Context& context, std::shared_ptr<Links> links, Plan new_plan)
   if (Log* log = setting_.log(); log != nullptr && (plan.wipe_logs || log->layout() != plan.layout)) {
     log->reset(plan.layout);
   }
-  context.shelf.keep_only(plan.shelf_levels);
-  context.shelf_stride = plan.shelf_stride;
   context.vitals.level = plan.level;
-  if (plan.tracing && plan.level > 0) {
-    context.shelf.drop_from(plan.level);
-    context.shelf.add(plan.level, "", {});
-  }
   loader_.emplace(setting_);
   if (setting_.searches()) {
     exchange_.emplace(*setting_.links, std::span(plan.participants).first(plan.members), setting_.self,
@@ -64,26 +58,27 @@ bool Run::advance() {
     loader_.reset();
     if (!setting_.searches()) {
       context.share.reset();
-    } else if (!setting_.plan.tracing) {
+    } else {
       explorer_.emplace(setting_, *exchange_);
     }
     return true;
   }
-  if (explorer_ && context.knowledge.ending) {
+  if (explorer_ && context.knowledge.settled()) {
+    tracer_.reset();
     explorer_.reset();
     context.share.reset();
   }
   if (!active()) {
     return false;
   }
-  if (explorer_) {
+  if (!explorer_->arrived()) {
     return explorer_->work();
   }
   if (!tracer_) {
     tracer_.emplace(setting_, *exchange_);
-    return true;
   }
-  return tracer_->work();
+  const bool copied = explorer_->move_copies();
+  return tracer_->work() || copied;
 }
 
 }  // namespace ringcheck::search

@@ -1,22 +1,16 @@
 #include "search/tracer.h"
 
 #include <algorithm>
-#include <bit>
+#include <array>
 #include <utility>
 
 namespace ringcheck::search {
 namespace {
 
-constexpr size_t kRecordsPerCall = 128;
-
-// Stops counting once past `limit`.
-uint32_t differing_bits(std::span<const uint64_t> left, std::span<const uint64_t> right, uint32_t limit) {
-  uint32_t bits = 0;
-  for (size_t word = 0; word < left.size() && bits <= limit; ++word) {
-    bits += std::popcount(left[word] ^ right[word]);
-  }
-  return bits;
-}
+// Changing any of these changes traces.
+constexpr size_t kSeedBytes = size_t{2} << 20;
+constexpr size_t kBeamBytes = size_t{16} << 20;
+constexpr uint64_t kLeastStatesToTry = 1 << 16;
 
 }  // namespace
 
@@ -24,179 +18,132 @@ Tracer::Tracer(Setting& setting, Exchange& exchange)
     : setting_(setting),
       context_(setting.context),
       exchange_(exchange),
-      trail_(*context_.knowledge.ending->trail),
-      expander_(context_.model->expander()) {
-  choose_task();
-}
+      share_(*context_.share),
+      trail_(*context_.knowledge.ending->trail) {}
 
-void Tracer::choose_task() {
-  context_.vitals.level = trail_.level;
-  context_.shelf.drop_from(trail_.level);
-  const std::optional<uint32_t> base = context_.shelf.last_level();
-  if (trail_.level == 0 || base == trail_.level - 1) {
-    return;
+// Nothing once a try would take more steps than searching again does.
+std::optional<Tracer::Effort> Tracer::effort() const {
+  constexpr auto kEfforts = std::to_array<Effort>({{16, 16},
+                                                   {24, 64},
+                                                   {32, 256},
+                                                   {256, 64},
+                                                   {48, 1024},
+                                                   {64, 4096},
+                                                   {2048, 256},
+                                                   {96, 16384},
+                                                   {32, 65536}});
+  if (tries_ >= kEfforts.size()) {
+    return std::nullopt;
   }
-  const Plan& plan = setting_.plan;
-  if (!base && plan.logging && !(plan.tracing && plan.level == 0)) {
-    setting_.paused = true;
-    return;
-  }
-  start_search(base);
+  const auto most_states = static_cast<uint32_t>(kBeamBytes / (8 * trail_.state.size()));
+  const Effort effort{std::min(kEfforts[tries_].levels, trail_.level),
+                      std::min(kEfforts[tries_].width, most_states)};
+  const uint64_t states = context_.knowledge.ledger.states_before(trail_.level).count;
+  const bool pays = uint64_t{effort.levels} * effort.width <= std::max(4 * states, kLeastStatesToTry);
+  return pays ? std::optional(effort) : std::nullopt;
 }
 
 bool Tracer::work() {
-  const bool worked = shard_ ? search() : scan();
-  if (setting_.trouble ||
-      !setting_.check(!exchange_.broken(), "what arrived in a level is not what was sent")) {
-    return true;
+  if (!exchange_.finished()) {
+    if (run_beam() || (trail_.exact ? scan_whole_level() : !seeded_ && gather_seeds())) {
+      return true;
+    }
+    exchange_.finish(std::exchange(report_, {}));
   }
-  const std::optional<RoundReport> all = exchange_.take_result();
+  const bool pumped = exchange_.pump(nullptr, false);
+  setting_.check(!exchange_.broken(), "what arrived in a level is not what was sent");
+  std::optional<RoundReport> all = exchange_.take_result();
   if (!all) {
-    return worked;
+    return pumped;
   }
-  next_encoded_ = 0;
-  if (shard_) {
-    close_search_round(*all);
-  } else {
-    close_scan_round(*all);
-  }
-  setting_.paused = setting_.paused || (all->orders & kPause) != 0;
+  setting_.paused = (all->orders & kPause) != 0;
+  close_round(std::move(*all));
   return true;
 }
 
-// The levels may fill half of what the shelf has left, so that a search between two of them has room too.
-void Tracer::start_search(std::optional<uint32_t> base) {
-  const uint64_t used_bytes = context_.shelf.bytes();
-  shelf_room_bytes_ = std::max(used_bytes, (used_bytes + context_.config.memory_bytes / 2) / 2);
-  shard_ = std::make_unique<Shard>(context_.model, setting_.plan.layout, context_.shard_options());
-  shard_->set_routes(exchange_.routes(setting_.plan.owners));
-  from_shelf_ = base.has_value();
-  level_ = base_ = base.value_or(0);
-  stride_ = 1;
-  if (!from_shelf_) {
-    shard_->seed();
-    advance();
+bool Tracer::gather_seeds() {
+  const Effort now = *effort();
+  Seeds& seeds = report_.seeds;
+  seeds.most = std::clamp<size_t>(kSeedBytes / (8 * trail_.state.size()) / now.levels, 1, now.width);
+  const auto add = [&](uint32_t level, std::span<const uint64_t> state) {
+    seeds.add(level, differing_bits(state, trail_.state), state);
+  };
+  if (next_ < share_.partitions.size()) {
+    const uint32_t partition = share_.partitions[next_++];
+    setting_.check(
+        share_.recorder.samples.read(partition, std::max(trail_.level - now.levels, 1U), trail_.level, add),
+        "a sample does not hold states");
+    return true;
   }
+  if (setting_.self == 0 && now.levels == trail_.level) {
+    add(0, context_.model->initial_state());
+  }
+  return false;
 }
 
-bool Tracer::search() {
-  const size_t unread = from_shelf_ ? context_.shelf.at(base_).size() - next_encoded_ : 0;
-  const bool expands = (unread > 0 || shard_->unexpanded() > 0) && exchange_.has_credit();
-  if (expands && unread > 0) {
-    const std::optional<Tally> states = shard_->expand_encoded(context_.shelf.at(base_)[next_encoded_++]);
-    report_.frontier += states.value_or(Tally{});
-  } else if (expands) {
-    shard_->expand(context_.config.tuning.slice_states);
-  } else if (unread == 0 && shard_->unexpanded() == 0 && !exchange_.finished()) {
-    report_.orders = context_.shelf.bytes() > shelf_room_bytes_ ? kThinShelf : 0U;
-    exchange_.finish(std::exchange(report_, {}));
+bool Tracer::run_beam() {
+  if (!beam_) {
+    return false;
   }
-  const bool pumped = exchange_.pump(shard_.get(), expands);
-  setting_.check_memory(*shard_);
-  return expands || pumped;
+  if (!beam_->work()) {
+    if (std::optional<Hop> hop = beam_->hop(); hop && (!report_.hop || *hop < *report_.hop)) {
+      report_.hop = std::move(hop);
+    }
+    beam_.reset();
+  }
+  return true;
 }
 
-void Tracer::close_search_round(const RoundReport& all) {
-  const Tally& row = context_.knowledge.ledger[level_].states;
-  const bool from_log = from_shelf_ && setting_.plan.tracing && level_ == setting_.plan.level;
-  if (!setting_.check(all.frontier == row || (all.frontier.count > row.count && !from_log),
-                      "a level of the trace differs from its row in the ledger")) {
-    return;
-  }
-  if ((all.orders & kThinShelf) != 0) {
-    stride_ = std::min(2 * stride_, 1U << 30);
-    context_.shelf.thin(base_, stride_);
-  }
-  const bool knows_floor = !std::exchange(from_shelf_, false);
-  ++level_;
-  advance();
-  if (shard_ && knows_floor) {
-    shard_->retire(all.min_progress);
-  }
-}
-
-void Tracer::advance() {
-  if (!setting_.check_memory(*shard_)) {
-    return;
-  }
-  const LevelSummary summary = shard_->summary();
-  shard_->advance();
-  const bool last = level_ == trail_.level - 1;
-  if (last || (level_ - base_) % stride_ == 0) {
-    context_.shelf.keep(level_, *shard_, setting_.owned);
-    shard_->set_memory_budget(context_.shard_options().memory_budget_bytes);
-  }
-  if (last) {
-    shard_.reset();
-  } else {
-    report_ = {.frontier = summary.found, .min_progress = summary.min_progress};
-  }
-}
-
-bool Tracer::scan() {
-  const std::vector<std::string>& level = context_.shelf.at(trail_.level - 1);
+// A beam of one level that has room for all its seeds finds their least predecessor.
+bool Tracer::scan_whole_level() {
+  const uint32_t level = trail_.level - 1;
+  const std::vector<std::string>& parts = share_.whole_levels[level];
   const size_t words = trail_.state.size();
-  for (size_t scanned = 0; next_encoded_ < level.size(); ++next_encoded_) {
-    if (scanned >= 4 * size_t{context_.config.tuning.slice_states}) {
-      return true;
+  auto states = reader_ ? reader_->next().value_or(std::span<const uint64_t>()) : std::span<const uint64_t>();
+  if (states.empty()) {
+    reader_.reset();
+    if (next_ < parts.size()) {
+      reader_.emplace(parts[next_++], words, words);
     }
-    const auto states = decode_states(level[next_encoded_], words).value_or(std::vector<uint64_t>{});
-    scan_states(states);
-    scanned += states.size() / words;
-    report_.frontier.count += states.size() / words;
+    return reader_.has_value();
   }
-  if (!exchange_.finished()) {
-    exchange_.finish(std::exchange(report_, {}));
+  const auto width = static_cast<uint32_t>(states.size() / words);
+  report_.frontier.count += width;
+  Seeds seeds{width};
+  for (; !states.empty(); states = states.subspan(words)) {
+    const uint32_t distance = differing_bits(states.first(words), trail_.state);
+    if (!report_.hop || distance <= report_.hop->from.distance) {
+      seeds.add(level, distance, states.first(words));
+    }
   }
-  return exchange_.pump(nullptr, false);
+  beam_.emplace(share_.shard.expander(), std::move(seeds), trail_.state, trail_.level, width);
+  return true;
 }
 
-void Tracer::scan_states(std::span<const uint64_t> states) {
-  const size_t words = trail_.state.size();
-  std::optional<Predecessor>& best = report_.predecessor;
-  std::vector<uint64_t> records;
-  for (size_t at = 0; at < states.size(); at += words) {
-    const std::span<const uint64_t> state = states.subspan(at, words);
-    const uint32_t limit = best ? best->distance : reach_bits_;
-    if (differing_bits(state, trail_.state, limit) <= limit) {
-      records.insert(records.end(), state.begin(), state.end());
-      records.push_back(0);
+void Tracer::close_round(RoundReport all) {
+  next_ = 0;
+  if (trail_.exact) {
+    const bool whole = all.frontier.count == context_.knowledge.ledger[trail_.level - 1].states.count;
+    if (!setting_.check(whole, "the trace needs levels that were not kept", TroubleKind::kSearchAgain) ||
+        !setting_.check(all.hop.has_value(), "a state of the trace has no predecessor")) {
+      return;
     }
-    if (records.empty() || (records.size() < kRecordsPerCall * (words + 1) && at + words < states.size())) {
-      continue;
+  } else if (seeded_ = !seeded_; seeded_) {
+    if (setting_.plan.leader == context_.config.self) {
+      beam_.emplace(share_.shard.expander(), std::move(all.seeds), trail_.state, trail_.level,
+                    effort()->width);
     }
-    for (const auto [index, step] : steps_to(*expander_, records, trail_.state)) {
-      const auto found = std::span(records).subspan(index * (words + 1), words);
-      Predecessor candidate{differing_bits(found, trail_.state, reach_bits_), {found.begin(), found.end()}};
-      if (!best || candidate < *best) {
-        best = std::move(candidate);
-      }
-    }
-    records.clear();
-  }
-}
-
-void Tracer::close_scan_round(const RoundReport& all) {
-  if (!setting_.check(all.frontier.count >= context_.knowledge.ledger[trail_.level - 1].states.count,
-                      "a level of the trace is shorter than its row in the ledger")) {
     return;
   }
-  if (!all.predecessor) {
-    setting_.check(reach_bits_ < 64 * trail_.state.size(), "a state of the trace has no predecessor");
-    reach_bits_ *= 2;
-    return;
+  if (!all.hop) {
+    ++tries_;
+    trail_.exact = !effort();
+  } else if (setting_.check(all.hop->steps.size() <= trail_.level, "a hop leads past the initial state")) {
+    trail_.steps.insert(trail_.steps.end(), all.hop->steps.begin(), all.hop->steps.end());
+    trail_.state = std::move(all.hop->from.state);
+    context_.vitals.level = trail_.level -= all.hop->steps.size();
+    tries_ = 0;
   }
-  std::vector<uint64_t> record = all.predecessor->state;
-  record.push_back(0);
-  const std::vector<Origin> steps = steps_to(*expander_, record, trail_.state);
-  if (!setting_.check(!steps.empty(), "a predecessor has no step to the trace")) {
-    return;
-  }
-  trail_.steps.push_back(std::ranges::min(steps, {}, &Origin::step).step);
-  trail_.state = all.predecessor->state;
-  --trail_.level;
-  reach_bits_ = std::max(reach_bits_ - reach_bits_ / 8, all.predecessor->distance);
-  choose_task();
 }
 
 }  // namespace ringcheck::search

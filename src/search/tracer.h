@@ -1,57 +1,56 @@
 // One member's part in walking back from a violation to the initial state, for one epoch.
 //
-// Each step back scans the level before the trail's state, and takes the predecessor that differs from it in
-// the fewest bits, then the least such, then the least step. A level that is not on the shelf is found again,
-// by a search from the last one that is, with an empty visited set. That finds every deeper state at its true
-// level. It may also find older states again, but none of those has a step to a state of the next true level,
-// so the path is the same whichever levels were kept.
+// The walk goes in hops. In one round the members merge the sampled states of the last few levels that are
+// nearest to the trail's state. In the next, the leader runs a beam search from them and tells all what it
+// found. If that is nothing, they try again with more levels and a wider beam.
+//
+// When no try is left, the rest of the walk is exact: the job is searched again, this time keeping whole
+// levels, and each round finds the least predecessor in one of them. Which levels were kept decides only how
+// often that search is repeated. So every choice follows from the variant, and the trace does too.
 #pragma once
 
 #include <cstdint>
-#include <memory>
 #include <optional>
 
+#include "search/beam.h"
 #include "search/context.h"
 
 namespace ringcheck::search {
 
 class Tracer {
  public:
-  // The knowledge must have a trail.
+  // The knowledge must have a trail, and the context's share must have reached the level before the trail's.
   Tracer(Setting& setting, Exchange& exchange);
 
   // Returns true if it did anything. Not to be called once the setting is paused or in trouble, or the
-  // knowledge is settled. It pauses the setting when it needs a frontier from the logs.
+  // knowledge is settled.
   bool work();
 
  private:
-  void choose_task();
-  void start_search(std::optional<uint32_t> base);
-  bool search();
-  void close_search_round(const RoundReport& all);
-  void advance();
-  bool scan();
-  void scan_states(std::span<const uint64_t> states);
-  void close_scan_round(const RoundReport& all);
+  struct Effort {
+    uint32_t levels = 0;
+    uint32_t width = 0;
+  };
+
+  std::optional<Effort> effort() const;
+  // These do a little of a round's work, and return false once it is all done.
+  bool gather_seeds();
+  bool run_beam();
+  bool scan_whole_level();
+  void close_round(RoundReport all);
 
   Setting& setting_;
   Context& context_;
   Exchange& exchange_;
+  Share& share_;
   Trail& trail_;
-  std::unique_ptr<Expander> expander_;
+
+  uint32_t tries_ = 0;   // That have failed, from the trail's state.
+  bool seeded_ = false;  // This is the second round of a try.
+  size_t next_ = 0;      // The partition or the part of a whole level to be read.
+  std::optional<shard::RecordReader> reader_;
+  std::optional<Beam> beam_;
   RoundReport report_;
-  size_t next_encoded_ = 0;  // Of the shelf's level that is being read.
-
-  // While a level is being found again.
-  std::unique_ptr<Shard> shard_;
-  bool from_shelf_ = false;
-  uint32_t base_ = 0;
-  uint32_t level_ = 0;
-  uint32_t stride_ = 1;
-  uint64_t shelf_room_bytes_ = 0;
-
-  // A scan tries only the states within so many bits, and is repeated with more if it finds nothing.
-  uint32_t reach_bits_ = 16;
 };
 
 }  // namespace ringcheck::search

@@ -7,6 +7,7 @@
 #include <cstring>
 #include <span>
 #include <utility>
+#include <vector>
 
 #include "shard/fingerprint.h"
 #include "shard/record_list.h"
@@ -28,6 +29,9 @@ class LevelStates {
     uint64_t* words = fingerprints_.append();
     words[0] = fingerprint.high;
     words[1] = uint64_t{progress} << 32 | fingerprint.low;
+    if (fingerprint.low < sample_below_) [[unlikely]] {
+      sample_.insert(sample_.end(), record, record + records_.record_words() - 1);
+    }
     totals_.tally += fingerprint.tally(progress);
     totals_.min_progress = std::min(totals_.min_progress, progress);
     totals_.max_progress = std::max(totals_.max_progress, progress);
@@ -57,6 +61,9 @@ class LevelStates {
   uint64_t states_read() const { return cursor_.states; }
   void rewind() { cursor_ = {}; }
 
+  void set_sampling(uint32_t below) { sample_below_ = below; }
+  std::span<const uint64_t> sample() const { return sample_; }
+
   const RecordList& records() const { return records_; }
   const Tally& tally() const { return totals_.tally; }
   Progress min_progress() const { return totals_.min_progress; }
@@ -66,6 +73,7 @@ class LevelStates {
   void clear() {
     records_.clear();
     fingerprints_.clear();
+    sample_.clear();
     totals_ = {};
     cursor_ = {};
   }
@@ -74,6 +82,7 @@ class LevelStates {
   void take(LevelStates& other) {
     records_.take(other.records_);
     fingerprints_.take(other.fingerprints_);
+    sample_ = std::exchange(other.sample_, {});
     totals_ = std::exchange(other.totals_, {});
     cursor_ = std::exchange(other.cursor_, {});
   }
@@ -95,6 +104,8 @@ class LevelStates {
   RecordList records_;
   RecordList fingerprints_;
   Cursor cursor_;
+  uint32_t sample_below_ = 0;
+  std::vector<uint64_t> sample_;
 };
 
 }  // namespace ringcheck::shard

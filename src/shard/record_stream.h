@@ -32,6 +32,8 @@ class RecordWriter {
   std::string_view bytes() const { return {buffer_.data(), size_bytes_}; }
   // Starts a new run in the same buffer.
   void reset();
+  // Empties the buffer, and goes on with the same run.
+  void drain() { size_bytes_ = 0; }
 
  private:
   const Codec* codec_;
@@ -59,9 +61,10 @@ class RecordReader {
     return true;
   }
 
- private:
+  // Some more records, none at the end, or nothing if the bytes are malformed.
   std::optional<std::span<const uint64_t>> next();
 
+ private:
   const Codec& codec_;
   std::string_view bytes_;
   size_t words_;

@@ -179,24 +179,6 @@ TEST_F(Recovery, AOneWayCutClosesNoLevelAndIsReported) {
   EXPECT_EQ(outcome.recoveries, 0);
 }
 
-TEST(Tracing, ALossKeepsTheStepsAlreadyWalked) {
-  TestGroup group(lanes_model(violating_lanes()), small_config());
-  group.add_members(3);
-  group.assign();
-  for (const uint32_t steps : {3, 9, 15}) {
-    ASSERT_TRUE(group.run_until([&] { return group.leader().status().traced_steps >= steps; }));
-    ASSERT_FALSE(group.leader().outcome());
-    EXPECT_THAT(group.leader().partial_outcome("cancelled").reason,
-                testing::HasSubstr("(invariant) had been found at depth 22"));
-    group.kill(group.assignment.leader);
-    group.add_members(1);
-    group.assign();
-    group.run_until([&] { return group.leader().status().term == group.assignment.term; });
-    EXPECT_GE(group.leader().status().traced_steps, steps - 1);
-  }
-  expect_same_answer(group.finish(), on_one_thread(violating_lanes()));
-}
-
 // The time that a job takes if it loses a worker and its disk every `gap_us`, or 0 if it outlasts 20 losses.
 uint64_t time_under_attrition(CopyPolicy copies, uint64_t gap_us) {
   MemberConfig config = small_config();

@@ -25,7 +25,6 @@ inline MemberConfig small_config() {
                      .checkpoint_gap_us = 10'000,
                      .balance_gap_us = 50'000,
                      .large_states = 300,
-                     .keep_all_bytes = 4'000,
                      .segment_bytes = 1'000,
                      .partitions = 16,
                      .batch_bytes = 300,

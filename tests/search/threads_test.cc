@@ -97,11 +97,10 @@ TEST(Threads, AnyNumberOfThreadsGivesTheSameAnswer) {
        {safe_lanes(), violating_lanes(), violating_lanes(ViolationKind::kCorrupt)}) {
     const SearchOutcome wanted = on_one_thread(lanes);
     for (const uint32_t threads : {1, 3, 16}) {
-      const ThreadOptions options{
-          .threads = threads,
-          .memory_bytes = uint64_t{threads} << 26,
-          .spread_after_states = threads == 3 ? 500U : 0U,
-          .tuning = {.large_states = 1000, .keep_all_bytes = 3000, .batch_bytes = 200}};
+      const ThreadOptions options{.threads = threads,
+                                  .memory_bytes = uint64_t{threads} << 26,
+                                  .spread_after_states = threads == 3 ? 500U : 0U,
+                                  .tuning = {.large_states = 1000, .batch_bytes = 200}};
       const SearchOutcome outcome = search_on_threads(lanes_model(lanes), options);
       expect_same_answer(outcome, wanted);
       EXPECT_EQ(outcome.workers, threads);

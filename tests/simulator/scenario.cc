@@ -19,7 +19,6 @@ SearchTuning draw_tuning(const Scenario& scenario, Dice& dice) {
   tuning.checkpoint_gap_us = spread(dice, 1, 64) * scenario.step_us;
   tuning.balance_gap_us = spread(dice, 8, 256) * scenario.step_us;
   tuning.large_states = dice.chance(90) ? spread(dice, 4, 256) : 100'000;
-  tuning.keep_all_bytes = spread(dice, 200, 20'000);
   tuning.segment_bytes = spread(dice, 100, 10'000);
   tuning.partitions = dice.between(2, 16);
   tuning.batch_bytes = spread(dice, 100, 2000);

@@ -1,0 +1,150 @@
+// A trace is the same however the job was searched, and whatever is lost while it is walked.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "search/answers.h"
+#include "search/test_group.h"
+
+namespace ringcheck {
+namespace {
+
+// Many runs that never meet. The last step turns every bit of a run's number, so the states that look nearest
+// to the violation are the ones that do not lead there. A state is its level and that number.
+class Needle final : public Model {
+ public:
+  static constexpr uint64_t kRuns = 1 << 17;
+  static constexpr uint64_t kRun = 54'321;
+  static constexpr uint64_t kDepth = 5;
+
+  size_t state_words() const override { return 2; }
+  std::span<const uint64_t> initial_state() const override { return initial_; }
+  std::optional<ViolationKind> initial_violation() const override { return std::nullopt; }
+  std::span<const Component> components() const override { return components_; }
+  std::span<const BitField> progress_fields() const override { return {}; }
+  void optimise() const override {}
+  std::unique_ptr<Expander> expander() const override { return std::make_unique<Steps>(); }
+
+ private:
+  class Steps final : public Expander {
+    Expansion expand(std::span<const uint64_t> records) override {
+      successors_.clear();
+      origins_.clear();
+      findings_.clear();
+      for (uint32_t record = 0; !records.empty(); ++record, records = records.subspan(3)) {
+        const uint64_t level = records[0];
+        const uint64_t run = level == kDepth - 1 ? records[1] ^ (kRuns - 1) : records[1];
+        if (level == kDepth && run == (kRun ^ (kRuns - 1))) {
+          findings_.push_back({record, ViolationKind::kInvariant});
+        }
+        for (uint64_t step = 0; level < kDepth && step < (level == 0 ? kRuns : 1); ++step) {
+          successors_.insert(successors_.end(), {level + 1, run + step, 0});
+          origins_.push_back({record, step});
+        }
+      }
+      return {.records = successors_, .findings = findings_, .origins = origins_};
+    }
+    Expansion take_steps(std::span<const uint64_t> records) override { return expand(records); }
+    Expansion resume() override { return {}; }
+    void order_for(std::span<const uint64_t> /*projection*/) override {}
+    std::span<const uint8_t> coverage() const override { return {}; }
+
+    std::vector<uint64_t> successors_;
+    std::vector<Origin> origins_;
+    std::vector<Finding> findings_;
+  };
+
+  std::vector<uint64_t> initial_{0, 0};
+  std::vector<Component> components_{{"level", {UINT64_MAX, 0}}, {"run", {0, UINT64_MAX}}};
+};
+
+// A walk of several hops, with edges into old levels.
+LanesOptions far_violation() {
+  return {.lanes = 3, .length = 30, .progress_lanes = 1, .back_edges = true, .violation_at = {{28, 25, 27}}};
+}
+
+void replace_leader(TestGroup& group) {
+  group.kill(group.assignment.leader);
+  group.add_members(1);
+  group.assign();
+}
+
+TEST(Tracing, ALossKeepsTheStepsWalkedAndDoesNotRepeatTheSearch) {
+  MemberConfig config = small_config();
+  config.copies = CopyPolicy::kEager;
+  TestGroup group(lanes_model(far_violation()), config);
+  group.add_members(4);
+  group.assign();
+  uint32_t steps = 0;
+  for (int loss = 0; loss < 2; ++loss) {
+    ASSERT_TRUE(group.run_until([&] { return group.leader().status().traced_steps > steps; }));
+    ASSERT_FALSE(group.leader().outcome());
+    EXPECT_THAT(group.leader().partial_outcome("cancelled").reason,
+                testing::HasSubstr("(invariant) had been found at depth 80"));
+    steps = group.leader().status().traced_steps;
+    group.tick();  // So that its report reaches the others.
+    replace_leader(group);
+    group.run_until([&] { return group.leader().status().term == group.assignment.term; });
+    EXPECT_GE(group.leader().status().traced_steps, steps);
+    EXPECT_GT(group.leader().status().level, 20);
+  }
+  expect_same_answer(group.finish(), on_one_thread(far_violation()));
+}
+
+TEST(Tracing, TheWalkGoesOnWhenEverySampleIsLost) {
+  TestGroup group(lanes_model(far_violation()), small_config());
+  group.add_members(3);
+  group.assign();
+  ASSERT_TRUE(group.run_until([&] { return group.leader().status().traced_steps > 0; }));
+  for (const MemberId id : std::vector(group.assignment.members)) {
+    if (id != group.assignment.leader) {
+      group.kill(id);
+    }
+  }
+  group.assign();
+  expect_same_answer(group.finish(), on_one_thread(far_violation()));
+}
+
+TEST(Tracing, SamplesMoveWithTheirPartitionsAtAnyMoment) {
+  const SearchOutcome wanted = on_one_thread(far_violation());
+  for (const uint32_t steps : {0, 1, 17, 33}) {
+    TestGroup group(lanes_model(far_violation()), small_config());
+    group.add_members(2);
+    group.assign();
+    ASSERT_TRUE(group.run_to_level(60));
+    ASSERT_TRUE(group.run_until([&] { return group.leader().status().traced_steps >= steps; }));
+    group.assignment.leaving = std::exchange(group.assignment.members, {});
+    group.add_members(3);
+    group.assign();
+    const SearchOutcome outcome = group.finish();
+    expect_same_answer(outcome, wanted);
+    EXPECT_EQ(outcome.recoveries, 0);
+  }
+}
+
+TEST(Tracing, ARunThatTheSamplesMissIsWalkedInWholeLevels) {
+  for (const uint32_t threads : {1, 3}) {
+    const SearchOutcome outcome =
+        search_on_threads(std::make_shared<Needle>(), {.threads = threads, .memory_bytes = 1 << 30});
+    ASSERT_TRUE(outcome.violation);
+    EXPECT_THAT(outcome.violation->path, testing::ElementsAre(Needle::kRun, 0, 0, 0, 0));
+    EXPECT_EQ(outcome.recoveries, 1);
+  }
+}
+
+TEST(Tracing, AnExactWalkOutlastsTheLossOfItsLevels) {
+  MemberConfig config = small_config();
+  config.tuning.slice_states = 4'096;
+  config.tuning.batch_bytes = 50'000;
+  TestGroup group(std::make_shared<Needle>(), config);
+  group.add_members(3);
+  group.assign();
+  ASSERT_TRUE(group.run_until([&] { return group.leader().status().traced_steps >= 2; }));
+  ASSERT_FALSE(group.leader().outcome());
+  replace_leader(group);
+  const SearchOutcome outcome = group.finish();
+  ASSERT_TRUE(outcome.violation);
+  EXPECT_THAT(outcome.violation->path, testing::ElementsAre(Needle::kRun, 0, 0, 0, 0));
+}
+
+}  // namespace
+}  // namespace ringcheck
