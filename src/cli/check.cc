@@ -5,6 +5,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/machine_memory.h"
 #include "cli/interrupt.h"
 #include "cli/options.h"
 #include "cli/terminal.h"
@@ -13,7 +14,6 @@
 #include "reference/checker/checker.h"
 #include "reference/merged/merged.h"
 #include "report/result.h"
-#include "search/free_memory.h"
 #include "search/threads.h"
 
 namespace ringcheck::cli {
@@ -83,7 +83,7 @@ ReferenceResult search_reference(const Semantics& semantics, const CheckOptions&
   const std::atomic<bool>& interrupted = catch_interrupts();
   // Its tables double, and memory is tested only between levels.
   const uint64_t memory_bytes =
-      options.memory_bytes > 0 ? options.memory_bytes : search::free_memory_bytes() / 2;
+      options.memory_bytes > 0 ? options.memory_bytes : machine_memory().available_bytes / 2;
   ProgressLine progress;
   const auto why_stop = [&](const ReferenceResult& so_far) -> std::string {
     progress.show(

@@ -10,12 +10,12 @@
 #include <thread>
 
 #include "base/error.h"
+#include "base/machine_memory.h"
 #include "cli/command.h"
 #include "cli/local_cluster.h"
 #include "cli/terminal.h"
 #include "coordinator/api/access.h"
 #include "net/http_client.h"
-#include "search/free_memory.h"
 
 namespace ringcheck::cli {
 namespace {
@@ -94,7 +94,7 @@ std::vector<std::string> node_arguments(const LocalCluster& cluster, size_t i, c
 // Left alone, each worker would take the whole machine for its own. What searches hold now is not free, so a
 // restarted worker keeps its earlier share.
 void measure_machine(LocalCluster& cluster, bool was_down) {
-  if (was_down) cluster.memory_bytes = search::free_memory_bytes() / 5 * 4;
+  if (was_down) cluster.memory_bytes = machine_memory().available_bytes / 5 * 4;
   cluster.disk_bytes =
       std::max<uint64_t>(cluster.disk_bytes, std::filesystem::space(cluster.dir).available / 5 * 4);
 }

@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/memory_limit.h"
 #include "search/assignment.h"
 #include "search/control.h"
 #include "search/exchange.h"
@@ -71,7 +72,12 @@ struct Context {
   bool is_large() const {
     return knowledge.ledger.states_before(knowledge.ledger.size()).count >= config.tuning.large_states;
   }
-  ShardOptions shard_options() const { return {config.memory_bytes, config.tuning.batch_bytes}; }
+  // Under a limit on the whole process, all of its members draw on that.
+  ShardOptions shard_options() const {
+    return {memory_limit_bytes() > 0 ? SIZE_MAX : config.memory_bytes, config.tuning.batch_bytes,
+            std::clamp<size_t>(config.memory_bytes / 64, 128 << 10, ShardOptions().table_bytes),
+            environment.scratch};
+  }
 };
 
 // One epoch, as one of its participants sees it.

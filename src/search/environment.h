@@ -12,6 +12,8 @@
 #include <string_view>
 #include <vector>
 
+#include "base/scratch.h"
+
 namespace ringcheck {
 
 // Random for each start of a worker process, and never 0.
@@ -63,11 +65,12 @@ class MemberClock {
   virtual uint64_t now_us() = 0;
 };
 
-// All three must outlive the member.
+// They must outlive the member.
 struct MemberEnvironment {
   MemberNetwork* network = nullptr;
   MemberDisk* disk = nullptr;  // Null for none: a failure then costs the whole search so far.
   MemberClock* clock = nullptr;
+  Scratch* scratch = nullptr;  // Null for none: the search must then fit in memory.
 };
 
 }  // namespace ringcheck

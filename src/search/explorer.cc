@@ -84,19 +84,21 @@ bool Explorer::work_on_round() {
   const bool pumped = exchange_.pump(auditing_ ? nullptr : &shard_, expands && !exchange_.finished());
   setting_.check_memory(shard_);
   setting_.check(!exchange_.broken(), "what arrived in a level is not what was sent");
-  return expands || pumped || record_frontier();
+  return expands || pumped || record_frontier() || shard_.make_room();
 }
 
 // Before a verdict every table entry is read. Elsewhere the tables' running totals will do.
 bool Explorer::audit_next_partition() {
-  for (uint64_t read = 0; audited_ < share_.partitions.size(); ++audited_) {
-    if (read > 16 * uint64_t{context_.config.tuning.slice_states}) {
+  for (const uint64_t before = visited_.count; audited_ < share_.partitions.size(); ++audited_) {
+    const uint32_t partition = share_.partitions[audited_];
+    if (!ending_) {
+      visited_ += shard_.tally(partition);
+    } else if (visited_.count - before > 16 * uint64_t{context_.config.tuning.slice_states} ||
+               shard_.audit(partition, audit_cursor_, visited_)) {
       return true;
     }
-    const uint32_t partition = share_.partitions[audited_];
     audited_marks_ += mark_of(partition);
-    visited_ += ending_ ? shard_.audit(partition) : shard_.tally(partition);
-    read += ending_ ? shard_.memory_bytes(partition) / 16 : 0;
+    audit_cursor_ = {};
   }
   return false;
 }

@@ -56,6 +56,7 @@ class Explorer {
 
   bool auditing_ = true;
   size_t audited_ = 0;  // Partitions.
+  Shard::Cursor audit_cursor_;
   Tally audited_marks_;
   Tally visited_;
   bool pausing_ = false;

@@ -35,7 +35,10 @@ void Run::ask_pause() {
 
 bool Run::work() {
   try {
+    const Refusable refusable(Refusable::kLargeBytes);
     return advance();
+  } catch (const ScratchError& error) {
+    setting_.check(false, error.what());
   } catch (const InputError& error) {
     setting_.check(false, error.what(), TroubleKind::kBadVariant);
   } catch (const std::bad_alloc&) {

@@ -10,7 +10,7 @@
 #include <thread>
 #include <utility>
 
-#include "search/free_memory.h"
+#include "base/machine_memory.h"
 #include "search/member.h"
 
 namespace ringcheck {
@@ -102,7 +102,8 @@ class ThreadGroup {
       : model_(std::move(model)),
         options_(options),
         threads_(std::max(options.threads, 1U)),
-        memory_bytes_(options.memory_bytes > 0 ? options.memory_bytes : search::free_memory_bytes() / 10 * 8),
+        memory_bytes_(options.memory_bytes > 0 ? options.memory_bytes
+                                               : machine_memory().available_bytes / 10 * 8),
         mailboxes_(threads_),
         leader_(model_, config_of(1), mailboxes_) {}
 

@@ -1,111 +1,138 @@
-// One partition's states in one level, with their fingerprints.
+// One partition's states in one level, encoded, in blocks that are in memory or on disk.
+//
+// Each state is encoded against the one before (see codec.h), so they can only be read in order. The chain
+// starts afresh about every megabyte, which makes such a stretch a piece for logs as it is. A block has its
+// states at the front and their skip masks at the back, where a repeat of a state can add to its mask.
 #pragma once
 
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
-#include <cstring>
 #include <span>
-#include <utility>
+#include <string>
 #include <vector>
 
+#include "shard/arena.h"
+#include "shard/codec.h"
 #include "shard/fingerprint.h"
-#include "shard/record_list.h"
+#include "shard/page_file.h"
 
 namespace ringcheck::shard {
 
-// One thread at a time. The arena must outlive it.
+// One thread at a time. The arena and the file must outlive it.
 class LevelStates {
  public:
-  LevelStates(Arena& arena, size_t record_words) : records_(arena, record_words), fingerprints_(arena, 2) {}
+  LevelStates(Arena& arena, PageFile& file, size_t state_words)
+      : state_words_(state_words), arena_(&arena), file_(&file) {}
+  ~LevelStates() { clear(); }
+  LevelStates(const LevelStates&) = delete;
+  LevelStates& operator=(const LevelStates&) = delete;
 
-  // Returns the copy of the record. Null, and nothing is added, if the budget forbids it.
+  // Returns where the record's skip mask is, until the next spill(). Null, and nothing is added, if there is
+  // no memory.
   uint64_t* add(const uint64_t* record, Fingerprint fingerprint, Progress progress) {
-    if (!records_.reserve() || !fingerprints_.reserve()) [[unlikely]] {
+    if (reinterpret_cast<char*>(held_.masks) - held_.next < record_room_bytes_ && !add_block()) [[unlikely]] {
       return nullptr;
     }
-    uint64_t* copy = records_.append();
-    std::memcpy(copy, record, records_.record_words() * sizeof(uint64_t));
-    uint64_t* words = fingerprints_.append();
-    words[0] = fingerprint.high;
-    words[1] = uint64_t{progress} << 32 | fingerprint.low;
+    held_.next = codec_.encode(record, previous_.data(), state_words_, held_.next);
+    *--held_.masks = record[state_words_];
+    __builtin_prefetch(held_.next + 4 * kCacheLineBytes, 1);
+    __builtin_prefetch(reinterpret_cast<char*>(held_.masks) - 2 * kCacheLineBytes, 1);
     if (fingerprint.low < sample_below_) [[unlikely]] {
-      sample_.insert(sample_.end(), record, record + records_.record_words() - 1);
+      held_.sample.insert(held_.sample.end(), record, record + state_words_);
     }
-    totals_.tally += fingerprint.tally(progress);
-    totals_.min_progress = std::min(totals_.min_progress, progress);
-    totals_.max_progress = std::max(totals_.max_progress, progress);
-    return copy;
+    held_.tally += fingerprint.tally(progress);
+    held_.min_progress = std::min(held_.min_progress, progress);
+    held_.max_progress = std::max(held_.max_progress, progress);
+    return held_.masks;
   }
 
-  template <typename Visit>
-  void for_each_fingerprint(Visit visit) const {
-    fingerprints_.for_each([&](const uint64_t* words) {
-      visit(static_cast<Progress>(words[1] >> 32), Fingerprint{words[0], static_cast<uint32_t>(words[1])});
-    });
-  }
-
-  // The next few records in the order of their adding, or none if all have been read. More may come later.
-  std::span<const uint64_t> read(size_t max_states) {
-    if (cursor_.states == totals_.tally.count) return {};
-    if (cursor_.word == records_.block(cursor_.block).size()) {
-      ++cursor_.block;
-      cursor_.word = 0;
-    }
-    const std::span<const uint64_t> rest = records_.block(cursor_.block).subspan(cursor_.word);
-    const size_t count = std::min(max_states, rest.size() / records_.record_words());
-    cursor_.states += count;
-    cursor_.word += count * records_.record_words();
-    return rest.first(count * records_.record_words());
-  }
-  uint64_t states_read() const { return cursor_.states; }
-  void rewind() { cursor_ = {}; }
+  const Tally& tally() const { return held_.tally; }
+  Progress min_progress() const { return held_.min_progress; }
+  Progress max_progress() const { return held_.max_progress; }
 
   void set_sampling(uint32_t below) { sample_below_ = below; }
-  std::span<const uint64_t> sample() const { return sample_; }
+  std::span<const uint64_t> sample() const { return held_.sample; }
 
-  const RecordList& records() const { return records_; }
-  const Tally& tally() const { return totals_.tally; }
-  Progress min_progress() const { return totals_.min_progress; }
-  Progress max_progress() const { return totals_.max_progress; }
-  size_t bytes() const { return records_.bytes() + fingerprints_.bytes(); }
+  size_t pieces() const { return held_.piece_starts.size(); }
+  // Appends the states of a piece, as a run of records without their masks.
+  void encode(size_t piece, std::string& out) const;
 
-  void clear() {
-    records_.clear();
-    fingerprints_.clear();
-    sample_.clear();
-    totals_ = {};
-    cursor_ = {};
-  }
+  uint64_t bytes() const { return held_.bytes; }  // In memory and on disk.
+  uint64_t spillable_bytes() const { return held_.spillable_bytes; }
+  // Moves blocks to disk until it has moved so many bytes, and returns how many it did.
+  uint64_t spill(uint64_t bytes);
 
-  // Moves the states of `other` here, in place of these. Those that have been read stay so.
-  void take(LevelStates& other) {
-    records_.take(other.records_);
-    fingerprints_.take(other.fingerprints_);
-    sample_ = std::exchange(other.sample_, {});
-    totals_ = std::exchange(other.totals_, {});
-    cursor_ = std::exchange(other.cursor_, {});
-  }
+  void clear();
+  // Moves the states of `other` here, in place of these.
+  void take(LevelStates& other);
 
  private:
-  struct Totals {
+  friend class LevelReader;
+
+  struct Block {
+    char* data = nullptr;  // Null if it is on disk.
+    uint64_t offset = 0;
+    uint64_t checksum = 0;
+    uint32_t bytes = 0;
+    // These two are set when the block is closed.
+    uint32_t state_bytes = 0;
+    uint32_t records = 0;
+    bool starts_piece = false;
+  };
+
+  struct Held {
+    char* next = nullptr;  // These two are in the last block, or null if that is closed.
+    uint64_t* masks = nullptr;
     Tally tally;
     Progress min_progress = UINT32_MAX;
     Progress max_progress = 0;
+    std::vector<Block> blocks;
+    std::vector<size_t> piece_starts;
+    size_t piece_bytes = 0;  // Of the last piece's blocks.
+    size_t first_in_memory = 0;
+    uint64_t bytes = 0;
+    uint64_t spillable_bytes = 0;
+    std::vector<uint64_t> sample;
   };
 
-  struct Cursor {
-    uint64_t states = 0;
-    size_t block = 0;
-    size_t word = 0;
-  };
+  bool add_block();
+  void close_block();
+  Block block(size_t index) const;
+  size_t piece_end(size_t piece) const;
+  const char* load(size_t index, std::vector<char>& buffer) const;
 
-  Totals totals_;
-  RecordList records_;
-  RecordList fingerprints_;
-  Cursor cursor_;
+  Held held_;
   uint32_t sample_below_ = 0;
-  std::vector<uint64_t> sample_;
+  size_t state_words_;
+  ptrdiff_t record_room_bytes_ = static_cast<ptrdiff_t>(encoding_room_bytes(state_words_) + sizeof(uint64_t));
+  Codec codec_ = usable_codecs().front();
+  std::vector<uint64_t> previous_;
+  Arena* arena_;
+  PageFile* file_;
+};
+
+// Decodes a level's records in the order of their adding. They may be spilled meanwhile, but not added to.
+class LevelReader {
+ public:
+  // Starts on all the states, or on one piece of them.
+  void open(const LevelStates& states) { open(states, 0, states.held_.blocks.size()); }
+  void open(const LevelStates& states, size_t piece);
+
+  // Writes as many of the next records as fit, and returns them. None at the end.
+  std::span<uint64_t> read(std::span<uint64_t> room);
+
+ private:
+  void open(const LevelStates& states, size_t first_block, size_t end_block);
+
+  const LevelStates* states_ = nullptr;
+  size_t block_ = 0;
+  size_t end_block_ = 0;
+  size_t record_ = 0;  // In the block.
+  size_t byte_ = 0;
+  bool buffered_ = false;  // The block has been read from disk.
+  std::vector<char> buffer_;
+  std::vector<uint64_t> previous_;
 };
 
 }  // namespace ringcheck::shard

@@ -1,6 +1,7 @@
 #include "shard/partitions.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "base/error.h"
@@ -8,14 +9,16 @@
 namespace ringcheck::shard {
 namespace {
 
-constexpr size_t kProbesPerRound = 64;
+constexpr uint64_t kSpillBytes = 2 << 20;  // At one time.
 
 }  // namespace
 
 Partitions::Partitions(const Model& model, const Layout& layout, const ShardOptions& options)
     : arena(options.memory_budget_bytes),
+      file(options.scratch),
       outbox(model.state_words() + 1, options.batch_bytes),
       record_words_(model.state_words() + 1),
+      table_bytes_(options.table_bytes),
       fingerprinter_(model.state_words(), model.progress_fields(), layout),
       routes_(layout.partitions, kRouteNowhere),
       by_number_(layout.partitions) {}
@@ -28,7 +31,7 @@ void Partitions::set_routes(std::span<const Route> routes) {
     if (routes[number] != kRouteHere) {
       by_number_[number].reset();
     } else if (!by_number_[number]) {
-      by_number_[number] = std::make_unique<Partition>(number, arena, record_words_);
+      by_number_[number] = std::make_unique<Partition>(number, arena, file, state_words());
     }
   }
   list_owned();
@@ -48,18 +51,19 @@ Partition& Partitions::at(uint32_t partition) const {
 
 void Partitions::clear(uint32_t partition) {
   const auto place = std::ranges::find(owned_, &at(partition));
-  by_number_[partition] = std::make_unique<Partition>(partition, arena, record_words_);
+  by_number_[partition] = std::make_unique<Partition>(partition, arena, file, state_words());
   *place = by_number_[partition].get();
 }
 
 // Works in rounds, so that one round's buckets are fetched from memory while the next round is hashed.
 bool Partitions::absorb(std::span<const uint64_t> records, Strays strays) {
-  std::array<std::array<Probe, kProbesPerRound>, 2> rounds;
-  std::array<WordSums, kProbesPerRound> all_sums;
+  make_room();
+  std::array<std::array<Probe, kRecordsPerRound>, 2> rounds;
+  std::array<WordSums, kRecordsPerRound> all_sums;
   std::span<Probe> fetching;
   const uint64_t* next = records.data();
   for (size_t round = 0, left = records.size() / record_words_; left > 0 || !fetching.empty(); round ^= 1) {
-    const std::span<WordSums> round_sums = std::span(all_sums).first(std::min(left, kProbesPerRound));
+    const std::span<WordSums> round_sums = std::span(all_sums).first(std::min(left, kRecordsPerRound));
     fingerprinter_.sum(next, record_words_, round_sums);
     left -= round_sums.size();
     size_t count = 0;
@@ -91,7 +95,7 @@ std::span<Partitions::Probe> Partitions::without_repeats(std::span<Probe> probes
     const uint64_t* record;
     Fingerprint fingerprint;
   };
-  std::array<Repeat, kProbesPerRound> repeats;
+  std::array<Repeat, kRecordsPerRound> repeats;
   size_t repeated = 0;
   size_t kept = 0;
   for (const Probe probe : probes) {
@@ -109,19 +113,19 @@ std::span<Partitions::Probe> Partitions::without_repeats(std::span<Probe> probes
 
 std::span<Partitions::Probe> Partitions::prefetch(std::span<Probe> probes) {
   for (Probe& probe : probes) {
-    probe.table = probe.partition->visited.table_for(probe.progress);
-    if (probe.table == nullptr) [[unlikely]] {
+    probe.slice = probe.partition->visited.slice_for(probe.progress, probe.fingerprint);
+    if (probe.slice == nullptr) [[unlikely]] {
       out_of_memory = true;
       return {};
     }
-    probe.table->prefetch(probe.fingerprint);
+    probe.slice->table.prefetch(probe.fingerprint);
   }
   return probes;
 }
 
 void Partitions::run(std::span<const Probe> probes) {
   for (const Probe& probe : probes) {
-    const Insertion insertion = probe.table->insert(probe.fingerprint);
+    const Insertion insertion = probe.slice->table.insert(probe.fingerprint);
     if (insertion == Insertion::kPresent) {
       // Its first may have been in the same round.
       if (recent_.holds(probe.fingerprint))
@@ -129,28 +133,63 @@ void Partitions::run(std::span<const Probe> probes) {
       continue;
     }
     if (insertion == Insertion::kNew) [[likely]] {
-      if (uint64_t* copy = probe.partition->found.add(probe.record, probe.fingerprint, probe.progress)) {
-        recent_.add(probe.fingerprint, copy + state_words());
+      if (uint64_t* mask = probe.partition->found.add(probe.record, probe.fingerprint, probe.progress)) {
+        recent_.add(probe.fingerprint, mask);
         continue;
       }
-      probe.table->erase(probe.fingerprint);
+      probe.slice->table.erase(probe.fingerprint);
     }
     out_of_memory = true;
     return;
   }
 }
 
-void Partitions::erase(Partition& partition, LevelStates& states) const {
-  states.for_each_fingerprint([&](Progress progress, Fingerprint fingerprint) {
-    Table* table = progress < retired_below_ ? nullptr : partition.visited.table_for(progress);
-    ensure(table != nullptr && table->erase(fingerprint),
-           "a state to be forgotten is not in the visited set");
-  });
-  states.clear();
+bool Partitions::make_room() {
+  if (file.exists() && arena.crowded() && spill_levels()) return true;
+  return arena.largest_table_bytes > table_bytes_ && split_a_table();
+}
+
+bool Partitions::split_a_table() {
+  if (std::ranges::any_of(owned_,
+                          [&](Partition* partition) { return partition->visited.split_one(table_bytes_); })) {
+    return true;
+  }
+  arena.largest_table_bytes = 0;
+  return false;
+}
+
+// The frontier is read in the order of the partitions, and the open level after it. So those of the frontier
+// that have been expanded go first, then the open level, and what is needed soonest goes last.
+bool Partitions::spill_levels() {
+  uint64_t moved = 0;
+  const auto spill = [&](LevelStates& states) {
+    moved += moved < kSpillBytes ? states.spill(kSpillBytes - moved) : 0;
+  };
+  for (Partition* partition : owned_) {
+    if (partition->expanded == partition->frontier.tally().count) spill(partition->frontier);
+  }
+  const uint64_t before = moved;
+  for (Partition* partition : owned_ | std::views::reverse) spill(partition->found);
+  if (moved > before) recent_.forget();
+  for (Partition* partition : owned_ | std::views::reverse) spill(partition->frontier);
+  return moved > 0;
+}
+
+void Partitions::erase_found() {
+  LevelReader reader;
+  for (Partition* partition : owned_) {
+    reader.open(partition->found);
+    for_each_fingerprint(reader, [&](Progress progress, Fingerprint fingerprint) {
+      Slice* slice = partition->visited.slice_for(progress, fingerprint);
+      ensure(slice != nullptr && slice->table.erase(fingerprint),
+             "a state to be forgotten is not in the visited set");
+    });
+    partition->found.clear();
+  }
 }
 
 void Partitions::start_level(size_t frontier_states) {
-  for (Partition* partition : owned_) partition->probes = 0;
+  for (Partition* partition : owned_) partition->expanded = partition->probes = 0;
   recent_.start_level(frontier_states);
 }
 

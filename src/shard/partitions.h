@@ -13,18 +13,20 @@
 #include "shard/layout.h"
 #include "shard/level_states.h"
 #include "shard/outbox.h"
+#include "shard/page_file.h"
 #include "shard/recent_states.h"
 #include "shard/visited_set.h"
 
 namespace ringcheck::shard {
 
 struct Partition {
-  Partition(uint32_t number, Arena& arena, size_t record_words)
-      : number(number), found(arena, record_words), visited(arena), frontier(arena, record_words) {}
+  Partition(uint32_t number, Arena& arena, PageFile& file, size_t state_words)
+      : number(number), found(arena, file, state_words), visited(arena), frontier(arena, file, state_words) {}
 
   uint32_t number;
 
   // The open level. Exactly the states of `found` have been added to `visited` in it.
+  uint64_t expanded = 0;
   uint64_t probes = 0;
   LevelStates found;
 
@@ -50,8 +52,26 @@ class Partitions {
   // progress has been retired.
   bool absorb(std::span<const uint64_t> records, Strays strays);
 
-  // Takes the states out of the partition's visited set, and clears them.
-  void erase(Partition& partition, LevelStates& states) const;
+  // Does a few milliseconds of splitting tables or of moving states to disk, if any is due. True if it did.
+  bool make_room();
+
+  // Passes the progress and fingerprint of each state that is left in `reader` to `visit`.
+  template <typename Visit>
+  void for_each_fingerprint(LevelReader& reader, const Visit& visit) const {
+    std::vector<uint64_t> room(kRecordsPerRound * record_words_);
+    std::array<WordSums, kRecordsPerRound> sums;
+    for (auto records = reader.read(room); !records.empty(); records = reader.read(room)) {
+      const size_t count = records.size() / record_words_;
+      fingerprinter_.sum(records.data(), record_words_, std::span(sums).first(count));
+      for (size_t index = 0; index < count; ++index) {
+        visit(fingerprinter_.progress(&records[index * record_words_]),
+              Fingerprinter::fingerprint(sums[index]));
+      }
+    }
+  }
+
+  // Takes the open level's states out of the visited sets, and clears them.
+  void erase_found();
 
   // Clears the counters of the open level, whose states must have been taken away.
   void start_level(size_t frontier_states);
@@ -64,24 +84,30 @@ class Partitions {
   const Fingerprinter& fingerprinter() const { return fingerprinter_; }
 
   Arena arena;
+  PageFile file;
   Outbox outbox;
   bool out_of_memory = false;
 
  private:
+  static constexpr size_t kRecordsPerRound = 64;
+
   struct Probe {
     Fingerprint fingerprint;
     Progress progress;
-    Table* table;
+    Slice* slice;
     Partition* partition;
     const uint64_t* record;
   };
 
   void list_owned();
+  bool split_a_table();
+  bool spill_levels();
   std::span<Probe> without_repeats(std::span<Probe> probes);
   std::span<Probe> prefetch(std::span<Probe> probes);
   void run(std::span<const Probe> probes);
 
   size_t record_words_;
+  size_t table_bytes_;
   Fingerprinter fingerprinter_;
   RecentStates recent_;
   Progress retired_below_ = 0;

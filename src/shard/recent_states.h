@@ -22,13 +22,15 @@ class RecentStates {
  public:
   // Forgets everything, and makes room for a level of about so many states.
   void start_level(size_t states) {
-    ensure(++level_ != 0, "too many levels");
+    forget();
     const size_t size = std::bit_ceil(std::min(4 * states, kMostEntries));
     if (size > entries_.size()) entries_.assign(size, {});
     index_mask_ = entries_.size() - 1;
   }
 
-  // `skip_mask` must last as long as the level.
+  void forget() { ensure(++level_ != 0, "too many levels"); }
+
+  // `skip_mask` must last until this next forgets.
   void add(Fingerprint fingerprint, uint64_t* skip_mask) {
     entries_[fingerprint.low & index_mask_] = {fingerprint.high, tag_of(fingerprint), skip_mask};
   }

@@ -5,6 +5,7 @@
 #include <tuple>
 #include <utility>
 
+#include "base/memory_limit.h"
 #include "shard/record_stream.h"
 #include "shard/shard_impl.h"
 
@@ -47,13 +48,23 @@ bool Shard::Impl::gather_batch(size_t max_states) {
   const size_t stride = partitions.record_words();
   const std::span<Partition* const> all = partitions.all();
   const size_t most = std::min({max_states, kStatesPerBatch, kWordsPerBatch / stride});
-  batch_.clear();
-  while (batch_.size() < most * stride && reading_ < all.size()) {
-    const auto records = all[reading_]->frontier.read(most - batch_.size() / stride);
-    batch_.insert(batch_.end(), records.begin(), records.end());
-    reading_ += records.empty() ? 1 : 0;
+  batch_room_.resize(std::max(batch_room_.size(), std::min<size_t>(most, frontier_states) * stride));
+  const std::span<uint64_t> room = std::span(batch_room_).first(std::min(batch_room_.size(), most * stride));
+  size_t filled = 0;
+  while (filled < room.size()) {
+    const size_t words = opened_ == 0 ? 0 : reader_.read(room.subspan(filled)).size();
+    if (words > 0) {
+      all[opened_ - 1]->expanded += words / stride;
+      filled += words;
+    } else if (opened_ < all.size()) {
+      reader_.open(all[opened_++]->frontier);
+    } else {
+      break;
+    }
   }
-  return !batch_.empty();
+  batch_ = room.first(filled);
+  for (size_t mask = stride - 1; masks_cleared && mask < filled; mask += stride) batch_[mask] = 0;
+  return filled > 0;
 }
 
 void Shard::Impl::expand_frontier(size_t max_states) {
@@ -61,43 +72,38 @@ void Shard::Impl::expand_frontier(size_t max_states) {
   for (uint64_t work = 0; frontier_expanded < frontier_states && frontier_expanded - first < max_states &&
                           work / kWorkPerState < max_states;) {
     ensure(in_batch_ || gather_batch(max_states), "the frontier is shorter than its count");
-    const Expansion expansion = in_batch_ ? expander->resume() : expander->expand(batch_);
-    take_expansion(expansion, batch_);
+    level_started = true;
+    const Expansion expansion = [&] {
+      const Refusable refusable;
+      return in_batch_ ? expander->resume() : expander->expand(batch_);
+    }();
+    take_expansion(expansion);
     work += expansion.work + kWorkPerSuccessorWord * expansion.records.size();
     in_batch_ = expansion.unfinished;
     frontier_expanded += in_batch_ ? 0 : batch_.size() / partitions.record_words();
   }
 }
 
-void Shard::Impl::rewind_frontier() {
-  for (Partition* partition : partitions.all()) partition->frontier.rewind();
+void Shard::Impl::count_frontier() {
+  frontier_states = 0;
+  for (const Partition* partition : partitions.all()) frontier_states += partition->frontier.tally().count;
 }
 
-void Shard::Impl::expand_records(std::span<const uint64_t> records) {
-  finish_batch(*expander, expander->expand(records),
-               [&](const Expansion& part) { take_expansion(part, records); });
-}
-
-void Shard::Impl::take_expansion(const Expansion& expansion, std::span<const uint64_t> records) {
+void Shard::Impl::take_expansion(const Expansion& expansion) {
   const size_t stride = partitions.record_words();
-  level.expanded += expansion.unfinished ? 0 : records.size() / stride;
+  level.expanded += expansion.unfinished ? 0 : batch_.size() / stride;
   level.transitions += expansion.records.size() / stride;
   level.work += expansion.work;
   level.stuck_undecided |= expansion.stuck_undecided;
   StateFinding candidate;
   for (const Finding& finding : expansion.findings) {
-    const auto state = records.subspan(finding.record * stride, partitions.state_words());
+    const auto state = batch_.subspan(finding.record * stride, partitions.state_words());
     candidate.state.assign(state.begin(), state.end());
     candidate.kind = finding.kind;
     candidate.step = finding.step;
     keep_least(level, candidate);
   }
-  absorb(expansion.records);
-}
-
-void Shard::Impl::absorb(std::span<const uint64_t> successors) {
-  level_started = true;
-  ensure(partitions.absorb(successors, Strays::kRoute), "a successor's progress has been retired");
+  ensure(partitions.absorb(expansion.records, Strays::kRoute), "a successor's progress has been retired");
 }
 
 void Shard::Impl::start_level() {
@@ -105,7 +111,7 @@ void Shard::Impl::start_level() {
   level_started = false;
   frontier_expanded = 0;
   level = {};
-  reading_ = 0;
+  opened_ = 0;
   in_batch_ = false;
 }
 
@@ -117,10 +123,7 @@ Shard::~Shard() = default;
 void Shard::set_routes(std::span<const Route> routes) {
   impl_->ensure_between_levels();
   impl_->partitions.set_routes(routes);
-  impl_->frontier_states = 0;
-  for (const Partition* partition : impl_->partitions.all()) {
-    impl_->frontier_states += partition->frontier.tally().count;
-  }
+  impl_->count_frontier();
 }
 
 void Shard::seed() {
@@ -154,13 +157,14 @@ std::optional<uint32_t> Shard::receive(std::string_view bytes, bool may_forward)
 std::optional<Batch> Shard::next_batch() { return impl_->partitions.outbox.next_batch(); }
 void Shard::flush() { impl_->partitions.outbox.flush(); }
 void Shard::flush(Route to) { impl_->partitions.outbox.flush(to); }
+bool Shard::make_room() { return impl_->partitions.make_room(); }
 bool Shard::out_of_memory() const { return impl_->partitions.out_of_memory; }
 
 LevelSummary Shard::summary() const {
   ensure(!out_of_memory(), "a level that ran out of memory has no summary");
   LevelSummary summary = impl_->level;
   for (const Partition* partition : impl_->partitions.all()) {
-    const uint64_t expanded = partition->frontier.states_read();
+    const uint64_t expanded = partition->expanded;
     if (partition->probes == 0 && expanded == 0) continue;
     summary.partitions.push_back({partition->number, partition->found.tally(),
                                   partition->found.max_progress(), expanded, partition->probes});
@@ -174,29 +178,21 @@ LevelSummary Shard::summary() const {
 
 void Shard::clear_skip_masks() {
   impl_->ensure_between_levels();
-  const size_t mask_word = impl_->partitions.state_words();
-  for (Partition* partition : impl_->partitions.all()) {
-    partition->frontier.records().for_each([&](uint64_t* record) { record[mask_word] = 0; });
-  }
+  impl_->masks_cleared = true;
 }
 
 void Shard::advance() {
   ensure(unexpanded() == 0, "a level was closed before its frontier was expanded");
   ensure(impl_->partitions.outbox.empty(), "a level was closed with records unsent");
   ensure(!out_of_memory(), "a level was closed after it ran out of memory");
-  impl_->frontier_states = 0;
-  for (Partition* partition : impl_->partitions.all()) {
-    partition->frontier.take(partition->found);
-    impl_->frontier_states += partition->frontier.tally().count;
-  }
+  for (Partition* partition : impl_->partitions.all()) partition->frontier.take(partition->found);
+  impl_->count_frontier();
+  impl_->masks_cleared = false;
   impl_->start_level();
 }
 
 void Shard::abandon_level() {
-  for (Partition* partition : impl_->partitions.all()) {
-    impl_->partitions.erase(*partition, partition->found);
-  }
-  impl_->rewind_frontier();
+  impl_->partitions.erase_found();
   impl_->partitions.outbox.clear();
   impl_->partitions.out_of_memory = false;
   impl_->start_level();
@@ -222,12 +218,21 @@ Tally Shard::tally(uint32_t partition) const {
   return visited.live() + visited.retired();
 }
 
-Tally Shard::audit(uint32_t partition) const { return impl_->partitions.at(partition).visited.audit(); }
+bool Shard::audit(uint32_t partition, Cursor& at, Tally& total) const {
+  const shard::VisitedSet& visited = impl_->partitions.at(partition).visited;
+  if (at == Cursor{}) total += visited.retired();
+  return visited.visit_piece(at, [&](shard::Progress progress, std::span<const shard::Fingerprint> some) {
+    for (const shard::Fingerprint fingerprint : some) total += fingerprint.tally(progress);
+  });
+}
+
 Tally Shard::frontier_tally(uint32_t partition) const {
   return impl_->partitions.at(partition).frontier.tally();
 }
 
 size_t Shard::memory_bytes() const { return impl_->partitions.arena.used_bytes(); }
+
+uint64_t Shard::disk_bytes() const { return impl_->partitions.file.used_bytes(); }
 
 size_t Shard::memory_bytes(uint32_t partition) const {
   const Partition& here = impl_->partitions.at(partition);

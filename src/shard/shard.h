@@ -10,8 +10,8 @@
 // levels" need an open level on which nothing has been done: the start, or after advance() or
 // abandon_level().
 //
-// One thread at a time. No sockets, files or clocks; the same calls give the same bytes. The encodings carry
-// no checksum, and bytes that are not an encoding are reported, never trusted.
+// One thread at a time. No sockets or clocks, and no files but its scratch; the same calls give the same
+// bytes. The encodings carry no checksum, and bytes that are not an encoding are reported, never trusted.
 #pragma once
 
 #include <compare>
@@ -21,10 +21,12 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <stdexcept>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "base/scratch.h"
 #include "compiler/model.h"
 #include "shard/layout.h"
 #include "shard/tally.h"
@@ -85,8 +87,17 @@ struct LevelSummary {
 };
 
 struct ShardOptions {
-  size_t memory_budget_bytes = std::numeric_limits<size_t>::max();
+  size_t memory_budget_bytes = std::numeric_limits<size_t>::max();  // Beside the process's limit.
   size_t batch_bytes = 56 << 10;  // A batch is ready at this size, and passes it by less than one record.
+  size_t table_bytes = 16 << 20;  // A larger table is split.
+  Scratch* scratch = nullptr;     // Where states go when memory is short. It must outlive the shard.
+};
+
+// The scratch disk has lost or damaged states. Any call that reads states may throw it, and the shard is then
+// fit only to be destroyed.
+class ScratchError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
 };
 
 class Shard {
@@ -112,10 +123,6 @@ class Shard {
   void expand(size_t max_states);
   uint64_t unexpanded() const;
 
-  // Expands the states of an encode_frontier() from any partition, as if they were part of the frontier. For
-  // recomputing lost partitions. Returns their tally, or nothing if the bytes are malformed.
-  std::optional<Tally> expand_encoded(std::string_view bytes);
-
   // Takes in a Batch's bytes, and returns its number of records. With `may_forward`, records of other
   // members' partitions follow their routes; without, they are an error. After an error (nothing is returned)
   // part of the batch may have been taken, so the level must be abandoned.
@@ -127,7 +134,11 @@ class Shard {
   void flush();
   void flush(Route to);
 
-  // True once a state has been refused for want of memory. The level must then be abandoned, or the
+  // Spends a few milliseconds on moving states to disk, if the process is short of memory. The calls that add
+  // states do so themselves; this is for a shard that waits. True if it did anything.
+  bool make_room();
+
+  // True once a state has been refused for want of memory and disk. The level must then be abandoned, or the
   // partition that was being imported cleared.
   bool out_of_memory() const;
 
@@ -161,12 +172,26 @@ class Shard {
 
   // --- Logs and moves. Each partition named must be here. The encoders append to `out`. ---
 
+  // A partition can be larger than memory, so it is read in pieces of about a megabyte, each of which can be
+  // imported alone. Such a call gives the piece at `at`, which may be empty, and moves `at` on. It returns
+  // true if more remain.
+  struct Cursor {
+    uint64_t part = 0;
+    uint64_t key = 0;
+    bool operator==(const Cursor&) const = default;
+  };
+
   // The frontier's states, without their skip masks. Callable at any time.
-  void encode_frontier(uint32_t partition, std::string& out) const;
+  bool encode_frontier(uint32_t partition, Cursor& at, std::string& out) const;
   // The frontier's fingerprints, 12 bytes each. Callable at any time.
-  void encode_fingerprints(uint32_t partition, std::string& out) const;
+  bool encode_fingerprints(uint32_t partition, Cursor& at, std::string& out) const;
   // Between levels. The whole visited set, frontier included, for import_fingerprints(); what has been
   // retired goes as a tally.
+  bool encode_visited(uint32_t partition, Cursor& at, std::string& out) const;
+
+  // The same, as one piece of any size.
+  void encode_frontier(uint32_t partition, std::string& out) const;
+  void encode_fingerprints(uint32_t partition, std::string& out) const;
   void encode_visited(uint32_t partition, std::string& out) const;
 
   // Between levels. Each returns the tally of what the bytes hold, computed from them, to be held against the
@@ -174,10 +199,16 @@ class Shard {
   // partition or do not fit in memory; then clear() the partition. Call retire() first: what is below it is
   // only tallied.
   std::optional<Tally> import_fingerprints(uint32_t partition, std::string_view bytes);
-  // An encode_frontier(), which replaces the frontier. It does not touch the visited set.
+  // An encode_frontier(), which is added to the frontier. It does not touch the visited set.
   std::optional<Tally> import_frontier(uint32_t partition, std::string_view bytes);
   // Accounts for states whose logs were dropped because all of them are retired.
   void import_retired(uint32_t partition, const Tally& retired);
+
+  // Between levels. Takes a list of encode_fingerprints() out of the visited set, to undo its level, and
+  // returns its tally. Nothing if it is malformed, or one of them is retired or missing; then clear() the
+  // partition.
+  std::optional<Tally> forget(uint32_t partition, std::string_view bytes);
+  void clear_frontier(uint32_t partition);
 
   // Between levels. Empties a partition, and clears out_of_memory().
   void clear(uint32_t partition);
@@ -185,14 +216,15 @@ class Shard {
   // --- Accounts ---
 
   // Every state that the partition has visited, retired ones and the open level's included. tally() is a
-  // running total; audit() reads every table entry.
+  // running total; audit() reads every table entry, a piece at a time, and adds it to `total`.
   Tally tally(uint32_t partition) const;
-  Tally audit(uint32_t partition) const;
+  bool audit(uint32_t partition, Cursor& at, Tally& total) const;
   Tally frontier_tally(uint32_t partition) const;
 
   size_t memory_bytes() const;  // Tables and frontiers: what the budget bounds.
-  size_t memory_bytes(uint32_t partition) const;
-  uint64_t live_states() const;  // Visited and not retired.
+  uint64_t disk_bytes() const;
+  size_t memory_bytes(uint32_t partition) const;  // As it would be with nothing on disk.
+  uint64_t live_states() const;                   // Visited and not retired.
   void set_memory_budget(size_t bytes);
 
   // For coverage(), and for walking back a trace.

@@ -16,15 +16,15 @@ class Shard::Impl {
   Impl(std::shared_ptr<const Model> model, const Layout& layout, const ShardOptions& options);
 
   void expand_frontier(size_t max_states);
-  void expand_records(std::span<const uint64_t> records);
   void start_level();
-  void rewind_frontier();
+  void count_frontier();
   void ensure_between_levels() const { ensure(!level_started, "this is only allowed between levels"); }
 
   std::shared_ptr<const Model> model;
   std::unique_ptr<Expander> expander;
   shard::Partitions partitions;
   uint64_t frontier_states = 0;
+  bool masks_cleared = false;
 
   // The open level.
   bool level_started = false;
@@ -33,11 +33,12 @@ class Shard::Impl {
 
  private:
   bool gather_batch(size_t max_states);
-  void take_expansion(const Expansion& expansion, std::span<const uint64_t> records);
-  void absorb(std::span<const uint64_t> successors);
+  void take_expansion(const Expansion& expansion);
 
-  size_t reading_ = 0;  // An index into partitions.all().
-  std::vector<uint64_t> batch_;
+  shard::LevelReader reader_;
+  size_t opened_ = 0;  // The reader is on the last of so many of partitions.all().
+  std::vector<uint64_t> batch_room_;
+  std::span<uint64_t> batch_;
   bool in_batch_ = false;  // The expander has not finished it.
 };
 

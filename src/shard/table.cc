@@ -19,14 +19,17 @@ struct Loads {
 constexpr Loads kTightestLoads = {90, 81, 4};
 
 Loads loads_for(const Arena& arena) {
-  if (arena.used_bytes() < arena.budget_bytes() / 4) return {66, 33, 1};
-  if (arena.used_bytes() < arena.budget_bytes() / 2) return {82, 58, 2};
+  const double fill = arena.fill();
+  if (fill < 0.3) return {66, 33, 1};
+  if (fill < 0.6) return {82, 58, 2};
   return kTightestLoads;
 }
 
 }  // namespace
 
-Table::Table(Arena& arena) : arena_(arena) { segments_.push_back(new_segment()); }
+Table::Table(Arena& arena, uint64_t multiplier) : multiplier_(multiplier), arena_(arena) {
+  segments_.push_back(new_segment());
+}
 
 Table::~Table() {
   for (Bucket* segment : segments_) arena_.release(segment, segment_bytes());
@@ -51,8 +54,43 @@ bool Table::erase(Fingerprint fingerprint) {
   }
 }
 
-bool Table::make_room(size_t more) {
-  const size_t wanted = size_ + more;
+void Table::collect(uint64_t first, uint64_t last, std::vector<Fingerprint>& out) const {
+  const size_t homes = bucket_of(last) - bucket_of(first) + 1;
+  for (size_t read = 1, index = bucket_of(first); read <= buckets_; ++read, index = after(index)) {
+    const Bucket& here = bucket(index);
+    for (uint32_t slot = 0; slot < here.count(); ++slot) {
+      if (key(here.entry(slot)) - first <= last - first) out.push_back(here.entry(slot));
+    }
+    if (read >= homes && here.is_open()) return;
+  }
+}
+
+void Table::split_into(Table& lower, Table& upper) {
+  std::array<size_t, 2> sizes{};
+  for_each([&](Fingerprint fingerprint) { ++sizes[key(fingerprint) >> 63]; });
+  const std::array halves = {&lower, &upper};
+  for (const size_t side : {0, 1}) {
+    halves[side]->rebuild((sizes[side] * buckets_ / (size_ + 1) / kBucketsPerSegment + 1) *
+                          kBucketsPerSegment);
+    halves[side]->size_ = sizes[side];
+  }
+  for_each([&](Fingerprint fingerprint) {
+    Table& half = *halves[key(fingerprint) >> 63];
+    half.place(fingerprint);
+    half.digest_ += fingerprint.digest();
+  });
+  clear();
+}
+
+void Table::clear() {
+  for (Bucket* segment : std::exchange(segments_, {})) arena_.release(segment, segment_bytes());
+  buckets_ = 1;
+  room_ = size_ = digest_ = holes_ = 0;
+  segments_.push_back(new_segment());
+}
+
+bool Table::make_room() {
+  const size_t wanted = size_ + 1;
   for (const Loads& loads : {loads_for(arena_), kTightestLoads}) {
     // Under the number of slots, so every probe ends at an open bucket.
     const auto capacity = [&](size_t buckets) { return buckets * kSlots * loads.most_percent / 100; };
@@ -61,7 +99,7 @@ bool Table::make_room(size_t more) {
       buckets =
           buckets < kBucketsPerSegment ? std::bit_floor(buckets) : buckets - buckets % kBucketsPerSegment;
       while (capacity(buckets) < wanted) buckets += std::min(buckets, kBucketsPerSegment);
-      if (!arena_.has_room((buckets - buckets_) * sizeof(Bucket))) continue;
+      if (!arena_.reserve((buckets - buckets_) * sizeof(Bucket))) continue;
       rebuild(buckets);
     }
     room_ = capacity(buckets_) - size_ - holes_;
@@ -71,6 +109,15 @@ bool Table::make_room(size_t more) {
   return false;
 }
 
+inline void Table::place(Fingerprint fingerprint) {
+  for (size_t index = home(fingerprint);; index = after(index)) {
+    Bucket*& segment = segments_[index / kBucketsPerSegment];
+    if (segment == nullptr) segment = new_segment();
+    Bucket& here = segment[index % kBucketsPerSegment];
+    if (here.is_open()) return here.append(fingerprint);
+  }
+}
+
 // New segments are taken as the entries reach them, and old ones released as they empty.
 void Table::rebuild(size_t buckets) {
   const size_t old_segment_bytes = segment_bytes();
@@ -78,14 +125,7 @@ void Table::rebuild(size_t buckets) {
       std::exchange(segments_, std::vector<Bucket*>((buckets + kBucketsPerSegment - 1) / kBucketsPerSegment));
   buckets_ = buckets;
   holes_ = 0;
-  const auto place = [&](Fingerprint fingerprint) {
-    for (size_t index = home(fingerprint);; index = after(index)) {
-      Bucket*& segment = segments_[index / kBucketsPerSegment];
-      if (segment == nullptr) segment = new_segment();
-      Bucket& here = segment[index % kBucketsPerSegment];
-      if (here.is_open()) return here.append(fingerprint);
-    }
-  };
+  arena_.largest_table_bytes = std::max(arena_.largest_table_bytes, bytes());
   for (Bucket* segment : old_segments) {
     for (const Bucket& old : std::span(segment, old_segment_bytes / sizeof(Bucket))) {
       for (uint32_t slot = 0; slot < old.count(); ++slot) place(old.entry(slot));

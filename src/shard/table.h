@@ -1,6 +1,6 @@
 // A set of fingerprints: buckets of five in one cache line, probed linearly.
 //
-// A fingerprint's home bucket rises with its value, so growing reads the old buckets and writes the new ones
+// A fingerprint's home bucket rises with its key, so growing reads the old buckets and writes the new ones
 // in order. The table doubles while memory is plentiful, and grows by less and runs fuller as the budget
 // nears.
 #pragma once
@@ -20,7 +20,7 @@ enum class Insertion : uint8_t { kNew, kPresent, kNoRoom };
 // One thread at a time. The arena must outlive it.
 class Table {
  public:
-  explicit Table(Arena& arena);
+  explicit Table(Arena& arena, uint64_t multiplier = 1);
   ~Table();
   Table(const Table&) = delete;
   Table& operator=(const Table&) = delete;
@@ -36,7 +36,7 @@ class Table {
   }
 
   Insertion insert(Fingerprint fingerprint) {
-    if (room_ == 0 && !make_room(1)) [[unlikely]] {
+    if (room_ == 0 && !make_room()) [[unlikely]] {
       return Insertion::kNoRoom;
     }
     for (size_t index = home(fingerprint);; index = after(index)) {
@@ -55,8 +55,16 @@ class Table {
   // False if it was not there.
   bool erase(Fingerprint fingerprint);
 
-  // Makes sure that so many insertions will not grow the table. False if the budget forbids it.
-  bool reserve(size_t more) { return more <= room_ || make_room(more); }
+  uint64_t multiplier() const { return multiplier_; }
+  uint64_t key(Fingerprint fingerprint) const { return fingerprint.high * multiplier_; }
+
+  // Appends those with keys from `first` to `last`, in nearly ascending order.
+  void collect(uint64_t first, uint64_t last, std::vector<Fingerprint>& out) const;
+
+  // Moves all to two empty tables with twice this one's multiplier, by the first bit of their keys. The
+  // caller reserves as much memory as this table has, and a few segments.
+  void split_into(Table& lower, Table& upper);
+  void clear();
 
   template <typename Visit>
   void for_each(Visit visit) const {
@@ -106,18 +114,21 @@ class Table {
   static_assert(sizeof(Bucket) == kCacheLineBytes);
   static constexpr size_t kBucketsPerSegment = kSegmentBytes / sizeof(Bucket);
 
-  size_t home(Fingerprint fingerprint) const { return (Wide{fingerprint.high} * buckets_) >> 64; }
+  size_t bucket_of(uint64_t key) const { return (Wide{key} * buckets_) >> 64; }
+  size_t home(Fingerprint fingerprint) const { return bucket_of(key(fingerprint)); }
   size_t after(size_t index) const { return index + 1 == buckets_ ? 0 : index + 1; }
   Bucket& bucket(size_t index) const {
     return segments_[index / kBucketsPerSegment][index % kBucketsPerSegment];
   }
   size_t segment_bytes() const { return std::min(bytes(), kSegmentBytes); }
 
-  bool make_room(size_t more);
+  bool make_room();
   void rebuild(size_t buckets);
+  void place(Fingerprint fingerprint);
   Bucket* new_segment();
 
   std::vector<Bucket*> segments_;
+  uint64_t multiplier_;
   size_t buckets_ = 1;  // A power of two, or a whole number of segments.
   size_t room_ = 0;     // Insertions left before make_room() must look again.
   size_t reach_ = 1;    // Buckets to prefetch past the home.

@@ -5,31 +5,64 @@
 
 namespace ringcheck {
 
+using shard::Fingerprint;
+using shard::FingerprintRun;
+using shard::LevelStates;
 using shard::Partition;
 using shard::Partitions;
+using shard::Progress;
 using shard::RecordReader;
 
 namespace {
 
-// Passes each encoded state to `take` as a record with no skip mask, and returns their tally. Nothing if the
-// bytes are malformed, a state does not belong in the partition, or `take` returns false.
+constexpr size_t kFingerprintsPerStretch = 1024;
+constexpr size_t kPrefetchDistance = 24;
+
+// Passes a list's fingerprints to `take`, a stretch of one run at a time, and returns their tally. Nothing if
+// the bytes are malformed or `take` returns false.
 template <typename Take>
-std::optional<Tally> read_partition_states(const Partitions& partitions, uint32_t partition,
-                                           std::string_view bytes, Take take) {
-  const size_t stride = partitions.record_words();
-  Tally tally;
-  const auto take_each = [&](std::span<const uint64_t> records) {
-    for (size_t at = 0; at < records.size(); at += stride) {
-      const uint64_t* record = &records[at];
-      const shard::WordSums sums = partitions.fingerprinter().sums_of(record);
-      const shard::Fingerprint fingerprint = shard::Fingerprinter::fingerprint(sums);
-      if (partitions.fingerprinter().partition(sums) != partition || !take(record, fingerprint)) return false;
-      tally += fingerprint.tally(partitions.fingerprinter().progress(record));
+std::optional<Tally> read_runs(std::string_view bytes, const Take& take) {
+  Tally total;
+  while (!bytes.empty()) {
+    const std::optional<FingerprintRun> run = shard::read_run(bytes);
+    if (!run) return std::nullopt;
+    for (size_t first = 0; first < run->count; first += kFingerprintsPerStretch) {
+      const FingerprintRun stretch = {run->progress, std::min(kFingerprintsPerStretch, run->count - first),
+                                      run->bytes.substr(first * shard::kFingerprintBytes)};
+      Tally tally;
+      for (size_t index = 0; index < stretch.count; ++index) tally += stretch[index].tally(run->progress);
+      if (!take(stretch, tally)) return std::nullopt;
+      total += tally;
     }
-    return true;
-  };
-  if (!RecordReader(bytes, partitions.state_words(), stride).read(take_each)) return std::nullopt;
-  return tally;
+  }
+  return total;
+}
+
+// False as soon as `change` is, which is given null if there is no memory for a slice.
+template <typename Change>
+bool change_each(shard::VisitedSet& visited, const FingerprintRun& run, const Change& change) {
+  for (size_t index = 0; index < run.count + kPrefetchDistance; ++index) {
+    if (const shard::Slice* later =
+            index < run.count ? visited.slice_for(run.progress, run[index]) : nullptr) {
+      later->table.prefetch(run[index]);
+    }
+    if (index < kPrefetchDistance) continue;
+    const Fingerprint fingerprint = run[index - kPrefetchDistance];
+    if (!change(visited.slice_for(run.progress, fingerprint), fingerprint)) return false;
+  }
+  return true;
+}
+
+void write_run(Progress progress, std::span<const Fingerprint> fingerprints, std::string& out) {
+  char* next = shard::start_run(progress, fingerprints.size(), out);
+  for (const Fingerprint fingerprint : fingerprints) next = shard::write_fingerprint(fingerprint, next);
+}
+
+void write_fingerprints(const Partitions& partitions, shard::LevelReader& reader, std::string& out) {
+  shard::FingerprintListWriter writer(out);
+  partitions.for_each_fingerprint(
+      reader, [&](Progress progress, Fingerprint fingerprint) { writer.add(progress, fingerprint); });
+  writer.finish();
 }
 
 }  // namespace
@@ -44,63 +77,117 @@ std::optional<std::vector<uint64_t>> decode_states(std::string_view bytes, size_
   return states;
 }
 
-std::optional<Tally> Shard::expand_encoded(std::string_view bytes) {
-  const Partitions& partitions = impl_->partitions;
-  const size_t stride = partitions.record_words();
-  Tally tally;
-  const auto expand = [&](std::span<const uint64_t> records) {
-    for (size_t at = 0; at < records.size(); at += stride) {
-      if (partitions.fingerprinter().progress(&records[at]) < partitions.retired_below()) return false;
-      tally += partitions.fingerprinter().tally(&records[at]);
-    }
-    impl_->expand_records(records);
-    return true;
-  };
-  if (!RecordReader(bytes, partitions.state_words(), stride).read(expand)) return std::nullopt;
-  return tally;
+bool Shard::encode_frontier(uint32_t partition, Cursor& at, std::string& out) const {
+  const LevelStates& frontier = impl_->partitions.at(partition).frontier;
+  if (at.part < frontier.pieces()) frontier.encode(at.part, out);
+  return ++at.part < frontier.pieces();
+}
+
+bool Shard::encode_fingerprints(uint32_t partition, Cursor& at, std::string& out) const {
+  const LevelStates& frontier = impl_->partitions.at(partition).frontier;
+  shard::LevelReader reader;
+  if (at.part < frontier.pieces()) reader.open(frontier, at.part);
+  write_fingerprints(impl_->partitions, reader, out);
+  return ++at.part < frontier.pieces();
+}
+
+bool Shard::encode_visited(uint32_t partition, Cursor& at, std::string& out) const {
+  impl_->ensure_between_levels();
+  const shard::VisitedSet& visited = impl_->partitions.at(partition).visited;
+  shard::write_list_header(at == Cursor{} ? visited.retired() : Tally{}, out);
+  return visited.visit_piece(
+      at, [&](Progress progress, std::span<const Fingerprint> some) { write_run(progress, some, out); });
 }
 
 void Shard::encode_frontier(uint32_t partition, std::string& out) const {
-  shard::RecordWriter writer(impl_->partitions.state_words());
-  impl_->partitions.at(partition).frontier.records().for_each(
-      [&](const uint64_t* state) { writer.add(state); });
+  const size_t stride = impl_->partitions.record_words();
+  shard::RecordWriter writer(stride - 1);
+  shard::LevelReader reader;
+  reader.open(impl_->partitions.at(partition).frontier);
+  for (std::vector<uint64_t> record(stride); !reader.read(record).empty();) writer.add(record.data());
   out += writer.bytes();
 }
 
 void Shard::encode_fingerprints(uint32_t partition, std::string& out) const {
-  shard::FingerprintListWriter writer(out);
-  impl_->partitions.at(partition).frontier.for_each_fingerprint(
-      [&](shard::Progress progress, shard::Fingerprint fingerprint) { writer.add(progress, fingerprint); });
-  writer.finish();
+  shard::LevelReader reader;
+  reader.open(impl_->partitions.at(partition).frontier);
+  write_fingerprints(impl_->partitions, reader, out);
 }
 
 void Shard::encode_visited(uint32_t partition, std::string& out) const {
-  impl_->ensure_between_levels();
-  impl_->partitions.at(partition).visited.encode(out);
+  const shard::VisitedSet& visited = impl_->partitions.at(partition).visited;
+  shard::write_list_header(visited.retired(), out);
+  const auto write = [&](Progress progress, std::span<const Fingerprint> some) {
+    write_run(progress, some, out);
+  };
+  for (Cursor at; visited.visit_piece(at, write);) {
+  }
 }
 
 std::optional<Tally> Shard::import_fingerprints(uint32_t partition, std::string_view bytes) {
   impl_->ensure_between_levels();
   Partitions& partitions = impl_->partitions;
-  return partitions.at(partition).visited.import(bytes, partitions.retired_below(), partitions.out_of_memory);
+  shard::VisitedSet& visited = partitions.at(partition).visited;
+  const std::optional<Tally> retired = shard::read_list_header(bytes);
+  if (!retired) return std::nullopt;
+  visited.add_retired(*retired);
+  const auto insert = [&](shard::Slice* slice, Fingerprint fingerprint) {
+    const shard::Insertion insertion =
+        slice != nullptr ? slice->table.insert(fingerprint) : shard::Insertion::kNoRoom;
+    partitions.out_of_memory |= insertion == shard::Insertion::kNoRoom;
+    return insertion == shard::Insertion::kNew;
+  };
+  const std::optional<Tally> listed = read_runs(bytes, [&](const FingerprintRun& run, const Tally& tally) {
+    if (run.progress < partitions.retired_below()) {
+      visited.add_retired(tally);
+      return true;
+    }
+    partitions.make_room();
+    return change_each(visited, run, insert);
+  });
+  return listed ? std::optional(*retired + *listed) : std::nullopt;
+}
+
+std::optional<Tally> Shard::forget(uint32_t partition, std::string_view bytes) {
+  impl_->ensure_between_levels();
+  Partitions& partitions = impl_->partitions;
+  if (shard::read_list_header(bytes) != Tally{}) return std::nullopt;
+  const auto erase = [&](shard::Slice* slice, Fingerprint fingerprint) {
+    return slice != nullptr && slice->table.erase(fingerprint);
+  };
+  return read_runs(bytes, [&](const FingerprintRun& run, const Tally& /*tally*/) {
+    return run.progress >= partitions.retired_below() &&
+           change_each(partitions.at(partition).visited, run, erase);
+  });
 }
 
 std::optional<Tally> Shard::import_frontier(uint32_t partition, std::string_view bytes) {
   impl_->ensure_between_levels();
   Partitions& partitions = impl_->partitions;
-  Partition& here = partitions.at(partition);
-  impl_->frontier_states -= here.frontier.tally().count;
-  here.frontier.clear();
-  const auto add = [&](const uint64_t* record, shard::Fingerprint fingerprint) {
-    const shard::Progress progress = partitions.fingerprinter().progress(record);
-    if (progress < partitions.retired_below()) return false;
-    partitions.out_of_memory |= here.frontier.add(record, fingerprint, progress) == nullptr;
+  const shard::Fingerprinter& fingerprinter = partitions.fingerprinter();
+  LevelStates& frontier = partitions.at(partition).frontier;
+  const Tally before = frontier.tally();
+  const auto add = [&](std::span<const uint64_t> records) {
+    partitions.make_room();
+    for (size_t at = 0; at < records.size() && !partitions.out_of_memory; at += partitions.record_words()) {
+      const shard::WordSums sums = fingerprinter.sums_of(&records[at]);
+      const Progress progress = fingerprinter.progress(&records[at]);
+      if (fingerprinter.partition(sums) != partition || progress < partitions.retired_below()) return false;
+      partitions.out_of_memory =
+          frontier.add(&records[at], shard::Fingerprinter::fingerprint(sums), progress) == nullptr;
+    }
     return !partitions.out_of_memory;
   };
-  const std::optional<Tally> tally = read_partition_states(partitions, partition, bytes, add);
-  if (!tally) here.frontier.clear();
-  impl_->frontier_states += here.frontier.tally().count;
-  return tally;
+  const bool taken = RecordReader(bytes, partitions.state_words(), partitions.record_words()).read(add);
+  const Tally added = frontier.tally() - before;
+  impl_->frontier_states += added.count;
+  return taken ? std::optional(added) : std::nullopt;
+}
+
+void Shard::clear_frontier(uint32_t partition) {
+  impl_->ensure_between_levels();
+  impl_->frontier_states -= frontier_tally(partition).count;
+  impl_->partitions.at(partition).frontier.clear();
 }
 
 void Shard::import_retired(uint32_t partition, const Tally& retired) {
@@ -109,8 +196,7 @@ void Shard::import_retired(uint32_t partition, const Tally& retired) {
 }
 
 void Shard::clear(uint32_t partition) {
-  impl_->ensure_between_levels();
-  impl_->frontier_states -= frontier_tally(partition).count;
+  clear_frontier(partition);
   impl_->partitions.clear(partition);
   impl_->partitions.out_of_memory = false;
 }

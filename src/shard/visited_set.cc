@@ -1,92 +1,98 @@
 #include "shard/visited_set.h"
 
-#include "shard/fingerprint_list.h"
+#include <vector>
 
 namespace ringcheck::shard {
 namespace {
 
 constexpr size_t kTableOverheadBytes = 192;  // The map's node, and the heap's own records.
-constexpr size_t kImportLookahead = 24;
+constexpr size_t kPieceFingerprints = 64 << 10;
+
+template <typename SliceType, typename Visit>
+void for_each_leaf(SliceType& slice, const Visit& visit) {
+  if (!slice.halves[0]) return visit(slice);
+  for (const auto& half : slice.halves) for_each_leaf<SliceType>(*half, visit);
+}
+
+Tally tally_of(Progress progress, const Slice& root) {
+  Tally total;
+  for_each_leaf(root, [&](const Slice& slice) { total += slice.table.tally(progress); });
+  return total;
+}
 
 }  // namespace
 
-VisitedSet::~VisitedSet() { arena_.refund(tables_.size() * kTableOverheadBytes); }
+VisitedSet::~VisitedSet() { arena_.refund(roots_.size() * kTableOverheadBytes); }
 
-Table* VisitedSet::find_or_add(Progress progress) {
-  auto found = tables_.find(progress);
-  if (found == tables_.end()) {
-    if (!arena_.has_room(kTableOverheadBytes + kCacheLineBytes)) return nullptr;
+Slice* VisitedSet::find_or_add(Progress progress, Fingerprint first) {
+  auto found = roots_.find(progress);
+  if (found == roots_.end()) {
+    if (!arena_.reserve(kTableOverheadBytes + kCacheLineBytes)) return nullptr;
     arena_.charge(kTableOverheadBytes);
-    found = tables_.try_emplace(progress, arena_).first;
+    found = roots_.try_emplace(progress, arena_, first.digest() | 1).first;
   }
   recent_[progress % recent_.size()] = &*found;
   return &found->second;
 }
 
+bool VisitedSet::split_one(size_t most_bytes) {
+  Slice* large = nullptr;
+  for (auto& [progress, root] : roots_) {
+    for_each_leaf(root, [&](Slice& slice) { large = slice.table.bytes() > most_bytes ? &slice : large; });
+  }
+  return large != nullptr && split(*large);
+}
+
+bool VisitedSet::split(Slice& slice) {
+  // Only fingerprints that were made to share their keys can run out of bits.
+  if (slice.table.multiplier() << 24 == 0 || !arena_.reserve(slice.table.bytes() + 4 * kSegmentBytes))
+    return false;
+  for (auto& half : slice.halves) half = std::make_unique<Slice>(arena_, slice.table.multiplier() << 1);
+  slice.table.split_into(slice.halves[0]->table, slice.halves[1]->table);
+  return true;
+}
+
 void VisitedSet::retire(Progress below) {
-  while (!tables_.empty() && tables_.begin()->first < below) {
-    const auto& [progress, table] = *tables_.begin();
+  while (!roots_.empty() && roots_.begin()->first < below) {
+    const auto& [progress, root] = *roots_.begin();
     recent_[progress % recent_.size()] = nullptr;
-    retired_ += table.tally(progress);
+    retired_ += tally_of(progress, root);
     arena_.refund(kTableOverheadBytes);
-    tables_.erase(tables_.begin());
+    roots_.erase(roots_.begin());
   }
 }
 
-void VisitedSet::encode(std::string& out) const {
-  write_list_header(retired_, out);
-  for (const auto& [progress, table] : tables_) {
-    if (table.size() == 0) continue;
-    char* next = start_run(progress, table.size(), out);
-    table.for_each([&](Fingerprint fingerprint) { next = write_fingerprint(fingerprint, next); });
+bool VisitedSet::visit_piece(Shard::Cursor& at, const Visit& visit) const {
+  std::vector<Fingerprint> fingerprints;
+  auto entry = roots_.lower_bound(at.part);
+  for (size_t visited = 0; entry != roots_.end() && visited < kPieceFingerprints;) {
+    const Slice* slice = &entry->second;
+    int depth = 0;
+    for (; slice->halves[0]; ++depth) slice = slice->halves[at.key << depth >> 63].get();
+    // The keys that share `bits` leading bits with at.key, from it on.
+    const int bits = depth + std::bit_width(slice->table.size() / kPieceFingerprints);
+    const uint64_t last = at.key | UINT64_MAX >> bits;
+    fingerprints.clear();
+    slice->table.collect(at.key << depth, last << depth, fingerprints);
+    if (!fingerprints.empty()) visit(entry->first, fingerprints);
+    visited += fingerprints.size() + 1;
+    at = {entry->first + uint64_t{last == UINT64_MAX}, last + 1};
+    if (last == UINT64_MAX) ++entry;
   }
-}
-
-std::optional<Tally> VisitedSet::import(std::string_view bytes, Progress retired_below, bool& out_of_memory) {
-  std::optional<Tally> total = read_list_header(bytes);
-  if (!total) return std::nullopt;
-  retired_ += *total;
-  while (!bytes.empty()) {
-    const std::optional<FingerprintRun> run = read_run(bytes);
-    if (!run) return std::nullopt;
-    Tally tally;
-    for (size_t index = 0; index < run->count; ++index) tally += (*run)[index].tally(run->progress);
-    *total += tally;
-    if (run->progress < retired_below) {
-      retired_ += tally;
-      continue;
-    }
-    // A whole table comes in bucket order, which would pile up at the start of one that is still growing.
-    Table* table = table_for(run->progress);
-    if (table == nullptr || !table->reserve(run->count)) {
-      out_of_memory = true;
-      return std::nullopt;
-    }
-    for (size_t index = 0; index < run->count; ++index) {
-      if (index + kImportLookahead < run->count) table->prefetch((*run)[index + kImportLookahead]);
-      if (table->insert((*run)[index]) != Insertion::kNew) return std::nullopt;
-    }
-  }
-  return total;
+  return entry != roots_.end();
 }
 
 Tally VisitedSet::live() const {
   Tally total;
-  for (const auto& [progress, table] : tables_) total += table.tally(progress);
+  for (const auto& [progress, root] : roots_) total += tally_of(progress, root);
   return total;
 }
 
-Tally VisitedSet::audit() const {
-  Tally total = retired_;
-  for (const Entry& entry : tables_) {
-    entry.second.for_each([&](Fingerprint fingerprint) { total += fingerprint.tally(entry.first); });
+uint64_t VisitedSet::bytes() const {
+  uint64_t total = roots_.size() * kTableOverheadBytes;
+  for (const auto& [progress, root] : roots_) {
+    for_each_leaf(root, [&](const Slice& slice) { total += slice.table.bytes(); });
   }
-  return total;
-}
-
-size_t VisitedSet::bytes() const {
-  size_t total = 0;
-  for (const auto& [progress, table] : tables_) total += kTableOverheadBytes + table.bytes();
   return total;
 }
 

@@ -1,58 +1,80 @@
-// One partition's visited states, as a table for each value of progress.
+// One partition's visited states, as tables for each value of progress.
 //
-// No step lowers progress, so once the whole frontier has passed a value, its table can never be probed
-// again. retire() frees it, and keeps only its tally.
+// No step lowers progress, so once the whole frontier has passed a value, its tables can never be probed
+// again. retire() frees them, and keeps only their tally.
+//
+// The states of one progress are ordered by a key: the fingerprint's high word times an odd salt. A table
+// that grows too large is split by the key's next bit, which bounds the time of everything that is done to a
+// whole table. The salt comes from the first fingerprint, so fingerprints that were written out in one set's
+// order look random to the set that takes them in, and do not pile up at one end of a growing table.
 #pragma once
 
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <span>
-#include <string>
-#include <string_view>
 
 #include "shard/arena.h"
 #include "shard/fingerprint.h"
+#include "shard/shard.h"
 #include "shard/table.h"
 
 namespace ringcheck::shard {
 
+// The fingerprints of one progress whose keys start with the same bits.
+struct Slice {
+  Slice(Arena& arena, uint64_t multiplier) : table(arena, multiplier) {}
+
+  std::array<std::unique_ptr<Slice>, 2> halves;  // Once it has been split. The table is then empty.
+  Table table;
+};
+
 // One thread at a time. The arena must outlive it.
 class VisitedSet {
  public:
+  using Visit = std::function<void(Progress, std::span<const Fingerprint>)>;
+
   explicit VisitedSet(Arena& arena) : arena_(arena) {}
   ~VisitedSet();
   VisitedSet(const VisitedSet&) = delete;
   VisitedSet& operator=(const VisitedSet&) = delete;
 
-  // Null if a new table is needed and the budget forbids it. The table lasts until it is retired.
-  Table* table_for(Progress progress) {
+  // Null if a new one is needed and there is no memory. It lasts until it is retired or split.
+  Slice* slice_for(Progress progress, Fingerprint fingerprint) {
     Entry* entry = recent_[progress % recent_.size()];
-    return entry != nullptr && entry->first == progress ? &entry->second : find_or_add(progress);
+    Slice* slice =
+        entry != nullptr && entry->first == progress ? &entry->second : find_or_add(progress, fingerprint);
+    while (slice != nullptr && slice->halves[0])
+      slice = slice->halves[slice->table.key(fingerprint) >> 63].get();
+    return slice;
   }
+
+  // Splits one table of more than so many bytes. False if there is none, or no memory for it.
+  bool split_one(size_t most_bytes);
 
   void retire(Progress below);
   void add_retired(const Tally& tally) { retired_ += tally; }
 
-  void encode(std::string& out) const;
-  // Takes in a fingerprint list, and returns its tally. Fingerprints under `retired_below` are only tallied.
-  // Nothing if it is malformed or repeats an entry, or, setting `out_of_memory`, if it does not fit.
-  std::optional<Tally> import(std::string_view bytes, Progress retired_below, bool& out_of_memory);
+  // Visits about a megabyte of fingerprints from `at` on, and moves it past them. True if more remain. Tables
+  // may grow and split between two calls.
+  bool visit_piece(Shard::Cursor& at, const Visit& visit) const;
 
   Tally live() const;
   const Tally& retired() const { return retired_; }
-  Tally audit() const;
-  size_t bytes() const;
+  uint64_t bytes() const;
 
  private:
-  using Entry = std::pair<const Progress, Table>;
+  using Entry = std::pair<const Progress, Slice>;
 
-  Table* find_or_add(Progress progress);
+  Slice* find_or_add(Progress progress, Fingerprint first);
+  bool split(Slice& slice);
 
   std::array<Entry*, 32> recent_{};
-  std::map<Progress, Table> tables_;
+  std::map<Progress, Slice> roots_;
   Tally retired_;
   Arena& arena_;
 };

@@ -12,6 +12,13 @@
 
 namespace ringcheck::shard {
 
+inline Tally audit_of(const Shard& shard, uint32_t partition) {
+  Tally total;
+  for (Shard::Cursor at; shard.audit(partition, at, total);) {
+  }
+  return total;
+}
+
 class Group {
  public:
   // With `row_length`, members form a grid, and a record goes along its row and then down its column.
@@ -92,7 +99,7 @@ class Group {
   Tally audit() {
     Tally total;
     for (uint32_t partition = 0; partition < owners.size(); ++partition) {
-      total += owner_of(partition).audit(partition);
+      total += audit_of(owner_of(partition), partition);
     }
     return total;
   }

@@ -150,7 +150,7 @@ TEST(Shard, RetiringBoundsMemory) {
     ASSERT_EQ(shard.live_states(), level.found.count);
     ASSERT_LT(shard.memory_bytes(), 64 << 10);
   }
-  EXPECT_EQ(shard.audit(0), sum_of(lone_search(options)));
+  EXPECT_EQ(audit_of(shard, 0), sum_of(lone_search(options)));
 }
 
 TEST(Shard, RefusesAtItsBudgetAndGoesOnWithMore) {
@@ -200,7 +200,7 @@ TEST(Shard, SurvivesDamagedBatches) {
   Group group(lanes_model(kLanes), {{}, 8}, 2);
   const Batch batch = some_batch(group);
   Shard& receiver = *group.members[1];
-  const Tally before = receiver.audit(1);
+  const Tally before = audit_of(receiver, 1);
   std::mt19937 random(1);
   int refused = 0;
   for (int round = 0; round < 1000; ++round) {
@@ -210,7 +210,7 @@ TEST(Shard, SurvivesDamagedBatches) {
     receiver.abandon_level();
   }
   EXPECT_GT(refused, 500);
-  EXPECT_EQ(receiver.audit(1), before);
+  EXPECT_EQ(audit_of(receiver, 1), before);
 }
 
 TEST(Shard, CollisionProbabilityKeepsThePromise) {

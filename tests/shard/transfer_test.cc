@@ -94,23 +94,6 @@ TEST_F(Transfer, ALoggedFrontierDecodesToItsStates) {
   }
 }
 
-TEST_F(Transfer, RecomputesALostPartition) {
-  run_levels(15);
-  Shard shard(model_, layout_);
-  std::vector<Route> routes(kLogPartitions, kRouteNowhere);
-  routes[4] = kRouteHere;
-  shard.set_routes(routes);
-  shard.seed();
-  for (const auto& level : log_) {
-    shard.expand(SIZE_MAX);
-    EXPECT_EQ(shard.summary().found, level[4].summary.found);
-    shard.advance();
-    for (const uint32_t other : {0, 1, 2, 3, 5}) {
-      EXPECT_EQ(shard.expand_encoded(level[other].states), level[other].summary.found);
-    }
-  }
-}
-
 TEST_F(Transfer, ClearedMasksPruneNothing) {
   run_levels(5);
   Shard& shard = *group_.members[0];

@@ -1,0 +1,45 @@
+#include "shard/page_file.h"
+
+#include <xxhash.h>
+
+#include "shard/shard.h"
+
+namespace ringcheck::shard {
+
+uint64_t page_checksum(std::span<const char> bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
+
+void verify_page(std::span<const char> bytes, uint64_t checksum) {
+  if (page_checksum(bytes) != checksum)
+    throw ScratchError("the disk has damaged states that were moved to it");
+}
+
+std::optional<uint64_t> PageFile::write(std::span<const char> page) {
+  if (scratch_ == nullptr) return std::nullopt;
+  if (!file_) file_ = scratch_->create();
+  FreePages& free = free_pages(page.size());
+  const uint64_t offset = free.empty() ? end_ : free.top();
+  if (!file_->write(offset, page)) return std::nullopt;
+  if (free.empty()) {
+    end_ += page.size();
+  } else {
+    free.pop();
+  }
+  used_bytes_ += page.size();
+  return offset;
+}
+
+void PageFile::release(uint64_t offset, size_t bytes) {
+  free_pages(bytes).push(offset);
+  used_bytes_ -= bytes;
+  if (used_bytes_ > 0) return;
+  // Gives the disk back to the process's other files.
+  file_.reset();
+  free_ = {};
+  end_ = 0;
+}
+
+void PageFile::read(uint64_t offset, std::span<char> bytes) const {
+  if (!file_->read(offset, bytes)) throw ScratchError("the disk cannot read states that were moved to it");
+}
+
+}  // namespace ringcheck::shard

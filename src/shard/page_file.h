@@ -1,0 +1,59 @@
+// A shard's scratch file, handed out in pages that are used again once they are released.
+//
+// Whoever writes a page keeps its checksum in memory, so a disk that gives back other bytes, even ones that
+// were once right, is found out. One thread at a time.
+#pragma once
+
+#include <array>
+#include <bit>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <queue>
+#include <span>
+#include <vector>
+
+#include "base/scratch.h"
+#include "shard/arena.h"
+
+namespace ringcheck::shard {
+
+inline constexpr size_t kLeastPageBytes = 4 << 10;
+
+uint64_t page_checksum(std::span<const char> bytes);
+
+class PageFile {
+ public:
+  // With no scratch, it is always full.
+  explicit PageFile(Scratch* scratch) : scratch_(scratch) {}
+
+  // A page is a power of two from kLeastPageBytes to kSegmentBytes. Gives its offset, or nothing if the disk
+  // is full.
+  std::optional<uint64_t> write(std::span<const char> page);
+  void release(uint64_t offset, size_t bytes);
+
+  // Any part of a page. Throws ScratchError if it cannot be read.
+  void read(uint64_t offset, std::span<char> bytes) const;
+  void prefetch(uint64_t offset, size_t bytes) const { file_->prefetch(offset, bytes); }
+
+  bool exists() const { return scratch_ != nullptr; }
+  uint64_t used_bytes() const { return used_bytes_; }
+
+ private:
+  // The lowest first, so that what is written together tends to lie together.
+  using FreePages = std::priority_queue<uint64_t, std::vector<uint64_t>, std::greater<>>;
+
+  FreePages& free_pages(size_t bytes) { return free_[std::countr_zero(bytes / kLeastPageBytes)]; }
+
+  Scratch* scratch_;
+  std::unique_ptr<ScratchFile> file_;
+  uint64_t end_ = 0;
+  uint64_t used_bytes_ = 0;
+  std::array<FreePages, std::bit_width(kSegmentBytes / kLeastPageBytes)> free_;
+};
+
+// Throws ScratchError unless the bytes have that checksum.
+void verify_page(std::span<const char> bytes, uint64_t checksum);
+
+}  // namespace ringcheck::shard
