@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "language/limits.h"
+#include "language/lowering/lowering.h"
 #include "language/passes/passes.h"
 #include "language/syntax/diagnostics.h"
 #include "language/syntax/imports.h"

@@ -35,7 +35,4 @@ std::string file_and_line(const Variant& variant, Location where);
 void to_json(nlohmann::json& json, const Variant& variant);
 void from_json(const nlohmann::json& json, Variant& variant);
 
-// A listing of all of a program, for debugging.
-std::string dump(const Program& program);
-
 }  // namespace ringcheck

@@ -9,6 +9,9 @@
 #include <string>
 #include <vector>
 
+#include "language/tables/instructions.h"
+#include "language/tables/verbs.h"
+
 namespace ringcheck {
 
 inline constexpr uint32_t kNone = UINT32_MAX;
@@ -80,6 +83,8 @@ struct Array {
   int64_t initial = 0;
 };
 
+// The values of settings are in the order of their rows' choices, in tables/settings.h.
+enum class Cpu : uint8_t { kTso, kSc };
 enum class Placement : uint8_t { kMessage, kWord, kAny };
 
 // Queue pair q has the ends 2q, on hosts[0], and 2q + 1, on hosts[1].
@@ -90,11 +95,14 @@ struct QueuePair {
   std::string name;  // With its index: "link[0]".
   uint32_t hosts[2] = {0, 0};
   uint32_t path = 0;  // Index in Program::paths.
+  // Its settings.
+  int64_t path_number = 0;
   bool reliable = false;
-  uint32_t depth = 4;
+  uint32_t depth = 0;
   bool overflows = false;  // when_full = overflow.
   Placement placement = Placement::kMessage;
   bool early_notice = false;
+  bool signaled = false;
 };
 
 struct Stream {
@@ -122,61 +130,17 @@ struct WordRef {
   ExprId index = kNone;
 };
 
-enum class Verb : uint8_t { kWrite, kWriteFrom, kRead, kFetchAdd, kCompareSwap, kFlush, kSend };
-
 struct Post {
   Verb verb = Verb::kWrite;
   WordRef remote;
   WordRef local;
   uint32_t words = 1;
-  // kWrite: one a word, not yet fitted to the target. kFetchAdd: the addend. kCompareSwap: expected, then
-  // new.
-  std::vector<ExprId> values;
-  ExprId notice = kNone;    // The value of a `send`, or a write's `imm`.
-  ExprId signaled = kNone;  // These three are always set; the first two give 0 or 1.
+  std::vector<ExprId> values;  // Inline data, not yet fitted to the target; or an atomic's operands.
+  ExprId notice = kNone;       // The value of a `send`, or a write's `imm`.
+  ExprId signaled = kNone;     // These three are always set; the first two give 0 or 1.
   ExprId fence = kNone;
   ExprId id = kNone;
 };
-
-enum class Code : uint8_t {
-  // Local: run as part of the step before, or of making the initial state. Any of their operands may fail.
-  kAssign,     // Element `index` of `variable` = `value`, which fits. With `index` kNone, every element.
-  kEvaluate,   // Evaluates `value` only for the range violation that it may be.
-  kBranch,     // To `next` if `value` is not 0, else to `other`.
-  kJump,       // To `next`.
-  kAssert,     // An assertion violation, with `text`, if `value` is 0.
-  kFail,       // A range violation, with `text`.
-  kReach,      // Reaches the coverage point `number`.
-  kProgress,   // The statement `progress`. Reaches Points::kProgress.
-  kEnterLoop,  // Zeroes the rounds of loop `number`. Every step zeroes all rounds, so they are not state.
-  kRound,      // Counts a round of loop `number`; the 100,000th is an endless violation.
-  kAwait,      // Marks the start of an await's condition. A thread rests here only if it can never pass.
-  kRetry,  // A guard was false: to `next`, its kAwait or kChoose. A second kRetry in one step rests there.
-  kEnd,    // The thread has ended, and rests here.
-
-  // Steps. Their operands never fail: a kEvaluate before the step has met any range violation.
-  // A result goes to the scalar `variable`, which it fits, unless that is kNone.
-  kLoad,           // variable = `word`.
-  kStore,          // `word` = `value`, which fits.
-  kPost,           // `post` on the end `pick`.
-  kPoll,           // variable = status, and id_variable = id, on the end `pick`.
-  kRecv,           // variable = the notice.
-  kHasCompletion,  // variable = the test, on the end `pick`; likewise the next four.
-  kHasNotice,
-  kHasRoom,
-  kFailed,
-  kDrained,
-  kClose,
-  kBeginSettle,   // Notes what is in the placement queue of `pick`.
-  kFinishSettle,  // Waits until that has left it.
-  kDeliver,       // Message `value` on the stream `pick`.
-  kAbort,
-  kFence,   // mfence.
-  kAny,     // variable = any of `value`..`last`, which is not empty.
-  kChoose,  // To any one of `arms`, each the start of a guard.
-};
-
-constexpr bool is_step(Code code) { return code >= Code::kLoad; }
 
 using Pc = uint32_t;  // Index in Thread::code.
 
@@ -256,11 +220,13 @@ struct Program {
   Variant variant;
   std::vector<std::pair<std::string, std::string>> params;  // Every parameter and its value, as declared.
 
+  // The fabric's settings.
   uint32_t loss = 0;
   uint32_t link_failures = 0;
   uint32_t nic_failures = 0;
-  bool tso = true;
-  uint32_t stores = 2;
+  Cpu cpu = Cpu::kTso;
+  uint32_t stores = 0;
+
   // Some thread has a `progress` statement, even one that constants switch off. Then no state is done, and
   // neither a delivery nor the end of a process is progress.
   bool has_progress = false;
@@ -282,5 +248,13 @@ struct Program {
   uint32_t host_of(EndId end) const { return queue_pair_of(end).hosts[end % 2]; }
   uint32_t ends() const { return static_cast<uint32_t>(queue_pairs.size() * 2); }
 };
+
+// Whether the step puts the word that it names in the store buffer, or straight in memory.
+inline bool buffers_store(const Program& program, Code code) {
+  return program.cpu != Cpu::kSc && enables(code, of(StepKind::kCommitStore));
+}
+inline bool writes_memory(const Program& program, Code code) {
+  return writes_word(code) && !buffers_store(program, code);
+}
 
 }  // namespace ringcheck

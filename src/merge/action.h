@@ -1,18 +1,18 @@
-// The merged steps, by name. docs/merging.md says what each stands for. Both engines use these names, so that
-// a path found by one can be followed on the other.
+// The merged steps, or actions. docs/merging.md says what each stands for. Both engines use these names, so
+// that a path found by one can be followed on the other.
 #pragma once
 
 #include <cstdint>
 
 #include "base/step_id.h"
+#include "language/tables/steps.h"
 
 namespace ringcheck {
 
-// The actor is a thread for the first two kinds, the first unreliable end of an adapter for the last, and
-// else the requester's end. The choice is 0 unless a comment says otherwise.
+// The actor is a thread, the requester's end, or the first unreliable end of an adapter. The choice is 0
+// unless a comment says otherwise.
 enum class ActionKind : uint8_t {
-  kThread =
-      1,  // Choice: `any`'s value less its lowest; else 2 * arm, plus 1 to hasten what a test looks for.
+  kThread,  // Choice: `any`'s value less its lowest; else 2 * arm, plus 1 to hasten what a test looks for.
   kCommitStore,
   kFetch,   // Choice: which of the next request's unread source words.
   kAccept,  // Of any packet but an atomic's.
@@ -22,18 +22,62 @@ enum class ActionKind : uint8_t {
   kAcknowledge,  // Of a request whose acknowledgement does nothing else.
   kReturn,       // Of any other. Choice: which of the words not yet returned.
   kVanish,
-  kTimeOut,  // No fault, as the peer is in error. Choice, here and in the next three: acknowledgements before
-             // it.
+  kTimeOut,  // Choice, here and in the next three: how many acknowledgements come before it.
   kTimeOutByLoss,
   kTimeOutByLinkFailure,
   kTimeOutOnFailedPath,
   kKillAdapter,
 };
 
-constexpr bool is_fault(ActionKind kind) { return kind >= ActionKind::kTimeOutByLoss; }
+struct ActionRow {
+  // With which of its direction's steps it is lazy. It is then offered by itself only where another step
+  // could cut it off.
+  enum Lazy : uint8_t { kNever, kWithSources, kWithTiming };
+
+  std::string_view name;
+  // The literal step that it ends in, whose row gives its actor, what it enables and disables, and whether
+  // it is a fault.
+  StepKind step = StepKind::kThread;
+  Access words;
+  Commutes commutes = Commutes::kNever;
+  Lazy lazy = kNever;
+};
+
+// clang-format off
+constexpr ActionRow action_row(ActionKind kind) {
+  using enum Commutes;
+  const auto like = [](StepKind step, Commutes commutes, ActionRow::Lazy lazy = ActionRow::kNever) {
+    return ActionRow{name_of(step), step, kSteps[step].words, commutes, lazy};
+  };
+  switch (kind) {
+    case ActionKind::kThread: return like(StepKind::kThread, kUnlessTheyClash);  // Or less, by its instruction.
+    case ActionKind::kCommitStore: return like(StepKind::kCommitStore, kUnlessTheyClash);
+    case ActionKind::kFetch: return like(StepKind::kFetch, kUnlessTheyClash, ActionRow::kWithSources);
+    case ActionKind::kAccept: return {"accept", StepKind::kAccept, kNoWords, kUnlessTheyClash, ActionRow::kWithTiming};
+    case ActionKind::kAtomic: return {"atomic", StepKind::kAccept, {Access::kUpdated, 0}, kUnlessTheyClash};
+    case ActionKind::kPlace: return like(StepKind::kPlace, kUnlessTheyClash);
+    case ActionKind::kSample: return like(StepKind::kSample, kUnlessTheyClash);
+    case ActionKind::kAcknowledge: return {"acknowledge", StepKind::kAcknowledge, kNoWords, kUnlessTheyClash, ActionRow::kWithTiming};
+    case ActionKind::kReturn: return {"return", StepKind::kAcknowledge, {0, Access::kResult}, kUnlessTheyClash};
+    case ActionKind::kVanish: return like(StepKind::kVanish, kOffItsQueuePair);
+    case ActionKind::kTimeOut: return like(StepKind::kTimeOut, kOffItsQueuePair);
+    case ActionKind::kTimeOutByLoss: return like(StepKind::kTimeOutByLoss, kOffItsQueuePair);
+    case ActionKind::kTimeOutByLinkFailure: return like(StepKind::kTimeOutByLinkFailure, kOffItsQueuePair);
+    case ActionKind::kTimeOutOnFailedPath: return like(StepKind::kTimeOutOnFailedPath, kOffItsQueuePair);
+    case ActionKind::kKillAdapter: return like(StepKind::kKillAdapter, kOffItsQueuePair);
+  }
+  return {};
+}
+// clang-format on
+
+inline constexpr Table<ActionKind, action_row> kActions;
+
+constexpr bool is_fault(ActionKind kind) { return is_fault(kActions[kind].step); }
+constexpr bool is_of_thread(ActionKind kind) { return is_of_thread(kActions[kind].step); }
+constexpr bool is_time_out(ActionKind kind) { return is_time_out(kActions[kind].step); }
 
 constexpr StepId step_id(ActionKind kind, uint32_t actor, uint32_t choice) {
-  return static_cast<StepId>(kind) << 56U | static_cast<StepId>(actor) << 32U | choice;
+  return (static_cast<StepId>(kind) + 1) << 56U | static_cast<StepId>(actor) << 32U | choice;
 }
 
 }  // namespace ringcheck

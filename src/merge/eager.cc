@@ -2,54 +2,41 @@
 
 #include <algorithm>
 
-#include "merge/liveness.h"
+#include "language/instruction_fields.h"
 
 namespace ringcheck {
 namespace {
 
-bool unseen_on_end(Code code, const EndUsage& end, bool overflows, uint32_t thread) {
-  const auto others = [&](const ThreadSet& threads) { return has_other(threads, thread); };
-  if (code == Code::kPost) {
-    return !others(end.posters) && !others(end.completion.two_way) && !others(end.room.all) &&
-           !(overflows && others(end.pollers));
-  }
-  if (code == Code::kPoll) {
-    return !others(end.pollers) && !others(end.completion.all) && !others(end.room.two_way) &&
-           !(overflows && others(end.posters));
-  }
-  return !others(end.receivers) && !others(end.notice.all);
+// Whether it matters to `b` if `a` has been taken: `a` can take away what `b` needs, or bring about what `b`
+// can do without. Bringing about what `b` only waits for does no harm.
+bool matters_to(const EndUse& a, const EndUse& b) {
+  return ((a.disables & (b.waits_for | b.tests) & ~kOfOneThread) | (a.enables & b.depends)) != 0;
+}
+
+bool unseen_on_end(const EndUse& use, const EndUsage& end, uint32_t thread) {
+  return std::ranges::none_of(end.uses, [&](const auto& other) {
+    return other.first != thread && (matters_to(use, other.second) || matters_to(other.second, use));
+  });
 }
 
 bool unseen(const Program& program, const Usage& usage, uint32_t thread, const Instruction& instruction) {
   const Code code = instruction.code;
-  // `final` is asked of states in which a service has yet to take its next step.
+  // `final` is asked of states in which a service has yet to set the fabric going.
   const bool may_pause = program.threads[thread].is_service && !program.finals.empty();
-  if (instruction.in_guard ||
-      (may_pause && (code == Code::kStore || code == Code::kPost || code == Code::kRecv))) {
+  if (kInstructions[code].commutes != Commutes::kEagerly || instruction.in_guard ||
+      (may_pause && enables(code, kFabricSteps)) || writes_memory(program, code)) {
     return false;
   }
-  switch (code) {
-    case Code::kLoad: {
-      const ArrayUsage& array = usage.arrays[instruction.word.array];
-      return !array.fabric_writes && !has_other(array.storers, thread);
-    }
-    case Code::kStore:
-      return program.tso;
-    case Code::kFence:
-    case Code::kFinishSettle:
-      return true;
-    case Code::kDeliver:
-      return std::ranges::none_of(
-          instruction.pick.ids, [&](uint32_t stream) { return has_other(usage.deliverers[stream], thread); });
-    case Code::kPost:
-    case Code::kPoll:
-    case Code::kRecv:
-      return std::ranges::all_of(instruction.pick.ids, [&](EndId end) {
-        return unseen_on_end(code, usage.ends[end], program.queue_pair_of(end).overflows, thread);
-      });
-    default:
+  if (reads_word(code)) {
+    const ArrayUsage& array = usage.arrays[instruction.word.array];
+    if (array.fabric_writes || has_other(array.storers, thread)) {
       return false;
+    }
   }
+  return std::ranges::all_of(instruction.pick.ids, [&](uint32_t id) {
+    return is_on_stream(code) ? !has_other(usage.deliverers[id], thread)
+                              : unseen_on_end(use_of(program, code, id, false), usage.ends[id], thread);
+  });
 }
 
 // Whether the eager step at `start` can be followed by itself with only eager steps between.
@@ -80,9 +67,8 @@ std::vector<bool> find_eager_steps(const Program& program, const Usage& usage, u
   // A loop is best cut where the thread often waits anyway.
   for (const bool only_waiting : {true, false}) {
     for (Pc pc = 0; pc < eager.size(); ++pc) {
-      const Code code = thread.code[pc].code;
-      if (eager[pc] && (!only_waiting || code == Code::kPoll || code == Code::kRecv) &&
-          repeats(thread, eager, pc)) {
+      const bool waits = needs(thread.code[pc].code, of(Condition::kCompletion, Condition::kNotice));
+      if (eager[pc] && (!only_waiting || waits) && repeats(thread, eager, pc)) {
         eager[pc] = false;
       }
     }

@@ -3,23 +3,19 @@
 #include <algorithm>
 #include <set>
 
+#include "language/instruction_fields.h"
 #include "merge/known.h"
-#include "merge/liveness.h"
 
 namespace ringcheck {
 namespace {
 
 constexpr uint32_t kMaxValuations = 64;
 
-bool uses_send_queue(Code code) {
-  return code == Code::kPost || code == Code::kPoll || code == Code::kHasCompletion || code == Code::kHasRoom;
-}
-
 class SelectorFlow {
  public:
   SelectorFlow(const Program& program, const Thread& thread) : program_(program), thread_(thread) {
     for (const Instruction& instruction : thread.code) {
-      if (uses_send_queue(instruction.code)) {
+      if (needs(instruction.code, kOfSendQueue)) {
         select(instruction.pick.index);
       }
     }
@@ -104,8 +100,8 @@ class SelectorFlow {
   }
 
   bool may_use(const Instruction& instruction, uint32_t valuation, EndId end) const {
-    if (!uses_send_queue(instruction.code)) {
-      return false;
+    if (!needs(instruction.code, kOfSendQueue)) {
+      return is_undeclared(instruction.code);
     }
     const Pick& pick = instruction.pick;
     const std::optional<int64_t> index = pick.index == kNone ? 0 : value_of(pick.index, valuation);

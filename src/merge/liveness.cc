@@ -1,5 +1,7 @@
 #include "merge/liveness.h"
 
+#include "language/instruction_fields.h"
+
 namespace ringcheck {
 namespace {
 
@@ -25,9 +27,7 @@ std::vector<std::vector<bool>> analyse(const Program& program, const Thread& thr
     for (const Pc next : following(thread.code[pc])) {
       before[next].push_back(pc);
     }
-    for (const ExprId operand : operands(thread.code[pc])) {
-      mark_reads(program, operand, live[pc]);
-    }
+    for_each_operand(thread.code[pc], [&](ExprId operand) { mark_reads(program, operand, live[pc]); });
     for (uint32_t variable = 0; variable < variables; ++variable) {
       if (live[pc][variable]) {
         work.emplace_back(pc, variable);
@@ -51,32 +51,6 @@ std::vector<std::vector<bool>> analyse(const Program& program, const Thread& thr
 }
 
 }  // namespace
-
-std::vector<ExprId> operands(const Instruction& instruction) {
-  const Post& post = instruction.post;
-  std::vector<ExprId> all = {
-      instruction.index,      instruction.value, instruction.last, instruction.word.index,
-      instruction.pick.index, post.remote.index, post.local.index, post.notice,
-      post.signaled,          post.fence,        post.id};
-  all.insert(all.end(), post.values.begin(), post.values.end());
-  std::erase(all, kNone);
-  return all;
-}
-
-std::vector<Pc> following(const Instruction& instruction) {
-  switch (instruction.code) {
-    case Code::kChoose:
-      return instruction.arms;
-    case Code::kBranch:
-      return {instruction.next, instruction.other};
-    case Code::kEnd:
-    case Code::kFail:
-    case Code::kAbort:
-      return {};
-    default:
-      return {instruction.next};
-  }
-}
 
 Liveness::Liveness(const Program& program) {
   for (const Thread& thread : program.threads) {

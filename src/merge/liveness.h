@@ -9,12 +9,6 @@
 
 namespace ringcheck {
 
-// The expressions that an instruction evaluates.
-std::vector<ExprId> operands(const Instruction& instruction);
-
-// The instructions that can follow one.
-std::vector<Pc> following(const Instruction& instruction);
-
 class Liveness {
  public:
   explicit Liveness(const Program& program);

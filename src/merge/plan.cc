@@ -10,7 +10,7 @@ namespace {
 std::vector<bool> find_failing_ends(const Program& program, const Usage& usage) {
   const auto by_itself = [&](EndId end) {
     const bool times_out = program.loss + program.link_failures > 0 && !usage.ends[end].posts.empty();
-    return !usage.ends[end].closers.empty() ||
+    return !usage.ends[end].threads(&EndUse::enables, of(Condition::kInError)).empty() ||
            (!program.queue_pair_of(end).reliable && (program.nic_failures > 0 || times_out));
   };
   std::vector<bool> can_fail(program.ends());
@@ -20,42 +20,40 @@ std::vector<bool> find_failing_ends(const Program& program, const Usage& usage) 
   return can_fail;
 }
 
-bool has_fences(const Program& program, const EndUsage& end) {
-  const bool fenced = std::ranges::any_of(
-      end.posts, [&](const Post* post) { return program.exprs[post->fence].range.high != 0; });
-  return fenced && std::ranges::any_of(end.posts, [](const Post* post) {
-           return post->verb != Verb::kWrite && post->verb != Verb::kWriteFrom && post->verb != Verb::kSend;
-         });
-}
-
 Direction plan_direction(const Plan& plan, EndId end) {
   const QueuePair& queue_pair = plan.program.queue_pair_of(end);
   const EndUsage& requester = plan.usage.ends[end];
   const EndUsage& responder = plan.usage.ends[peer_of(end)];
-  const bool early_notices = queue_pair.early_notice && requester.posts_notices();
-  const bool notices_timed = !responder.notice.two_way.empty();
-  const bool completions_timed = !requester.completion.two_way.empty() || !requester.room.two_way.empty();
-  const bool draining_timed = !requester.drained.two_way.empty();
+  const auto a_post = [&](const auto& test) { return std::ranges::any_of(requester.posts, test); };
+  // Whether a two-way test can tell that one of these has not yet come about.
+  const auto timed = [&](Guards conditions) {
+    return !requester.threads(&EndUse::two_way, conditions & ~kOfArrivals).empty() ||
+           !responder.threads(&EndUse::two_way, conditions & kOfArrivals).empty();
+  };
+  const auto seen = [&](StepKind step) { return timed(kSteps[step].enables); };
+  const bool early_notices =
+      queue_pair.early_notice && a_post([](const Post* post) { return post->notice != kNone; });
   const bool disturbed = plan.can_fail[end] || plan.can_fail[peer_of(end)];
-  const bool has_sources = requester.posts_any(Verb::kWriteFrom);
+  const bool has_sources = requester.posts_any(has_source);
 
   Direction direction;
   direction.used = !requester.posts.empty();
-  if (!disturbed && !has_sources && responder.settlers.empty() && !completions_timed &&
-      !(early_notices && notices_timed)) {
+  if (!disturbed && !has_sources && responder.settlers().empty() && !seen(StepKind::kAcknowledge) &&
+      !(early_notices && timed(of(Condition::kNotice)))) {
     direction.timing = Timing::kEager;
-  } else if (!early_notices && !draining_timed) {
+  } else if (!early_notices && !seen(StepKind::kVanish)) {
     direction.timing = Timing::kLazy;
   }
   direction.lazy_sources =
-      has_sources && direction.timing == Timing::kLazy &&
-      std::ranges::none_of(requester.posts, [&](const Post* post) {
-        return post->verb == Verb::kWriteFrom && plan.usage.arrays[post->local.array].fabric_writes;
+      has_sources && direction.timing == Timing::kLazy && !a_post([&](const Post* post) {
+        return has_source(post->verb) && plan.usage.arrays[post->local.array].fabric_writes;
       });
   const bool can_be_lost = plan.program.nic_failures > 0 && !queue_pair.reliable;
-  direction.eager_notices = !notices_timed && !draining_timed && !can_be_lost;
-  direction.drops_packets = !draining_timed;
-  direction.fences = has_fences(plan.program, requester);
+  direction.eager_notices = !seen(StepKind::kPlace) && !can_be_lost;
+  direction.drops_packets = !seen(StepKind::kVanish);
+  direction.fences = requester.posts_any(replies) && a_post([&](const Post* post) {
+                       return plan.program.exprs[post->fence].range.high != 0;
+                     });
   return direction;
 }
 
@@ -80,6 +78,29 @@ Plan::Plan(const Program& checked, const MergeOptions& options)
                                            : find_eager_steps(program, usage, thread));
     leftovers.push_back(find_leftovers(program, program.threads[thread], failing_ends[thread]));
   }
+}
+
+Guards Plan::hastens(Code code, EndId end) const {
+  const Guards room = program.queue_pair_of(end).overflows ? 0 : of(Condition::kRoom);
+  const Guards lazily = room | of(Condition::kCompletion, Condition::kIsDrained);
+  return directions[end].timing == Timing::kLazy ? kInstructions[code].needs() & lazily : 0;
+}
+
+bool Plan::can_hasten(const Instruction& instruction) const {
+  return std::ranges::any_of(instruction.pick.ids, [&](EndId end) {
+    return is_on_end(instruction.code) && hastens(instruction.code, end) != 0;
+  });
+}
+
+bool Plan::starts_step(uint32_t thread, Pc pc) const {
+  const Instruction& instruction = program.threads[thread].code[pc];
+  return is_step(instruction.code) && (!eager[thread][pc] || can_hasten(instruction));
+}
+
+bool Plan::is_lazy(ActionKind kind, EndId end) const {
+  const ActionRow::Lazy lazy = kActions[kind].lazy;
+  return (lazy == ActionRow::kWithSources && directions[end].lazy_sources) ||
+         (lazy == ActionRow::kWithTiming && directions[end].timing == Timing::kLazy);
 }
 
 bool Plan::result_is_dead(uint32_t remote_array, uint32_t local_array) const {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "language/program.h"
+#include "merge/action.h"
 #include "merge/leftovers.h"
 #include "merge/liveness.h"
 #include "merge/usage.h"
@@ -36,8 +37,21 @@ struct Direction {
   bool fences = false;         // A fence can make a request wait.
 };
 
+// A thread that rests at such a step on an end could cut off lazy accepts into that end, or its lazy
+// acknowledgements, so those are then offered by themselves.
+constexpr bool cuts_off_accepts(Code code) {
+  return disables(code, of(StepKind::kAccept, Condition::kSettled));
+}
+constexpr bool cuts_off_acknowledgements(Code code) { return disables(code, of(StepKind::kAcknowledge)); }
+
 struct Plan {
   Plan(const Program& checked, const MergeOptions& options);
+
+  // The conditions that a step on this end brings about by taking lazy steps, if it needs them.
+  Guards hastens(Code code, EndId end) const;
+  bool can_hasten(const Instruction& instruction) const;
+  bool starts_step(uint32_t thread, Pc pc) const;  // Whether a merged step can start there.
+  bool is_lazy(ActionKind kind, EndId end) const;
 
   // Whether nothing can tell if the result of this atomic was returned, other than by its completion.
   bool result_is_dead(uint32_t remote_array, uint32_t local_array) const;

@@ -1,9 +1,10 @@
 #include "merge/usage.h"
 
 #include <algorithm>
+#include <ranges>
 
+#include "language/instruction_fields.h"
 #include "merge/known.h"
-#include "merge/liveness.h"
 
 namespace ringcheck {
 namespace {
@@ -72,81 +73,71 @@ void note_property(const Program& program, ExprId id, Usage& usage) {
 }
 
 void note_memory(const Instruction& instruction, uint32_t thread, Usage& usage) {
-  if (instruction.code == Code::kLoad) {
-    usage.arrays[instruction.word.array].read = true;
-  } else if (instruction.code == Code::kStore) {
-    usage.arrays[instruction.word.array].storers.insert(thread);
-  } else if (instruction.code == Code::kPost && instruction.post.remote.array != kNone) {
-    const Post& post = instruction.post;
-    ArrayUsage& remote = usage.arrays[post.remote.array];
-    remote.fabric_writes |= post.verb != Verb::kRead;
-    remote.read |= post.verb != Verb::kWrite && post.verb != Verb::kWriteFrom;
-    if (post.verb != Verb::kWrite) {
-      ArrayUsage& local = usage.arrays[post.local.array];
-      (post.verb == Verb::kWriteFrom ? local.read : local.fabric_writes) = true;
+  if (is_undeclared(instruction.code)) {
+    for (ArrayUsage& array : usage.arrays) {
+      array.read = array.fabric_writes = true;
+    }
+  } else if (instruction.word.array != kNone) {
+    ArrayUsage& array = usage.arrays[instruction.word.array];
+    array.read |= reads_word(instruction.code);
+    if (writes_word(instruction.code)) {
+      array.storers.insert(thread);
+    }
+  }
+  const Post& post = instruction.post;
+  for (const auto& [word, roles] :
+       {std::pair(post.remote, Access::kRemote), std::pair(post.local, Access::kLocal)}) {
+    if (word.array != kNone) {
+      usage.arrays[word.array].read |= (kVerbs[post.verb].words.reads & roles) != 0;
+      usage.arrays[word.array].fabric_writes |= (kVerbs[post.verb].words.writes & roles) != 0;
     }
   }
 }
 
-void note_end(const Instruction& instruction, uint32_t thread, bool waits, EndUsage& end) {
-  const auto test = [&](Testers& testers) {
-    testers.all.insert(thread);
-    if (!waits) {
-      testers.two_way.insert(thread);
-    }
-  };
-  switch (instruction.code) {
-    case Code::kPost:
-      end.posts.push_back(&instruction.post);
-      end.posters.insert(thread);
-      break;
-    case Code::kPoll:
-      end.pollers.insert(thread);
-      end.ids_read |= instruction.id_variable != kNone;
-      break;
-    case Code::kRecv:
-      end.receivers.insert(thread);
-      break;
-    case Code::kClose:
-      end.closers.insert(thread);
-      break;
-    case Code::kBeginSettle:
-      end.settlers.insert(thread);
-      break;
-    case Code::kHasCompletion:
-      return test(end.completion);
-    case Code::kHasRoom:
-      return test(end.room);
-    case Code::kHasNotice:
-      return test(end.notice);
-    case Code::kDrained:
-      return test(end.drained);
-    default:
-      break;
+void note_end(const Instruction& instruction, uint32_t thread, const EndUse& use, EndUsage& end) {
+  for (const auto column : {&EndUse::waits_for, &EndUse::tests, &EndUse::two_way, &EndUse::depends,
+                            &EndUse::enables, &EndUse::disables}) {
+    end.uses[thread].*column |= use.*column;
+  }
+  end.ids_read |= instruction.id_variable != kNone;
+  if (instruction.code == Code::kPost) {
+    end.posts.push_back(&instruction.post);
   }
 }
 
 }  // namespace
 
-bool EndUsage::posts_any(Verb verb) const {
-  return std::ranges::any_of(posts, [&](const Post* post) { return post->verb == verb; });
+EndUse use_of(const Program& program, Code code, EndId end, bool only_waits) {
+  if (is_undeclared(code)) {
+    return {kAllGuards, kAllGuards, kAllGuards, kAllGuards, kAllGuards, kAllGuards};
+  }
+  const InstructionRow& row = kInstructions[code];
+  const Guards two_way = only_waits ? 0 : row.tests;
+  const Guards overflows = program.queue_pair_of(end).overflows ? row.waits_for & of(Condition::kRoom) : 0;
+  return {row.waits_for, row.tests, two_way, two_way | overflows, row.enables, row.disables};
 }
 
-bool EndUsage::posts_notices() const {
-  return std::ranges::any_of(posts, [](const Post* post) { return post->notice != kNone; });
-}
-
-bool EndUsage::reads_source(uint32_t array) const {
-  return std::ranges::any_of(
-      posts, [&](const Post* post) { return post->verb == Verb::kWriteFrom && post->local.array == array; });
+ThreadSet EndUsage::threads(Guards EndUse::* column, Guards any_of) const {
+  ThreadSet found;
+  for (const auto& [thread, use] : uses) {
+    if ((use.*column & any_of) != 0) {
+      found.insert(thread);
+    }
+  }
+  return found;
 }
 
 ThreadSet EndUsage::senders() const {
-  ThreadSet all = posters;
-  for (const ThreadSet* more : {&pollers, &completion.all, &room.all}) {
-    all.insert(more->begin(), more->end());
-  }
+  ThreadSet all = threads(&EndUse::waits_for, kOfSendQueue);
+  all.merge(threads(&EndUse::tests, kOfSendQueue));
   return all;
+}
+
+bool EndUsage::posts_any(bool (*kind)(Verb)) const { return std::ranges::any_of(posts, kind, &Post::verb); }
+
+bool EndUsage::reads_source(uint32_t array) const {
+  return std::ranges::any_of(
+      posts, [&](const Post* post) { return has_source(post->verb) && post->local.array == array; });
 }
 
 std::vector<Pc> next_steps(const Thread& thread, Pc pc, bool in_guard) {
@@ -183,12 +174,17 @@ Usage find_usage(const Program& program) {
     usage.waits.push_back(find_waits(program, program.threads[thread]));
     for (Pc pc = 0; pc < code.size(); ++pc) {
       note_memory(code[pc], thread, usage);
-      for (const uint32_t id : code[pc].pick.ids) {
-        if (code[pc].code == Code::kDeliver) {
-          usage.deliverers[id].insert(thread);
-        } else {
-          note_end(code[pc], thread, usage.waits[thread][pc], usage.ends[id]);
-        }
+      const auto note = [&](EndId end) {
+        note_end(code[pc], thread, use_of(program, code[pc].code, end, usage.waits[thread][pc]),
+                 usage.ends[end]);
+      };
+      if (is_undeclared(code[pc].code)) {
+        std::ranges::for_each(std::views::iota(0U, program.ends()), note);
+      } else if (is_on_end(code[pc].code)) {
+        std::ranges::for_each(code[pc].pick.ids, note);
+      }
+      for (size_t i = 0; is_on_stream(code[pc].code) && i < code[pc].pick.ids.size(); ++i) {
+        usage.deliverers[code[pc].pick.ids[i]].insert(thread);
       }
     }
   }

@@ -1,6 +1,9 @@
-// Who does what to each end, array and stream: the facts from which the merges are derived.
+// Who does what to each end, array and stream: the facts from which the merges are derived. They come from
+// the rows of language/tables alone. A step whose row declares nothing counts as doing everything,
+// everywhere.
 #pragma once
 
+#include <map>
 #include <set>
 #include <vector>
 
@@ -14,35 +17,33 @@ inline bool has_other(const ThreadSet& threads, uint32_t thread) {
   return threads.size() > (threads.contains(thread) ? 1U : 0U);
 }
 
-// The threads that make one kind of test on one end.
-struct Testers {
-  ThreadSet all;
-  ThreadSet two_way;  // Those that can act on a false result, rather than only wait for a true one.
+// The rows of some steps of one thread on one end, joined.
+struct EndUse {
+  Guards waits_for = 0;
+  Guards tests = 0;
+  Guards two_way = 0;  // The tests that can act on a false result, rather than only wait for a true one.
+  Guards depends = 0;  // Those, and the room that a post needs if it is not to overflow.
+  Guards enables = 0;
+  Guards disables = 0;
 };
+EndUse use_of(const Program& program, Code code, EndId end, bool only_waits);
 
 struct EndUsage {
-  std::vector<const Post*> posts;  // They point into the program.
-  ThreadSet posters;
-  ThreadSet pollers;
-  ThreadSet receivers;
-  ThreadSet closers;
-  ThreadSet settlers;
-  Testers completion;
-  Testers room;
-  Testers notice;
-  Testers drained;
+  std::vector<const Post*> posts;   // They point into the program.
+  std::map<uint32_t, EndUse> uses;  // By thread.
   bool ids_read = false;
 
-  bool posts_any(Verb verb) const;
-  bool posts_notices() const;
+  ThreadSet threads(Guards EndUse::* column, Guards any_of) const;
+  ThreadSet posters() const { return threads(&EndUse::enables, of(StepKind::kTransmit)); }
+  ThreadSet settlers() const { return threads(&EndUse::disables, of(Condition::kSettled)); }
+  ThreadSet senders() const;  // The threads that can tell what the send queue holds.
+  bool posts_any(bool (*kind)(Verb)) const;
   bool reads_source(uint32_t array) const;
-  // The threads that can tell what the send queue holds.
-  ThreadSet senders() const;
 };
 
 struct ArrayUsage {
   ThreadSet storers;
-  bool fabric_writes = false;  // By a placement or a result.
+  bool fabric_writes = false;  // By a placement, a result or an undeclared step.
   bool read = false;           // By a load, the fabric or a property.
 };
 
@@ -56,8 +57,6 @@ struct Usage {
 };
 
 Usage find_usage(const Program& program);
-
-constexpr bool is_test(Code code) { return code >= Code::kHasCompletion && code <= Code::kDrained; }
 
 // The steps that can come next from `pc`, which may be one itself, without a retry. With `in_guard`, only
 // within the guard that `pc` is part of.

@@ -8,8 +8,10 @@
 #include <set>
 
 #include "language/frontend.h"
+#include "language/tables/settings.h"
+#include "merge/usage.h"
 #include "reference/checker/simulate.h"
-#include "reference/fabric/state.h"
+
 #include "report/words.h"
 
 namespace ringcheck {
@@ -45,31 +47,27 @@ json unreached_statements(const Program& program, const std::vector<bool>& reach
   return list;
 }
 
-std::set<uint32_t> arrays_that_are_read(const Program& program) {
-  std::set<uint32_t> read;
-  for (const Thread& thread : program.threads) {
-    for (const Instruction& step : thread.code) {
-      if (step.code == Code::kLoad) read.insert(step.word.array);
-      if (step.code != Code::kPost) continue;
-      if (has_result(step.post.verb)) read.insert(step.post.remote.array);
-      if (step.post.verb == Verb::kWriteFrom) read.insert(step.post.local.array);
-    }
+json settings_json(const auto& rows, const auto& owner) {
+  json settings;
+  for (const auto& row : rows) {
+    const int64_t value = row.field.get(owner);
+    if (!row.reported) continue;
+    settings[row.name] = row.kind == row.kChoice ? json(row.choices[value])
+                         : row.kind == row.kFlag ? json(value != 0)
+                                                 : json(value);
   }
-  for (const Expr& expr : program.exprs) {
-    if (expr.op == Op::kWord) read.insert(expr.value);
-  }
-  return read;
+  return settings;
 }
 
 // For each array that some verb writes remotely: whether one of its words was written twice. An array that
 // nothing reads holds no slot, and the fast engine does not keep its values.
 json remote_targets(const Program& program, const std::vector<bool>& reached, bool complete) {
-  const std::set<uint32_t> read = arrays_that_are_read(program);
+  const Usage usage = find_usage(program);
   std::set<uint32_t> targets;
   for (const Thread& thread : program.threads) {
     for (const Instruction& step : thread.code) {
-      const bool writes = step.code == Code::kPost && (is_write(step.post.verb) || is_atomic(step.post.verb));
-      if (writes && read.contains(step.post.remote.array)) targets.insert(step.post.remote.array);
+      const bool writes = step.code == Code::kPost && has_target(step.post.verb);
+      if (writes && usage.arrays[step.post.remote.array].read) targets.insert(step.post.remote.array);
     }
   }
   const auto seen = [&](uint32_t array) { return reached[program.points.overwritten(array)]; };
@@ -97,20 +95,14 @@ bool has_mod_type(const Program& program) {
 }  // namespace
 
 json bounds_json(const Program& program, const std::vector<bool>& reached) {
-  constexpr std::array<const char*, 3> kPlacements = {"message", "word", "any"};
   constexpr std::array<const char*, Points::kQueues> kQueueNames = {"send", "placement", "notice"};
   json queue_pairs = json::array();
   json waited = json::array();
   if (reached[Points::kStoresFull]) waited.push_back({{"bound", "stores"}, {"value", program.stores}});
   for (uint32_t q = 0; q < program.queue_pairs.size(); ++q) {
     const QueuePair& pair = program.queue_pairs[q];
-    queue_pairs.push_back({{"name", pair.name},
-                           {"path", program.paths[pair.path]},
-                           {"reliable", pair.reliable},
-                           {"depth", pair.depth},
-                           {"when_full", pair.overflows ? "overflow" : "wait"},
-                           {"placement", kPlacements[static_cast<size_t>(pair.placement)]},
-                           {"notice", pair.early_notice ? "early" : "ordered"}});
+    queue_pairs.push_back(settings_json(kQueuePairSettings, pair));
+    queue_pairs.back()["name"] = pair.name;
     for (const auto queue : {Points::kSendQueue, Points::kPlacementQueue, Points::kNoticeQueue}) {
       if (!reached[program.points.full(q, queue)]) continue;
       waited.push_back({{"bound", "depth"},
@@ -119,12 +111,8 @@ json bounds_json(const Program& program, const std::vector<bool>& reached) {
                         {"queue", kQueueNames[queue]}});
     }
   }
-  const json fabric = {{"loss", program.loss},
-                       {"link_failures", program.link_failures},
-                       {"nic_failures", program.nic_failures},
-                       {"cpu", program.tso ? "tso" : "sc"},
-                       {"stores", program.stores}};
-  return {{"fabric", fabric}, {"queue_pairs", queue_pairs}, {"waited", waited}};
+  return {
+      {"fabric", settings_json(kFabricSettings, program)}, {"queue_pairs", queue_pairs}, {"waited", waited}};
 }
 
 json assumptions_json(const Program& program, const std::vector<bool>& reached) {
@@ -138,8 +126,8 @@ json assumptions_json(const Program& program, const std::vector<bool>& reached) 
                    (relaxed.empty() ? "" : fmt::format(" (except on {})", listed(relaxed, 8))));
   }
   list.push_back("no word is torn");
-  list.push_back(program.tso ? "the CPU orders like x86, and a post drains its store buffer"
-                             : "the CPU is sequentially consistent, which is stronger than x86");
+  list.push_back(program.cpu == Cpu::kTso ? "the CPU orders like x86, and a post drains its store buffer"
+                                          : "the CPU is sequentially consistent, which is stronger than x86");
   list.push_back("an atomic runs before later writes");
   list.push_back("`depth` receive buffers stay posted");
   list.push_back("no failed queue pair is reused");

@@ -23,8 +23,10 @@ json page_place(Location where) { return where.line == 0 ? json() : json::array(
 
 // Whether data flows against the event's arrow, from `to_lane` to `lane`.
 bool takes_from_target(const Event& event) {
-  return event.step.kind == StepKind::kFetch || event.step.kind == StepKind::kSample ||
-         event.code == Code::kLoad || (event.code >= Code::kPoll && event.code <= Code::kDrained);
+  if (event.step.kind == StepKind::kThread)
+    return reads_word(event.code) ||
+           (is_on_end(event.code) && kInstructions[event.code].gives != InstructionRow::kNothing);
+  return reads_memory(event.step.kind);
 }
 
 json page_event(const Event& event) {

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/printable.h"
+#include "language/tables/settings.h"
 
 namespace ringcheck {
 namespace {
@@ -89,15 +90,24 @@ std::string covered_sentence(const json& job) {
   return items.empty() ? "" : listed(items, 12) + ".";
 }
 
+// " depth=4 notice=early reliable". A stored result lacks the settings that came after it.
+std::string settings_text(const auto& rows, const json& settings) {
+  std::string values;
+  std::string flags;
+  for (const auto& row : rows) {
+    if (!settings.contains(row.name) || row.name == "path") continue;
+    const json& value = settings.at(row.name);
+    if (!value.is_boolean()) values += fmt::format(" {}={}", row.name, plain(value));
+    if (value == true) flags += fmt::format(" {}", row.name);
+  }
+  return values + flags;
+}
+
 // "link[0] and link[1]: depth 4, ...", for each distinct group of settings.
 std::vector<std::string> queue_pair_settings(const json& pairs) {
   std::vector<std::pair<std::string, std::vector<std::string>>> groups;
   for (const json& pair : pairs) {
-    std::string settings;
-    for (const char* key : {"depth", "when_full", "placement", "notice"}) {
-      settings += fmt::format("{}{}={}", settings.empty() ? "" : " ", key, plain(pair.at(key)));
-    }
-    if (pair.at("reliable")) settings += " reliable";
+    const std::string settings = settings_text(kQueuePairSettings, pair);
     if (groups.empty() || groups.back().first != settings) groups.push_back({settings, {}});
     groups.back().second.push_back(
         fmt::format("{} (path {})", plain(pair.at("name")), plain(pair.at("path"))));
@@ -105,7 +115,7 @@ std::vector<std::string> queue_pair_settings(const json& pairs) {
   std::vector<std::string> lines;
   lines.reserve(groups.size());
   for (const auto& [settings, names] : groups)
-    lines.push_back(fmt::format("{}: {}", listed(names, 4), settings));
+    lines.push_back(fmt::format("{}:{}", listed(names, 4), settings));
   return lines;
 }
 
@@ -179,11 +189,8 @@ std::string verdict_text(const json& job, const TextStyle& style) {
 std::string grounds_text(const json& job, const TextStyle& style) {
   const json& bounds = field(job, "bounds");
   if (bounds.is_null()) return "";
-  std::string fabric = "fabric:";
-  for (const char* key : {"loss", "link_failures", "nic_failures", "cpu", "stores"}) {
-    fabric += fmt::format(" {}={}", key, plain(bounds.at("fabric").at(key)));
-  }
-  std::string out = style.paragraph("Settings:  ", fabric);
+  std::string out =
+      style.paragraph("Settings:  ", "fabric:" + settings_text(kFabricSettings, bounds.at("fabric")));
   for (const std::string& line : queue_pair_settings(bounds.at("queue_pairs")))
     out += style.paragraph("           ", line);
   if (!job.at("coverage").is_null()) {

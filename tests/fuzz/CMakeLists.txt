@@ -23,6 +23,6 @@ function(ringcheck_fuzz name)
   endif()
 endfunction()
 
-ringcheck_fuzz(variant rc_generator)
+ringcheck_fuzz(variant rc_generator rc_listing)
 ringcheck_fuzz(frame rc_scheduler)
 ringcheck_fuzz(trace rc_generator rc_reference)

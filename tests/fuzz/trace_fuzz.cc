@@ -33,7 +33,7 @@ Trace forged(std::string_view input) {
   std::mt19937_64 random(std::hash<std::string_view>()(input));
   Trace trace = seed_traces()[random() % seed_traces().size()];
   const auto small = [&] { return static_cast<uint32_t>(random() % 3 == 0 ? random() % 4 : 0); };
-  const Step step{static_cast<StepKind>(random() % kStepNames.size()), small(), small(), small()};
+  const Step step{static_cast<StepKind>(random() % kSteps.kSize), small(), small(), small()};
   const size_t at = random() % (trace.groups.size() + 1);
   trace.groups.insert(trace.groups.begin() + at, {step});
   if (random() % 2 == 0) {

@@ -4,8 +4,9 @@
 #include "base/error.h"
 #include "fuzz/target.h"
 #include "language/frontend.h"
-#include "language/passes/instruction_fields.h"
+#include "language/instruction_fields.h"
 #include "random/generator.h"
+#include "support/listing.h"
 
 namespace ringcheck {
 namespace {

@@ -1,1 +1,1 @@
-ringcheck_test(language rc_generator)
+ringcheck_test(language rc_generator rc_listing)

@@ -6,6 +6,7 @@
 #include <regex>
 
 #include "language/build.h"
+#include "support/listing.h"
 
 namespace ringcheck::language_test {
 namespace {

@@ -148,7 +148,7 @@ TEST(Parameters, TakeDefinesAndEnums) {
   const Program program = build(text, {{"MODE", "checked"}, {"OTHER", "0"}, {"N", "-0x10"}, {"ON", "true"}});
   EXPECT_THAT(program.params, ElementsAre(Pair("MODE", "checked"), Pair("OTHER", "blind"), Pair("N", "-16"),
                                           Pair("M", "-15"), Pair("ON", "1")));
-  EXPECT_FALSE(program.tso);
+  EXPECT_EQ(program.cpu, Cpu::kSc);
   EXPECT_EQ(build(text).arrays[0].initial, 1);
 }
 

@@ -51,7 +51,7 @@ const std::vector<Contrast>& contrasts() {
       {"early notices", {"early;", "recv("}, set_on_all_pairs<&QueuePair::early_notice, false>},
       {"separate paths", {"q[1]", "path = i"}, set_on_all_pairs<&QueuePair::path, 0U>},
       {"full queues", {"depth = 1"}, set_on_all_pairs<&QueuePair::depth, 4U>},
-      {"store buffers", {"t1 on a", "stores"}, [](Program& program) { program.tso = false; }},
+      {"store buffers", {"t1 on a", "stores"}, [](Program& program) { program.cpu = Cpu::kSc; }},
       {"dead adapters", {"nic_failures = 1"}, spare_adapters},
       {"fences", {"fence = true", "read("}, set_all_fences<0>},
       {"passing a read", {"read("}, set_all_fences<1>},

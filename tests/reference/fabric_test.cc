@@ -52,7 +52,7 @@ TEST(Fabric, StepsWithWildNumbersAreNotEnabled) {
   const Program program = litmus("blind-retry-ring");
   const Fabric fabric(program, {.repaired_losses = true});
   const State state = state_after(fabric, {{kThread}, {kThread}, {kThread}, {kTransmit}});
-  for (size_t index = 0; index < kStepNames.size(); ++index) {
+  for (size_t index = 0; index < kSteps.kSize; ++index) {
     const auto kind = static_cast<StepKind>(index);
     for (const Step step : {Step{kind, kNone}, Step{kind, 0, kNone}, Step{kind, 0, 0, kNone}}) {
       EXPECT_FALSE(fabric.enabled(state, step)) << name_of(kind);

@@ -5,8 +5,6 @@
 
 #include "compiler/actions/footprint.h"
 #include "compiler/actions/usual_changes.h"
-#include "compiler/code/thread_code.h"
-#include "compiler/code/view_code.h"
 
 namespace ringcheck::compiler {
 namespace {
@@ -16,12 +14,12 @@ void add_thread_actions(const Plan& plan, const Layout& layout, uint32_t thread,
   const Thread& code = plan.program.threads[thread];
   for (const Pc pc : layout.threads[thread].rests) {
     const Instruction& at = code.code[pc];
-    const uint32_t arms = !starts_step(plan, thread, pc) ? 0 : at.code == Code::kChoose ? at.arms.size() : 1;
+    const uint32_t arms = !plan.starts_step(thread, pc) ? 0 : at.code == Code::kChoose ? at.arms.size() : 1;
     for (uint32_t arm = 0; arm < arms; ++arm) {
       actions.push_back({ActionKind::kThread, thread, pc, 2 * arm, at.code == Code::kAny});
       if (std::ranges::any_of(first_steps(code, actions.back()), [&](Pc first) {
             return is_test(code.code[first].code) && !plan.usage.waits[thread][first] &&
-                   can_hasten(plan, code.code[first]);
+                   plan.can_hasten(code.code[first]);
           })) {
         actions.push_back({ActionKind::kThread, thread, pc, 2 * arm + 1});
       }
@@ -32,50 +30,56 @@ void add_thread_actions(const Plan& plan, const Layout& layout, uint32_t thread,
   }
 }
 
-void add_direction_actions(const Plan& plan, const Layout& layout, EndId end, std::vector<Action>& actions) {
+enum class Choices : uint8_t { kNone, kOne, kMany };
+
+// How many choices an action of this kind can have on a direction.
+Choices choices_on(const Plan& plan, const DirectionLayout& state, EndId end, ActionKind kind) {
   const Program& program = plan.program;
   const QueuePair& queue_pair = program.queue_pair_of(end);
-  const DirectionLayout& state = layout.directions[end];
   const Timing timing = plan.directions[end].timing;
-  const auto longest = [&](std::initializer_list<Verb> verbs) {
-    uint32_t words = 0;
-    for (const Post* post : plan.usage.ends[end].posts) {
-      words = std::max(words, std::ranges::count(verbs, post->verb) != 0 ? post->words : 0);
-    }
-    return words;
+  const auto has_long = [&](bool (*is_kind)(Verb), uint32_t words) {
+    return std::ranges::any_of(plan.usage.ends[end].posts,
+                               [&](const Post* post) { return is_kind(post->verb) && post->words >= words; });
   };
-  // The first choice is an action of its own, because it is the same step in every state that it is skipped
-  // in.
-  const auto add = [&](ActionKind kind, bool exists, bool has_choices) {
-    if (exists) {
-      actions.push_back({kind, end});
-    }
-    if (exists && has_choices) {
-      actions.push_back({kind, end, kNone, 1, true});
-    }
+  const auto only_if = [](bool exists, bool many = false) {
+    return !exists ? Choices::kNone : many ? Choices::kMany : Choices::kOne;
+  };
+  const auto fault = [&](uint32_t budget) {
+    return only_if(!queue_pair.reliable && budget > 0, timing == Timing::kLazy);
   };
   const bool in_order = queue_pair.placement == Placement::kWord;
-  const bool reads = state.due_kinds.has(Due::kSample);
-  add(ActionKind::kFetch, state.item_kinds.has(Item::kSource), !in_order && longest({Verb::kWriteFrom}) > 1);
-  add(ActionKind::kAccept, timing != Timing::kEager, false);
-  add(ActionKind::kAtomic, state.item_kinds.has(Item::kUpdate), false);
-  const uint32_t written = longest({Verb::kWrite, Verb::kWriteFrom});
-  add(ActionKind::kPlace, true, !in_order && written > (queue_pair.placement == Placement::kAny ? 0 : 1));
-  add(ActionKind::kSample, reads || (timing != Timing::kEager && state.due_kinds.has(Due::kFlush)), true);
-  add(ActionKind::kAcknowledge, timing != Timing::kEager, false);
-  add(ActionKind::kReturn, state.due_kinds.has(Due::kResult) || state.due_kinds.has(Due::kReply),
-      longest({Verb::kRead}) > 1);
-  add(ActionKind::kVanish, timing == Timing::kExplicit && plan.can_fail[end], false);
-  const auto add_time_out = [&](ActionKind kind, bool exists) {
-    if (exists) {
-      actions.push_back({kind, end, kNone, 0, timing == Timing::kLazy});
+  const KindCodes<Due>& dues = state.due_kinds;
+  // clang-format off
+  switch (kind) {
+    case ActionKind::kThread: case ActionKind::kCommitStore: case ActionKind::kKillAdapter: break;
+    case ActionKind::kFetch: return only_if(state.item_kinds.has(Item::kSource), !in_order && has_long(has_source, 2));
+    case ActionKind::kAccept: case ActionKind::kAcknowledge: return only_if(timing != Timing::kEager);
+    case ActionKind::kAtomic: return only_if(state.item_kinds.has(Item::kUpdate));
+    case ActionKind::kPlace: return only_if(true, !in_order && has_long(is_write, queue_pair.placement == Placement::kAny ? 1 : 2));
+    case ActionKind::kSample: return only_if(dues.has(Due::kSample) || (timing != Timing::kEager && dues.has(Due::kFlush)), true);
+    case ActionKind::kReturn: return only_if(dues.has(Due::kResult) || dues.has(Due::kReply), has_long(is_read, 2));
+    case ActionKind::kVanish: return only_if(timing == Timing::kExplicit && plan.can_fail[end]);
+    case ActionKind::kTimeOut: return only_if(plan.can_fail[peer_of(end)], timing == Timing::kLazy);
+    case ActionKind::kTimeOutByLoss: return fault(program.loss);
+    case ActionKind::kTimeOutByLinkFailure: return fault(program.link_failures);
+    case ActionKind::kTimeOutOnFailedPath: return fault(program.link_failures + program.nic_failures);
+  }
+  // clang-format on
+  return Choices::kNone;
+}
+
+// Except for a time-out, the first choice is an action of its own, because it is the same step in every state
+// that it is skipped in.
+void add_direction_actions(const Plan& plan, const Layout& layout, EndId end, std::vector<Action>& actions) {
+  for (const ActionKind kind : kActions) {
+    const Choices choices = choices_on(plan, layout.directions[end], end, kind);
+    if (choices != Choices::kNone) {
+      actions.push_back({kind, end, kNone, 0, choices == Choices::kMany && is_time_out(kind)});
     }
-  };
-  add_time_out(ActionKind::kTimeOut, plan.can_fail[peer_of(end)]);
-  add_time_out(ActionKind::kTimeOutByLoss, !queue_pair.reliable && program.loss > 0);
-  add_time_out(ActionKind::kTimeOutByLinkFailure, !queue_pair.reliable && program.link_failures > 0);
-  add_time_out(ActionKind::kTimeOutOnFailedPath,
-               !queue_pair.reliable && program.link_failures + program.nic_failures > 0);
+    if (choices == Choices::kMany && !is_time_out(kind)) {
+      actions.push_back({kind, end, kNone, 1, true});
+    }
+  }
 }
 
 // In the order of a message's life, as far as the declarations show it: each thread, then what it posts on.
@@ -85,7 +89,7 @@ std::vector<Action> list_actions(const Plan& plan, const Layout& layout) {
   for (uint32_t thread = 0; thread < program.threads.size(); ++thread) {
     add_thread_actions(plan, layout, thread, actions);
     for (EndId end = 0; end < program.ends(); ++end) {
-      if (plan.directions[end].used && *plan.usage.ends[end].posters.begin() == thread) {
+      if (plan.directions[end].used && *plan.usage.ends[end].posters().begin() == thread) {
         add_direction_actions(plan, layout, end, actions);
       }
     }
@@ -101,17 +105,15 @@ std::vector<Action> list_actions(const Plan& plan, const Layout& layout) {
 
 // A direction's time-outs share a slot. If slots are short, so do a thread's actions for each arm, and lazy
 // steps that are seldom offered get none.
-void assign_slots(std::vector<Action>& actions, const std::vector<Footprint>& footprints) {
+void assign_slots(const Plan& plan, std::vector<Action>& actions) {
   const bool short_of_slots = actions.size() > kSlots;
   std::map<std::tuple<ActionKind, uint32_t, uint32_t, Pc>, uint32_t> slots;
-  for (size_t index = 0; index < actions.size(); ++index) {
-    Action& action = actions[index];
-    if (short_of_slots && action.kind < ActionKind::kVanish && footprints[index].watches_faults) {
+  for (Action& action : actions) {
+    if (short_of_slots && plan.is_lazy(action.kind, action.actor)) {
       continue;
     }
-    const bool times_out = action.kind >= ActionKind::kTimeOut && action.kind != ActionKind::kKillAdapter;
-    const std::tuple key(times_out ? ActionKind::kTimeOut : action.kind, action.actor, action.choice,
-                         short_of_slots ? 0 : action.pc);
+    const std::tuple key(is_time_out(action.kind) ? ActionKind::kTimeOut : action.kind, action.actor,
+                         action.choice, short_of_slots ? 0 : action.pc);
     const uint32_t slot = slots.try_emplace(key, slots.size()).first->second;
     action.slot = slot < kSlots ? slot : kNone;
   }
@@ -125,9 +127,10 @@ ActionTable::ActionTable(const Plan& plan, const Layout& layout)
   for (Action& action : actions) {
     action.viewed = action.kind == ActionKind::kThread ? viewed_load(plan, action) : kNone;
     footprints.push_back(footprint_of(plan, layout, action));
-    action.changes = usual_changes(plan, layout, action, footprints.back());
+    action.writes = footprints.back().writes;
+    action.changes = usual_changes(plan, layout, action);
   }
-  assign_slots(actions, footprints);
+  assign_slots(plan, actions);
   for (uint32_t action = 0; action < actions.size(); ++action) {
     if (actions[action].slot != kNone) {
       in_slot[actions[action].slot].push_back(action);

@@ -6,6 +6,7 @@
 // higher one. docs/merging.md says why only the first step of a merged step decides what it commutes with.
 #pragma once
 
+#include <set>
 #include <span>
 #include <vector>
 
@@ -16,6 +17,8 @@ namespace ringcheck::compiler {
 
 inline constexpr uint32_t kSlots = 64;
 
+using Spans = std::set<std::pair<uint32_t, uint32_t>>;  // Of addresses, both ends included.
+
 struct Action {
   ActionKind kind = ActionKind::kThread;
   uint32_t actor = 0;
@@ -25,6 +28,7 @@ struct Action {
   Pc viewed = kNone;          // See view_code.h.
   // Its bit in a skip mask, which it may share. With kNone it is never skipped, and causes no skipping.
   uint32_t slot = kNone;
+  Spans writes;                   // The words that it can write.
   std::vector<uint64_t> changes;  // The bits of the state that it usually changes.
 };
 

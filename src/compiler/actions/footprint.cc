@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "compiler/code/thread_code.h"
-
 namespace ringcheck::compiler {
 namespace {
 
@@ -38,52 +36,56 @@ void isolate(uint32_t queue_pair, Footprint& footprint) {
 
 void add_thread_step(const Plan& plan, uint32_t thread, Pc pc, Footprint& footprint) {
   const Instruction& at = plan.program.threads[thread].code[pc];
-  if (at.code == Code::kLoad || (at.code == Code::kStore && !plan.program.tso)) {
-    add_span(plan, at.word, 1, at.code == Code::kLoad ? footprint.reads : footprint.writes);
+  if (is_undeclared(at.code)) {
+    footprint.undeclared = true;
+    return;
   }
-  if (at.code == Code::kDeliver) {
+  if (reads_word(at.code)) {
+    add_span(plan, at.word, 1, footprint.reads);
+  }
+  if (writes_memory(plan.program, at.code)) {
+    add_span(plan, at.word, 1, footprint.writes);
+  }
+  if (is_on_stream(at.code)) {
     footprint.streams.insert(at.pick.ids.begin(), at.pick.ids.end());
     return;
   }
   // These can tell whether another action's eager steps have been taken, or can cut those off.
-  const bool timed = at.code == Code::kClose || at.code == Code::kBeginSettle || at.code == Code::kDrained ||
+  const bool timed = kInstructions[at.code].commutes == Commutes::kOffItsQueuePair ||
                      (is_test(at.code) && !plan.usage.waits[thread][pc]);
+  const bool hastens = plan.can_hasten(at);
   for (const EndId end : at.pick.ids) {
     footprint.ends.insert(end);
     footprint.reaches.insert(end / 2);
     // How much it hastens depends on what else has completed, and on other threads' eager polls and posts.
-    if (can_hasten(plan, at)) {
+    if (hastens) {
       footprint.hastens.insert(end);
       footprint.spoiled_by_hastening.insert(end);
     }
-    if (timed || (can_hasten(plan, at) && has_other(plan.usage.ends[end].senders(), thread))) {
+    if (timed || (hastens && has_other(plan.usage.ends[end].senders(), thread))) {
       isolate(end / 2, footprint);
     }
   }
 }
 
-void add_memory(const Plan& plan, const Action& action, Footprint& footprint) {
-  for (const Post* post : plan.usage.ends[action.actor].posts) {
-    const bool atomic = post->verb == Verb::kFetchAdd || post->verb == Verb::kCompareSwap;
-    const bool writes = post->verb == Verb::kWrite || post->verb == Verb::kWriteFrom;
-    if (action.kind == ActionKind::kFetch && post->verb == Verb::kWriteFrom) {
-      add_span(plan, post->local, post->words, footprint.reads);
-    } else if ((action.kind == ActionKind::kAtomic && atomic) ||
-               (action.kind == ActionKind::kSample && post->verb == Verb::kRead)) {
-      add_span(plan, post->remote, post->words, footprint.reads);
-    } else if (action.kind == ActionKind::kPlace && (atomic || writes)) {
-      add_span(plan, post->remote, post->words, footprint.writes);
-    } else if (action.kind == ActionKind::kReturn && (atomic || post->verb == Verb::kRead)) {
-      add_span(plan, post->local, post->words, footprint.writes);
-    }
+void add_words(const Plan& plan, const Post& post, int roles, Spans& spans) {
+  if ((roles & Access::kRemote) != 0) {
+    add_span(plan, post.remote, post.words, spans);
+  }
+  if ((roles & Access::kLocal) != 0) {
+    add_span(plan, post.local, post.words, spans);
   }
 }
 
 void add_fabric_step(const Plan& plan, const Layout& layout, const Action& action, Footprint& footprint) {
+  const ActionRow& row = kActions[action.kind];
   const EndId end = action.actor;
   const Direction& direction = plan.directions[end];
   const bool lazy = direction.timing == Timing::kLazy;
-  add_memory(plan, action, footprint);
+  for (const Post* post : plan.usage.ends[end].posts) {
+    add_words(plan, *post, row.words.reads & kVerbs[post->verb].words.reads, footprint.reads);
+    add_words(plan, *post, row.words.writes & kVerbs[post->verb].words.writes, footprint.writes);
+  }
   footprint.reaches.insert(end / 2);
   if (action.more_choices) {
     footprint.watches.insert(end / 2);
@@ -97,21 +99,17 @@ void add_fabric_step(const Plan& plan, const Layout& layout, const Action& actio
   if (raises_notices && action.kind == ActionKind::kPlace) {
     footprint.spoiled_by_hastening.insert(end);
   }
-  for (EndId other = 0; action.kind == ActionKind::kAtomic && other < plan.program.ends(); ++other) {
+  for (EndId other = 0; (row.words.reads & Access::kUpdated) != 0 && other < plan.program.ends(); ++other) {
     if (same_adapter(plan.program, other, peer_of(end))) {
       footprint.adapter.insert(other);
     }
   }
-  const bool offered_lazily =
-      action.kind == ActionKind::kFetch
-          ? direction.lazy_sources
-          : lazy && (action.kind == ActionKind::kAccept || action.kind == ActionKind::kAcknowledge);
-  if (offered_lazily || action.kind >= ActionKind::kVanish) {
+  if (plan.is_lazy(action.kind, end) || row.commutes == Commutes::kOffItsQueuePair) {
     isolate(end / 2, footprint);
     footprint.watches_faults = true;
   }
   footprint.spends_fault = is_fault(action.kind);
-  if (action.kind == ActionKind::kKillAdapter) {
+  if (kSteps[row.step].actor == StepRow::kAdapter) {
     for (const EndId killed : unreliable_ends_of_adapter(plan.program, end)) {
       isolate(killed / 2, footprint);
     }
@@ -125,13 +123,13 @@ void follow_eager_steps(const Plan& plan, const Action& action, std::set<uint32_
     const std::vector<Instruction>& code = plan.program.threads[thread].code;
     for (Pc pc = 0; pc < code.size(); ++pc) {
       for (const EndId end : code[pc].pick.ids) {
-        if (plan.eager[thread][pc] && code[pc].code != Code::kDeliver) {
+        if (plan.eager[thread][pc] && is_on_end(code[pc].code)) {
           eager_on[thread].insert(end / 2);
         }
       }
     }
   }
-  if (action.kind <= ActionKind::kCommitStore) {
+  if (is_of_thread(action.kind)) {
     reaches.merge(eager_on[action.actor]);
   }
   for (size_t before = 0; before != reaches.size();) {
@@ -144,9 +142,21 @@ void follow_eager_steps(const Plan& plan, const Action& action, std::set<uint32_
   }
 }
 
+// Whether a guard reaches its load with no assignment, so that the thread's variables there are those of its
+// rest.
+bool only_branches_before(const Thread& thread, Pc pc, Pc load) {
+  const Instruction& at = thread.code[pc];
+  if (pc == load || at.code == Code::kRetry) {
+    return true;
+  }
+  return at.in_guard && (at.code == Code::kBranch || at.code == Code::kEvaluate) &&
+         only_branches_before(thread, at.next, load) &&
+         (at.code != Code::kBranch || only_branches_before(thread, at.other, load));
+}
+
 // The clashes that have no direction.
 bool disturbs(const Footprint& a, const Footprint& b) {
-  return overlap(a.hastens, b.spoiled_by_hastening) || overlap(a.cuts, b.reaches) ||
+  return a.undeclared || overlap(a.hastens, b.spoiled_by_hastening) || overlap(a.cuts, b.reaches) ||
          (a.spends_fault && b.watches_faults);
 }
 
@@ -156,6 +166,18 @@ std::vector<Pc> first_steps(const Thread& thread, const Action& action) {
   const Instruction& at = thread.code[action.pc];
   return at.code == Code::kChoose ? next_steps(thread, at.arms[action.choice / 2], true)
                                   : std::vector{action.pc};
+}
+
+Pc viewed_load(const Plan& plan, const Action& action) {
+  const Thread& thread = plan.program.threads[action.actor];
+  const std::vector<Pc> steps = first_steps(thread, action);
+  if (steps.size() != 1 || thread.code[steps[0]].code != Code::kLoad) {
+    return kNone;
+  }
+  const Instruction& at = thread.code[action.pc];
+  return at.code != Code::kChoose || only_branches_before(thread, at.arms[action.choice / 2], steps[0])
+             ? steps[0]
+             : kNone;
 }
 
 std::vector<EndId> unreliable_ends_of_adapter(const Program& program, EndId end) {
@@ -169,14 +191,14 @@ std::vector<EndId> unreliable_ends_of_adapter(const Program& program, EndId end)
 }
 
 Footprint footprint_of(const Plan& plan, const Layout& layout, const Action& action) {
-  Footprint footprint;
+  Footprint footprint{.undeclared = kActions[action.kind].commutes == Commutes::kNever};
   if (action.kind == ActionKind::kThread) {
     for (const Pc pc : first_steps(plan.program.threads[action.actor], action)) {
       add_thread_step(plan, action.actor, pc, footprint);
     }
-  } else if (action.kind == ActionKind::kCommitStore) {
+  } else if (is_of_thread(action.kind)) {
     for (const Instruction& instruction : plan.program.threads[action.actor].code) {
-      if (instruction.code == Code::kStore) {
+      if (buffers_store(plan.program, instruction.code)) {
         add_span(plan, instruction.word, 1, footprint.writes);
       }
     }
@@ -190,8 +212,7 @@ Footprint footprint_of(const Plan& plan, const Layout& layout, const Action& act
 Independence independence(const Action& first, const Footprint& of_first, const Action& second,
                           const Footprint& of_second) {
   const bool same_actor = first.actor == second.actor;
-  const bool one_thread =
-      same_actor && first.kind <= ActionKind::kCommitStore && second.kind <= ActionKind::kCommitStore;
+  const bool one_thread = same_actor && is_of_thread(first.kind) && is_of_thread(second.kind);
   if ((same_actor && first.kind == second.kind) || disturbs(of_first, of_second) ||
       disturbs(of_second, of_first) || overlap(of_second.watches, of_first.reaches)) {
     return Independence::kNever;

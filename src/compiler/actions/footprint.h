@@ -1,9 +1,10 @@
 // What an action touches, and from that, which actions it lets a successor skip.
 //
-// For most actions only the first step counts, because the eager steps after it commute with every other
-// first step. Queues need no entry: a push and a pop commute, and two actions that each hasten lazy steps end
-// with the same ones taken in either order. The rest, such as time-outs, commute only with what cannot reach
-// their queue pair at all, not even by eager steps.
+// The rows of its kind, its instruction and its verbs give the words. For most actions only the first step
+// counts, because the eager steps after it commute with every other first step. Queues need no entry: a push
+// and a pop commute, and two actions that each hasten lazy steps end with the same ones taken in either
+// order. The rest, such as time-outs, commute only with what cannot reach their queue pair at all, not even
+// by eager steps.
 #pragma once
 
 #include <set>
@@ -12,9 +13,8 @@
 
 namespace ringcheck::compiler {
 
-using Spans = std::set<std::pair<uint32_t, uint32_t>>;  // Of addresses, both ends included.
-
 struct Footprint {
+  bool undeclared = false;  // Its row does not say, so it commutes with nothing.
   Spans reads;
   Spans writes;
   std::set<EndId> ends;  // Used by a thread.
@@ -46,6 +46,9 @@ Independence independence(const Action& first, const Footprint& of_first, const 
 
 // The steps that a thread's action can start with, after any `choose`.
 std::vector<Pc> first_steps(const Thread& thread, const Action& action);
+
+// The load that a thread's action starts with, or kNone if it has no view.
+Pc viewed_load(const Plan& plan, const Action& action);
 
 std::vector<EndId> unreliable_ends_of_adapter(const Program& program, EndId end);
 

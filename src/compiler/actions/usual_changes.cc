@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "compiler/actions/footprint.h"
+#include "language/instruction_fields.h"
+
 namespace ringcheck::compiler {
 namespace {
 
@@ -14,10 +17,9 @@ void add_run(const Plan& plan, const Layout& layout, uint32_t id, Pc start, std:
     work.pop_back();
 
     for (const uint32_t picked : at.pick.ids) {
-      const bool receives = at.code == Code::kRecv || at.code == Code::kHasNotice;
-      changes.insert(at.code == Code::kDeliver
-                         ? layout.stream_component(picked)
-                         : layout.direction_component(receives ? peer_of(picked) : picked));
+      const bool receives = needs(at.code, of(Condition::kNotice));
+      changes.insert(is_on_stream(at.code) ? layout.stream_component(picked)
+                                           : layout.direction_component(receives ? peer_of(picked) : picked));
     }
     for (const Pc next : following(at)) {
       if ((plan.eager[id][next] || !is_step(thread.code[next].code)) && seen.insert(next).second) {
@@ -29,7 +31,7 @@ void add_run(const Plan& plan, const Layout& layout, uint32_t id, Pc start, std:
 
 std::set<size_t> changed_components(const Plan& plan, const Layout& layout, const Action& action) {
   std::set<size_t> changes;
-  if (action.kind > ActionKind::kCommitStore) {
+  if (!is_of_thread(action.kind)) {
     changes.insert(layout.direction_component(action.actor));
     return changes;
   }
@@ -62,13 +64,12 @@ void mark_span(const Plan& plan, const Layout& layout, uint32_t first, uint32_t 
 
 }  // namespace
 
-std::vector<uint64_t> usual_changes(const Plan& plan, const Layout& layout, const Action& action,
-                                    const Footprint& footprint) {
+std::vector<uint64_t> usual_changes(const Plan& plan, const Layout& layout, const Action& action) {
   std::vector<uint64_t> mask(layout.words);
   for (const size_t component : changed_components(plan, layout, action)) {
     std::ranges::transform(mask, layout.components[component].mask, mask.begin(), std::bit_or());
   }
-  for (const auto& [first, last] : footprint.writes) {
+  for (const auto& [first, last] : action.writes) {
     mark_span(plan, layout, first, last, mask);
   }
   return mask;
@@ -79,7 +80,7 @@ std::vector<Component> fine_components(const Plan& plan, const Layout& layout, c
   // Words that the same actions write belong together.
   std::vector<std::vector<uint32_t>> writers(program.words);
   for (uint32_t action = 0; action < table.actions.size(); ++action) {
-    for (const auto& [first, last] : footprint_of(plan, layout, table.actions[action]).writes) {
+    for (const auto& [first, last] : table.actions[action].writes) {
       for (uint32_t address = first; address <= last; ++address) {
         if (writers[address].empty() || writers[address].back() != action) {
           writers[address].push_back(action);

@@ -2,13 +2,12 @@
 // pruning order.
 #pragma once
 
-#include "compiler/actions/footprint.h"
+#include "compiler/actions/actions.h"
 
 namespace ringcheck::compiler {
 
 // The bits that an action usually changes.
-std::vector<uint64_t> usual_changes(const Plan& plan, const Layout& layout, const Action& action,
-                                    const Footprint& footprint);
+std::vector<uint64_t> usual_changes(const Plan& plan, const Layout& layout, const Action& action);
 
 // The layout's components that have any bits. An array is cut where its writers change, so that each ring of
 // several has its own slots.

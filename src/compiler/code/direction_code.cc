@@ -19,16 +19,14 @@ Value DirectionCode::call(Routine routine, Value argument, const Emitter::Body& 
 }
 
 int64_t DirectionCode::wake_senders(uint32_t except_thread) const {
-  const EndUsage& usage = context_.plan.usage.ends[end_];
-  ThreadSet senders = usage.posters;
-  senders.insert(usage.pollers.begin(), usage.pollers.end());
+  ThreadSet senders = context_.plan.usage.ends[end_].threads(&EndUse::waits_for, kOfSendQueue);
   senders.erase(except_thread);
   return context_.wake_threads(senders);
 }
 
 int64_t DirectionCode::wake_receivers() const {
-  const EndUsage& usage = context_.plan.usage.ends[peer_of(end_)];
-  return context_.wake_threads(usage.receivers) | context_.wake_threads(usage.settlers);
+  return context_.wake_threads(
+      context_.plan.usage.ends[peer_of(end_)].threads(&EndUse::waits_for, kOfArrivals));
 }
 
 void DirectionCode::complete(Value id) const {
@@ -48,23 +46,23 @@ void DirectionCode::push_items(const Post& post, const PostOperands& operands, V
   };
   for (uint32_t word = 0; word < post.words; ++word) {
     const bool last = word + 1 == post.words && post.notice == kNone;
-    if (post.verb == Verb::kWrite) {
+    if (is_inline(post.verb)) {
       push(Item::kWord, last, {target(word), {Part::kValue, operands.values[word]}});
-    } else if (post.verb == Verb::kWriteFrom) {
+    } else if (has_source(post.verb)) {
       const Value source = operands.local + (state_.sources.base(post.local.array) + word);
       push(Item::kSource, last, {target(word), {Part::kValue, source + state_.items.low(Part::kValue)}});
     }
   }
-  if (post.verb == Verb::kRead || post.verb == Verb::kFlush) {
+  if (is_sampled(post.verb)) {
     push(Item::kProbe, true, {});
-  } else if (post.verb == Verb::kFetchAdd) {
-    push(Item::kAdd, true, {target(0), {Part::kValue, operands.values[0]}});
-  } else if (post.verb == Verb::kCompareSwap) {
-    push(Item::kSwap, true,
-         {target(0), {Part::kValue, operands.values[1]}, {Part::kExpected, operands.values[0]}});
+  } else if (is_atomic(post.verb)) {
+    Queue::Entry entry = {target(0), {Part::kValue, operands.values.back()}};
+    if (operands.values.size() > 1) {
+      entry.emplace_back(Part::kExpected, operands.values.front());
+    }
+    push(atomic_item(post.verb), true, entry);
   } else if (post.notice != kNone) {
-    push(post.verb == Verb::kSend ? Item::kNotice : Item::kImmediate, true,
-         {{Part::kValue, operands.notice}});
+    push(is_send(post.verb) ? Item::kNotice : Item::kImmediate, true, {{Part::kValue, operands.notice}});
   }
 }
 
@@ -89,7 +87,7 @@ void DirectionCode::push_dues(const Post& post, const PostOperands& operands) co
 void DirectionCode::post(const Post& post, PostOperands operands) const {
   const Program& program = context_.program;
   code_.leave_if(queue_pair_.overflows ? !has_room() : 0, status_of(ViolationKind::kOverflow));
-  for (uint32_t word = 0; post.verb == Verb::kWrite && word < post.words; ++word) {
+  for (uint32_t word = 0; is_inline(post.verb) && word < post.words; ++word) {
     const Type& from = program.exprs[post.values[word]].range;
     operands.values[word] = context_.fit(operands.values[word], Range(from.low, from.high),
                                          program.arrays[post.remote.array].type);

@@ -62,9 +62,7 @@ class DirectionCode {
   Value drained() const { return error() && state_.items.size(code_) == 0; }
   Value item(Value index, Part part) const { return state_.items.get(code_, index, part); }
   Value item_is(Value index, Item kind) const { return state_.item_kinds.is(item(index, Part::kKind), kind); }
-  Value item_is_atomic(Value index) const {
-    return item_is(index, Item::kAdd) || item_is(index, Item::kSwap);
-  }
+  Value item_is_atomic(Value index) const;
   Value source_of(Value index) const { return item(index, Part::kValue) - state_.items.low(Part::kValue); }
   bool lazy() const { return plan_.timing == Timing::kLazy; }
 
@@ -92,6 +90,7 @@ class DirectionCode {
   void note_accepted() const;
   void fetch_item(Value index) const;
   void fetch_sources();
+  std::pair<Value, Value> update_of(Verb verb, Value old) const;
   Value first_untransmitted() const;
   void remove_item(Value index);
   void move_notice();

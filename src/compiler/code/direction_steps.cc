@@ -112,6 +112,27 @@ Value DirectionCode::try_accept() {
   return call(Routine::kAccept, 0, [&] { accept(); });
 }
 
+Value DirectionCode::item_is_atomic(Value index) const {
+  Value found = 0;
+  for (const Verb verb : kVerbs) {
+    found = found || item_is(index, atomic_item(verb));
+  }
+  return found;
+}
+
+// Whether the oldest item, if it has this verb, updates a word that holds `old`, and to what.
+std::pair<Value, Value> DirectionCode::update_of(Verb verb, Value old) const {
+  const Value operand = item(0, Part::kValue);
+  // clang-format off
+  switch (verb) {
+    case Verb::kFetchAdd: return {1, old + operand};
+    case Verb::kCompareSwap: return {old == item(0, Part::kExpected), operand};
+    case Verb::kWrite: case Verb::kWriteFrom: case Verb::kRead: case Verb::kFlush: case Verb::kSend: break;
+  }
+  // clang-format on
+  return {0, 0};
+}
+
 void DirectionCode::run_atomic() {
   code_.repeat_while([&] { return lazy() && has_packets() && item_is(0, Item::kProbe); },
                      [&] { code_.leave_if(!try_accept(), kNotEnabled); });
@@ -126,9 +147,14 @@ void DirectionCode::run_atomic() {
   code_.leave_if(waits, kNotEnabled);
   const Value address = item(0, Part::kAddress);
   const Value old = context_.load(state_.targets, address);
-  const Value adds = item_is(0, Item::kAdd);
+  Value updates = 0;
+  Value update = 0;
+  for (const Verb verb : kVerbs) {
+    const auto [applies, value] = update_of(verb, old);
+    updates = updates || (item_is(0, atomic_item(verb)) && applies);
+    update = select(item_is(0, atomic_item(verb)), value, update);
+  }
   const auto queue_update = [&](uint32_t array, Value /*index*/) {
-    const Value update = item(0, Part::kValue) + select(adds, old, 0);
     state_.items.replace(
         code_, 0,
         {{Part::kKind, state_.item_kinds.code(Item::kUpdate)},
@@ -139,8 +165,7 @@ void DirectionCode::run_atomic() {
     state_.placing_requests.add(code_, 1);
   };
   code_.when(
-      adds || old == item(0, Part::kExpected),
-      [&] { context_.for_word(state_.targets, address, queue_update); },
+      updates, [&] { context_.for_word(state_.targets, address, queue_update); },
       [&] { state_.items.remove(code_, 0); });
   code_.when(!error(), [&] {
     const Value index = state_.accepted.get(code_);

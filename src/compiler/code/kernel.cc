@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/error.h"
 #include "compiler/actions/footprint.h"
 #include "compiler/code/scan_code.h"
 #include "compiler/code/thread_code.h"
@@ -163,34 +164,29 @@ class KernelWriter {
   }
 
   void write_fabric_step(const Action& action, Value choice) {
-    if (action.kind == ActionKind::kCommitStore) {
-      return commit_store(action.actor);
-    }
-    DirectionCode& direction = directions_[action.actor];
+    DirectionCode* direction = is_of_thread(action.kind) ? nullptr : &directions_[action.actor];
+    const auto leave_if_taken = [&](Value taken, int64_t wakes) {
+      code_.leave(select(taken, wakes, kNotEnabled));
+    };
+    // clang-format off
     switch (action.kind) {
-      case ActionKind::kFetch:
-        return direction.fetch(choice);
+      case ActionKind::kThread: die("a thread's step is written with its thread");
+      case ActionKind::kCommitStore: return commit_store(action.actor);
+      case ActionKind::kFetch: return direction->fetch(choice);
       case ActionKind::kAccept:
-        return code_.leave(
-            select(direction.try_accept(), direction.wake_self() | direction.wake_receivers(), kNotEnabled));
-      case ActionKind::kAtomic:
-        return direction.run_atomic();
-      case ActionKind::kPlace:
-        return direction.place(choice);
-      case ActionKind::kSample:
-        return direction.sample(choice);
+        return leave_if_taken(direction->try_accept(), direction->wake_self() | direction->wake_receivers());
+      case ActionKind::kAtomic: return direction->run_atomic();
+      case ActionKind::kPlace: return direction->place(choice);
+      case ActionKind::kSample: return direction->sample(choice);
       case ActionKind::kAcknowledge:
-        return code_.leave(select(direction.try_acknowledge(),
-                                  direction.wake_on_accept() | direction.wake_senders(), kNotEnabled));
-      case ActionKind::kReturn:
-        return direction.return_result(choice);
-      case ActionKind::kVanish:
-        return direction.drop_packets();
-      case ActionKind::kKillAdapter:
-        return kill_adapter(action.actor);
-      default:
-        return time_out(action, choice);
+        return leave_if_taken(direction->try_acknowledge(), direction->wake_on_accept() | direction->wake_senders());
+      case ActionKind::kReturn: return direction->return_result(choice);
+      case ActionKind::kVanish: return direction->drop_packets();
+      case ActionKind::kTimeOut: case ActionKind::kTimeOutByLoss: case ActionKind::kTimeOutByLinkFailure:
+      case ActionKind::kTimeOutOnFailedPath: return time_out(action, choice);
+      case ActionKind::kKillAdapter: return kill_adapter(action.actor);
     }
+    // clang-format on
   }
 
   const Context& context_;

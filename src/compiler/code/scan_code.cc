@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/error.h"
 #include "compiler/code/kernel.h"
 
 namespace ringcheck::compiler {
@@ -76,8 +77,8 @@ class ScanWriter {
         const ThreadLayout& thread = layout_.threads[action.actor];
         by_position[action.actor].resize(thread.rests.size());
         by_position[action.actor][thread.position_of(action.pc)] |= uint64_t{1} << index;
-      } else if (action.kind == ActionKind::kCommitStore || action.kind == ActionKind::kPlace ||
-                 action.kind == ActionKind::kKillAdapter) {
+      } else if (const StepRow::Subject subject = kSteps[kActions[action.kind].step].subject;
+                 subject == StepRow::kNoRequest || subject == StepRow::kItem) {
         bits = bits | (may_be_enabled(action) != 0) << index;
       } else {
         by_end[action.actor].push_back(index);
@@ -117,12 +118,12 @@ class ScanWriter {
     return busy;
   }
 
-  Value a_thread_rests_at(Code code, EndId end) const {
+  Value a_thread_rests_at(bool (*is_kind)(Code), EndId end) const {
     Value found = 0;
     for (uint32_t thread = 0; thread < program_.threads.size(); ++thread) {
       found = found || rests_where(context_, thread, [&](Pc pc) {
                 const Instruction& at = program_.threads[thread].code[pc];
-                return at.code == code && std::ranges::count(at.pick.ids, end) != 0;
+                return is_on_end(at.code) && is_kind(at.code) && std::ranges::count(at.pick.ids, end) != 0;
               });
     }
     return found;
@@ -134,13 +135,11 @@ class ScanWriter {
     const Cell at_risk = code_.cell(0);
     for (uint32_t id = 0; id < program_.threads.size(); ++id) {
       const ThreadLayout& thread = layout_.threads[id];
-      at_risk.set(at_risk.get() || (rests_where(context_, id,
-                                                [&](Pc pc) {
-                                                  const Instruction& at = program_.threads[id].code[pc];
-                                                  return !program_.tso && at.code == Code::kStore &&
-                                                         state.sources.has(at.word.array);
-                                                }) &&
-                                    direction.has_packets()));
+      const Value overwrites = rests_where(context_, id, [&](Pc pc) {
+        const Instruction& at = program_.threads[id].code[pc];
+        return writes_memory(program_, at.code) && state.sources.has(at.word.array);
+      });
+      at_risk.set(at_risk.get() || (overwrites && direction.has_packets()));
       if (std::ranges::none_of(thread.stored.arrays(),
                                [&](uint32_t array) { return state.sources.has(array); })) {
         continue;
@@ -199,8 +198,7 @@ class ScanWriter {
       case ActionKind::kAccept:
         return direction.has_packets() &&
                (always() || (direction.error() && direction.notices_full()) || can_time_out(peer_of(end)) ||
-                a_thread_rests_at(Code::kClose, peer_of(end)) ||
-                a_thread_rests_at(Code::kBeginSettle, peer_of(end)));
+                a_thread_rests_at(cuts_off_accepts, peer_of(end)));
       case ActionKind::kAtomic:
         return direction.placing() == 0 && direction.has_packets() &&
                (direction.item_is_atomic(0) || direction.item_is(0, Item::kProbe));
@@ -210,16 +208,23 @@ class ScanWriter {
       case ActionKind::kSample:
         return state.requests.size(code_) > action.choice;
       case ActionKind::kAcknowledge:
-        return direction.has_requests() && (always() || a_thread_rests_at(Code::kClose, end));
+        return direction.has_requests() && (always() || a_thread_rests_at(cuts_off_acknowledgements, end));
       case ActionKind::kReturn:
         return state.accepted.get(code_) > action.choice;
       case ActionKind::kVanish:
         return direction.error() && direction.has_packets();
       case ActionKind::kKillAdapter:
         return layout_.nic_failures.get(code_);
-      default:
+      case ActionKind::kTimeOut:
+      case ActionKind::kTimeOutByLoss:
+      case ActionKind::kTimeOutByLinkFailure:
+      case ActionKind::kTimeOutOnFailedPath:
         return may_time_out(action);
+      case ActionKind::kThread:
+      case ActionKind::kCommitStore:
+        break;
     }
+    die("an action of a thread has no direction");
   }
 
   const Context& context_;

@@ -39,13 +39,13 @@ void ThreadWriter::write() {
   write_entries();
   for (Pc pc = 0; pc < thread_.code.size(); ++pc) {
     code_.enter(arrive_[pc]);
-    if (take_[pc] == nullptr) {
-      write_local(pc);
-    } else {
+    if (take_[pc] != nullptr) {
       write_arrival(pc);
       code_.enter(take_[pc]);
-      write_step(pc);
+      all_rounds_.set(0);
+      std::ranges::for_each(rounds_, [](const Cell& rounds) { rounds.set(0); });
     }
+    write_instruction(pc);
     if (rest_[pc] != nullptr) {
       code_.enter(rest_[pc]);
       write_rest(pc);
@@ -73,7 +73,7 @@ void ThreadWriter::write_entries() {
     if (context_.plan.eager[id_][pc]) {
       entries.emplace_back(entry_to_resume(position).constant, code_.block());
     }
-    if (starts_step(context_.plan, id_, pc)) {
+    if (context_.plan.starts_step(id_, pc)) {
       entries.emplace_back(entry_to_step(position, 0).constant, code_.block());
     }
   }
@@ -153,67 +153,61 @@ void ThreadWriter::write_assignment(const Instruction& at) const {
   }
 }
 
-void ThreadWriter::write_local(Pc pc) {
+void ThreadWriter::write_round(const Instruction& at) const {
+  code_.count_work();
+  rounds_[at.number].set(rounds_[at.number].get() + 1);
+  code_.leave_if(rounds_[at.number].get() == kEndlessRounds, status_of(ViolationKind::kEndless));
+  all_rounds_.set(all_rounds_.get() + 1);
+  code_.leave_if(all_rounds_.get() == kMaxRounds, kOutOfRounds | int64_t{at.where.line} << kStatusBits);
+}
+
+void ThreadWriter::write_retry(const Instruction& at) const {
+  const Value again = retried_.get();
+  retried_.set(1);
+  code_.branch(again, rest_[at.next], arrive_[at.next]);
+}
+
+void ThreadWriter::write_instruction(Pc pc) {
   const Instruction& at = thread_.code[pc];
+  const auto settles = [&](EndId end) {
+    return context_.layout.directions[peer_of(end)].settles.at(id_).get(code_);
+  };
+  // clang-format off
   switch (at.code) {
-    case Code::kAssign:
-      write_assignment(at);
-      break;
-    case Code::kEvaluate:
-      value(at.value);
-      break;
-    case Code::kBranch:
-      return code_.branch(value(at.value), arrive_[at.next], arrive_[at.other]);
-    case Code::kAssert:
-      code_.leave_if(!value(at.value), status_of(ViolationKind::kAssertion));
-      break;
-    case Code::kFail:
-      return code_.leave(status_of(ViolationKind::kRange));
-    case Code::kReach:
-      code_.reach(at.number);
-      break;
-    case Code::kProgress:
-      code_.reach(Points::kProgress);
-      break;
-    case Code::kEnterLoop:
-      rounds_[at.number].set(0);
-      break;
-    case Code::kRound:
-      code_.count_work();
-      rounds_[at.number].set(rounds_[at.number].get() + 1);
-      code_.leave_if(rounds_[at.number].get() == kEndlessRounds, status_of(ViolationKind::kEndless));
-      all_rounds_.set(all_rounds_.get() + 1);
-      code_.leave_if(all_rounds_.get() == kMaxRounds, kOutOfRounds | int64_t{at.where.line} << kStatusBits);
-      break;
-    case Code::kAwait:
-      guard_due_.set(0);
-      break;
-    case Code::kRetry: {
-      const Value again = retried_.get();
-      retried_.set(1);
-      return code_.branch(again, rest_[at.next], arrive_[at.next]);
-    }
-    case Code::kEnd:
-      return code_.jump(rest_[pc]);
-    default:
-      break;
+    case Code::kAssign: write_assignment(at); break;
+    case Code::kEvaluate: value(at.value); break;
+    case Code::kBranch: return code_.branch(value(at.value), arrive_[at.next], arrive_[at.other]);
+    case Code::kJump: break;
+    case Code::kAssert: code_.leave_if(!value(at.value), status_of(ViolationKind::kAssertion)); break;
+    case Code::kFail: return code_.leave(status_of(ViolationKind::kRange));
+    case Code::kReach: code_.reach(at.number); break;
+    case Code::kProgress: code_.reach(Points::kProgress); break;
+    case Code::kEnterLoop: rounds_[at.number].set(0); break;
+    case Code::kRound: write_round(at); break;
+    case Code::kAwait: guard_due_.set(0); break;
+    case Code::kRetry: return write_retry(at);
+    case Code::kEnd: return code_.jump(rest_[pc]);
+    case Code::kLoad: set(at.variable, load_word(context_, id_, at.word.array, value(at.word.index))); break;
+    case Code::kStore: write_store(pc); break;
+    case Code::kPost: for_picked(pc, [&](EndId end) { write_post(pc, end); }); break;
+    case Code::kPoll: for_picked(pc, [&](EndId end) { write_poll(pc, end); }); break;
+    case Code::kRecv: for_picked(pc, [&](EndId end) { write_recv(pc, end); }); break;
+    case Code::kHasCompletion: write_test(pc, &DirectionCode::has_completion); break;
+    case Code::kHasNotice: write_test(pc, &DirectionCode::has_notice); break;
+    case Code::kHasRoom: write_test(pc, &DirectionCode::has_room); break;
+    case Code::kFailed: write_test(pc, &DirectionCode::error); break;
+    case Code::kDrained: write_test(pc, &DirectionCode::drained); break;
+    case Code::kClose: for_picked(pc, [&](EndId end) { wake(fail_end(directions_, end, false)); }); break;
+    case Code::kBeginSettle: for_picked(pc, [&](EndId end) { directions_[peer_of(end)].begin_settle(id_); }); break;
+    case Code::kFinishSettle: for_picked(pc, [&](EndId end) { wait_if(settles(end), pc); }); break;
+    case Code::kDeliver: for_picked(pc, [&](uint32_t stream) { write_delivery(at, stream); }); break;
+    case Code::kAbort: return write_abort();
+    case Code::kFence: wait_if(state_.stores.size(code_), pc); break;
+    case Code::kAny: write_any(at); break;
+    case Code::kChoose: return write_choose(at);
   }
+  // clang-format on
   code_.jump(arrive_[at.next]);
-}
-
-bool can_hasten(const Plan& plan, const Instruction& instruction) {
-  const Code code = instruction.code;
-  return std::ranges::any_of(instruction.pick.ids, [&](EndId end) {
-    const bool for_room =
-        (code == Code::kPost || code == Code::kHasRoom) && !plan.program.queue_pair_of(end).overflows;
-    return (for_room || code == Code::kPoll || code == Code::kHasCompletion || code == Code::kDrained) &&
-           plan.directions[end].timing == Timing::kLazy;
-  });
-}
-
-bool starts_step(const Plan& plan, uint32_t thread, Pc pc) {
-  const Instruction& instruction = plan.program.threads[thread].code[pc];
-  return is_step(instruction.code) && (!plan.eager[thread][pc] || can_hasten(plan, instruction));
 }
 
 Function define_thread(const Context& context, std::vector<DirectionCode>& directions, uint32_t thread) {

@@ -14,12 +14,6 @@ inline Value entry_to_step(int64_t position, Value choice) {
   return (choice << kChoiceShift) + (position * 2 + 1);
 }
 
-// Whether the step can need lazy steps before it can go ahead, or give true.
-bool can_hasten(const Plan& plan, const Instruction& instruction);
-
-// Whether a merged step starts at this pc.
-bool starts_step(const Plan& plan, uint32_t thread, Pc pc);
-
 // The word as the thread sees it, through its store buffer.
 Value load_word(const Context& context, uint32_t thread, uint32_t array, Value index);
 

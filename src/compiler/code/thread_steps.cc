@@ -40,7 +40,7 @@ Value load_word(const Context& context, uint32_t thread, uint32_t array, Value i
 
 void ThreadWriter::write_store(Pc pc) const {
   const Instruction& at = thread_.code[pc];
-  if (!context_.program.tso) {
+  if (context_.program.cpu == Cpu::kSc) {
     return context_.layout.memory[at.word.array].set(code_, value(at.word.index), value(at.value));
   }
   const Value full = state_.stores.size(code_) >= context_.program.stores;
@@ -88,118 +88,80 @@ void ThreadWriter::write_post(Pc pc, EndId end) const {
   wake((eager ? direction.wake_self() : 0) | direction.wake_senders(id_));
 }
 
-void ThreadWriter::write_test(Pc pc, EndId end) const {
-  const Instruction& at = thread_.code[pc];
+void ThreadWriter::write_poll(Pc pc, EndId end) const {
   const DirectionCode& direction = directions_[end];
-  const auto holds = [&] {
-    switch (at.code) {
-      case Code::kHasCompletion:
-        return direction.has_completion();
-      case Code::kHasRoom:
-        return direction.has_room();
-      case Code::kHasNotice:
-        return directions_[peer_of(end)].has_notice();
-      case Code::kFailed:
-        return direction.error();
-      default:
-        return direction.drained();
-    }
-  };
+  hasten(pc, end, [&] { return direction.has_completion(); });
+  wait_if(!direction.has_completion(), pc);
+  const auto [status, id] = direction.take_completion();
+  set(thread_.code[pc].variable, status);
+  set(thread_.code[pc].id_variable, id);
+  wake(direction.wake_senders(id_));
+}
+
+void ThreadWriter::write_recv(Pc pc, EndId end) const {
+  const DirectionCode& arriving = directions_[peer_of(end)];
+  wait_if(!arriving.has_notice(), pc);
+  set(thread_.code[pc].variable, arriving.take_notice());
+  wake(arriving.wake_self());
+}
+
+void ThreadWriter::write_test(Pc pc, Value (DirectionCode::*test)() const) const {
+  const Instruction& at = thread_.code[pc];
   const bool only_waits = context_.plan.usage.waits[id_][pc];
-  code_.when(direction.lazy() && can_hasten(context_.plan, at) && (only_waits ? 1 : choice_ & 1), [&] {
-    code_.leave_if(only_waits ? 0 : holds(), kNotEnabled);
-    if (at.code == Code::kDrained) {
-      code_.when(direction.error(), [&] { direction.drop_packets(); });
-    } else if (at.code == Code::kHasCompletion || !context_.program.queue_pair_of(end).overflows) {
-      hasten(pc, end, holds);
-    }
+  for_picked(pc, [&](EndId end) {
+    const DirectionCode& direction = directions_[needs(at.code, kOfArrivals) ? peer_of(end) : end];
+    const auto holds = [&] { return (direction.*test)(); };
+    code_.when(directions_[end].lazy() && context_.plan.can_hasten(at) && (only_waits ? 1 : choice_ & 1),
+               [&] {
+                 code_.leave_if(only_waits ? 0 : holds(), kNotEnabled);
+                 if (at.code == Code::kDrained) {
+                   code_.when(direction.error(), [&] { direction.drop_packets(); });
+                 } else if (context_.plan.hastens(at.code, end) != 0) {
+                   hasten(pc, end, holds);
+                 }
+               });
+    const Value result = holds();
+    code_.reach_if(at.code == Code::kDrained && result, Points::kDrainedTrue);
+    set(at.variable, result);
   });
-  const Value result = holds();
-  code_.reach_if(at.code == Code::kDrained && result, Points::kDrainedTrue);
-  set(at.variable, result);
 }
 
-void ThreadWriter::write_call(Pc pc, EndId end) const {
-  const Instruction& at = thread_.code[pc];
-  const DirectionCode& sending = directions_[end];
-  const DirectionCode& receiving = directions_[peer_of(end)];
-  switch (at.code) {
-    case Code::kPost:
-      return write_post(pc, end);
-    case Code::kPoll: {
-      hasten(pc, end, [&] { return sending.has_completion(); });
-      wait_if(!sending.has_completion(), pc);
-      const auto [status, id] = sending.take_completion();
-      set(at.variable, status);
-      set(at.id_variable, id);
-      return wake(sending.wake_senders(id_));
-    }
-    case Code::kRecv:
-      wait_if(!receiving.has_notice(), pc);
-      set(at.variable, receiving.take_notice());
-      return wake(receiving.wake_self());
-    case Code::kClose:
-      return wake(fail_end(directions_, end, false));
-    case Code::kBeginSettle:
-      return receiving.begin_settle(id_);
-    case Code::kFinishSettle:
-      return wait_if(context_.layout.directions[peer_of(end)].settles.at(id_).get(code_), pc);
-    default:
-      return write_test(pc, end);
-  }
+void ThreadWriter::write_any(const Instruction& at) const {
+  const Value last_choice = value(at.last) - value(at.value);
+  code_.leave_if(!below(last_choice, limits::kAnyValues),
+                 kTooManyValues | int64_t{at.where.line} << kStatusBits);
+  code_.leave_if(below(last_choice, choice_), kNoMoreChoices);
+  set(at.variable, value(at.value) + choice_);
 }
 
-void ThreadWriter::write_step(Pc pc) {
+void ThreadWriter::write_abort() const {
+  Value excused = 0;
+  for (const DirectionCode& direction : directions_) {
+    excused = excused || direction.error();
+  }
+  code_.reach_if(excused, Points::kAborted);
+  code_.leave(select(excused, kAborted, status_of(ViolationKind::kAbort)));
+}
+
+void ThreadWriter::write_choose(const Instruction& at) const {
+  std::vector<std::pair<int64_t, Block>> arms;
+  for (size_t arm = 1; arm < at.arms.size(); ++arm) {
+    arms.emplace_back(arm, arrive_[at.arms[arm]]);
+  }
+  guard_due_.set(1);
+  code_.dispatch(choice_ >> 1, arms, arrive_[at.arms[0]]);
+}
+
+// Writes the step once for each end or stream that it can name.
+void ThreadWriter::for_picked(Pc pc, const std::function<void(uint32_t)>& write_one) const {
   const Instruction& at = thread_.code[pc];
-  all_rounds_.set(0);
-  for (const Cell& rounds : rounds_) {
-    rounds.set(0);
+  const Value index = value(at.pick.index);
+  for (size_t i = 0; i < at.pick.ids.size(); ++i) {
+    code_.when(i + 1 == at.pick.ids.size() ? 1 : index == i, [&] {
+      write_one(at.pick.ids[i]);
+      code_.jump(arrive_[at.next]);
+    });
   }
-  switch (at.code) {
-    case Code::kLoad:
-      set(at.variable, load_word(context_, id_, at.word.array, value(at.word.index)));
-      break;
-    case Code::kStore:
-      write_store(pc);
-      break;
-    case Code::kFence:
-      wait_if(state_.stores.size(code_), pc);
-      break;
-    case Code::kAny: {
-      const Value last_choice = value(at.last) - value(at.value);
-      code_.leave_if(!below(last_choice, limits::kAnyValues),
-                     kTooManyValues | int64_t{at.where.line} << kStatusBits);
-      code_.leave_if(below(last_choice, choice_), kNoMoreChoices);
-      set(at.variable, value(at.value) + choice_);
-      break;
-    }
-    case Code::kAbort: {
-      Value excused = 0;
-      for (const DirectionCode& direction : directions_) {
-        excused = excused || direction.error();
-      }
-      code_.reach_if(excused, Points::kAborted);
-      return code_.leave(select(excused, kAborted, status_of(ViolationKind::kAbort)));
-    }
-    case Code::kChoose: {
-      std::vector<std::pair<int64_t, Block>> arms;
-      for (size_t arm = 1; arm < at.arms.size(); ++arm) {
-        arms.emplace_back(arm, arrive_[at.arms[arm]]);
-      }
-      guard_due_.set(1);
-      return code_.dispatch(choice_ >> 1, arms, arrive_[at.arms[0]]);
-    }
-    default: {
-      const Value index = value(at.pick.index);
-      for (size_t i = 0; i < at.pick.ids.size(); ++i) {
-        code_.when(i + 1 == at.pick.ids.size() ? 1 : index == i, [&] {
-          at.code == Code::kDeliver ? write_delivery(at, at.pick.ids[i]) : write_call(pc, at.pick.ids[i]);
-          code_.jump(arrive_[at.next]);
-        });
-      }
-    }
-  }
-  code_.jump(arrive_[at.next]);
 }
 
 }  // namespace ringcheck::compiler

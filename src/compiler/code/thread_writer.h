@@ -19,18 +19,24 @@ class ThreadWriter {
   void write_entries();
   void write_arrival(Pc pc);
   void write_rest(Pc pc);
-  void write_local(Pc pc);
+  void write_instruction(Pc pc);
+  void write_round(const Instruction& at) const;
+  void write_retry(const Instruction& at) const;
   void write_assignment(const Instruction& at) const;
 
-  void write_step(Pc pc);
+  void for_picked(Pc pc, const std::function<void(uint32_t)>& write_one) const;
   void wait_if(Value blocked, Pc pc) const;
   void hasten(Pc pc, EndId end, const std::function<Value()>& ready) const;
 
   void write_store(Pc pc) const;
   void write_delivery(const Instruction& at, uint32_t stream) const;
   void write_post(Pc pc, EndId end) const;
-  void write_test(Pc pc, EndId end) const;
-  void write_call(Pc pc, EndId end) const;
+  void write_poll(Pc pc, EndId end) const;
+  void write_recv(Pc pc, EndId end) const;
+  void write_test(Pc pc, Value (DirectionCode::*test)() const) const;
+  void write_any(const Instruction& at) const;
+  void write_abort() const;
+  void write_choose(const Instruction& at) const;
 
   const Context& context_;
   Emitter& code_;

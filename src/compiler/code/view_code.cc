@@ -1,6 +1,5 @@
 #include "compiler/code/view_code.h"
 
-#include "compiler/actions/footprint.h"
 #include "compiler/code/thread_code.h"
 
 namespace ringcheck::compiler {
@@ -31,31 +30,7 @@ ExprId only_use(const Plan& plan, const Action& action) {
   return only ? use.value : kNone;
 }
 
-// Whether a guard reaches its load with no assignment, so that the thread's variables there are those of its
-// rest.
-bool only_branches_before(const Thread& thread, Pc pc, Pc load) {
-  const Instruction& at = thread.code[pc];
-  if (pc == load || at.code == Code::kRetry) {
-    return true;
-  }
-  return at.in_guard && (at.code == Code::kBranch || at.code == Code::kEvaluate) &&
-         only_branches_before(thread, at.next, load) &&
-         (at.code != Code::kBranch || only_branches_before(thread, at.other, load));
-}
-
 }  // namespace
-
-Pc viewed_load(const Plan& plan, const Action& action) {
-  const Thread& thread = plan.program.threads[action.actor];
-  const std::vector<Pc> steps = first_steps(thread, action);
-  if (steps.size() != 1 || thread.code[steps[0]].code != Code::kLoad) {
-    return kNone;
-  }
-  const Instruction& at = thread.code[action.pc];
-  return at.code != Code::kChoose || only_branches_before(thread, at.arms[action.choice / 2], steps[0])
-             ? steps[0]
-             : kNone;
-}
 
 // A view is asked for only if its action is enabled, so the load's index is in bounds.
 void write_view(const Context& context, const std::vector<const Action*>& actions) {

@@ -9,9 +9,6 @@
 
 namespace ringcheck::compiler {
 
-// The load that a thread's action starts with, or kNone if it has no view.
-Pc viewed_load(const Plan& plan, const Action& action);
-
 // Writes a function that gives the view of whichever of `actions` the thread rests at. They share a slot.
 void write_view(const Context& context, const std::vector<const Action*>& actions);
 

@@ -28,27 +28,27 @@ uint32_t add_items(const Program& program, const Post& post, DirectionLayout& la
     include(values, program.arrays[post.remote.array].type);
   };
   uint32_t items = 1;
-  if (post.verb == Verb::kWrite || post.verb == Verb::kWriteFrom) {
+  if (is_write(post.verb)) {
     target(Item::kWord);
     items = post.words + (post.notice == kNone ? 0 : 1);
   }
-  if (post.verb == Verb::kWriteFrom) {
+  if (has_source(post.verb)) {
     layout.item_kinds.add(Item::kSource);
     layout.sources.add(program, post.local.array);
     include(values, program.arrays[post.local.array].type);
-  } else if (post.verb == Verb::kRead || post.verb == Verb::kFlush) {
+  } else if (is_sampled(post.verb)) {
     layout.item_kinds.add(Item::kProbe);
-  } else if (post.verb == Verb::kFetchAdd || post.verb == Verb::kCompareSwap) {
+  } else if (is_atomic(post.verb)) {
     target(Item::kUpdate);
-    layout.item_kinds.add(post.verb == Verb::kFetchAdd ? Item::kAdd : Item::kSwap);
+    layout.item_kinds.add(atomic_item(post.verb));
     include(values, program.exprs[post.values.back()].range);
-    if (post.verb == Verb::kCompareSwap) {
+    if (post.values.size() > 1) {
       include(layout.items.range(Part::kExpected), program.exprs[post.values.front()].range);
     }
   }
   if (post.notice != kNone) {
     layout.item_kinds.add(Item::kNotice);
-    layout.item_kinds.add(post.verb == Verb::kSend ? Item::kNotice : Item::kImmediate);
+    layout.item_kinds.add(is_send(post.verb) ? Item::kNotice : Item::kImmediate);
     include(values, program.exprs[post.notice].range);
     include(layout.notices.range(Part::kValue), program.exprs[post.notice].range);
   }
@@ -108,7 +108,7 @@ void lay_out_direction(const Plan& plan, EndId end, DirectionLayout& layout, Pac
   counter(layout.placing, depth * longest);
   counter(layout.placing_requests, longest > 1 ? depth : 0);
   layout.notices.lay_out(layout.item_kinds.has(Item::kNotice) ? depth : 0, packer, component);
-  for (const uint32_t thread : plan.usage.ends[peer_of(end)].settlers) {
+  for (const uint32_t thread : plan.usage.ends[peer_of(end)].settlers()) {
     counter(layout.settles[thread], depth * longest);
   }
 
@@ -132,7 +132,7 @@ void lay_out_direction(const Plan& plan, EndId end, DirectionLayout& layout, Pac
 
 bool can_rest(const Plan& plan, uint32_t thread, Pc pc) {
   const Code code = plan.program.threads[thread].code[pc].code;
-  if (plan.eager[thread][pc] && (code == Code::kLoad || code == Code::kDeliver)) {
+  if (plan.eager[thread][pc] && kInstructions[code].waits_for == 0) {
     return false;
   }
   return is_step(code) || code == Code::kEnd || code == Code::kAwait;
@@ -176,7 +176,7 @@ void lay_out_thread(const Plan& plan, uint32_t id, ThreadLayout& layout, Packer&
     if (can_rest(plan, id, pc)) {
       layout.rests.push_back(pc);
     }
-    if (thread.code[pc].code == Code::kStore && program.tso) {
+    if (buffers_store(program, thread.code[pc].code)) {
       layout.stored.add(program, thread.code[pc].word.array);
       include(layout.stores.range(Part::kValue), program.arrays[thread.code[pc].word.array].type);
     }
@@ -213,20 +213,13 @@ int64_t ThreadLayout::position_of(Pc pc) const {
 }
 
 Due first_due(const Plan& plan, EndId end, const Post& post) {
-  switch (post.verb) {
-    case Verb::kRead:
-      return Due::kSample;
-    case Verb::kFlush:
-      return Due::kFlush;
-    case Verb::kFetchAdd:
-    case Verb::kCompareSwap:
-      if (!plan.result_is_dead(post.remote.array, post.local.array)) {
-        return Due::kResult;
-      }
-      return plan.directions[end].fences ? Due::kReply : Due::kNothing;
-    default:
-      return Due::kNothing;
+  if (is_sampled(post.verb)) {
+    return is_read(post.verb) ? Due::kSample : Due::kFlush;
   }
+  if (has_result(post.verb) && !plan.result_is_dead(post.remote.array, post.local.array)) {
+    return Due::kResult;
+  }
+  return replies(post.verb) && plan.directions[end].fences ? Due::kReply : Due::kNothing;
 }
 
 Layout::Layout(const Plan& plan)

@@ -49,9 +49,11 @@ enum class Item : uint8_t {
   kNotice,     // kValue.
   kImmediate,  // A notice that is accepted together with the word before it.
   kProbe,      // A read or a flush.
-  kAdd,
-  kSwap,
+  kAtomic,     // And up, one for each verb: kAddress, kValue, kExpected.
 };
+constexpr Item atomic_item(Verb verb) {
+  return static_cast<Item>(static_cast<int>(Item::kAtomic) + static_cast<int>(verb));
+}
 
 // What an unacknowledged request still needs besides being accepted. A read has one of these for each word.
 enum class Due : uint8_t {

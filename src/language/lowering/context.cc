@@ -14,14 +14,6 @@ uint32_t elements_of(const std::vector<uint32_t>& shape) {
   return std::accumulate(shape.begin(), shape.end(), 1U, std::multiplies<>());
 }
 
-const std::vector<std::string>& builtin_names() {
-  static const std::vector<std::string> kNames = {
-      "write",   "write_from",     "read",       "fetch_add", "compare_swap", "flush",   "send",  "poll",
-      "recv",    "has_completion", "has_notice", "has_room",  "failed",       "drained", "close", "settle",
-      "deliver", "assert",         "cover",      "any",       "min",          "max"};
-  return kNames;
-}
-
 void Context::spend_term(Location where, int64_t count) {
   terms_ += count;
   if (terms_ > limits::kTerms) {
@@ -73,8 +65,8 @@ int64_t Context::fold(const Node& node, const Scope& scope, bool live) {
   return value.value_or(0);
 }
 
-uint32_t Context::bounded(const Node& node, const Scope& scope, std::string_view what, int64_t low,
-                          int64_t high) {
+int64_t Context::bounded(const Node& node, const Scope& scope, std::string_view what, int64_t low,
+                         int64_t high) {
   const int64_t value = constant(node, scope);
   if (value < low) {
     refuse(node.where, "{} is {}, but must be at least {}", what, value, low);
@@ -82,7 +74,7 @@ uint32_t Context::bounded(const Node& node, const Scope& scope, std::string_view
   if (value > high) {
     refuse(node.where, "{} is {}, past the limit of {}", what, value, high);
   }
-  return static_cast<uint32_t>(value);
+  return value;
 }
 
 Type Context::type(const TypeSyntax& syntax, const Scope& scope) {
@@ -115,9 +107,10 @@ Type Context::type(const TypeSyntax& syntax, const Scope& scope) {
       refuse(name.where, "unknown type '{}'{}", name.text,
              hint.empty() ? "; a type is LOW..HIGH, bool, mod K or an enum" : hint);
     }
-    default:
-      refuse(syntax.where, "only a routine's parameter can have the type qp");
+    case TypeSyntax::kQueuePair:
+      break;
   }
+  refuse(syntax.where, "only a routine's parameter can have the type qp");
 }
 
 std::vector<uint32_t> Context::shape(const Binding& binding, const Scope& scope, int64_t& total) {
@@ -136,9 +129,13 @@ std::vector<uint32_t> Context::shape(const Binding& binding, const Scope& scope,
 }
 
 void Context::declare_routine(const Routine& routine, Scope& scope) {
+  // This list does not grow: a routine hides any other built-in call, so that adding one breaks no variant.
+  constexpr std::array kReserved = {"write",      "write_from", "read",    "fetch_add", "compare_swap",
+                                    "flush",      "send",       "poll",    "recv",      "has_completion",
+                                    "has_notice", "failed",     "drained", "close",     "settle",
+                                    "deliver",    "assert",     "any",     "min",       "max"};
   const std::string& name = routine.name.text;
-  const bool is_contextual = name == "has_room" || name == "cover";
-  if (!is_contextual && std::ranges::count(builtin_names(), name) != 0) {
+  if (std::ranges::count(kReserved, name) != 0) {
     refuse(routine.name.where, "'{}' is built in, so it cannot name a routine", name);
   }
   Scope parameters;

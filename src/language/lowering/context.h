@@ -30,7 +30,7 @@ class Context {
   // The value of a K.
   int64_t constant(const Node& node, const Scope& scope) { return fold(node, scope, true); }
   // Likewise, for one that must lie in low..high. `what` names it in the message.
-  uint32_t bounded(const Node& node, const Scope& scope, std::string_view what, int64_t low, int64_t high);
+  int64_t bounded(const Node& node, const Scope& scope, std::string_view what, int64_t low, int64_t high);
   Type type(const TypeSyntax& syntax, const Scope& scope);
   // An array's dimensions. Adds its elements to `total`, which has a limit.
   std::vector<uint32_t> shape(const Binding& binding, const Scope& scope, int64_t& total);
@@ -43,8 +43,7 @@ class Context {
 
   Program& program;
   Scope globals;
-  std::deque<Scope> words;               // Of each host.
-  std::vector<bool> signals_by_default;  // For each queue pair.
+  std::deque<Scope> words;  // Of each host.
   std::vector<Mark> marks;
   int64_t variable_elements = 0;
 
@@ -59,8 +58,5 @@ class Context {
 };
 
 uint32_t elements_of(const std::vector<uint32_t>& shape);
-
-// The calls that the language provides.
-const std::vector<std::string>& builtin_names();
 
 }  // namespace ringcheck::language

@@ -1,5 +1,4 @@
 #include <algorithm>
-#include <array>
 
 #include "language/limits.h"
 #include "language/lowering/lowering.h"
@@ -8,13 +7,25 @@
 namespace ringcheck::language {
 namespace {
 
-constexpr std::array<std::pair<std::string_view, Code>, 5> kTests = {{
-    {"has_completion", Code::kHasCompletion},
-    {"has_notice", Code::kHasNotice},
-    {"has_room", Code::kHasRoom},
-    {"failed", Code::kFailed},
-    {"drained", Code::kDrained},
-}};
+// The instruction that NAME(q) stands for.
+std::optional<Code> call_on_end(std::string_view name) {
+  const std::optional<Code> code = kInstructions.find(name);
+  return code && kInstructions[*code].on == InstructionRow::kCall ? code : std::nullopt;
+}
+
+std::vector<std::string> builtin_names() {
+  std::vector<std::string> names;
+  for (const Verb verb : kVerbs) {
+    names.emplace_back(name_of(verb));
+  }
+  for (const Code code : kInstructions) {
+    if (kInstructions[code].on == InstructionRow::kCall) {
+      names.emplace_back(kInstructions[code].name);
+    }
+  }
+  names.insert(names.end(), {"deliver", "assert", "cover", "any", "min", "max"});
+  return names;
+}
 
 void expect_arguments(const Node& call, size_t least, size_t most) {
   const size_t given = call.children.size();
@@ -42,7 +53,7 @@ const Name& string_argument(const Node& node) {
     refuse(call.where, "'{}' is {}, not a routine", name, describe(symbol->kind));
   }
   std::vector<std::string> known = scope.visible_names(Symbol::kRoutine);
-  known.insert(known.end(), builtin_names().begin(), builtin_names().end());
+  std::ranges::copy(builtin_names(), std::back_inserter(known));
   known.emplace_back("await");
   if (name.ends_with("_imm")) {
     refuse(call.where,
@@ -69,8 +80,8 @@ void Lowering::call_statement(const Node& call) {
   const std::string& name = call.name.text;
   if (const Symbol* routine = routine_of(call)) {
     inline_routine(*routine, call, false);
-  } else if (name == "poll" || name == "recv") {
-    call_value(call);
+  } else if (const std::optional<Code> code = call_on_end(name); code && !is_test(*code)) {
+    step_on_end(*code, call);
   } else if (name == "assert") {
     assertion(call);
   } else if (name == "deliver") {
@@ -80,14 +91,6 @@ void Lowering::call_statement(const Node& call) {
     out_.emit({.code = Code::kReach,
                .where = call.where,
                .number = context_.goal_mark(string_argument(call.children[0]))});
-  } else if (name == "close" || name == "settle") {
-    expect_arguments(call, 1, 1);
-    const Pick pick = end(call.children[0], false);
-    out_.emit(
-        {.code = name == "close" ? Code::kClose : Code::kBeginSettle, .where = call.where, .pick = pick});
-    if (name == "settle") {
-      out_.emit({.code = Code::kFinishSettle, .where = call.where, .pick = pick});
-    }
   } else if (!post(call)) {
     refuse_call(call, *scope_, "gives a value, which must be used");
   }
@@ -102,19 +105,18 @@ ExprId Lowering::call_value(const Node& call) {
     refuse(call.where, "a call of '{}' cannot be part of an expression; assign its value to a variable first",
            name);
   }
-  if (name == "poll" || name == "recv") {
-    if (out_.in_guard) {
-      refuse(call.where, "'{}' takes what it finds, so it cannot stand in a guard; test with '{}'", name,
-             name == "poll" ? "has_completion" : "has_notice");
-    }
-    return name == "poll" ? poll(call) : step_on_end(Code::kRecv, call);
+  const std::optional<Code> code = call_on_end(name);
+  if (!code || kInstructions[*code].gives == InstructionRow::kNothing) {
+    refuse_call(call, *scope_, "gives no value");
   }
-  for (const auto& [test, code] : kTests) {
-    if (name == test) {
-      return step_on_end(code, call);
-    }
+  if (out_.in_guard && !is_test(*code)) {
+    const auto* test = std::ranges::find_if(kInstructions, [&](Code each) {
+      return is_test(each) && needs(each, kInstructions[*code].waits_for);
+    });
+    refuse(call.where, "'{}' takes what it finds, so it cannot stand in a guard{}", name,
+           test == kInstructions.end() ? "" : fmt::format("; test with '{}'", kInstructions[*test].name));
   }
-  refuse_call(call, *scope_, "gives no value");
+  return step_on_end(*code, call);
 }
 
 ExprId Lowering::inline_routine(const Symbol& symbol, const Node& call, bool needs_result) {
@@ -180,11 +182,7 @@ ExprId Lowering::any(const Node& call) {
   return out_.read(chosen, where);
 }
 
-ExprId Lowering::poll(const Node& call) {
-  expect_arguments(call, 1, 2);
-  if (call.children.size() == 1) {
-    return step_on_end(Code::kPoll, call);
-  }
+ExprId Lowering::poll_with_id(const Node& call) {
   const Node& target = call.children[1];
   Pick pick = end(call.children[0], sets_variable(target));
   if (target.kind != Node::kReference || resolve(target).kind != Symbol::kVariable) {
@@ -204,11 +202,17 @@ ExprId Lowering::poll(const Node& call) {
 }
 
 ExprId Lowering::step_on_end(Code code, const Node& call) {
-  expect_arguments(call, 1, 1);
-  Pick pick = end(call.children[0], false);
-  const uint32_t result = out_.temporary();
-  out_.emit({.code = code, .where = call.where, .variable = result, .pick = std::move(pick)});
-  return out_.read(result, call.where);
+  expect_arguments(call, 1, code == Code::kPoll ? 2 : 1);
+  if (call.children.size() == 2) {
+    return poll_with_id(call);
+  }
+  const Pick pick = end(call.children[0], false);
+  const uint32_t result = kInstructions[code].gives == InstructionRow::kNothing ? kNone : out_.temporary();
+  out_.emit({.code = code, .where = call.where, .variable = result, .pick = pick});
+  if (code == Code::kBeginSettle) {
+    out_.emit({.code = Code::kFinishSettle, .where = call.where, .pick = pick});
+  }
+  return result == kNone ? kNone : out_.read(result, call.where);
 }
 
 void Lowering::assertion(const Node& call) {

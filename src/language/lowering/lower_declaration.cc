@@ -5,7 +5,7 @@
 #include "language/lowering/lowering.h"
 #include "language/lowering/parameters.h"
 #include "language/lowering/settings.h"
-#include "language/passes/passes.h"
+
 #include "language/syntax/diagnostics.h"
 
 namespace ringcheck::language {
@@ -65,11 +65,11 @@ class Declarations {
              "use an invariant or an assert");
     }
     std::vector<int64_t>& paths = program_.paths;
-    paths = path_numbers_;
+    std::ranges::transform(program_.queue_pairs, std::back_inserter(paths), &QueuePair::path_number);
     std::ranges::sort(paths);
     paths.erase(std::unique(paths.begin(), paths.end()), paths.end());
-    for (size_t i = 0; i < path_numbers_.size(); ++i) {
-      program_.queue_pairs[i].path = std::ranges::lower_bound(paths, path_numbers_[i]) - paths.begin();
+    for (QueuePair& pair : program_.queue_pairs) {
+      pair.path = std::ranges::lower_bound(paths, pair.path_number) - paths.begin();
     }
   }
 
@@ -96,13 +96,7 @@ class Declarations {
       refuse(declaration.where, "the variant already has a fabric block");
     }
     has_fabric_ = true;
-    const Settings settings(context_, globals_, declaration.settings,
-                            {"loss", "link_failures", "nic_failures", "cpu", "stores"});
-    program_.loss = settings.bounded("loss", 0, 0, limits::kFaults);
-    program_.link_failures = settings.bounded("link_failures", 0, 0, limits::kFaults);
-    program_.nic_failures = settings.bounded("nic_failures", 0, 0, limits::kFaults);
-    program_.tso = settings.choice("cpu", {"tso", "sc"}) == 0;
-    program_.stores = settings.bounded("stores", program_.stores, 1, limits::kStores);
+    read_settings(context_, globals_, declaration.settings, kFabricSettings, program_);
   }
 
   void host(const Declaration& declaration) {
@@ -146,8 +140,8 @@ class Declarations {
     const std::string& name = declaration.name.text;
     Symbol symbol{.kind = kind, .id = static_cast<uint32_t>(items.size())};
     if (declaration.count) {
-      symbol.shape = {
-          context_.bounded(*declaration.count, globals_, fmt::format("the size of '{}'", name), 1, limit)};
+      symbol.shape.push_back(
+          context_.bounded(*declaration.count, globals_, fmt::format("the size of '{}'", name), 1, limit));
     }
     const uint32_t count = elements_of(symbol.shape);
     if (std::ssize(items) + count > limit) {
@@ -172,15 +166,7 @@ class Declarations {
     if (pair.hosts[0] == pair.hosts[1]) {
       refuse(declaration.members[1].where, "a queue pair joins two different hosts");
     }
-    const Settings settings(context_, scope, declaration.settings,
-                            {"path", "reliable", "depth", "when_full", "placement", "notice", "signaled"});
-    path_numbers_.push_back(settings.number("path", 0));
-    pair.reliable = settings.number("reliable", 0) != 0;
-    pair.depth = settings.bounded("depth", pair.depth, 1, limits::kDepth);
-    pair.overflows = settings.choice("when_full", {"wait", "overflow"}) == 1;
-    pair.placement = static_cast<Placement>(settings.choice("placement", {"message", "word", "any"}));
-    pair.early_notice = settings.choice("notice", {"ordered", "early"}) == 1;
-    context_.signals_by_default.push_back(settings.number("signaled", 1) != 0);
+    read_settings(context_, scope, declaration.settings, kQueuePairSettings, pair);
   }
 
   void fill(const Declaration& declaration, const Scope& scope, Stream& stream) {
@@ -204,7 +190,6 @@ class Declarations {
   Program& program_;
   Scope& globals_;
   bool has_fabric_ = false;
-  std::vector<int64_t> path_numbers_;  // Of each queue pair.
 };
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include <algorithm>
-#include <array>
+#include <ranges>
+
 #include <set>
 
 #include "language/limits.h"
@@ -9,48 +10,41 @@
 namespace ringcheck::language {
 namespace {
 
-struct VerbForm {
-  std::string_view name;
-  Verb verb;
-  // What follows the queue pair: a remote word, a local word, a value, inline data, or a notice.
-  std::string_view operands;
-  std::string_view usage;
-};
-
-constexpr std::array<VerbForm, 7> kVerbs = {{
-    {"write", Verb::kWrite, "rd", "write(q, remote, value)"},
-    {"write_from", Verb::kWriteFrom, "rl", "write_from(q, remote, local)"},
-    {"read", Verb::kRead, "rl", "read(q, remote, local)"},
-    {"fetch_add", Verb::kFetchAdd, "rvl", "fetch_add(q, remote, addend, local)"},
-    {"compare_swap", Verb::kCompareSwap, "rvvl", "compare_swap(q, remote, expected, new, local)"},
-    {"flush", Verb::kFlush, "", "flush(q)"},
-    {"send", Verb::kSend, "n", "send(q, value)"},
-}};
+std::vector<std::string_view> operands_of(Verb verb) {
+  std::vector<std::string_view> operands;
+  for (const auto operand : std::views::split(kVerbs[verb].operands, std::string_view(", "))) {
+    operands.emplace_back(operand.begin(), operand.end());
+  }
+  return operands;
+}
 
 std::vector<std::string> options_of(Verb verb) {
   std::vector<std::string> names = {"signaled", "fence", "id"};
-  if (verb == Verb::kWrite || verb == Verb::kWriteFrom) {
+  if (is_write(verb)) {
     names.emplace_back("imm");
   }
-  if (verb == Verb::kRead || verb == Verb::kWriteFrom) {
+  if (is_read(verb) || has_source(verb)) {
     names.emplace_back("words");
   }
   return names;
 }
 
-void check_arguments(const Node& call, const VerbForm& form) {
+void check_arguments(const Node& call, Verb verb) {
+  const std::string_view operands = kVerbs[verb].operands;
   const auto is_option = [](const Node& node) { return node.kind == Node::kOption; };
   const auto first_option = std::ranges::find_if(call.children, is_option);
-  if (first_option - call.children.begin() != 1 + std::ssize(form.operands) ||
+  if (first_option - call.children.begin() != 1 + std::ssize(operands_of(verb)) ||
       !std::all_of(first_option, call.children.end(), is_option)) {
-    refuse(call.where, "expected {}, with any options after these and by name", form.usage);
+    refuse(call.where, "expected {}(q{}{}), with any options after these and by name", name_of(verb),
+           operands.empty() ? "" : ", ", operands);
   }
-  const std::vector<std::string> known = options_of(form.verb);
+  const std::vector<std::string> known = options_of(verb);
   std::set<std::string> seen;
   for (auto option = first_option; option != call.children.end(); ++option) {
     const std::string& name = option->name.text;
     if (std::ranges::count(known, name) == 0) {
-      refuse(option->where, "'{}' has no option '{}'{}", form.name, name, suggestion_or_list(name, known));
+      refuse(option->where, "'{}' has no option '{}'{}", name_of(verb), name,
+             suggestion_or_list(name, known));
     }
     if (!seen.insert(name).second) {
       refuse(option->where, "the option '{}' is given twice", name);
@@ -71,24 +65,24 @@ int64_t repeats(Context& context, const Scope& scope, const Node& item) {
 }  // namespace
 
 bool Lowering::post(const Node& call) {
-  const auto* form = std::ranges::find(kVerbs, call.name.text, &VerbForm::name);
-  if (form == kVerbs.end()) {
+  const std::optional<Verb> verb = kVerbs.find(call.name.text);
+  if (!verb) {
     return false;
   }
-  check_arguments(call, *form);
+  check_arguments(call, *verb);
   const bool may_change = arguments_set_variable(call);
   Pick pick = end(call.children[0], may_change);
-  Post post{.verb = form->verb, .words = span_words(call, form->verb)};
+  Post post{.verb = *verb, .words = span_words(call, *verb)};
   size_t next = 1;
-  for (const char operand : form->operands) {
+  for (const std::string_view operand : operands_of(*verb)) {
     const Node& argument = call.children[next++];
-    if (operand == 'r') {
+    if (operand == "remote") {
       post.remote = span(argument, context_.program.host_of(peer_of(pick.ids[0])), post.words, may_change);
-    } else if (operand == 'l') {
+    } else if (operand == "local") {
       post.local = span(argument, thread_.host, post.words, may_change);
-    } else if (operand == 'd') {
+    } else if (is_inline(*verb)) {
       post.values = inline_values(argument, may_change);
-    } else if (operand == 'v') {
+    } else if (is_atomic(*verb)) {
       post.values.push_back(out_.keep(value(argument), may_change));
     } else {
       post.notice = out_.keep(value(argument), may_change);
@@ -104,7 +98,7 @@ bool Lowering::post(const Node& call) {
 }
 
 uint32_t Lowering::span_words(const Node& call, Verb verb) {
-  if (verb == Verb::kWrite && call.children[2].kind == Node::kList) {
+  if (is_inline(verb) && call.children[2].kind == Node::kList) {
     const Node& list = call.children[2];
     int64_t words = 0;
     for (const Node& item : list.children) {
@@ -192,7 +186,7 @@ void Lowering::options(const Node& call, size_t first, Post& post, bool may_chan
 
 // The queue pairs of one array may differ in their default, so this is a search by the pick's index.
 ExprId Lowering::default_signaled(const Pick& pick, size_t first, size_t count, Location where) {
-  const auto signals = [&](EndId end) -> bool { return context_.signals_by_default[end / 2]; };
+  const auto signals = [&](EndId end) { return context_.program.queue_pair_of(end).signaled; };
   const auto begin = pick.ids.begin() + first;
   if (std::all_of(begin, begin + count, [&](EndId end) { return signals(end) == signals(*begin); })) {
     return out_.constant(signals(*begin) ? 1 : 0, where);

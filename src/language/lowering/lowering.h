@@ -12,6 +12,9 @@
 
 namespace ringcheck::language {
 
+// Fills the context's program, with loose code as emitter.h describes it. Throws SourceError.
+void lower_declarations(Context& context, const std::vector<Declaration>& declarations);
+
 class Lowering {
  public:
   // Both throw SourceError.
@@ -91,7 +94,7 @@ class Lowering {
   ExprId call_value(const Node& call);
   ExprId inline_routine(const Symbol& symbol, const Node& call, bool needs_result);
   ExprId any(const Node& call);
-  ExprId poll(const Node& call);
+  ExprId poll_with_id(const Node& call);
   ExprId step_on_end(Code code, const Node& call);
   void assertion(const Node& call);
   void deliver(const Node& call);

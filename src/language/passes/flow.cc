@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "base/error.h"
-#include "language/passes/instruction_fields.h"
+#include "language/instruction_fields.h"
 #include "language/passes/passes.h"
 
 namespace ringcheck::language {

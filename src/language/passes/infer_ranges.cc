@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "base/error.h"
 #include "language/intervals.h"
 #include "language/passes/passes.h"
 
@@ -143,23 +144,26 @@ class Inference {
   }
 
   Range result_of(const Instruction& instruction) const {
-    switch (instruction.code) {
-      case Code::kAssign:
+    switch (kInstructions[instruction.code].gives) {
+      case InstructionRow::kValue:
         return range(instruction.value);
-      case Code::kLoad:
+      case InstructionRow::kWord:
         return program_.arrays[instruction.word.array].type;
-      case Code::kPoll:
+      case InstructionRow::kStatus:
         return Type{0, 2};
-      case Code::kRecv:
+      case InstructionRow::kPayload:
         return at_any_end(instruction.pick, notices_at);
-      case Code::kAny: {
+      case InstructionRow::kChoice: {
         const Range first = range(instruction.value);
         const Range last = range(instruction.last);
         return first && last ? Range({first->low, std::max(first->low, last->high)}) : Range();
       }
-      default:
+      case InstructionRow::kTruth:
         return Type{0, 1};
+      case InstructionRow::kNothing:
+        break;
     }
+    die("an instruction sets a variable, but its row gives nothing");
   }
 
   Range range(ExprId id) const {

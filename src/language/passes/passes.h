@@ -1,4 +1,5 @@
-// The passes from declarations to a finished Program, in the order in which build_program() runs them.
+// The passes from lowered declarations to a finished Program, in the order in which build_program() runs
+// them.
 #pragma once
 
 #include <vector>
@@ -7,9 +8,6 @@
 
 namespace ringcheck::language {
 
-// Fills the context's program, with loose code as emitter.h describes it. Throws SourceError.
-void lower_declarations(Context& context, const std::vector<Declaration>& declarations);
-
 // Fills Program::points, and turns each mark into its point. It leaves out the statements that only the
 // parameters' values make unreachable.
 void number_points(Program& program, const std::vector<Mark>& marks);
@@ -17,8 +15,8 @@ void number_points(Program& program, const std::vector<Mark>& marks);
 // Takes the branches on constants, threads jumps, and removes what cannot be reached.
 void simplify_flow(const Program& program, Thread& thread);
 
-// Runs all of the above. The result means what build_program()'s does, and owes nothing to range analysis, so
-// tests use it as the judge of the passes below. Throws InputError.
+// Lowers, and runs both of the above. The result means what build_program()'s does, and owes nothing to range
+// analysis, so tests use it as the judge of the passes below. Throws InputError.
 Program build_loose_program(const Variant& variant);
 
 // Narrows each variable's type to the values that it can be given. The flow must be simplified.

@@ -4,8 +4,8 @@
 // always passes is dropped. No step is ever removed, and no range violation or wrap is lost.
 #include <algorithm>
 
+#include "language/instruction_fields.h"
 #include "language/intervals.h"
-#include "language/passes/instruction_fields.h"
 #include "language/passes/passes.h"
 
 namespace ringcheck::language {

@@ -30,7 +30,7 @@ class Scheduler {
   void begin_run() {
     fault_odds_ = uint64_t{4} << below(11);
     change_odds_ = uint64_t{8} << below(8);
-    speeds_.resize(kStepNames.size() * actors_);
+    speeds_.resize(kSteps.kSize * actors_);
     change_speeds();
     held_until_.assign(speeds_.size(), 0);
   }

@@ -22,22 +22,16 @@ bool idle(const EndState& end) {
 }
 
 // No Step::which of this kind, actor and request is enabled from here up.
-uint32_t which_limit(const State& state, StepKind kind, EndId id, uint32_t request) {
-  const EndState& end = state.ends[id];
-  switch (kind) {
-    case StepKind::kFetch: {
-      const uint32_t next = rules::next_to_transmit(end);
-      return next == kNone ? 0 : end.requests[next].data.size();
-    }
-    case StepKind::kPlace:
-      return end.placement.size();
-    case StepKind::kSample:
-      return end.requests[request].data.size();
-    case StepKind::kAcknowledge:
-      return end.requests.empty() ? 0 : std::max<size_t>(end.requests.front().data.size(), 1);
-    default:
-      return 1;
+uint32_t which_limit(const State& state, Step step) {
+  if (!kSteps[step.kind].has_choices) {
+    return 1;
   }
+  const EndState& end = state.ends[step.actor];
+  if (kSteps[step.kind].subject == StepRow::kItem) {
+    return end.placement.size();
+  }
+  const uint32_t request = rules::request_of(state, step);
+  return request < end.requests.size() ? std::max<size_t>(end.requests[request].data.size(), 1) : 0;
 }
 
 }  // namespace
@@ -140,7 +134,8 @@ uint32_t Fabric::actors(StepKind kind) const {
 
 bool Fabric::enabled(const State& state, Step step) const {
   const auto [kind, actor, which, request] = step;
-  if (actor >= actors(kind) || (request != 0 && kind != StepKind::kSample)) {
+  if (actor >= actors(kind) || (which != 0 && !kSteps[kind].has_choices) ||
+      (request != 0 && kSteps[kind].subject != StepRow::kAnyRequest)) {
     return false;
   }
   switch (kind) {
@@ -148,13 +143,13 @@ bool Fabric::enabled(const State& state, Step step) const {
       return rules::thread_wait(*this, state, actor) == Wait::kNot &&
              which <= rules::last_choice(*this, state, actor);
     case StepKind::kCommitStore:
-      return which == 0 && !state.threads[actor].stores.empty();
+      return !state.threads[actor].stores.empty();
     case StepKind::kFetch:
       return rules::can_fetch(program_, state, actor, which);
     case StepKind::kTransmit:
-      return which == 0 && rules::can_transmit(state.ends[actor]);
+      return rules::can_transmit(state.ends[actor]);
     case StepKind::kAccept:
-      return which == 0 && rules::accept_wait(*this, state, actor) == Wait::kNot;
+      return rules::accept_wait(*this, state, actor) == Wait::kNot;
     case StepKind::kPlace:
       return rules::place_wait(program_, state, actor, which) == Wait::kNot;
     case StepKind::kSample:
@@ -162,17 +157,17 @@ bool Fabric::enabled(const State& state, Step step) const {
     case StepKind::kAcknowledge:
       return rules::can_acknowledge(state.ends[actor], which);
     case StepKind::kVanish:
-      return which == 0 && state.ends[actor].error && !state.ends[actor].in_flight.empty();
+      return state.ends[actor].error && !state.ends[actor].in_flight.empty();
     case StepKind::kTimeOut:
     case StepKind::kTimeOutByLoss:
     case StepKind::kTimeOutByLinkFailure:
     case StepKind::kTimeOutOnFailedPath:
-      return which == 0 && rules::can_time_out(program_, state, actor, kind);
+      return rules::can_time_out(program_, state, actor, kind);
     case StepKind::kLosePacket:
     case StepKind::kLoseAcknowledgement:
-      return which == 0 && options_.repaired_losses && rules::can_repair_loss(program_, state, actor, kind);
+      return options_.repaired_losses && rules::can_repair_loss(program_, state, actor, kind);
     case StepKind::kKillAdapter:
-      return which == 0 && rules::can_kill(*this, state, actor);
+      return rules::can_kill(*this, state, actor);
   }
   return false;
 }
@@ -219,9 +214,10 @@ void Fabric::list(const State& state, StepKind kind, uint32_t actor, std::vector
     }
     return;
   }
-  const size_t requests = kind == StepKind::kSample ? state.ends[actor].requests.size() : 1;
+  const size_t requests =
+      kSteps[kind].subject == StepRow::kAnyRequest ? state.ends[actor].requests.size() : 1;
   for (uint32_t request = 0; request < requests; ++request) {
-    const uint32_t limit = is_of_end(kind) ? which_limit(state, kind, actor, request) : 1;
+    const uint32_t limit = which_limit(state, {kind, actor, 0, request});
     for (Step step{kind, actor, 0, request}; step.which < limit; ++step.which) {
       if (enabled(state, step)) {
         steps.push_back(step);
@@ -231,8 +227,7 @@ void Fabric::list(const State& state, StepKind kind, uint32_t actor, std::vector
 }
 
 void Fabric::list_all(const State& state, std::vector<Step>& steps) const {
-  for (size_t index = 0; index < kStepNames.size(); ++index) {
-    const auto kind = static_cast<StepKind>(index);
+  for (const StepKind kind : kSteps) {
     for (uint32_t actor = 0; actor < actors(kind); ++actor) {
       if (!is_of_end(kind) || !idle(state.ends[actor])) {
         list(state, kind, actor, steps);

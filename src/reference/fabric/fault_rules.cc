@@ -71,7 +71,7 @@ void repair_loss(Move& move, EndId end, StepKind kind) {
   --move.state.loss;
   move.reach(Points::kLoss);
   if (kind == StepKind::kLoseAcknowledgement) {
-    if (Request& oldest = requester.requests.front(); oldest.verb == Verb::kRead) {
+    if (Request& oldest = requester.requests.front(); is_read(oldest.verb)) {
       std::ranges::fill(oldest.data, Datum{});
     }
     return;
@@ -79,7 +79,7 @@ void repair_loss(Move& move, EndId end, StepKind kind) {
   requester.in_flight.clear();
   for (Request& request : requester.requests) {
     request.transmitted = request.accepted;
-    if (request.verb == Verb::kWriteFrom) {
+    if (has_source(request.verb)) {
       std::fill(request.data.begin() + request.accepted, request.data.end(), Datum{});
     }
   }

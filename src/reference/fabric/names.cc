@@ -45,11 +45,6 @@ std::string statement_at(const Variant& variant, Location where) {
   return line;
 }
 
-std::string_view name_of(Verb verb) {
-  constexpr std::array kNames = {"write", "write_from", "read", "fetch_add", "compare_swap", "flush", "send"};
-  return kNames[static_cast<size_t>(verb)];
-}
-
 std::string_view name_of(Status status) {
   constexpr std::array kNames = {"OK", "RETRY_EXC", "FLUSHED"};
   return kNames[static_cast<size_t>(status)];

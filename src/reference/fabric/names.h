@@ -23,8 +23,7 @@ std::string adapter_name(const Fabric& fabric, uint32_t adapter);
 // The source line, without its indentation or its comment, and cut short if it is long.
 std::string statement_at(const Variant& variant, Location where);
 
-// As the language spells them.
-std::string_view name_of(Verb verb);
+// As the language spells it.
 std::string_view name_of(Status status);
 
 }  // namespace ringcheck

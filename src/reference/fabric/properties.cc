@@ -89,9 +89,8 @@ bool Fabric::done(const State& state) const {
 
 bool Fabric::quiet(const State& state) const {
   std::vector<Step> steps;
-  for (auto kind = StepKind::kCommitStore; !is_fault(kind);
-       kind = static_cast<StepKind>(static_cast<int>(kind) + 1)) {
-    for (uint32_t actor = 0; actor < actors(kind); ++actor) {
+  for (const StepKind kind : kSteps) {
+    for (uint32_t actor = 0; kind != StepKind::kThread && !is_fault(kind) && actor < actors(kind); ++actor) {
       list(state, kind, actor, steps);
       if (!steps.empty()) {
         return false;

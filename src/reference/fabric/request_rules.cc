@@ -20,10 +20,8 @@ bool update_pending(const Fabric& fabric, const State& state, EndId responder) {
 // Gives the word's old value.
 int64_t run_atomic(Move& move, const Packet& packet, EndState& responder) {
   const int64_t old = move.state.memory[packet.address];
-  const bool adds = packet.verb == Verb::kFetchAdd;
-  if (adds || old == packet.expected) {
-    const int64_t update = adds ? *apply(Op::kAdd, old, packet.value) : packet.value;
-    if (const auto fitted = move.fitted(packet.address, update, adds ? "a fetch_add" : "a compare_swap")) {
+  if (const std::optional<int64_t> update = update_of(packet, old)) {
+    if (const auto fitted = move.fitted(packet.address, *update, "a " + std::string(name_of(packet.verb)))) {
       responder.placement.push_back({.kind = Pending::kUpdate, .address = packet.address, .value = *fitted});
     }
   }
@@ -41,9 +39,14 @@ uint32_t next_to_transmit(const EndState& end) {
     if (request.transmitted < packets_of(request)) {
       return request.fence && reply_due ? kNone : index;
     }
-    reply_due = reply_due || is_sampled(request.verb) || is_atomic(request.verb);
+    reply_due = reply_due || replies(request.verb);
   }
   return kNone;
+}
+
+uint32_t request_of(const State& state, Step step) {
+  const bool sends = kSteps[step.kind].subject == StepRow::kNextToSend;
+  return sends ? next_to_transmit(state.ends[step.actor]) : step.request;
 }
 
 bool can_fetch(const Program& program, const State& state, EndId end, uint32_t word) {
@@ -52,7 +55,7 @@ bool can_fetch(const Program& program, const State& state, EndId end, uint32_t w
     return false;
   }
   const Request& request = state.ends[end].requests[index];
-  if (request.verb != Verb::kWriteFrom || word >= request.data.size() ||
+  if (!has_source(request.verb) || word >= request.data.size() ||
       request.data[word].stage != Datum::kAwaited) {
     return false;
   }
@@ -87,7 +90,7 @@ void transmit(EndState& end) {
     packet.value = request.operand;
     packet.expected = request.expected;
   }
-  if (request.verb == Verb::kWriteFrom) {
+  if (has_source(request.verb)) {
     request.data[word] = {Datum::kPassed, 0};
   }
   if (packet.last) {
@@ -97,6 +100,17 @@ void transmit(EndState& end) {
 }
 
 // 3. Accept.
+
+std::optional<int64_t> update_of(const Packet& packet, int64_t old) {
+  // clang-format off
+  switch (packet.verb) {
+    case Verb::kFetchAdd: return apply(Op::kAdd, old, packet.value);
+    case Verb::kCompareSwap: return old == packet.expected ? std::optional(packet.value) : std::nullopt;
+    case Verb::kWrite: case Verb::kWriteFrom: case Verb::kRead: case Verb::kFlush: case Verb::kSend: break;
+  }
+  // clang-format on
+  return std::nullopt;
+}
 
 Wait accept_wait(const Fabric& fabric, const State& state, EndId requester) {
   const EndState& responder = state.ends[peer_of(requester)];
@@ -109,7 +123,7 @@ Wait accept_wait(const Fabric& fabric, const State& state, EndId requester) {
     return clear ? Wait::kNot : Wait::kForOthers;
   }
   const QueuePair& queue_pair = fabric.program().queue_pair_of(requester);
-  const bool joins = is_write(packet.verb) || (packet.verb == Verb::kSend && !queue_pair.early_notice);
+  const bool joins = is_write(packet.verb) || (is_send(packet.verb) && !queue_pair.early_notice);
   if (joins && packet.first && placement_places(responder) >= queue_pair.depth) {
     return Wait::kForPlacementRoom;
   }
@@ -216,8 +230,7 @@ bool can_sample(const State& state, EndId requester, uint32_t index, uint32_t wo
 
 void sample(Move& move, EndId requester, uint32_t index, uint32_t word) {
   Request& request = move.state.ends[requester].requests[index];
-  request.data[word] = {Datum::kHeld,
-                        request.verb == Verb::kRead ? move.state.memory[request.remote + word] : 0};
+  request.data[word] = {Datum::kHeld, is_read(request.verb) ? move.state.memory[request.remote + word] : 0};
 }
 
 // 6. Acknowledge.
@@ -240,7 +253,7 @@ void acknowledge(Move& move, EndId end, uint32_t word) {
   EndState& requester = move.state.ends[end];
   if (Request& request = requester.requests.front(); has_result(request.verb)) {
     const auto fitted = move.fitted(request.local + word, request.data[word].value,
-                                    request.verb == Verb::kRead ? "a read" : "an atomic's result");
+                                    is_read(request.verb) ? "a read" : "an atomic's result");
     if (!fitted) {
       return;
     }

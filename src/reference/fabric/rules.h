@@ -28,7 +28,6 @@ enum class Wait : uint8_t {
   kNot,
   kForEver,  // The thread has ended, or rests at an await that can never pass.
   kForOthers,
-  kForOwnStores,
   kForStoreRoom,  // These four are the bounds.
   kForSendRoom,
   kForPlacementRoom,
@@ -45,6 +44,7 @@ Item take_oldest(std::vector<Item>& queue) {
 // Evaluates an expression of `thread`, or a property if that is kNone.
 Evaluation evaluate_in(const Fabric& fabric, const State& state, uint32_t thread, ExprId expr);
 
+bool holds(const Program& program, const State& state, uint32_t thread, EndId end, Condition condition);
 Wait thread_wait(const Fabric& fabric, const State& state, uint32_t thread);
 // The greatest Step::which of a thread that need not wait.
 uint64_t last_choice(const Fabric& fabric, const State& state, uint32_t thread);
@@ -54,10 +54,14 @@ void commit_store(Move& move, uint32_t thread);
 
 // The index of the request that is next to be transmitted and past its fence, or kNone.
 uint32_t next_to_transmit(const EndState& end);
+// The request that the step works on, or kNone; not for a packet or an item, which may have outlived theirs.
+uint32_t request_of(const State& state, Step step);
 bool can_fetch(const Program& program, const State& state, EndId end, uint32_t word);
 void fetch(Move& move, EndId end, uint32_t word);
 bool can_transmit(const EndState& end);
 void transmit(EndState& end);
+// What an atomic makes of a word that holds `old`; nothing if it leaves the word alone.
+std::optional<int64_t> update_of(const Packet& packet, int64_t old);
 Wait accept_wait(const Fabric& fabric, const State& state, EndId requester);
 void accept(Move& move, EndId requester);
 Wait place_wait(const Program& program, const State& state, EndId end, uint32_t item);

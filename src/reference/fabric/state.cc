@@ -1,9 +1,10 @@
-// The encoding lists every field once, in transfer(), which both directions share. It is injective because
+// The encoding visits every field, in transfer(), which both directions share. It is injective because
 // numbers are self-delimiting and every sequence starts with its length.
 #include "reference/fabric/state.h"
 
 #include <algorithm>
 #include <array>
+#include <boost/pfr/core.hpp>
 #include <type_traits>
 
 namespace ringcheck {
@@ -75,45 +76,21 @@ struct StateReader {
   std::string_view::const_iterator next;
 };
 
-template <typename Part, typename Expected>
-constexpr bool kIsPart = std::is_same_v<std::remove_const_t<Part>, Expected>;
-
-// Structured bindings name the fields, so that adding one to a struct does not compile until it is encoded.
 template <typename Io, typename Part>
 void transfer(Io& io, Part& part) {
-  const auto all = [&io](auto&... fields) { (transfer(io, fields), ...); };
+  const auto each = [&io](auto& field) { transfer(io, field); };
   if constexpr (std::is_scalar_v<Part>) {
     io.number(part);
-  } else if constexpr (kIsPart<Part, std::optional<int64_t>>) {
+  } else if constexpr (std::is_same_v<std::remove_const_t<Part>, std::optional<int64_t>>) {
     io.shape(part);
     if (part) {
-      all(*part);
+      each(*part);
     }
   } else if constexpr (std::ranges::range<Part>) {
     io.shape(part);
-    std::ranges::for_each(part, all);
-  } else if constexpr (kIsPart<Part, Datum> || kIsPart<Part, BufferedStore> || kIsPart<Part, StreamState>) {
-    auto& [a, b] = part;
-    all(a, b);
-  } else if constexpr (kIsPart<Part, Completion>) {
-    auto& [a, b, c] = part;
-    all(a, b, c);
-  } else if constexpr (kIsPart<Part, Pending>) {
-    auto& [a, b, c, d] = part;
-    all(a, b, c, d);
-  } else if constexpr (kIsPart<Part, ThreadState>) {
-    auto& [a, b, c, d, e] = part;
-    all(a, b, c, d, e);
-  } else if constexpr (kIsPart<Part, Packet> || kIsPart<Part, EndState>) {
-    auto& [a, b, c, d, e, f, g] = part;
-    all(a, b, c, d, e, f, g);
-  } else if constexpr (kIsPart<Part, State>) {
-    auto& [a, b, c, d, e, f, g, h] = part;
-    all(a, b, c, d, e, f, g, h);
+    std::ranges::for_each(part, each);
   } else {
-    static_assert(kIsPart<Part, Request>);
-    auto& [a, b, c, d, e, f, g, h, i, j, k, l, m] = part;
-    all(a, b, c, d, e, f, g, h, i, j, k, l, m);
+    boost::pfr::for_each_field(part, each);
   }
 }
 

@@ -34,8 +34,8 @@ struct Request {
   int64_t id = 0;
   uint32_t remote = 0;  // Addresses; 0 where the verb has none.
   uint32_t local = 0;
-  int64_t operand = 0;   // A fetch-and-add's addend, or a compare-and-swap's new value.
-  int64_t expected = 0;  // Of a compare-and-swap.
+  int64_t operand = 0;   // An atomic's last operand.
+  int64_t expected = 0;  // The one before that, if it has two.
   std::optional<int64_t> notice;
   std::vector<Datum> data;   // One a word. An atomic and a flush have one, and a send has none.
   uint32_t transmitted = 0;  // Packets in flight or accepted.
@@ -121,11 +121,6 @@ struct State {
   std::vector<StreamState> streams;
   bool operator==(const State&) const = default;
 };
-
-constexpr bool is_write(Verb verb) { return verb == Verb::kWrite || verb == Verb::kWriteFrom; }
-constexpr bool is_atomic(Verb verb) { return verb == Verb::kFetchAdd || verb == Verb::kCompareSwap; }
-constexpr bool is_sampled(Verb verb) { return verb == Verb::kRead || verb == Verb::kFlush; }
-constexpr bool has_result(Verb verb) { return verb == Verb::kRead || is_atomic(verb); }
 
 // How many packets carry the request.
 uint32_t packets_of(const Request& request);

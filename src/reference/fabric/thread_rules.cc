@@ -2,8 +2,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <bit>
 
-#include "base/error.h"
 #include "language/rounds.h"
 #include "reference/fabric/names.h"
 #include "reference/fabric/rules.h"
@@ -21,37 +21,15 @@ class ThreadRun {
         self_(move.state.threads[thread]) {}
 
   void take_step(uint32_t which) {
-    const Instruction& at = thread_.code[self_.pc];
-    switch (at.code) {
-      case Code::kLoad:
-        give(at, load(address(at.word)));
-        break;
-      case Code::kStore:
-        store(address(at.word), value(at.value));
-        break;
-      case Code::kDeliver:
-        deliver(at, picked(at), value(at.value));
-        break;
-      case Code::kAbort:
-        abort_run(at);
-        break;
-      case Code::kAny:
-        give(at, value(at.value) + which);
-        break;
-      case Code::kFence:
-      case Code::kChoose:
-        break;
-      default:
-        use_end(at, picked(at));
-    }
+    const Pc next = run(thread_.code[self_.pc], which);
     if (move_.outcome.ok()) {
-      self_.pc = at.code == Code::kChoose ? at.arms[which] : at.next;
+      self_.pc = next;
       run_locals();
     }
   }
 
   void run_locals() {
-    std::vector<uint32_t> rounds(thread_.loops);
+    rounds_.resize(thread_.loops);
     int retries = 0;
     while (retries < 2) {
       const Instruction& at = thread_.code[self_.pc];
@@ -59,7 +37,7 @@ class ThreadRun {
         break;
       }
       retries += at.code == Code::kRetry ? 1 : 0;
-      const Pc next = run_local(at, rounds);
+      const Pc next = run(at, 0);
       if (!move_.outcome.ok()) {
         return;
       }
@@ -79,51 +57,59 @@ class ThreadRun {
  private:
   void come_nearer_to_done() { move_.outcome.progress |= !move_.program.has_progress; }
 
-  Pc run_local(const Instruction& at, std::vector<uint32_t>& rounds) {
+  // Gives the instruction that follows.
+  Pc run(const Instruction& at, uint32_t which) {
+    const uint32_t id = at.pick.ids.empty() ? 0 : picked(at);
+    // clang-format off
     switch (at.code) {
-      case Code::kAssign:
-        assign(at);
-        break;
-      case Code::kEvaluate:
-        value(at.value);
-        break;
-      case Code::kBranch:
-        return value(at.value) != 0 ? at.next : at.other;
-      case Code::kAssert:
-        if (value(at.value) == 0) {
-          move_.violate(ViolationKind::kAssertion,
-                        at.text.empty()
-                            ? fmt::format("`{}` fails", statement_at(move_.program.variant, at.where))
-                            : at.text,
-                        at.where);
-        }
-        break;
-      case Code::kFail:
-        move_.violate(ViolationKind::kRange, at.text, at.where);
-        break;
-      case Code::kReach:
-        move_.reach(at.number);
-        break;
-      case Code::kProgress:
-        move_.reach(Points::kProgress);
-        move_.outcome.progress = true;
-        break;
-      case Code::kEnterLoop:
-        rounds[at.number] = 0;
-        break;
-      case Code::kRound:
-        if (++rounds[at.number] == kEndlessRounds) {
-          move_.violate(ViolationKind::kEndless,
-                        fmt::format("{} runs 100,000 rounds of a loop without taking a step", thread_.name),
-                        at.where);
-        } else if (++all_rounds_ == kMaxRounds) {
-          give_up_on_rounds(at.where.line);
-        }
-        break;
-      default:  // kJump, kAwait and kRetry only lead on.
-        break;
+      case Code::kAssign: assign(at); break;
+      case Code::kEvaluate: value(at.value); break;
+      case Code::kBranch: return value(at.value) != 0 ? at.next : at.other;
+      case Code::kAssert: check(at); break;
+      case Code::kFail: move_.violate(ViolationKind::kRange, at.text, at.where); break;
+      case Code::kReach: move_.reach(at.number); break;
+      case Code::kProgress: move_.reach(Points::kProgress); move_.outcome.progress = true; break;
+      case Code::kEnterLoop: rounds_[at.number] = 0; break;
+      case Code::kRound: count_round(at); break;
+      case Code::kLoad: give(at, load(address(at.word))); break;
+      case Code::kStore: store(address(at.word), value(at.value)); break;
+      case Code::kPost: post(at, id); break;
+      case Code::kPoll: poll(at, state_.ends[id]); break;
+      case Code::kRecv: give(at, take_oldest(state_.ends[id].notices)); break;
+      case Code::kHasCompletion: test(at, id, Condition::kCompletion); break;
+      case Code::kHasNotice: test(at, id, Condition::kNotice); break;
+      case Code::kHasRoom: test(at, id, Condition::kRoom); break;
+      case Code::kFailed: test(at, id, Condition::kInError); break;
+      case Code::kDrained: test(at, id, Condition::kIsDrained); break;
+      case Code::kClose: go_into_error(state_.ends[id], Status::kFlushed); break;
+      case Code::kBeginSettle: begin_settle(id); break;
+      case Code::kDeliver: deliver(at, id, value(at.value)); break;
+      case Code::kAbort: abort_run(at); break;
+      case Code::kAny: give(at, value(at.value) + which); break;
+      case Code::kChoose: return at.arms[which];
+      case Code::kJump: case Code::kAwait: case Code::kRetry: case Code::kEnd: break;
+      case Code::kFence: case Code::kFinishSettle: break;  // They only wait.
     }
+    // clang-format on
     return at.next;
+  }
+
+  void check(const Instruction& at) {
+    if (value(at.value) == 0) {
+      const std::string statement = statement_at(move_.program.variant, at.where);
+      move_.violate(ViolationKind::kAssertion,
+                    at.text.empty() ? fmt::format("`{}` fails", statement) : at.text, at.where);
+    }
+  }
+
+  void count_round(const Instruction& at) {
+    if (++rounds_[at.number] == kEndlessRounds) {
+      move_.violate(ViolationKind::kEndless,
+                    fmt::format("{} runs 100,000 rounds of a loop without taking a step", thread_.name),
+                    at.where);
+    } else if (++all_rounds_ == kMaxRounds) {
+      give_up_on_rounds(at.where.line);
+    }
   }
 
   void assign(const Instruction& at) {
@@ -146,7 +132,7 @@ class ThreadRun {
   }
 
   void store(uint32_t address, int64_t stored) {
-    if (move_.program.tso) {
+    if (move_.program.cpu != Cpu::kSc) {
       self_.stores.push_back({address, stored});
     } else {
       move_.write(address, stored);
@@ -185,44 +171,23 @@ class ThreadRun {
     }
   }
 
-  void use_end(const Instruction& at, EndId id) {
-    EndState& end = state_.ends[id];
-    switch (at.code) {
-      case Code::kPost:
-        return post(at, id);
-      case Code::kPoll: {
-        const Completion completion = take_oldest(end.completions);
-        give(at, static_cast<int64_t>(completion.status));
-        return set(at.id_variable, completion.id);
-      }
-      case Code::kRecv:
-        return give(at, take_oldest(end.notices));
-      case Code::kHasCompletion:
-        return give(at, !end.completions.empty());
-      case Code::kHasNotice:
-        return give(at, !end.notices.empty());
-      case Code::kHasRoom:
-        return give(at, send_places(end) < move_.program.queue_pair_of(id).depth);
-      case Code::kFailed:
-        return give(at, end.error);
-      case Code::kDrained: {
-        const bool drained = end.error && end.in_flight.empty() && state_.ends[peer_of(id)].placement.empty();
-        if (drained) {
-          move_.reach(Points::kDrainedTrue);
-        }
-        return give(at, drained);
-      }
-      case Code::kClose:
-        return go_into_error(end, Status::kFlushed);
-      case Code::kBeginSettle:
-        self_.settle_ahead = end.placement.size();
-        self_.settle_end = end.placement.empty() ? 0 : id;
-        return;
-      case Code::kFinishSettle:
-        return;
-      default:
-        die("a thread rests at an instruction that is not a step");
+  void poll(const Instruction& at, EndState& end) {
+    const Completion completion = take_oldest(end.completions);
+    give(at, static_cast<int64_t>(completion.status));
+    set(at.id_variable, completion.id);
+  }
+
+  void test(const Instruction& at, EndId end, Condition condition) {
+    const bool result = holds(move_.program, state_, index_, end, condition);
+    if (result && condition == Condition::kIsDrained) {
+      move_.reach(Points::kDrainedTrue);
     }
+    give(at, result);
+  }
+
+  void begin_settle(EndId end) {
+    self_.settle_ahead = state_.ends[end].placement.size();
+    self_.settle_end = self_.settle_ahead == 0 ? 0 : end;
   }
 
   // 1. Post.
@@ -235,7 +200,7 @@ class ThreadRun {
                                        queue_pair.name, queue_pair.depth),
                            at.where);
     }
-    Request request = request_of(at);
+    Request request = make_request(at);
     if (!move_.outcome.ok()) {
       return;
     }
@@ -246,7 +211,7 @@ class ThreadRun {
     }
   }
 
-  Request request_of(const Instruction& at) {
+  Request make_request(const Instruction& at) {
     const Post& post = at.post;
     Request request{.verb = post.verb,
                     .signaled = value(post.signaled) != 0,
@@ -257,17 +222,17 @@ class ThreadRun {
     if (post.notice != kNone) {
       request.notice = value(post.notice);
     }
-    if (post.verb == Verb::kWrite) {
+    if (is_inline(post.verb)) {
       for (const ExprId word : post.values) {
         const auto fitted =
             move_.fitted(request.remote + request.data.size(), value(word), "an inline write", at.where);
         request.data.push_back({Datum::kHeld, fitted.value_or(0)});
       }
-    } else if (post.verb != Verb::kSend) {
-      request.data.resize(post.verb == Verb::kWriteFrom || post.verb == Verb::kRead ? post.words : 1);
+    } else if (!is_send(post.verb)) {
+      request.data.resize(post.words);
     }
     if (is_atomic(post.verb)) {
-      request.expected = post.verb == Verb::kCompareSwap ? value(post.values.front()) : 0;
+      request.expected = post.values.size() > 1 ? value(post.values.front()) : 0;
       request.operand = value(post.values.back());
     }
     return request;
@@ -308,41 +273,47 @@ class ThreadRun {
   uint32_t index_;
   const Thread& thread_;
   ThreadState& self_;
+  std::vector<uint32_t> rounds_;
   int64_t all_rounds_ = 0;
 };
 
 }  // namespace
 
-Wait thread_wait(const Fabric& fabric, const State& state, uint32_t thread) {
-  const Program& program = fabric.program();
+bool holds(const Program& program, const State& state, uint32_t thread, EndId end, Condition condition) {
   const ThreadState& self = state.threads[thread];
-  const auto wait_if = [](bool condition, Wait why) { return condition ? why : Wait::kNot; };
-  switch (fabric.instruction(state, thread).code) {
-    case Code::kEnd:
-    case Code::kAwait:
-      return Wait::kForEver;
-    case Code::kStore:
-      return wait_if(self.stores.size() >= program.stores, Wait::kForStoreRoom);
-    case Code::kFence:
-      return wait_if(!self.stores.empty(), Wait::kForOwnStores);
-    case Code::kPost: {
-      if (!self.stores.empty()) {
-        return Wait::kForOwnStores;
-      }
-      const EndId end = fabric.picked(state, thread);
-      const QueuePair& queue_pair = program.queue_pair_of(end);
-      return wait_if(!queue_pair.overflows && send_places(state.ends[end]) >= queue_pair.depth,
-                     Wait::kForSendRoom);
-    }
-    case Code::kPoll:
-      return wait_if(state.ends[fabric.picked(state, thread)].completions.empty(), Wait::kForOthers);
-    case Code::kRecv:
-      return wait_if(state.ends[fabric.picked(state, thread)].notices.empty(), Wait::kForOthers);
-    case Code::kFinishSettle:
-      return wait_if(self.settle_ahead > 0, Wait::kForOthers);
-    default:
-      return Wait::kNot;
+  const std::vector<EndState>& ends = state.ends;
+  // clang-format off
+  switch (condition) {
+    case Condition::kStoreRoom: return self.stores.size() < program.stores;
+    case Condition::kStoresCommitted: return self.stores.empty();
+    case Condition::kRoom: return send_places(ends[end]) < program.queue_pair_of(end).depth;
+    case Condition::kCompletion: return !ends[end].completions.empty();
+    case Condition::kNotice: return !ends[end].notices.empty();
+    case Condition::kInError: return ends[end].error;
+    case Condition::kIsDrained: return ends[end].error && ends[end].in_flight.empty() && ends[peer_of(end)].placement.empty();
+    case Condition::kSettled: return self.settle_ahead == 0;
   }
+  // clang-format on
+  return false;
+}
+
+// A step waits for the conditions of its row, but under `overflow` a post does not wait for room.
+Wait thread_wait(const Fabric& fabric, const State& state, uint32_t thread) {
+  const Code code = fabric.instruction(state, thread).code;
+  const EndId end = is_on_end(code) ? fabric.picked(state, thread) : kNone;
+  for (Guards left = kInstructions[code].waits_for; left != 0; left &= left - 1) {
+    const auto condition = static_cast<Condition>(std::countr_zero(left));
+    if (holds(fabric.program(), state, thread, end, condition)) {
+      continue;
+    }
+    if (condition != Condition::kRoom) {
+      return condition == Condition::kStoreRoom ? Wait::kForStoreRoom : Wait::kForOthers;
+    }
+    if (!fabric.program().queue_pair_of(end).overflows) {
+      return Wait::kForSendRoom;
+    }
+  }
+  return is_step(code) ? Wait::kNot : Wait::kForEver;
 }
 
 uint64_t last_choice(const Fabric& fabric, const State& state, uint32_t thread) {

@@ -12,11 +12,22 @@ namespace {
 
 using merged::Run;
 
-constexpr std::pair<StepKind, ActionKind> kTimeOuts[] = {
-    {StepKind::kTimeOut, ActionKind::kTimeOut},
-    {StepKind::kTimeOutByLoss, ActionKind::kTimeOutByLoss},
-    {StepKind::kTimeOutByLinkFailure, ActionKind::kTimeOutByLinkFailure},
-    {StepKind::kTimeOutOnFailedPath, ActionKind::kTimeOutOnFailedPath}};
+// The order of listing decides which of several shortest traces is found.
+constexpr std::array kOrderOnAnEnd = {ActionKind::kFetch,
+                                      ActionKind::kAccept,
+                                      ActionKind::kAcknowledge,
+                                      ActionKind::kVanish,
+                                      ActionKind::kAtomic,
+                                      ActionKind::kPlace,
+                                      ActionKind::kSample,
+                                      ActionKind::kReturn,
+                                      ActionKind::kTimeOut,
+                                      ActionKind::kTimeOutByLoss,
+                                      ActionKind::kTimeOutByLinkFailure,
+                                      ActionKind::kTimeOutOnFailedPath};
+static_assert(std::ranges::all_of(kActions, [](ActionKind kind) {
+  return std::ranges::count(kOrderOnAnEnd, kind) == (is_of_end(kActions[kind].step) ? 1 : 0);
+}));
 
 // Lists the merged steps out of one state.
 class MergedSteps {
@@ -26,27 +37,50 @@ class MergedSteps {
 
   void list() const {
     for (uint32_t thread = 0; thread < state_.threads.size(); ++thread) {
-      list_thread(thread);
-      if (!state_.threads[thread].stores.empty()) {
-        offer(ActionKind::kCommitStore, thread, 0,
-              [&](Run& run) { return run.take({StepKind::kCommitStore, thread}); });
-      }
+      list(ActionKind::kThread, thread);
+      list(ActionKind::kCommitStore, thread);
     }
     for (EndId end = 0; end < state_.ends.size(); ++end) {
       const EndState& requester = state_.ends[end];
       if (!requester.requests.empty() || !requester.in_flight.empty() ||
           !state_.ends[peer_of(end)].placement.empty()) {
-        list_sending(end);
-        list_placements(end);
-        list_samples(end);
-        list_returns(end);
-        list_time_outs(end);
+        std::ranges::for_each(kOrderOnAnEnd, [&](ActionKind kind) { list(kind, end); });
       }
     }
-    list_kills();
+    for (uint32_t adapter = 0; adapter < fabric_.adapters().size(); ++adapter) {
+      list(ActionKind::kKillAdapter, adapter);
+    }
   }
 
  private:
+  void list(ActionKind kind, uint32_t actor) const {
+    const auto offer_if = [&](bool offered, const auto& act) {
+      if (offered) {
+        offer(kind, actor, 0, act);
+      }
+    };
+    const Step literal{kActions[kind].step, actor};
+    const auto take = [&](Run& run) { return run.take(literal); };
+    // clang-format off
+    switch (kind) {
+      case ActionKind::kThread: return list_thread(actor);
+      case ActionKind::kCommitStore: return offer_if(fabric_.enabled(state_, literal), take);
+      case ActionKind::kFetch: return list_fetches(actor);
+      case ActionKind::kAccept: return offer_if(offers_accept(actor), [&](Run& run) { return run.accept(actor); });
+      case ActionKind::kAtomic: return offer_if(true, [&](Run& run) { return run_atomic(run, actor); });
+      case ActionKind::kPlace: return list_placements(actor);
+      case ActionKind::kSample: return list_samples(actor);
+      case ActionKind::kAcknowledge:
+        return offer_if(offers_acknowledge(actor), [&](Run& run) { return run.acknowledge(actor); });
+      case ActionKind::kReturn: return list_returns(actor);
+      case ActionKind::kVanish: return offer_if(plan_.directions[actor].timing == Timing::kExplicit, take);
+      case ActionKind::kTimeOut: case ActionKind::kTimeOutByLoss: case ActionKind::kTimeOutByLinkFailure:
+      case ActionKind::kTimeOutOnFailedPath: return list_time_outs(kind, literal);
+      case ActionKind::kKillAdapter: return list_kill(literal);
+    }
+    // clang-format on
+  }
+
   // Visits the step that `act` makes from `from`, if it makes one.
   template <typename Act>
   void offer(ActionKind kind, uint32_t actor, uint32_t choice, const Run& from, const Act& act) const {
@@ -66,25 +100,21 @@ class MergedSteps {
   // Takes the lazy steps that the thread's next step needs in order to go ahead, or to give true. Says
   // whether it took any and they were enough.
   bool hasten(Run& run, uint32_t thread) const {
-    const Instruction& at = fabric_.instruction(run.state, thread);
-    if (at.pick.ids.empty() || at.code == Code::kDeliver || !lazy(fabric_.picked(run.state, thread))) {
-      return false;
-    }
-    const EndId id = fabric_.picked(run.state, thread);
-    const EndState& end = run.state.ends[id];
-    const QueuePair& queue_pair = plan_.program.queue_pair_of(id);
-    if (at.code == Code::kDrained) {
-      return run.take({StepKind::kVanish, id});
+    const Code code = fabric_.instruction(run.state, thread).code;
+    const EndId end = is_on_end(code) ? fabric_.picked(run.state, thread) : kNone;
+    const Guards needed = end == kNone ? 0 : plan_.hastens(code, end);
+    if (needed == of(Condition::kIsDrained)) {
+      return run.take({StepKind::kVanish, end});
     }
     const auto lacks = [&] {
-      if (at.code == Code::kPoll || at.code == Code::kHasCompletion) {
-        return end.completions.empty();
-      }
-      return (at.code == Code::kPost || at.code == Code::kHasRoom) && !queue_pair.overflows &&
-             send_places(end) >= queue_pair.depth;
+      return std::ranges::any_of(std::array{Condition::kCompletion, Condition::kRoom},
+                                 [&](Condition condition) {
+                                   return (needed & of(condition)) != 0 &&
+                                          !rules::holds(plan_.program, run.state, thread, end, condition);
+                                 });
     };
     const bool lacked = lacks();
-    while (lacks() && run.acknowledge(id)) {
+    while (lacks() && run.acknowledge(end)) {
     }
     return lacked && !lacks();
   }
@@ -107,7 +137,7 @@ class MergedSteps {
       if (!two_way) {
         hasten(run, thread);
       }
-      if (code.code[pc].code == Code::kClose) {
+      if (fails_end(code.code[pc].code)) {
         run.fetch_sources(fabric_.picked(run.state, thread));
       }
       if (!run.take({StepKind::kThread, thread})) {
@@ -142,10 +172,10 @@ class MergedSteps {
     }
   }
 
-  bool a_thread_rests_at(Code code, EndId end) const {
+  bool a_thread_rests_at(bool (*is_kind)(Code), EndId end) const {
     for (uint32_t thread = 0; thread < state_.threads.size(); ++thread) {
       const Instruction& at = fabric_.instruction(state_, thread);
-      if (at.code == code && std::ranges::count(at.pick.ids, end) != 0) {
+      if (is_on_end(at.code) && is_kind(at.code) && std::ranges::count(at.pick.ids, end) != 0) {
         return true;
       }
     }
@@ -154,20 +184,19 @@ class MergedSteps {
 
   bool can_time_out(EndId end) const {
     return std::ranges::any_of(
-        kTimeOuts, [&](const auto& kinds) { return fabric_.enabled(state_, {kinds.first, end}); });
+        kSteps, [&](StepKind kind) { return is_time_out(kind) && fabric_.enabled(state_, {kind, end}); });
   }
 
   bool a_source_is_at_risk(EndId end) const {
     for (uint32_t thread = 0; thread < state_.threads.size(); ++thread) {
       const Instruction& at = fabric_.instruction(state_, thread);
       const std::vector<BufferedStore>& stores = state_.threads[thread].stores;
-      if (!plan_.program.tso && at.code == Code::kStore &&
-          plan_.usage.ends[end].reads_source(at.word.array)) {
+      if (writes_memory(plan_.program, at.code) && plan_.usage.ends[end].reads_source(at.word.array)) {
         return true;
       }
       for (const Request& request : state_.ends[end].requests) {
         const uint32_t word = stores.empty() ? kNone : stores.front().address - request.local;
-        if (request.verb == Verb::kWriteFrom && word < request.data.size() &&
+        if (has_source(request.verb) && word < request.data.size() &&
             request.data[word].stage == Datum::kAwaited) {
           return true;
         }
@@ -176,39 +205,45 @@ class MergedSteps {
     return false;
   }
 
-  // The steps that are explicit, and the lazy ones that a step of another kind could cut off.
-  void list_sending(EndId end) const {
-    const Direction& direction = plan_.directions[end];
-    const QueuePair& queue_pair = plan_.program.queue_pair_of(end);
+  // A lazy step is offered by itself only where a step of another kind could cut it off.
+  bool always_offers(EndId end) const {
+    return plan_.directions[end].timing == Timing::kExplicit ||
+           (lazy(end) && state_.nic_failures > 0 && !plan_.program.queue_pair_of(end).reliable);
+  }
+
+  bool offers_accept(EndId end) const {
     const EndId peer = peer_of(end);
-    const bool always = direction.timing == Timing::kExplicit ||
-                        (lazy(end) && state_.nic_failures > 0 && !queue_pair.reliable);
+    const bool notices_block =
+        state_.ends[end].error && state_.ends[peer].notices.size() >= plan_.program.queue_pair_of(end).depth;
+    return always_offers(end) ||
+           (lazy(end) && (notices_block || can_time_out(peer) || a_thread_rests_at(cuts_off_accepts, peer)));
+  }
+
+  bool offers_acknowledge(EndId end) const {
+    return always_offers(end) || (lazy(end) && a_thread_rests_at(cuts_off_acknowledgements, end));
+  }
+
+  void list_fetches(EndId end) const {
     if (!merged::packets_are_dead(plan_, state_, end) &&
-        (!direction.lazy_sources || a_source_is_at_risk(end))) {
-      std::vector<Step> steps;
-      fabric_.list(state_, StepKind::kFetch, end, steps);
-      for (uint32_t choice = 0; choice < steps.size(); ++choice) {
-        offer(ActionKind::kFetch, end, choice, [&](Run& run) { return run.take(steps[choice]); });
-      }
+        (!plan_.directions[end].lazy_sources || a_source_is_at_risk(end))) {
+      offer_each(ActionKind::kFetch, end, start_);
     }
-    const bool notices_block = state_.ends[end].error && state_.ends[peer].notices.size() >= queue_pair.depth;
-    if (always ||
-        (lazy(end) && (notices_block || can_time_out(peer) || a_thread_rests_at(Code::kClose, peer) ||
-                       a_thread_rests_at(Code::kBeginSettle, peer)))) {
-      offer(ActionKind::kAccept, end, 0, [&](Run& run) { return run.accept(end); });
+  }
+
+  // One choice for each literal step that the action can end in.
+  void offer_each(ActionKind kind, EndId end, const Run& from) const {
+    std::vector<Step> steps;
+    fabric_.list(from.state, kActions[kind].step, end, steps);
+    for (uint32_t choice = 0; choice < steps.size(); ++choice) {
+      offer(kind, end, choice, from, [&](Run& run) { return run.take(steps[choice]); });
     }
-    if (always || (lazy(end) && a_thread_rests_at(Code::kClose, end))) {
-      offer(ActionKind::kAcknowledge, end, 0, [&](Run& run) { return run.acknowledge(end); });
+  }
+
+  bool run_atomic(Run& run, EndId end) const {
+    const std::vector<Packet>& in_flight = run.state.ends[end].in_flight;
+    while (lazy(end) && !in_flight.empty() && is_sampled(in_flight.front().verb) && run.accept(end)) {
     }
-    if (direction.timing == Timing::kExplicit) {
-      offer(ActionKind::kVanish, end, 0, [&](Run& run) { return run.take({StepKind::kVanish, end}); });
-    }
-    offer(ActionKind::kAtomic, end, 0, [&](Run& run) {
-      const std::vector<Packet>& in_flight = run.state.ends[end].in_flight;
-      while (lazy(end) && !in_flight.empty() && is_sampled(in_flight.front().verb) && run.accept(end)) {
-      }
-      return !in_flight.empty() && is_atomic(in_flight.front().verb) && run.take({StepKind::kAccept, end});
-    });
+    return !in_flight.empty() && is_atomic(in_flight.front().verb) && run.take({StepKind::kAccept, end});
   }
 
   void list_placements(EndId end) const {
@@ -247,48 +282,36 @@ class MergedSteps {
     while (lazy(end) && from.acknowledge(end)) {
     }
     const std::vector<Request>& requests = from.state.ends[end].requests;
-    if (requests.empty() || merged::is_plain(plan_, fabric_, end, requests.front())) {
+    if (!requests.empty() && !merged::is_plain(plan_, fabric_, end, requests.front())) {
+      offer_each(ActionKind::kReturn, end, from);
+    }
+  }
+
+  void list_time_outs(ActionKind kind, Step time_out) const {
+    if (!fabric_.enabled(state_, time_out)) {
       return;
     }
-    std::vector<Step> steps;
-    fabric_.list(from.state, StepKind::kAcknowledge, end, steps);
-    for (uint32_t choice = 0; choice < steps.size(); ++choice) {
-      offer(ActionKind::kReturn, end, choice, from, [&](Run& run) { return run.take(steps[choice]); });
-    }
-  }
-
-  void list_time_outs(EndId end) const {
-    for (const auto& [literal, kind] : kTimeOuts) {
-      const Step time_out{literal, end};
-      if (!fabric_.enabled(state_, time_out)) {
-        continue;
-      }
-      Run from = start_;
-      uint32_t acknowledged = 0;
-      do {
-        offer(kind, end, acknowledged++, from, [&](Run& run) {
-          run.fetch_sources(end);
-          return run.take(time_out);
-        });
-      } while (lazy(end) && from.acknowledge(end));
-    }
-  }
-
-  void list_kills() const {
-    for (uint32_t adapter = 0; adapter < fabric_.adapters().size(); ++adapter) {
-      const Step kill{StepKind::kKillAdapter, adapter};
-      if (!fabric_.enabled(state_, kill)) {
-        continue;
-      }
-      std::vector<EndId> ends = fabric_.adapters()[adapter].ends;
-      std::erase_if(ends, [&](EndId end) { return plan_.program.queue_pair_of(end).reliable; });
-      offer(ActionKind::kKillAdapter, ends.front(), 0, [&](Run& run) {
-        for (const EndId end : ends) {
-          run.fetch_sources(end);
-        }
-        return run.take(kill);
+    const EndId end = time_out.actor;
+    Run from = start_;
+    uint32_t acknowledged = 0;
+    do {
+      offer(kind, end, acknowledged++, from, [&](Run& run) {
+        run.fetch_sources(end);
+        return run.take(time_out);
       });
+    } while (lazy(end) && from.acknowledge(end));
+  }
+
+  void list_kill(Step kill) const {
+    if (!fabric_.enabled(state_, kill)) {
+      return;
     }
+    std::vector<EndId> ends = fabric_.adapters()[kill.actor].ends;
+    std::erase_if(ends, [&](EndId end) { return plan_.program.queue_pair_of(end).reliable; });
+    offer(ActionKind::kKillAdapter, ends.front(), 0, [&](Run& run) {
+      std::ranges::for_each(ends, [&](EndId end) { run.fetch_sources(end); });
+      return run.take(kill);
+    });
   }
 
   const Run& start_;

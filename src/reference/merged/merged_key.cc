@@ -9,7 +9,7 @@ namespace {
 
 // A packet, or an item of a placement queue, reduced to what can still matter.
 struct KeyItem {
-  enum Kind : uint8_t { kWord, kUpdate, kNotice, kImmediate, kSource, kProbe, kAdd, kSwap };
+  enum Kind : uint8_t { kWord, kUpdate, kNotice, kImmediate, kSource, kProbe, kAtomic };  // And up.
   Kind kind = kWord;
   bool last = true;
   uint32_t address = 0;
@@ -22,7 +22,8 @@ void add_packet(const Packet& packet, std::vector<KeyItem>& items) {
   if (is_write(packet.verb)) {
     items.push_back({KeyItem::kWord, packet.last && !packet.notice, packet.address, packet.value});
   } else if (is_atomic(packet.verb)) {
-    const KeyItem::Kind kind = packet.verb == Verb::kFetchAdd ? KeyItem::kAdd : KeyItem::kSwap;
+    const auto kind = static_cast<KeyItem::Kind>(
+        KeyItem::kAtomic + std::count_if(kVerbs.begin(), std::ranges::find(kVerbs, packet.verb), is_atomic));
     items.push_back({kind, true, packet.address, packet.value, packet.expected});
   } else if (is_sampled(packet.verb)) {
     items.push_back({KeyItem::kProbe});
@@ -46,13 +47,13 @@ void add_untransmitted(const EndState& end, std::vector<KeyItem>& items) {
                   .expected = request.expected,
                   .notice = last ? request.notice : std::nullopt},
                  items);
-      if (request.verb == Verb::kWriteFrom && request.data[word].stage == Datum::kAwaited) {
+      if (has_source(request.verb) && request.data[word].stage == Datum::kAwaited) {
         items[at].kind = KeyItem::kSource;
         items[at].value = request.local + word;
       }
       items[at].fenced_by = word == 0 && request.fence ? replies_due : 0;
     }
-    replies_due += is_sampled(request.verb) || is_atomic(request.verb) ? 1 : 0;
+    replies_due += replies(request.verb) ? 1 : 0;
   }
 }
 
@@ -137,16 +138,16 @@ class KeyWriter {
       put(request.signaled, live_id(id, request.id), request.accepted == packets_of(request));
       if (is_plain(plan_, fabric_, id, request)) {
         put(kNothing);
-      } else if (request.verb == Verb::kFlush && request.data[0].stage == Datum::kAwaited) {
+      } else if (is_flush(request.verb) && request.data[0].stage == Datum::kAwaited) {
         put(kFlush, request.ahead);
-      } else if (request.verb == Verb::kFlush ||
+      } else if (is_flush(request.verb) ||
                  (is_atomic(request.verb) &&
                   plan_.result_is_dead(fabric_.array_of(request.remote), fabric_.array_of(request.local)))) {
         put(kReply);
       } else {
         for (uint32_t word = 0; word < request.data.size(); ++word) {
           const Datum& datum = request.data[word];
-          if (request.verb == Verb::kRead && datum.stage == Datum::kAwaited) {
+          if (is_read(request.verb) && datum.stage == Datum::kAwaited) {
             put(kSample, request.remote + word, request.local + word, request.ahead);
           } else if (datum.stage != Datum::kPassed) {
             put(kResult, request.local + word, datum.value);

@@ -5,13 +5,13 @@
 namespace ringcheck::merged {
 
 bool is_plain(const Plan& plan, const Fabric& fabric, EndId end, const Request& request) {
-  if (!is_sampled(request.verb) && !is_atomic(request.verb)) {
+  if (!replies(request.verb)) {
     return true;
   }
-  if (plan.directions[end].fences || request.verb == Verb::kRead) {
+  if (plan.directions[end].fences || is_read(request.verb)) {
     return false;
   }
-  return request.verb == Verb::kFlush
+  return is_flush(request.verb)
              ? request.data[0].stage != Datum::kAwaited
              : plan.result_is_dead(fabric.array_of(request.remote), fabric.array_of(request.local));
 }
@@ -52,7 +52,7 @@ bool Run::take_eager(EndId end) {
     return false;
   }
   for (uint32_t index = 0; index < requester.requests.size(); ++index) {
-    if (requester.requests[index].verb == Verb::kFlush && take({StepKind::kSample, end, 0, index})) {
+    if (is_flush(requester.requests[index].verb) && take({StepKind::kSample, end, 0, index})) {
       return true;
     }
   }

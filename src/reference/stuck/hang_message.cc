@@ -53,17 +53,15 @@ std::string HangMessage::about_thread(const State& rest, uint32_t thread) const 
   const EndId end = fabric_.picked(rest, thread);
   const QueuePair& queue_pair = program.queue_pair_of(end);
   const std::string on = queue_pair.name + (rest.ends[end].error ? ", which is in error" : "");
-  switch (code) {
-    case Code::kPost:
-      return fmt::format("waits at {} for room in the send queue of {} (the bound depth = {} blocks it)",
-                         place, on, queue_pair.depth);
-    case Code::kPoll:
-      return fmt::format("waits at {} for a completion on {}", place, on);
-    case Code::kRecv:
-      return fmt::format("waits at {} for a notice on {}", place, on);
-    default:
-      return fmt::format("waits at {} to settle {}", place, on);
+  if (needs(code, of(Condition::kRoom))) {
+    return fmt::format("waits at {} for room in the send queue of {} (the bound depth = {} blocks it)", place,
+                       on, queue_pair.depth);
   }
+  const char* what = needs(code, of(Condition::kCompletion)) ? "for a completion on"
+                     : needs(code, of(Condition::kNotice))   ? "for a notice on"
+                     : needs(code, of(Condition::kSettled))  ? "to settle"
+                                                             : "on";
+  return fmt::format("waits at {} {} {}", place, what, on);
 }
 
 Violation HangMessage::violation(const State& rest) const {

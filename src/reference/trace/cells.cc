@@ -97,7 +97,7 @@ std::vector<Cell> Cells::show_thread(uint32_t thread, const State& state) const 
                        fabric_.liveness().live(thread, self.pc, index) ? text : "-"});
     }
   }
-  if (program.tso) {
+  if (program.cpu != Cpu::kSc) {
     cells.push_back(
         {Cell::kStoreBuffer, declared.name, "store buffer", listed(self.stores.size(), [&](size_t index) {
            return fmt::format("{} = {}", word_name(fabric_, self.stores[index].address),

@@ -21,23 +21,15 @@ uint32_t History::concerned(const State& before, Step step) const {
     }
     return code == Code::kPost ? stories_.size() + 1 : kNone;
   }
-  if (!is_of_end(step.kind)) {
-    return kNone;
+  // clang-format off
+  switch (kSteps[step.kind].subject) {
+    case StepRow::kNoRequest: return kNone;
+    case StepRow::kOldestPacket: return ends_[step.actor].in_flight.front();
+    case StepRow::kItem: return ends_[step.actor].placement[step.which];
+    case StepRow::kNextToSend: case StepRow::kAnyRequest: case StepRow::kOldestRequest: break;
   }
-  const EndNumbers& end = ends_[step.actor];
-  switch (step.kind) {
-    case StepKind::kFetch:
-    case StepKind::kTransmit:
-      return end.requests[rules::next_to_transmit(before.ends[step.actor])];
-    case StepKind::kAccept:
-    case StepKind::kVanish:
-    case StepKind::kLosePacket:
-      return end.in_flight.front();
-    case StepKind::kPlace:
-      return end.placement[step.which];
-    default:
-      return end.requests[step.request];
-  }
+  // clang-format on
+  return ends_[step.actor].requests[rules::request_of(before, step)];
 }
 
 void History::follow(const State& before, const State& after, bool ok, uint32_t index, Event& event) {
@@ -69,7 +61,7 @@ void History::post(const State& before, uint32_t thread, uint32_t index) {
     story.repeats = earlier->second;
     not_repeated_.erase(earlier);
   }
-  const uint32_t size = verb == Verb::kWrite ? at.post.values.size() : at.post.words;
+  const uint32_t size = at.post.words;
   stories_.push_back(std::move(story));
   progress_.push_back(
       {.packets = is_write(verb) ? size : 1, .to_sample = is_sampled(verb) ? size : 0, .payload = payload});
@@ -78,8 +70,7 @@ void History::post(const State& before, uint32_t thread, uint32_t index) {
 
 void History::follow_thread(const State& before, uint32_t index, Event& event) {
   const uint32_t thread = event.step.actor;
-  if (event.code != Code::kPost && event.code != Code::kPoll && event.code != Code::kRecv &&
-      event.code != Code::kClose) {
+  if (!is_on_end(event.code)) {
     return;
   }
   const EndId end = fabric_.picked(before, thread);
@@ -90,7 +81,7 @@ void History::follow_thread(const State& before, uint32_t index, Event& event) {
     take_oldest(ends_[end].completions);
   } else if (event.code == Code::kRecv) {
     take_oldest(ends_[end].notices);
-  } else if (event.code == Code::kClose || before.ends[end].error) {
+  } else if (fails_end(event.code) || (event.code == Code::kPost && before.ends[end].error)) {
     fail_all(end, index, event);
   }
 }
@@ -131,12 +122,18 @@ void History::follow_end(const State& before, const State& after, uint32_t index
       std::ranges::unique_copy(std::exchange(end.in_flight, {}), std::back_inserter(event.lost));
       break;
     case StepKind::kLoseAcknowledgement:
-      progress.sampled = story(number).verb == Verb::kRead ? 0 : progress.sampled;
+      progress.sampled = is_read(story(number).verb) ? 0 : progress.sampled;
       break;
-    default:
-      if (is_time_out(event.step.kind)) {
-        fail_all(id, index, event);
-      }
+    case StepKind::kTimeOut:
+    case StepKind::kTimeOutByLoss:
+    case StepKind::kTimeOutByLinkFailure:
+    case StepKind::kTimeOutOnFailedPath:
+      return fail_all(id, index, event);
+    case StepKind::kThread:
+    case StepKind::kCommitStore:
+    case StepKind::kFetch:
+    case StepKind::kKillAdapter:
+      break;
   }
 }
 

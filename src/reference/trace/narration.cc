@@ -90,19 +90,18 @@ class Narrator {
 
   void locate(Event& event) {
     const Step step = event.step;
-    if (step.kind == StepKind::kKillAdapter) {
+    if (kSteps[step.kind].actor == StepRow::kAdapter) {
       event.lane = program_.threads.size() + step.actor;
     } else if (is_of_thread(step.kind)) {
       locate_thread(event);
     } else {
       event.where = history_.story(event.request).where;
       event.queue_pair = step.actor / 2;
-      const bool at_peer = step.kind == StepKind::kAccept || step.kind == StepKind::kSample;
-      const EndId end = at_peer ? peer_of(step.actor) : step.actor;
+      const EndId end = scene_of(step);
       event.lane = adapter_lane(end);
       if (step.kind == StepKind::kTransmit) {
         event.to_lane = adapter_lane(peer_of(end));
-      } else if (!event.writes.empty() || step.kind == StepKind::kFetch || step.kind == StepKind::kSample) {
+      } else if (!event.writes.empty() || reads_memory(step.kind)) {
         event.to_lane = memory_lane(program_.host_of(end));
       }
     }
@@ -112,7 +111,7 @@ class Narrator {
     const uint32_t thread = event.step.actor;
     const Instruction& at = fabric_.instruction(before_, thread);
     event.lane = thread;
-    if (!event.writes.empty() || event.code == Code::kLoad) {
+    if (!event.writes.empty() || reads_word(event.code)) {
       event.to_lane = memory_lane(program_.threads[thread].host);
     }
     std::vector<Location>& stores = buffered_stores_[thread];
@@ -122,9 +121,9 @@ class Narrator {
       return;
     }
     event.where = at.where;
-    if (at.code == Code::kStore && program_.tso) {
+    if (buffers_store(program_, at.code)) {
       stores.push_back(at.where);
-    } else if (at.code != Code::kDeliver && !at.pick.ids.empty()) {
+    } else if (is_on_end(at.code)) {
       const EndId end = fabric_.picked(before_, thread);
       event.queue_pair = end / 2;
       event.to_lane = adapter_lane(end);

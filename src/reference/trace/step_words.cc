@@ -8,151 +8,91 @@
 namespace ringcheck {
 namespace {
 
-std::string equals(int64_t value) { return fmt::format(" = {}", value); }
-
-StepWords words_for_call(const Fabric& fabric, const State& before, uint32_t thread, int64_t result,
-                         std::string_view label) {
-  const EndId end = fabric.picked(before, thread);
-  const std::string& name = fabric.program().queue_pair_of(end).name;
-  const auto test = [&](std::string_view call) {
-    return StepWords{fmt::format("tests {}({})", call, name), result != 0 ? ": true" : ": false"};
-  };
-  const std::string of_request = label.empty() ? "" : fmt::format(" ({})", label.substr(0, label.size() - 1));
-  switch (fabric.instruction(before, thread).code) {
-    case Code::kPost: {
-      const std::string call = words_for_post(fabric, before, thread).call;
-      const size_t values = std::min(call.find(',', call.find(',') + 1), call.size());
-      return {fmt::format("posts {}{}", label, call.substr(0, values)),
-              call.substr(values) + (before.ends[end].error ? ", which is FLUSHED at once" : "")};
-    }
-    case Code::kPoll:
-      return {"polls " + name, fmt::format(": {}{}", name_of(static_cast<Status>(result)), of_request)};
-    case Code::kRecv:
-      return {"receives on " + name, fmt::format(": {}{}", result, of_request)};
-    case Code::kHasCompletion:
-      return test("has_completion");
-    case Code::kHasNotice:
-      return test("has_notice");
-    case Code::kHasRoom:
-      return test("has_room");
-    case Code::kFailed:
-      return test("failed");
-    case Code::kDrained:
-      return test("drained");
-    case Code::kClose:
-      return {"closes " + name};
-    case Code::kBeginSettle:
-      return {"begins to settle " + name};
-    default:
-      return {"has settled " + name};
-  }
-}
-
+// What a thread's step works on, and what came of it.
 StepWords words_for_thread(const Fabric& fabric, const State& before, Step step, int64_t result,
                            std::string_view label) {
-  const Instruction& at = fabric.instruction(before, step.actor);
-  const auto word = [&] { return word_name(fabric, fabric.address(before, step.actor, at.word)); };
-  switch (at.code) {
-    case Code::kLoad:
-      return {"loads " + word(), equals(result)};
-    case Code::kStore:
-      return {"stores " + word(), equals(fabric.operand(before, step.actor, at.value)) +
-                                      (fabric.program().tso ? " in its store buffer" : "")};
-    case Code::kDeliver:
-      return {"delivers", fmt::format(" {} on {}", fabric.operand(before, step.actor, at.value),
-                                      fabric.program().streams[fabric.picked(before, step.actor)].name)};
-    case Code::kAbort:
-      return {"aborts"};
-    case Code::kFence:
-      return {"passes an mfence"};
-    case Code::kAny:
-      return {"picks any value", fmt::format(": {}", result)};
-    case Code::kChoose:
-      return {"tries a guard", fmt::format(": arm {} of {}", step.which + 1, at.arms.size())};
-    default:
-      return words_for_call(fabric, before, step.actor, result, label);
+  const Program& program = fabric.program();
+  const uint32_t thread = step.actor;
+  const Instruction& at = fabric.instruction(before, thread);
+  const InstructionRow& row = kInstructions[at.code];
+  StepWords words{std::string(row.told.empty() ? row.name : row.told)};
+  if (at.code == Code::kPost) {
+    const std::string call = words_for_post(fabric, before, thread).call;
+    const size_t values = std::min(call.find(',', call.find(',') + 1), call.size());
+    const bool flushed = before.ends[fabric.picked(before, thread)].error;
+    return {fmt::format("{} {}{}", row.told, label, call.substr(0, values)),
+            call.substr(values) + (flushed ? ", which is FLUSHED at once" : "")};
   }
-}
-
-StepWords words_for_accept(const Fabric& fabric, const State& before, EndId end, std::string_view label) {
-  const Packet& packet = before.ends[end].in_flight.front();
-  const bool addressed = is_write(packet.verb) || is_atomic(packet.verb);
-  StepWords words{fmt::format("accepts {}{}{} on {}", label, name_of(packet.verb),
-                              addressed ? " of " + word_name(fabric, packet.address) : "",
-                              fabric.program().queue_pair_of(end).name)};
-  if (before.ends[end].error) {
-    words.detail = ", after its sender's error";
+  if (is_on_end(at.code)) {
+    const std::string& name = program.queue_pair_of(fabric.picked(before, thread)).name;
+    words.action += is_test(at.code) ? fmt::format(" {}({})", row.name, name) : " " + name;
+  } else if (is_on_stream(at.code)) {
+    words.detail = fmt::format(" {} on {}", fabric.operand(before, thread, at.value),
+                               program.streams[fabric.picked(before, thread)].name);
+  } else if (at.word.array != kNone) {
+    words.action += " " + word_name(fabric, fabric.address(before, thread, at.word));
+    words.detail = fmt::format(" = {}{}", fabric.operand(before, thread, at.value),
+                               buffers_store(program, at.code) ? " in its store buffer" : "");
+  } else if (!at.arms.empty()) {
+    words.detail = fmt::format(": arm {} of {}", step.which + 1, at.arms.size());
   }
-  if (is_atomic(packet.verb)) {
-    const int64_t old = before.memory[packet.address];
-    const bool fails = packet.verb == Verb::kCompareSwap && old != packet.expected;
-    words.detail += fmt::format(": it reads {}{}", old, fails ? ", so the compare fails" : "");
+  const std::string of_request = label.empty() ? "" : fmt::format(" ({})", label.substr(0, label.size() - 1));
+  // clang-format off
+  switch (row.gives) {
+    case InstructionRow::kNothing: break;
+    case InstructionRow::kValue: case InstructionRow::kWord: words.detail = fmt::format(" = {}", result); break;
+    case InstructionRow::kStatus: words.detail = fmt::format(": {}{}", name_of(static_cast<Status>(result)), of_request); break;
+    case InstructionRow::kPayload: case InstructionRow::kChoice: words.detail = fmt::format(": {}{}", result, of_request); break;
+    case InstructionRow::kTruth: words.detail = result != 0 ? ": true" : ": false"; break;
   }
+  // clang-format on
   return words;
 }
 
-StepWords words_for_request(const Fabric& fabric, const State& before, Step step, std::string_view label) {
-  const EndState& end = before.ends[step.actor];
-  const bool sending = step.kind == StepKind::kFetch || step.kind == StepKind::kTransmit;
-  const Request& request = end.requests[sending ? rules::next_to_transmit(end) : step.request];
-  const std::string what = fmt::format("{}{} on {}", label, name_of(request.verb),
-                                       fabric.program().queue_pair_of(step.actor).name);
-  switch (step.kind) {
-    case StepKind::kFetch:
-      return {"reads the source " + word_name(fabric, request.local + step.which),
-              fmt::format("{} ({})", equals(before.memory[request.local + step.which]), what)};
-    case StepKind::kTransmit:
-      return {"transmits " + what,
-              packets_of(request) == 1
-                  ? ""
-                  : fmt::format(", packet {} of {}", request.transmitted + 1, packets_of(request))};
-    case StepKind::kSample:
-      if (request.verb == Verb::kFlush) {
-        return {"finds all before " + what + " visible"};
-      }
-      return {"samples " + word_name(fabric, request.remote + step.which),
-              fmt::format("{} ({})", equals(before.memory[request.remote + step.which]), what)};
-    case StepKind::kAcknowledge:
-      if (has_result(request.verb)) {
-        return {fmt::format("gets the result of {}: {}", what, word_name(fabric, request.local + step.which)),
-                equals(request.data[step.which].value)};
-      }
-      return {"gets the acknowledgement of " + what};
-    default:
-      return {"loses the acknowledgement of " + what + ", and retransmits"};
+// What a step of the fabric works on.
+struct Subject {
+  std::string_view verb;
+  uint32_t address = kNone;  // Of the word that it moves.
+  int64_t value = 0;
+  std::string remark;
+};
+
+Subject arriving(const State& before, EndId end) {
+  const Packet& packet = before.ends[end].in_flight.front();
+  Subject subject{name_of(packet.verb), has_target(packet.verb) ? packet.address : kNone};
+  subject.remark = before.ends[end].error ? ", after its sender's error" : "";
+  if (is_atomic(packet.verb)) {
+    const int64_t old = before.memory[packet.address];
+    subject.remark +=
+        fmt::format(": it reads {}{}", old, rules::update_of(packet, old) ? "" : ", so the compare fails");
   }
+  return subject;
 }
 
-StepWords words_for_end(const Fabric& fabric, const State& before, Step step, std::string_view label) {
-  const QueuePair& queue_pair = fabric.program().queue_pair_of(step.actor);
-  const int64_t path = fabric.program().paths[queue_pair.path];
-  const std::string times_out = "times out on " + queue_pair.name;
-  switch (step.kind) {
-    case StepKind::kAccept:
-      return words_for_accept(fabric, before, step.actor, label);
-    case StepKind::kPlace: {
-      const Pending& pending = before.ends[step.actor].placement[step.which];
-      const std::string from = fmt::format(" ({}on {})", label, queue_pair.name);
-      if (pending.kind == Pending::kNotice) {
-        return {"raises a notice", fmt::format(" of {}{}", pending.value, from)};
-      }
-      return {"places " + word_name(fabric, pending.address), equals(pending.value) + from};
-    }
-    case StepKind::kVanish:
-      return {"loses all that is still in flight on " + queue_pair.name};
-    case StepKind::kTimeOut:
-      return {times_out, ", because the other end is in error"};
-    case StepKind::kTimeOutByLoss:
-      return {times_out, ", because a loss outlasts its retries"};
-    case StepKind::kTimeOutByLinkFailure:
-      return {times_out, fmt::format(", because path {} fails", path)};
-    case StepKind::kTimeOutOnFailedPath:
-      return {times_out, fmt::format(", because path {} has failed", path)};
-    case StepKind::kLosePacket:
-      return {"loses a packet on " + queue_pair.name + ", and retransmits"};
-    default:
-      return words_for_request(fabric, before, step, label);
+Subject subject_of(const State& before, Step step) {
+  const StepRow& row = kSteps[step.kind];
+  if (step.kind == StepKind::kCommitStore) {
+    const BufferedStore& store = before.threads[step.actor].stores.front();
+    return {"", store.address, store.value};
   }
+  if (row.subject == StepRow::kItem) {
+    const Pending& item = before.ends[step.actor].placement[step.which];
+    return {"", item.kind == Pending::kNotice ? kNone : item.address, item.value};
+  }
+  if (row.subject == StepRow::kNoRequest || row.subject == StepRow::kOldestPacket) {
+    return step.kind == StepKind::kAccept ? arriving(before, step.actor) : Subject();
+  }
+  const Request& request = before.ends[step.actor].requests[rules::request_of(before, step)];
+  const Access words = kVerbs[request.verb].words;
+  Subject subject{name_of(request.verb)};
+  if (const int roles = (row.words.reads & words.reads) | (row.words.writes & words.writes); roles != 0) {
+    subject.address = ((roles & Access::kLocal) != 0 ? request.local : request.remote) + step.which;
+    subject.value = reads_memory(step.kind) ? before.memory[subject.address] : request.data[step.which].value;
+  }
+  if (step.kind == StepKind::kTransmit && packets_of(request) > 1) {
+    subject.remark = fmt::format(", packet {} of {}", request.transmitted + 1, packets_of(request));
+  }
+  return subject;
 }
 
 }  // namespace
@@ -168,18 +108,18 @@ PostWords words_for_post(const Fabric& fabric, const State& state, uint32_t thre
   for (const ExprId value : post.values) {
     values.push_back(fabric.operand(state, thread, value));
   }
-  if (post.verb == Verb::kWrite && values.size() > 1) {
+  if (is_inline(post.verb) && values.size() > 1) {
     arguments += fmt::format(", {{{}}}", fmt::join(values, ", "));
   } else if (!values.empty()) {
     arguments += fmt::format(", {}", fmt::join(values, ", "));
   }
-  if (post.verb == Verb::kWriteFrom || post.verb == Verb::kRead) {
+  if (has_source(post.verb) || is_read(post.verb)) {
     arguments += ", " + word_name(fabric, fabric.address(state, thread, post.local));
     arguments += post.words > 1 ? fmt::format(", words = {}", post.words) : "";
   }
   if (post.notice != kNone) {
-    arguments += fmt::format(
-        ", {}{}", post.verb == Verb::kSend ? "" : "imm = ", fabric.operand(state, thread, post.notice));
+    arguments +=
+        fmt::format(", {}{}", is_send(post.verb) ? "" : "imm = ", fabric.operand(state, thread, post.notice));
   }
   const std::string& queue_pair = fabric.program().queue_pair_of(fabric.picked(state, thread)).name;
   return {fmt::format("{}({}{})", name_of(post.verb), queue_pair, arguments),
@@ -191,14 +131,19 @@ StepWords words_for(const Fabric& fabric, const State& before, Step step, const 
   if (step.kind == StepKind::kThread) {
     return words_for_thread(fabric, before, step, effects.result, label);
   }
-  if (step.kind == StepKind::kCommitStore) {
-    const BufferedStore& store = before.threads[step.actor].stores.front();
-    return {"makes visible its store of " + word_name(fabric, store.address), equals(store.value)};
-  }
-  if (step.kind == StepKind::kKillAdapter) {
-    return {"dies"};
-  }
-  return words_for_end(fabric, before, step, label);
+  const Subject subject = subject_of(before, step);
+  const QueuePair none;
+  const QueuePair& queue_pair = is_of_end(step.kind) ? fabric.program().queue_pair_of(step.actor) : none;
+  const std::string word = subject.address == kNone ? "" : word_name(fabric, subject.address);
+  const std::string request = fmt::format("{}{}", label, subject.verb);
+  const auto fill = [&](std::string_view pattern) {
+    return fmt::format(fmt::runtime(pattern), fmt::arg("word", word), fmt::arg("value", subject.value),
+                       fmt::arg("request", request), fmt::arg("qp", queue_pair.name),
+                       fmt::arg("path", queue_pair.path_number));
+  };
+  const std::string_view told = word.empty() ? kSteps[step.kind].told : kSteps[step.kind].told_of_word;
+  const size_t bar = told.find('|');
+  return {fill(told.substr(0, bar)), (bar == told.npos ? "" : fill(told.substr(bar + 1))) + subject.remark};
 }
 
 }  // namespace ringcheck

@@ -53,9 +53,12 @@ std::string_view what_happened(Fate fate) {
       return "ran only in part";
     case Fate::kStillInFlight:
       return "failed, and has not arrived";
-    default:
-      return "never ran";
+    case Fate::kNeverRan:
+    case Fate::kOutstanding:
+    case Fate::kAcknowledged:
+      break;
   }
+  return "never ran";
 }
 
 }  // namespace

@@ -28,8 +28,7 @@ void Summary::watch(const State& before, const Event& event, uint32_t index, con
     const Packet& packet = before.ends[step.actor].in_flight.front();
     facts_[event.request].ran = std::min(facts_[event.request].ran, index);
     facts_[event.request].notifies = packet.notice.has_value();
-    if (packet.verb == Verb::kFetchAdd ||
-        (packet.verb == Verb::kCompareSwap && before.memory[packet.address] == packet.expected)) {
+    if (is_atomic(packet.verb) && rules::update_of(packet, before.memory[packet.address])) {
       words_[packet.address].awaited[event.request] = std::nullopt;
     }
   } else if (step.kind == StepKind::kKillAdapter && !event.lost.empty()) {
@@ -69,16 +68,15 @@ void Summary::watch_post(const State& before, const Event& event) {
   const Post& post = fabric_.instruction(before, thread).post;
   const uint32_t local = fabric_.address(before, thread, post.local);
   Facts& facts = facts_.emplace_back();
-  if (post.verb == Verb::kWriteFrom) {
+  if (has_source(post.verb)) {
     facts.source.assign(before.memory.begin() + local, before.memory.begin() + local + post.words);
   }
   if ((is_write(post.verb) || has_result(post.verb)) && event.failed.empty()) {
     const uint32_t first = is_write(post.verb) ? fabric_.address(before, thread, post.remote) : local;
-    const size_t count = post.verb == Verb::kWrite ? post.values.size() : post.words;
-    for (size_t word = 0; word < count; ++word) {
+    for (size_t word = 0; word < post.words; ++word) {
       words_[first + word].awaited[event.request] =
-          post.verb == Verb::kWrite ? std::optional(fabric_.operand(before, thread, post.values[word]))
-                                    : std::nullopt;
+          is_inline(post.verb) ? std::optional(fabric_.operand(before, thread, post.values[word]))
+                               : std::nullopt;
     }
   }
 }
@@ -173,7 +171,7 @@ void Summary::watch_fetch(const State& before, const Event& event, uint32_t inde
 
 void Summary::watch_sample(const State& before, const Event& event, uint32_t index) {
   const Request& read = before.ends[event.step.actor].requests[event.step.request];
-  if (read.verb != Verb::kRead) {
+  if (!is_read(read.verb)) {
     return;
   }
   const uint32_t address = read.remote + event.step.which;

@@ -81,13 +81,12 @@ void limit_nesting(std::string_view text) {
   }
 }
 
-template <typename Enum, typename Names>
-Enum named(const Names& names, std::string_view name, std::string_view what) {
-  const auto found = std::ranges::find(names, name);
-  if (found == names.end()) {
-    reject(fmt::format("it has an unknown kind of {}", what));
+ViolationKind violation_named(std::string_view name) {
+  const auto* found = std::ranges::find(kViolationNames, name);
+  if (found == kViolationNames.end()) {
+    reject("it has an unknown kind of violation");
   }
-  return static_cast<Enum>(found - names.begin());
+  return static_cast<ViolationKind>(found - kViolationNames.begin());
 }
 
 uint32_t number_at(const Json& object, const char* key) {
@@ -100,7 +99,11 @@ uint32_t number_at(const Json& object, const char* key) {
 
 Step parse_step(std::string_view text) {
   const std::string_view name = text.substr(0, text.find(' '));
-  Step step{named<StepKind>(kStepNames, name, "step")};
+  const std::optional<StepKind> kind = kSteps.find(name);
+  if (!kind) {
+    reject("it has an unknown kind of step");
+  }
+  Step step{*kind};
   text.remove_prefix(name.size());
   for (uint32_t* number : {&step.actor, &step.which, &step.request}) {
     if (text.starts_with(' ')) {
@@ -135,7 +138,7 @@ Trace parse_trace(const Json& json) {
       .variant = json.at("variant").get<Variant>(),
       .opening = parse_steps(json.at("opening")),
       .closing = parse_steps(json.at("closing")),
-      .violation = {named<ViolationKind>(kViolationNames, stated.at("kind").get<std::string>(), "violation"),
+      .violation = {violation_named(stated.at("kind").get<std::string>()),
                     stated.at("message").get<std::string>(),
                     {number_at(stated, "file"), number_at(stated, "line"), number_at(stated, "column")}}};
   for (const Json& group : json.at("steps").get_ref<const Json::array_t&>()) {

@@ -43,11 +43,10 @@ std::string actor_name(const Fabric& fabric, Step step) {
   if (is_of_thread(step.kind)) {
     return program.threads[step.actor].name;
   }
-  if (step.kind == StepKind::kKillAdapter) {
+  if (!is_of_end(step.kind)) {
     return adapter_name(fabric, step.actor);
   }
-  const bool at_peer = step.kind == StepKind::kAccept || step.kind == StepKind::kSample;
-  return program.hosts[program.host_of(at_peer ? peer_of(step.actor) : step.actor)] + "'s adapter";
+  return program.hosts[program.host_of(scene_of(step))] + "'s adapter";
 }
 
 // Takes the step from `before` into `after`.

@@ -34,4 +34,10 @@ void for_each_target(AnInstruction& instruction, Visit visit) {
   }
 }
 
+inline std::vector<Pc> following(const Instruction& instruction) {
+  std::vector<Pc> targets;
+  for_each_target(instruction, [&](Pc pc) { targets.push_back(pc); });
+  return targets;
+}
+
 }  // namespace ringcheck

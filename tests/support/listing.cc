@@ -1,25 +1,23 @@
+#include "support/listing.h"
+
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <array>
 
 #include "language/evaluate.h"
-#include "language/frontend.h"
 #include "language/operators.h"
+#include "language/tables/settings.h"
 
 namespace ringcheck {
 namespace {
 
-// In the order of Code, and of Verb.
-constexpr std::array<std::string_view, 31> kCodes = {
-    "assign",   "evaluate",   "branch", "jump",         "assert",         "fail",       "reach",
-    "progress", "enter_loop", "round",  "await",        "retry",          "end",        "load",
-    "store",    "post",       "poll",   "recv",         "has_completion", "has_notice", "has_room",
-    "failed",   "drained",    "close",  "begin_settle", "finish_settle",  "deliver",    "abort",
-    "mfence",   "any",        "choose"};
-static_assert(kCodes.size() == static_cast<size_t>(Code::kChoose) + 1);
-constexpr std::array<std::string_view, 7> kVerbs = {"write",        "write_from", "read", "fetch_add",
-                                                    "compare_swap", "flush",      "send"};
+std::string settings_of(const auto& rows, const auto& owner) {
+  std::string text;
+  for (const auto& row : rows) {
+    text += fmt::format(" {}:{}", row.name, row.field.get(owner));
+  }
+  return text;
+}
 
 class Printer {
  public:
@@ -54,8 +52,7 @@ class Printer {
   }
 
   std::string instruction(const Instruction& it, Pc pc) const {
-    std::string line(it.code == Code::kPost ? kVerbs[static_cast<size_t>(it.post.verb)]
-                                            : kCodes[static_cast<size_t>(it.code)]);
+    std::string line(it.code == Code::kPost ? name_of(it.post.verb) : kInstructions[it.code].name);
     const auto add = [&](std::string_view label, const std::string& text) {
       line += text.empty() ? "" : fmt::format(" {}{}", label, text);
     };
@@ -122,18 +119,15 @@ std::string dump(const Program& program, const Thread& thread) {
 }  // namespace
 
 std::string dump(const Program& program) {
-  std::string text =
-      fmt::format("fabric loss:{} link_failures:{} nic_failures:{} tso:{} stores:{}\n", program.loss,
-                  program.link_failures, program.nic_failures, program.tso, program.stores);
+  std::string text = fmt::format("fabric{}\n", settings_of(kFabricSettings, program));
   for (const Array& array : program.arrays) {
     text += fmt::format("mem {}.{}[{}]: {} = {} at {}\n", program.hosts[array.host], array.name, array.size,
                         to_string(array.type), array.initial, array.first);
   }
   for (EndId end = 0; end < program.ends(); end += 2) {
     const QueuePair& pair = program.queue_pair_of(end);
-    text += fmt::format("qp {} ends:{},{} path:{} reliable:{} depth:{} overflows:{} placement:{} early:{}\n",
-                        pair.name, end, end + 1, program.paths[pair.path], pair.reliable, pair.depth,
-                        pair.overflows, static_cast<int>(pair.placement), pair.early_notice);
+    text +=
+        fmt::format("qp {} ends:{},{}{}\n", pair.name, end, end + 1, settings_of(kQueuePairSettings, pair));
   }
   for (const Stream& stream : program.streams) {
     text +=

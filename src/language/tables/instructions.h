@@ -1,0 +1,150 @@
+// A thread's instructions. The comments name the fields of Instruction, in program.h.
+#pragma once
+
+#include <algorithm>
+
+#include "language/tables/steps.h"
+
+namespace ringcheck {
+
+enum class Code : uint8_t {
+  // Local: run as part of the step before, or of making the initial state. Any of their operands may fail.
+  kAssign,     // Element `index` of `variable` = `value`, which fits. With `index` kNone, every element.
+  kEvaluate,   // Evaluates `value` only for the range violation that it may be.
+  kBranch,     // To `next` if `value` is not 0, else to `other`.
+  kJump,       // To `next`.
+  kAssert,     // An assertion violation, with `text`, if `value` is 0.
+  kFail,       // A range violation, with `text`.
+  kReach,      // Reaches the coverage point `number`.
+  kProgress,   // The statement `progress`. Reaches Points::kProgress.
+  kEnterLoop,  // Zeroes the rounds of loop `number`. Every step zeroes all rounds, so they are not state.
+  kRound,      // Counts a round of loop `number`; the 100,000th is an endless violation.
+  kAwait,      // Marks the start of an await's condition. A thread rests here only if it can never pass.
+  kRetry,  // A guard was false: to `next`, its kAwait or kChoose. A second kRetry in one step rests there.
+  kEnd,    // The thread has ended, and rests here.
+
+  // Steps. Their operands never fail: a kEvaluate before the step has met any range violation.
+  // A result goes to the scalar `variable`, which it fits, unless that is kNone.
+  kLoad,   // variable = `word`.
+  kStore,  // `word` = `value`, which fits.
+  kPost,
+  kPoll,  // variable = status, and id_variable = id.
+  kRecv,
+  kHasCompletion,
+  kHasNotice,
+  kHasRoom,
+  kFailed,
+  kDrained,
+  kClose,
+  kBeginSettle,   // Notes what is in the end's placement queue.
+  kFinishSettle,  // Waits until that has left it.
+  kDeliver,       // Message `value`.
+  kAbort,
+  kFence,
+  kAny,     // variable = any of `value`..`last`, which is not empty.
+  kChoose,  // To any one of `arms`, each the start of a guard.
+};
+
+struct InstructionRow {
+  // What `pick` names. A kCall is on an end too, and is written NAME(q).
+  enum On : uint8_t { kNoPick, kStream, kAnEnd, kCall };
+  enum Gives : uint8_t { kNothing, kValue, kWord, kStatus, kPayload, kTruth, kChoice };
+
+  std::string_view name;
+  On on = kNoPick;
+  Gives gives = kNothing;
+  Guards waits_for = 0;  // It is enabled when all these conditions hold.
+  Guards tests = 0;      // It gives whether this one holds.
+  Access words;
+  Guards enables = kAllGuards;
+  Guards disables = kAllGuards;
+  Commutes commutes = Commutes::kNever;
+  std::string_view told;  // How a trace tells it, before the word or the queue pair that it names.
+
+  constexpr Guards needs() const { return waits_for | tests; }
+};
+
+// clang-format off
+constexpr InstructionRow instruction_row(Code code) {
+  using enum Code;
+  using enum Condition;
+  using enum StepKind;
+  using enum Commutes;
+  using enum InstructionRow::On;
+  using enum InstructionRow::Gives;
+  // Touches only the thread's own position and variables.
+  const auto own = [](std::string_view name, InstructionRow::Gives gives = kNothing, std::string_view told = "") {
+    return InstructionRow{.name = name, .gives = gives, .words = kNoWords, .enables = of(), .disables = of(),
+                          .commutes = kUnlessTheyClash, .told = told};
+  };
+  const auto test = [](std::string_view name, Condition condition, Commutes commutes) {
+    return InstructionRow{.name = name, .on = kCall, .gives = kTruth, .tests = of(condition), .words = kNoWords,
+                          .enables = of(), .disables = of(), .commutes = commutes, .told = "tests"};
+  };
+  switch (code) {
+    case kAssign: return own("assign", kValue);
+    case kEvaluate: return own("evaluate");
+    case kBranch: return own("branch");
+    case kJump: return own("jump");
+    case kAssert: return own("assert");
+    case kFail: return own("fail");
+    case kReach: return own("reach");
+    case kProgress: return own("progress");
+    case kEnterLoop: return own("enter_loop");
+    case kRound: return own("round");
+    case kAwait: return own("await");
+    case kRetry: return own("retry");
+    case kEnd: return own("end");
+    case kLoad: return {.name = "load", .gives = kWord, .words = {Access::kOperand, 0},
+        .enables = of(), .disables = of(), .commutes = kEagerly, .told = "loads"};
+    case kStore: return {.name = "store", .waits_for = of(kStoreRoom), .words = {0, Access::kOperand},
+        .enables = of(kCommitStore), .disables = of(kStoreRoom, kStoresCommitted), .commutes = kEagerly, .told = "stores"};
+    case kPost: return {.name = "post", .on = kAnEnd, .waits_for = of(kStoresCommitted, kRoom), .words = kNoWords,
+        .enables = kTimeOuts | of(kCompletion, kFetch, kTransmit), .disables = of(kRoom), .commutes = kEagerly, .told = "posts"};
+    case kPoll: return {.name = "poll", .on = kCall, .gives = kStatus, .waits_for = of(kCompletion), .words = kNoWords,
+        .enables = of(kRoom), .disables = of(kCompletion), .commutes = kEagerly, .told = "polls"};
+    case kRecv: return {.name = "recv", .on = kCall, .gives = kPayload, .waits_for = of(kNotice), .words = kNoWords,
+        .enables = of(kAccept, kPlace), .disables = of(kNotice), .commutes = kEagerly, .told = "receives on"};
+    case kHasCompletion: return test("has_completion", kCompletion, kUnlessTheyClash);
+    case kHasNotice: return test("has_notice", kNotice, kUnlessTheyClash);
+    case kHasRoom: return test("has_room", kRoom, kUnlessTheyClash);
+    case kFailed: return test("failed", kInError, kUnlessTheyClash);
+    case kDrained: return test("drained", kIsDrained, kOffItsQueuePair);
+    case kClose: return {.name = "close", .on = kCall, .words = kNoWords,
+        .enables = kErrorEnables, .disables = kErrorDisables, .commutes = kOffItsQueuePair, .told = "closes"};
+    case kBeginSettle: return {.name = "settle", .on = kCall, .words = kNoWords,
+        .enables = of(), .disables = of(kSettled), .commutes = kOffItsQueuePair, .told = "begins to settle"};
+    case kFinishSettle: return {.name = "finish_settle", .on = kAnEnd, .waits_for = of(kSettled), .words = kNoWords,
+        .enables = of(), .disables = of(), .commutes = kEagerly, .told = "has settled"};
+    case kDeliver: return {.name = "deliver", .on = kStream, .words = kNoWords,
+        .enables = of(), .disables = of(), .commutes = kEagerly, .told = "delivers"};
+    case kAbort: return own("abort", kNothing, "aborts");  // No state follows it.
+    case kFence: return {.name = "mfence", .waits_for = of(kStoresCommitted), .words = kNoWords,
+        .enables = of(), .disables = of(), .commutes = kEagerly, .told = "passes an mfence"};
+    case kAny: return own("any", kChoice, "picks any value");
+    case kChoose: return own("choose", kNothing, "tries a guard");
+  }
+  return {};
+}
+// clang-format on
+
+inline constexpr Table<Code, instruction_row> kInstructions;
+
+static_assert(std::ranges::all_of(kInstructions, [](Code code) {
+  const InstructionRow& row = kInstructions[code];
+  return row.commutes == Commutes::kNever || is_declared_in_full(row);
+}));
+
+constexpr bool is_step(Code code) { return code >= Code::kLoad; }
+constexpr bool is_test(Code code) { return kInstructions[code].tests != 0; }
+constexpr bool is_on_end(Code code) { return kInstructions[code].on >= InstructionRow::kAnEnd; }
+constexpr bool is_on_stream(Code code) { return kInstructions[code].on == InstructionRow::kStream; }
+constexpr bool is_undeclared(Code code) { return kInstructions[code].commutes == Commutes::kNever; }
+constexpr bool reads_word(Code code) { return (kInstructions[code].words.reads & Access::kOperand) != 0; }
+constexpr bool writes_word(Code code) { return (kInstructions[code].words.writes & Access::kOperand) != 0; }
+constexpr bool needs(Code code, Guards any_of) { return (kInstructions[code].needs() & any_of) != 0; }
+constexpr bool enables(Code code, Guards any_of) { return (kInstructions[code].enables & any_of) != 0; }
+constexpr bool disables(Code code, Guards any_of) { return (kInstructions[code].disables & any_of) != 0; }
+constexpr bool fails_end(Code code) { return is_on_end(code) && enables(code, of(Condition::kInError)); }
+
+}  // namespace ringcheck

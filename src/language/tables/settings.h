@@ -1,0 +1,69 @@
+// The settings of `fabric { }` and `qp { }`. Parsing, the defaults, a result's `bounds` and the verdict's
+// text all follow from these rows, in their order.
+#pragma once
+
+#include <array>
+#include <string_view>
+
+#include "language/limits.h"
+#include "language/program.h"
+
+namespace ringcheck {
+
+// `Owner` is the Program or the QueuePair that holds the value.
+template <typename Owner>
+struct SettingRow {
+  enum Kind : uint8_t { kNumber, kFlag, kChoice };
+  struct Field {
+    int64_t (*get)(const Owner&);
+    void (*set)(Owner&, int64_t);
+  };
+
+  std::string_view name;
+  Field field;
+  Kind kind = kNumber;
+  int64_t fallback = 0;  // The default.
+  int64_t low = INT64_MIN;
+  int64_t high = INT64_MAX;
+  std::array<std::string_view, 4> choices;  // By value.
+  bool reported = true;                     // A verdict rests on it.
+};
+
+namespace setting_rows {
+
+template <auto Member>
+inline constexpr auto kField = []<typename Owner, typename Value>(Value Owner::*) {
+  return typename SettingRow<Owner>::Field{
+      [](const Owner& owner) { return static_cast<int64_t>(owner.*Member); },
+      [](Owner& owner, int64_t value) { owner.*Member = static_cast<Value>(value); }};
+}(Member);
+
+using Fabric = SettingRow<Program>;
+using Pair = SettingRow<QueuePair>;
+
+// clang-format off
+inline constexpr std::array kFabricSettings = {
+    Fabric{.name = "loss", .field = kField<&Program::loss>, .low = 0, .high = limits::kFaults},
+    Fabric{.name = "link_failures", .field = kField<&Program::link_failures>, .low = 0, .high = limits::kFaults},
+    Fabric{.name = "nic_failures", .field = kField<&Program::nic_failures>, .low = 0, .high = limits::kFaults},
+    Fabric{.name = "cpu", .field = kField<&Program::cpu>, .kind = Fabric::kChoice, .choices = {"tso", "sc"}},
+    Fabric{.name = "stores", .field = kField<&Program::stores>, .fallback = 2, .low = 1, .high = limits::kStores},
+};
+
+inline constexpr std::array kQueuePairSettings = {
+    Pair{.name = "path", .field = kField<&QueuePair::path_number>},
+    Pair{.name = "reliable", .field = kField<&QueuePair::reliable>, .kind = Pair::kFlag},
+    Pair{.name = "depth", .field = kField<&QueuePair::depth>, .fallback = 4, .low = 1, .high = limits::kDepth},
+    Pair{.name = "when_full", .field = kField<&QueuePair::overflows>, .kind = Pair::kChoice, .choices = {"wait", "overflow"}},
+    Pair{.name = "placement", .field = kField<&QueuePair::placement>, .kind = Pair::kChoice, .choices = {"message", "word", "any"}},
+    Pair{.name = "notice", .field = kField<&QueuePair::early_notice>, .kind = Pair::kChoice, .choices = {"ordered", "early"}},
+    Pair{.name = "signaled", .field = kField<&QueuePair::signaled>, .kind = Pair::kFlag, .fallback = 1, .reported = false},
+};
+// clang-format on
+
+}  // namespace setting_rows
+
+using setting_rows::kFabricSettings;
+using setting_rows::kQueuePairSettings;
+
+}  // namespace ringcheck

@@ -1,0 +1,125 @@
+// The literal steps of docs/fabric.md. A thread's step has a row for each instruction, in instructions.h.
+#pragma once
+
+#include "language/tables/table.h"
+
+namespace ringcheck {
+
+enum class StepKind : uint8_t {
+  kThread,       // A step instruction and the local ones after it.
+  kCommitStore,  // The oldest buffered store reaches memory.
+  kFetch,
+  kTransmit,
+  kAccept,
+  kPlace,
+  kSample,
+  kAcknowledge,  // Returns one word of the oldest request's result, if it has one; the last acknowledges.
+  kVanish,       // All that an end in error has in flight.
+  kTimeOut,      // The peer is in error, so this is no fault.
+  kTimeOutByLoss,
+  kTimeOutByLinkFailure,
+  kTimeOutOnFailedPath,
+  kLosePacket,  // And retransmit. This and the next need FabricOptions::repaired_losses.
+  kLoseAcknowledgement,
+  kKillAdapter,
+};
+
+struct StepRow {
+  // What Step::actor numbers. kPeer is an end too, but the step happens at the other end.
+  enum Actor : uint8_t { kAThread, kEnd, kPeer, kAdapter };
+  // What it works on: one of the actor's requests, packets or items. Step::request is only for kAnyRequest.
+  enum Subject : uint8_t { kNoRequest, kNextToSend, kOldestPacket, kItem, kAnyRequest, kOldestRequest };
+
+  std::string_view name;  // In trace files.
+  Actor actor = kEnd;
+  Subject subject = kNoRequest;
+  bool has_choices = false;  // Step::which is an arm, `any`'s value less its lowest, an item or a word.
+  bool is_fault = false;
+  Access words;
+  Guards enables = kAllGuards;
+  Guards disables = kAllGuards;
+  // How a trace tells it, and how if it moves a word. What follows a bar depends on values.
+  std::string_view told;
+  std::string_view told_of_word;
+};
+
+// clang-format off
+inline constexpr Guards kTimeOuts = of(StepKind::kTimeOut, StepKind::kTimeOutByLoss,
+                                       StepKind::kTimeOutByLinkFailure, StepKind::kTimeOutOnFailedPath);
+// What any step that puts an end in error enables and disables.
+inline constexpr Guards kErrorEnables = of(Condition::kInError, Condition::kCompletion, Condition::kIsDrained,
+                                           StepKind::kVanish, StepKind::kTimeOut);
+inline constexpr Guards kErrorDisables = kTimeOuts | of(StepKind::kFetch, StepKind::kTransmit, StepKind::kAccept,
+    StepKind::kSample, StepKind::kAcknowledge, StepKind::kLosePacket, StepKind::kLoseAcknowledgement);
+
+constexpr StepRow step_row(StepKind kind) {
+  using enum StepKind;
+  using enum Condition;
+  using enum StepRow::Actor;
+  using enum StepRow::Subject;
+  const Guards spend_loss = of(kTimeOutByLoss, kLosePacket, kLoseAcknowledgement);
+  const auto time_out = [](std::string_view name, bool is_fault, Guards enables, std::string_view told) {
+    return StepRow{.name = name, .subject = kOldestRequest, .is_fault = is_fault, .words = kNoWords,
+                   .enables = kErrorEnables | enables, .disables = kErrorDisables, .told = told};
+  };
+  switch (kind) {
+    case kThread: return {.name = "thread", .actor = kAThread, .has_choices = true};
+    case kCommitStore: return {.name = "commit_store", .actor = kAThread, .words = {0, Access::kOperand},
+        .enables = of(kStoreRoom, kStoresCommitted), .disables = of(),
+        .told_of_word = "makes visible its store of {word}| = {value}"};
+    case kFetch: return {.name = "fetch", .subject = kNextToSend, .has_choices = true,
+        .words = {Access::kSource, 0}, .enables = of(kTransmit), .disables = of(),
+        .told_of_word = "reads the source {word}| = {value} ({request} on {qp})"};
+    case kTransmit: return {.name = "transmit", .subject = kNextToSend, .words = kNoWords,
+        .enables = of(kFetch, kAccept, kLosePacket), .disables = of(), .told = "transmits {request} on {qp}"};
+    case kAccept: return {.name = "accept", .actor = kPeer, .subject = kOldestPacket, .words = {Access::kUpdated, 0},
+        .enables = of(kNotice, kIsDrained, kPlace, kSample, kAcknowledge, kLoseAcknowledgement),
+        .disables = of(kAccept, kVanish, kLosePacket),
+        .told = "accepts {request} on {qp}", .told_of_word = "accepts {request} of {word} on {qp}"};
+    case kPlace: return {.name = "place", .subject = kItem, .has_choices = true, .words = {0, Access::kTarget},
+        .enables = of(kNotice, kIsDrained, kSettled, kAccept, kSample), .disables = of(),
+        .told = "raises a notice| of {value} ({request}on {qp})",
+        .told_of_word = "places {word}| = {value} ({request}on {qp})"};
+    case kSample: return {.name = "sample", .actor = kPeer, .subject = kAnyRequest, .has_choices = true,
+        .words = {Access::kSampled, 0}, .enables = of(kAcknowledge, kLoseAcknowledgement), .disables = of(),
+        .told = "finds all before {request} on {qp} visible",
+        .told_of_word = "samples {word}| = {value} ({request} on {qp})"};
+    case kAcknowledge: return {.name = "acknowledge", .subject = kOldestRequest, .has_choices = true,
+        .words = {0, Access::kResult}, .enables = of(kCompletion, kRoom, kFetch, kTransmit, kLoseAcknowledgement),
+        .disables = kTimeOuts | of(kLoseAcknowledgement), .told = "gets the acknowledgement of {request} on {qp}",
+        .told_of_word = "gets the result of {request} on {qp}: {word}| = {value}"};
+    case kVanish: return {.name = "vanish", .subject = kOldestPacket, .words = kNoWords,
+        .enables = of(kIsDrained), .disables = of(kAccept), .told = "loses all that is still in flight on {qp}"};
+    case kTimeOut:
+      return time_out("time_out", false, of(), "times out on {qp}|, because the other end is in error");
+    case kTimeOutByLoss:
+      return time_out("time_out_by_loss", true, of(), "times out on {qp}|, because a loss outlasts its retries");
+    case kTimeOutByLinkFailure: return time_out("time_out_by_link_failure", true, of(kTimeOutOnFailedPath),
+        "times out on {qp}|, because path {path} fails");
+    case kTimeOutOnFailedPath:
+      return time_out("time_out_on_failed_path", true, of(), "times out on {qp}|, because path {path} has failed");
+    case kLosePacket: return {.name = "lose_packet", .subject = kOldestPacket, .is_fault = true, .words = kNoWords,
+        .enables = of(kFetch, kTransmit), .disables = spend_loss | of(kFetch, kTransmit, kAccept),
+        .told = "loses a packet on {qp}, and retransmits"};
+    case kLoseAcknowledgement: return {.name = "lose_acknowledgement", .subject = kOldestRequest, .is_fault = true,
+        .words = kNoWords, .enables = of(kSample), .disables = spend_loss | of(kAcknowledge),
+        .told = "loses the acknowledgement of {request} on {qp}, and retransmits"};
+    case kKillAdapter: return {.name = "kill_adapter", .actor = kAdapter, .is_fault = true, .words = kNoWords,
+        .enables = kErrorEnables | of(kSettled, kAccept, kTimeOutOnFailedPath),
+        .disables = kErrorDisables | of(kPlace, kKillAdapter), .told = "dies"};
+  }
+  return {};
+}
+// clang-format on
+
+inline constexpr Table<StepKind, step_row> kSteps;
+
+constexpr std::string_view name_of(StepKind kind) { return kSteps[kind].name; }
+constexpr bool is_fault(StepKind kind) { return kSteps[kind].is_fault; }
+constexpr bool is_of_thread(StepKind kind) { return kSteps[kind].actor == StepRow::kAThread; }
+constexpr bool is_of_end(StepKind kind) {
+  return !is_of_thread(kind) && kSteps[kind].actor != StepRow::kAdapter;
+}
+constexpr bool is_time_out(StepKind kind) { return (kTimeOuts & of(kind)) != 0; }
+
+}  // namespace ringcheck
