@@ -97,13 +97,6 @@ Action define_worker(CLI::App& app) {
   app.add_option("--disk", options.disk_bytes, "Disk for logs (default: 90% of what is free)")
       ->transform(CLI::AsSizeValue(false).description(""))
       ->type_name("SIZE");
-  const std::map<std::string, CopyPolicy> policies = {
-      {"lazy", CopyPolicy::kLazy}, {"eager", CopyPolicy::kEager}, {"never", CopyPolicy::kNever}};
-  app.add_option_function<std::string>(
-         "--copies",
-         [flags, policies](const std::string& name) { flags->options.copies = policies.at(name); },
-         "When logs are copied to another worker (default: lazy)")
-      ->check(CLI::IsMember(policies));
   app.add_option("--hang-limit", options.hang_limit_s, "Start afresh if one step of a search takes this long")
       ->type_name("SECONDS")
       ->check(CLI::Range(2, 86'400))

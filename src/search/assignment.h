@@ -10,22 +10,16 @@
 
 namespace ringcheck {
 
-// When a member's log is also stored by another member.
-enum class CopyPolicy : uint8_t {
-  kNever,  // A lost worker's share is recomputed.
-  kLazy,   // Once the work at risk and the rate of losses justify it.
-  kEager,  // At every checkpoint.
-};
-
 // The defaults suit real machines. Tests shrink them to meet the same paths on small variants.
 struct SearchTuning {
   uint64_t probe_after_us = 100'000;       // An unanswered peer is asked again this often,
   uint64_t suspect_after_us = 5'000'000;   // and is reported after this long.
-  uint64_t checkpoint_gap_us = 2'000'000;  // At least; more if checkpoints prove costly.
+  uint64_t checkpoint_gap_us = 1'000'000;  // At least.
   uint64_t balance_gap_us = 500'000;       // How long a slight imbalance is borne, at least.
   uint64_t large_states = 1'000'000;       // A search is large from here on: see MemberStatus::large.
-  uint64_t segment_bytes = 8 << 20;        // Fingerprints wait in memory until there are this many bytes.
-  uint32_t partitions = 128;  // Of a large job, or 8 for each member that it starts with if that is more.
+  uint64_t log_buffer_bytes = 16 << 20;    // Fingerprints wait in memory until there are this many bytes.
+  uint32_t logging_percent = 9;            // Of a calm search's time, what being ready for a loss may cost.
+  uint32_t partitions = 256;               // Of a large job, at least.
   uint32_t batch_bytes = 56 << 10;
   uint32_t window_bytes = 1 << 20;  // What one link may have sent and not yet seen used. At least 1,024.
   uint32_t direct_members = 32;     // Larger groups route in two hops.
@@ -41,7 +35,6 @@ struct MemberConfig {
   SearchLimits limits;
   uint64_t memory_bytes = uint64_t{3} << 30;
   uint64_t disk_bytes = uint64_t{7} << 30;
-  CopyPolicy copies = CopyPolicy::kLazy;
   SearchTuning tuning;
 };
 
@@ -57,8 +50,11 @@ struct Assignment {
   MemberId leader = 0;  // One of `members`. It may change at any time; a change rewinds nobody by itself.
   std::vector<MemberId> members;
   std::vector<MemberId> leaving;
-  // How often the fleet has lately lost a given worker, for CopyPolicy::kLazy; 0 if unknown.
+  // Unused.
   double losses_per_worker_hour = 0;
+  // The group stops between two levels and takes a checkpoint. Its members may go once the leader reports
+  // MemberPhase::kSuspended.
+  bool suspend = false;
 };
 
 enum class MemberPhase : uint8_t {
@@ -67,6 +63,7 @@ enum class MemberPhase : uint8_t {
   kNeedsRoom,  // Out of memory: nothing moves until an assignment has more members. Or give the job up.
   kTracing,
   kFinished,  // The leader has the outcome.
+  kSuspended,
 };
 
 // The leader's status speaks for the job. From the others, only `suspects`, `large` and their own use of

@@ -1,61 +1,86 @@
 #include "search/checkpoints.h"
 
-#include <algorithm>
 #include <utility>
 
 namespace ringcheck::search {
 
-void Checkpoints::take(uint32_t orders) {
-  Share& share = *context_.share;
-  // A crowded disk first gives up what the others may still want, and then even its own last checkpoint.
-  for (const uint32_t keep_from : {durable_, (orders & kSnapshot) != 0 ? share.level : durable_}) {
-    if (Log* log = setting_.log(); log != nullptr && log->bytes() > context_.config.disk_bytes / 4 * 3) {
-      collect(*log, keep_from, keep_from);
+void Checkpoints::begin() {
+  stage_ = Stage::kWriting;
+  level_ = context_.share->level;
+  failed_ = setting_.log() == nullptr;
+  if (!failed_ && setting_.log()->crowded()) {
+    drop([&](uint32_t level) { return level != last_level_ && level != level_; });
+  }
+}
+
+void Checkpoints::write_some() {
+  const size_t partitions = context_.share->partitions.size();
+  for (size_t bytes = 0; !failed_ && written_.size() < partitions; bytes += write_next(*setting_.log())) {
+    if (bytes > context_.config.tuning.window_bytes) {
+      return;
     }
   }
-  const uint64_t floor = context_.knowledge.ledger.floor_at(share.level);
-  const auto manifests =
-      share.recorder.checkpoint(share.shard, share.partitions, share.level, floor, (orders & kSnapshot) != 0);
-  copier_.checkpoint(share.level, manifests, (orders & kCopy) != 0);
-  uncommitted_ = true;
-  if (manifests.size() == share.partitions.size()) {
-    written_ = share.level;
+  if (failed_) {
+    written_.clear();
+    source_.reset();
   }
+  copier_.start(std::exchange(written_, {}));
+  stage_ = Stage::kWritten;
+}
+
+size_t Checkpoints::write_next(Log& log) {
+  Share& share = *context_.share;
+  const uint32_t partition = share.partitions[written_.size()];
+  if (!source_) {
+    if (const Manifest* loaded =
+            level_ == setting_.plan.level ? log.checkpoint(level_, partition) : nullptr) {
+      written_.push_back(*loaded);
+      return 0;
+    }
+    source_.emplace(share.recorder.pieces_of(partition, level_)).skip_logged();
+  }
+  const Piece piece = source_->next().value();
+  failed_ = !log.put(piece.label, piece.bytes);
+  if (piece.label.kind == PieceKind::kManifest) {
+    share.recorder.adopt(written_.emplace_back(source_->manifest()));
+    source_.reset();
+  }
+  return piece.bytes.size();
 }
 
 void Checkpoints::add_to(RoundReport& report) const {
-  report.keep_from = std::min(durable_, copier_.copying_level().value_or(kNoLevel));
-  report.copied = copier_.copied_level();
-  report.most_uncopied_bytes = copier_.uncopied_bytes();
+  Log* log = setting_.log();
+  const bool synced = stage_ == Stage::kSyncing && (log == nullptr || log->synced());
+  report.checkpoint_pending = pending() && !(synced && copier_.done());
+  report.checkpoint_failed = failed_ || copier_.failed();
 }
 
 void Checkpoints::closed_round(const RoundReport& all) {
-  uint32_t& copied_level = context_.knowledge.history.copied_level;
-  copied_level = all.copied > 0 ? all.copied : copied_level;
   Log* log = setting_.log();
-  if (log == nullptr) {
+  if (stage_ == Stage::kWritten) {
+    stage_ = Stage::kSyncing;
+    if (log != nullptr) {
+      log->commit(context_.knowledge);
+      log->start_sync();
+    }
+  }
+  if (!pending() || all.checkpoint_pending) {
     return;
   }
-  context_.share->recorder.stream((all.orders & kStream) != 0);
-  if (syncing_ && log->synced()) {
-    durable_ = *std::exchange(syncing_, std::nullopt);
-  }
-  if (std::exchange(uncommitted_, false)) {
-    log->commit(context_.knowledge);
-  }
-  // One sync at a time, so that on a slow disk they still end.
-  if (!syncing_ && written_) {
-    log->start_sync();
-    syncing_ = std::exchange(written_, std::nullopt);
-  }
-  if (all.keep_from > collected_) {
-    collect(*log, all.keep_from, copied_level);
+  stage_ = Stage::kNone;
+  last_level_ = level_;
+  const std::optional<uint32_t> flawed =
+      std::exchange(flawed_level_, all.checkpoint_failed ? std::optional(level_) : std::nullopt);
+  // A flawed checkpoint may still serve, but so does the last sound one, unless it leaves no room for more.
+  // Those of later levels are from before a rewind, and serve again if a lost disk comes back.
+  if (log != nullptr) {
+    const bool replaces_all = !all.checkpoint_failed || log->crowded();
+    drop([&](uint32_t level) { return level < level_ && (replaces_all || level == flawed); });
   }
 }
 
-void Checkpoints::collect(Log& log, uint32_t keep_from, uint32_t keep_level) {
-  log.collect(keep_from, keep_level, context_.share->recorder.segment_ids());
-  collected_ = std::max(collected_, keep_from);
+void Checkpoints::drop(const std::function<bool(uint32_t level)>& unwanted) {
+  setting_.log()->drop_checkpoints(unwanted, context_.share->recorder.piece_ids());
 }
 
 }  // namespace ringcheck::search

@@ -1,9 +1,11 @@
-// The life of a member's checkpoints in one epoch. One is taken, committed once the ledger has its row,
-// perhaps copied, and dropped when every member has a later one on its device, unless it is the last copied.
+// The life of a member's checkpoints in one epoch. One is written before its level is expanded, synced once
+// the ledger has its row, and copied meanwhile. When every member is done with it and none has failed, the
+// earlier ones are dropped. Only then may another begin.
 #pragma once
 
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "search/context.h"
 #include "search/copier.h"
@@ -12,30 +14,44 @@ namespace ringcheck::search {
 
 class Checkpoints {
  public:
-  explicit Checkpoints(Setting& setting) : setting_(setting), context_(setting.context), copier_(setting) {}
+  explicit Checkpoints(Setting& setting)
+      : setting_(setting), context_(setting.context), copier_(setting), last_level_(setting.plan.level) {}
 
-  // Of the context's share, between levels.
-  void take(uint32_t orders);
+  // Of the context's share, which must stay between levels while writing().
+  void begin();
+  bool writing() const { return stage_ == Stage::kWriting; }
+  // The share's frontier must be recorded.
+  void write_some();
+
+  // Moves copies along. Returns true if it did anything.
+  bool copy_some() { return copier_.work(); }
 
   void add_to(RoundReport& report) const;
   // Once the round's row is in the ledger.
   void closed_round(const RoundReport& all);
 
-  // Moves copies along. Returns true if it did anything.
-  bool work() { return copier_.work(); }
-  bool urgent() const { return copier_.urgent(); }
+  // Some member is not done with the last one that began. All members agree on this, and on the rest.
+  bool pending() const { return stage_ != Stage::kNone; }
+  // Of the last one that all are done with, or else of the epoch's start.
+  uint32_t last_level() const { return last_level_; }
 
  private:
-  void collect(Log& log, uint32_t keep_from, uint32_t keep_level);
+  enum class Stage : uint8_t { kNone, kWriting, kWritten, kSyncing };
+
+  size_t write_next(Log& log);
+  void drop(const std::function<bool(uint32_t level)>& unwanted);
 
   Setting& setting_;
   Context& context_;
   Copier copier_;
-  bool uncommitted_ = false;
-  std::optional<uint32_t> written_;  // Levels of checkpoints that were logged in full.
-  std::optional<uint32_t> syncing_;
-  uint32_t durable_ = 0;
-  uint32_t collected_ = 0;
+  uint32_t last_level_;
+  std::optional<uint32_t> flawed_level_;  // Of the last one, if it failed on some member.
+
+  Stage stage_ = Stage::kNone;
+  uint32_t level_ = 0;
+  std::vector<Manifest> written_;
+  std::optional<PieceSource> source_;  // Of the next partition.
+  bool failed_ = false;
 };
 
 }  // namespace ringcheck::search

@@ -18,8 +18,12 @@
 
 namespace ringcheck::search {
 
+struct Context;
+
 // The partitions in this member's memory.
 struct Share {
+  Share(const Context& context, const Layout& layout);
+
   Layout layout;
   Shard shard;
   Recorder recorder;
@@ -28,6 +32,8 @@ struct Share {
   // Only for an exact walk: the last few frontiers that this member has had, encoded. They are not logged.
   std::map<uint32_t, std::vector<std::string>> whole_levels;
   uint64_t whole_bytes = 0;
+  // A search may start at this level: it is known that the level before it does not end the search.
+  bool resumable = true;
 };
 
 // Where this member's time has lately gone. Work is states expanded plus successors looked up.
@@ -37,14 +43,22 @@ struct Gauge {
   uint64_t work_per_second = 0;  // As last measured; 0 if never.
 };
 
+// See CheckpointSchedule.
+struct LoggingAccount {
+  double credit_us = 0;
+  bool logs_levels = true;  // Every one since the last checkpoint.
+  uint64_t calm_since_us = 0;
+  uint64_t checkpoint_us = 0;  // When the last one began.
+  uint32_t checkpoint_level = 0;
+};
+
 // The group as of the last round.
 struct Vitals {
   uint32_t level = 0;
   double states_per_second = 0;
   uint64_t group_memory_bytes = 0;
-  uint64_t snapshot_us = 0;       // When the last checkpoint was taken,
-  uint64_t snapshot_cost_us = 0;  // and how long the last one from memory took.
-  double last_waste = 0;          // That the last move was meant to mend.
+  LoggingAccount logging;
+  double last_waste = 0;  // That the last move was meant to mend.
   double patience = 1;
   // The group's size and level when one member last ran out of memory though the others had room.
   uint32_t cramped_members = 0;
@@ -57,7 +71,6 @@ struct Context {
   MemberConfig config;
   MemberEnvironment environment;
   uint64_t job = 0;  // A hash of the identity.
-  double losses_per_worker_hour = 0;
 
   Knowledge knowledge;
   std::unique_ptr<Log> log;  // Null without a disk.
@@ -80,6 +93,13 @@ struct Context {
   }
 };
 
+inline Share::Share(const Context& context, const Layout& layout)
+    : layout(layout),
+      shard(context.model, layout, context.shard_options()),
+      recorder(shard, context.log.get(), stamp_of(context.job, layout),
+               std::min(context.config.tuning.log_buffer_bytes, context.config.memory_bytes / 64),
+               context.model->state_words()) {}
+
 // One epoch, as one of its participants sees it.
 struct Setting {
   Context& context;
@@ -93,6 +113,8 @@ struct Setting {
   std::optional<Trouble> trouble;
   // All members have stopped at the end of the same round.
   bool paused = false;
+  // In some round of the epoch, no checkpoint has been under way.
+  bool secured = false;
 
   bool searches() const { return self < plan.members; }
   uint64_t stamp() const { return stamp_of(context.job, plan.layout); }

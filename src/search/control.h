@@ -36,28 +36,24 @@ struct Trouble {
   TroubleKind kind = TroubleKind::kFailedCheck;
   std::string what;
 };
-void fields(Like<Trouble> auto& it, auto& io) { io(it.kind, it.what); }
 
 struct Survey {
   std::vector<MemberId> listed;  // Ascending.
   Epoch established;             // The last epoch that the leader knows all of its members to have entered.
   uint32_t known_levels = 0;
 };
-void fields(Like<Survey> auto& it, auto& io) { io(it.listed, it.established, it.known_levels); }
 
 // The epoch in which a member is searching or has paused.
 struct Standing {
   Epoch epoch;
   uint32_t group_size = 0;
 };
-void fields(Like<Standing> auto& it, auto& io) { io(it.epoch, it.group_size); }
 
 struct PartitionLoad {
   uint32_t partition = 0;
   uint64_t work = 0;
   uint64_t bytes = 0;
 };
-void fields(Like<PartitionLoad> auto& it, auto& io) { io(it.partition, it.work, it.bytes); }
 
 struct Inventory {
   News news;
@@ -69,20 +65,17 @@ struct Inventory {
   std::optional<Trouble> trouble;
   uint32_t group_size = 0;
 
-  // The partitions that it last owned. They are in its memory only if `memory_level` is set.
+  // The partitions that it last owned.
   std::optional<Layout> layout;
   std::vector<PartitionLoad> loads;
-  std::optional<uint32_t> memory_level;
+  std::optional<uint32_t> memory_level;  // If set, the search can go on from there with those `in_memory`.
+  std::vector<uint32_t> in_memory;
   uint64_t budget_bytes = 0;
   uint64_t work_per_second = 0;  // 0 if unknown.
 
   std::optional<Layout> log_layout;
   std::vector<Holding> checkpoints;
 };
-void fields(Like<Inventory> auto& it, auto& io) {
-  io(it.news, it.known_levels, it.paused, it.halted, it.trouble, it.group_size, it.layout, it.loads,
-     it.memory_level, it.budget_bytes, it.work_per_second, it.log_layout, it.checkpoints);
-}
 
 struct Plan {
   // The members that search, and then those that only hand over what they hold.
@@ -91,21 +84,20 @@ struct Plan {
   MemberId leader = 0;
 
   Layout layout;
-  // The checkpoint to go on from. 0 needs no sources.
+  // The level to go on from. 0 needs no sources.
   uint32_t level = 0;
   std::vector<uint32_t> owners;  // For each partition, an index into `participants`.
   std::vector<uint32_t> sources;
+  std::vector<uint32_t> keepers;  // Of its copies: another member, if there is one.
 
   bool logging = false;
+  bool suspending = false;  // The epoch only takes a checkpoint.
+  bool distrust_memory = false;
   bool wipe_logs = false;
   bool lost_holders = false;  // Logs or copies have gone, or are about to.
 
   // For a plan that came from a peer.
   bool is_sound(size_t state_words) const;
 };
-void fields(Like<Plan> auto& it, auto& io) {
-  io(it.participants, it.members, it.leader, it.layout, it.level, it.owners, it.sources, it.logging,
-     it.wipe_logs, it.lost_holders);
-}
 
 }  // namespace ringcheck::search

@@ -1,64 +1,73 @@
 #include "search/copier.h"
 
+#include <algorithm>
+
 namespace ringcheck::search {
 
-Copier::Copier(Setting& setting)
-    : setting_(setting),
-      keeper_(setting.links->to(setting.plan.participants[(setting.self + 1) % setting.plan.members],
-                                Lane::kPieces)) {}
-
-void Copier::checkpoint(uint32_t level, const std::vector<Manifest>& manifests, bool copy) {
-  std::set<uint64_t> ids;
-  uncopied_bytes_ = 0;
+void Copier::start(const std::vector<Manifest>& manifests) {
+  const Plan& plan = setting_.plan;
+  std::map<MemberId, std::vector<Manifest>> offers;
   for (const Manifest& manifest : manifests) {
-    for (const uint64_t id : manifest.piece_ids()) {
-      ids.insert(id);
-      uncopied_bytes_ += offered_.contains(id) ? 0 : setting_.log()->size_of(id);
+    if (const uint32_t keeper = plan.keepers[manifest.partition]; keeper != setting_.self) {
+      offers[plan.participants[keeper]].push_back(manifest);
+      Holding& holding = copies_[plan.participants[keeper]].holding;
+      holding.level = manifest.level;
+      holding.partitions.push_back(manifest.partition);
     }
   }
-  if (copy && !copying_) {
-    copying_ = level;
-    offered_ = std::move(ids);
-    keeper_.send(encode(PieceMessage::kOffer, manifests));
+  for (const auto& [keeper, offer] : offers) {
+    setting_.links->to(keeper, Lane::kPieces).send(encode(PieceMessage::kOffer, offer));
   }
+  failed_ = false;
 }
 
 bool Copier::work() {
-  bool worked = false;
-  while (Link* link = setting_.links->ready(Lane::kPieces)) {
+  const size_t slice_bytes = setting_.context.config.tuning.window_bytes / 2;
+  size_t taken_bytes = 0;
+  while (Link* link = taken_bytes < slice_bytes ? setting_.links->ready(Lane::kPieces) : nullptr) {
+    taken_bytes += link->peek()->size() + 1;
     handle(*link, *link->peek());
     link->pop();
-    worked = true;
   }
-  while (sending_ && !keeper_.blocked()) {
-    if (wanted_.empty()) {
-      keeper_.send(encode(PieceMessage::kAllSent));
-      sending_ = false;
-    } else {
-      if (const std::optional<Piece> piece = setting_.log()->get(wanted_.front())) {
-        keeper_.send(encode(PieceMessage::kCopy, piece->label), piece->bytes);
-      }
-      wanted_.pop_front();
+  size_t sent_bytes = 0;
+  for (auto& [member, copy] : copies_) {
+    Link& keeper = setting_.links->to(member, Lane::kPieces);
+    while (copy.wanted && !keeper.blocked() && sent_bytes < slice_bytes) {
+      sent_bytes += send_next(keeper, copy) + 1;
     }
-    worked = true;
   }
-  return worked;
+  return taken_bytes + sent_bytes > 0;
 }
 
-// A malformed message is ignored: that costs a copy, and a copy is checked when it is read.
+size_t Copier::send_next(Link& keeper, Copy& copy) {
+  if (copy.wanted->empty()) {
+    keeper.send(encode(PieceMessage::kAllSent, copy.holding));
+    copy.wanted.reset();
+    return 0;
+  }
+  const std::optional<Piece> piece = setting_.log()->get(copy.wanted->front());
+  copy.wanted->pop_front();
+  if (piece) {
+    keeper.send(encode(PieceMessage::kCopy, piece->label), piece->bytes);
+  }
+  return piece ? piece->bytes.size() : 0;
+}
+
+// A malformed message costs a copy at worst, since a copy is checked when it is read.
 void Copier::handle(Link& link, std::string_view payload) {
   Reader reader(payload);
   PieceMessage message{};
   reader(message);
   Log* log = setting_.log();
+  const auto copy = copies_.find(link.peer());
   if (message == PieceMessage::kOffer) {
-    answer_offer(link, decode<std::vector<Manifest>>(reader.rest()).value_or(std::vector<Manifest>{}));
-  } else if (message == PieceMessage::kWant) {
-    const auto ids = decode<std::vector<uint64_t>>(reader.rest());
-    if (ids && log != nullptr) {
-      wanted_.assign(ids->begin(), ids->end());
-    }
-    sending_ = true;
+    std::vector<Manifest> manifests;
+    reader(manifests);
+    link.send(encode(PieceMessage::kWant, take_offer(manifests)));
+  } else if (message == PieceMessage::kWant && copy != copies_.end()) {
+    std::vector<uint64_t> ids;
+    reader(ids);
+    copy->second.wanted.emplace(ids.begin(), ids.end());
   } else if (message == PieceMessage::kCopy) {
     PieceLabel label;
     reader(label);
@@ -66,32 +75,32 @@ void Copier::handle(Link& link, std::string_view payload) {
       log->put(label, reader.rest());
     }
   } else if (message == PieceMessage::kAllSent) {
-    link.send(encode(PieceMessage::kAllKept));
-    link.await(false);
-    kept_any_ = true;
-  } else if (message == PieceMessage::kAllKept && copying_) {
-    copied_ = *copying_;
-    copying_.reset();
+    Holding sent;
+    reader(sent);
+    const auto has = [&](uint32_t partition) { return log->checkpoint(sent.level, partition) != nullptr; };
+    link.send(encode(PieceMessage::kKept, log != nullptr && std::ranges::all_of(sent.partitions, has)));
+    if (log != nullptr) {
+      log->start_sync();
+    }
+  } else if (message == PieceMessage::kKept && copy != copies_.end()) {
+    failed_ = failed_ || !decode<bool>(reader.rest()).value_or(false);
+    copies_.erase(copy);
   }
 }
 
-// The manifests are logged first, so that their pieces are not collected as they arrive.
-void Copier::answer_offer(Link& link, const std::vector<Manifest>& manifests) {
+// The manifests are logged first, so that their pieces are not dropped as they arrive.
+std::vector<uint64_t> Copier::take_offer(const std::vector<Manifest>& manifests) {
   Log* log = setting_.log();
   std::vector<uint64_t> lacking;
   for (const Manifest& manifest : manifests) {
-    if (log == nullptr || !log->put(manifest)) {
-      break;
+    const Piece piece = make_piece(manifest, setting_.stamp());
+    if (log == nullptr || !log->put(piece.label, piece.bytes)) {
+      return {};
     }
-    for (const uint64_t id : manifest.piece_ids()) {
-      if (!log->has(id)) {
-        lacking.push_back(id);
-      }
-    }
+    std::ranges::copy_if(manifest.piece_ids(), std::back_inserter(lacking),
+                         [&](uint64_t id) { return !log->has(id); });
   }
-  link.send(encode(PieceMessage::kWant, lacking));
-  link.await(true);
-  keeping_ = true;
+  return lacking;
 }
 
 }  // namespace ringcheck::search

@@ -90,9 +90,12 @@ bool Exchange::pump(Shard* shard, bool expanding) {
   return worked || stage_ != before;
 }
 
+bool Exchange::complete() const {
+  return stage_ == Stage::kHearingColumn && all_ended(from_column_) && !broken_;
+}
+
 std::optional<RoundReport> Exchange::take_result() {
-  const bool closed = stage_ == Stage::kHearingColumn && all_ended(from_column_) && !broken_;
-  if (!closed) {
+  if (!complete()) {
     return std::nullopt;
   }
   RoundReport all = std::exchange(row_, {});

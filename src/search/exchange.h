@@ -41,6 +41,8 @@ class Exchange {
   // its report goes out sooner. Returns true if it did anything.
   bool pump(Shard* shard, bool expanding);
 
+  // Whether take_result() would close the round.
+  bool complete() const;
   // The merge of all members' reports, once the round is closed. The next round then begins.
   std::optional<RoundReport> take_result();
 

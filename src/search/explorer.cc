@@ -26,6 +26,7 @@ Explorer::Explorer(Setting& setting, Exchange& exchange)
       share_(*context_.share),
       shard_(share_.shard),
       pacer_(setting),
+      schedule_(setting),
       checkpoints_(setting),
       roll_(roll_of(setting.plan.members)) {
   shard_.set_routes(exchange.routes(setting.plan.owners));
@@ -40,7 +41,7 @@ Explorer::Explorer(Setting& setting, Exchange& exchange)
   }
   shard_.seed();
   if (setting_.check_memory(shard_)) {
-    advance();
+    advance(setting.plan.logging);
     unprobed_ = 0;
   }
 }
@@ -48,13 +49,14 @@ Explorer::Explorer(Setting& setting, Exchange& exchange)
 bool Explorer::work() {
   const uint64_t start_us = context_.now_us();
   const bool measured = !auditing_;
-  bool worked = work_on_round();
-  if (const std::optional<RoundReport> all = setting_.trouble ? std::nullopt : exchange_.take_result()) {
+  bool worked = !checkpoints_.writing() && work_on_round();
+  const bool recorded = share_.recorder.recorded() || ending_;
+  const std::optional<RoundReport> all =
+      setting_.trouble || !recorded ? std::nullopt : exchange_.take_result();
+  if (all) {
     close_round(*all);
     worked = true;
   }
-  // Until the first round has closed, the lane of pieces is the loaders'.
-  worked = (exchange_.closed_rounds() > 0 && checkpoints_.work()) || worked;
 
   // Time away counts too if there was work to do, or if it is more than an idle host may take: the host was
   // then moving this member's messages, serving another job, or not running at all.
@@ -62,7 +64,29 @@ bool Explorer::work() {
   if (measured) {
     context_.gauge.busy_us += (worked ? end_us - start_us : 0) + (start_us - std::min(start_us, due_us_));
   }
-  due_us_ = end_us + (worked ? 0 : kLongestIdleUs);
+  const bool logged = !all && !setting_.trouble && work_on_logs(!worked);
+  due_us_ = context_.now_us() + (worked || logged ? 0 : kLongestIdleUs);
+  return worked || logged;
+}
+
+// As far as it can be, this is left until the member waits for the others, since it then costs nothing.
+bool Explorer::work_on_logs(bool idle) {
+  const uint64_t start_us = context_.now_us();
+  const bool holds_up = !idle || checkpoints_.writing() || exchange_.complete();
+  bool worked = true;
+  uint64_t times = 1;
+  if (!share_.recorder.recorded() && !ending_ && idle) {
+    share_.recorder.record_some();
+  } else if (checkpoints_.writing()) {
+    checkpoints_.write_some();
+  } else {
+    // Until the first round has closed, the lane of pieces is the loaders'.
+    worked = exchange_.closed_rounds() > 0 && (idle || hurry_copies_) && checkpoints_.copy_some();
+    times = 2;  // The host takes about as long again to move the bytes.
+  }
+  const uint64_t spent_us = worked ? times * (context_.now_us() - start_us) : 0;
+  logging_us_ += holds_up ? spent_us : 0;
+  idle_logging_us_ = holds_up || !worked ? 0 : spent_us;
   return worked;
 }
 
@@ -70,8 +94,7 @@ bool Explorer::work_on_round() {
   if (auditing_ && audit_next_partition()) {
     return true;
   }
-  const bool expands =
-      !auditing_ && shard_.unexpanded() > 0 && exchange_.has_credit() && !checkpoints_.urgent();
+  const bool expands = !auditing_ && shard_.unexpanded() > 0 && exchange_.has_credit();
   if (expands) {
     shard_.expand(context_.config.tuning.slice_states);
   }
@@ -84,7 +107,7 @@ bool Explorer::work_on_round() {
   const bool pumped = exchange_.pump(auditing_ ? nullptr : &shard_, expands && !exchange_.finished());
   setting_.check_memory(shard_);
   setting_.check(!exchange_.broken(), "what arrived in a level is not what was sent");
-  return expands || pumped || record_frontier() || shard_.make_room();
+  return expands || pumped || shard_.make_room();
 }
 
 // Before a verdict every table entry is read. Elsewhere the tables' running totals will do.
@@ -106,7 +129,7 @@ bool Explorer::audit_next_partition() {
 RoundReport Explorer::make_report() {
   const uint64_t budget_bytes = context_.config.memory_bytes;
   RoundReport report{
-      .orders = pacer_.orders(),
+      .orders = pacer_.orders() | schedule_.orders(checkpoints_.pending()),
       .members = mark_of(setting_.self),
       .partitions = audited_marks_,
       .frontier = frontier_,
@@ -117,6 +140,7 @@ RoundReport Explorer::make_report() {
       .most_busy_us = context_.gauge.busy_us,
       .total_memory_bytes = context_.memory_bytes(),
       .most_memory_permille = static_cast<uint32_t>(context_.memory_bytes() / (budget_bytes / 1000 + 1))};
+  report.logging_us = std::exchange(logging_us_, 0);
   checkpoints_.add_to(report);
   if (!auditing_) {
     LevelSummary summary = shard_.summary();
@@ -134,7 +158,7 @@ RoundReport Explorer::make_report() {
 }
 
 void Explorer::close_round(const RoundReport& all) {
-  record_frontier();
+  logging_us_ += std::exchange(idle_logging_us_, 0);
   Knowledge& knowledge = context_.knowledge;
   const Row row{all.frontier, all.min_progress, undecided_, transitions_};
   if (!setting_.check(all.members == roll_, "a level closed without one report from each member") ||
@@ -153,6 +177,7 @@ void Explorer::close_round(const RoundReport& all) {
   }
   context_.vitals.level = share_.level;
   pacer_.closed_round(all);
+  schedule_.closed_round(all);
   if (!setting_.trouble && !ending_) {
     follow_orders(all);
   }
@@ -176,6 +201,7 @@ void Explorer::close_audit(const RoundReport& all) {
   } else {
     setting_.paused = pausing_;
   }
+  share_.resumable = true;
   arrived_ = ending_ || reaches_trail();
 }
 
@@ -196,14 +222,23 @@ void Explorer::close_level(const RoundReport& all) {
     transitions_ = all.transitions;
     undecided_ = all.undecided;
     ++share_.level;
-    advance();
-    shard_.retire(context_.knowledge.ledger.floor_at(share_.level));
+    share_.resumable = false;
+    advance((all.orders & (kLogLevel | kCheckpoint)) != 0);
+    retire();
   }
   auditing_ = ending_ || pausing_ || reaches_trail();
 }
 
-void Explorer::advance() {
-  LevelSummary summary = shard_.summary();
+// A member can go back to the last checkpoint in place only if it has retired nothing that was live there.
+// Otherwise it loads that checkpoint whole.
+void Explorer::retire() {
+  const bool roomy = context_.memory_bytes() < context_.config.memory_bytes / 4 * 3;
+  const bool in_place = setting_.plan.logging && context_.vitals.logging.logs_levels && roomy;
+  shard_.retire(context_.knowledge.ledger.floor_at(in_place ? checkpoints_.last_level() : share_.level));
+}
+
+void Explorer::advance(bool logged) {
+  const LevelSummary summary = shard_.summary();
   shard_.advance();
   frontier_ = summary.found;
   min_progress_ = summary.min_progress;
@@ -212,24 +247,14 @@ void Explorer::advance() {
     unprobed_ -= part.probes;
     context_.gauge.work[part.partition] += part.expanded + part.probes;
   }
-  unrecorded_ = std::move(summary);
+  share_.recorder.begin_level(summary, share_.level, logged);
   shard_.set_sampling(sample_threshold(context_.knowledge.ledger, share_.level));
-}
-
-// Left until this member waits for the others, if it does, since it then costs the group nothing.
-bool Explorer::record_frontier() {
-  if (!unrecorded_) {
-    return false;
-  }
-  share_.recorder.record_level(shard_, *unrecorded_, share_.level);
-  unrecorded_.reset();
   for (const uint32_t partition : share_.partitions) {
     share_.recorder.samples.add(partition, share_.level, shard_.frontier_sample(partition));
   }
   if (const std::optional<Ending>& known = context_.knowledge.ending; known && known->trail->exact) {
     keep_whole_level();
   }
-  return true;
 }
 
 // The earliest levels give way to it.
@@ -290,10 +315,13 @@ void Explorer::follow_orders(const RoundReport& all) {
     }
   }
   if ((all.orders & kCheckpoint) != 0) {
-    const uint64_t start_us = context_.now_us();
-    record_frontier();
-    checkpoints_.take(all.orders);
-    pacer_.checkpoint_took(all.orders, context_.now_us() - start_us);
+    checkpoints_.begin();
+  }
+  hurry_copies_ = (all.orders & kHurryCopies) != 0;
+  setting_.secured = setting_.secured || !checkpoints_.pending();
+  if (setting_.plan.suspending) {
+    auditing_ = true;
+    setting_.paused = setting_.paused || setting_.secured;
   }
 }
 

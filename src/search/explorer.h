@@ -8,6 +8,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "search/checkpoint_schedule.h"
 #include "search/checkpoints.h"
 #include "search/context.h"
 #include "search/pacer.h"
@@ -27,17 +28,18 @@ class Explorer {
   // share is between levels, and has passed an audit.
   bool arrived() const { return arrived_; }
   // Once it has arrived. Returns true if it did anything.
-  bool move_copies() { return checkpoints_.work(); }
+  bool move_copies() { return work_on_logs(true); }
 
  private:
   bool work_on_round();
+  bool work_on_logs(bool idle);
   bool audit_next_partition();
   RoundReport make_report();
   void close_round(const RoundReport& all);
   void close_audit(const RoundReport& all);
   void close_level(const RoundReport& all);
-  void advance();
-  bool record_frontier();
+  void advance(bool logged);
+  void retire();
   void keep_whole_level();
   bool reaches_trail() const;
   std::optional<Ending> ending_after(const RoundReport& all) const;
@@ -49,10 +51,16 @@ class Explorer {
   Share& share_;
   Shard& shard_;
   Pacer pacer_;
+  CheckpointSchedule schedule_;
   Checkpoints checkpoints_;
   const Tally roll_;  // Of the members.
 
   uint64_t due_us_ = 0;  // When the next call of work() is due.
+
+  uint64_t logging_us_ = 0;  // As in RoundReport.
+  uint64_t idle_logging_us_ =
+      0;  // The last such work, which holds this member up if the round closes meanwhile.
+  bool hurry_copies_ = false;
 
   bool auditing_ = true;
   size_t audited_ = 0;  // Partitions.
@@ -66,7 +74,6 @@ class Explorer {
 
   // What the round that found the frontier gave: this member's part, and then the group's.
   Tally frontier_;
-  std::optional<LevelSummary> unrecorded_;
   uint64_t min_progress_ = kNoProgress;
   uint64_t unprobed_ = 0;
   uint64_t transitions_ = 0;

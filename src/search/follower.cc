@@ -8,6 +8,15 @@ namespace {
 // A speed measured over less time is noise.
 constexpr uint64_t kLeastMeasuredUs = 2'000;
 
+bool takes_back_open_level(Shard& shard) {
+  try {
+    shard.abandon_level();
+    return true;
+  } catch (const ScratchError&) {
+    return false;
+  }
+}
+
 }  // namespace
 
 void Follower::enter(Epoch epoch, MemberId leader) {
@@ -48,20 +57,24 @@ void Follower::take_survey(Survey survey) {
   survey_ = std::move(survey);
 }
 
-// A member that has paused has no open level, so only it may keep its partitions.
 void Follower::halt() {
   if (!run_) {
     return;
   }
   const Setting& setting = run_->setting();
+  note_loads();
   if (run_->active() || setting.trouble) {
-    note_loads();
     last_.halted = setting.links->epoch();
   } else if (setting.searches()) {
     return;
   }
+  // After any other trouble, its memory is not to be trusted.
+  const bool sound = !setting.trouble || setting.trouble->kind == TroubleKind::kDeserted ||
+                     setting.trouble->kind == TroubleKind::kDamagedLog;
   run_.reset();
-  context_.share.reset();
+  if (context_.share && !(sound && takes_back_open_level(context_.share->shard))) {
+    context_.share.reset();
+  }
 }
 
 void Follower::give_up(Trouble trouble) {
@@ -99,8 +112,9 @@ void Follower::send_inventory() {
   inventory.news = context_.knowledge.news_from(survey_->known_levels);
   inventory.known_levels = context_.knowledge.ledger.size();
   inventory.group_size = last_members_.size();
-  if (context_.share && last_.paused) {
+  if (context_.share && context_.share->resumable) {
     inventory.memory_level = context_.share->level;
+    inventory.in_memory = context_.share->partitions;
   }
   inventory.budget_bytes = context_.config.memory_bytes;
   inventory.work_per_second = context_.gauge.work_per_second;
@@ -118,9 +132,6 @@ void Follower::take_plan(std::string_view bytes) {
   News news;
   Reader reader(bytes);
   reader(plan, news);
-  if (!last_.paused) {
-    context_.share.reset();
-  }
   run_.reset();
   last_ = {};
   answered_ = false;
@@ -135,7 +146,6 @@ void Follower::take_plan(std::string_view bytes) {
     give_up({TroubleKind::kFailedCheck, "the leader's plan or ledger is at odds with this member's"});
     return;
   }
-  knowledge.history.copied_level = std::min(knowledge.history.copied_level, plan.level);
   last_members_.assign(plan.participants.begin(), plan.participants.begin() + plan.members);
   run_ = std::make_unique<Run>(context_, links_, std::move(plan));
 }

@@ -2,7 +2,7 @@
 // the old one, says what it holds, and carries out the plan.
 //
 // If every member of the old epoch is still listed, they all pause between the same two levels and keep their
-// partitions. Otherwise each gives up at once, and with the open level goes everything in its memory.
+// partitions. Otherwise each gives up at once, and takes the open level back out of its tables.
 #pragma once
 
 #include <cstdint>

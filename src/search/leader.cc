@@ -16,8 +16,8 @@ constexpr double kLopsidedFill = 0.65;
 constexpr uint32_t kTriesPerLevel = 4;
 constexpr double kSlowSpeed = 1.0 / 3;
 
-// Members keep their order, and newcomers take the places of those that have gone. So most keep their keeper,
-// and a replacement gets the one that already has copies of its partitions.
+// Members keep their order, and newcomers take the places of those that have gone, so most keep their
+// neighbours.
 std::vector<MemberId> seated_like(const std::vector<MemberId>& previous,
                                   const std::vector<MemberId>& members) {
   const std::set<MemberId> present(members.begin(), members.end());
@@ -51,6 +51,7 @@ Leader::Leader(Context& context, Links& links, const Assignment& assignment, Epo
     : context_(context), links_(links), established_(established), previous_(previous) {
   std::vector<MemberId>& participants = census_.participants = seated_like(previous, assignment.members);
   census_.members = participants.size();
+  census_.suspend = assignment.suspend;
   participants.insert(participants.end(), assignment.leaving.begin(), assignment.leaving.end());
   census_.inventories.resize(participants.size());
   for (uint32_t place = 0; place < participants.size(); ++place) {
@@ -227,11 +228,11 @@ bool Leader::work() {
     return true;
   }
   census_.by_memory = context_.vitals.cramped_members == census_.members;
+  census_.distrust_memory = failed_check;
   const bool afresh = (failed_check && history.failed_checks >= kChecksToStartAfresh) ||
                       trouble_of_kind(TroubleKind::kSearchAgain) != nullptr;
   Plan plan = make_plan(context_, census_, afresh);
   history.recoveries += is_recovery(plan) ? 1 : 0;
-  history.losses += losses_;
   plan.lost_holders = is_recovery(plan) || plan.participants.size() > plan.members;
   history.most_members = std::max(history.most_members, plan.members);
   const std::string encoded = encode(Control::kPlan, plan);

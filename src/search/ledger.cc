@@ -55,11 +55,9 @@ bool Knowledge::learn(const News& news, size_t state_words) {
     return false;
   }
   merge_coverage(coverage, news.coverage);
-  for (auto field : {&History::recoveries, &History::failed_checks, &History::most_members, &History::losses,
-                     &History::copied_level}) {
+  for (auto field : {&History::recoveries, &History::failed_checks, &History::most_members}) {
     history.*field = std::max(history.*field, news.history.*field);
   }
-  history.elapsed_us = std::max(history.elapsed_us, news.history.elapsed_us);
   if (!news.ending) {
     return true;
   }

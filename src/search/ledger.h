@@ -23,9 +23,6 @@ struct Row {
   uint64_t transitions = 0;  // Out of the level before. Not in the chain: it varies with arrival order.
   uint64_t chain = 0;        // A hash of the job's identity and the rows up to this one.
 };
-void fields(Like<Row> auto& it, auto& io) {
-  io(it.states, it.min_progress, it.undecided, it.transitions, it.chain);
-}
 
 class Ledger {
  public:
@@ -68,20 +65,13 @@ struct Ending {
   std::string reason;   // Empty unless the search stopped short.
   std::optional<Trail> trail;
 };
-void fields(Like<Ending> auto& it, auto& io) { io(it.levels, it.reason, it.trail); }
 
 // What has happened to the job, which a new leader inherits. No answer depends on it.
 struct History {
   uint32_t recoveries = 0;
   uint32_t failed_checks = 0;
   uint32_t most_members = 0;
-  uint32_t losses = 0;
-  uint64_t elapsed_us = 0;
-  uint32_t copied_level = 0;  // The last checkpoint that was copied in full, or 0.
 };
-void fields(Like<History> auto& it, auto& io) {
-  io(it.recoveries, it.failed_checks, it.most_members, it.losses, it.elapsed_us, it.copied_level);
-}
 
 // What one member knows, less the rows that the receiver has.
 struct News {
@@ -91,9 +81,6 @@ struct News {
   std::optional<Ending> ending;
   History history;
 };
-void fields(Like<News> auto& it, auto& io) {
-  io(it.first_level, it.rows, it.coverage, it.ending, it.history);
-}
 
 struct Knowledge {
   Ledger ledger;

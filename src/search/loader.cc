@@ -1,6 +1,7 @@
 #include "search/loader.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace ringcheck::search {
 
@@ -10,10 +11,10 @@ Loader::Loader(Setting& setting)
   for (uint32_t partition = 0; partition < plan_.sources.size(); ++partition) {
     const uint32_t source = plan_.sources[partition];
     const bool owner = plan_.owners[partition] == setting_.self;
-    if (source == setting_.self && owner && in_memory(partition)) {
+    if (owner && in_memory(partition)) {
       continue;
     }
-    if (source == setting_.self) {
+    if (source == setting_.self && !std::ranges::binary_search(ahead_, partition)) {
       (owner ? local_ : remote_).partitions.push_back(partition);
     }
     if (owner) {
@@ -26,24 +27,24 @@ Loader::Loader(Setting& setting)
 
 void Loader::prepare_share() {
   std::unique_ptr<Share>& share = context_.share;
-  if (share && (plan_.level == 0 || share->level != plan_.level || share->layout != plan_.layout)) {
+  const uint64_t floor = context_.knowledge.ledger.floor_at(plan_.level);
+  if (share && (plan_.level == 0 || plan_.distrust_memory || share->layout != plan_.layout ||
+                share->level < plan_.level || share->shard.retired_below() > floor)) {
     share.reset();
   }
   if (!share) {
-    // Neither Shard nor Share can be moved, so make_unique cannot build one.
-    share.reset(new Share{
-        // NOLINT(modernize-make-unique)
-        plan_.layout, Shard(context_.model, plan_.layout, context_.shard_options()),
-        Recorder(setting_.log(), stamp_, context_.config.tuning.segment_bytes, context_.model->state_words()),
-        plan_.level});
-    share->shard.retire(context_.knowledge.ledger.floor_at(plan_.level));
+    share = std::make_unique<Share>(context_, plan_.layout);
   }
   std::vector<Route> routes(plan_.layout.partitions, kRouteNowhere);
-  for (const uint32_t partition : share->partitions) {
-    if (plan_.sources[partition] == setting_.self) {
-      held_.push_back(partition);
+  for (const uint32_t partition : std::exchange(share->partitions, {})) {
+    const bool at_level = share->level == plan_.level;
+    if (plan_.sources[partition] == setting_.self && (at_level || plan_.owners[partition] == setting_.self)) {
+      at_level ? share->partitions.push_back(partition) : ahead_.push_back(partition);
       routes[partition] = kRouteHere;
-    } else {
+    }
+  }
+  for (uint32_t partition = 0; partition < routes.size(); ++partition) {
+    if (routes[partition] != kRouteHere) {
       share->recorder.forget(partition);
     }
   }
@@ -52,16 +53,27 @@ void Loader::prepare_share() {
     routes[partition] = kRouteHere;
   }
   share->shard.set_routes(routes);
-  share->partitions = setting_.owned;
+  share->shard.retire(floor);
+  share->level = plan_.level;
+  share->resumable = true;
+  if (plan_.level == 0) {
+    share->partitions = setting_.owned;
+  }
 }
 
-bool Loader::in_memory(uint32_t partition) const { return std::ranges::binary_search(held_, partition); }
+bool Loader::in_memory(uint32_t partition) const {
+  return std::ranges::binary_search(context_.share->partitions, partition);
+}
 
 Link& Loader::link_to(uint32_t participant) const {
   return setting_.links->to(plan_.participants[participant], Lane::kPieces);
 }
 
 bool Loader::work() {
+  if (!context_.share->recorder.recorded()) {
+    context_.share->recorder.record_some();
+    return true;
+  }
   // A fingerprint is loaded in about a tenth of the time that its state took to find.
   const uint64_t stop_bytes = handled_bytes_ + uint64_t{256} * context_.config.tuning.slice_states;
   bool worked = false;
@@ -75,69 +87,96 @@ bool Loader::handle_next() {
   const bool sent = !remote_.partitions.empty() &&
                     !link_to(plan_.owners[remote_.partitions.front()]).blocked() && send_next(remote_);
   const bool received = !setting_.trouble && receive_next();
-  return sent || received || (!local_.partitions.empty() && send_next(local_));
+  return sent || received || (!ahead_.empty() && undo_next()) ||
+         (!local_.partitions.empty() && send_next(local_));
+}
+
+// If anything is amiss, the partition is loaded afresh instead.
+bool Loader::undo_next() {
+  const uint32_t partition = ahead_.front();
+  Shard& shard = context_.share->shard;
+  if (!undo_) {
+    begin_undo(partition);
+  }
+  if (undo_ && !undo_->piece_ids.empty() && undo_piece(undo_->piece_ids.front())) {
+    undo_->piece_ids.pop_front();
+    return true;
+  }
+  if (undo_ && undo_->piece_ids.empty() && shard.tally(partition) == undo_->manifest.visited()) {
+    arrived(undo_->manifest);
+  } else {
+    shard.clear(partition);
+    context_.share->recorder.forget(partition);
+    local_.partitions.push_back(partition);
+  }
+  undo_.reset();
+  ahead_.pop_front();
+  return true;
+}
+
+void Loader::begin_undo(uint32_t partition) {
+  const Manifest* manifest = context_.log ? context_.log->checkpoint(plan_.level, partition) : nullptr;
+  if (const auto since =
+          manifest != nullptr ? context_.share->recorder.pieces_since(*manifest) : std::nullopt) {
+    undo_ = {*manifest, {since->begin(), since->end()}};
+    std::ranges::copy(manifest->frontier, std::back_inserter(undo_->piece_ids));
+    context_.share->shard.clear_frontier(partition);
+  }
+}
+
+bool Loader::undo_piece(uint64_t id) {
+  const std::optional<Piece> piece = context_.log->get(id);
+  if (!piece) {
+    return false;
+  }
+  handled_bytes_ += piece->bytes.size();
+  Shard& shard = context_.share->shard;
+  const uint32_t partition = piece->label.partition;
+  const auto forget = [&](std::string_view list) { return shard.forget(partition, list); };
+  return (piece->label.kind == PieceKind::kFrontier ? shard.import_frontier(partition, piece->bytes)
+                                                    : sum_lists(piece->bytes, forget))
+      .has_value();
 }
 
 bool Loader::send_next(Queue& queue) {
   const uint32_t partition = queue.partitions.front();
-  if (in_memory(partition)) {
-    Share& share = *context_.share;
-    const Snapshot whole = share.recorder.snapshot(share.shard, partition, plan_.level);
-    deliver(whole.segment);
-    deliver(whole.frontier);
-    for (const Piece& piece : share.recorder.samples.pieces(partition)) {
-      deliver(piece);
-    }
-    deliver(whole.manifest);
-    share.shard.clear(partition);
-    share.recorder.forget(partition);
-    queue.partitions.pop_front();
-    return true;
+  if (!queue.source) {
+    queue.source = source_of(partition);
   }
-  std::optional<Piece> piece;
-  if (!queue.piece_ids.empty() || open_from_log(queue)) {
-    piece = context_.log->get(queue.piece_ids.front());
-  }
+  const std::optional<Piece> piece = queue.source ? queue.source->next() : std::nullopt;
   if (!setting_.check(piece.has_value(), "a piece of the log is missing or damaged",
                       TroubleKind::kDamagedLog)) {
     return true;
   }
-  deliver(*piece);
-  queue.piece_ids.pop_front();
-  if (queue.piece_ids.empty()) {
-    if (queue.manifest) {
-      deliver(*queue.manifest);
-    }
+  const bool last = piece->label.kind == PieceKind::kManifest;
+  if (last) {
+    queue.source.reset();
     queue.partitions.pop_front();
+  }
+  if (plan_.owners[partition] == setting_.self) {
+    take(piece->label, piece->bytes);
+    return true;
+  }
+  handled_bytes_ += piece->bytes.size();
+  link_to(plan_.owners[partition]).send(encode(PieceMessage::kMoved, piece->label), piece->bytes);
+  if (Share& share = *context_.share; last && std::erase(share.partitions, partition) > 0) {
+    share.shard.clear(partition);
+    share.recorder.forget(partition);
   }
   return true;
 }
 
-bool Loader::open_from_log(Queue& queue) {
-  const Log* log = context_.log.get();
-  if (log == nullptr || log->layout() != plan_.layout) {
-    return false;
+std::optional<PieceSource> Loader::source_of(uint32_t partition) const {
+  if (in_memory(partition)) {
+    return context_.share->recorder.pieces_of(partition, plan_.level);
   }
-  if (const Manifest* manifest = log->checkpoint(plan_.level, queue.partitions.front())) {
-    const std::vector<uint64_t> ids = manifest->piece_ids();
-    queue.piece_ids.assign(ids.begin(), ids.end());
-    queue.manifest = *manifest;
+  Log* log = context_.log.get();
+  const Manifest* manifest =
+      log != nullptr && log->layout() == plan_.layout ? log->checkpoint(plan_.level, partition) : nullptr;
+  if (manifest == nullptr) {
+    return std::nullopt;
   }
-  return !queue.piece_ids.empty();
-}
-
-void Loader::deliver(const Piece& piece) {
-  const uint32_t owner = plan_.owners[piece.label.partition];
-  if (owner == setting_.self) {
-    take(piece.label, piece.bytes);
-  } else {
-    handled_bytes_ += piece.bytes.size();
-    link_to(owner).send(encode(PieceMessage::kMoved, piece.label), piece.bytes);
-  }
-}
-
-void Loader::deliver(const Manifest& manifest) {
-  deliver(make_piece(PieceKind::kManifest, manifest.partition, manifest.level, encode(manifest), stamp_));
+  return PieceSource(*manifest, log, stamp_);
 }
 
 bool Loader::receive_next() {
@@ -165,42 +204,47 @@ void Loader::take(const PieceLabel& label, std::string_view bytes) {
   }
   Arrival& arrival = found->second;
   handled_bytes_ += bytes.size();
-  if (label.kind == PieceKind::kSample) {
+  if (label.kind == PieceKind::kManifest) {
+    take_manifest(decode<Manifest>(bytes).value_or(Manifest{}), arrival);
+  } else if (label.kind == PieceKind::kSample) {
     context_.share->recorder.samples.load({label, std::string(bytes)});
     arrival.piece_ids.push_back(label.id);
-  } else if (label.kind == PieceKind::kManifest) {
-    take_manifest(decode<Manifest>(bytes).value_or(Manifest{}), arrival);
   } else {
     Shard& shard = context_.share->shard;
-    const bool segment = label.kind == PieceKind::kSegment;
-    const std::optional<Tally> states = segment ? import_segment(shard, label.partition, bytes)
-                                                : shard.import_frontier(label.partition, bytes);
+    const bool frontier = label.kind == PieceKind::kFrontier;
+    const auto import = [&](std::string_view list) {
+      return shard.import_fingerprints(label.partition, list);
+    };
+    const std::optional<Tally> states =
+        frontier ? shard.import_frontier(label.partition, bytes) : sum_lists(bytes, import);
     if (setting_.check_memory(shard) && setting_.check(states.has_value(), "a piece does not hold states")) {
       arrival.piece_ids.push_back(label.id);
-      arrival.visited += segment ? *states : Tally{};
+      arrival.visited += frontier ? Tally{} : *states;
     }
   }
-  if (Log* log = setting_.log(); log != nullptr && label.kind != PieceKind::kManifest && !setting_.trouble) {
+  if (Log* log = setting_.log(); log != nullptr && !setting_.trouble) {
     log->put(label, bytes);
-  }
-  if (label.kind == PieceKind::kManifest) {
-    const uint32_t source = plan_.sources[label.partition];
-    link_to(source).await(--awaited_[source] > 0);
-    arrivals_.erase(found);
   }
 }
 
 void Loader::take_manifest(const Manifest& manifest, const Arrival& arrival) {
-  Tally listed;
-  for (const Segment& segment : manifest.segments) {
-    listed += segment.states;
-  }
-  const bool whole = arrivals_.contains(manifest.partition) && manifest.level == plan_.level &&
-                     manifest.piece_ids() == arrival.piece_ids && listed == arrival.visited;
+  const auto found = arrivals_.find(manifest.partition);
+  const bool whole = found != arrivals_.end() && &found->second == &arrival &&
+                     manifest.level == plan_.level && manifest.piece_ids() == arrival.piece_ids &&
+                     manifest.visited() == manifest.retired + arrival.visited;
   if (setting_.check(whole, "a partition is not what its manifest lists")) {
     context_.share->shard.import_retired(manifest.partition, manifest.retired);
-    context_.share->recorder.adopt(manifest);
+    arrived(manifest);
   }
+}
+
+void Loader::arrived(const Manifest& manifest) {
+  Share& share = *context_.share;
+  share.recorder.adopt(manifest);
+  share.partitions.insert(std::ranges::upper_bound(share.partitions, manifest.partition), manifest.partition);
+  const uint32_t source = plan_.sources[manifest.partition];
+  link_to(source).await(--awaited_[source] > 0);
+  arrivals_.erase(manifest.partition);
 }
 
 }  // namespace ringcheck::search

@@ -1,8 +1,10 @@
 // The one way in which partitions reach their owners when an epoch begins, whatever the cause.
 //
 // A partition's source sends its pieces, from memory if it has them there and otherwise from its log, and the
-// manifest last. The owner believes none of it until the pieces are exactly those of the manifest. The
-// epoch's first round then holds the sum of all partitions against the ledger.
+// manifest last. The owner believes none of it until the pieces are exactly those of the manifest. An owner
+// that has the partition at a later level keeps its tables, takes out the states that it has found since the
+// checkpoint, and loads only the frontier. The epoch's first round then holds the sum of all partitions
+// against the ledger.
 #pragma once
 
 #include <cstdint>
@@ -18,7 +20,8 @@ namespace ringcheck::search {
 
 class Loader {
  public:
-  // Takes the context's share if it is at the plan's level, and otherwise replaces it.
+  // Takes over the context's share if that can be brought to the plan's level, and otherwise replaces it.
+  // From then on the share lists exactly the partitions that are whole at that level.
   explicit Loader(Setting& setting);
 
   // Returns true if it did anything.
@@ -26,35 +29,42 @@ class Loader {
   bool done() const { return remote_.partitions.empty() && local_.partitions.empty() && arrivals_.empty(); }
 
  private:
-  // Partitions to hand over, and what is left to read of the first.
+  // Partitions to hand over, and what is left of the first.
   struct Queue {
     std::deque<uint32_t> partitions;
-    std::deque<uint64_t> piece_ids;
-    std::optional<Manifest> manifest;
+    std::optional<PieceSource> source;
   };
   struct Arrival {
     std::vector<uint64_t> piece_ids;
     Tally visited;
   };
+  // A partition on its way back: the fingerprints left to take out, and then the frontier left to load.
+  struct Undo {
+    Manifest manifest;
+    std::deque<uint64_t> piece_ids;
+  };
 
   void prepare_share();
   bool in_memory(uint32_t partition) const;
   bool handle_next();
+  bool undo_next();
+  void begin_undo(uint32_t partition);
+  bool undo_piece(uint64_t id);
   bool send_next(Queue& queue);
-  bool open_from_log(Queue& queue);
-  void deliver(const Piece& piece);
-  void deliver(const Manifest& manifest);
+  std::optional<PieceSource> source_of(uint32_t partition) const;
   bool receive_next();
   void take(const PieceLabel& label, std::string_view bytes);
   void take_manifest(const Manifest& manifest, const Arrival& arrival);
+  void arrived(const Manifest& manifest);
   Link& link_to(uint32_t participant) const;
 
   Setting& setting_;
   Context& context_;
   const Plan& plan_;
   uint64_t stamp_;
-  std::vector<uint32_t> held_;  // The partitions that were in memory.
   uint64_t handled_bytes_ = 0;
+  std::deque<uint32_t> ahead_;  // Owned, and in memory at a later level.
+  std::optional<Undo> undo_;    // Of the first of them.
   Queue remote_;
   Queue local_;
   std::map<uint32_t, Arrival> arrivals_;

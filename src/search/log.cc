@@ -38,13 +38,6 @@ std::optional<T> read_note(MemberDisk& disk, const std::string& file, uint64_t& 
   return decode<T>(*bytes);
 }
 
-void add_to_holdings(std::vector<Holding>& holdings, uint32_t level, uint32_t partition) {
-  if (holdings.empty() || holdings.back().level != level) {
-    holdings.push_back({level, {}});
-  }
-  holdings.back().partitions.push_back(partition);
-}
-
 }  // namespace
 
 Log::Log(MemberDisk& disk, uint64_t job, uint64_t budget_bytes, Knowledge& knowledge, size_t state_words)
@@ -82,19 +75,22 @@ void Log::read_index(uint32_t file) {
   bytes_ += file_bytes;
   uint64_t offset = 0;
   while (const auto header = read_record_header(disk_, name, offset, file_bytes, stamp_)) {
-    index({header->label, file, offset, header->bytes});
+    pieces_[header->label.id] = {header->label, file, offset, header->bytes};
     if (header->label.kind == PieceKind::kManifest) {
-      const std::optional<std::string> bytes = read_record(disk_, name, offset, *header, stamp_);
-      if (const std::optional<Manifest> manifest = bytes ? decode<Manifest>(*bytes) : std::nullopt) {
-        manifests_.emplace(Slot{manifest->level, manifest->partition},
-                           std::pair{header->label.id, *manifest});
-      }
+      index_manifest(header->label.id, read_record(disk_, name, offset, *header, stamp_).value_or(""));
     }
     offset += kRecordHeaderBytes + header->bytes;
   }
 }
 
-void Log::index(const Place& place) { pieces_[place.label.id] = place; }
+void Log::index_manifest(uint64_t id, std::string_view bytes) {
+  if (std::optional<Manifest> manifest = decode<Manifest>(bytes)) {
+    const Slot slot{manifest->level, manifest->partition};
+    manifests_.emplace(slot, std::pair{id, std::move(*manifest)});
+  } else {
+    pieces_.erase(id);
+  }
+}
 
 void Log::reset(const Layout& layout) {
   pieces_.clear();
@@ -114,7 +110,7 @@ bool Log::put(const PieceLabel& label, std::string_view bytes) {
   if (bytes_ + record_bytes > budget_bytes_) {
     return false;
   }
-  const auto [open, is_new] = open_files_.try_emplace(label.kind == PieceKind::kSegment, next_file_);
+  const auto [open, is_new] = open_files_.try_emplace(label.kind == PieceKind::kFingerprints, next_file_);
   next_file_ += is_new ? 1 : 0;
   const uint32_t file = open->second;
   const Place place{label, file, files_[file], bytes.size()};
@@ -125,21 +121,15 @@ bool Log::put(const PieceLabel& label, std::string_view bytes) {
     open_files_.erase(open);
     return false;
   }
-  index(place);
+  pieces_[label.id] = place;
+  if (label.kind == PieceKind::kManifest) {
+    index_manifest(label.id, bytes);
+  }
   return true;
 }
 
-bool Log::put(const Manifest& manifest) {
-  const Piece piece =
-      make_piece(PieceKind::kManifest, manifest.partition, manifest.level, encode(manifest), stamp_);
-  if (has(piece.label.id)) {
-    return true;
-  }
-  if (!put(piece.label, piece.bytes)) {
-    return false;
-  }
-  manifests_.emplace(Slot{manifest.level, manifest.partition}, std::pair{piece.label.id, manifest});
-  return true;
+bool Log::has_all(const Manifest& manifest) const {
+  return std::ranges::all_of(manifest.piece_ids(), [&](uint64_t id) { return has(id); });
 }
 
 std::optional<Piece> Log::get(uint64_t id) {
@@ -159,8 +149,7 @@ std::optional<Piece> Log::get(uint64_t id) {
 
 const Manifest* Log::checkpoint(uint32_t level, uint32_t partition) const {
   for (auto [it, end] = manifests_.equal_range({level, partition}); it != end; ++it) {
-    const Manifest& manifest = it->second.second;
-    if (std::ranges::all_of(manifest.piece_ids(), [&](uint64_t id) { return has(id); })) {
+    if (const Manifest& manifest = it->second.second; has_all(manifest)) {
       return &manifest;
     }
   }
@@ -171,7 +160,10 @@ std::vector<Holding> Log::checkpoints() const {
   std::vector<Holding> holdings;
   for (auto it = manifests_.begin(); it != manifests_.end(); it = manifests_.upper_bound(it->first)) {
     if (const auto [level, partition] = it->first; checkpoint(level, partition) != nullptr) {
-      add_to_holdings(holdings, level, partition);
+      if (holdings.empty() || holdings.back().level != level) {
+        holdings.push_back({level, {}});
+      }
+      holdings.back().partitions.push_back(partition);
     }
   }
   return holdings;
@@ -199,16 +191,15 @@ void Log::start_sync() {
   unsynced_.clear();
 }
 
-void Log::collect(uint32_t keep_from, uint32_t keep_level, std::set<uint64_t> pinned) {
-  std::erase_if(manifests_, [&](const auto& entry) {
-    return entry.first.first < keep_from && entry.first.first != keep_level;
-  });
+void Log::drop_checkpoints(const std::function<bool(uint32_t level)>& unwanted,
+                           std::vector<uint64_t> pinned) {
+  std::erase_if(manifests_, [&](const auto& entry) { return unwanted(entry.first.first); });
   for (const auto& [slot, entry] : manifests_) {
-    const std::vector<uint64_t> ids = entry.second.piece_ids();
-    pinned.insert(ids.begin(), ids.end());
-    pinned.insert(entry.first);
+    std::ranges::copy(entry.second.piece_ids(), std::back_inserter(pinned));
+    pinned.push_back(entry.first);
   }
-  std::erase_if(pieces_, [&](const auto& entry) { return !pinned.contains(entry.first); });
+  std::ranges::sort(pinned);
+  std::erase_if(pieces_, [&](const auto& entry) { return !std::ranges::binary_search(pinned, entry.first); });
   remove_empty_files();
 }
 

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
@@ -30,9 +31,8 @@ class Log {
 
   // True if the log has the piece afterwards.
   bool put(const PieceLabel& label, std::string_view bytes);
-  bool put(const Manifest& manifest);
   bool has(uint64_t id) const { return pieces_.contains(id); }
-  uint64_t size_of(uint64_t id) const { return has(id) ? pieces_.at(id).bytes : 0; }
+  bool has_all(const Manifest& manifest) const;
   // Nothing if the piece is missing or damaged.
   std::optional<Piece> get(uint64_t id);
 
@@ -42,15 +42,15 @@ class Log {
 
   // Saves the ledger's new rows. Later pieces go to new files.
   void commit(const Knowledge& knowledge);
-  // Starts to make all that has been committed durable.
+  // Starts to make everything so far durable.
   void start_sync();
   bool synced() { return disk_.synced(); }
 
-  // Drops the checkpoints before `keep_from`, but for that of `keep_level`, and the segments that only they
-  // need. Pieces in `pinned` stay too.
-  void collect(uint32_t keep_from, uint32_t keep_level, std::set<uint64_t> pinned);
+  // Drops the checkpoints of those levels, and every piece that no other lists and that is not `pinned`.
+  void drop_checkpoints(const std::function<bool(uint32_t level)>& unwanted, std::vector<uint64_t> pinned);
 
   uint64_t bytes() const { return bytes_; }
+  bool crowded() const { return bytes_ > budget_bytes_ / 4 * 3; }
 
  private:
   struct Place {
@@ -63,7 +63,7 @@ class Log {
 
   void read_ledger(Knowledge& knowledge, size_t state_words);
   void read_index(uint32_t file);
-  void index(const Place& place);
+  void index_manifest(uint64_t id, std::string_view bytes);
   void remove_empty_files();
 
   MemberDisk& disk_;
@@ -78,7 +78,7 @@ class Log {
   std::map<uint32_t, uint64_t> files_;                            // Their sizes.
   uint64_t bytes_ = 0;
   uint32_t next_file_ = 0;
-  // Segments and the other pieces die at different times, so they go to different files.
+  // Fingerprints and the other pieces die at different times, so they go to different files.
   std::map<bool, uint32_t> open_files_;
   std::set<std::string> unsynced_;
   uint32_t saved_rows_ = 0;

@@ -27,7 +27,7 @@ constexpr uint64_t kProtocolVersion = 1;
 search::Context make_context(std::shared_ptr<const Model> model, MemberConfig config,
                              MemberEnvironment environment) {
   const uint64_t job = search::checksum(config.identity, kProtocolVersion);
-  return {std::move(model), std::move(config), environment, job, 0, {search::Ledger(job)}};
+  return {std::move(model), std::move(config), environment, job, {search::Ledger(job)}};
 }
 
 std::string finding_in(const search::Knowledge& knowledge) {
@@ -92,12 +92,12 @@ void Member::Parts::assign(const Assignment& newer) {
   // Letting released members go changes nothing for those that stay.
   const search::Run* run = own_run();
   const bool same = run != nullptr && run->established() && leads() && newer.leader == assignment_.leader &&
+                    newer.suspend == assignment_.suspend &&
                     std::ranges::is_permutation(newer.members, assignment_.members) &&
                     std::ranges::includes(listed_, search::listed_in(newer));
   regroup_ = regroup_ || !same;
   assignment_ = newer;
   listed_ = search::listed_in(newer);
-  context.losses_per_worker_hour = newer.losses_per_worker_hour;
 }
 
 void Member::Parts::receive(MemberId from, const Message& message) {
@@ -138,7 +138,7 @@ bool Member::Parts::wants_epoch() const {
     return false;
   }
   const search::Run* run = own_run();
-  if (alarm_ || (run != nullptr && run->setting().paused)) {
+  if (alarm_ || (run != nullptr && run->setting().paused && !run->suspended())) {
     return true;
   }
   // Partitions that are on their way would be lost, so a change that can wait for them does.
@@ -204,6 +204,9 @@ MemberPhase Member::Parts::phase() const {
   if (leader_ && leader_->wanted_members() > 0 && !regroup_) {
     return MemberPhase::kNeedsRoom;
   }
+  if (own_run() != nullptr && !regroup_ && run->suspended()) {
+    return MemberPhase::kSuspended;
+  }
   if (context.knowledge.ending) {
     return MemberPhase::kTracing;
   }
@@ -235,9 +238,9 @@ MemberStatus Member::Parts::status() const {
   const search::Run* run = follower.run();
   const uint32_t partitions = run != nullptr ? run->setting().plan.layout.partitions : 0;
   status.needed_members = std::max(search::needed_members(context), leader_ ? leader_->wanted_members() : 0);
-  status.useful_members =
-      std::max(status.needed_members,
-               search::useful_members(context, std::max(partitions, context.config.tuning.partitions)));
+  status.useful_members = std::max(
+      status.needed_members,
+      search::useful_members(context, partitions > 1 ? partitions : search::partitions_for(context, 1)));
   follower.for_each_links([&](const Links& links) { links.add_suspects(status.suspects); });
   std::erase_if(status.suspects, [&](MemberId peer) { return !std::ranges::binary_search(listed_, peer); });
   std::ranges::sort(status.suspects);
@@ -245,8 +248,7 @@ MemberStatus Member::Parts::status() const {
   if (leader_) {
     status.slow = leader_->slow();
   }
-  // After the second round, every new owner has logged what it was handed.
-  if (outcome || (own_run() != nullptr && !regroup_ && run->rounds() >= 2)) {
+  if (outcome || (own_run() != nullptr && !regroup_ && run->secured())) {
     status.released = assignment_.leaving;
   }
   return status;

@@ -1,9 +1,9 @@
-// The unit of logs, copies and moves. A piece is named by its checksum, so whoever holds one can tell whether
-// it is whole, and a manifest says exactly which pieces make up a partition at a checkpoint.
+// The unit of logs, copies and moves. A piece is a few megabytes at most. It is named by its checksum, so
+// whoever holds one can tell whether it is whole, and a manifest says exactly which pieces make up a
+// partition at a checkpoint.
 #pragma once
 
 #include <cstdint>
-#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -13,19 +13,18 @@
 namespace ringcheck::search {
 
 enum class PieceKind : uint8_t {
-  kSegment,   // Fingerprints: chunks for Shard::import_fingerprints(), each after its length in 4 bytes.
-  kFrontier,  // A Shard::encode_frontier().
+  kFingerprints,  // Lists for Shard::import_fingerprints(), each after its length in 4 bytes.
+  kFrontier,      // From Shard::encode_frontier().
   kManifest,
   kSample,  // See samples.h.
 };
 
 struct PieceLabel {
-  PieceKind kind = PieceKind::kSegment;
+  PieceKind kind = PieceKind::kFingerprints;
   uint32_t partition = 0;
   uint32_t level = 0;
   uint64_t id = 0;
 };
-void fields(Like<PieceLabel> auto& it, auto& io) { io(it.kind, it.partition, it.level, it.id); }
 
 struct Piece {
   PieceLabel label;
@@ -46,12 +45,14 @@ inline Piece make_piece(PieceKind kind, uint32_t partition, uint32_t level, std:
   return piece;
 }
 
+// The fingerprints that a partition gained between two checkpoints, or in a snapshot all that it had.
 struct Segment {
-  uint64_t id = 0;
+  std::vector<uint64_t> pieces;
   Tally states;
   uint64_t max_progress = 0;
+
+  bool operator==(const Segment&) const = default;
 };
-void fields(Like<Segment> auto& it, auto& io) { io(it.id, it.states, it.max_progress); }
 
 // One partition when `level` is the frontier.
 struct Manifest {
@@ -59,22 +60,30 @@ struct Manifest {
   uint32_t level = 0;
   Tally retired;  // The visited states that are in none of the segments.
   std::vector<Segment> segments;
-  uint64_t frontier_id = 0;
-  std::vector<uint64_t> sample_ids;
+  std::vector<uint64_t> frontier;
+  std::vector<uint64_t> samples;
+
+  Tally visited() const {
+    Tally all = retired;
+    for (const Segment& segment : segments) {
+      all += segment.states;
+    }
+    return all;
+  }
 
   std::vector<uint64_t> piece_ids() const {
     std::vector<uint64_t> ids;
-    ids.reserve(segments.size() + 1);
     for (const Segment& segment : segments) {
-      ids.push_back(segment.id);
+      ids.insert(ids.end(), segment.pieces.begin(), segment.pieces.end());
     }
-    ids.push_back(frontier_id);
-    ids.insert(ids.end(), sample_ids.begin(), sample_ids.end());
+    ids.insert(ids.end(), frontier.begin(), frontier.end());
+    ids.insert(ids.end(), samples.begin(), samples.end());
     return ids;
   }
 };
-void fields(Like<Manifest> auto& it, auto& io) {
-  io(it.partition, it.level, it.retired, it.segments, it.frontier_id, it.sample_ids);
+
+inline Piece make_piece(const Manifest& manifest, uint64_t stamp) {
+  return make_piece(PieceKind::kManifest, manifest.partition, manifest.level, encode(manifest), stamp);
 }
 
 // The partitions that a member has of one level.
@@ -82,16 +91,15 @@ struct Holding {
   uint32_t level = 0;
   std::vector<uint32_t> partitions;
 };
-void fields(Like<Holding> auto& it, auto& io) { io(it.level, it.partitions); }
 
 // The first byte of a payload on Lane::kPieces.
 enum class PieceMessage : uint8_t {
-  kMoved,  // A label and its piece, for the partition's new owner.
-  kOffer,  // The manifests of a checkpoint to be copied.
-  kWant,   // The ids of those pieces that the keeper lacks.
-  kCopy,   // A label and its piece, for the keeper.
-  kAllSent,
-  kAllKept,
+  kMoved,    // A label and its piece, for the partition's new owner.
+  kOffer,    // The manifests of a checkpoint to be copied.
+  kWant,     // The ids of those pieces that the keeper lacks.
+  kCopy,     // A label and its piece, for the keeper.
+  kAllSent,  // The Holding that the keeper should now have,
+  kKept,     // and whether it has.
 };
 
 }  // namespace ringcheck::search

@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "search/balance.h"
+#include "search/keepers.h"
 #include "search/sizing.h"
 #include "shard/pilot.h"
 
@@ -14,7 +15,6 @@ namespace {
 
 // A job's layout is chosen for at least so many members, since it may grow. Most never have more.
 constexpr uint32_t kUsualMembers = 12;
-constexpr uint32_t kPartitionsPerMember = 8;
 
 // A level of which every partition has a holder.
 struct Start {
@@ -40,11 +40,11 @@ std::vector<Layout> layouts_in(const Census& census, size_t state_words) {
 Start latest_start(const Census& census, const Layout& layout, uint32_t end_level) {
   std::map<uint32_t, std::vector<std::pair<uint32_t, uint32_t>>, std::greater<>>
       offers;  // Partition, holder.
-  for (uint32_t holder = 0; holder < census.inventories.size(); ++holder) {
+  for (uint32_t holder = 0; holder < census.inventories.size() && !census.distrust_memory; ++holder) {
     if (const Inventory& inventory = census.inventories[holder];
         inventory.memory_level && inventory.layout == layout) {
-      for (const PartitionLoad& load : inventory.loads) {
-        offers[*inventory.memory_level].emplace_back(load.partition, holder);
+      for (const uint32_t partition : inventory.in_memory) {
+        offers[*inventory.memory_level].emplace_back(partition, holder);
       }
     }
   }
@@ -74,30 +74,26 @@ Start latest_start(const Census& census, const Layout& layout, uint32_t end_leve
 }
 
 Start choose_start(const Context& context, const Census& census, bool afresh) {
-  const std::optional<Ending>& ending = context.knowledge.ending;
   const uint32_t end_level = afresh ? 0 : context.knowledge.ledger.size();
   const bool shared = census.members > 1 || (context.log && context.is_large());
   std::optional<Start> best;
   for (const Layout& layout : layouts_in(census, context.model->state_words())) {
     Start start = latest_start(census, layout, end_level);
     const bool suits = layout.partitions > 1 || !shared;
-    const bool fine_enough =
-        ending || layout.partitions == 1 || !outgrows(context, layout.partitions, census.members);
-    if (suits && fine_enough && (!best || start.level > best->level)) {
+    if (suits && (!best || start.level > best->level)) {
       best = std::move(start);
     }
   }
   if (best || !shared) {
     return best.value_or(Start{});
   }
-  const uint32_t partitions =
-      std::max(context.config.tuning.partitions, kPartitionsPerMember * census.members);
+  const uint32_t partitions = partitions_for(context, census.members);
   const uint32_t members = context.log ? std::max(census.members, kUsualMembers) : census.members;
   try {
-    return {choose_layout(*context.model, members, std::min(partitions, kMaxPartitions))};
+    return {choose_layout(*context.model, members, partitions)};
   } catch (const InputError&) {
     // The search will meet the same state and say so, unless it finds a violation first.
-    return {Layout{{}, std::min(partitions, kMaxPartitions)}};
+    return {Layout{{}, partitions}};
   }
 }
 
@@ -128,13 +124,34 @@ std::vector<Burden> burdens_of(const Census& census, const Layout& layout) {
   return burdens;
 }
 
+// For each partition, the members that have a checkpoint of it, the latest first.
+std::vector<std::vector<uint32_t>> latest_holders(const Census& census, const Layout& layout) {
+  std::multimap<uint32_t, std::pair<uint32_t, const Holding*>, std::greater<>> by_level;
+  for (uint32_t member = 0; member < census.members; ++member) {
+    if (const Inventory& inventory = census.inventories[member]; inventory.log_layout == layout) {
+      for (const Holding& holding : inventory.checkpoints) {
+        by_level.emplace(holding.level, std::pair{member, &holding});
+      }
+    }
+  }
+  std::vector<std::vector<uint32_t>> holders(layout.partitions);
+  for (const auto& [level, held] : by_level) {
+    for (const uint32_t partition : held.second->partitions) {
+      if (partition < holders.size()) {
+        holders[partition].push_back(held.first);
+      }
+    }
+  }
+  return holders;
+}
+
 void place_partitions(const Census& census, const Start& start, Plan& plan) {
   std::vector<Burden> burdens = burdens_of(census, start.layout);
   for (uint32_t partition = 0; partition < start.holders.size(); ++partition) {
     const std::vector<uint32_t>& holders = start.holders[partition];
-    // After a power cut nobody is a last owner, and a partition is best left with a log of it.
+    // A partition whose owner has gone is best left with a log of it.
     const uint32_t holder = holders[partition % holders.size()];
-    if (!burdens[partition].seat && holder < census.members && !census.inventories[holder].layout) {
+    if (!burdens[partition].seat && holder < census.members) {
       burdens[partition].seat = holder;
     }
   }
@@ -142,13 +159,14 @@ void place_partitions(const Census& census, const Start& start, Plan& plan) {
   std::vector<Seat> seats;
   seats.reserve(census.members);
   for (uint32_t member = 0; member < census.members; ++member) {
-    seats.push_back({census.by_memory ? 1 : speeds[member],
-                     static_cast<double>(census.inventories[member].budget_bytes) + 1});
+    const double budget_bytes = static_cast<double>(census.inventories[member].budget_bytes) + 1;
+    seats.push_back({census.by_memory ? budget_bytes : speeds[member], budget_bytes});
   }
   // A partition that moves has no copy for a while, so a group that has just had a loss moves few.
   const bool recovering =
       std::ranges::any_of(census.inventories, [](const auto& it) { return it.halted.has_value(); });
-  plan.owners = balance(seats, burdens, recovering ? 1.2 : 1.03);
+  plan.owners = balance(seats, burdens, recovering || census.suspend ? 1.2 : 1.03);
+  plan.keepers = choose_keepers(plan.owners, census.members, latest_holders(census, start.layout));
   for (uint32_t partition = 0; partition < start.holders.size(); ++partition) {
     const std::vector<uint32_t>& holders = start.holders[partition];
     const bool at_hand = std::ranges::find(holders, plan.owners[partition]) != holders.end();
@@ -182,7 +200,9 @@ Plan make_plan(const Context& context, const Census& census, bool afresh) {
             .members = census.members,
             .leader = context.config.self,
             .layout = start.layout,
-            .logging = context.log && start.layout.partitions > 1,
+            .logging = context.log && (start.layout.partitions > 1 || census.suspend),
+            .suspending = census.suspend,
+            .distrust_memory = census.distrust_memory,
             .wipe_logs = afresh};
   plan.level = start.level;
   place_partitions(census, start, plan);

@@ -14,6 +14,8 @@ struct Census {
   std::vector<MemberId> participants;  // As in Plan.
   uint32_t members = 0;
   bool by_memory = false;  // Share the partitions out by their sizes alone, whatever the members' speeds.
+  bool suspend = false;
+  bool distrust_memory = false;
   std::vector<Inventory> inventories;  // One for each participant.
 };
 

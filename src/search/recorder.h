@@ -1,81 +1,74 @@
-// Writes the log of the partitions that a member owns. Their visited sets go in segments: each level's
-// fingerprints as they come, or now and then a snapshot of all that are not retired. A checkpoint adds the
-// frontier and a manifest. With no log, it only takes snapshots, for moves.
+// Logs the fingerprints that each level adds to a member's partitions. They serve twice: those up to a
+// checkpoint rebuild a partition, and those after it are what a survivor takes out to go back to it.
+//
+// A partition that has missed a level, or whose log has lost a piece, has a gap. Its next checkpoint is then
+// a snapshot of its visited set, which closes the gap.
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <map>
-#include <set>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "search/log.h"
-#include "search/piece.h"
+#include "search/piece_source.h"
 #include "search/samples.h"
 #include "shard/shard.h"
 
 namespace ringcheck::search {
 
-// One partition, from memory.
-struct Snapshot {
-  Piece segment;
-  Piece frontier;
-  Manifest manifest;
-};
-
-// Adds a segment's states to the visited set. Nothing if Shard::import_fingerprints() refuses a part of it.
-std::optional<Tally> import_segment(Shard& shard, uint32_t partition, std::string_view bytes);
-
 class Recorder {
  public:
-  Recorder(Log* log, uint64_t stamp, uint64_t segment_bytes, size_t state_words)
-      : samples(state_words, stamp), log_(log), stamp_(stamp), segment_bytes_(segment_bytes) {}
+  // With no log, every partition always has a gap. At most about `buffer_bytes` wait in memory.
+  Recorder(const Shard& shard, Log* log, uint64_t stamp, uint64_t buffer_bytes, size_t state_words)
+      : samples(state_words, stamp), shard_(shard), log_(log), stamp_(stamp), buffer_bytes_(buffer_bytes) {}
 
-  // The partition's log goes on from this checkpoint.
+  // The partition's log goes on from this checkpoint, which it has just been brought to or written as.
   void adopt(const Manifest& manifest);
   void forget(uint32_t partition);
 
-  // Whether levels are logged as they come. If not, only a snapshot can complete the log.
-  void stream(bool streaming) { streaming_ = streaming; }
+  // Once for each level, when it has become the frontier. Unless `logged`, it leaves a gap.
+  void begin_level(const LevelSummary& summary, uint32_t level, bool logged);
+  // The frontier must stay as it is, and the calls below must wait, until it is all recorded.
+  bool recorded() const { return unrecorded_.empty(); }
+  void record_some();
 
-  // Once for each level, which `summary` describes, at any time while it is the frontier.
-  void record_level(const Shard& shard, const LevelSummary& summary, uint32_t level);
+  // The partition as it is now, between levels, with `level` as its frontier.
+  PieceSource pieces_of(uint32_t partition, uint32_t level);
+  // The pieces that hold exactly the states that the partition has gained since an earlier checkpoint.
+  std::optional<std::vector<uint64_t>> pieces_since(const Manifest& earlier);
 
-  // The rest are called between levels, with `level` as the frontier.
-
-  // Returns a manifest for each partition that is logged in full. Segments below `floor` are left out. With
-  // `mend`, a partition that is not gets a snapshot first.
-  std::vector<Manifest> checkpoint(const Shard& shard, std::span<const uint32_t> partitions, uint32_t level,
-                                   uint64_t floor, bool mend);
-  Snapshot snapshot(const Shard& shard, uint32_t partition, uint32_t level);
-
-  // The segments that the next checkpoint may need.
-  std::set<uint64_t> segment_ids() const;
+  // The pieces that the next checkpoint will need.
+  std::vector<uint64_t> piece_ids() const;
 
   Samples samples;
 
  private:
   struct Chain {
-    Tally retired;
-    std::vector<Segment> segments;
+    Manifest closed;  // With no frontier.
     Segment open;
-    std::string open_bytes;
+    std::string buffer;
     uint64_t max_progress = 0;
-    bool has_gap = false;  // A level was not recorded.
+    bool has_gap = false;
   };
 
-  void write_segment(uint32_t partition, Chain& chain, uint32_t level);
-  bool is_whole(const Chain& chain) const;
+  void write_buffer(uint32_t partition, Chain& chain);
+  void leave_gap(Chain& chain);
+  Chain& closed_chain(uint32_t partition);
 
+  const Shard& shard_;
   Log* log_;
   uint64_t stamp_;
-  uint64_t segment_bytes_;
+  uint64_t buffer_bytes_;
   std::map<uint32_t, Chain> chains_;
-  uint64_t open_bytes_ = 0;
+  uint64_t buffered_bytes_ = 0;
   uint32_t last_written_ = 0;
-  bool streaming_ = true;
-  uint32_t mend_pause_ = 0;
-  uint32_t mend_after_ = 0;  // Checkpoints to let pass before a chain with a gap is written afresh.
+
+  uint32_t level_ = 0;
+  std::deque<uint32_t> unrecorded_;
+  Shard::Cursor cursor_;  // In the first of them.
 };
 
 }  // namespace ringcheck::search

@@ -50,9 +50,9 @@ void RoundReport::merge(const RoundReport& other) {
   most_busy_us = std::max(most_busy_us, other.most_busy_us);
   total_memory_bytes += other.total_memory_bytes;
   most_memory_permille = std::max(most_memory_permille, other.most_memory_permille);
-  keep_from = std::min(keep_from, other.keep_from);
-  copied = std::min(copied, other.copied);
-  most_uncopied_bytes = std::max(most_uncopied_bytes, other.most_uncopied_bytes);
+  logging_us = std::max(logging_us, other.logging_us);
+  checkpoint_pending = checkpoint_pending || other.checkpoint_pending;
+  checkpoint_failed = checkpoint_failed || other.checkpoint_failed;
 }
 
 bool RoundReport::fits(size_t state_words) const {

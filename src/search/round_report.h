@@ -3,7 +3,6 @@
 #pragma once
 
 #include <cstdint>
-#include <limits>
 #include <optional>
 #include <vector>
 
@@ -12,16 +11,13 @@
 
 namespace ringcheck::search {
 
-inline constexpr uint32_t kNoLevel = std::numeric_limits<uint32_t>::max();
-
 // What one member asks of all, for the end of this round.
 enum Order : uint32_t {
   kPause = 1,
-  kCheckpoint = 2,  // Log the frontier. That makes a checkpoint if the visited set is logged in full.
-  kSnapshot = 4,    // With kCheckpoint: log the visited set from memory, unless it is.
-  kCopy = 8,        // With kSnapshot.
-  kStream = 16,     // Log the next level's fingerprints.
-  kAgeGauge = 32,
+  kCheckpoint = 2,   // Of the next level.
+  kLogLevel = 4,     // Log the next level's fingerprints.
+  kHurryCopies = 8,  // In the next round, copies do not wait for a member to be idle.
+  kAgeGauge = 16,
 };
 
 // Stands for a member or a partition in a sum, which then shows whether each was counted exactly once.
@@ -58,9 +54,10 @@ struct RoundReport {
   uint64_t total_memory_bytes = 0;
   uint32_t most_memory_permille = 0;
 
-  uint32_t keep_from = kNoLevel;  // Checkpoints before this level are of no more use.
-  uint32_t copied = kNoLevel;     // The last checkpoint that is copied, in this epoch.
-  uint64_t most_uncopied_bytes = 0;
+  uint64_t logging_us =
+      0;  // The longest that a member has been held up by logs and copies since its last report.
+  bool checkpoint_pending = false;
+  bool checkpoint_failed = false;
 
   void merge(const RoundReport& other);
   // For a report that came from a peer.

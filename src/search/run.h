@@ -26,6 +26,9 @@ class Run {
   // Every member has entered the epoch, and has all of its partitions.
   bool established() const { return rounds() > 0; }
   uint64_t rounds() const { return exchange_ ? exchange_->closed_rounds() : 0; }
+  // The epoch's first checkpoint is done, if it needs one, so those that have left are not needed.
+  bool secured() const { return established() && (setting_.secured || tracer_); }
+  bool suspended() const { return setting_.plan.suspending && setting_.paused && secured(); }
   // Others wait for this member to finish a round.
   bool active() const {
     return setting_.searches() && !setting_.paused && !setting_.context.knowledge.settled();

@@ -12,16 +12,14 @@ constexpr double kWantedFill = 0.65;
 constexpr double kStateUs = 0.3;
 constexpr double kMessageUs = 31;
 constexpr uint32_t kRecentLevels = 8;
-constexpr uint32_t kMostMembers = 4096;
+constexpr uint32_t kPartitionsPerMember = 8;
+// Partitions that get fewer of a level's states than this slow a search down.
+constexpr uint32_t kStatesPerPartition = 64;
+
 double recent_width(const Ledger& ledger) {
   const uint32_t first = ledger.size() - std::min(ledger.size(), kRecentLevels);
   const Tally recent = ledger.states_before(ledger.size()) - ledger.states_before(first);
   return static_cast<double>(recent.count) / std::max(ledger.size() - first, 1U);
-}
-
-// While the levels are still widening, all the search so far is worth only some tens of the present ones.
-bool is_cheap_to_redo(const Ledger& ledger) {
-  return static_cast<double>(ledger.states_before(ledger.size()).count) <= 50 * recent_width(ledger);
 }
 
 }  // namespace
@@ -31,13 +29,11 @@ uint32_t needed_members(const Context& context) {
   return std::max(1.0, std::ceil(static_cast<double>(context.vitals.group_memory_bytes) / room_bytes));
 }
 
-// Partitions cannot be split, since a fingerprint does not tell its state's projection. Many of them slow a
-// small group down, and few of them cannot be shared evenly by a large one.
-bool outgrows(const Context& context, uint32_t partitions, uint32_t members) {
-  const bool coarse = 3 * members > partitions;
-  const bool unwieldy = 3 * needed_members(context) > partitions;  // Each fills much of a member's memory.
-  return partitions < kMaxPartitions &&
-         (members > 2 * partitions || (coarse && (unwieldy || is_cheap_to_redo(context.knowledge.ledger))));
+uint32_t partitions_for(const Context& context, uint32_t members) {
+  const uint32_t least = context.config.tuning.partitions;
+  const auto by_width = static_cast<uint32_t>(
+      std::min(recent_width(context.knowledge.ledger) / kStatesPerPartition, context.log ? 4.0 * least : 0));
+  return std::min(std::max({least, by_width, kPartitionsPerMember * members}), kMaxPartitions);
 }
 
 uint32_t useful_members(const Context& context, uint32_t partitions) {
@@ -46,7 +42,7 @@ uint32_t useful_members(const Context& context, uint32_t partitions) {
   }
   const Ledger& ledger = context.knowledge.ledger;
   const double level_us = kStateUs * recent_width(ledger);
-  const uint32_t most = is_cheap_to_redo(ledger) ? kMostMembers : partitions / 2;
+  const uint32_t most = partitions / 2;
   const auto pays = [&](uint32_t members) {
     return Grid(members, context.config.tuning.direct_members).neighbours() * kMessageUs <=
            level_us / members / 2;

@@ -10,8 +10,9 @@ namespace ringcheck::search {
 // Enough to hold the job's live states, with room for them to grow.
 uint32_t needed_members(const Context& context);
 
-// Whether a search with so many partitions should start again with more, on so many members.
-bool outgrows(const Context& context, uint32_t partitions, uint32_t members);
+// For a job that takes its layout now. Partitions cannot be split, since a fingerprint does not tell its
+// state's projection, so there are enough for it to grow.
+uint32_t partitions_for(const Context& context, uint32_t members);
 
 // The most for which the messages of a level cost no more than half as much as its states.
 uint32_t useful_members(const Context& context, uint32_t partitions);

@@ -49,8 +49,7 @@ class Process final : public WorkerHost {
         .address = advertised.text(),
         .memory_bytes = options.memory_bytes > 0 ? options.memory_bytes : machine_memory_bytes() / 20 * 17,
         .disk_bytes = options.disk_bytes > 0 ? options.disk_bytes : logs_.room_bytes() / 10 * 9,
-        .crashed_in = std::move(crashed_in),
-        .copies = options.copies};
+        .crashed_in = std::move(crashed_in)};
     spdlog::info("worker {} of build {} at {}, with {} MiB of memory and {} MiB of disk", config.name,
                  build_id(), config.address, config.memory_bytes >> 20, config.disk_bytes >> 20);
     worker_.emplace(config, *this);

@@ -21,7 +21,6 @@ struct WorkerOptions {
   net::Address advertise;     // Port 0 for the one that it listens on.
   uint64_t memory_bytes = 0;  // 0 for most of the machine's.
   uint64_t disk_bytes = 0;    // 0 for most of what is free.
-  CopyPolicy copies = CopyPolicy::kLazy;
   uint32_t hang_limit_s = 120;
 };
 

@@ -58,7 +58,6 @@ void Run::begin(Compiled compiled) {
                    .limits = {job_->max_states, job_->max_depth},
                    .memory_bytes = config_.memory_bytes - 2 * (config_.memory_bytes / kTrialShare),
                    .disk_bytes = config_.disk_bytes,
-                   .copies = config_.copies,
                    .tuning = config_.tuning},
       MemberEnvironment{this, disk_.get(), &host_});
   if (group_ != nullptr) member_->assign(group_->assignment);

@@ -67,7 +67,6 @@ struct WorkerConfig {
   // A trial is outgrown at this many states, or after this long.
   uint64_t trial_states = 2'000'000;
   uint64_t trial_us = 10'000'000;
-  CopyPolicy copies = CopyPolicy::kLazy;
   SearchTuning tuning;
 };
 

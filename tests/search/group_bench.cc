@@ -33,8 +33,9 @@ struct BenchOptions {
   uint32_t members = 8;
   MemberConfig config;
   bool disks = true;
+  bool verbose = false;
   double loss_gap_s = 0;
-  bool hint = false;
+  double loss_at_s = 0;
   double replace_s = 0.02;
   double slowness = 1;
   double spread = 1;
@@ -56,11 +57,8 @@ class TimedGroup {
     for (uint32_t member = 0; member < options_.members; ++member) {
       start(0, member == 1 ? options_.slowness : 1 + (options_.spread - 1) * member / options_.members);
     }
-    if (options_.hint && options_.loss_gap_s > 0) {
-      assignment_.losses_per_worker_hour = 3600 / options_.loss_gap_s / options_.members;
-    }
     assign();
-    double next_loss_us = draw_loss_gap_us();
+    double next_loss_us = options_.loss_at_s > 0 ? options_.loss_at_s * 1e6 : draw_loss_gap_us();
     while (!nodes_[assignment_.leader]->member->outcome()) {
       Node& node = *nodes_[agenda_.begin()->second];
       if (node.due_us >= next_loss_us) {
@@ -161,6 +159,9 @@ class TimedGroup {
     }
     const bool more = node.member->work();
     busy_us_ += node.settle() - start_us;
+    if (const std::string note = node.member->take_epoch_note(); options_.verbose && !note.empty()) {
+      fmt::print("{:.3f} s: {}\n", node.clock_us / 1e6, note);
+    }
     const double arrival_us = node.inbox.empty() ? node.clock_us + kIdleUs : node.inbox.begin()->first;
     schedule(node, more ? node.clock_us : std::clamp(arrival_us, node.clock_us, node.clock_us + kIdleUs));
   }
@@ -195,17 +196,15 @@ int bench(int argc, char** argv) {
   SearchTuning& tuning = options.config.tuning;
   std::string file;
   std::map<std::string, std::string> defines;
-  const std::map<std::string, CopyPolicy> policies = {
-      {"lazy", CopyPolicy::kLazy}, {"eager", CopyPolicy::kEager}, {"never", CopyPolicy::kNever}};
   CLI::App app("Projects the time of one job on a group of one-core workers.");
   app.add_option("file", file)->required();
   app.add_option("-D", defines, "NAME=VALUE")->delimiter('=');
   app.add_option("--members", options.members)->check(CLI::PositiveNumber);
   app.add_option("--max-states", options.config.limits.max_states);
-  app.add_option("--copies", options.config.copies)->transform(CLI::CheckedTransformer(policies));
+  app.add_option("--logging-percent", tuning.logging_percent);
   app.add_flag("!--no-disks", options.disks, "Keep no logs");
   app.add_option("--loss-gap-s", options.loss_gap_s, "Mean time between losses of a worker with its disk");
-  app.add_flag("--hint", options.hint, "The scheduler knows that rate from the start");
+  app.add_option("--loss-at-s", options.loss_at_s, "When the first loss comes");
   app.add_option("--replace-s", options.replace_s);
   app.add_option("--slowness", options.slowness, "Of one member");
   app.add_option("--spread", options.spread, "The others range from 1 to so many times slower");
@@ -213,6 +212,7 @@ int bench(int argc, char** argv) {
   app.add_option("--balance-gap-us", tuning.balance_gap_us);
   app.add_option("--partitions", tuning.partitions);
   app.add_option("--direct-members", tuning.direct_members);
+  app.add_flag("--verbose", options.verbose, "Tell of each epoch");
   app.add_option("--seed", options.seed);
   CLI11_PARSE(app, argc, argv);
   const std::shared_ptr<const Model> model = compile(build_program(load_variant(file, defines)));

@@ -33,6 +33,7 @@ class MemoryDisk : public MemberDisk {
     if (!files.contains(name) || offset + bytes > size_bytes(name)) {
       return std::nullopt;
     }
+    read_bytes += bytes;
     return files[name].bytes.substr(offset, bytes);
   }
   bool append(const std::string& name, std::string_view bytes) override {
@@ -70,6 +71,7 @@ class MemoryDisk : public MemberDisk {
 
   std::map<std::string, File> files;
   bool full = false;
+  uint64_t read_bytes = 0;
 };
 
 }  // namespace ringcheck

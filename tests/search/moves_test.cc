@@ -97,15 +97,10 @@ TEST_F(Moves, TheLeaderIsDrainedAndReplacedByANewcomer) {
   EXPECT_EQ(group.leader().status().term, group.assignment.term);
 }
 
-TEST_F(Moves, AGroupThatOutgrowsItsLayoutEarlyStartsAgainWithAFinerOne) {
+TEST_F(Moves, AGroupThatGrowsTwentyfoldGoesOnFromWhereItWas) {
   start(2, 20);
   group.add_members(38);
   group.assign();
-  ASSERT_TRUE(group.run_until([&] { return group.leader().status().level < 20; }));
-  ASSERT_TRUE(group.run_to_level(25));
-  for (const MemberId id : group.assignment.members) {
-    EXPECT_GT(group.member(id).status().memory_bytes, 0);
-  }
   expect_to_finish_without_rewinding();
 }
 

@@ -12,8 +12,7 @@ class Recovery : public testing::Test {
  protected:
   static constexpr uint32_t kFaultLevel = 40;
 
-  void start(CopyPolicy copies) {
-    group.config.copies = copies;
+  void start() {
     group.add_members(4);
     group.assign();
     ASSERT_TRUE(group.run_to_level(kFaultLevel));
@@ -44,38 +43,102 @@ class Recovery : public testing::Test {
 };
 
 TEST_F(Recovery, ALostLeaderIsRebuiltFromItsCopy) {
-  start(CopyPolicy::kEager);
+  start();
   restart(group.assignment.leader, wipe);
   EXPECT_GE(resume(), kFaultLevel - 8);
 }
 
 TEST_F(Recovery, TheSurvivorsCanGoOnAlone) {
-  start(CopyPolicy::kEager);
+  start();
   group.kill(group.any_member());
   EXPECT_GE(resume(), kFaultLevel - 8);
 }
 
-TEST_F(Recovery, WithNoCopyALostShareIsRecomputed) {
-  start(CopyPolicy::kNever);
-  restart(group.any_member(), wipe);
+TEST_F(Recovery, SurvivorsGoBackWithoutReadingTheirOldFingerprints) {
+  // Nothing is retired, so a member that loaded its partitions afresh would read all that it has logged.
+  const LanesOptions lanes{.lanes = 3, .length = 24, .progress_lanes = 0};
+  TestGroup wide(lanes_model(lanes), small_config());
+  wide.config.tuning.balance_gap_us = 1'000'000'000;
+  wide.config.tuning.partitions = 64;
+  wide.add_members(8);
+  wide.assign();
+  ASSERT_TRUE(wide.run_to_level(50));
+  const uint64_t logged_bytes = 12 * wide.leader().status().states;
+  wide.kill(wide.any_member());
+  for (const MemberId id : wide.assignment.members) {
+    wide.disk(id).read_bytes = 0;
+  }
+  wide.assign();
+  ASSERT_TRUE(wide.run_until([&] { return wide.leader().status().term == wide.assignment.term; }));
+  uint64_t read_bytes = 0;
+  for (const MemberId id : wide.assignment.members) {
+    read_bytes += wide.disk(id).read_bytes;
+  }
+  EXPECT_GE(wide.leader().status().level, 40);
+  EXPECT_LT(read_bytes, logged_bytes * 2 / 3);
+  expect_same_answer(wide.finish(), on_one_thread(lanes));
+}
+
+TEST_F(Recovery, OneLossAfterAnotherCostsLittleEachTime) {
+  start();
+  for (int losses = 0; losses < 3; ++losses) {
+    const uint32_t level = group.leader().status().level;
+    restart(group.any_member(), wipe);
+    group.assign();
+    ASSERT_TRUE(group.run_until([&] { return group.leader().status().term == group.assignment.term; }));
+    EXPECT_GE(group.leader().status().level, level - 8);
+    ASSERT_TRUE(group.run_to_level(level + 2));
+  }
+  expect_same_answer(group.finish(), on_one_thread(deep_lanes()));
+}
+
+TEST_F(Recovery, LosingAPartitionAndItsCopyCostsTheSearchSoFar) {
+  start();
+  for (int losses = 0; losses < 3; ++losses) {
+    restart(group.assignment.members.front(), wipe);
+  }
   EXPECT_EQ(resume(), 0);
 }
 
-TEST_F(Recovery, LazyCopiesWaitForAReason) {
-  start(CopyPolicy::kLazy);
+TEST_F(Recovery, WhereLoggingIsDearItStopsAndSnapshotsServe) {
+  group.config.tuning.logging_percent = 1;
+  start();
   restart(group.any_member(), wipe);
-  EXPECT_EQ(resume(), 0);
+  EXPECT_GT(resume(), 0);
 }
 
-TEST_F(Recovery, LazyCopiesAreMadeInAFleetThatLosesWorkers) {
-  group.assignment.losses_per_worker_hour = 1'000;
-  start(CopyPolicy::kLazy);
-  restart(group.any_member(), wipe);
-  EXPECT_GE(resume(), kFaultLevel / 2);
+TEST_F(Recovery, ASuspendedJobGoesOnElsewhereThoughOneDiskIsGone) {
+  start();
+  group.assignment.suspend = true;
+  group.assign();
+  ASSERT_TRUE(group.run_until([&] { return group.leader().status().phase == MemberPhase::kSuspended; }));
+  const uint32_t level = group.leader().status().level;
+  group.kill(group.any_member());
+  for (const MemberId id : std::vector(group.assignment.members)) {
+    const std::shared_ptr<MemoryDisk> disk = group.kill(id);
+    disk->cut_power();
+    group.assignment.leaving.push_back(group.start(disk));
+  }
+  group.assignment.suspend = false;
+  group.add_members(2);
+  EXPECT_EQ(resume(), level);
+}
+
+TEST_F(Recovery, ASmallJobCanBeSuspendedToo) {
+  group.config.tuning.large_states = 1'000'000;
+  group.add_members(1);
+  group.assign();
+  ASSERT_TRUE(group.run_to_level(20));
+  group.assignment.suspend = true;
+  group.assign();
+  ASSERT_TRUE(group.run_until([&] { return group.leader().status().phase == MemberPhase::kSuspended; }));
+  restart(group.any_member(), &MemoryDisk::cut_power);
+  group.assignment.suspend = false;
+  EXPECT_GE(resume(), 20);
 }
 
 TEST_F(Recovery, AfterAPowerCutTheSearchGoesOnFromTheLogs) {
-  start(CopyPolicy::kNever);
+  start();
   for (const MemberId id : std::vector(group.assignment.members)) {
     restart(id, &MemoryDisk::cut_power);
   }
@@ -83,8 +146,7 @@ TEST_F(Recovery, AfterAPowerCutTheSearchGoesOnFromTheLogs) {
 }
 
 TEST_F(Recovery, AnOldLogServesOnlyForItsOwnLevel) {
-  group.config.copies = CopyPolicy::kNever;
-  group.add_members(2);
+  group.add_members(1);
   group.assign();
   group.run_to_level(15);
   const MemberId victim = group.any_member();
@@ -95,7 +157,9 @@ TEST_F(Recovery, AnOldLogServesOnlyForItsOwnLevel) {
 }
 
 TEST_F(Recovery, AShortLogIsNotBelieved) {
-  start(CopyPolicy::kNever);
+  group.add_members(1);
+  group.assign();
+  ASSERT_TRUE(group.run_to_level(kFaultLevel));
   restart(group.any_member(), [](MemoryDisk& disk) {
     for (auto& [name, file] : disk.files) {
       file.bytes.resize(file.bytes.size() - (name.starts_with("pieces") ? 1 : 0));
@@ -105,7 +169,7 @@ TEST_F(Recovery, AShortLogIsNotBelieved) {
 }
 
 TEST_F(Recovery, AFlippedBitSendsTheGroupToTheCopy) {
-  start(CopyPolicy::kEager);
+  start();
   restart(group.any_member(), [](MemoryDisk& disk) {
     for (auto& [name, file] : disk.files) {
       file.bytes[41] ^= 1;
@@ -115,7 +179,7 @@ TEST_F(Recovery, AFlippedBitSendsTheGroupToTheCopy) {
 }
 
 TEST_F(Recovery, AnotherJobsLogIsIgnored) {
-  start(CopyPolicy::kEager);
+  start();
   group.config.identity = "another build";
   for (const MemberId id : std::vector(group.assignment.members)) {
     restart(id, [](MemoryDisk&) {});
@@ -127,7 +191,6 @@ TEST_F(Recovery, AnotherJobsLogIsIgnored) {
 }
 
 TEST_F(Recovery, ALogIsMendedOnceItsDiskHasRoomAgain) {
-  group.config.copies = CopyPolicy::kNever;
   group.add_members(3);
   group.assign();
   const MemberId victim = group.any_member();
@@ -140,32 +203,26 @@ TEST_F(Recovery, ALogIsMendedOnceItsDiskHasRoomAgain) {
 }
 
 TEST_F(Recovery, RetiredSegmentsLeaveTheDisk) {
-  group.config.disk_bytes = 20'000;  // The fingerprints of a member's states alone are more.
-  start(CopyPolicy::kNever);
-  EXPECT_LE(group.leader().status().disk_bytes, 20'000);
+  group.config.disk_bytes = 40'000;  // The fingerprints of a member's states and their copies alone are more.
+  start();
+  EXPECT_LE(group.leader().status().disk_bytes, 40'000);
   restart(group.any_member(), [](MemoryDisk&) {});
   EXPECT_GE(resume(), kFaultLevel - 8);
 }
 
-TEST_F(Recovery, AnOldCopyKeepsOnlyItsOwnCheckpoint) {
-  group.assignment.losses_per_worker_hour = 100'000;
+TEST_F(Recovery, AFullDiskCostsNoOtherMemberItsLastSoundCheckpoint) {
   group.add_members(4);
   group.assign();
-  ASSERT_TRUE(group.run_to_level(15));
-  group.assignment.losses_per_worker_hour = 0;
-  group.assign();
+  ASSERT_TRUE(group.run_to_level(20));
+  const MemberId victim = group.any_member();
+  group.disk(victim).full = true;
   ASSERT_TRUE(group.run_to_level(kFaultLevel + 10));
-  size_t segment_files = 0;
-  for (const auto& [name, file] : group.disk(group.assignment.leader).files) {
-    segment_files += name.starts_with("pieces") && file.bytes[4] == 0 ? 1 : 0;
-  }
-  EXPECT_LE(segment_files, 5);
-  restart(group.any_member(), wipe);
-  EXPECT_THAT(resume(), testing::AllOf(testing::Gt(0), testing::Lt(20)));
+  restart(victim, wipe);
+  EXPECT_THAT(resume(), testing::AllOf(testing::Gt(10), testing::Le(20)));
 }
 
 TEST_F(Recovery, AOneWayCutClosesNoLevelAndIsReported) {
-  start(CopyPolicy::kEager);
+  start();
   const MemberId mute = group.assignment.members[0];
   const MemberId deaf = group.assignment.members[1];
   group.cuts.emplace(mute, deaf);
@@ -180,9 +237,10 @@ TEST_F(Recovery, AOneWayCutClosesNoLevelAndIsReported) {
 }
 
 // The time that a job takes if it loses a worker and its disk every `gap_us`, or 0 if it outlasts 20 losses.
-uint64_t time_under_attrition(CopyPolicy copies, uint64_t gap_us) {
+uint64_t time_under_attrition(uint64_t disk_bytes, uint64_t gap_us) {
   MemberConfig config = small_config();
-  config.copies = copies;
+  config.disk_bytes = disk_bytes;
+  config.tuning.logging_percent = SearchTuning{}.logging_percent;
   TestGroup group(lanes_model({.lanes = 3, .length = 30, .progress_lanes = 1}), config);
   group.add_members(5);
   group.assign();
@@ -200,9 +258,9 @@ uint64_t time_under_attrition(CopyPolicy copies, uint64_t gap_us) {
 }
 
 TEST(Attrition, AJobFinishesWithFiveLossesInItsRunningTime) {
-  const uint64_t calm_us = time_under_attrition(CopyPolicy::kLazy, 50'000'000);
-  EXPECT_GT(time_under_attrition(CopyPolicy::kLazy, calm_us / 5), 0);
-  EXPECT_EQ(time_under_attrition(CopyPolicy::kNever, calm_us / 5), 0);
+  const uint64_t calm_us = time_under_attrition(1 << 30, 50'000'000);
+  EXPECT_GT(time_under_attrition(1 << 30, calm_us / 5), 0);
+  EXPECT_EQ(time_under_attrition(0, calm_us / 5), 0);
 }
 
 }  // namespace

@@ -25,7 +25,8 @@ inline MemberConfig small_config() {
                      .checkpoint_gap_us = 10'000,
                      .balance_gap_us = 50'000,
                      .large_states = 300,
-                     .segment_bytes = 1'000,
+                     .log_buffer_bytes = 1'000,
+                     .logging_percent = 100,
                      .partitions = 16,
                      .batch_bytes = 300,
                      .slice_states = 32}};

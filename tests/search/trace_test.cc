@@ -70,7 +70,6 @@ void replace_leader(TestGroup& group) {
 
 TEST(Tracing, ALossKeepsTheStepsWalkedAndDoesNotRepeatTheSearch) {
   MemberConfig config = small_config();
-  config.copies = CopyPolicy::kEager;
   TestGroup group(lanes_model(far_violation()), config);
   group.add_members(4);
   group.assign();

@@ -19,7 +19,8 @@ SearchTuning draw_tuning(const Scenario& scenario, Dice& dice) {
   tuning.checkpoint_gap_us = spread(dice, 1, 64) * scenario.step_us;
   tuning.balance_gap_us = spread(dice, 8, 256) * scenario.step_us;
   tuning.large_states = dice.chance(90) ? spread(dice, 4, 256) : 100'000;
-  tuning.segment_bytes = spread(dice, 100, 10'000);
+  tuning.logging_percent = dice.one_of({0U, 9U, 100U, 100U});
+  tuning.log_buffer_bytes = spread(dice, 100, 10'000);
   tuning.partitions = dice.between(2, 16);
   tuning.batch_bytes = spread(dice, 100, 2000);
   tuning.slice_states = spread(dice, 8, 128);
@@ -100,8 +101,6 @@ Scenario draw_scenario(uint64_t seed, Dice& dice) {
   scenario.store_us = spread(dice, kMs, 500 * kMs);
   scenario.scheduler.resize_gap_ms = spread(dice, 50, 1000);
   if (scenario.workers <= kSmallFleet) scenario.worker.trial_states = spread(dice, 4, 512);
-  scenario.worker.copies =
-      dice.one_of({CopyPolicy::kNever, CopyPolicy::kLazy, CopyPolicy::kLazy, CopyPolicy::kEager});
   scenario.worker.tuning = draw_tuning(scenario, dice);
   draw_jobs(scenario, dice);
   draw_room(scenario, dice);
@@ -113,9 +112,9 @@ std::string describe(const Scenario& scenario) {
   const fleet::WorkerConfig& worker = scenario.worker;
   const Weather& weather = scenario.weather;
   std::string text = fmt::format(
-      "{} workers with {} bytes of memory and {} of disk; copy policy {}; two hops above {} members\n"
+      "{} workers with {} bytes of memory and {} of disk; logging may cost {}%; two hops above {} members\n"
       "a step takes {} us; of 1,000 messages {} are lost, {} repeated, {} damaged and {} late",
-      scenario.workers, worker.memory_bytes, worker.disk_bytes, static_cast<int>(worker.copies),
+      scenario.workers, worker.memory_bytes, worker.disk_bytes, worker.tuning.logging_percent,
       worker.tuning.direct_members, scenario.step_us, weather.lost_permille, weather.repeated_permille,
       weather.damaged_permille, weather.late_permille);
   for (const Submission& job : scenario.jobs) {

@@ -1,0 +1,83 @@
+#include "search/checkpoint_schedule.h"
+
+#include <algorithm>
+
+namespace ringcheck::search {
+namespace {
+
+// Checkpoints are this part of the time since the last loss apart, which bounds what the next loss can cost.
+constexpr uint64_t kGapsPerCalmTime = 32;
+// A checkpoint stores whole states, so it waits until so many times its frontier's have been found.
+constexpr uint64_t kFrontiersApart = 4;
+// To write and copy a snapshot of one byte of a member's memory.
+constexpr double kSnapshotUsPerByte = 0.002;
+
+}  // namespace
+
+CheckpointSchedule::CheckpointSchedule(Setting& setting)
+    : plan_(setting.plan),
+      context_(setting.context),
+      account_(context_.vitals.logging),
+      now_us_(context_.now_us()) {
+  if (account_.calm_since_us == 0) {
+    account_.credit_us = static_cast<double>(context_.config.tuning.checkpoint_gap_us) / 4;
+  }
+  if (account_.calm_since_us == 0 || plan_.lost_holders || plan_.level == 0) {
+    account_.calm_since_us = account_.checkpoint_us = now_us_;
+    account_.checkpoint_level = plan_.level;
+    account_.logs_levels = true;
+  }
+}
+
+void CheckpointSchedule::closed_round(const RoundReport& all) {
+  const uint64_t now_us = context_.now_us();
+  const bool again = context_.share->level + 1 < context_.knowledge.ledger.size();
+  const double share = again ? 1 : context_.config.tuning.logging_percent / 100.0;
+  account_.credit_us += share * static_cast<double>(now_us - now_us_) - static_cast<double>(all.logging_us);
+  account_.logs_levels = (all.orders & kLogLevel) != 0;
+  now_us_ = now_us;
+  ++rounds_;
+  if ((all.orders & kCheckpoint) != 0) {
+    account_.checkpoint_us = now_us;
+    account_.checkpoint_level = context_.share->level;
+    ++checkpoints_;
+  }
+}
+
+uint32_t CheckpointSchedule::orders(bool pending) const {
+  if (plan_.leader != context_.config.self || !plan_.logging) {
+    return 0;
+  }
+  if (!pending && wants_checkpoint()) {
+    return kCheckpoint | (account_.credit_us > 0 ? kLogLevel : 0U);
+  }
+  // Levels that no checkpoint follows were logged in vain, so a small debt is borne until the next.
+  const bool logs = account_.logs_levels && account_.credit_us > -static_cast<double>(gap_us()) / 2;
+  // Until the first copy after a loss is done, one more loss can cost the whole search.
+  const bool late =
+      (checkpoints_ == 1 && plan_.lost_holders) || now_us_ - account_.checkpoint_us > gap_us() / 2;
+  return (logs ? kLogLevel : 0U) | (pending && late ? kHurryCopies : 0U);
+}
+
+uint64_t CheckpointSchedule::gap_us() const {
+  return std::max(context_.config.tuning.checkpoint_gap_us,
+                  (now_us_ - account_.calm_since_us) / kGapsPerCalmTime);
+}
+
+bool CheckpointSchedule::wants_checkpoint() const {
+  if (rounds_ == 0 || plan_.suspending) {  // New owners and keepers get their logs.
+    return rounds_ == 0 && plan_.level > 0 &&
+           (plan_.lost_holders || plan_.suspending || account_.logs_levels);
+  }
+  const Ledger& ledger = context_.knowledge.ledger;
+  const uint32_t level = std::min(context_.share->level, ledger.size());
+  const Tally found =
+      ledger.states_before(level) - ledger.states_before(std::min(account_.checkpoint_level, level));
+  const double snapshot_us =
+      kSnapshotUsPerByte * static_cast<double>(context_.vitals.group_memory_bytes) / plan_.members;
+  return level > 0 && now_us_ - account_.checkpoint_us >= gap_us() &&
+         found.count >= (kFrontiersApart - 1) * ledger[level - 1].states.count &&
+         (account_.logs_levels || account_.credit_us >= snapshot_us);
+}
+
+}  // namespace ringcheck::search

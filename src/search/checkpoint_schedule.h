@@ -1,0 +1,35 @@
+// Decides when the group logs its levels and takes a checkpoint. That costs time, never an answer.
+//
+// Logging earns a fixed share of the time that the group searches, and all of the time that it spends
+// searching levels again after a loss. It pays the time by which it holds the rounds up. While it is in
+// credit, every level is logged and checkpoints are cheap. Where disks or links are too slow for that, it
+// stops, and saves up for a snapshot. Every member keeps the account, but only the leader's orders are sent.
+#pragma once
+
+#include <cstdint>
+
+#include "search/context.h"
+
+namespace ringcheck::search {
+
+class CheckpointSchedule {
+ public:
+  explicit CheckpointSchedule(Setting& setting);
+
+  // The Order bits for this member's report, given whether a checkpoint is under way.
+  uint32_t orders(bool pending) const;
+  void closed_round(const RoundReport& all);
+
+ private:
+  bool wants_checkpoint() const;
+  uint64_t gap_us() const;
+
+  const Plan& plan_;
+  Context& context_;
+  LoggingAccount& account_;
+  uint64_t now_us_;
+  uint64_t rounds_ = 0;
+  uint64_t checkpoints_ = 0;
+};
+
+}  // namespace ringcheck::search

@@ -1,0 +1,64 @@
+#include "search/piece_source.h"
+
+#include <utility>
+
+namespace ringcheck::search {
+
+PieceSource::PieceSource(Manifest manifest, Log* log, uint64_t stamp)
+    : manifest_(std::move(manifest)), log_(log), stamp_(stamp) {
+  const std::vector<uint64_t> ids = manifest_.piece_ids();
+  logged_.assign(ids.begin(), ids.end());
+}
+
+PieceSource::PieceSource(Manifest manifest, Log* log, uint64_t stamp, const Shard& shard,
+                         std::span<const Piece> samples)
+    : PieceSource(std::move(manifest), log, stamp) {
+  const bool snapshot = !manifest_.segments.empty() && manifest_.segments.back().pieces.empty();
+  stage_ = snapshot ? Stage::kVisited : Stage::kFrontier;
+  shard_ = &shard;
+  samples_ = samples;
+  for (const Piece& sample : samples) {
+    manifest_.samples.push_back(sample.label.id);
+  }
+}
+
+void PieceSource::skip_logged() {
+  logged_.clear();
+  while (!samples_.empty() && log_->has(samples_.front().label.id)) {
+    samples_ = samples_.subspan(1);
+  }
+}
+
+std::optional<Piece> PieceSource::next() {
+  if (!logged_.empty()) {
+    const uint64_t id = logged_.front();
+    logged_.pop_front();
+    return log_->get(id);
+  }
+  const uint32_t partition = manifest_.partition;
+  std::string bytes;
+  if (stage_ == Stage::kVisited) {
+    if (!append_list(bytes,
+                     [&](std::string& out) { return shard_->encode_visited(partition, cursor_, out); })) {
+      stage_ = Stage::kFrontier;
+      cursor_ = {};
+    }
+    return listed(PieceKind::kFingerprints, std::move(bytes), manifest_.segments.back().pieces);
+  }
+  while (stage_ == Stage::kFrontier && bytes.empty()) {
+    stage_ = shard_->encode_frontier(partition, cursor_, bytes) ? Stage::kFrontier : Stage::kRest;
+  }
+  if (!bytes.empty()) {
+    return listed(PieceKind::kFrontier, std::move(bytes), manifest_.frontier);
+  }
+  return samples_.empty() ? make_piece(manifest_, stamp_)
+                          : std::exchange(samples_, samples_.subspan(1)).front();
+}
+
+Piece PieceSource::listed(PieceKind kind, std::string bytes, std::vector<uint64_t>& ids) const {
+  Piece piece = make_piece(kind, manifest_.partition, manifest_.level, std::move(bytes), stamp_);
+  ids.push_back(piece.label.id);
+  return piece;
+}
+
+}  // namespace ringcheck::search
