@@ -28,9 +28,9 @@ Program build_loose_program(const Variant& variant) {
         gather_declarations(program.variant, [](const std::string& name, Location import) -> std::string {
           refuse(import, "the variant does not hold the file '{}'", name);
         });
-    Context context(program);
-    lower_declarations(context, declarations);
-    number_points(program, context.marks);
+    ProgramBuilder builder(program);
+    lower_declarations(builder, declarations);
+    number_points(program, builder.marks);
   } catch (const SourceError& error) {
     throw InputError(render(program.variant, error));
   }

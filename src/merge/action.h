@@ -12,7 +12,7 @@ namespace ringcheck {
 // The actor is a thread, the requester's end, or the first unreliable end of an adapter. The choice is 0
 // unless a comment says otherwise.
 enum class ActionKind : uint8_t {
-  kThread,  // Choice: `any`'s value less its lowest; else 2 * arm, plus 1 to hasten what a test looks for.
+  kThread,  // Choice: `any`'s value less its lowest; else 2 * arm, plus 1 to force what a test looks for.
   kCommitStore,
   kFetch,   // Choice: which of the next request's unread source words.
   kAccept,  // Of any packet but an atomic's.

@@ -76,25 +76,25 @@ Plan::Plan(const Program& checked, const MergeOptions& options)
   for (uint32_t thread = 0; thread < program.threads.size(); ++thread) {
     eager.push_back(options.keep_all_kinds ? std::vector<bool>(program.threads[thread].code.size())
                                            : find_eager_steps(program, usage, thread));
-    leftovers.push_back(find_leftovers(program, program.threads[thread], failing_ends[thread]));
+    end_liveness.push_back(find_end_liveness(program, program.threads[thread], failing_ends[thread]));
   }
 }
 
-Guards Plan::hastens(Code code, EndId end) const {
+Guards Plan::forces(Code code, EndId end) const {
   const Guards room = program.queue_pair_of(end).overflows ? 0 : of(Condition::kRoom);
   const Guards lazily = room | of(Condition::kCompletion, Condition::kIsDrained);
   return directions[end].timing == Timing::kLazy ? kInstructions[code].needs() & lazily : 0;
 }
 
-bool Plan::can_hasten(const Instruction& instruction) const {
+bool Plan::can_force(const Instruction& instruction) const {
   return std::ranges::any_of(instruction.pick.ids, [&](EndId end) {
-    return is_on_end(instruction.code) && hastens(instruction.code, end) != 0;
+    return is_on_end(instruction.code) && forces(instruction.code, end) != 0;
   });
 }
 
 bool Plan::starts_step(uint32_t thread, Pc pc) const {
   const Instruction& instruction = program.threads[thread].code[pc];
-  return is_step(instruction.code) && (!eager[thread][pc] || can_hasten(instruction));
+  return is_step(instruction.code) && (!eager[thread][pc] || can_force(instruction));
 }
 
 bool Plan::is_lazy(ActionKind kind, EndId end) const {

@@ -8,7 +8,7 @@
 
 #include "language/program.h"
 #include "merge/action.h"
-#include "merge/leftovers.h"
+#include "merge/end_liveness.h"
 #include "merge/liveness.h"
 #include "merge/usage.h"
 
@@ -48,8 +48,8 @@ struct Plan {
   Plan(const Program& checked, const MergeOptions& options);
 
   // The conditions that a step on this end brings about by taking lazy steps, if it needs them.
-  Guards hastens(Code code, EndId end) const;
-  bool can_hasten(const Instruction& instruction) const;
+  Guards forces(Code code, EndId end) const;
+  bool can_force(const Instruction& instruction) const;
   bool starts_step(uint32_t thread, Pc pc) const;  // Whether a merged step can start there.
   bool is_lazy(ActionKind kind, EndId end) const;
 
@@ -62,7 +62,8 @@ struct Plan {
   std::vector<bool> can_fail;            // For each end: it can go into error.
   std::vector<Direction> directions;     // For each end, as the requester.
   std::vector<std::vector<bool>> eager;  // By thread and pc.
-  std::vector<Leftovers> leftovers;      // For each thread, over the ends that it sends on and that can fail.
+  std::vector<EndLiveness>
+      end_liveness;  // For each thread, over the ends that it sends on and that can fail.
 };
 
 }  // namespace ringcheck

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "reference/merged/merged_run.h"
+#include "reference/merged/step_builder.h"
 
 namespace ringcheck {
 
@@ -23,7 +23,7 @@ bool SituationRecorder::has_only_picked_an_arm(const State& state) const {
 
 void SituationRecorder::expand(const State& state, Observer* observer, const TransitionVisitor& visit) const {
   inner_->expand(state, observer, visit);
-  merged::Run run{plan_, fabric(), nullptr, state};
+  merged::StepBuilder run{plan_, fabric(), nullptr, state};
   run.finish();
   if (!run.outcome.ok() || has_only_picked_an_arm(run.state)) {
     return;

@@ -19,7 +19,7 @@ void add_thread_actions(const Plan& plan, const Layout& layout, uint32_t thread,
       actions.push_back({ActionKind::kThread, thread, pc, 2 * arm, at.code == Code::kAny});
       if (std::ranges::any_of(first_steps(code, actions.back()), [&](Pc first) {
             return is_test(code.code[first].code) && !plan.usage.waits[thread][first] &&
-                   plan.can_hasten(code.code[first]);
+                   plan.can_force(code.code[first]);
           })) {
         actions.push_back({ActionKind::kThread, thread, pc, 2 * arm + 1});
       }

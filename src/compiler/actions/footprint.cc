@@ -53,16 +53,16 @@ void add_thread_step(const Plan& plan, uint32_t thread, Pc pc, Footprint& footpr
   // These can tell whether another action's eager steps have been taken, or can cut those off.
   const bool timed = kInstructions[at.code].commutes == Commutes::kOffItsQueuePair ||
                      (is_test(at.code) && !plan.usage.waits[thread][pc]);
-  const bool hastens = plan.can_hasten(at);
+  const bool forces = plan.can_force(at);
   for (const EndId end : at.pick.ids) {
     footprint.ends.insert(end);
     footprint.reaches.insert(end / 2);
-    // How much it hastens depends on what else has completed, and on other threads' eager polls and posts.
-    if (hastens) {
-      footprint.hastens.insert(end);
-      footprint.spoiled_by_hastening.insert(end);
+    // How much it forces depends on what else has completed, and on other threads' eager polls and posts.
+    if (forces) {
+      footprint.forces.insert(end);
+      footprint.spoiled_by_forcing.insert(end);
     }
-    if (timed || (hastens && has_other(plan.usage.ends[end].senders(), thread))) {
+    if (timed || (forces && has_other(plan.usage.ends[end].senders(), thread))) {
       isolate(end / 2, footprint);
     }
   }
@@ -90,14 +90,14 @@ void add_fabric_step(const Plan& plan, const Layout& layout, const Action& actio
   if (action.more_choices) {
     footprint.watches.insert(end / 2);
   }
-  // Hastening can raise a notice that was the next thing to place, so that placing means something else.
+  // Forcing can raise a notice that was the next thing to place, so that placing means something else.
   const bool raises_notices =
       lazy && direction.eager_notices && layout.directions[end].item_kinds.has(Item::kNotice);
   if (raises_notices || (lazy && action.kind == ActionKind::kReturn)) {
-    footprint.hastens.insert(end);
+    footprint.forces.insert(end);
   }
   if (raises_notices && action.kind == ActionKind::kPlace) {
-    footprint.spoiled_by_hastening.insert(end);
+    footprint.spoiled_by_forcing.insert(end);
   }
   for (EndId other = 0; (row.words.reads & Access::kUpdated) != 0 && other < plan.program.ends(); ++other) {
     if (same_adapter(plan.program, other, peer_of(end))) {
@@ -156,7 +156,7 @@ bool only_branches_before(const Thread& thread, Pc pc, Pc load) {
 
 // The clashes that have no direction.
 bool disturbs(const Footprint& a, const Footprint& b) {
-  return a.undeclared || overlap(a.hastens, b.spoiled_by_hastening) || overlap(a.cuts, b.reaches) ||
+  return a.undeclared || overlap(a.forces, b.spoiled_by_forcing) || overlap(a.cuts, b.reaches) ||
          (a.spends_fault && b.watches_faults);
 }
 

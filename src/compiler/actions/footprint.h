@@ -2,7 +2,7 @@
 //
 // The rows of its kind, its instruction and its verbs give the words. For most actions only the first step
 // counts, because the eager steps after it commute with every other first step. Queues need no entry: a push
-// and a pop commute, and two actions that each hasten lazy steps end with the same ones taken in either
+// and a pop commute, and two actions that each force lazy steps end with the same ones taken in either
 // order. The rest, such as time-outs, commute only with what cannot reach their queue pair at all, not even
 // by eager steps.
 #pragma once
@@ -19,8 +19,8 @@ struct Footprint {
   Spans writes;
   std::set<EndId> ends;  // Used by a thread.
   std::set<uint32_t> streams;
-  std::set<EndId> hastens;  // Lazy directions on which it can accept or acknowledge.
-  std::set<EndId> spoiled_by_hastening;
+  std::set<EndId> forces;  // Lazy directions on which it can accept or acknowledge.
+  std::set<EndId> spoiled_by_forcing;
   std::set<EndId> adapter;  // Whose atomics exclude this one.
 
   // Queue pairs.

@@ -3,13 +3,13 @@
 
 namespace ringcheck::compiler {
 
-DirectionCode::DirectionCode(const Context& context, EndId end)
-    : context_(context),
-      code_(context.code),
+DirectionCode::DirectionCode(const Codegen& codegen, EndId end)
+    : codegen_(codegen),
+      code_(codegen.code),
       end_(end),
-      queue_pair_(context.program.queue_pair_of(end)),
-      plan_(context.plan.directions[end]),
-      state_(context.layout.directions[end]) {}
+      queue_pair_(codegen.program.queue_pair_of(end)),
+      plan_(codegen.plan.directions[end]),
+      state_(codegen.layout.directions[end]) {}
 
 Value DirectionCode::call(Routine routine, Value argument, const Emitter::Body& body) {
   if (!routines_.contains(routine)) {
@@ -19,14 +19,14 @@ Value DirectionCode::call(Routine routine, Value argument, const Emitter::Body& 
 }
 
 int64_t DirectionCode::wake_senders(uint32_t except_thread) const {
-  ThreadSet senders = context_.plan.usage.ends[end_].threads(&EndUse::waits_for, kOfSendQueue);
+  ThreadSet senders = codegen_.plan.usage.ends[end_].threads(&EndUse::waits_for, kOfSendQueue);
   senders.erase(except_thread);
-  return context_.wake_threads(senders);
+  return codegen_.wake_threads(senders);
 }
 
 int64_t DirectionCode::wake_receivers() const {
-  return context_.wake_threads(
-      context_.plan.usage.ends[peer_of(end_)].threads(&EndUse::waits_for, kOfArrivals));
+  return codegen_.wake_threads(
+      codegen_.plan.usage.ends[peer_of(end_)].threads(&EndUse::waits_for, kOfArrivals));
 }
 
 void DirectionCode::complete(Value id) const {
@@ -67,7 +67,7 @@ void DirectionCode::push_items(const Post& post, const PostOperands& operands, V
 }
 
 void DirectionCode::push_dues(const Post& post, const PostOperands& operands) const {
-  const Due kind = first_due(context_.plan, end_, post);
+  const Due kind = first_due(codegen_.plan, end_, post);
   const uint32_t entries = kind == Due::kSample ? post.words : 1;
   for (uint32_t word = 0; word < entries; ++word) {
     Queue::Entry entry = {{Part::kKind, state_.due_kinds.code(kind)},
@@ -85,11 +85,11 @@ void DirectionCode::push_dues(const Post& post, const PostOperands& operands) co
 }
 
 void DirectionCode::post(const Post& post, PostOperands operands) const {
-  const Program& program = context_.program;
+  const Program& program = codegen_.program;
   code_.leave_if(queue_pair_.overflows ? !has_room() : 0, status_of(ViolationKind::kOverflow));
   for (uint32_t word = 0; is_inline(post.verb) && word < post.words; ++word) {
     const Type& from = program.exprs[post.values[word]].range;
-    operands.values[word] = context_.fit(operands.values[word], Range(from.low, from.high),
+    operands.values[word] = codegen_.fit(operands.values[word], Range(from.low, from.high),
                                          program.arrays[post.remote.array].type);
   }
   state_.places.add(code_, 1);
@@ -114,7 +114,7 @@ std::pair<Value, Value> DirectionCode::take_completion() const {
   const Queue& completions = state_.completions;
   const Value id = completions.get(code_, 0, Part::kId);
   const Value failed =
-      context_.plan.can_fail[end_] ? completions.size(code_) == state_.failures.get(code_) : 0;
+      codegen_.plan.can_fail[end_] ? completions.size(code_) == state_.failures.get(code_) : 0;
   const Value retry_exceeded = state_.retry_exceeded.get(code_);
   state_.places.add(code_, 0 - completions.get(code_, 0, Part::kPlaces));
   state_.failures.add(code_, 0 - failed);

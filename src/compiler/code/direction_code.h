@@ -6,7 +6,7 @@
 
 #include <map>
 
-#include "compiler/code/context.h"
+#include "compiler/code/codegen.h"
 
 namespace ringcheck::compiler {
 
@@ -23,7 +23,7 @@ struct PostOperands {
 
 class DirectionCode {
  public:
-  DirectionCode(const Context& context, EndId end);
+  DirectionCode(const Codegen& codegen, EndId end);
 
   // Parts of threads' steps (direction_code.cc).
   void post(const Post& post, PostOperands operands) const;
@@ -51,7 +51,7 @@ class DirectionCode {
   void drop_packets() const;
 
   Value error() const { return state_.error.get(code_); }
-  Value responder_error() const { return context_.layout.directions[peer_of(end_)].error.get(code_); }
+  Value responder_error() const { return codegen_.layout.directions[peer_of(end_)].error.get(code_); }
   Value placing() const { return state_.placing.get(code_); }
   Value has_packets() const { return state_.items.size(code_) > placing(); }
   Value has_requests() const { return state_.requests.size(code_) != 0; }
@@ -66,7 +66,7 @@ class DirectionCode {
   Value source_of(Value index) const { return item(index, Part::kValue) - state_.items.low(Part::kValue); }
   bool lazy() const { return plan_.timing == Timing::kLazy; }
 
-  int64_t wake_self() const { return context_.wake_direction(end_); }
+  int64_t wake_self() const { return codegen_.wake_direction(end_); }
   // A thread is left out before the set is made, as another may share its bit.
   int64_t wake_senders(uint32_t except_thread = kNone) const;
   int64_t wake_receivers() const;
@@ -98,7 +98,7 @@ class DirectionCode {
   void truncate_items(Value size) const;
   void forget_dead_completions() const;
 
-  const Context& context_;
+  const Codegen& codegen_;
   Emitter& code_;
   EndId end_;
   const QueuePair& queue_pair_;

@@ -45,7 +45,7 @@ void DirectionCode::lose_placement_queue() {
 
 void DirectionCode::forget_dead_completions() const {
   Value dead = error();
-  for (const ThreadLayout& thread : context_.layout.threads) {
+  for (const ThreadLayout& thread : codegen_.layout.threads) {
     if (const auto needs = thread.needs.find(end_); needs != thread.needs.end()) {
       dead = dead && !needs->second.get(code_);
     }

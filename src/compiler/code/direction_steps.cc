@@ -4,7 +4,7 @@
 namespace ringcheck::compiler {
 
 void DirectionCode::fetch_item(Value index) const {
-  state_.items.set(code_, index, Part::kValue, context_.load(state_.sources, source_of(index)));
+  state_.items.set(code_, index, Part::kValue, codegen_.load(state_.sources, source_of(index)));
   state_.items.set(code_, index, Part::kKind, state_.item_kinds.code(Item::kWord));
 }
 
@@ -71,7 +71,7 @@ void DirectionCode::accept() {
   code_.when(item_is(at, Item::kProbe), [&] { accept_probe(at); });
   const auto wait_if = [&](Value full, Points::Queue queue) {
     code_.when(full, [&] {
-      code_.reach(context_.program.points.full(end_ / 2, queue));
+      code_.reach(codegen_.program.points.full(end_ / 2, queue));
       code_.leave(0);
     });
   };
@@ -137,16 +137,16 @@ void DirectionCode::run_atomic() {
   code_.repeat_while([&] { return lazy() && has_packets() && item_is(0, Item::kProbe); },
                      [&] { code_.leave_if(!try_accept(), kNotEnabled); });
   Value waits = !has_packets() || !item_is_atomic(0) || item(0, Part::kFence) || responder_error();
-  const Program& program = context_.program;
+  const Program& program = codegen_.program;
   for (EndId other = 0; other < program.ends(); ++other) {
     if (same_adapter(program, peer_of(other), peer_of(end_))) {
-      const DirectionCode neighbour(context_, other);
+      const DirectionCode neighbour(codegen_, other);
       waits = waits || (neighbour.placing() != 0 && neighbour.item_is(0, Item::kUpdate));
     }
   }
   code_.leave_if(waits, kNotEnabled);
   const Value address = item(0, Part::kAddress);
-  const Value old = context_.load(state_.targets, address);
+  const Value old = codegen_.load(state_.targets, address);
   Value updates = 0;
   Value update = 0;
   for (const Verb verb : kVerbs) {
@@ -160,12 +160,12 @@ void DirectionCode::run_atomic() {
         {{Part::kKind, state_.item_kinds.code(Item::kUpdate)},
          {Part::kLast, 1},
          {Part::kAddress, address},
-         {Part::kValue, context_.fit(update, Range(INT64_MIN, INT64_MAX), program.arrays[array].type)}});
+         {Part::kValue, codegen_.fit(update, Range(INT64_MIN, INT64_MAX), program.arrays[array].type)}});
     state_.placing.add(code_, 1);
     state_.placing_requests.add(code_, 1);
   };
   code_.when(
-      updates, [&] { context_.for_word(state_.targets, address, queue_update); },
+      updates, [&] { codegen_.for_word(state_.targets, address, queue_update); },
       [&] { state_.items.remove(code_, 0); });
   code_.when(!error(), [&] {
     const Value index = state_.accepted.get(code_);
@@ -213,7 +213,7 @@ void DirectionCode::place(Value index) {
   const int64_t wakes = wake_on_accept() | (wakes_threads ? wake_receivers() : 0);
   code_.when(index.is(0) && item_is(0, Item::kNotice), [&] {
     code_.when(notices_full(), [&] {
-      code_.reach(context_.program.points.full(end_ / 2, Points::kNoticeQueue));
+      code_.reach(codegen_.program.points.full(end_ / 2, Points::kNoticeQueue));
       code_.leave(kNoMoreChoices);
     });
     move_notice();
@@ -222,14 +222,14 @@ void DirectionCode::place(Value index) {
   // Any other word was made to fit when it was posted, or when its atomic ran.
   Range unfitted;
   for (const uint32_t source : state_.sources.arrays()) {
-    unfitted.include(context_.program.arrays[source].type.low, context_.program.arrays[source].type.high);
+    unfitted.include(codegen_.program.arrays[source].type.low, codegen_.program.arrays[source].type.high);
   }
-  context_.for_word(state_.targets, item(index, Part::kAddress), [&](uint32_t array, Value word) {
-    const Array& target = context_.program.arrays[array];
-    const Column& memory = context_.layout.memory[array];
+  codegen_.for_word(state_.targets, item(index, Part::kAddress), [&](uint32_t array, Value word) {
+    const Array& target = codegen_.program.arrays[array];
+    const Column& memory = codegen_.layout.memory[array];
     const Value value = item(index, Part::kValue);
-    const Value fitted = unfitted.empty ? value : context_.fit(value, unfitted, target.type);
-    code_.reach_if(memory.get(code_, word) != target.initial, context_.program.points.overwritten(array));
+    const Value fitted = unfitted.empty ? value : codegen_.fit(value, unfitted, target.type);
+    code_.reach_if(memory.get(code_, word) != target.initial, codegen_.program.points.overwritten(array));
     memory.set(code_, word, fitted);
   });
   remove_item(index);
@@ -251,7 +251,7 @@ void DirectionCode::sample(Value choice) {
     code_.when(due_is(index, Due::kFlush), [&] { finish_flush(index); });
     code_.when(due_is(index, Due::kSample), [&] {
       state_.requests.set(code_, index, Part::kValue,
-                          context_.load(state_.sampled, due(index, Part::kAddress)));
+                          codegen_.load(state_.sampled, due(index, Part::kAddress)));
       state_.requests.set(code_, index, Part::kAddress, 0);
       state_.requests.set(code_, index, Part::kKind, state_.due_kinds.code(Due::kResult));
     });
@@ -298,11 +298,11 @@ void DirectionCode::return_result(Value choice) {
       [] {});
   code_.leave_if(choice >= words.get(), kNoMoreChoices);
   code_.when(due_is(choice, Due::kResult), [&] {
-    context_.for_word(state_.results, due(choice, Part::kLocal), [&](uint32_t array, Value word) {
+    codegen_.for_word(state_.results, due(choice, Part::kLocal), [&](uint32_t array, Value word) {
       const Value result = due(choice, Part::kValue);
-      context_.layout.memory[array].set(
+      codegen_.layout.memory[array].set(
           code_, word,
-          context_.fit(result, state_.requests.range(Part::kValue), context_.program.arrays[array].type));
+          codegen_.fit(result, state_.requests.range(Part::kValue), codegen_.program.arrays[array].type));
     });
   });
   code_.when(
@@ -341,7 +341,7 @@ void DirectionCode::take_eager_steps() {
       code_.when(try_acknowledge(), [&] { took(wake_senders()); });
     }
     code_.when(moves_notices() && placing() != 0 && item_is(0, Item::kNotice), [&] {
-      code_.reach_if(notices_full(), context_.program.points.full(end_ / 2, Points::kNoticeQueue));
+      code_.reach_if(notices_full(), codegen_.program.points.full(end_ / 2, Points::kNoticeQueue));
       code_.when(!notices_full(), [&] {
         move_notice();
         took(wake_receivers());

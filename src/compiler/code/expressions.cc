@@ -1,6 +1,6 @@
 // Native code for expressions. Their ranges decide which checks and sign corrections can be left out.
 #include "base/error.h"
-#include "compiler/code/context.h"
+#include "compiler/code/codegen.h"
 
 namespace ringcheck::compiler {
 namespace {
@@ -69,7 +69,7 @@ Value operate(Emitter& code, const Program& program, const Expr& expr, Value a, 
 
 }  // namespace
 
-Value Context::fit(Value value, const Range& from, const Type& to) const {
+Value Codegen::fit(Value value, const Range& from, const Type& to) const {
   if (to.low <= from.low && from.high <= to.high) {
     return value;
   }
@@ -86,7 +86,7 @@ Value Context::fit(Value value, const Range& from, const Type& to) const {
   return held.get();
 }
 
-Value Context::evaluate(ExprId id, const Variables& variables) const {
+Value Codegen::evaluate(ExprId id, const Variables& variables) const {
   if (id == kNone) {
     return 0;
   }

@@ -23,17 +23,17 @@ std::vector<const Action*> viewers(const ActionTable& table, uint32_t slot) {
 
 class KernelWriter {
  public:
-  KernelWriter(const Context& context, const ActionTable& table)
-      : context_(context),
-        code_(context.code),
-        program_(context.program),
-        layout_(context.layout),
+  KernelWriter(const Codegen& codegen, const ActionTable& table)
+      : codegen_(codegen),
+        code_(codegen.code),
+        program_(codegen.program),
+        layout_(codegen.layout),
         table_(table) {
     for (EndId end = 0; end < program_.ends(); ++end) {
-      directions_.emplace_back(context, end);
+      directions_.emplace_back(codegen, end);
     }
     for (uint32_t thread = 0; thread < program_.threads.size(); ++thread) {
-      threads_.push_back(define_thread(context, directions_, thread));
+      threads_.push_back(define_thread(codegen, directions_, thread));
     }
     take_eager_steps_ = code_.define("", [&] { take_eager_steps(); });
   }
@@ -49,15 +49,15 @@ class KernelWriter {
     code_.define("finish", [&] { code_.leave(code_.call(take_eager_steps_, kEveryone)); });
     code_.define("come_to_rest", [&] {
       for (EndId end = 0; end < program_.ends(); ++end) {
-        if (context_.plan.directions[end].used && directions_[end].lazy()) {
+        if (codegen_.plan.directions[end].used && directions_[end].lazy()) {
           directions_[end].come_to_rest();
         }
       }
     });
-    define_checks(context_, directions_, table_);
+    define_checks(codegen_, directions_, table_);
     for (uint32_t slot = 0; slot < kSlots; ++slot) {
       if (const std::vector<const Action*> actions = viewers(table_, slot); !actions.empty()) {
-        code_.define(fmt::format("view{}", slot), [&] { write_view(context_, actions); });
+        code_.define(fmt::format("view{}", slot), [&] { write_view(codegen_, actions); });
       }
     }
     for (size_t index = 0; index < table_.actions.size(); ++index) {
@@ -89,8 +89,8 @@ class KernelWriter {
       for (uint32_t thread = 0; thread < threads_.size(); ++thread) {
         const Value position = layout_.threads[thread].position.get(code_);
         const Value eager =
-            rests_where(context_, thread, [&](Pc pc) { return context_.plan.eager[thread][pc]; });
-        run(context_.wake_thread(thread), eager,
+            rests_where(codegen_, thread, [&](Pc pc) { return codegen_.plan.eager[thread][pc]; });
+        run(codegen_.wake_thread(thread), eager,
             [&] { return code_.call(threads_[thread], entry_to_resume(position)); });
       }
       for (DirectionCode& direction : directions_) {
@@ -105,7 +105,7 @@ class KernelWriter {
   int64_t every_wake() const {
     int64_t wakes = 0;
     for (uint32_t thread = 0; thread < threads_.size(); ++thread) {
-      wakes |= context_.wake_thread(thread);
+      wakes |= codegen_.wake_thread(thread);
     }
     for (const DirectionCode& direction : directions_) {
       wakes |= direction.wake_self();
@@ -127,12 +127,12 @@ class KernelWriter {
 
   void commit_store(uint32_t thread) {
     const ThreadLayout& state = layout_.threads[thread];
-    context_.for_word(state.stored, state.stores.get(code_, 0, Part::kAddress),
+    codegen_.for_word(state.stored, state.stores.get(code_, 0, Part::kAddress),
                       [&](uint32_t array, Value index) {
                         layout_.memory[array].set(code_, index, state.stores.get(code_, 0, Part::kValue));
                       });
     state.stores.remove(code_, 0);
-    code_.leave(context_.wake_thread(thread));
+    code_.leave(codegen_.wake_thread(thread));
   }
 
   void time_out(const Action& action, Value acknowledgements) {
@@ -189,7 +189,7 @@ class KernelWriter {
     // clang-format on
   }
 
-  const Context& context_;
+  const Codegen& codegen_;
   Emitter& code_;
   const Program& program_;
   const Layout& layout_;
@@ -202,7 +202,7 @@ class KernelWriter {
 }  // namespace
 
 Kernel::Kernel(const Plan& plan, const Layout& layout, const ActionTable& table, Effort effort)
-    : module(effort, [&](Emitter& code) { KernelWriter(Context(plan, layout, code), table).write(); }),
+    : module(effort, [&](Emitter& code) { KernelWriter(Codegen(plan, layout, code), table).write(); }),
       start(module.find("start")),
       scan(module.find("scan")),
       come_to_rest(module.find("come_to_rest")),

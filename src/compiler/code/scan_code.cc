@@ -8,14 +8,14 @@
 namespace ringcheck::compiler {
 namespace {
 
-Value progress_made(const Context& context) {
+Value progress_made(const Codegen& codegen) {
   Value progress = 0;
-  for (const StreamLayout& stream : context.layout.streams) {
-    progress = progress + stream.delivered.get(context.code);
+  for (const StreamLayout& stream : codegen.layout.streams) {
+    progress = progress + stream.delivered.get(codegen.code);
   }
-  for (uint32_t id = 0; id < context.program.threads.size(); ++id) {
-    const Thread& thread = context.program.threads[id];
-    progress = progress + rests_where(context, id, [&](Pc pc) {
+  for (uint32_t id = 0; id < codegen.program.threads.size(); ++id) {
+    const Thread& thread = codegen.program.threads[id];
+    progress = progress + rests_where(codegen, id, [&](Pc pc) {
                  return !thread.is_service && thread.code[pc].code == Code::kEnd;
                });
   }
@@ -30,29 +30,29 @@ int64_t progress_when_done(const Program& program) {
   return progress;
 }
 
-void check_properties(const Context& context, const std::vector<Property>& properties, ViolationKind kind) {
+void check_properties(const Codegen& codegen, const std::vector<Property>& properties, ViolationKind kind) {
   for (const Property& property : properties) {
-    context.code.leave_if(!context.evaluate(property.holds, {}), status_of(kind));
+    codegen.code.leave_if(!codegen.evaluate(property.holds, {}), status_of(kind));
   }
 }
 
 class ScanWriter {
  public:
-  ScanWriter(const Context& context, const std::vector<DirectionCode>& directions)
-      : context_(context),
-        code_(context.code),
-        program_(context.program),
-        layout_(context.layout),
+  ScanWriter(const Codegen& codegen, const std::vector<DirectionCode>& directions)
+      : codegen_(codegen),
+        code_(codegen.code),
+        program_(codegen.program),
+        layout_(codegen.layout),
         directions_(directions) {}
 
   void write(const ActionTable& table) {
     Value flags = code_.call(code_.define(
-        "", [&] { check_properties(context_, program_.invariants, ViolationKind::kInvariant); }));
+        "", [&] { check_properties(codegen_, program_.invariants, ViolationKind::kInvariant); }));
     for (const Property& cover : program_.covers) {
-      code_.call(code_.define("", [&] { code_.reach_if(context_.evaluate(cover.holds, {}), cover.point); }));
+      code_.call(code_.define("", [&] { code_.reach_if(codegen_.evaluate(cover.holds, {}), cover.point); }));
     }
     for (EndId end = 0; end < program_.ends(); ++end) {
-      at_risk_.push_back(context_.plan.directions[end].lazy_sources ? source_is_at_risk(end) : 0);
+      at_risk_.push_back(codegen_.plan.directions[end].lazy_sources ? source_is_at_risk(end) : 0);
       flags = flags | select(at_risk_[end], kSourceAtRisk, 0);
     }
     for (size_t first = 0; first < table.actions.size(); first += 64) {
@@ -61,7 +61,7 @@ class ScanWriter {
           candidates(
               std::span(table.actions).subspan(first, std::min<size_t>(64, table.actions.size() - first))));
     }
-    const Value done = program_.has_progress ? 0 : progress_made(context_) == progress_when_done(program_);
+    const Value done = program_.has_progress ? 0 : progress_made(codegen_) == progress_when_done(program_);
     code_.reach_if(done, Points::kDone);
     code_.leave(flags | select(done, kDone, 0) | select(is_busy(), 0, kMayBeQuiet));
   }
@@ -121,7 +121,7 @@ class ScanWriter {
   Value a_thread_rests_at(bool (*is_kind)(Code), EndId end) const {
     Value found = 0;
     for (uint32_t thread = 0; thread < program_.threads.size(); ++thread) {
-      found = found || rests_where(context_, thread, [&](Pc pc) {
+      found = found || rests_where(codegen_, thread, [&](Pc pc) {
                 const Instruction& at = program_.threads[thread].code[pc];
                 return is_on_end(at.code) && is_kind(at.code) && std::ranges::count(at.pick.ids, end) != 0;
               });
@@ -135,7 +135,7 @@ class ScanWriter {
     const Cell at_risk = code_.cell(0);
     for (uint32_t id = 0; id < program_.threads.size(); ++id) {
       const ThreadLayout& thread = layout_.threads[id];
-      const Value overwrites = rests_where(context_, id, [&](Pc pc) {
+      const Value overwrites = rests_where(codegen_, id, [&](Pc pc) {
         const Instruction& at = program_.threads[id].code[pc];
         return writes_memory(program_, at.code) && state.sources.has(at.word.array);
       });
@@ -145,7 +145,7 @@ class ScanWriter {
         continue;
       }
       code_.when(thread.stores.size(code_) && direction.has_packets(), [&] {
-        context_.for_word(thread.stored, thread.stores.get(code_, 0, Part::kAddress),
+        codegen_.for_word(thread.stored, thread.stores.get(code_, 0, Part::kAddress),
                           [&](uint32_t array, Value word) {
                             if (state.sources.has(array)) {
                               code_.for_range(direction.placing(), state.items.size(code_), [&](Value index) {
@@ -194,7 +194,7 @@ class ScanWriter {
     };
     switch (action.kind) {
       case ActionKind::kFetch:
-        return context_.plan.directions[end].lazy_sources ? at_risk_[end] : direction.has_packets();
+        return codegen_.plan.directions[end].lazy_sources ? at_risk_[end] : direction.has_packets();
       case ActionKind::kAccept:
         return direction.has_packets() &&
                (always() || (direction.error() && direction.notices_full()) || can_time_out(peer_of(end)) ||
@@ -227,7 +227,7 @@ class ScanWriter {
     die("an action of a thread has no direction");
   }
 
-  const Context& context_;
+  const Codegen& codegen_;
   Emitter& code_;
   const Program& program_;
   const Layout& layout_;
@@ -237,8 +237,8 @@ class ScanWriter {
 
 }  // namespace
 
-Value rests_where(const Context& context, uint32_t thread, const std::function<bool(Pc)>& holds) {
-  const ThreadLayout& state = context.layout.threads[thread];
+Value rests_where(const Codegen& codegen, uint32_t thread, const std::function<bool(Pc)>& holds) {
+  const ThreadLayout& state = codegen.layout.threads[thread];
   std::vector<uint64_t> bits((state.rests.size() + 63) / 64);
   for (size_t position = 0; position < state.rests.size(); ++position) {
     bits[position / 64] |= static_cast<uint64_t>(holds(state.rests[position])) << position % 64;
@@ -246,18 +246,18 @@ Value rests_where(const Context& context, uint32_t thread, const std::function<b
   if (std::ranges::count(bits, 0) == std::ssize(bits)) {
     return 0;
   }
-  const Value position = state.position.get(context.code);
-  return bits.size() == 1 ? context.code.table(bits, 0) >> position & 1
-                          : context.code.table(bits, position >> 6) >> (position & 63) & 1;
+  const Value position = state.position.get(codegen.code);
+  return bits.size() == 1 ? codegen.code.table(bits, 0) >> position & 1
+                          : codegen.code.table(bits, position >> 6) >> (position & 63) & 1;
 }
 
-void define_checks(const Context& context, const std::vector<DirectionCode>& directions,
+void define_checks(const Codegen& codegen, const std::vector<DirectionCode>& directions,
                    const ActionTable& table) {
-  context.code.define("scan", [&] { ScanWriter(context, directions).write(table); });
-  context.code.define("progress",
-                      [&] { context.code.leave(context.program.has_progress ? 0 : progress_made(context)); });
-  context.code.define("check_finals",
-                      [&] { check_properties(context, context.program.finals, ViolationKind::kFinal); });
+  codegen.code.define("scan", [&] { ScanWriter(codegen, directions).write(table); });
+  codegen.code.define("progress",
+                      [&] { codegen.code.leave(codegen.program.has_progress ? 0 : progress_made(codegen)); });
+  codegen.code.define("check_finals",
+                      [&] { check_properties(codegen, codegen.program.finals, ViolationKind::kFinal); });
 }
 
 }  // namespace ringcheck::compiler

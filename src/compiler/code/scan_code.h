@@ -6,10 +6,10 @@
 
 namespace ringcheck::compiler {
 
-void define_checks(const Context& context, const std::vector<DirectionCode>& directions,
+void define_checks(const Codegen& codegen, const std::vector<DirectionCode>& directions,
                    const ActionTable& table);
 
 // Whether the thread rests at a pc for which `holds` is true.
-Value rests_where(const Context& context, uint32_t thread, const std::function<bool(Pc)>& holds);
+Value rests_where(const Codegen& codegen, uint32_t thread, const std::function<bool(Pc)>& holds);
 
 }  // namespace ringcheck::compiler

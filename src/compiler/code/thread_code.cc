@@ -7,13 +7,13 @@
 
 namespace ringcheck::compiler {
 
-ThreadWriter::ThreadWriter(const Context& context, std::vector<DirectionCode>& directions, uint32_t thread)
-    : context_(context),
-      code_(context.code),
+ThreadWriter::ThreadWriter(const Codegen& codegen, std::vector<DirectionCode>& directions, uint32_t thread)
+    : codegen_(codegen),
+      code_(codegen.code),
       directions_(directions),
       id_(thread),
-      thread_(context.program.threads[thread]),
-      state_(context.layout.threads[thread]),
+      thread_(codegen.program.threads[thread]),
+      state_(codegen.layout.threads[thread]),
       wakes_(code_.cell()),
       retried_(code_.cell()),
       guard_due_(code_.cell()),
@@ -54,7 +54,7 @@ void ThreadWriter::write() {
 }
 
 Value ThreadWriter::value(ExprId expr) const {
-  return context_.evaluate(expr, [&](uint32_t variable, Value index) {
+  return codegen_.evaluate(expr, [&](uint32_t variable, Value index) {
     return thread_.variables[variable].size > 1 ? state_.arrays.at(variable).get(code_, index)
                                                 : scalars_[variable].get();
   });
@@ -70,10 +70,10 @@ void ThreadWriter::write_entries() {
   std::vector<std::pair<int64_t, Block>> entries;
   for (int64_t position = 0; position < std::ssize(state_.rests); ++position) {
     const Pc pc = state_.rests[position];
-    if (context_.plan.eager[id_][pc]) {
+    if (codegen_.plan.eager[id_][pc]) {
       entries.emplace_back(entry_to_resume(position).constant, code_.block());
     }
-    if (context_.plan.starts_step(id_, pc)) {
+    if (codegen_.plan.starts_step(id_, pc)) {
       entries.emplace_back(entry_to_step(position, 0).constant, code_.block());
     }
   }
@@ -93,7 +93,7 @@ void ThreadWriter::write_entries() {
 }
 
 void ThreadWriter::write_arrival(Pc pc) {
-  if (context_.plan.eager[id_][pc]) {
+  if (codegen_.plan.eager[id_][pc]) {
     chosen_.set(0);
     return code_.jump(take_[pc]);
   }
@@ -118,15 +118,15 @@ void ThreadWriter::write_rest(Pc pc) {
   for (size_t column = 0; column < stored.size(); ++column) {
     fields.emplace_back(&state_.scalars[column], stored[column]);
   }
-  const Leftovers& leftovers = context_.plan.leftovers[id_];
+  const EndLiveness& end_liveness = codegen_.plan.end_liveness[id_];
   Value valuation = 0;
-  for (const auto [variable, weight] : leftovers.selectors) {
+  for (const auto [variable, weight] : end_liveness.selectors) {
     if (live(pc, variable)) {
       valuation = valuation + (scalars_[variable].get() - thread_.variables[variable].type.low) * weight;
     }
   }
   Value wakes = wakes_.get();
-  for (const auto& [end, needed] : leftovers.needed) {
+  for (const auto& [end, needed] : end_liveness.needed) {
     const Value needs = Value(static_cast<int64_t>(needed[pc])) >> valuation & 1;
     wakes = wakes | select(needs == 0 && state_.needs.at(end).get(code_), directions_[end].wake_self(), 0);
     fields.emplace_back(&state_.needs.at(end), needs);
@@ -170,7 +170,7 @@ void ThreadWriter::write_retry(const Instruction& at) const {
 void ThreadWriter::write_instruction(Pc pc) {
   const Instruction& at = thread_.code[pc];
   const auto settles = [&](EndId end) {
-    return context_.layout.directions[peer_of(end)].settles.at(id_).get(code_);
+    return codegen_.layout.directions[peer_of(end)].settles.at(id_).get(code_);
   };
   // clang-format off
   switch (at.code) {
@@ -187,7 +187,7 @@ void ThreadWriter::write_instruction(Pc pc) {
     case Code::kAwait: guard_due_.set(0); break;
     case Code::kRetry: return write_retry(at);
     case Code::kEnd: return code_.jump(rest_[pc]);
-    case Code::kLoad: set(at.variable, load_word(context_, id_, at.word.array, value(at.word.index))); break;
+    case Code::kLoad: set(at.variable, load_word(codegen_, id_, at.word.array, value(at.word.index))); break;
     case Code::kStore: write_store(pc); break;
     case Code::kPost: for_picked(pc, [&](EndId end) { write_post(pc, end); }); break;
     case Code::kPoll: for_picked(pc, [&](EndId end) { write_poll(pc, end); }); break;
@@ -210,8 +210,8 @@ void ThreadWriter::write_instruction(Pc pc) {
   code_.jump(arrive_[at.next]);
 }
 
-Function define_thread(const Context& context, std::vector<DirectionCode>& directions, uint32_t thread) {
-  return context.code.define("", [&] { ThreadWriter(context, directions, thread).write(); });
+Function define_thread(const Codegen& codegen, std::vector<DirectionCode>& directions, uint32_t thread) {
+  return codegen.code.define("", [&] { ThreadWriter(codegen, directions, thread).write(); });
 }
 
 }  // namespace ringcheck::compiler

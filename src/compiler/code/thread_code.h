@@ -15,8 +15,8 @@ inline Value entry_to_step(int64_t position, Value choice) {
 }
 
 // The word as the thread sees it, through its store buffer.
-Value load_word(const Context& context, uint32_t thread, uint32_t array, Value index);
+Value load_word(const Codegen& codegen, uint32_t thread, uint32_t array, Value index);
 
-Function define_thread(const Context& context, std::vector<DirectionCode>& directions, uint32_t thread);
+Function define_thread(const Codegen& codegen, std::vector<DirectionCode>& directions, uint32_t thread);
 
 }  // namespace ringcheck::compiler

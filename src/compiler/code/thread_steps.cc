@@ -8,15 +8,15 @@ namespace ringcheck::compiler {
 // A step that starts a merged step is simply not enabled. At a later, eager one the thread rests.
 void ThreadWriter::wait_if(Value blocked, Pc pc) const {
   code_.when(blocked, [&] {
-    code_.leave_if(context_.plan.eager[id_][pc] ? chosen_.get() : 1, kNotEnabled);
+    code_.leave_if(codegen_.plan.eager[id_][pc] ? chosen_.get() : 1, kNotEnabled);
     code_.jump(rest_[pc]);
   });
 }
 
 // Takes lazy acknowledgements until the step is ready. If they cannot make it so, it is not enabled.
-void ThreadWriter::hasten(Pc pc, EndId end, const std::function<Value()>& ready) const {
+void ThreadWriter::force(Pc pc, EndId end, const std::function<Value()>& ready) const {
   DirectionCode& direction = directions_[end];
-  code_.when(direction.lazy() && (context_.plan.eager[id_][pc] ? chosen_.get() : 1), [&] {
+  code_.when(direction.lazy() && (codegen_.plan.eager[id_][pc] ? chosen_.get() : 1), [&] {
     code_.repeat_while([&] { return !ready(); },
                        [&] {
                          code_.leave_if(!direction.try_acknowledge(), kNotEnabled);
@@ -25,10 +25,10 @@ void ThreadWriter::hasten(Pc pc, EndId end, const std::function<Value()>& ready)
   });
 }
 
-Value load_word(const Context& context, uint32_t thread, uint32_t array, Value index) {
-  Emitter& code = context.code;
-  const ThreadLayout& state = context.layout.threads[thread];
-  const Cell loaded = code.cell(context.layout.memory[array].get(code, index));
+Value load_word(const Codegen& codegen, uint32_t thread, uint32_t array, Value index) {
+  Emitter& code = codegen.code;
+  const ThreadLayout& state = codegen.layout.threads[thread];
+  const Cell loaded = code.cell(codegen.layout.memory[array].get(code, index));
   if (state.stored.has(array)) {
     code.for_range(0, state.stores.size(code), [&](Value entry) {
       const Value matches = state.stores.get(code, entry, Part::kAddress) == index + state.stored.base(array);
@@ -40,10 +40,10 @@ Value load_word(const Context& context, uint32_t thread, uint32_t array, Value i
 
 void ThreadWriter::write_store(Pc pc) const {
   const Instruction& at = thread_.code[pc];
-  if (context_.program.cpu == Cpu::kSc) {
-    return context_.layout.memory[at.word.array].set(code_, value(at.word.index), value(at.value));
+  if (codegen_.program.cpu == Cpu::kSc) {
+    return codegen_.layout.memory[at.word.array].set(code_, value(at.word.index), value(at.value));
   }
-  const Value full = state_.stores.size(code_) >= context_.program.stores;
+  const Value full = state_.stores.size(code_) >= codegen_.program.stores;
   code_.reach_if(full, Points::kStoresFull);
   wait_if(full, pc);
   state_.stores.push(code_, {{Part::kAddress, value(at.word.index) + state_.stored.base(at.word.array)},
@@ -51,8 +51,8 @@ void ThreadWriter::write_store(Pc pc) const {
 }
 
 void ThreadWriter::write_delivery(const Instruction& at, uint32_t stream) const {
-  const Stream& declared = context_.program.streams[stream];
-  const StreamLayout& state = context_.layout.streams[stream];
+  const Stream& declared = codegen_.program.streams[stream];
+  const StreamLayout& state = codegen_.layout.streams[stream];
   const Value index = value(at.value) - 1;
   code_.leave_if(!below(index, declared.messages), status_of(ViolationKind::kCorrupt));
   if (declared.ordered) {
@@ -69,10 +69,10 @@ void ThreadWriter::write_delivery(const Instruction& at, uint32_t stream) const 
 void ThreadWriter::write_post(Pc pc, EndId end) const {
   const DirectionCode& direction = directions_[end];
   wait_if(state_.stores.size(code_), pc);
-  if (!context_.program.queue_pair_of(end).overflows) {
+  if (!codegen_.program.queue_pair_of(end).overflows) {
     code_.when(!direction.has_room(), [&] {
-      code_.reach(context_.program.points.full(end / 2, Points::kSendQueue));
-      hasten(pc, end, [&] { return direction.has_room(); });
+      code_.reach(codegen_.program.points.full(end / 2, Points::kSendQueue));
+      force(pc, end, [&] { return direction.has_room(); });
       wait_if(!direction.has_room(), pc);
     });
   }
@@ -84,13 +84,13 @@ void ThreadWriter::write_post(Pc pc, EndId end) const {
     operands.values.push_back(value(each));
   }
   direction.post(post, std::move(operands));
-  const bool eager = context_.plan.directions[end].timing == Timing::kEager;
+  const bool eager = codegen_.plan.directions[end].timing == Timing::kEager;
   wake((eager ? direction.wake_self() : 0) | direction.wake_senders(id_));
 }
 
 void ThreadWriter::write_poll(Pc pc, EndId end) const {
   const DirectionCode& direction = directions_[end];
-  hasten(pc, end, [&] { return direction.has_completion(); });
+  force(pc, end, [&] { return direction.has_completion(); });
   wait_if(!direction.has_completion(), pc);
   const auto [status, id] = direction.take_completion();
   set(thread_.code[pc].variable, status);
@@ -107,19 +107,18 @@ void ThreadWriter::write_recv(Pc pc, EndId end) const {
 
 void ThreadWriter::write_test(Pc pc, Value (DirectionCode::*test)() const) const {
   const Instruction& at = thread_.code[pc];
-  const bool only_waits = context_.plan.usage.waits[id_][pc];
+  const bool only_waits = codegen_.plan.usage.waits[id_][pc];
   for_picked(pc, [&](EndId end) {
     const DirectionCode& direction = directions_[needs(at.code, kOfArrivals) ? peer_of(end) : end];
     const auto holds = [&] { return (direction.*test)(); };
-    code_.when(directions_[end].lazy() && context_.plan.can_hasten(at) && (only_waits ? 1 : choice_ & 1),
-               [&] {
-                 code_.leave_if(only_waits ? 0 : holds(), kNotEnabled);
-                 if (at.code == Code::kDrained) {
-                   code_.when(direction.error(), [&] { direction.drop_packets(); });
-                 } else if (context_.plan.hastens(at.code, end) != 0) {
-                   hasten(pc, end, holds);
-                 }
-               });
+    code_.when(directions_[end].lazy() && codegen_.plan.can_force(at) && (only_waits ? 1 : choice_ & 1), [&] {
+      code_.leave_if(only_waits ? 0 : holds(), kNotEnabled);
+      if (at.code == Code::kDrained) {
+        code_.when(direction.error(), [&] { direction.drop_packets(); });
+      } else if (codegen_.plan.forces(at.code, end) != 0) {
+        force(pc, end, holds);
+      }
+    });
     const Value result = holds();
     code_.reach_if(at.code == Code::kDrained && result, Points::kDrainedTrue);
     set(at.variable, result);

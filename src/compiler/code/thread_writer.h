@@ -7,11 +7,11 @@ namespace ringcheck::compiler {
 
 class ThreadWriter {
  public:
-  ThreadWriter(const Context& context, std::vector<DirectionCode>& directions, uint32_t thread);
+  ThreadWriter(const Codegen& codegen, std::vector<DirectionCode>& directions, uint32_t thread);
   void write();
 
  private:
-  bool live(Pc pc, uint32_t variable) const { return context_.plan.liveness.live(id_, pc, variable); }
+  bool live(Pc pc, uint32_t variable) const { return codegen_.plan.liveness.live(id_, pc, variable); }
   Value value(ExprId expr) const;
   void set(uint32_t variable, Value to) const;
   void wake(int64_t agents) const { wakes_.set(wakes_.get() | agents); }
@@ -26,7 +26,7 @@ class ThreadWriter {
 
   void for_picked(Pc pc, const std::function<void(uint32_t)>& write_one) const;
   void wait_if(Value blocked, Pc pc) const;
-  void hasten(Pc pc, EndId end, const std::function<Value()>& ready) const;
+  void force(Pc pc, EndId end, const std::function<Value()>& ready) const;
 
   void write_store(Pc pc) const;
   void write_delivery(const Instruction& at, uint32_t stream) const;
@@ -38,7 +38,7 @@ class ThreadWriter {
   void write_abort() const;
   void write_choose(const Instruction& at) const;
 
-  const Context& context_;
+  const Codegen& codegen_;
   Emitter& code_;
   std::vector<DirectionCode>& directions_;
   uint32_t id_;
@@ -48,7 +48,7 @@ class ThreadWriter {
   Cell wakes_;
   Cell retried_;
   Cell guard_due_;  // An arm has been picked, and the first step of its guard belongs to this merged step.
-  Cell chosen_;     // At an eager step: it starts the merged step, so it may hasten and must not wait.
+  Cell chosen_;     // At an eager step: it starts the merged step, so it may force and must not wait.
   Cell all_rounds_;
   Value entry_;
   Value choice_;

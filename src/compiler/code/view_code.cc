@@ -33,25 +33,25 @@ ExprId only_use(const Plan& plan, const Action& action) {
 }  // namespace
 
 // A view is asked for only if its action is enabled, so the load's index is in bounds.
-void write_view(const Context& context, const std::vector<const Action*>& actions) {
-  Emitter& code = context.code;
+void write_view(const Codegen& codegen, const std::vector<const Action*>& actions) {
+  Emitter& code = codegen.code;
   for (const Action* action : actions) {
-    const ThreadLayout& state = context.layout.threads[action->actor];
-    const Thread& thread = context.program.threads[action->actor];
+    const ThreadLayout& state = codegen.layout.threads[action->actor];
+    const Thread& thread = codegen.program.threads[action->actor];
     const Instruction& load = thread.code[action->viewed];
     code.when(state.position.get(code) == state.position_of(action->pc), [&] {
-      const Context::Variables at_rest = [&](uint32_t variable, Value index) {
+      const Codegen::Variables at_rest = [&](uint32_t variable, Value index) {
         return thread.variables[variable].size > 1
                    ? state.arrays.at(variable).get(code, index)
                    : state.scalars[state.scalar_of[variable]].get(code) + thread.variables[variable].type.low;
       };
       const Value loaded =
-          load_word(context, action->actor, load.word.array, context.evaluate(load.word.index, at_rest));
-      const ExprId use = only_use(context.plan, *action);
+          load_word(codegen, action->actor, load.word.array, codegen.evaluate(load.word.index, at_rest));
+      const ExprId use = only_use(codegen.plan, *action);
       const auto with_loaded = [&](uint32_t variable, Value index) {
         return variable == load.variable ? loaded : at_rest(variable, index);
       };
-      code.leave(use == kNone ? loaded : context.evaluate(use, with_loaded) != 0);
+      code.leave(use == kNone ? loaded : codegen.evaluate(use, with_loaded) != 0);
     });
   }
 }

@@ -5,11 +5,11 @@
 #pragma once
 
 #include "compiler/actions/actions.h"
-#include "compiler/code/context.h"
+#include "compiler/code/codegen.h"
 
 namespace ringcheck::compiler {
 
 // Writes a function that gives the view of whichever of `actions` the thread rests at. They share a slot.
-void write_view(const Context& context, const std::vector<const Action*>& actions);
+void write_view(const Codegen& codegen, const std::vector<const Action*>& actions);
 
 }  // namespace ringcheck::compiler

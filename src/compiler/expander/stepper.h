@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/error.h"
-#include "compiler/code/context.h"
+#include "compiler/code/codegen.h"
 #include "compiler/code/kernel.h"
 #include "language/rounds.h"
 

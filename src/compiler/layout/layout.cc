@@ -193,7 +193,7 @@ void lay_out_thread(const Plan& plan, uint32_t id, ThreadLayout& layout, Packer&
   }
   layout.stores.range(Part::kAddress) = layout.stored.range();
   layout.stores.lay_out(layout.stored.size() == 0 ? 0 : program.stores, packer, component);
-  for (const auto& [end, needed] : plan.leftovers[id].needed) {
+  for (const auto& [end, needed] : plan.end_liveness[id].needed) {
     place_counter(layout.needs[end], 1, packer, component);
   }
 }

@@ -103,7 +103,7 @@ struct ThreadLayout {
   std::map<uint32_t, Column> arrays;  // By variable.
   Queue stores;
   AddressSpace stored;
-  std::map<EndId, Column> needs;  // It may yet use the end's send queue. See merge/leftovers.h.
+  std::map<EndId, Column> needs;  // It may yet use the end's send queue. See merge/end_liveness.h.
 
   int64_t position_of(Pc pc) const;  // -1 if it never rests there.
 };

@@ -6,17 +6,17 @@
 namespace ringcheck::language {
 
 ExprId Emitter::add(Expr expr) {
-  context_.spend_term(expr.where);
+  builder_.spend_term(expr.where);
   if (expr.op != Op::kConst && expr.op != Op::kFit) {
     expr.range = kEverything;
   }
   expr.may_fail = expr.op != Op::kConst;
-  context_.program.exprs.push_back(std::move(expr));
-  return static_cast<ExprId>(context_.program.exprs.size() - 1);
+  builder_.program.exprs.push_back(std::move(expr));
+  return static_cast<ExprId>(builder_.program.exprs.size() - 1);
 }
 
 std::optional<int64_t> Emitter::constant_of(ExprId id) const {
-  const Expr& expr = context_.program.exprs[id];
+  const Expr& expr = builder_.program.exprs[id];
   return expr.op == Op::kConst ? std::optional(expr.value) : std::nullopt;
 }
 
@@ -74,8 +74,8 @@ uint32_t Emitter::variable(std::string name, const Type& type, uint32_t size) {
 uint32_t Emitter::temporary() { return variable("", kEverything); }
 
 Pc Emitter::append(Instruction instruction) {
-  context_.spend_instruction(instruction.where);
-  context_.spend_term(instruction.where, std::ssize(instruction.pick.ids));
+  builder_.spend_instruction(instruction.where);
+  builder_.spend_term(instruction.where, std::ssize(instruction.pick.ids));
   instruction.in_guard = in_guard;
   thread_.code.push_back(std::move(instruction));
   return static_cast<Pc>(thread_.code.size() - 1);
@@ -102,7 +102,7 @@ ExprId Emitter::keep(ExprId value, bool may_change) {
   if (value == kNone || constant_of(value)) {
     return value;
   }
-  const Location where = context_.program.exprs[value].where;
+  const Location where = builder_.program.exprs[value].where;
   if (!may_change) {
     emit({.code = Code::kEvaluate, .where = where, .value = value});
     return value;

@@ -7,13 +7,13 @@
 #include <optional>
 #include <string>
 
-#include "language/lowering/context.h"
+#include "language/lowering/program_builder.h"
 
 namespace ringcheck::language {
 
 class Emitter {
  public:
-  Emitter(Context& context, Thread& thread) : context_(context), thread_(thread) {}
+  Emitter(ProgramBuilder& builder, Thread& thread) : builder_(builder), thread_(thread) {}
 
   // Expressions.
   ExprId constant(int64_t value, Location where);
@@ -51,7 +51,7 @@ class Emitter {
   Pc append(Instruction instruction);
   void link(Pc target);
 
-  Context& context_;
+  ProgramBuilder& builder_;
   Thread& thread_;
   Pc tail_ = kNone;  // The instruction whose `next` is still to be set.
 };

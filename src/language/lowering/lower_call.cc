@@ -90,7 +90,7 @@ void Lowering::call_statement(const Node& call) {
     expect_arguments(call, 1, 1);
     out_.emit({.code = Code::kReach,
                .where = call.where,
-               .number = context_.goal_mark(string_argument(call.children[0]))});
+               .number = builder_.goal_mark(string_argument(call.children[0]))});
   } else if (!post(call)) {
     refuse_call(call, *scope_, "gives a value, which must be used");
   }
@@ -138,7 +138,7 @@ ExprId Lowering::inline_routine(const Symbol& symbol, const Node& call, bool nee
       body.declare(parameter.name, {.kind = Symbol::kEnd, .pick = end(argument, true)});
       continue;
     }
-    Symbol variable{.kind = Symbol::kVariable, .type = context_.type(*parameter.type, signature)};
+    Symbol variable{.kind = Symbol::kVariable, .type = builder_.type(*parameter.type, signature)};
     variable.id = out_.variable(parameter.name.text, variable.type);
     store({&variable}, value(argument), parameter.name, argument.where);
     body.declare(parameter.name, std::move(variable));
@@ -147,7 +147,7 @@ ExprId Lowering::inline_routine(const Symbol& symbol, const Node& call, bool nee
   Frame frame{.routine = &routine, .exit = out_.label(routine.end)};
   if (routine.result) {
     frame.result = out_.temporary();
-    frame.result_type = context_.type(*routine.result, signature);
+    frame.result_type = builder_.type(*routine.result, signature);
   }
   const Entered entered(*this, body);
   frames_.push_back(frame);
@@ -241,7 +241,7 @@ void Lowering::deliver(const Node& call) {
 }
 
 Pick Lowering::end(const Node& node, bool may_change) {
-  context_.spend_term(node.where);
+  builder_.spend_term(node.where);
   if (node.kind != Node::kReference || !node.host.text.empty()) {
     refuse(node.where, "expected a queue pair");
   }
@@ -254,7 +254,7 @@ Pick Lowering::end(const Node& node, bool may_change) {
   if (symbol.kind == Symbol::kEnd) {
     return symbol.pick;
   }
-  const Program& program = context_.program;
+  const Program& program = builder_.program;
   const EndId first = 2 * symbol.id + (program.host_of(2 * symbol.id) == thread_.host ? 0 : 1);
   if (program.host_of(first) != thread_.host) {
     refuse(node.where, "'{}' has no end on '{}', where '{}' runs", node.name.text,

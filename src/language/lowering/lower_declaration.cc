@@ -13,8 +13,8 @@ namespace {
 
 class Declarations {
  public:
-  explicit Declarations(Context& context)
-      : context_(context), program_(context.program), globals_(context.globals) {
+  explicit Declarations(ProgramBuilder& builder)
+      : builder_(builder), program_(builder.program), globals_(builder.globals) {
     globals_.declare({"OK"}, {.value = 0});
     globals_.declare({"RETRY_EXC"}, {.value = 1});
     globals_.declare({"FLUSHED"}, {.value = 2});
@@ -25,10 +25,10 @@ class Declarations {
       case Declaration::kImport:
         return;
       case Declaration::kParam:
-        return declare_parameter(context_, declaration.bindings[0]);
+        return declare_parameter(builder_, declaration.bindings[0]);
       case Declaration::kConst:
         return globals_.declare(declaration.bindings[0].name,
-                                {.value = context_.constant(*declaration.bindings[0].value, globals_)});
+                                {.value = builder_.constant(*declaration.bindings[0].value, globals_)});
       case Declaration::kEnum:
         return enumeration(declaration);
       case Declaration::kRequire:
@@ -45,7 +45,7 @@ class Declarations {
       case Declaration::kService:
         return expand(declaration, Symbol::kThread, program_.threads, limits::kThreads);
       case Declaration::kRoutine:
-        return context_.declare_routine(*declaration.routine, globals_);
+        return builder_.declare_routine(*declaration.routine, globals_);
       case Declaration::kInvariant:
         return program_.invariants.push_back(property(declaration));
       case Declaration::kFinal:
@@ -84,7 +84,7 @@ class Declarations {
   }
 
   void requirement(const Declaration& declaration) {
-    if (context_.constant(*declaration.value, globals_) == 0) {
+    if (builder_.constant(*declaration.value, globals_) == 0) {
       const std::string& message = declaration.name.text;
       refuse(declaration.where, "the parameters break a requirement{}{}", message.empty() ? "" : ": ",
              message);
@@ -96,7 +96,7 @@ class Declarations {
       refuse(declaration.where, "the variant already has a fabric block");
     }
     has_fabric_ = true;
-    read_settings(context_, globals_, declaration.settings, kFabricSettings, program_);
+    read_settings(builder_, globals_, declaration.settings, kFabricSettings, program_);
   }
 
   void host(const Declaration& declaration) {
@@ -106,7 +106,7 @@ class Declarations {
     }
     globals_.declare(declaration.name, {.kind = Symbol::kHost, .id = id});
     program_.hosts.push_back(declaration.name.text);
-    Scope& words = context_.words.emplace_back();
+    Scope& words = builder_.words.emplace_back();
     for (const Binding& binding : declaration.bindings) {
       Array array = memory(binding, id);
       words.declare(binding.name, {.kind = Symbol::kWord,
@@ -121,10 +121,10 @@ class Declarations {
   Array memory(const Binding& binding, uint32_t host) {
     Array array{.name = binding.name.text, .host = host, .first = program_.words};
     int64_t total = program_.words;
-    array.shape = context_.shape(binding, globals_, total);
+    array.shape = builder_.shape(binding, globals_, total);
     array.size = elements_of(array.shape);
-    array.type = context_.type(*binding.type, globals_);
-    const int64_t given = binding.value ? context_.constant(*binding.value, globals_) : array.type.low;
+    array.type = builder_.type(*binding.type, globals_);
+    const int64_t given = binding.value ? builder_.constant(*binding.value, globals_) : array.type.low;
     const std::optional<int64_t> initial = fit(array.type, given);
     if (!initial) {
       refuse(binding.value->where, "{} does not fit '{}', which holds {}", given, array.name,
@@ -141,7 +141,7 @@ class Declarations {
     Symbol symbol{.kind = kind, .id = static_cast<uint32_t>(items.size())};
     if (declaration.count) {
       symbol.shape.push_back(
-          context_.bounded(*declaration.count, globals_, fmt::format("the size of '{}'", name), 1, limit));
+          builder_.bounded(*declaration.count, globals_, fmt::format("the size of '{}'", name), 1, limit));
     }
     const uint32_t count = elements_of(symbol.shape);
     if (std::ssize(items) + count > limit) {
@@ -166,27 +166,27 @@ class Declarations {
     if (pair.hosts[0] == pair.hosts[1]) {
       refuse(declaration.members[1].where, "a queue pair joins two different hosts");
     }
-    read_settings(context_, scope, declaration.settings, kQueuePairSettings, pair);
+    read_settings(builder_, scope, declaration.settings, kQueuePairSettings, pair);
   }
 
   void fill(const Declaration& declaration, const Scope& scope, Stream& stream) {
     stream.ordered = !declaration.unordered;
-    stream.messages = context_.bounded(*declaration.value, scope, "the number of messages", 0,
+    stream.messages = builder_.bounded(*declaration.value, scope, "the number of messages", 0,
                                        stream.ordered ? limits::kMessages : limits::kUnorderedMessages);
   }
 
   void fill(const Declaration& declaration, const Scope& scope, Thread& thread) {
     thread.host = globals_.get(declaration.members[0], Symbol::kHost).id;
     thread.is_service = declaration.kind == Declaration::kService;
-    Lowering::lower_thread(context_, declaration, scope, thread);
+    Lowering::lower_thread(builder_, declaration, scope, thread);
   }
 
   Property property(const Declaration& declaration) {
-    return {Lowering::lower_property(context_, *declaration.value), declaration.where,
-            declaration.kind == Declaration::kCover ? context_.goal_mark(declaration.name) : kNone};
+    return {Lowering::lower_property(builder_, *declaration.value), declaration.where,
+            declaration.kind == Declaration::kCover ? builder_.goal_mark(declaration.name) : kNone};
   }
 
-  Context& context_;
+  ProgramBuilder& builder_;
   Program& program_;
   Scope& globals_;
   bool has_fabric_ = false;
@@ -194,9 +194,9 @@ class Declarations {
 
 }  // namespace
 
-void lower_declarations(Context& context, const std::vector<Declaration>& declarations) {
-  check_defines(context.program.variant, declarations);
-  Declarations lowered(context);
+void lower_declarations(ProgramBuilder& builder, const std::vector<Declaration>& declarations) {
+  check_defines(builder.program.variant, declarations);
+  Declarations lowered(builder);
   for (const Declaration& declaration : declarations) {
     lowered.add(declaration);
   }

@@ -5,16 +5,16 @@
 
 namespace ringcheck::language {
 
-ExprId Lowering::lower_property(Context& context, const Node& node) {
+ExprId Lowering::lower_property(ProgramBuilder& builder, const Node& node) {
   Thread nobody{.host = kNone};
-  return Lowering(context, nobody, context.globals).value(node);
+  return Lowering(builder, nobody, builder.globals).value(node);
 }
 
 bool Lowering::takes_step(const Node& node) {
   if (is_property()) {
     return false;
   }
-  context_.spend_term(node.where);
+  builder_.spend_term(node.where);
   if (node.kind == Node::kCall || (node.kind == Node::kReference && resolve(node).kind == Symbol::kWord)) {
     return true;
   }
@@ -22,7 +22,7 @@ bool Lowering::takes_step(const Node& node) {
 }
 
 bool Lowering::sets_variable(const Node& node) {
-  context_.spend_term(node.where);
+  builder_.spend_term(node.where);
   if (node.kind == Node::kCall &&
       ((node.name.text == "poll" && node.children.size() > 1) || routine_of(node) != nullptr)) {
     return true;
@@ -112,15 +112,15 @@ void Lowering::branch_on(const Node& node, Pc if_true, Pc if_false) {
 
 const Symbol& Lowering::resolve(const Node& node) {
   if (!node.host.text.empty()) {
-    return context_.words[scope_->get(node.host, Symbol::kHost).id].get(node.name, Symbol::kWord);
+    return builder_.words[scope_->get(node.host, Symbol::kHost).id].get(node.name, Symbol::kWord);
   }
   if (const Symbol* symbol = scope_->find(node.name.text)) {
     return *symbol;
   }
-  for (size_t host = 0; host < context_.words.size(); ++host) {
-    if (context_.words[host].find(node.name.text) != nullptr) {
+  for (size_t host = 0; host < builder_.words.size(); ++host) {
+    if (builder_.words[host].find(node.name.text) != nullptr) {
       refuse(node.where, "unknown name '{0}'; did you mean '{1}.{0}'?", node.name.text,
-             context_.program.hosts[host]);
+             builder_.program.hosts[host]);
     }
   }
   return scope_->get(node.name);
@@ -156,16 +156,16 @@ Lowering::Place Lowering::own_place(const Node& node) {
     refuse(node.where, "'{}' is {}, not a variable or a word", node.name.text, describe(symbol.kind));
   }
   if (symbol.kind == Symbol::kWord && !is_property() &&
-      context_.program.arrays[symbol.id].host != thread_.host) {
+      builder_.program.arrays[symbol.id].host != thread_.host) {
     refuse(node.where, "'{}' runs on '{}', so only a verb can reach the words of '{}'", thread_.name,
-           context_.program.hosts[thread_.host], node.host.text);
+           builder_.program.hosts[thread_.host], node.host.text);
   }
   return {&symbol, index_into(symbol, node)};
 }
 
 ExprId Lowering::reference(const Node& node) {
   if (const Symbol& symbol = resolve(node); symbol.kind == Symbol::kConstant) {
-    return out_.constant(context_.constant(node, *scope_), node.where);
+    return out_.constant(builder_.constant(node, *scope_), node.where);
   }
   const Place place = own_place(node);
   if (place.symbol->kind == Symbol::kWord && !is_property()) {

@@ -4,10 +4,10 @@
 
 namespace ringcheck::language {
 
-void Lowering::lower_thread(Context& context, const Declaration& declaration, const Scope& scope,
+void Lowering::lower_thread(ProgramBuilder& builder, const Declaration& declaration, const Scope& scope,
                             Thread& thread) {
-  Scope body(&scope, &context.words[thread.host]);
-  Lowering lowering(context, thread, body);
+  Scope body(&scope, &builder.words[thread.host]);
+  Lowering lowering(builder, thread, body);
   Emitter& out = lowering.out_;
   out.place(out.label(declaration.where));
   const Pc exit = out.label(declaration.end);
@@ -27,7 +27,7 @@ void Lowering::statements(const Block& body) {
   for (const Statement& each : body) {
     const Nested nested(depth_, each.where, "blocks and calls");
     if (each.kind != Statement::kConst && each.kind != Statement::kRoutine) {
-      out_.emit({.code = Code::kReach, .where = each.where, .number = context_.statement_mark(each.where)});
+      out_.emit({.code = Code::kReach, .where = each.where, .number = builder_.statement_mark(each.where)});
     }
     statement(each);
   }
@@ -39,9 +39,9 @@ void Lowering::statement(const Statement& statement) {
       return declare_variable(*statement.binding, statement.where);
     case Statement::kConst:
       return scope_->declare(statement.binding->name,
-                             {.value = context_.constant(*statement.binding->value, *scope_)});
+                             {.value = builder_.constant(*statement.binding->value, *scope_)});
     case Statement::kRoutine:
-      return context_.declare_routine(*statement.routine, *scope_);
+      return builder_.declare_routine(*statement.routine, *scope_);
     case Statement::kAssign:
       return assignment(statement);
     case Statement::kCall:
@@ -68,7 +68,7 @@ void Lowering::statement(const Statement& statement) {
       out_.emit({.code = Code::kFence, .where = statement.where});
       return;
     case Statement::kProgress:
-      context_.program.has_progress = true;
+      builder_.program.has_progress = true;
       out_.emit({.code = Code::kProgress, .where = statement.where});
       return;
   }
@@ -77,9 +77,9 @@ void Lowering::statement(const Statement& statement) {
 void Lowering::declare_variable(const Binding& binding, Location where) {
   Symbol symbol{.kind = Symbol::kVariable};
   if (!binding.shape.empty()) {
-    symbol.shape = context_.shape(binding, *scope_, context_.variable_elements);
+    symbol.shape = builder_.shape(binding, *scope_, builder_.variable_elements);
   }
-  symbol.type = context_.type(*binding.type, *scope_);
+  symbol.type = builder_.type(*binding.type, *scope_);
   symbol.id = out_.variable(binding.name.text, symbol.type, elements_of(symbol.shape));
   const ExprId initial = binding.value ? right_side(*binding.value) : out_.constant(symbol.type.low, where);
   store({&symbol}, initial, binding.name, where);

@@ -53,12 +53,12 @@ void check_arguments(const Node& call, Verb verb) {
 }
 
 // How many values an item of a list stands for. More than the limit counts as one more than the limit.
-int64_t repeats(Context& context, const Scope& scope, const Node& item) {
+int64_t repeats(ProgramBuilder& builder, const Scope& scope, const Node& item) {
   if (item.kind != Node::kRepeat) {
     return 1;
   }
-  const __int128 first = context.constant(item.children[1], scope);
-  const __int128 last = context.constant(item.children[2], scope);
+  const __int128 first = builder.constant(item.children[1], scope);
+  const __int128 last = builder.constant(item.children[2], scope);
   return static_cast<int64_t>(std::clamp<__int128>(last - first + 1, 0, limits::kSpanWords + 1));
 }
 
@@ -77,7 +77,7 @@ bool Lowering::post(const Node& call) {
   for (const std::string_view operand : operands_of(*verb)) {
     const Node& argument = call.children[next++];
     if (operand == "remote") {
-      post.remote = span(argument, context_.program.host_of(peer_of(pick.ids[0])), post.words, may_change);
+      post.remote = span(argument, builder_.program.host_of(peer_of(pick.ids[0])), post.words, may_change);
     } else if (operand == "local") {
       post.local = span(argument, thread_.host, post.words, may_change);
     } else if (is_inline(*verb)) {
@@ -102,7 +102,7 @@ uint32_t Lowering::span_words(const Node& call, Verb verb) {
     const Node& list = call.children[2];
     int64_t words = 0;
     for (const Node& item : list.children) {
-      words += repeats(context_, *scope_, item);
+      words += repeats(builder_, *scope_, item);
     }
     if (words == 0) {
       refuse(list.where, "this list is empty, but a write needs at least one word");
@@ -114,7 +114,7 @@ uint32_t Lowering::span_words(const Node& call, Verb verb) {
   }
   for (const Node& argument : call.children) {
     if (argument.kind == Node::kOption && argument.name.text == "words") {
-      return context_.bounded(argument.children[0], *scope_, "'words'", 1, limits::kSpanWords);
+      return builder_.bounded(argument.children[0], *scope_, "'words'", 1, limits::kSpanWords);
     }
   }
   return 1;
@@ -123,8 +123,8 @@ uint32_t Lowering::span_words(const Node& call, Verb verb) {
 WordRef Lowering::span(const Node& node, uint32_t host, uint32_t words, bool may_change) {
   const Symbol* symbol = node.kind == Node::kReference ? &resolve(node) : nullptr;
   if (symbol == nullptr || symbol->kind != Symbol::kWord ||
-      context_.program.arrays[symbol->id].host != host) {
-    refuse(node.where, "expected a word of '{0}', {1}, as in {0}.NAME", context_.program.hosts[host],
+      builder_.program.arrays[symbol->id].host != host) {
+    refuse(node.where, "expected a word of '{0}', {1}, as in {0}.NAME", builder_.program.hosts[host],
            host == thread_.host ? "this thread's own host" : "the queue pair's other host");
   }
   ExprId index = index_into(*symbol, node);
@@ -156,8 +156,8 @@ std::vector<ExprId> Lowering::inline_values(const Node& node, bool may_change) {
       values.push_back(out_.keep(value(item), may_change));
       continue;
     }
-    const int64_t first = context_.constant(item.children[1], *scope_);
-    const int64_t count = repeats(context_, *scope_, item);
+    const int64_t first = builder_.constant(item.children[1], *scope_);
+    const int64_t count = repeats(builder_, *scope_, item);
     for (int64_t i = 0; i < count; ++i) {
       Scope inner(scope_);
       inner.declare(item.name, {.value = first + i});
@@ -186,7 +186,7 @@ void Lowering::options(const Node& call, size_t first, Post& post, bool may_chan
 
 // The queue pairs of one array may differ in their default, so this is a search by the pick's index.
 ExprId Lowering::default_signaled(const Pick& pick, size_t first, size_t count, Location where) {
-  const auto signals = [&](EndId end) { return context_.program.queue_pair_of(end).signaled; };
+  const auto signals = [&](EndId end) { return builder_.program.queue_pair_of(end).signaled; };
   const auto begin = pick.ids.begin() + first;
   if (std::all_of(begin, begin + count, [&](EndId end) { return signals(end) == signals(*begin); })) {
     return out_.constant(signals(*begin) ? 1 : 0, where);

@@ -12,15 +12,15 @@
 
 namespace ringcheck::language {
 
-// Fills the context's program, with loose code as emitter.h describes it. Throws SourceError.
-void lower_declarations(Context& context, const std::vector<Declaration>& declarations);
+// Fills the builder's program, with loose code as emitter.h describes it. Throws SourceError.
+void lower_declarations(ProgramBuilder& builder, const std::vector<Declaration>& declarations);
 
 class Lowering {
  public:
   // Both throw SourceError.
-  static void lower_thread(Context& context, const Declaration& declaration, const Scope& scope,
+  static void lower_thread(ProgramBuilder& builder, const Declaration& declaration, const Scope& scope,
                            Thread& thread);
-  static ExprId lower_property(Context& context, const Node& node);
+  static ExprId lower_property(ProgramBuilder& builder, const Node& node);
 
  private:
   struct Loop {
@@ -53,8 +53,8 @@ class Lowering {
     Scope* outer_;
   };
 
-  Lowering(Context& context, Thread& thread, Scope& scope)
-      : context_(context), thread_(thread), out_(context, thread), scope_(&scope) {}
+  Lowering(ProgramBuilder& builder, Thread& thread, Scope& scope)
+      : builder_(builder), thread_(thread), out_(builder, thread), scope_(&scope) {}
 
   // Statements.
   void block(const Block& body);
@@ -109,7 +109,7 @@ class Lowering {
   void options(const Node& call, size_t first, Post& post, bool may_change);
   ExprId default_signaled(const Pick& pick, size_t first, size_t count, Location where);
 
-  Context& context_;
+  ProgramBuilder& builder_;
   Thread& thread_;
   Emitter out_;
   Scope* scope_;

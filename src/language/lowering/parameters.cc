@@ -60,27 +60,27 @@ void check_defines(const Variant& variant, const std::vector<Declaration>& decla
   }
 }
 
-void declare_parameter(Context& context, const Binding& parameter) {
+void declare_parameter(ProgramBuilder& builder, const Binding& parameter) {
   const Name& name = parameter.name;
   std::optional<Type> type;
   if (parameter.type) {
-    type = context.type(*parameter.type, context.globals);
+    type = builder.type(*parameter.type, builder.globals);
   }
-  const Declaration* enumeration = enum_of(context.globals, parameter);
+  const Declaration* enumeration = enum_of(builder.globals, parameter);
   if (enumeration != nullptr) {
     type = Type{0, std::ssize(enumeration->members) - 1};
   }
-  const auto& defines = context.program.variant.defines;
+  const auto& defines = builder.program.variant.defines;
   const auto define = defines.find(name.text);
-  int64_t value = context.constant(*parameter.value, context.globals);
+  int64_t value = builder.constant(*parameter.value, builder.globals);
   if (define != defines.end()) {
     value = parse_define(name, define->second, enumeration);
   }
   if (type && (value < type->low || value > type->high)) {
     refuse(name.where, "'{}' is {}, outside its type {}", name.text, value, to_string(*type));
   }
-  context.globals.declare(name, {.value = value, .members = enumeration});
-  context.program.params.emplace_back(
+  builder.globals.declare(name, {.value = value, .members = enumeration});
+  builder.program.params.emplace_back(
       name.text, enumeration != nullptr ? enumeration->members[value].text : std::to_string(value));
 }
 

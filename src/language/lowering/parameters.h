@@ -3,13 +3,13 @@
 
 #include <vector>
 
-#include "language/lowering/context.h"
+#include "language/lowering/program_builder.h"
 
 namespace ringcheck::language {
 
 // Refuses a -D that names no parameter.
 void check_defines(const Variant& variant, const std::vector<Declaration>& declarations);
 
-void declare_parameter(Context& context, const Binding& parameter);
+void declare_parameter(ProgramBuilder& builder, const Binding& parameter);
 
 }  // namespace ringcheck::language

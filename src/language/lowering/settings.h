@@ -5,21 +5,21 @@
 #include <string>
 #include <vector>
 
-#include "language/lowering/context.h"
+#include "language/lowering/program_builder.h"
 #include "language/syntax/diagnostics.h"
 #include "language/tables/settings.h"
 
 namespace ringcheck::language {
 
 template <typename Row>
-int64_t setting_value(Context& context, const Scope& scope, const Row& row, const Node& node) {
+int64_t setting_value(ProgramBuilder& builder, const Scope& scope, const Row& row, const Node& node) {
   if (row.kind != Row::kChoice) {
-    return context.bounded(node, scope, fmt::format("'{}'", row.name), row.low, row.high);
+    return builder.bounded(node, scope, fmt::format("'{}'", row.name), row.low, row.high);
   }
   if (node.kind == Node::kOperator && node.op == Op::kCond) {
-    const bool holds = context.constant(node.children[0], scope) != 0;
-    const int64_t first = setting_value(context, scope, row, node.children[1]);
-    const int64_t second = setting_value(context, scope, row, node.children[2]);
+    const bool holds = builder.constant(node.children[0], scope) != 0;
+    const int64_t first = setting_value(builder, scope, row, node.children[1]);
+    const int64_t second = setting_value(builder, scope, row, node.children[2]);
     return holds ? first : second;
   }
   const std::vector<std::string> names(row.choices.begin(), std::ranges::find(row.choices, ""));
@@ -33,8 +33,8 @@ int64_t setting_value(Context& context, const Scope& scope, const Row& row, cons
 
 // Gives each row's field its value in the block, or else its default.
 template <typename Owner>
-void read_settings(Context& context, const Scope& scope, const std::vector<Setting>& block, const auto& rows,
-                   Owner& owner) {
+void read_settings(ProgramBuilder& builder, const Scope& scope, const std::vector<Setting>& block,
+                   const auto& rows, Owner& owner) {
   const auto find = [&](std::string_view name) {
     return std::ranges::find_if(block, [&](const Setting& each) { return each.key.text == name; });
   };
@@ -51,7 +51,7 @@ void read_settings(Context& context, const Scope& scope, const std::vector<Setti
   for (const SettingRow<Owner>& row : rows) {
     const auto given = find(row.name);
     row.field.set(owner,
-                  given == block.end() ? row.fallback : setting_value(context, scope, row, given->value));
+                  given == block.end() ? row.fallback : setting_value(builder, scope, row, given->value));
   }
 }
 

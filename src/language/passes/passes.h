@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "language/lowering/context.h"
+#include "language/lowering/program_builder.h"
 
 namespace ringcheck::language {
 

@@ -4,13 +4,13 @@
 
 #include "merge/action.h"
 #include "reference/fabric/rules.h"
-#include "reference/merged/merged_key.h"
-#include "reference/merged/merged_run.h"
+#include "reference/merged/key.h"
+#include "reference/merged/step_builder.h"
 
 namespace ringcheck {
 namespace {
 
-using merged::Run;
+using merged::StepBuilder;
 
 // The order of listing decides which of several shortest traces is found.
 constexpr std::array kOrderOnAnEnd = {ActionKind::kFetch,
@@ -32,7 +32,7 @@ static_assert(std::ranges::all_of(kActions, [](ActionKind kind) {
 // Lists the merged steps out of one state.
 class MergedSteps {
  public:
-  MergedSteps(const Run& start, const TransitionVisitor& visit)
+  MergedSteps(const StepBuilder& start, const TransitionVisitor& visit)
       : start_(start), plan_(start.plan), fabric_(start.fabric), state_(start.state), visit_(visit) {}
 
   void list() const {
@@ -60,18 +60,18 @@ class MergedSteps {
       }
     };
     const Step literal{kActions[kind].step, actor};
-    const auto take = [&](Run& run) { return run.take(literal); };
+    const auto take = [&](StepBuilder& run) { return run.take(literal); };
     // clang-format off
     switch (kind) {
       case ActionKind::kThread: return list_thread(actor);
       case ActionKind::kCommitStore: return offer_if(fabric_.enabled(state_, literal), take);
       case ActionKind::kFetch: return list_fetches(actor);
-      case ActionKind::kAccept: return offer_if(offers_accept(actor), [&](Run& run) { return run.accept(actor); });
-      case ActionKind::kAtomic: return offer_if(true, [&](Run& run) { return run_atomic(run, actor); });
+      case ActionKind::kAccept: return offer_if(offers_accept(actor), [&](StepBuilder& run) { return run.accept(actor); });
+      case ActionKind::kAtomic: return offer_if(true, [&](StepBuilder& run) { return run_atomic(run, actor); });
       case ActionKind::kPlace: return list_placements(actor);
       case ActionKind::kSample: return list_samples(actor);
       case ActionKind::kAcknowledge:
-        return offer_if(offers_acknowledge(actor), [&](Run& run) { return run.acknowledge(actor); });
+        return offer_if(offers_acknowledge(actor), [&](StepBuilder& run) { return run.acknowledge(actor); });
       case ActionKind::kReturn: return list_returns(actor);
       case ActionKind::kVanish: return offer_if(plan_.directions[actor].timing == Timing::kExplicit, take);
       case ActionKind::kTimeOut: case ActionKind::kTimeOutByLoss: case ActionKind::kTimeOutByLinkFailure:
@@ -83,8 +83,9 @@ class MergedSteps {
 
   // Visits the step that `act` makes from `from`, if it makes one.
   template <typename Act>
-  void offer(ActionKind kind, uint32_t actor, uint32_t choice, const Run& from, const Act& act) const {
-    Run run = from;
+  void offer(ActionKind kind, uint32_t actor, uint32_t choice, const StepBuilder& from,
+             const Act& act) const {
+    StepBuilder run = from;
     if (act(run)) {
       run.finish();
       visit_({step_id(kind, actor, choice), run.steps, run.outcome, run.state});
@@ -99,10 +100,10 @@ class MergedSteps {
 
   // Takes the lazy steps that the thread's next step needs in order to go ahead, or to give true. Says
   // whether it took any and they were enough.
-  bool hasten(Run& run, uint32_t thread) const {
+  bool force(StepBuilder& run, uint32_t thread) const {
     const Code code = fabric_.instruction(run.state, thread).code;
     const EndId end = is_on_end(code) ? fabric_.picked(run.state, thread) : kNone;
-    const Guards needed = end == kNone ? 0 : plan_.hastens(code, end);
+    const Guards needed = end == kNone ? 0 : plan_.forces(code, end);
     if (needed == of(Condition::kIsDrained)) {
       return run.take({StepKind::kVanish, end});
     }
@@ -119,7 +120,7 @@ class MergedSteps {
     return lacked && !lacks();
   }
 
-  bool take_thread_step(Run& run, uint32_t thread, uint32_t arm, bool hastened) const {
+  bool take_thread_step(StepBuilder& run, uint32_t thread, uint32_t arm, bool forced) const {
     const Pc origin = run.state.threads[thread].pc;
     const Thread& code = plan_.program.threads[thread];
     bool step_due = true;
@@ -131,11 +132,11 @@ class MergedSteps {
     if (step_due) {
       const Pc pc = run.state.threads[thread].pc;
       const bool two_way = is_test(code.code[pc].code) && !plan_.usage.waits[thread][pc];
-      if (two_way ? hastened && !hasten(run, thread) : hastened) {
+      if (two_way ? forced && !force(run, thread) : forced) {
         return false;
       }
       if (!two_way) {
-        hasten(run, thread);
+        force(run, thread);
       }
       if (fails_end(code.code[pc].code)) {
         run.fetch_sources(fabric_.picked(run.state, thread));
@@ -144,7 +145,7 @@ class MergedSteps {
         return false;
       }
     }
-    if ((hastened && !step_due) || (run.outcome.retried && run.state.threads[thread].pc == origin)) {
+    if ((forced && !step_due) || (run.outcome.retried && run.state.threads[thread].pc == origin)) {
       return false;
     }
     run.finish_thread(thread);
@@ -157,7 +158,7 @@ class MergedSteps {
       std::vector<Step> steps;
       fabric_.list(state_, StepKind::kThread, thread, steps);
       for (const Step step : steps) {
-        offer(ActionKind::kThread, thread, step.which, [&](Run& run) {
+        offer(ActionKind::kThread, thread, step.which, [&](StepBuilder& run) {
           run.take(step);
           run.finish_thread(thread);
           return true;
@@ -167,7 +168,7 @@ class MergedSteps {
       const uint32_t choices = at.code == Code::kChoose ? 2 * at.arms.size() : is_test(at.code) ? 2 : 1;
       for (uint32_t choice = 0; choice < choices; ++choice) {
         offer(ActionKind::kThread, thread, choice,
-              [&](Run& run) { return take_thread_step(run, thread, choice / 2, choice % 2 != 0); });
+              [&](StepBuilder& run) { return take_thread_step(run, thread, choice / 2, choice % 2 != 0); });
       }
     }
   }
@@ -231,15 +232,15 @@ class MergedSteps {
   }
 
   // One choice for each literal step that the action can end in.
-  void offer_each(ActionKind kind, EndId end, const Run& from) const {
+  void offer_each(ActionKind kind, EndId end, const StepBuilder& from) const {
     std::vector<Step> steps;
     fabric_.list(from.state, kActions[kind].step, end, steps);
     for (uint32_t choice = 0; choice < steps.size(); ++choice) {
-      offer(kind, end, choice, from, [&](Run& run) { return run.take(steps[choice]); });
+      offer(kind, end, choice, from, [&](StepBuilder& run) { return run.take(steps[choice]); });
     }
   }
 
-  bool run_atomic(Run& run, EndId end) const {
+  bool run_atomic(StepBuilder& run, EndId end) const {
     const std::vector<Packet>& in_flight = run.state.ends[end].in_flight;
     while (lazy(end) && !in_flight.empty() && is_sampled(in_flight.front().verb) && run.accept(end)) {
     }
@@ -247,7 +248,7 @@ class MergedSteps {
   }
 
   void list_placements(EndId end) const {
-    Run from = start_;
+    StepBuilder from = start_;
     const std::vector<Pending>& queue = from.state.ends[peer_of(end)].placement;
     for (uint32_t item = 0;; ++item) {
       while (lazy(end) && queue.size() <= item && from.accept(end)) {
@@ -256,7 +257,7 @@ class MergedSteps {
       if (!fabric_.enabled(from.state, place)) {
         return;
       }
-      offer(ActionKind::kPlace, end, item, from, [&](Run& run) { return run.take(place); });
+      offer(ActionKind::kPlace, end, item, from, [&](StepBuilder& run) { return run.take(place); });
     }
   }
 
@@ -267,7 +268,7 @@ class MergedSteps {
       for (uint32_t word = 0; is_sampled(requests[index].verb) && word < requests[index].data.size();
            ++word) {
         if (requests[index].data[word].stage == Datum::kAwaited) {
-          offer(ActionKind::kSample, end, choice++, [&](Run& run) {
+          offer(ActionKind::kSample, end, choice++, [&](StepBuilder& run) {
             while (lazy(end) && run.state.ends[end].requests[index].accepted == 0 && run.accept(end)) {
             }
             return run.take({StepKind::kSample, end, word, index});
@@ -278,7 +279,7 @@ class MergedSteps {
   }
 
   void list_returns(EndId end) const {
-    Run from = start_;
+    StepBuilder from = start_;
     while (lazy(end) && from.acknowledge(end)) {
     }
     const std::vector<Request>& requests = from.state.ends[end].requests;
@@ -292,10 +293,10 @@ class MergedSteps {
       return;
     }
     const EndId end = time_out.actor;
-    Run from = start_;
+    StepBuilder from = start_;
     uint32_t acknowledged = 0;
     do {
-      offer(kind, end, acknowledged++, from, [&](Run& run) {
+      offer(kind, end, acknowledged++, from, [&](StepBuilder& run) {
         run.fetch_sources(end);
         return run.take(time_out);
       });
@@ -308,13 +309,13 @@ class MergedSteps {
     }
     std::vector<EndId> ends = fabric_.adapters()[kill.actor].ends;
     std::erase_if(ends, [&](EndId end) { return plan_.program.queue_pair_of(end).reliable; });
-    offer(ActionKind::kKillAdapter, ends.front(), 0, [&](Run& run) {
+    offer(ActionKind::kKillAdapter, ends.front(), 0, [&](StepBuilder& run) {
       std::ranges::for_each(ends, [&](EndId end) { run.fetch_sources(end); });
       return run.take(kill);
     });
   }
 
-  const Run& start_;
+  const StepBuilder& start_;
   const Plan& plan_;
   const Fabric& fabric_;
   const State& state_;
@@ -328,7 +329,7 @@ class MergedSemantics final : public Semantics {
   const Fabric& fabric() const override { return fabric_; }
 
   void start(Observer* observer, const TransitionVisitor& visit) const override {
-    Run run{plan_, fabric_, observer};
+    StepBuilder run{plan_, fabric_, observer};
     run.outcome = fabric_.start(run.state, observer);
     run.finish();
     visit({0, run.steps, run.outcome, run.state});
@@ -338,7 +339,7 @@ class MergedSemantics final : public Semantics {
     if (observer != nullptr) {
       fabric_.observe(state, *observer);
     }
-    MergedSteps(Run{plan_, fabric_, observer, state}, visit).list();
+    MergedSteps(StepBuilder{plan_, fabric_, observer, state}, visit).list();
   }
 
   void key(const State& state, std::string& bytes) const override {
@@ -354,8 +355,8 @@ class MergedSemantics final : public Semantics {
   std::vector<Step> steps_to_rest(const State& state) const override { return at_rest(state).steps; }
 
  private:
-  Run at_rest(const State& state) const {
-    Run run{plan_, fabric_, nullptr, state};
+  StepBuilder at_rest(const State& state) const {
+    StepBuilder run{plan_, fabric_, nullptr, state};
     run.come_to_rest();
     return run;
   }

@@ -12,54 +12,56 @@
 namespace ringcheck {
 namespace {
 
-struct Ending {
+struct Replayed {
   State state;
   Outcome outcome;
   std::string obstacle;  // Why the run could not go on to its last step; empty if it did.
 };
 
-Ending run_steps(const Fabric& fabric, const std::vector<Step>& steps) {
-  Ending ending;
-  ending.outcome = fabric.start(ending.state);
+Replayed run_steps(const Fabric& fabric, const std::vector<Step>& steps) {
+  Replayed replayed;
+  replayed.outcome = fabric.start(replayed.state);
   for (size_t index = 0; index < steps.size(); ++index) {
-    if (!ending.outcome.ok()) {
-      ending.obstacle = fmt::format("the run is over after {} of its {} literal steps", index, steps.size());
+    if (!replayed.outcome.ok()) {
+      replayed.obstacle =
+          fmt::format("the run is over after {} of its {} literal steps", index, steps.size());
       break;
     }
-    if (!fabric.enabled(ending.state, steps[index])) {
-      ending.obstacle = fmt::format("literal step {} of {}, `{}`, is not enabled", index + 1, steps.size(),
-                                    name_of(steps[index].kind));
+    if (!fabric.enabled(replayed.state, steps[index])) {
+      replayed.obstacle = fmt::format("literal step {} of {}, `{}`, is not enabled", index + 1, steps.size(),
+                                      name_of(steps[index].kind));
       break;
     }
-    ending.outcome = fabric.apply(ending.state, steps[index]);
+    replayed.outcome = fabric.apply(replayed.state, steps[index]);
   }
-  return ending;
+  return replayed;
 }
 
-std::optional<Violation> violation_at(const Fabric& fabric, const Ending& ending, ViolationKind kind) {
-  if (!ending.outcome.ok()) {
-    return ending.outcome.kind == Outcome::kViolation ? std::optional(ending.outcome.violation)
-                                                      : std::nullopt;
+std::optional<Violation> violation_at(const Fabric& fabric, const Replayed& replayed, ViolationKind kind) {
+  if (!replayed.outcome.ok()) {
+    return replayed.outcome.kind == Outcome::kViolation ? std::optional(replayed.outcome.violation)
+                                                        : std::nullopt;
   }
   if (kind == ViolationKind::kStuck) {
-    const std::optional<Hang> hang = find_hang(fabric, ending.state);
+    const std::optional<Hang> hang = find_hang(fabric, replayed.state);
     return hang ? std::optional(hang->violation) : std::nullopt;
   }
-  std::optional<Violation> violation = fabric.broken_invariant(ending.state);
-  if ((!violation || violation->kind != kind) && fabric.done(ending.state) && fabric.quiet(ending.state)) {
-    violation = fabric.broken_final(ending.state);
+  std::optional<Violation> violation = fabric.broken_invariant(replayed.state);
+  if ((!violation || violation->kind != kind) && fabric.done(replayed.state) &&
+      fabric.quiet(replayed.state)) {
+    violation = fabric.broken_final(replayed.state);
   }
   return violation;
 }
 
 Violation replay_to(const Fabric& fabric, const Trace& trace, ViolationKind kind) {
-  const Ending ending = run_steps(fabric, trace.steps());
-  if (!ending.obstacle.empty()) {
-    throw ReplayError("the trace does not replay: " + ending.obstacle);
+  const Replayed replayed = run_steps(fabric, trace.steps());
+  if (!replayed.obstacle.empty()) {
+    throw ReplayError("the trace does not replay: " + replayed.obstacle);
   }
   std::optional<Violation> violation;
   try {
-    violation = violation_at(fabric, ending, kind);
+    violation = violation_at(fabric, replayed, kind);
   } catch (const InputError& error) {
     throw ReplayError(fmt::format("the trace does not replay: {}", error.what()));
   }
@@ -105,7 +107,7 @@ std::optional<Groups> with_arrivals_first(const Groups& groups, size_t group, si
 // state in as many steps. The first is the everyday lost acknowledgement, so a trace shows a late arrival
 // only when it matters.
 void prefer_lost_acknowledgements(const Fabric& fabric, Trace& trace) {
-  const Ending original = run_steps(fabric, trace.steps());
+  const Replayed original = run_steps(fabric, trace.steps());
   if (!original.obstacle.empty()) {
     return;
   }
@@ -119,12 +121,12 @@ void prefer_lost_acknowledgements(const Fabric& fabric, Trace& trace) {
       }
       if (std::optional<Groups> other = with_arrivals_first(trace.groups, group, found - steps.begin())) {
         trace.groups.swap(*other);
-        const Ending ending = run_steps(fabric, trace.steps());
+        const Replayed replayed = run_steps(fabric, trace.steps());
         // A step that fails in the same words needs no more: the rest of its state is never looked at.
         const bool same_end = original.outcome.kind == Outcome::kViolation
-                                  ? ending.outcome.violation.message == original.outcome.violation.message
-                                  : ending.state == original.state;
-        if (!ending.obstacle.empty() || !same_end || ending.outcome.kind != original.outcome.kind) {
+                                  ? replayed.outcome.violation.message == original.outcome.violation.message
+                                  : replayed.state == original.state;
+        if (!replayed.obstacle.empty() || !same_end || replayed.outcome.kind != original.outcome.kind) {
           trace.groups.swap(*other);
         }
       }

@@ -28,7 +28,7 @@ namespace {
 constexpr uint32_t kSpareStates = 200'000;  // Beyond a few for each event.
 constexpr uint32_t kStatesPerEvent = 16;
 
-struct Deed {
+struct ToldStep {
   std::string actor;
   StepWords words;
   bool optional = false;
@@ -50,23 +50,23 @@ std::string actor_name(const Fabric& fabric, Step step) {
 }
 
 // Takes the step from `before` into `after`.
-Deed perform(const Fabric& fabric, const State& before, Step step, State& after, Outcome& outcome) {
+ToldStep perform(const Fabric& fabric, const State& before, Step step, State& after, Outcome& outcome) {
   Effects effects;
   after = before;
   outcome = fabric.apply(after, step, &effects);
-  Deed deed{actor_name(fabric, step), words_for(fabric, before, step, effects, "")};
-  deed.optional = step.kind == StepKind::kTransmit || step.kind == StepKind::kCommitStore;
+  ToldStep told{actor_name(fabric, step), words_for(fabric, before, step, effects, "")};
+  told.optional = step.kind == StepKind::kTransmit || step.kind == StepKind::kCommitStore;
   if (step.kind == StepKind::kThread) {
     const Instruction& at = fabric.instruction(before, step.actor);
-    deed.optional = at.in_guard || at.code == Code::kChoose || at.code == Code::kFence;
-    deed.where = at.where;
+    told.optional = at.in_guard || at.code == Code::kChoose || at.code == Code::kFence;
+    told.where = at.where;
     if (at.code == Code::kPost || at.code == Code::kStore || at.code == Code::kDeliver) {
       const std::string line = source_line(fabric.program().variant, at.where);
       const size_t start = std::min<size_t>(at.where.column - 1, line.size());
-      deed.work = deed.actor + " " + line.substr(start, line.find(';', start) - start);
+      told.work = told.actor + " " + line.substr(start, line.find(';', start) - start);
     }
   }
-  return deed;
+  return told;
 }
 
 class Matcher {
@@ -78,13 +78,13 @@ class Matcher {
     State next;
     Outcome outcome = old.start(state);
     for (const Step step : trace.steps()) {
-      deeds_.push_back(perform(old, state, step, next, outcome));
+      old_steps_.push_back(perform(old, state, step, next, outcome));
       std::swap(state, next);
-      if (!deeds_.back().work.empty()) {
-        old_work_.insert(deeds_.back().work);
+      if (!old_steps_.back().work.empty()) {
+        old_work_.insert(old_steps_.back().work);
       }
-      if (!deeds_.back().optional) {
-        last_due_[deeds_.back().text()] = deeds_.size() - 1;
+      if (!old_steps_.back().optional) {
+        last_due_[old_steps_.back().text()] = old_steps_.size() - 1;
       }
     }
   }
@@ -95,7 +95,7 @@ class Matcher {
       return violates({}, outcome.violation.kind);
     }
     add(state, {});
-    while (!open_.empty() && nodes_.size() < kSpareStates + kStatesPerEvent * deeds_.size()) {
+    while (!open_.empty() && nodes_.size() < kSpareStates + kStatesPerEvent * old_steps_.size()) {
       const auto furthest = std::prev(open_.end());
       const uint32_t node = furthest->second.front();
       furthest->second.pop_front();
@@ -106,7 +106,7 @@ class Matcher {
         return std::move(*found);
       }
     }
-    return nodes_[furthest_].matched == deeds_.size() ? harmless() : blocked();
+    return nodes_[furthest_].matched == old_steps_.size() ? harmless() : blocked();
   }
 
  private:
@@ -131,7 +131,7 @@ class Matcher {
 
   std::optional<Transplant> expand(uint32_t index) {
     const Node node = nodes_[index];
-    const Deed* due = node.matched < deeds_.size() ? &deeds_[node.matched] : nullptr;
+    const ToldStep* due = node.matched < old_steps_.size() ? &old_steps_[node.matched] : nullptr;
     decode(seen_[index], state_);
     if (has_old_violation(due == nullptr)) {
       return violates(node, kind_);
@@ -140,15 +140,15 @@ class Matcher {
     fabric_.list_all(state_, steps);
     for (const Step step : steps) {
       Outcome outcome;
-      const Deed deed = perform(fabric_, state_, step, next_, outcome);
-      const std::string text = deed.text();
+      const ToldStep told = perform(fabric_, state_, step, next_, outcome);
+      const std::string text = told.text();
       const bool matches = due != nullptr && text == due->text();
       if (!matches && due != nullptr && node.matched == nodes_[furthest_].matched) {
-        consider_instead(*due, deed);
+        consider_instead(*due, told);
       }
       const auto last = last_due_.find(text);
-      const bool comes_later = !deed.optional && last != last_due_.end() && last->second >= node.matched;
-      const bool works_ahead = due != nullptr && old_work_.contains(deed.work);
+      const bool comes_later = !told.optional && last != last_due_.end() && last->second >= node.matched;
+      const bool works_ahead = due != nullptr && old_work_.contains(told.work);
       if (!matches && (is_fault(step.kind) || comes_later || works_ahead)) {
         continue;
       }
@@ -179,16 +179,16 @@ class Matcher {
 
   // Keeps what best explains why `due` does not happen: the same action with other values, or else the first
   // thing of note that its thread does.
-  void consider_instead(const Deed& due, const Deed& deed) {
-    if (deed.actor != due.actor) {
+  void consider_instead(const ToldStep& due, const ToldStep& told) {
+    if (told.actor != due.actor) {
       return;
     }
-    const auto same_action = [&](const Deed& candidate) {
+    const auto same_action = [&](const ToldStep& candidate) {
       return candidate.words.action == due.words.action;
     };
-    if (same_action(deed) ? !instead_ || !same_action(*instead_)
-                          : !instead_ && !deed.optional && deed.where.line != 0) {
-      instead_ = deed;
+    if (same_action(told) ? !instead_ || !same_action(*instead_)
+                          : !instead_ && !told.optional && told.where.line != 0) {
+      instead_ = told;
     }
   }
 
@@ -201,14 +201,14 @@ class Matcher {
     }
     std::ranges::reverse(steps);
     Trace trace = make_trace(fabric_.program(), steps, kind);
-    const std::string how = last.matched == deeds_.size()
+    const std::string how = last.matched == old_steps_.size()
                                 ? "The old execution is still possible, and ends"
                                 : fmt::format(
                                       "The first {} of the {} events of the old execution are still "
                                       "possible, and can lead on",
-                                      last.matched, deeds_.size());
+                                      last.matched, old_steps_.size());
     std::string explanation =
-        fmt::format("{} {} a violation ({}): {}.", how, last.matched == deeds_.size() ? "in" : "to",
+        fmt::format("{} {} a violation ({}): {}.", how, last.matched == old_steps_.size() ? "in" : "to",
                     name_of(kind), trace.violation.message);
     return {Transplant::kViolates, last.matched, trace.violation.where, std::move(explanation),
             std::move(trace)};
@@ -228,8 +228,8 @@ class Matcher {
     const uint32_t event = nodes_[furthest_].matched;
     Transplant result{.result = Transplant::kBlocked, .event = event};
     result.explanation = fmt::format("The old execution stops being possible at event {} of {}, where {}. ",
-                                     event + 1, deeds_.size(), deeds_[event].text());
-    const auto thread = std::ranges::find(program.threads, deeds_[event].actor, &Thread::name);
+                                     event + 1, old_steps_.size(), old_steps_[event].text());
+    const auto thread = std::ranges::find(program.threads, old_steps_[event].actor, &Thread::name);
     if (instead_) {
       result.where = instead_->where;
       const bool located = result.where.line != 0;
@@ -258,14 +258,14 @@ class Matcher {
   Fabric fabric_;
   ViolationKind kind_;
   ProgressSearch progress_;
-  std::vector<Deed> deeds_;
+  std::vector<ToldStep> old_steps_;
   std::unordered_map<std::string, uint32_t> last_due_;  // The last event with this text that is not optional.
   std::set<std::string> old_work_;
   StateSet seen_;
   std::vector<Node> nodes_;                        // By index in seen_.
   std::map<uint32_t, std::deque<uint32_t>> open_;  // Nodes to expand, by Node::matched.
   uint32_t furthest_ = 0;                          // The first node that matched the most events.
-  std::optional<Deed> instead_;
+  std::optional<ToldStep> instead_;
   State state_;
   State next_;
   std::string bytes_;

@@ -1,4 +1,4 @@
-#include "language/lowering/context.h"
+#include "language/lowering/program_builder.h"
 
 #include <algorithm>
 #include <functional>
@@ -14,7 +14,7 @@ uint32_t elements_of(const std::vector<uint32_t>& shape) {
   return std::accumulate(shape.begin(), shape.end(), 1U, std::multiplies<>());
 }
 
-void Context::spend_term(Location where, int64_t count) {
+void ProgramBuilder::spend_term(Location where, int64_t count) {
   terms_ += count;
   if (terms_ > limits::kTerms) {
     refuse(where,
@@ -23,7 +23,7 @@ void Context::spend_term(Location where, int64_t count) {
   }
 }
 
-void Context::spend_instruction(Location where) {
+void ProgramBuilder::spend_instruction(Location where) {
   if (++instructions_ > limits::kInstructions) {
     refuse(
         where,
@@ -32,7 +32,7 @@ void Context::spend_instruction(Location where) {
   }
 }
 
-int64_t Context::fold(const Node& node, const Scope& scope, bool live) {
+int64_t ProgramBuilder::fold(const Node& node, const Scope& scope, bool live) {
   spend_term(node.where);
   if (node.kind == Node::kNumber) {
     return node.number;
@@ -65,8 +65,8 @@ int64_t Context::fold(const Node& node, const Scope& scope, bool live) {
   return value.value_or(0);
 }
 
-int64_t Context::bounded(const Node& node, const Scope& scope, std::string_view what, int64_t low,
-                         int64_t high) {
+int64_t ProgramBuilder::bounded(const Node& node, const Scope& scope, std::string_view what, int64_t low,
+                                int64_t high) {
   const int64_t value = constant(node, scope);
   if (value < low) {
     refuse(node.where, "{} is {}, but must be at least {}", what, value, low);
@@ -77,7 +77,7 @@ int64_t Context::bounded(const Node& node, const Scope& scope, std::string_view 
   return value;
 }
 
-Type Context::type(const TypeSyntax& syntax, const Scope& scope) {
+Type ProgramBuilder::type(const TypeSyntax& syntax, const Scope& scope) {
   spend_term(syntax.where);
   switch (syntax.kind) {
     case TypeSyntax::kBool:
@@ -113,7 +113,7 @@ Type Context::type(const TypeSyntax& syntax, const Scope& scope) {
   refuse(syntax.where, "only a routine's parameter can have the type qp");
 }
 
-std::vector<uint32_t> Context::shape(const Binding& binding, const Scope& scope, int64_t& total) {
+std::vector<uint32_t> ProgramBuilder::shape(const Binding& binding, const Scope& scope, int64_t& total) {
   std::vector<uint32_t> dimensions;
   dimensions.reserve(binding.shape.size());
   for (const Node& size : binding.shape) {
@@ -128,7 +128,7 @@ std::vector<uint32_t> Context::shape(const Binding& binding, const Scope& scope,
   return dimensions;
 }
 
-void Context::declare_routine(const Routine& routine, Scope& scope) {
+void ProgramBuilder::declare_routine(const Routine& routine, Scope& scope) {
   // This list does not grow: a routine hides any other built-in call, so that adding one breaks no variant.
   constexpr std::array kReserved = {"write",      "write_from", "read",    "fetch_add", "compare_swap",
                                     "flush",      "send",       "poll",    "recv",      "has_completion",
@@ -153,7 +153,7 @@ void Context::declare_routine(const Routine& routine, Scope& scope) {
   scope.declare(routine.name, {.kind = Symbol::kRoutine, .routine = &routine});
 }
 
-uint32_t Context::statement_mark(Location where) {
+uint32_t ProgramBuilder::statement_mark(Location where) {
   const auto [found, added] =
       statement_marks_.try_emplace({where.file, where.line, where.column}, marks.size());
   if (added) {
@@ -162,7 +162,7 @@ uint32_t Context::statement_mark(Location where) {
   return found->second;
 }
 
-uint32_t Context::goal_mark(const Name& name) {
+uint32_t ProgramBuilder::goal_mark(const Name& name) {
   if (name.text.empty()) {
     refuse(name.where, "a cover needs a name");
   }

@@ -1,4 +1,4 @@
-#include "merge/leftovers.h"
+#include "merge/end_liveness.h"
 
 #include <algorithm>
 #include <set>
@@ -36,7 +36,7 @@ class SelectorFlow {
     }
   }
 
-  const std::vector<Leftovers::Selector>& selectors() const { return selectors_; }
+  const std::vector<EndLiveness::Selector>& selectors() const { return selectors_; }
 
   std::vector<uint64_t> needed(EndId end) const {
     std::vector<uint64_t> needed(thread_.code.size());
@@ -64,8 +64,8 @@ class SelectorFlow {
     return std::min<uint64_t>(static_cast<uint64_t>(type.high) - type.low, kMaxValuations) + 1;
   }
 
-  const Leftovers::Selector* find(uint32_t variable) const {
-    const auto found = std::ranges::find(selectors_, variable, &Leftovers::Selector::variable);
+  const EndLiveness::Selector* find(uint32_t variable) const {
+    const auto found = std::ranges::find(selectors_, variable, &EndLiveness::Selector::variable);
     return found == selectors_.end() ? nullptr : &*found;
   }
 
@@ -85,13 +85,13 @@ class SelectorFlow {
     }
   }
 
-  uint32_t digit(const Leftovers::Selector& selector, uint32_t valuation) const {
+  uint32_t digit(const EndLiveness::Selector& selector, uint32_t valuation) const {
     return valuation / selector.weight % span_of(selector.variable);
   }
 
   std::optional<int64_t> value_of(ExprId expr, uint32_t valuation) const {
     return known_value(program_, expr, [&](uint32_t variable) -> std::optional<int64_t> {
-      const Leftovers::Selector* selector = find(variable);
+      const EndLiveness::Selector* selector = find(variable);
       if (selector == nullptr) {
         return std::nullopt;
       }
@@ -116,7 +116,7 @@ class SelectorFlow {
   // Each of `from`, with the variable set to `value`, or to anything if that is unknown.
   std::set<uint32_t> assign(const std::set<uint32_t>& from, uint32_t variable,
                             std::optional<int64_t> value) const {
-    const Leftovers::Selector* selector = find(variable);
+    const EndLiveness::Selector* selector = find(variable);
     if (selector == nullptr) {
       return from;
     }
@@ -151,7 +151,7 @@ class SelectorFlow {
 
   const Program& program_;
   const Thread& thread_;
-  std::vector<Leftovers::Selector> selectors_;
+  std::vector<EndLiveness::Selector> selectors_;
   uint32_t valuations_ = 1;
   std::vector<std::vector<uint32_t>>
       before_;  // For each node, pc * valuations_ + valuation, those that lead to it.
@@ -159,16 +159,16 @@ class SelectorFlow {
 
 }  // namespace
 
-Leftovers find_leftovers(const Program& program, const Thread& thread, const std::vector<EndId>& ends) {
-  Leftovers leftovers;
+EndLiveness find_end_liveness(const Program& program, const Thread& thread, const std::vector<EndId>& ends) {
+  EndLiveness end_liveness;
   if (!ends.empty()) {
     const SelectorFlow flow(program, thread);
-    leftovers.selectors = flow.selectors();
+    end_liveness.selectors = flow.selectors();
     for (const EndId end : ends) {
-      leftovers.needed[end] = flow.needed(end);
+      end_liveness.needed[end] = flow.needed(end);
     }
   }
-  return leftovers;
+  return end_liveness;
 }
 
 }  // namespace ringcheck

@@ -1,4 +1,4 @@
-#include "reference/merged/merged_run.h"
+#include "reference/merged/step_builder.h"
 
 #include "reference/fabric/rules.h"
 
@@ -20,7 +20,7 @@ bool packets_are_dead(const Plan& plan, const State& state, EndId end) {
   return plan.directions[end].drops_packets && state.ends[peer_of(end)].error;
 }
 
-bool Run::take(Step step) {
+bool StepBuilder::take(Step step) {
   if (!outcome.ok() || !fabric.enabled(state, step)) {
     return false;
   }
@@ -31,12 +31,12 @@ bool Run::take(Step step) {
   return true;
 }
 
-void Run::finish_thread(uint32_t thread) {
+void StepBuilder::finish_thread(uint32_t thread) {
   while (plan.eager[thread][state.threads[thread].pc] && take({StepKind::kThread, thread})) {
   }
 }
 
-bool Run::take_eager(EndId end) {
+bool StepBuilder::take_eager(EndId end) {
   const Direction& direction = plan.directions[end];
   const EndState& requester = state.ends[end];
   const EndState& responder = state.ends[peer_of(end)];
@@ -59,7 +59,7 @@ bool Run::take_eager(EndId end) {
   return accept(end) || acknowledge(end);
 }
 
-void Run::finish() {
+void StepBuilder::finish() {
   for (size_t before = SIZE_MAX; before != steps.size();) {
     before = steps.size();
     for (uint32_t thread = 0; thread < state.threads.size(); ++thread) {
@@ -72,7 +72,7 @@ void Run::finish() {
   }
 }
 
-bool Run::fetch_next(EndId end) {
+bool StepBuilder::fetch_next(EndId end) {
   const uint32_t next = rules::next_to_transmit(state.ends[end]);
   if (!plan.directions[end].lazy_sources || next == kNone || packets_are_dead(plan, state, end) ||
       !take({StepKind::kFetch, end, state.ends[end].requests[next].transmitted})) {
@@ -83,18 +83,18 @@ bool Run::fetch_next(EndId end) {
   return true;
 }
 
-void Run::fetch_sources(EndId end) {
+void StepBuilder::fetch_sources(EndId end) {
   while (fetch_next(end)) {
   }
 }
 
-bool Run::accept(EndId end) {
+bool StepBuilder::accept(EndId end) {
   const std::vector<Packet>& in_flight = state.ends[end].in_flight;
   return (!in_flight.empty() || fetch_next(end)) && !is_atomic(in_flight.front().verb) &&
          take({StepKind::kAccept, end});
 }
 
-bool Run::acknowledge(EndId end) {
+bool StepBuilder::acknowledge(EndId end) {
   const std::vector<Request>& requests = state.ends[end].requests;
   if (requests.empty() || !is_plain(plan, fabric, end, requests.front())) {
     return false;
@@ -105,7 +105,7 @@ bool Run::acknowledge(EndId end) {
   return take({StepKind::kAcknowledge, end});
 }
 
-void Run::come_to_rest() {
+void StepBuilder::come_to_rest() {
   for (EndId end = 0; end < state.ends.size(); ++end) {
     if (plan.directions[end].timing == Timing::kLazy) {
       take({StepKind::kVanish, end});

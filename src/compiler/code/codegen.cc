@@ -1,10 +1,10 @@
-#include "compiler/code/context.h"
+#include "compiler/code/codegen.h"
 
 #include <algorithm>
 
 namespace ringcheck::compiler {
 
-Context::Context(const Plan& checked, const Layout& packed, Emitter& emitter)
+Codegen::Codegen(const Plan& checked, const Layout& packed, Emitter& emitter)
     : plan(checked), program(checked.program), layout(packed), code(emitter) {
   for (const std::vector<bool>& eager : plan.eager) {
     wakes_.push_back(std::ranges::count(eager, true) > 0 ? 1 : 0);
@@ -27,7 +27,7 @@ Context::Context(const Plan& checked, const Layout& packed, Emitter& emitter)
   }
 }
 
-int64_t Context::wake_threads(const ThreadSet& threads) const {
+int64_t Codegen::wake_threads(const ThreadSet& threads) const {
   int64_t wakes = 0;
   for (const uint32_t thread : threads) {
     wakes |= wake_thread(thread);
@@ -35,7 +35,7 @@ int64_t Context::wake_threads(const ThreadSet& threads) const {
   return wakes;
 }
 
-void Context::for_word(const AddressSpace& space, Value address,
+void Codegen::for_word(const AddressSpace& space, Value address,
                        const std::function<void(uint32_t, Value)>& body) const {
   const std::function<void(size_t)> from = [&](size_t index) {
     const uint32_t array = space.arrays()[index];
@@ -49,7 +49,7 @@ void Context::for_word(const AddressSpace& space, Value address,
   }
 }
 
-Value Context::load(const AddressSpace& space, Value address) const {
+Value Codegen::load(const AddressSpace& space, Value address) const {
   const Cell loaded = code.cell();
   for_word(space, address,
            [&](uint32_t array, Value index) { loaded.set(layout.memory[array].get(code, index)); });

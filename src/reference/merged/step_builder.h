@@ -16,7 +16,7 @@ bool packets_are_dead(const Plan& plan, const State& state, EndId end);
 
 // Each method that gives a bool says whether it got where it was going. If not, it may have gone part of the
 // way.
-struct Run {
+struct StepBuilder {
   // Takes the step if it is enabled and the run is not over.
   bool take(Step step);
 

@@ -19,9 +19,9 @@ struct Mark {
   std::string name;  // Of a goal.
 };
 
-class Context {
+class ProgramBuilder {
  public:
-  explicit Context(Program& target) : program(target) {}
+  explicit ProgramBuilder(Program& target) : program(target) {}
 
   // Counts one node of the syntax tree, or one instruction, against its limit.
   void spend_term(Location where, int64_t count = 1);

@@ -12,7 +12,7 @@
 
 namespace ringcheck {
 
-struct Leftovers {
+struct EndLiveness {
   // A valuation of the selectors is the sum of (value - low) * weight, and is below 64.
   struct Selector {
     uint32_t variable = 0;
@@ -25,6 +25,6 @@ struct Leftovers {
   std::map<EndId, std::vector<uint64_t>> needed;
 };
 
-Leftovers find_leftovers(const Program& program, const Thread& thread, const std::vector<EndId>& ends);
+EndLiveness find_end_liveness(const Program& program, const Thread& thread, const std::vector<EndId>& ends);
 
 }  // namespace ringcheck

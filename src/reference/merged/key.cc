@@ -1,8 +1,8 @@
-#include "reference/merged/merged_key.h"
+#include "reference/merged/key.h"
 
 #include <algorithm>
 
-#include "reference/merged/merged_run.h"
+#include "reference/merged/step_builder.h"
 
 namespace ringcheck::merged {
 namespace {
@@ -103,15 +103,15 @@ class KeyWriter {
   }
 
   bool may_use(uint32_t thread, EndId end) const {
-    const Leftovers& leftovers = plan_.leftovers[thread];
+    const EndLiveness& end_liveness = plan_.end_liveness[thread];
     const ThreadState& self = state_.threads[thread];
     uint64_t valuation = 0;
-    for (const auto [variable, weight] : leftovers.selectors) {
+    for (const auto [variable, weight] : end_liveness.selectors) {
       const int64_t low = plan_.program.threads[thread].variables[variable].type.low;
       valuation += (self.variables[fabric_.offset_of(thread, variable)] - low) * weight;
     }
-    const auto needed = leftovers.needed.find(end);
-    return needed != leftovers.needed.end() && (needed->second[self.pc] >> valuation & 1U) != 0;
+    const auto needed = end_liveness.needed.find(end);
+    return needed != end_liveness.needed.end() && (needed->second[self.pc] >> valuation & 1U) != 0;
   }
 
   int64_t live_id(EndId end, int64_t id) const { return plan_.usage.ends[end].ids_read ? id : 0; }

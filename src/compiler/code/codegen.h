@@ -28,9 +28,9 @@ constexpr int64_t status_of(ViolationKind kind) { return kFirstViolation + stati
 inline constexpr int64_t kStatusBits = 8;
 inline constexpr int64_t kStatusMask = (1 << kStatusBits) - 1;
 
-class Context {
+class Codegen {
  public:
-  Context(const Plan& checked, const Layout& packed, Emitter& emitter);
+  Codegen(const Plan& checked, const Layout& packed, Emitter& emitter);
 
   // 0 for one that never has an eager step.
   int64_t wake_thread(uint32_t thread) const { return wakes_[thread]; }
