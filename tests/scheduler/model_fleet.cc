@@ -12,24 +12,31 @@ namespace ringcheck::fleet {
 namespace {
 
 constexpr int64_t kStepMs = 50;
-constexpr double kLevels = 700;
 constexpr double kMovedStatesPerSecond = 1.5e7;  // For each worker that sends or receives.
 
-// Levels widen over the first tenth of a search's states, and narrow over the last.
+// Levels widen over the first tenth of a search's states, and narrow over the last. If they widen to the end,
+// it is as the fifth power of the depth.
 double width_of(const ModelFleet::Search& search) {
   const double done = search.states / search.job.states;
-  return 1.2 * search.job.states / kLevels * std::clamp(std::sqrt(10 * std::min(done, 1 - done)), 0.02, 1.0);
+  const double mean = search.job.states / search.job.levels;
+  if (search.job.widens) return 6 * mean * std::max(std::pow(done, 5.0 / 6), 0.002);
+  return 1.2 * mean * std::clamp(std::sqrt(10 * std::min(done, 1 - done)), 0.02, 1.0);
 }
 
 double live_states(const ModelFleet::Search& search) {
-  return std::min(search.states, search.job.live_share * search.job.states);
+  const ModelJob& job = search.job;
+  if (job.widens) return job.live_share * search.states;
+  return std::min(search.states * std::max(job.live_share, 1.0), job.live_share * job.states);
 }
 
 // A level costs its work, more as more of it crosses the network, and a batch and a barrier for each peer.
+// Work doubles by the time that a group holds four times its memory.
 double rate_of(const ModelFleet::Search& search, double drag) {
   const auto members = static_cast<double>(search.active);
   const double width = width_of(search);
-  const double work_s = width / members / ModelFleet::kStatesPerSecond * (1 + 0.07 * std::log2(members));
+  const double fill = live_states(search) / members / ModelFleet::kStatesPerWorker;
+  const double work_s = width / members / search.job.states_per_second * (1 + 0.07 * std::log2(members)) *
+                        std::sqrt(std::max(fill, 1.0));
   return width /
          (work_s * std::pow(members, drag) + (members > 1 ? 500e-6 + 62e-6 * std::min(members, 128.0) : 0));
 }
@@ -172,7 +179,7 @@ void ModelFleet::regroup(Search& search, const Group& group, const std::map<Memb
     search.active = 0;
   } else if (!std::ranges::all_of(search.members, kept)) {
     ++search.rewinds;
-    search.pause_s += 2;
+    search.pause_s += 2 + live_states(search) / static_cast<double>(search.active) / kMovedStatesPerSecond;
   }
   const size_t size = group.assignment.members.size();
   if (search.active > 0 && size != search.active) {
@@ -218,7 +225,7 @@ void ModelFleet::advance(JobId id, const Group& group, size_t leader) {
   search.pause_s -= paused_s;
   if (search.pause_s > 0) return;
   status.released = group.assignment.leaving;
-  const bool full = live_states(search) > kStatesPerWorker * static_cast<double>(search.active);
+  const bool full = live_states(search) > overflow * kStatesPerWorker * static_cast<double>(search.active);
   const double gained = full ? 0 : share * rate_of(search, drag) * (kStepMs / 1000.0 - paused_s);
   const double before = std::exchange(search.states, std::min(search.job.states, search.states + gained));
   search.searched += search.states - before;
@@ -230,11 +237,13 @@ void ModelFleet::advance(JobId id, const Group& group, size_t leader) {
   }
   status.phase = full ? MemberPhase::kNeedsRoom : MemberPhase::kSearching;
   status.states = static_cast<uint64_t>(search.states);
-  status.closed_levels = static_cast<uint32_t>(kLevels * std::sqrt(search.states / search.job.states));
+  status.closed_levels =
+      static_cast<uint32_t>(search.job.levels * std::sqrt(search.states / search.job.states));
   status.level = status.closed_levels;
   status.memory_bytes = static_cast<uint64_t>(16 * live_states(search)) / search.active;
+  status.states_per_second = share * rate_of(search, drag);
   status.width = static_cast<uint64_t>(width_of(search));
-  status.needed_members = static_cast<uint32_t>(1 + live_states(search) / kStatesPerWorker / 0.65);
+  status.needed_members = static_cast<uint32_t>(1 + live_states(search) / overflow / kStatesPerWorker / 0.65);
   status.useful_members = std::max(status.needed_members,
                                    static_cast<uint32_t>(std::min(std::sqrt(width_of(search) / 310), 256.0)));
   if (search.states == search.job.states) {

@@ -19,14 +19,16 @@ struct ModelJob {
   std::string user = "ada";
   double live_share = 1;  // The most of its states that it holds in memory at once.
   uint32_t workers = 0;
-  bool deadlocked = false;  // Its members all wait, until they are started afresh.
-  bool poison = false;      // It crashes its leader on reaching 1e5 states.
+  double levels = 700;
+  double states_per_second = 4.5e6;  // On one worker.
+  bool widens = false;               // To its very end, as a search does that stops at a violation.
+  bool deadlocked = false;           // Its members all wait, until they are started afresh.
+  bool poison = false;               // It crashes its leader on reaching 1e5 states.
 };
 
 class ModelFleet final : private SchedulerHost, private SchedulerStore {
  public:
-  static constexpr double kStatesPerSecond = 4.5e6;  // On one worker.
-  static constexpr double kStatesPerWorker = 2e8;    // In memory.
+  static constexpr double kStatesPerWorker = 2e8;  // In memory.
 
   struct Run {
     MemberId member = 0;
@@ -89,7 +91,8 @@ class ModelFleet final : private SchedulerHost, private SchedulerStore {
   std::set<std::pair<size_t, size_t>> cuts;  // What the first node sends to the second is lost.
   WriteFate fate = WriteFate::kSaved;
   bool crashes_restart = true;
-  double drag = 0;  // On a slow network, a state costs the size of its group to this power more.
+  double drag = 0;      // On a slow network, a state costs the size of its group to this power more.
+  double overflow = 1;  // With its disks, a group holds this many times what fits its memory.
   double scheduler_cpu_s = 0;
 
  private:
