@@ -189,6 +189,8 @@ Result make_result(const Variant& variant, const Stopped& stopped) {
                  {"depth", stopped.depth},
                  {"workers", stopped.workers},
                  {"recoveries", stopped.recoveries},
+                 {"collision_probability", stopped.collision_probability},
+                 {"fingerprint_bits", stopped.fingerprint_bits},
                  {"level_samples", stopped.level_samples}});
   try {
     const Program program = build_program(variant);

@@ -8,10 +8,10 @@
 
 namespace ringcheck::fleet {
 
-// For a job with no group. Returns false if it must wait for more holders, and so must not start afresh.
+// For a job with no group. Returns false if it must wait for more holders before it goes on.
 bool adopt(State& state, JobEntry& job);
 
-// For a group that is searching again what it lost: takes back the holders that have turned up since.
-void readmit_holders(State& state, JobEntry& job);
+// Has a group that is changing, or is searching again what it lost, take over the logs of its holders.
+void call_in_holders(State& state, JobEntry& job);
 
 }  // namespace ringcheck::fleet

@@ -28,25 +28,26 @@ inline constexpr size_t kControlFrameLimitBytes = size_t{64} << 20;
 std::string identity_of(const JobSpec& job);
 
 // One member of one job, as its worker sees it.
-struct RunReport {
+struct TaskReport {
   JobId job = 0;
   std::string identity;
   MemberId member = 0;
-  uint64_t term = 0;        // Of the latest Assign received. These five repeat what it said.
+  uint64_t term = 0;        // Of the latest Assign received. These repeat what it said.
   uint32_t group_size = 0;  // With those that are leaving.
   bool leader = false;
   bool trial = false;
+  bool guest = false;
   uint32_t recoveries = 0;
   int64_t elapsed_ms = 0;
   int64_t idle_ms = 0;    // Since its member last had anything to do.
   bool compiled = false;  // Until then, `status` is blank.
-  bool outgrown = false;  // A trial that has proved too large to share a worker.
+  bool outgrown = false;  // A trial that has proved to be a large job.
   MemberStatus status;
 };
 
 struct Report {
   uint64_t orders_seen = 0;  // Start, Assign, Stop and Forget, since the Hello.
-  std::vector<RunReport> runs;
+  std::vector<TaskReport> tasks;
   std::vector<JobId> logs;  // Jobs that it does not run, but of which it holds logs or a result.
 };
 
@@ -91,7 +92,7 @@ struct Peer {
 struct Group {
   Assignment assignment;
   std::vector<Peer> peers;
-  bool trial = false;  // The job is not known to be large. It may share workers, and goes first on them.
+  bool trial = false;  // The job is not known to be large.
   uint32_t recoveries = 0;
   int64_t elapsed_ms = 0;  // How long the job has run so far.
 };
@@ -99,6 +100,7 @@ struct Group {
 struct Assign {
   JobId job = 0;
   std::shared_ptr<const Group> group;
+  bool guest = false;  // It is on this worker for a moment, perhaps beside another job, and goes first there.
 };
 
 // Ends the worker's member. Its logs and any result stay.

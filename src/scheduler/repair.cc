@@ -8,18 +8,26 @@ namespace ringcheck::fleet {
 namespace {
 
 constexpr size_t kRecoveriesKept = 100;
-constexpr size_t kLossesKept = 10'000;
 constexpr int64_t kSuspicionMs = 1200;  // For the other members' reports to arrive.
 constexpr int64_t kWarmUpMs = 2000;     // For suspicion of a member that was still compiling to clear.
-
 constexpr int64_t kDeadlockMs = 20'000;
+constexpr int64_t kExclusionMs = 30'000;
 
-void charge_loss(State& state, JobEntry& job, const WorkerEntry& worker) {
-  if (2 * state.present < state.workers.size()) return;
-  job.note.losses.push_back(worker.id);
-  if (job.note.losses.size() > state.options.loss_budget) {
-    state.give_up(job, fmt::format("It lost a worker {} times in a row without closing a new level.",
-                                   job.note.losses.size()));
+// By chance, a death strikes a group of a quarter of the fleet one time in four, and 13 in a row do so less
+// than one time in ten million. Workers that die together count once.
+void charge_death(State& state, const WorkerEntry& worker) {
+  for (auto& [id, job] : state.jobs) {
+    auto& deaths = job.note.deaths;
+    if (job.member_on(worker) == nullptr) {
+      if (!std::exchange(deaths, {}).empty()) state.notes_changed.insert(id);
+    } else if (!job.changed && 4 * job.members.size() <= state.present) {
+      deaths[worker.name] = worker.id;
+    }
+    if (deaths.size() < state.options.death_limit) continue;
+    state.give_up(job,
+                  fmt::format("{} workers in a row died while they ran it, before it closed a new level, and "
+                              "no other worker did.",
+                              deaths.size()));
   }
 }
 
@@ -27,14 +35,14 @@ using Accusation = std::pair<MemberId, MemberId>;  // Who suspects whom.
 
 std::vector<Accusation> accusations(const State& state, JobEntry& job) {
   std::vector<Accusation> found;
-  for (const Seat& seat : job.seats) {
-    if (seat.run.term != job.term || state.quiet(*seat.worker)) continue;
-    for (const MemberId member : seat.run.status.suspects) {
-      const Seat* suspect = job.seat_of(member);
+  for (const MemberEntry& member : job.members) {
+    if (member.report.term != job.term || state.quiet(*member.worker)) continue;
+    for (const MemberId id : member.report.status.suspects) {
+      const MemberEntry* suspect = job.member(id);
       if (suspect == nullptr) continue;
       if (state.quiet(*suspect->worker) ||
-          (suspect->run.compiled && state.now_ms - suspect->compiled_ms > kWarmUpMs)) {
-        found.emplace_back(seat.member, member);
+          (suspect->report.compiled && state.now_ms - suspect->compiled_ms > kWarmUpMs)) {
+        found.emplace_back(member.id, id);
       }
     }
   }
@@ -43,17 +51,17 @@ std::vector<Accusation> accusations(const State& state, JobEntry& job) {
 
 // The member at the end of the most broken links. A tie goes against one that the scheduler cannot hear
 // either, and then against one that does not lead.
-Seat& culprit(const State& state, JobEntry& job, const std::vector<Accusation>& open) {
+MemberEntry& culprit(const State& state, JobEntry& job, const std::vector<Accusation>& open) {
   std::map<MemberId, uint32_t> weights;
   for (const auto& [accuser, suspect] : open) {
     weights[accuser] += 2;
     weights[suspect] += 3;
   }
-  const auto blame = [&](const Seat& seat) {
-    const uint32_t weight = weights[seat.member];
-    return std::tuple(weight, weight > 0 && state.quiet(*seat.worker), seat.member != job.leader);
+  const auto rank = [&](const MemberEntry& member) {
+    const uint32_t weight = weights[member.id];
+    return std::tuple(weight, weight > 0 && state.quiet(*member.worker), member.id != job.leader);
   };
-  return *std::ranges::max_element(job.seats, {}, blame);
+  return *std::ranges::max_element(job.members, {}, rank);
 }
 
 }  // namespace
@@ -65,34 +73,33 @@ void lose_member(State& state, JobEntry& job, WorkerEntry& worker, const std::st
   ++state.recoveries_total;
   if (!job.changed) ++job.note.recoveries;
   state.notes_changed.insert(job.id());
-  state.unseat(job, worker);
+  state.remove_member(job, worker);
 }
 
 void lose_worker(State& state, WorkerEntry& worker, Loss loss, const std::string& cause) {
   state.host.log(fmt::format("worker {} is lost: {}", worker.name, cause));
+  if (loss == Loss::kDied) charge_death(state, worker);
   worker.present = false;
   --state.present;
   if (worker.link != 0) state.host.close(std::exchange(worker.link, 0));
-  if (state.losses_ms.size() < kLossesKept) state.losses_ms.push_back(state.now_ms);
   while (!worker.holds.empty()) state.remove_holder(*state.find(*worker.holds.begin()), worker);
 
   for (JobEntry* job : worker.jobs()) {
-    const bool new_retry = !job->changed;
     lose_member(state, *job, worker, cause);
-    if (job->seats.empty()) job->inherited = true;
-    if (loss == Loss::kDied && new_retry) charge_loss(state, *job, worker);
+    if (job->members.empty()) job->inherited = true;
   }
 }
 
 void refund_loss(State& state, WorkerId worker) {
   for (auto& [id, job] : state.jobs) {
-    if (std::erase(job.note.losses, worker) > 0) state.notes_changed.insert(id);
+    if (std::erase_if(job.note.deaths, [&](const auto& death) { return death.second == worker; }) > 0)
+      state.notes_changed.insert(id);
   }
 }
 
 void charge_crash(State& state, JobEntry& job) {
   state.notes_changed.insert(job.id());
-  if (++job.note.crashes >= state.options.crash_budget) {
+  if (++job.note.crashes >= state.options.crash_limit) {
     state.give_up(job,
                   fmt::format("It crashed or hung a worker {} times in a row without closing a new level. "
                               "This is a fault in ringcheck or in the machines; the workers' logs say more.",
@@ -126,23 +133,24 @@ void check_suspects(State& state, JobEntry& job) {
   if (state.now_ms - *job.suspicion_ms < kSuspicionMs << std::min(job.evictions, 6U)) return;
   ++job.evictions;
   while (!open.empty()) {
-    const Seat& seat = culprit(state, job, open);
-    std::erase_if(open,
-                  [&](const Accusation& a) { return a.first == seat.member || a.second == seat.member; });
-    state.shun(job, *seat.worker);
-    lose_member(state, job, *seat.worker, "it and other members could not reach each other");
+    const MemberEntry& member = culprit(state, job, open);
+    std::erase_if(open, [&](const Accusation& a) { return a.first == member.id || a.second == member.id; });
+    Exclusion& exclusion = job.excluded[member.worker->name];
+    exclusion.until_ms = state.now_ms + (kExclusionMs << std::min(exclusion.times++, 5U));
+    lose_member(state, job, *member.worker, "it and other members could not reach each other");
   }
 }
 
 void check_deadlock(State& state, JobEntry& job) {
   if (job.changed) return;  // The rest may have been waiting for a member that has just been taken out.
-  const auto waits = [&](const Seat& seat) {
-    return seat.run.term == job.term && seat.run.status.suspects.empty() && !state.quiet(*seat.worker) &&
-           seat.run.idle_ms > kDeadlockMs << std::min(job.evictions, 6U);
+  const auto waits = [&](const MemberEntry& member) {
+    return member.report.term == job.term && member.report.status.suspects.empty() &&
+           !state.quiet(*member.worker) && member.report.idle_ms > kDeadlockMs << std::min(job.evictions, 6U);
   };
-  if (job.progress.phase == MemberPhase::kNeedsRoom || !std::ranges::all_of(job.seats, waits)) return;
-  job.evictions += job.seats.empty() ? 0 : 1;
-  while (!job.seats.empty()) lose_member(state, job, *job.seats.back().worker, "the whole group stood still");
+  if (job.progress.phase == MemberPhase::kNeedsRoom || !std::ranges::all_of(job.members, waits)) return;
+  job.evictions += job.members.empty() ? 0 : 1;
+  while (!job.members.empty())
+    lose_member(state, job, *job.members.back().worker, "the whole group stood still");
 }
 
 }  // namespace ringcheck::fleet

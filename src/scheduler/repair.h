@@ -1,7 +1,8 @@
-// Takes dead, silent and cut-off workers out of groups, and keeps each job's retry budget.
+// Takes dead, silent and cut-off workers out of groups, and ends a job that is the cause of their trouble.
 //
-// A partition must never end a job, so the budget counts only what a partition cannot cause: a crash in the
-// job's own code, and a worker whose link closed and that has not come back.
+// Partitions and failing machines must never end a job, so it takes evidence. A worker that crashes, hangs or
+// overfills its memory in a job's code says so itself. One that is killed leaves no word, and then only a
+// long run of deaths counts that strike one small group and spare the rest of the fleet.
 #pragma once
 
 #include "scheduler/state.h"

@@ -10,6 +10,7 @@ namespace ringcheck::fleet {
 namespace {
 
 constexpr size_t kLevelSamples = 128;
+constexpr int64_t kRateLagMs = 3000;
 
 void sample_level(JobEntry& job, const MemberStatus& status) {
   std::vector<LevelSample>& levels = job.levels;
@@ -27,11 +28,12 @@ void sample_level(JobEntry& job, const MemberStatus& status) {
 void take_progress(State& state, JobEntry& job, const MemberStatus& status) {
   JobNote& note = job.note;
   if (status.closed_levels > note.best_levels || status.traced_steps > note.best_traced) {
-    if (note.crashes > 0 || !note.losses.empty()) state.notes_changed.insert(job.id());
+    if (note.crashes > 0 || !note.deaths.empty()) state.notes_changed.insert(job.id());
     note.best_levels = std::max(note.best_levels, status.closed_levels);
     note.best_traced = std::max(note.best_traced, status.traced_steps);
     note.crashes = 0;
-    note.losses.clear();
+    note.deaths.clear();
+    job.retried_room = false;
     job.evictions = 0;
     if (status.term == job.term && !job.changed) state.forget_holders(job);
   }
@@ -40,48 +42,52 @@ void take_progress(State& state, JobEntry& job, const MemberStatus& status) {
   if (!status.finding.empty()) job.finding = status.finding;
   sample_level(job, status);
   if (job.progress_term != job.term || job.changed) return;
-  for (const MemberId member : status.released) {
-    if (const Seat* seat = job.seat_of(member); seat != nullptr && seat->leaving) {
-      WorkerEntry& worker = *seat->worker;
-      state.unseat(job, worker);
-      state.order(worker, Forget{job.id()});
-      state.remove_holder(job, worker);
+  const auto searchers = static_cast<double>(std::ranges::count(job.members, false, &MemberEntry::leaving));
+  // The rate is a mean over the last seconds, so just after a move it is that of another group.
+  if (status.states_per_second > 0 &&
+      (job.level_cost_s == 0 || state.now_ms - job.assigned_ms > kRateLagMs)) {
+    job.level_cost_s = searchers * static_cast<double>(status.width) / status.states_per_second;
+  }
+  for (const MemberId id : status.released) {
+    if (const MemberEntry* member = job.member(id); member != nullptr && member->leaving) {
+      WorkerEntry& worker = *member->worker;
+      state.remove_member(job, worker);
+      state.forget(job, worker);
     }
   }
 }
 
-void take_seated(State& state, JobEntry& job, Seat& seat, const RunReport& run) {
-  if (!seat.run.compiled) seat.compiled_ms = state.now_ms;
-
-  state.urgent |= run.outgrown && !seat.run.outgrown;
-  seat.run = run;
-  if (!run.leader || seat.member != job.leader || !run.compiled) return;
-  job.progress_term = run.term;
-  take_progress(state, job, run.status);
+void take_member_report(State& state, JobEntry& job, MemberEntry& member, const TaskReport& task) {
+  if (!member.report.compiled) member.compiled_ms = state.now_ms;
+  state.urgent |= task.outgrown && !member.report.outgrown;
+  member.report = task;
+  if (!task.leader || member.id != job.leader || !task.compiled) return;
+  job.progress_term = task.term;
+  take_progress(state, job, task.status);
 }
 
-void take_run(State& state, WorkerEntry& worker, const RunReport& run) {
-  JobEntry* job = state.find(run.job);
-  if (job == nullptr || job->identity != run.identity) {
-    if (job == nullptr || job->seat_of(worker) == nullptr) state.order(worker, Forget{run.job});
-  } else if (Seat* seat = job->seat_of(worker)) {
-    if (seat->member == run.member) take_seated(state, *job, *seat, run);
-  } else if (job->seats.empty() && !job->result && !job->suspended) {
-    state.add_holder(*job, worker, run);
+void take_task(State& state, WorkerEntry& worker, const TaskReport& task) {
+  JobEntry* job = state.find(task.job);
+  if (job == nullptr || job->identity != task.identity) {
+    if (job == nullptr || job->member_on(worker) == nullptr) state.order(worker, Forget{task.job});
+  } else if (MemberEntry* member = job->member_on(worker)) {
+    if (member->id == task.member) take_member_report(state, *job, *member, task);
+  } else if (job->members.empty() && !job->result) {
+    state.add_holder(*job, worker, task);
   } else {
-    state.order(worker, Stop{run.job});
+    state.order(worker, Stop{task.job});
     state.add_holder(*job, worker);
   }
 }
 
 // Orders may have been lost with the worker's last link.
-void resume_seats(State& state, WorkerEntry& worker, const Report& report) {
+void resume_members(State& state, WorkerEntry& worker, const Report& report) {
   for (JobEntry* job : worker.jobs()) {
-    const Seat& seat = *job->seat_of(worker);
-    const auto run = std::ranges::find(report.runs, seat.member, &RunReport::member);
-    if (run == report.runs.end() && seat.started) {
+    const MemberEntry& member = *job->member_on(worker);
+    const auto task = std::ranges::find(report.tasks, member.id, &TaskReport::member);
+    if (task == report.tasks.end() && member.started) {
       lose_member(state, *job, worker, "its link broke before it had the job");
-    } else if (run == report.runs.end() || run->term != job->term) {
+    } else if (task == report.tasks.end() || task->term != job->term) {
       job->changed = true;
     }
   }
@@ -127,7 +133,7 @@ WorkerEntry* take_hello(State& state, LinkId link, const Hello& hello) {
   for (const JobId id : hello.crashed_in) {
     if (JobEntry* job = state.find(id)) charge_crash(state, *job);
   }
-  resume_seats(state, worker, hello.report);
+  resume_members(state, worker, hello.report);
   take_report(state, worker, hello.report);
   state.urgent = true;
   return &worker;
@@ -140,15 +146,15 @@ void take_report(State& state, WorkerEntry& worker, const Report& report) {
   if (report.orders_seen < worker.last_stop) return;
   worker.memory_bytes = 0;
   worker.disk_bytes = 0;
-  for (const RunReport& run : report.runs) {
-    worker.memory_bytes += run.status.memory_bytes;
-    worker.disk_bytes += run.status.disk_bytes;
-    take_run(state, worker, run);
+  for (const TaskReport& task : report.tasks) {
+    worker.memory_bytes += task.status.memory_bytes;
+    worker.disk_bytes += task.status.disk_bytes;
+    take_task(state, worker, task);
   }
   for (const JobId id : report.logs) {
     if (JobEntry* job = state.find(id); job == nullptr) {
       state.order(worker, Forget{id});
-    } else if (job->seat_of(worker) == nullptr) {
+    } else if (job->member_on(worker) == nullptr) {
       state.add_holder(*job, worker);
     }
   }

@@ -1,152 +1,189 @@
 #include "scheduler/resizing.h"
 
-#include <algorithm>
-#include <cmath>
+#include <fmt/core.h>
 
-#include "scheduler/sizing.h"
+#include <algorithm>
 
 namespace ringcheck::fleet {
 namespace {
 
-constexpr uint32_t kEfficientMembers = 3;
 constexpr int64_t kSlowMs = 120'000;
 // A move stops the search while memory crosses the network, so a fuller group waits longer between moves.
 constexpr int64_t kBytesPerMsOfGap = 80'000;
+// A level can take hours. A job that keeps others waiting for its end this long goes back to its checkpoint.
+constexpr int64_t kLongestLeavingMs = 120'000;
 
-bool may_resize(const State& state, const JobEntry& job, int64_t gaps = 1) {
-  const auto move_ms = static_cast<int64_t>(job.progress.memory_bytes / kBytesPerMsOfGap);
-  return settled(job) && job.progress.phase == MemberPhase::kSearching &&
-         state.now_ms - job.assigned_ms >= gaps * (state.options.resize_gap_ms + move_ms);
+uint32_t short_of(const JobEntry& job, uint32_t workers) { return workers - std::min(workers, job.size()); }
+
+// Whether a job that is gathering its holders counts on this one.
+bool is_awaited(const State& state, const WorkerEntry& worker) {
+  return std::ranges::any_of(worker.holds, [&](JobId id) {
+    const JobEntry& job = state.jobs.at(id);
+    return !job.result && (job.inherited || job.holders.at(worker.name).running);
+  });
 }
 
-// Each job gets its likely peak at once, while moves are cheap. Users then share equally, but only as far as
-// wastes little: up to an efficient group a job, or to one group of the mean size. The rest goes by the width
-// of a job's levels, which is as the square of the workers that they keep busy, so that long jobs end with
-// the short ones.
-void set_targets(Round& round) {
-  const uint32_t workers = round.usable - std::min(round.usable, round.reserved);
-  double promised = 0;
-  std::map<std::string_view, uint32_t> jobs_of;
-  for (const Sized& group : round.groups) {
-    promised += round.likely_peak(*group.job, group.need);
-    ++jobs_of[group.job->spec->user];
-  }
-  const double scale = std::min(1.0, workers / std::max(promised, 1.0));
-  std::vector<Claim> claims;
-  claims.reserve(round.groups.size());
-  for (const Sized& group : round.groups) {
-    const auto likely = static_cast<uint32_t>(round.likely_peak(*group.job, group.need) * scale);
-    const uint32_t most = group.most();
-    const uint32_t mean_part = workers / round.groups.size() / jobs_of[group.job->spec->user];
-    claims.push_back({group.job->spec->user, std::clamp(likely, group.need, most),
-                      std::min(most, std::max(kEfficientMembers, mean_part)), std::pow(most, 2)});
-  }
-  const std::vector<uint32_t> fair = divide(claims, workers);
-  for (size_t i = 0; i < claims.size(); ++i)
-    claims[i] = {"", fair[i], round.groups[i].most(), claims[i].weight};
-  const std::vector<uint32_t> shares = divide(claims, workers);
-  for (size_t i = 0; i < shares.size(); ++i) {
-    round.groups[i].fair = fair[i];
-    round.groups[i].target = shares[i];
-  }
-}
-
-// A group grows by half or more, and by less only once it has long been left alone. Gives how many more
-// workers the groups far below their share could use.
-uint32_t grow_for_speed(Round& round, const std::vector<Sized>& neediest_first) {
-  uint32_t spare =
-      std::ranges::count_if(round.free, [&](const WorkerEntry* worker) { return round.swift(*worker); });
-  spare -= std::min(spare, round.lacking + round.reserved);
-  uint32_t wished = 0;
-  for (const Sized& group : neediest_first) {
-    JobEntry& job = *group.job;
-    const uint32_t size = job.size();
-    if (size >= group.target) continue;
-    const uint32_t step = std::min(group.target - size, spare);
-    // A group that is changing anyway takes its workers in the same move.
-    if (step > 0 && (job.changed || (2 * step >= size && may_resize(round.state, job)) ||
-                     (10 * step >= size && may_resize(round.state, job, 4)))) {
-      spare -= round.take(job, step, true);
+class Resizer {
+ public:
+  Resizer(State& state, const std::vector<Share>& shares) : state_(state) {
+    for (const Share& share : shares) {
+      if (share.need > 0 && !share.job->suspending) {
+        running_.push_back(share);
+      } else {
+        set_aside(*share.job);
+      }
     }
-    if (group.target >= 2 * job.size()) wished += group.target - job.size();
+    for (auto& [name, worker] : state.workers) {
+      if (worker.resident == nullptr && state.ready(worker) && !is_awaited(state, worker))
+        free_.push_back(&worker);
+    }
+    std::ranges::stable_sort(free_, {}, [&](const WorkerEntry* worker) {
+      return std::tuple(!swift(*worker), !worker->holds.empty(), ~worker->memory_limit_bytes);
+    });
   }
-  return wished;
-}
 
-// `owed` is how far other groups are below their fair size, and `wished` below their target.
-void shrink(Round& round, const Sized& group, uint32_t owed, uint32_t wished) {
-  JobEntry& job = *group.job;
-  uint32_t size = job.size();
-  const size_t supply = round.free.size() + round.coming;
-  const bool needed =
-      round.lacking + round.reserved > supply && job.progress.phase == MemberPhase::kSearching;
-  const bool unfair =
-      (owed > supply || (wished > supply && 2 * size > 3 * group.target)) && may_resize(round.state, job, 2);
-  if (!needed && !unfair) return;
-  for (auto seat = job.seats.rbegin(); seat != job.seats.rend() && size > group.target; ++seat) {
-    if (seat->leaving || seat->worker->draining || seat->member == job.leader) continue;
-    seat->leaving = true;
-    job.changed = true;
-    --size;
-    ++round.coming;
+  void run() {
+    for (const Share& share : running_) meet_need(share);
+    std::ranges::stable_sort(running_, {}, [](const Share& s) { return 1.0 * s.job->size() / s.target; });
+    for (const Share& share : running_) grow(share);
+    std::for_each(running_.rbegin(), running_.rend(), [&](const Share& share) { shrink(share); });
+    for (const Share& share : running_) let_go(share);
   }
-}
 
-void shed_slow(Round& round, const Sized& group) {
-  JobEntry& job = *group.job;
-  for (const MemberId member : job.progress.slow) {
-    const Seat* seat = job.seat_of(member);
-    if (seat == nullptr || seat->leaving) continue;
-    WorkerEntry& worker = *seat->worker;
-    worker.slow_until_ms = round.state.now_ms + kSlowMs;
-    if (round.take(job, 1, true) == 0 && job.size() <= group.need) return;
-    job.seat_of(member)->leaving = true;
-    job.changed = true;
+ private:
+  // Whether adding this free worker to a group would speed it up.
+  bool swift(const WorkerEntry& worker) const {
+    return state_.now_ms >= worker.slow_until_ms && worker.guests.empty();
   }
-}
+
+  bool may_move(const JobEntry& job, int64_t gaps) const {
+    const auto move_ms = static_cast<int64_t>(job.progress.memory_bytes / kBytesPerMsOfGap);
+    return job.is_in(MemberPhase::kSearching) && job.progress.term == job.term &&
+           state_.now_ms - job.assigned_ms >= gaps * (state_.options.resize_gap_ms + move_ms);
+  }
+
+  // Gives the job up to `count` free workers that suit, and says how many.
+  uint32_t take(JobEntry& job, uint32_t count, const std::function<bool(const WorkerEntry&)>& suits) {
+    uint32_t taken = 0;
+    std::erase_if(free_, [&](WorkerEntry* worker) {
+      if (taken == count || state_.excludes(job, *worker) || !suits(*worker)) return false;
+      state_.settle(job, *worker);
+      ++taken;
+      return true;
+    });
+    return taken;
+  }
+
+  uint32_t spare() const { return free_.size() - std::min<size_t>(free_.size(), lacking_); }
+
+  // A job that has nowhere else to go stays on draining workers.
+  void set_aside(JobEntry& job) {
+    if (job.members.empty() || (!job.suspending && (state_.in_service == 0 || state_.regrouping()))) return;
+    if (!std::exchange(job.suspending, true)) {
+      state_.host.log(fmt::format("job {} is set aside", job.id()));
+      job.changed = true;
+    } else if (job.is_in(MemberPhase::kSuspended) || job.is_in(MemberPhase::kNeedsRoom) || overdue(job)) {
+      return state_.remove_members(job);
+    }
+    coming_ +=
+        std::ranges::count_if(job.members, [](const auto& m) { return !m.guest && !m.worker->draining; });
+  }
+
+  bool overdue(const JobEntry& job) const {
+    return !job.changed && state_.now_ms - job.assigned_ms > kLongestLeavingMs;
+  }
+
+  // Workers that are free are kept for a job until it can have all that it lacks, and so make one move.
+  void meet_need(const Share& share) {
+    JobEntry& job = *share.job;
+    // A group without room makes no plan, and so releases nobody: those that were to leave must stay and
+    // help.
+    const bool full = job.is_in(MemberPhase::kNeedsRoom);
+    for (MemberEntry& member : job.members) {
+      if (!member.leaving || member.guest || member.worker->draining) continue;
+      if (full) {
+        member.leaving = false;
+        job.changed = true;
+      } else {
+        ++coming_;
+      }
+    }
+    const uint32_t lack = short_of(job, share.need);
+    if (lack == 0) return;
+    if (lack <= spare() || (job.changed && job.size() > 0)) {
+      // It is cheapest to go on where its states are, even if that is on more workers than it needs.
+      take(job, job.spec->workers > 0 ? lack : spare(), [&](const WorkerEntry& worker) {
+        return worker.holds.contains(job.id()) || job.member_on(worker) != nullptr;
+      });
+      take(job, std::min(spare(), short_of(job, share.need)), [](const WorkerEntry&) { return true; });
+    }
+    lacking_ += short_of(job, share.need);
+  }
+
+  // A group grows by half or more, and by less only if it is changing anyway or has long been left alone.
+  void grow(const Share& share) {
+    JobEntry& job = *share.job;
+    const uint32_t size = job.size();
+    if (size < share.need || size >= share.target) return;
+    const auto is_swift = [&](const WorkerEntry& worker) { return swift(worker); };
+    const uint32_t step = std::min<uint32_t>({share.target - size, spare(),
+                                              static_cast<uint32_t>(std::ranges::count_if(
+                                                  free_, [&](const WorkerEntry* w) { return swift(*w); }))});
+    if (job.changed || (2 * step >= size && may_move(job, 1)) || (10 * step >= size && may_move(job, 4))) {
+      take(job, step, is_swift);
+    }
+    if (2 * share.target >= 3 * job.size() + 2) wished_ += share.target - job.size();
+  }
+
+  // A group above its target shrinks at once if another lacks what it needs, and in time if another is far
+  // below its target.
+  void shrink(const Share& share) {
+    JobEntry& job = *share.job;
+    const size_t supply = free_.size() + coming_;
+    const bool needed = lacking_ > supply && !job.is_in(MemberPhase::kNeedsRoom);
+    if (!needed && !(lacking_ + wished_ > supply && may_move(job, 2))) return;
+    uint32_t size = job.size();
+    for (auto member = job.members.rbegin(); member != job.members.rend() && size > share.target; ++member) {
+      if (!member->stays() || member->id == job.leader) continue;
+      member->leaving = job.changed = true;
+      --size;
+      ++coming_;
+    }
+  }
+
+  // Slow members, guests and those on draining workers leave once the rest can do without them.
+  void let_go(const Share& share) {
+    JobEntry& job = *share.job;
+    for (const MemberId id : may_move(job, 1) ? job.progress.slow : std::vector<MemberId>()) {
+      if (job.member(id) == nullptr || !job.member(id)->stays()) continue;
+      job.member(id)->worker->slow_until_ms = state_.now_ms + kSlowMs;
+      take(job, std::min(spare(), 1U), [&](const WorkerEntry& worker) { return swift(worker); });
+      if (job.size() > share.need) job.member(id)->leaving = job.changed = true;
+    }
+    const uint32_t size = job.size();
+    for (MemberEntry& member : job.members) {
+      const bool spared = member.worker->draining
+                              ? size >= std::max(job.progress.needed_members, job.note.too_few + 1)
+                              : member.guest && size >= share.need;
+      if (spared && !std::exchange(member.leaving, true)) job.changed = true;
+    }
+    const auto blocks = [](const MemberEntry& member) { return member.leaving && !member.guest; };
+    if (lacking_ > free_.size() && overdue(job) && std::ranges::any_of(job.members, blocks)) {
+      state_.host.log(fmt::format("job {} has not finished its level in time to give up workers", job.id()));
+      state_.remove_members(job);
+    }
+  }
+
+  State& state_;
+  std::vector<Share> running_;
+  std::vector<WorkerEntry*> free_;  // The best are first.
+  uint32_t coming_ = 0;             // Workers that are leaving their groups.
+  uint32_t lacking_ = 0;            // Workers that jobs need and have not got.
+  uint32_t wished_ = 0;             // Workers that groups far below their target could use.
+};
 
 }  // namespace
 
-void meet_needs(Round& round) {
-  for (const Sized& group : round.groups) {
-    JobEntry& job = *group.job;
-    const uint32_t lack = group.need - std::min(group.need, job.size());
-    if (lack == 0) continue;
-    // A job that has outgrown its memory once will again, so it grows by half. Replacing a member does not.
-    const bool outgrew = job.spec->workers == 0 && group.need > job.note.group_size;
-    round.lacking += lack - std::min(lack, round.take(job, std::max(lack, outgrew ? job.size() / 2 : 0)));
-  }
-}
-
-void share_out(Round& round) {
-  set_targets(round);
-  std::vector<std::pair<double, size_t>> filled;
-  filled.reserve(round.groups.size());
-  for (const Sized& group : round.groups)
-    filled.emplace_back(1.0 * group.job->size() / group.target, filled.size());
-  std::ranges::sort(filled);
-  std::vector<Sized> order;
-  order.reserve(filled.size());
-  for (const auto& [share, index] : filled) order.push_back(round.groups[index]);
-  const uint32_t wished = grow_for_speed(round, order);
-  uint32_t owed = 0;
-  for (const Sized& group : order) {
-    const uint32_t size = group.job->size();
-    owed += group.fair >= 2 * size ? group.fair - size : 0;
-  }
-  std::for_each(order.rbegin(), order.rend(),
-                [&](const Sized& group) { shrink(round, group, owed, wished); });
-}
-
-void shed_workers(Round& round) {
-  for (const Sized& group : round.groups) {
-    JobEntry& job = *group.job;
-    if (may_resize(round.state, job)) shed_slow(round, group);
-    if (job.size() < std::max(job.progress.needed_members, 1U)) continue;
-    for (Seat& seat : job.seats) {
-      if (seat.worker->draining && !std::exchange(seat.leaving, true)) job.changed = true;
-    }
-  }
-}
+void resize(State& state, const std::vector<Share>& shares) { Resizer(state, shares).run(); }
 
 }  // namespace ringcheck::fleet

@@ -1,18 +1,12 @@
-// Changes the groups of admitted jobs. A move stops a search for a moment, so moves are few and large.
+// Moves workers between large jobs, towards their shares. A move stops a search for a moment, so moves that
+// only gain speed are few and large. No move loses work: a group changes between two levels, and a job that
+// is set aside first writes a checkpoint, from which it later goes on.
 #pragma once
 
-#include "scheduler/round.h"
+#include "scheduler/shares.h"
 
 namespace ringcheck::fleet {
 
-// Gives each job, oldest first, the workers that it needs to fit.
-void meet_needs(Round& round);
-
-// Divides all workers among the jobs, grows the groups that are below their share, and takes workers back
-// from those above it if others are short.
-void share_out(Round& round);
-
-// Lets draining and slow workers go, once the rest of their group can do without them.
-void shed_workers(Round& round);
+void resize(State& state, const std::vector<Share>& shares);
 
 }  // namespace ringcheck::fleet

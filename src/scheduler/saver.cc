@@ -4,8 +4,9 @@
 
 namespace ringcheck::fleet {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobNote, large, group_size, peak_need, too_few, best_levels, best_traced,
-                                   crashes, losses, recoveries, elapsed_ms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobNote, large, group_size, peak_need, too_few, best_levels,
+                                                best_traced, crashes, deaths, recoveries, served_ms,
+                                                elapsed_ms)
 
 namespace {
 

@@ -3,13 +3,12 @@
 #include <algorithm>
 #include <unordered_map>
 
-#include "scheduler/admission.h"
 #include "scheduler/adoption.h"
+#include "scheduler/fit.h"
 #include "scheduler/repair.h"
 #include "scheduler/reports.h"
 #include "scheduler/resizing.h"
 #include "scheduler/saver.h"
-#include "scheduler/sizing.h"
 #include "scheduler/trials.h"
 #include "scheduler/view.h"
 
@@ -55,50 +54,51 @@ struct Scheduler::Parts {
   }
 
   void plan() {
+    const int64_t passed_ms = state.now_ms - std::exchange(planned_ms, state.now_ms);
     check_workers(state);
     std::erase_if(state.other_builds,
                   [&](const auto& e) { return state.now_ms - e.second > kOtherBuildShownMs; });
     if (names.size() > 2 * state.workers.size()) {
       std::erase_if(names, [&](const auto& entry) { return worker_on(entry.first) == nullptr; });
     }
-    const uint32_t usable = std::ranges::count_if(
+    state.in_service = std::ranges::count_if(
         state.workers, [](const auto& entry) { return entry.second.present && !entry.second.draining; });
 
     std::vector<JobEntry*> fresh;
-    std::vector<JobEntry*> waiting;
+    std::vector<JobEntry*> large;
     for (auto& [id, job] : state.jobs) {
       if (job.result) continue;
       check_suspects(state, job);
       check_deadlock(state, job);
-      readmit_holders(state, job);
-      if (job.seats.empty() && !job.suspended && !adopt(state, job)) {
+      if (job.members.empty() && !adopt(state, job)) {
         job.waiting = "the workers that ran it to come back";
         continue;
       }
-      check_fit(state, job, usable);
+      job.note.large |=
+          std::ranges::any_of(job.members, [](const auto& member) { return member.report.outgrown; });
+      check_fit(state, job);
       if (job.result) continue;
-      job.note.large |= std::ranges::any_of(job.seats, [](const Seat& seat) { return seat.run.outgrown; });
-      if (job.note.large && (job.seats.empty() || job.trial)) {
-        waiting.push_back(&job);
-      } else if (job.seats.empty()) {
-        fresh.push_back(&job);
-      }
+      if (!job.members.empty()) job.note.served_ms += passed_ms * workers_needed(state, job);
+      if (job.note.large) large.push_back(&job);
+      if (!job.note.large && job.members.empty()) fresh.push_back(&job);
     }
-    Round round(state, usable);
-    meet_needs(round);
-    admit(round, waiting, admitted);
-    share_out(round);
-    make_room(round);
-    give_way(round, waiting);
-    shed_workers(round);
+    resize(state, share_out(state, large));
     trials.start(state, fresh);
-    for (auto& [id, job] : state.jobs) state.publish(job);
+    for (auto& [id, job] : state.jobs) {
+      call_in_holders(state, job);
+      state.publish(job);
+    }
+    // Jobs that are set aside lose their work only when a running job would otherwise find the disk full.
+    for (auto& [name, worker] : state.workers) {
+      const uint64_t usable_bytes = worker.disk_limit_bytes / 10 * 9;
+      if (worker.disk_bytes > 0)
+        clear_disk(state, worker, usable_bytes - std::min(usable_bytes, worker.disk_bytes));
+    }
   }
 
   State state;
   Saver saver;
   Trials trials;
-  LastServed admitted;
   std::unordered_map<LinkId, std::string> names;
   int64_t planned_ms;
 };
@@ -153,7 +153,6 @@ void Scheduler::tick() {
   if (deposed()) return;
   if (state.urgent || state.now_ms - parts_->planned_ms >= kPlanGapMs) {
     state.urgent = false;
-    parts_->planned_ms = state.now_ms;
     parts_->plan();
   }
   parts_->saver.flush();

@@ -1,39 +1,24 @@
-// Divides workers among large jobs. Pure functions.
+// Decides which large jobs run, and on how many workers. It only counts: resizing.h moves the workers.
+//
+// Jobs stand in a line, and each in turn is granted the workers that it needs, while there are any. A small
+// group wastes the least, so a job gets more only from what is then left. That goes by the square root of the
+// cost of its levels: costly levels are the best sign of much work ahead, and waste the least in waiting. So
+// groups are small while many jobs remain, and widen as the night ends.
 #pragma once
 
-#include <cstdint>
-#include <map>
-#include <span>
-#include <string_view>
 #include <vector>
+
+#include "scheduler/state.h"
 
 namespace ringcheck::fleet {
 
-struct Claim {
-  std::string_view user;
-  uint32_t least = 1;  // It gets these whatever else happens.
-  uint32_t most = 1;
-  double weight = 1;
+struct Share {
+  JobEntry* job = nullptr;
+  uint32_t need = 0;    // 0 if the job must wait. Other jobs give up workers at once to meet it.
+  uint32_t target = 0;  // With its part of the rest.
 };
 
-// Each spare worker goes to the user who has the fewest, and there to the job with the fewest for its weight.
-std::vector<uint32_t> divide(std::span<const Claim> claims, uint32_t workers);
-
-// The most workers that a job has needed: in all if it has ended, and otherwise so far.
-struct Peak {
-  uint32_t need = 1;
-  bool ended = false;
-};
-
-// What a job is likely to need at its peak, going by the jobs that came at least as far. One that has not
-// ended counts as the mean of those above it, as in a Kaplan-Meier estimate.
-class Forecast {
- public:
-  explicit Forecast(std::vector<Peak> peaks);
-  double peak_from(uint32_t need) const;
-
- private:
-  std::map<uint32_t, double> means_;  // Of the peaks from each need up.
-};
+// `large` is by ascending id, and the result is in the order of the line. Says what each job would wait for.
+std::vector<Share> share_out(State& state, const std::vector<JobEntry*>& large);
 
 }  // namespace ringcheck::fleet

@@ -6,35 +6,35 @@
 
 #include "base/error.h"
 #include "report/result.h"
+#include "shard/shard.h"
 
 namespace ringcheck::fleet {
 namespace {
 
 constexpr int64_t kQuietMs = 2500;  // Over two of a worker's reports.
-constexpr int64_t kShunMs = 30'000;
-constexpr int64_t kLossWindowMs = 600'000;
-constexpr size_t kPeakNeedsKept = 64;
 
 }  // namespace
 
 std::vector<JobEntry*> WorkerEntry::jobs() const {
-  std::vector<JobEntry*> all = trials;
+  std::vector<JobEntry*> all = guests;
   if (resident != nullptr) all.push_back(resident);
   return all;
 }
 
-Seat* JobEntry::seat_of(const WorkerEntry& worker) {
-  const auto found = std::ranges::find(seats, &worker, &Seat::worker);
-  return found == seats.end() ? nullptr : &*found;
+MemberEntry* JobEntry::member_on(const WorkerEntry& worker) {
+  const auto found = std::ranges::find(members, &worker, &MemberEntry::worker);
+  return found == members.end() ? nullptr : &*found;
 }
 
-Seat* JobEntry::seat_of(MemberId member) {
-  const auto found = std::ranges::find(seats, member, &Seat::member);
-  return found == seats.end() ? nullptr : &*found;
+MemberEntry* JobEntry::member(MemberId id) {
+  const auto found = std::ranges::find(members, id, &MemberEntry::id);
+  return found == members.end() ? nullptr : &*found;
 }
 
-uint32_t JobEntry::size() const {
-  return std::ranges::count_if(seats, [](const Seat& s) { return !s.leaving && !s.worker->draining; });
+uint32_t JobEntry::size() const { return std::ranges::count_if(members, &MemberEntry::stays); }
+
+bool JobEntry::is_in(MemberPhase phase) const {
+  return !members.empty() && !changed && progress_term == term && progress.phase == phase;
 }
 
 State::State(SchedulerHost& host, const SchedulerOptions& options, uint32_t token)
@@ -43,7 +43,6 @@ State::State(SchedulerHost& host, const SchedulerOptions& options, uint32_t toke
       token(token),
       now_ms(host.now_ms()),
       registered_ms(now_ms),
-      turn_ms(now_ms),
       regrouping_until_ms(now_ms + options.gather_ms) {}
 
 JobEntry* State::find(JobId job) {
@@ -62,18 +61,13 @@ bool State::ready(const WorkerEntry& worker) const {
   return worker.present && worker.link != 0 && !worker.draining && !quiet(worker);
 }
 
-bool State::shuns(const JobEntry& job, const WorkerEntry& worker) const {
-  const auto found = job.shunned.find(worker.name);
-  return found != job.shunned.end() && now_ms < found->second.until_ms;
-}
-
-void State::shun(JobEntry& job, const WorkerEntry& worker) const {
-  Shun& shun = job.shunned[worker.name];
-  shun.until_ms = now_ms + (kShunMs << std::min(shun.times++, 5U));
+bool State::excludes(const JobEntry& job, const WorkerEntry& worker) const {
+  const auto found = job.excluded.find(worker.name);
+  return found != job.excluded.end() && now_ms < found->second.until_ms;
 }
 
 int64_t State::elapsed_ms(const JobEntry& job) const {
-  return job.note.elapsed_ms + (job.seats.empty() ? 0 : now_ms - job.formed_ms);
+  return job.note.elapsed_ms + (job.members.empty() ? 0 : now_ms - job.formed_ms);
 }
 
 void State::order(WorkerEntry& worker, const ToWorker& message) {
@@ -83,42 +77,56 @@ void State::order(WorkerEntry& worker, const ToWorker& message) {
   host.send(worker.link, message);
 }
 
-void State::seat(JobEntry& job, WorkerEntry& worker, const std::optional<RunReport>& running) {
-  if (job.trial) {
-    worker.trials.push_back(&job);
-  } else {
-    ensure(worker.resident == nullptr, "a worker serves one large job");
-    worker.resident = &job;
-  }
-  if (job.seats.empty()) job.formed_ms = now_ms;
-  job.seats.push_back({.worker = &worker,
-                       .member = running ? running->member : next_number(),
-                       .started = running.has_value(),
-                       .compiled_ms = now_ms,
-                       .run = running.value_or(RunReport{})});
+MemberEntry& State::add_member(JobEntry& job, WorkerEntry& worker, const std::optional<TaskReport>& running) {
+  worker.guests.push_back(&job);
+  if (job.members.empty()) job.formed_ms = now_ms;
+  job.members.push_back({.worker = &worker,
+                         .id = running ? running->member : next_number(),
+                         .started = running.has_value(),
+                         .compiled_ms = now_ms,
+                         .report = running.value_or(TaskReport{})});
   job.changed = true;
   job.inherited = false;
   remove_holder(job, worker);
+  return job.members.back();
 }
 
-void State::unseat(JobEntry& job, WorkerEntry& worker) {
-  if (job.seats.size() == 1) {
+void State::settle(JobEntry& job, WorkerEntry& worker) {
+  ensure(worker.resident == nullptr, "a worker serves one large job");
+  MemberEntry* guest = job.member_on(worker);
+  MemberEntry& member = guest != nullptr ? *guest : add_member(job, worker);
+  member.guest = member.leaving = false;
+  std::erase(worker.guests, &job);
+  worker.resident = &job;
+  job.changed = true;
+}
+
+void State::remove_member(JobEntry& job, WorkerEntry& worker) {
+  if (job.members.size() == 1) {
     job.note.elapsed_ms = elapsed_ms(job);
-    job.stalled_ms.reset();
+    job.suspending = false;
+    notes_changed.insert(job.id());
   }
-  std::erase_if(job.seats, [&](const Seat& seat) { return seat.worker == &worker; });
-  std::erase(worker.trials, &job);
+  if (worker.present) add_holder(job, worker).disk_bytes = job.member_on(worker)->report.status.disk_bytes;
+  std::erase_if(job.members, [&](const MemberEntry& member) { return member.worker == &worker; });
+  std::erase(worker.guests, &job);
   if (worker.resident == &job) worker.resident = nullptr;
   order(worker, Stop{job.id()});
-  if (worker.present) add_holder(job, worker);
   job.changed = true;
   urgent = true;
 }
 
-void State::add_holder(JobEntry& job, WorkerEntry& worker, std::optional<RunReport> run) {
+void State::remove_members(JobEntry& job) {
+  while (!job.members.empty()) remove_member(job, *job.members.back().worker);
+}
+
+Holder& State::add_holder(JobEntry& job, WorkerEntry& worker, std::optional<TaskReport> running) {
   if (job.holders.empty()) job.gathering_ms = now_ms;
-  job.holders[worker.name] = {&worker, std::move(run)};
   urgent |= worker.holds.insert(job.id()).second;
+  Holder& holder = job.holders[worker.name];
+  holder.worker = &worker;
+  holder.running = std::move(running);
+  return holder;
 }
 
 void State::remove_holder(JobEntry& job, WorkerEntry& worker) {
@@ -126,73 +134,55 @@ void State::remove_holder(JobEntry& job, WorkerEntry& worker) {
   worker.holds.erase(job.id());
 }
 
+void State::forget(JobEntry& job, WorkerEntry& worker) {
+  order(worker, Forget{job.id()});
+  remove_holder(job, worker);
+}
+
 void State::forget_holders(JobEntry& job) {
-  while (!job.holders.empty()) {
-    WorkerEntry& worker = *job.holders.begin()->second.worker;
-    order(worker, Forget{job.id()});
-    remove_holder(job, worker);
-  }
-}
-
-void State::requeue(JobEntry& job) {
-  while (!job.seats.empty()) unseat(job, *job.seats.back().worker);
-  forget_holders(job);
-  job.progress = {};
-  job.admitted = 0;
-  job.note.group_size = 0;
-  notes_changed.insert(job.id());
-}
-
-double State::losses_per_worker_hour() {
-  while (!losses_ms.empty() && now_ms - losses_ms.front() > kLossWindowMs) losses_ms.pop_front();
-  if (losses_ms.empty()) return 0;
-  const auto span_ms = static_cast<double>(std::max<int64_t>(now_ms - losses_ms.front(), 30'000));
-  return static_cast<double>(losses_ms.size()) * 3.6e6 / span_ms / std::max(present, 1U);
+  while (!job.holders.empty()) forget(job, *job.holders.begin()->second.worker);
 }
 
 void State::publish(JobEntry& job) {
-  if (!std::exchange(job.changed, false) || job.seats.empty()) return;
-  if (std::ranges::all_of(job.seats, &Seat::leaving)) {
-    for (Seat& seat : job.seats) seat.leaving = false;
+  if (!std::exchange(job.changed, false) || job.members.empty()) return;
+  if (std::ranges::all_of(job.members, &MemberEntry::leaving)) {
+    for (MemberEntry& member : job.members) member.leaving = false;
   }
-  if (const Seat* leader = job.seat_of(job.leader); leader == nullptr || leader->leaving) {
-    job.leader = std::ranges::find(job.seats, false, &Seat::leaving)->member;
+  if (const MemberEntry* leader = job.member(job.leader); leader == nullptr || leader->leaving) {
+    job.leader = std::ranges::find(job.members, false, &MemberEntry::leaving)->id;
   }
   job.term = next_number();
   job.assigned_ms = now_ms;
   job.suspicion_ms.reset();
 
   auto group = std::make_shared<Group>();
-  group->assignment = {.term = job.term, .leader = job.leader};
-  group->assignment.losses_per_worker_hour = losses_per_worker_hour();
-  group->trial = job.trial;
+  Assignment& assignment = group->assignment = {.term = job.term, .leader = job.leader};
+  assignment.suspend = job.suspending;
+  group->trial = !job.note.large;
   group->recoveries = job.note.recoveries;
   group->elapsed_ms = elapsed_ms(job);
-  for (const Seat& seat : job.seats) {
-    (seat.leaving ? group->assignment.leaving : group->assignment.members).push_back(seat.member);
-    group->peers.push_back({seat.member, seat.worker->id, seat.worker->address});
+  for (const MemberEntry& member : job.members) {
+    (member.leaving ? assignment.leaving : assignment.members).push_back(member.id);
+    group->peers.push_back({member.id, member.worker->id, member.worker->address});
   }
-  for (Seat& seat : job.seats) {
-    if (!std::exchange(seat.started, true)) order(*seat.worker, Start{job.spec, seat.member});
-    order(*seat.worker, Assign{job.id(), group});
+  for (MemberEntry& member : job.members) {
+    if (!std::exchange(member.started, true)) order(*member.worker, Start{job.spec, member.id});
+    order(*member.worker, Assign{job.id(), group, member.guest});
   }
-  job.peak_workers = std::max(job.peak_workers, job.size());
-  job.note.group_size = job.seats.size();
-  if (job.trial) return;
+  job.peak_workers = std::max<uint32_t>(job.peak_workers, assignment.members.size());
+  job.note.group_size = job.members.size();
+  if (!job.note.large) return;
   notes_changed.insert(job.id());
-  host.log(fmt::format("job {}: {} members, {} leaving, at {} states, led by {}", job.id(),
-                       group->assignment.members.size(), group->assignment.leaving.size(),
-                       job.progress.states, job.seat_of(job.leader)->worker->name));
+  host.log(fmt::format("job {}: {} members, {} leaving, at {} states and {:.2f} s a level, led by {}",
+                       job.id(), assignment.members.size(), assignment.leaving.size(), job.progress.states,
+                       job.level_cost_s, job.member(job.leader)->worker->name));
 }
 
 void State::end(JobEntry& job, JobResult result) {
   if (job.result) return;
   job.result = std::move(result);
   ending.insert(job.id());
-  while (!job.seats.empty()) unseat(job, *job.seats.back().worker);
-  if (!job.note.large || job.spec->workers > 0) return;
-  peak_needs.push_back(job.note.peak_need);
-  if (peak_needs.size() > kPeakNeedsKept) peak_needs.pop_front();
+  remove_members(job);
 }
 
 void State::give_up(JobEntry& job, const std::string& reason) {
@@ -203,7 +193,9 @@ void State::give_up(JobEntry& job, const std::string& reason) {
                   .depth = std::max(job.progress.closed_levels, 1U) - 1,
                   .seconds = static_cast<double>(elapsed_ms(job)) / 1000,
                   .workers = job.peak_workers,
-                  .recoveries = job.note.recoveries};
+                  .recoveries = job.note.recoveries,
+                  .collision_probability = collision_probability(job.progress.states),
+                  .fingerprint_bits = kFingerprintBits};
   for (const LevelSample& level : job.levels) stopped.level_samples.emplace_back(level.depth, level.width);
   Result result = make_result(job.spec->variant, stopped);
   end(job, {std::move(result.json), std::move(result.trace)});

@@ -35,47 +35,53 @@ struct WorkerEntry {
   uint64_t orders_sent = 0;
   uint64_t last_stop = 0;  // The number of the latest order that started or ended a member.
 
-  JobEntry* resident = nullptr;  // The one large job that it serves.
-  std::vector<JobEntry*> trials;
-  std::set<JobId> holds;  // The jobs that list it among their holders.
+  JobEntry* resident = nullptr;   // The one large job that it serves.
+  std::vector<JobEntry*> guests;  // Those that it runs for a moment: trials, and jobs that are moving off it.
+  std::set<JobId> holds;          // The jobs that list it among their holders.
   uint64_t memory_bytes = 0;
   uint64_t disk_bytes = 0;
 
-  // Its trials and its resident.
+  // Its guests and its resident.
   std::vector<JobEntry*> jobs() const;
 };
 
 // A worker's place in a group. A worker that leaves a group and comes back is a new member.
-struct Seat {
+struct MemberEntry {
   WorkerEntry* worker = nullptr;
-  MemberId member = 0;
+  MemberId id = 0;
+  bool guest = true;
   bool started = false;  // It has been sent the job.
   bool leaving = false;
-  int64_t compiled_ms = 0;  // When its member was first seen to run.
-  RunReport run;            // The latest.
+  int64_t compiled_ms = 0;  // When it was first seen to run.
+  TaskReport report;        // The latest.
+
+  bool stays() const { return !guest && !leaving && !worker->draining; }
 };
 
 // A worker outside the group that has logs of the job, and perhaps a member that still searches.
 struct Holder {
   WorkerEntry* worker = nullptr;
-  std::optional<RunReport> run;
+  std::optional<TaskReport> running;
+  uint64_t disk_bytes = 0;  // 0 if unknown.
 };
 
 // What is saved about a job for the next scheduler.
 struct JobNote {
   bool large = false;  // It has outgrown its trial.
   uint32_t group_size = 0;
-  uint32_t peak_need = 1;    // The most workers that it has needed.
-  uint32_t too_few = 0;      // It has run out of memory on this many workers, with no more in reach.
+  uint32_t peak_need = 1;    // The most workers that it has asked for.
+  uint32_t too_few = 0;      // The most on which it has run out of room.
   uint32_t best_levels = 0;  // The most that it has ever closed.
   uint32_t best_traced = 0;
-  uint32_t crashes = 0;          // Since those two last grew.
-  std::vector<WorkerId> losses;  // The same: one worker that died for each fruitless retry.
+  uint32_t crashes = 0;                    // Since those two last grew.
+  std::map<std::string, WorkerId> deaths;  // The same: the workers whose deaths point to this job.
   uint32_t recoveries = 0;
+  int64_t served_ms = 0;   // The time that it has run, times the workers that it needed.
   int64_t elapsed_ms = 0;  // Before its present group formed.
 };
 
-struct Shun {
+// A worker is kept out of a job's group for a while after its links to the others failed.
+struct Exclusion {
   int64_t until_ms = 0;
   uint32_t times = 0;
 };
@@ -88,22 +94,22 @@ struct JobEntry {
   std::optional<JobResult> result;  // Set while it is being saved.
   std::string waiting;
 
-  std::vector<Seat> seats;  // Empty while it is queued.
+  std::vector<MemberEntry> members;  // Empty while it is queued.
   std::map<std::string, Holder> holders;
-  std::map<std::string, Shun> shunned;
-  bool suspended = false;  // It gave way to another user, and its holders keep its logs meanwhile.
-  bool trial = true;       // Whether its seats are trials, or residents.
+  std::map<std::string, Exclusion> excluded;
   MemberId leader = 0;
   uint64_t term = 0;
-  bool changed = false;   // The group has yet to be told.
-  uint64_t admitted = 0;  // Its turn among the large jobs; 0 if it has none.
+  bool changed = false;     // The group has yet to be told.
+  bool suspending = false;  // The group is to write a checkpoint, and then give up its workers.
   int64_t formed_ms = 0;
   int64_t assigned_ms = 0;
   int64_t gathering_ms = 0;  // When its first holder appeared.
   std::optional<int64_t> suspicion_ms;
-  std::optional<int64_t> stalled_ms;
-  uint32_t evictions = 0;  // Of suspects or of all, since a new level last closed.
+  uint32_t evictions = 0;     // Of suspects or of all, since a new level last closed.
+  bool retried_room = false;  // The same: it ran out of room on all workers, and was given another try.
+  std::optional<int64_t> too_large_ms;  // Since when it has waited for more workers than are in service.
   uint32_t peak_workers = 0;
+  double level_cost_s = 0;  // The time that a level lately took, summed over the members.
 
   std::string finding;         // As in MemberStatus. It outlasts the group that reported it.
   MemberStatus progress;       // The leader's latest,
@@ -111,10 +117,12 @@ struct JobEntry {
   std::vector<LevelSample> levels;
 
   JobId id() const { return spec->id; }
-  Seat* seat_of(const WorkerEntry& worker);
-  Seat* seat_of(MemberId member);
-  // The members that are not leaving, and whose workers are not draining.
+  MemberEntry* member_on(const WorkerEntry& worker);
+  MemberEntry* member(MemberId id);
+  // The members that stay.
   uint32_t size() const;
+  // Whether the leader has reported this phase since the group last changed.
+  bool is_in(MemberPhase phase) const;
 };
 
 struct PastRecovery {
@@ -134,45 +142,41 @@ struct State {
   std::map<std::string, int64_t> other_builds;  // When each such worker last knocked.
   std::map<JobId, JobEntry> jobs;
   uint32_t present = 0;         // Workers.
+  uint32_t in_service = 0;      // Those of them that were not draining when this plan began.
   int64_t registered_ms;        // When a new name last joined the roster.
-  int64_t turn_ms;              // When a large job was last admitted or suspended.
   int64_t regrouping_until_ms;  // Until then, many workers may be about to come back.
   bool urgent = true;           // Something has happened that the next tick should plan for.
   bool roster_changed = false;
   uint64_t drain_changes = 0;
   uint64_t saved_drain_changes = 0;
   std::set<JobId> notes_changed;
-  std::set<JobId> ending;           // The jobs with a result to save.
-  std::deque<uint32_t> peak_needs;  // Of the latest large jobs to end.
-  std::deque<int64_t> losses_ms;    // When workers were lately lost.
+  std::set<JobId> ending;  // The jobs with a result to save.
   std::deque<PastRecovery> recoveries;
   uint64_t recoveries_total = 0;
 
   JobEntry* find(JobId job);
-  // Higher than any that this scheduler or an earlier one has given: for terms, members and turns.
-  uint64_t next_number();
   // Whether its reports are overdue.
   bool quiet(const WorkerEntry& worker) const;
   // Whether it can be given work now.
   bool ready(const WorkerEntry& worker) const;
-  bool shuns(const JobEntry& job, const WorkerEntry& worker) const;
+  bool excludes(const JobEntry& job, const WorkerEntry& worker) const;
   bool regrouping() const { return now_ms < regrouping_until_ms && present < workers.size(); }
   int64_t elapsed_ms(const JobEntry& job) const;
 
   void order(WorkerEntry& worker, const ToWorker& message);
 
-  // With `running`, the worker's live member keeps its place in the search.
-  void seat(JobEntry& job, WorkerEntry& worker, const std::optional<RunReport>& running = {});
+  // Adds a guest. With `running`, the worker's live member keeps its place in the search.
+  MemberEntry& add_member(JobEntry& job, WorkerEntry& worker, const std::optional<TaskReport>& running = {});
+  // Makes the job its worker's resident, with a new member unless it is a guest there.
+  void settle(JobEntry& job, WorkerEntry& worker);
   // Ends the member. Its logs stay, so a worker that is present becomes a holder.
-  void unseat(JobEntry& job, WorkerEntry& worker);
-  void add_holder(JobEntry& job, WorkerEntry& worker, std::optional<RunReport> run = {});
+  void remove_member(JobEntry& job, WorkerEntry& worker);
+  void remove_members(JobEntry& job);
+  Holder& add_holder(JobEntry& job, WorkerEntry& worker, std::optional<TaskReport> running = {});
   void remove_holder(JobEntry& job, WorkerEntry& worker);
-  // Has all holders delete their logs.
+  // Has the holder, or all of them, delete the job's logs.
+  void forget(JobEntry& job, WorkerEntry& worker);
   void forget_holders(JobEntry& job);
-  // Ends the search and deletes its logs. The job is queued again.
-  void requeue(JobEntry& job);
-  // Keeps the worker out of this job's groups, for longer each time.
-  void shun(JobEntry& job, const WorkerEntry& worker) const;
 
   // Tells a group that has changed what it is now.
   void publish(JobEntry& job);
@@ -182,7 +186,8 @@ struct State {
   void give_up(JobEntry& job, const std::string& reason);
 
  private:
-  double losses_per_worker_hour();
+  // Higher than any that this scheduler or an earlier one has given: for terms and members.
+  uint64_t next_number();
 
   uint32_t counter_ = 0;
 };

@@ -5,46 +5,67 @@
 namespace ringcheck::fleet {
 namespace {
 
-constexpr size_t kTrialsPerWorker = 2;
+// Guests that have outgrown their trials do not count up to the second limit, as they yield to newer ones.
+constexpr int kTrialsPerWorker = 2;
+constexpr size_t kGuestsPerWorker = 4;
+
+bool is_trial(const JobEntry* job) { return !job->note.large; }
+
+bool is_full(const WorkerEntry* worker) {
+  return std::ranges::count_if(worker->guests, is_trial) >= kTrialsPerWorker ||
+         worker->guests.size() >= kGuestsPerWorker;
+}
 
 // A trial holds up the whole group of the large job beside it, so smaller groups come first.
-auto cost_of_hosting(const State& state, const WorkerEntry& worker) {
-  const size_t group = worker.resident == nullptr ? 0 : worker.resident->seats.size();
-  return std::tuple(state.now_ms < worker.slow_until_ms, worker.trials.size() + (group > 0 ? 1 : 0), group);
+auto cost_of_hosting(const State& state, const JobEntry& job, const WorkerEntry& worker) {
+  const size_t group = worker.resident == nullptr ? 0 : worker.resident->members.size();
+  return std::tuple(!worker.holds.contains(job.id()), state.now_ms < worker.slow_until_ms,
+                    worker.guests.size() + (group > 0 ? 1 : 0), group);
 }
+
+struct UserQueue {
+  std::deque<JobEntry*> jobs;
+  uint32_t running = 0;
+};
 
 }  // namespace
 
 void Trials::start(State& state, const std::vector<JobEntry*>& fresh) {
   if (fresh.empty()) return newest_next_.clear();
-  Turns turns(served_);
+  std::map<std::string, UserQueue> users;
   for (JobEntry* job : fresh) {
-    job->waiting = state.present == 0 ? "a worker to join" : "its turn to start";
-    turns.queue(*job);
+    job->waiting =
+        state.in_service == 0 ? "a worker to be in service" : "other new jobs to have their first seconds";
+    users[job->spec->user].jobs.push_back(job);
   }
   std::vector<WorkerEntry*> ready;
   for (auto& [name, worker] : state.workers) {
-    for (const JobEntry* job : worker.trials) turns.charge(*job, 1);
+    for (const JobEntry* job : worker.guests) users[job->spec->user].running += is_trial(job) ? 1 : 0;
     if (state.ready(worker)) ready.push_back(&worker);
   }
-
-  while (std::deque<JobEntry*>* queue = turns.next()) {
+  // Next is the user with the fewest trials, and of those the one who has waited longest.
+  const auto rank = [](const auto& user) {
+    const auto& [jobs, running] = user.second;
+    return jobs.empty() ? std::pair(UINT32_MAX, JobId{}) : std::pair(running, jobs.front()->id());
+  };
+  for (size_t left = fresh.size(); left > 0; --left) {
+    auto& [user, queue] = *std::ranges::min_element(users, {}, rank);
     // A user's turns go to their oldest and newest job alternately, so a late job need not sit out a sweep.
-    const bool newest = newest_next_.contains(queue->front()->spec->user);
-    JobEntry& job = newest ? *queue->back() : *queue->front();
+    const bool newest = newest_next_.contains(user);
+    JobEntry& job = newest ? *queue.jobs.back() : *queue.jobs.front();
     std::vector<WorkerEntry*> hosts = ready;
-    std::erase_if(hosts, [&](const WorkerEntry* worker) { return state.shuns(job, *worker); });
+    std::erase_if(hosts, [&](const WorkerEntry* worker) { return state.excludes(job, *worker); });
     const size_t wanted = std::min<size_t>(std::max(job.spec->workers, 1U), hosts.size());
-    std::erase_if(hosts, [](const WorkerEntry* worker) { return worker->trials.size() >= kTrialsPerWorker; });
+    std::erase_if(hosts, is_full);
     if (ready.empty() || hosts.size() < wanted) return;
 
-    newest ? queue->pop_back() : queue->pop_front();
-    if (!newest_next_.insert(job.spec->user).second) newest_next_.erase(job.spec->user);
-    turns.serve(state, job, wanted);
-    std::ranges::partial_sort(hosts, hosts.begin() + static_cast<ptrdiff_t>(wanted), {},
-                              [&](const WorkerEntry* worker) { return cost_of_hosting(state, *worker); });
-    job.trial = true;
-    for (size_t i = 0; i < wanted; ++i) state.seat(job, *hosts[i]);
+    newest ? queue.jobs.pop_back() : queue.jobs.pop_front();
+    if (!newest_next_.insert(user).second) newest_next_.erase(user);
+    queue.running += wanted;
+    std::ranges::partial_sort(
+        hosts, hosts.begin() + static_cast<ptrdiff_t>(wanted), {},
+        [&](const WorkerEntry* worker) { return cost_of_hosting(state, job, *worker); });
+    for (size_t i = 0; i < wanted; ++i) state.add_member(job, *hosts[i]);
   }
 }
 

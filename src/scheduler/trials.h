@@ -1,10 +1,10 @@
-// Starts every new job at once as a trial, beside a large job if no worker is idle. Sizes are unknown at
-// submission and most jobs are small, so most end there. One that outgrows its trial waits for admission.
+// Starts every new job at once as a trial: a guest beside a large job if no worker is idle. Sizes are unknown
+// at submission and most jobs are small, so most end there. One that outgrows its trial joins the large jobs.
 #pragma once
 
 #include <vector>
 
-#include "scheduler/turns.h"
+#include "scheduler/state.h"
 
 namespace ringcheck::fleet {
 
@@ -14,7 +14,6 @@ class Trials {
   void start(State& state, const std::vector<JobEntry*>& fresh);
 
  private:
-  LastServed served_;
   std::set<std::string> newest_next_;  // The users whose next turn goes to their newest job.
 };
 

@@ -9,7 +9,7 @@ double in_seconds(int64_t ms) { return static_cast<double>(ms) / 1000; }
 
 uint64_t rate_of(const JobEntry& job) {
   const double rate = job.progress.states_per_second;
-  return !job.seats.empty() && rate > 0 && rate < 1e18 ? static_cast<uint64_t>(rate) : 0;
+  return !job.members.empty() && rate > 0 && rate < 1e18 ? static_cast<uint64_t>(rate) : 0;
 }
 
 WorkerStatus view_worker(const State& state, const WorkerEntry& worker) {
@@ -20,7 +20,7 @@ WorkerStatus view_worker(const State& state, const WorkerEntry& worker) {
                       .silent_s = in_seconds(state.now_ms - worker.heard_ms)};
   for (const JobEntry* job : worker.jobs()) {
     status.jobs.push_back(job->id());
-    status.states_per_s += rate_of(*job) / job->seats.size();
+    status.states_per_s += rate_of(*job) / job->members.size();
   }
   if (!status.jobs.empty()) {
     status.memory_bytes = worker.memory_bytes;
@@ -40,18 +40,18 @@ WorkerStatus view_worker(const State& state, const WorkerEntry& worker) {
 
 JobStatus view_job(const State& state, const JobEntry& job) {
   JobStatus status{.job = job.id(),
-                   .running = !job.seats.empty() || job.result.has_value(),
+                   .running = !job.members.empty() || job.result.has_value(),
                    .states = job.progress.states,
                    .depth = std::max(job.progress.closed_levels, 1U) - 1,
                    .states_per_s = rate_of(job),
                    .seconds = in_seconds(state.elapsed_ms(job)),
-                   .workers = static_cast<uint32_t>(job.seats.size()),
+                   .workers = static_cast<uint32_t>(job.members.size()),
                    .recoveries = std::max(job.note.recoveries, job.progress.recoveries),
                    .levels = job.levels};
   if (!status.running) status.waiting = job.waiting;
-  for (const Seat& seat : job.seats) {
-    status.memory_bytes += seat.run.status.memory_bytes;
-    status.disk_bytes += seat.run.status.disk_bytes;
+  for (const MemberEntry& member : job.members) {
+    status.memory_bytes += member.report.status.memory_bytes;
+    status.disk_bytes += member.report.status.disk_bytes;
   }
   return status;
 }

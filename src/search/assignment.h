@@ -50,8 +50,6 @@ struct Assignment {
   MemberId leader = 0;  // One of `members`. It may change at any time; a change rewinds nobody by itself.
   std::vector<MemberId> members;
   std::vector<MemberId> leaving;
-  // Unused.
-  double losses_per_worker_hour = 0;
   // The group stops between two levels and takes a checkpoint. Its members may go once the leader reports
   // MemberPhase::kSuspended.
   bool suspend = false;

@@ -13,7 +13,7 @@
 #include "net/build_id.h"
 #include "net/secrets.h"
 #include "report/result.h"
-#include "worker/blame.h"
+#include "worker/self_restart.h"
 #include "worker/log_folder.h"
 #include "worker/peer_links.h"
 #include "worker/uplink.h"

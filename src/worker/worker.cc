@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "worker/run.h"
+#include "worker/task.h"
 
 namespace ringcheck::fleet {
 namespace {
@@ -14,16 +14,14 @@ constexpr uint64_t kLeaderReportUs = 250'000;
 constexpr uint64_t kReportUs = 1'000'000;
 // A wiped cluster counts its tokens from the start again, so an old one is not refused for ever.
 constexpr uint64_t kFenceUs = 15'000'000;
-// While trials have work, the large job beside them gets one turn in this many.
-constexpr uint64_t kTurnsPerResidentTurn = 8;
 
 // Whether the scheduler would act on the difference.
-bool is_news(const RunReport& now, const RunReport& before) {
-  const auto facts = [](const RunReport& run) {
-    return std::tie(run.member, run.outgrown, run.status.suspects, run.status.released);
+bool is_news(const TaskReport& now, const TaskReport& before) {
+  const auto facts = [](const TaskReport& task) {
+    return std::tie(task.member, task.outgrown, task.status.suspects, task.status.released);
   };
-  const auto leader_facts = [](const RunReport& run) {
-    return std::tie(run.status.term, run.status.phase, run.status.needed_members);
+  const auto leader_facts = [](const TaskReport& task) {
+    return std::tie(task.status.term, task.status.phase, task.status.needed_members);
   };
   return facts(now) != facts(before) || (now.leader && leader_facts(now) != leader_facts(before));
 }
@@ -74,21 +72,22 @@ void Worker::closed(LinkId link) {
 
 void Worker::obey(const Start& start) {
   const JobId job = start.job->id;
-  runs_.erase(job);
+  tasks_.erase(job);
   if (std::ranges::find(logs_, job) == logs_.end()) logs_.push_back(job);
-  auto run =
-      std::make_shared<Run>(start, config_, host_, [this](Finished finished) { hold(std::move(finished)); });
-  runs_.emplace(job, run).first->second->compile();
+  auto task =
+      std::make_shared<Task>(start, config_, host_, [this](Finished finished) { hold(std::move(finished)); });
+  task->turn = turn_;
+  tasks_.emplace(job, task).first->second->compile();
 }
 
 void Worker::obey(const Assign& assign) {
-  if (const auto run = runs_.find(assign.job); run != runs_.end()) run->second->assign(assign.group);
+  if (const auto task = tasks_.find(assign.job); task != tasks_.end()) task->second->assign(assign);
 }
 
-void Worker::obey(const Stop& stop) { runs_.erase(stop.job); }
+void Worker::obey(const Stop& stop) { tasks_.erase(stop.job); }
 
 void Worker::obey(const Forget& forget) {
-  runs_.erase(forget.job);
+  tasks_.erase(forget.job);
   results_.erase(forget.job);
   if (std::erase(logs_, forget.job) > 0) host_.delete_logs(forget.job);
 }
@@ -100,33 +99,32 @@ void Worker::hold(Finished finished) {
 }
 
 void Worker::receive(const Envelope& envelope, Message message) {
-  if (const auto run = runs_.find(envelope.job); run != runs_.end()) {
-    run->second->receive(envelope, std::move(message));
+  if (const auto task = tasks_.find(envelope.job); task != tasks_.end()) {
+    task->second->receive(envelope, std::move(message));
   }
 }
 
 void Worker::link_reset(WorkerId peer) {
-  for (const auto& [job, run] : runs_) run->link_reset(peer);
+  for (const auto& [job, task] : tasks_) task->link_reset(peer);
 }
 
+// The core goes to the task with work whose turn is first. One that has no work saves up no turns.
 bool Worker::search() {
-  bool more = false;
-  for (const auto& [job, run] : runs_) {
-    // Until the scheduler moves it, a crowded trial waits so that it cannot starve the others of memory.
-    if (run->trial() && !(run->crowded() && runs_.size() > 1)) more |= run->work();
-  }
-  if (more && ++turn_ % kTurnsPerResidentTurn != 0) return true;
-  for (const auto& [job, run] : runs_) {
-    if (!run->trial()) more |= run->work();
-  }
-  return more;
+  std::vector<Task*> order;
+  order.reserve(tasks_.size());
+  for (const auto& [job, task] : tasks_) order.push_back(task.get());
+  std::ranges::stable_sort(order, {}, &Task::turn);
+  return std::ranges::any_of(order, [&](Task* task) {
+    turn_ = task->turn = std::max(task->turn, turn_);
+    return task->work();
+  });
 }
 
 bool Worker::work() {
   const bool more = search();
   if (host_.now_us() - checked_us_ >= kReviewUs) {
     checked_us_ = host_.now_us();
-    for (const auto& [job, run] : runs_) run->review();
+    for (const auto& [job, task] : tasks_) task->review();
     report_if_due();
   }
   return more;
@@ -135,8 +133,8 @@ bool Worker::work() {
 void Worker::report_if_due() {
   if (link_ == 0) return;
   Report now = report();
-  const bool leads = std::ranges::any_of(now.runs, &RunReport::leader);
-  const bool same = std::ranges::equal(now.runs, reported_.runs, std::not_fn(is_news));
+  const bool leads = std::ranges::any_of(now.tasks, &TaskReport::leader);
+  const bool same = std::ranges::equal(now.tasks, reported_.tasks, std::not_fn(is_news));
   if (same && now.orders_seen == reported_.orders_seen &&
       checked_us_ < reported_us_ + (leads ? kLeaderReportUs : kReportUs)) {
     return;
@@ -148,9 +146,9 @@ void Worker::report_if_due() {
 
 Report Worker::report() const {
   Report report{.orders_seen = orders_seen_};
-  for (const auto& [job, run] : runs_) report.runs.push_back(run->report());
+  for (const auto& [job, task] : tasks_) report.tasks.push_back(task->report());
   for (const JobId job : logs_) {
-    if (!runs_.contains(job)) report.logs.push_back(job);
+    if (!tasks_.contains(job)) report.logs.push_back(job);
   }
   for (const auto& [job, finished] : results_) {
     if (std::ranges::find(logs_, job) == logs_.end()) report.logs.push_back(job);

@@ -64,13 +64,14 @@ struct WorkerConfig {
   uint64_t memory_bytes = uint64_t{3} << 30;  // For all of its searches together.
   uint64_t disk_bytes = uint64_t{7} << 30;
   std::vector<JobId> crashed_in;  // See Hello.
-  // A trial is outgrown at this many states, or after this long.
+  // A trial is outgrown at this many states, or once it has worked for this long, or lasted five times as
+  // long.
   uint64_t trial_states = 2'000'000;
-  uint64_t trial_us = 10'000'000;
+  uint64_t trial_us = 2'000'000;
   SearchTuning tuning;
 };
 
-class Run;
+class Task;
 
 class Worker {
  public:
@@ -90,7 +91,7 @@ class Worker {
   bool work();
 
   // Whether it runs nothing, so that work() is needed only a few times a second.
-  bool idle() const { return runs_.empty(); }
+  bool idle() const { return tasks_.empty(); }
 
  private:
   void obey(const Start& start);
@@ -105,7 +106,7 @@ class Worker {
 
   WorkerConfig config_;
   WorkerHost& host_;
-  std::map<JobId, std::shared_ptr<Run>> runs_;
+  std::map<JobId, std::shared_ptr<Task>> tasks_;
   std::map<JobId, Finished> results_;
   std::vector<JobId> logs_;  // Of the jobs that it runs, too.
 
@@ -116,7 +117,7 @@ class Worker {
   uint64_t checked_us_ = 0;
   uint64_t reported_us_ = 0;
   Report reported_;
-  uint64_t turn_ = 0;
+  uint64_t turn_ = 0;  // Of the task that worked last.
 };
 
 }  // namespace ringcheck::fleet

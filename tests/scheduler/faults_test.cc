@@ -57,7 +57,7 @@ TEST_F(Faults, ALeaderThatComesBackIsStopped) {
   fleet.run_for(12);
   fleet.nodes[group[0]].audible = true;
   fleet.run_for(4);
-  EXPECT_TRUE(fleet.nodes[group[0]].runs.empty());
+  EXPECT_TRUE(fleet.nodes[group[0]].tasks.empty());
   EXPECT_TRUE(fleet.nodes[group[0]].logs.empty());
   expect_safe_with_no_work_repeated();
 }
@@ -170,7 +170,7 @@ TEST(Budget, AJobThatKillsItsWorkersEndsBeforeTheFleetDoes) {
   fleet.crashes_restart = false;
   const JobId bad = fleet.submit({.states = 1e9, .poison = true});
   ASSERT_TRUE(fleet.finish(200));
-  EXPECT_THAT(*fleet.searches[bad].result, testing::HasSubstr("lost a worker 13 times"));
+  EXPECT_THAT(*fleet.searches[bad].result, testing::HasSubstr("13 workers in a row died"));
 }
 
 TEST(Budget, LossesWithNewLevelsBetweenThemDoNotAddUp) {
@@ -185,10 +185,41 @@ TEST(Budget, LossesWithNewLevelsBetweenThemDoNotAddUp) {
   EXPECT_EQ(fleet.searches[job].result, "safe");
 }
 
-TEST(Budget, AJobWaitsForAbsentWorkersThatItNeedsAndLetsOthersRun) {
-  ModelFleet fleet(4);
-  fleet.nodes[3].audible = false;
-  const JobId big = fleet.submit({.states = 7e8});
+TEST(Budget, SteadyAttritionEndsNoJobHoweverLongItsLevels) {
+  for (const uint32_t workers : {4U, 40U}) {
+    ModelFleet fleet(40);
+    const JobId job = fleet.submit({.states = 5e10, .live_share = 0.001, .workers = workers, .levels = 1});
+    std::mt19937 random(1);
+    for (int deaths = 0; deaths < 400; ++deaths) {
+      fleet.run_for(2);
+      fleet.restart(random() % 40);
+    }
+    ASSERT_TRUE(fleet.finish(20'000));
+    EXPECT_EQ(fleet.searches[job].result, "safe");
+  }
+}
+
+TEST(Budget, OneFailingMachineEndsNoJob) {
+  ModelFleet fleet(8);
+  const JobId job = fleet.submit({.states = 5e8, .live_share = 0.1, .workers = 1, .levels = 1});
+  for (int deaths = 0; deaths < 30; ++deaths) {
+    fleet.run_for(2);
+    fleet.restart(fleet.group_of(job).at(0));
+  }
+  ASSERT_TRUE(fleet.finish(300));
+  EXPECT_EQ(fleet.searches[job].result, "safe");
+}
+
+// Three workers of `fleet` are in reach, and the job needs four.
+JobId submit_beyond_reach(ModelFleet& fleet) {
+  for (size_t node = 3; node < fleet.nodes.size(); ++node) fleet.nodes[node].audible = false;
+  fleet.run_for(10);
+  return fleet.submit({.states = 7e8});
+}
+
+TEST(Fit, AJobWaitsOutAPartitionLosesNoWorkAndLetsOthersRun) {
+  ModelFleet fleet(40);
+  const JobId big = submit_beyond_reach(fleet);
   fleet.run_for(200);
   const JobId other = fleet.submit({.states = 3e8});
   fleet.run_for(3600);
@@ -197,6 +228,26 @@ TEST(Budget, AJobWaitsForAbsentWorkersThatItNeedsAndLetsOthersRun) {
   fleet.nodes[3].audible = true;
   ASSERT_TRUE(fleet.finish(200));
   EXPECT_EQ(fleet.searches[big].result, "safe");
+  EXPECT_NEAR(fleet.searches[big].searched, 7e8, 1);
+}
+
+TEST(Fit, OneDeadWorkerDoesNotKeepATooLargeJobForEver) {
+  ModelFleet fleet(4);
+  const JobId big = submit_beyond_reach(fleet);
+  EXPECT_FALSE(fleet.finish(150));
+  ASSERT_TRUE(fleet.finish(150));
+  EXPECT_THAT(*fleet.searches[big].result, testing::HasSubstr("for the 1 that are away"));
+}
+
+TEST(Fit, RunningOutOfRoomOnceDoesNotEndAJob) {
+  ModelFleet fleet(3);
+  const JobId job = fleet.submit({.states = 5e8});
+  for (int times = 0; times < 3; ++times) {
+    fleet.run_for(10);
+    fleet.searches[job].job.lopsided = true;
+  }
+  ASSERT_TRUE(fleet.finish(200));
+  EXPECT_EQ(fleet.searches[job].result, "safe");
 }
 
 void inject_fault(ModelFleet& fleet, std::mt19937& random) {
@@ -248,7 +299,7 @@ TEST(Chaos, EveryJobEndsSafeOnceTheFaultsStop) {
     ASSERT_TRUE(fleet.finish(600));
     fleet.run_for(2);
     for (const auto& [id, search] : fleet.searches) EXPECT_EQ(search.result, "safe");
-    for (const auto& node : fleet.nodes) EXPECT_TRUE(node.runs.empty() && node.logs.empty());
+    for (const auto& node : fleet.nodes) EXPECT_TRUE(node.tasks.empty() && node.logs.empty());
   }
 }
 

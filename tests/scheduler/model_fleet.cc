@@ -41,9 +41,13 @@ double rate_of(const ModelFleet::Search& search, double drag) {
          (work_s * std::pow(members, drag) + (members > 1 ? 500e-6 + 62e-6 * std::min(members, 128.0) : 0));
 }
 
+double weight_of(const ModelFleet::Task& task) {
+  return task.group == nullptr ? 0 : task.group->trial ? 16 : task.guest ? 4 : 1;
+}
+
 }  // namespace
 
-ModelFleet::ModelFleet(size_t workers) {
+ModelFleet::ModelFleet(size_t workers, uint64_t disk_bytes) : disk_bytes(disk_bytes) {
   for (size_t i = 0; i < workers; ++i) add_node();
   start_scheduler();
   run_for(0.2);
@@ -88,7 +92,7 @@ void ModelFleet::reset_link(size_t node) {
 void ModelFleet::kill(size_t node) {
   reset_link(node);
   nodes[node].alive = false;
-  nodes[node].runs.clear();
+  nodes[node].tasks.clear();
   nodes[node].results.clear();
 }
 
@@ -117,7 +121,7 @@ void ModelFleet::start_scheduler() {
 std::vector<size_t> ModelFleet::group_of(JobId job) const {
   std::vector<size_t> group;
   for (size_t i = 0; i < nodes.size(); ++i) {
-    if (nodes[i].runs.contains(job)) group.push_back(i);
+    if (nodes[i].tasks.contains(job)) group.push_back(i);
   }
   return group;
 }
@@ -136,7 +140,7 @@ void ModelFleet::step() {
   }
   std::map<JobId, std::pair<std::shared_ptr<const Group>, size_t>> leaders;
   for (size_t i = 0; i < nodes.size(); ++i) {
-    for (const auto& [id, run] : nodes[i].runs) {
+    for (const auto& [id, run] : nodes[i].tasks) {
       if (run.group == nullptr || run.group->assignment.leader != run.member) continue;
       auto& [group, leader] = leaders[id];
       if (group == nullptr || group->assignment.term < run.group->assignment.term) {
@@ -155,33 +159,40 @@ void ModelFleet::obey(Node& node, const ToWorker& order) {
   ++node.orders_seen;
   node.reported_ms = -kBeatMs;
   if (const auto* start = std::get_if<Start>(&order)) {
-    searches.at(start->job->id).job.deadlocked = false;
-    node.runs[start->job->id] = {.member = start->member};
+    ModelJob& job = searches.at(start->job->id).job;
+    job.deadlocked = job.lopsided = false;
+    node.tasks[start->job->id] = {.member = start->member};
   } else if (const auto* assign = std::get_if<Assign>(&order)) {
-    node.runs.at(assign->job).group = assign->group;
+    node.tasks.at(assign->job).group = assign->group;
+    node.tasks.at(assign->job).guest = assign->guest;
   } else if (const auto* stop = std::get_if<Stop>(&order)) {
-    node.runs.erase(stop->job);
+    node.tasks.erase(stop->job);
   } else if (const auto* forget = std::get_if<Forget>(&order)) {
-    node.runs.erase(forget->job);
+    node.tasks.erase(forget->job);
     node.logs.erase(forget->job);
     node.results.erase(forget->job);
   }
 }
 
-// A planned change costs the move. A lost member costs a rewind, to the start if no logs are left.
+// A planned change costs the move. A lost member costs a rewind, to the start if too few logs are left.
 void ModelFleet::regroup(Search& search, const Group& group, const std::map<MemberId, size_t>& members) {
   const JobId id = search.spec.id;
   const auto kept = [&](const auto& member) { return members.contains(member.first); };
-  if (std::ranges::none_of(members, [&](const auto& m) { return nodes[m.second].logs.contains(id); })) {
+  const auto logged =
+      std::ranges::count_if(members, [&](const auto& m) { return nodes[m.second].logs.contains(id); });
+  if (logged == 0 || logged + 2 < static_cast<int64_t>(search.active)) {
     search.states = 0;
     search.status = {};
     search.pause_s = 0.1;
     search.active = 0;
   } else if (!std::ranges::all_of(search.members, kept)) {
     ++search.rewinds;
-    search.pause_s += 2 + live_states(search) / static_cast<double>(search.active) / kMovedStatesPerSecond;
+    const bool loads = std::ranges::none_of(search.members, kept);
+    search.pause_s +=
+        2 + (loads ? live_states(search) / static_cast<double>(search.active) / kMovedStatesPerSecond : 0);
   }
   const size_t size = group.assignment.members.size();
+  if (group.assignment.suspend) search.pause_s += 1;
   if (search.active > 0 && size != search.active) {
     const auto [few, many] = std::minmax(size, search.active);
     ++search.moves;
@@ -205,13 +216,14 @@ void ModelFleet::advance(JobId id, const Group& group, size_t leader) {
   double share = 1;
   for (const Peer& peer : group.peers) {
     const size_t index = processes_.at(peer.worker);
-    const auto run = nodes[index].runs.find(id);
-    if (run == nodes[index].runs.end() || run->second.member != peer.member) return;
+    const auto run = nodes[index].tasks.find(id);
+    if (run == nodes[index].tasks.end() || run->second.member != peer.member) return;
     members[peer.member] = index;
-    const auto others = static_cast<double>(nodes[index].runs.size() - 1);
-    if (others > 0) share = std::min(share, group.trial ? 0.9 / others : 0.1);
+    double weights = 0;
+    for (const auto& [other, task] : nodes[index].tasks) weights += weight_of(task);
+    share = std::min(share, weight_of(run->second) / weights);
   }
-  const auto inside = [&](size_t node) { return nodes[node].runs.contains(id); };
+  const auto inside = [&](size_t node) { return nodes[node].tasks.contains(id); };
   if (search.job.deadlocked ||
       std::ranges::any_of(cuts, [&](const auto& cut) { return inside(cut.first) && inside(cut.second); })) {
     blocked_since_ms_.try_emplace(id, now_ms_);
@@ -225,7 +237,12 @@ void ModelFleet::advance(JobId id, const Group& group, size_t leader) {
   search.pause_s -= paused_s;
   if (search.pause_s > 0) return;
   status.released = group.assignment.leaving;
-  const bool full = live_states(search) > overflow * kStatesPerWorker * static_cast<double>(search.active);
+  if (group.assignment.suspend) {
+    status.phase = MemberPhase::kSuspended;
+    return;
+  }
+  const bool full = search.job.lopsided ||
+                    live_states(search) > overflow * kStatesPerWorker * static_cast<double>(search.active);
   const double gained = full ? 0 : share * rate_of(search, drag) * (kStepMs / 1000.0 - paused_s);
   const double before = std::exchange(search.states, std::min(search.job.states, search.states + gained));
   search.searched += search.states - before;
@@ -255,18 +272,20 @@ void ModelFleet::advance(JobId id, const Group& group, size_t leader) {
 Report ModelFleet::report_of(size_t index) {
   const Node& node = nodes[index];
   Report report{.orders_seen = node.orders_seen};
-  for (const auto& [id, run] : node.runs) {
+  for (const auto& [id, run] : node.tasks) {
     const Search& search = searches.at(id);
     const Group& group = *run.group;
-    RunReport told{.job = id,
-                   .identity = search.identity,
-                   .member = run.member,
-                   .term = group.assignment.term,
-                   .group_size = static_cast<uint32_t>(group.peers.size()),
-                   .leader = group.assignment.leader == run.member,
-                   .trial = group.trial,
-                   .compiled = true};
+    TaskReport told{.job = id,
+                    .identity = search.identity,
+                    .member = run.member,
+                    .term = group.assignment.term,
+                    .group_size = static_cast<uint32_t>(group.peers.size()),
+                    .leader = group.assignment.leader == run.member,
+                    .trial = group.trial,
+                    .guest = run.guest,
+                    .compiled = true};
     if (told.leader && node.logs.contains(id)) told.status = search.status;
+    told.status.disk_bytes = search.status.memory_bytes;
     if (blocked_since_ms_.contains(id)) told.idle_ms = now_ms_ - blocked_since_ms_[id];
     told.outgrown = told.trial && told.status.states >= 2'000'000;
     if (blocked_since_ms_.contains(id) && now_ms_ - blocked_since_ms_[id] >= 5000) {
@@ -277,10 +296,10 @@ Report ModelFleet::report_of(size_t index) {
         }
       }
     }
-    report.runs.push_back(std::move(told));
+    report.tasks.push_back(std::move(told));
   }
   for (const JobId id : node.logs) {
-    if (!node.runs.contains(id)) report.logs.push_back(id);
+    if (!node.tasks.contains(id)) report.logs.push_back(id);
   }
   return report;
 }
@@ -289,14 +308,13 @@ void ModelFleet::speak(size_t index) {
   Node& node = nodes[index];
   if (!node.alive || !node.audible) return;
   const bool leads = std::ranges::any_of(
-      node.runs, [](const auto& run) { return run.second.group->assignment.leader == run.second.member; });
+      node.tasks, [](const auto& run) { return run.second.group->assignment.leader == run.second.member; });
   if (node.link == 0) {
     node.link = ++last_id_;
     node.orders_seen = 0;
     links_[node.link] = index;
-    scheduler->receive(
-        node.link, Hello{node.id, name_of(index), name_of(index) + ":1", uint64_t{3} << 30, uint64_t{7} << 30,
-                         std::exchange(node.crashed_in, {}), report_of(index)});
+    scheduler->receive(node.link, Hello{node.id, name_of(index), name_of(index) + ":1", uint64_t{3} << 30,
+                                        disk_bytes, std::exchange(node.crashed_in, {}), report_of(index)});
   } else if (now_ms_ - node.reported_ms >= (leads ? 250 : 1000)) {
     const std::vector<uint8_t> bytes = encode(FromWorker(report_of(index)));
     timed([&] { scheduler->receive(node.link, decode_from_worker(bytes)); });

@@ -23,6 +23,7 @@ struct ModelJob {
   double states_per_second = 4.5e6;  // On one worker.
   bool widens = false;               // To its very end, as a search does that stops at a violation.
   bool deadlocked = false;           // Its members all wait, until they are started afresh.
+  bool lopsided = false;             // The same, for want of room.
   bool poison = false;               // It crashes its leader on reaching 1e5 states.
 };
 
@@ -30,9 +31,10 @@ class ModelFleet final : private SchedulerHost, private SchedulerStore {
  public:
   static constexpr double kStatesPerWorker = 2e8;  // In memory.
 
-  struct Run {
+  struct Task {
     MemberId member = 0;
     std::shared_ptr<const Group> group;
+    bool guest = true;
   };
   struct Node {
     WorkerId id = 0;
@@ -41,7 +43,7 @@ class ModelFleet final : private SchedulerHost, private SchedulerStore {
     bool audible = true;  // To the scheduler, both ways.
     uint64_t orders_seen = 0;
     int64_t reported_ms = 0;
-    std::map<JobId, Run> runs;
+    std::map<JobId, Task> tasks;
     std::set<JobId> logs;
     std::set<JobId> results;
     std::vector<JobId> crashed_in;
@@ -66,7 +68,7 @@ class ModelFleet final : private SchedulerHost, private SchedulerStore {
     std::string note;
   };
 
-  explicit ModelFleet(size_t workers);
+  explicit ModelFleet(size_t workers, uint64_t disk_bytes = uint64_t{28} << 30);
 
   JobId submit(const ModelJob& job);
   void run_for(double seconds);
@@ -94,6 +96,7 @@ class ModelFleet final : private SchedulerHost, private SchedulerStore {
   double drag = 0;      // On a slow network, a state costs the size of its group to this power more.
   double overflow = 1;  // With its disks, a group holds this many times what fits its memory.
   double scheduler_cpu_s = 0;
+  const uint64_t disk_bytes;
 
  private:
   void step();

@@ -117,7 +117,7 @@ void run_night(const Night& night, uint32_t seed, double drag) {
 }  // namespace
 }  // namespace ringcheck::fleet
 
-// The argument is ModelFleet::drag. The default fits one-core machines with a round trip of 2 ms.
+// The arguments are ModelFleet::drag, whose default suits one-core machines, and the name of a night.
 int main(int count, char** arguments) {
   const double drag = count > 1 ? std::stod(arguments[1]) : 0.2;
   const std::vector<ringcheck::fleet::Night> nights = {
@@ -127,6 +127,7 @@ int main(int count, char** arguments) {
       "night     workers memory overflow seed seconds  floor repeated  moves reloads small_s short_s   "
       "cpu\n");
   for (const auto& night : nights) {
+    if (count > 2 && night.name != arguments[2]) continue;
     for (const uint32_t seed : {1, 2}) ringcheck::fleet::run_night(night, seed, drag);
   }
 }

@@ -1,35 +1,15 @@
 #include <gmock/gmock.h>
 
+#include <nlohmann/json.hpp>
+
 #include "scheduler/model_fleet.h"
-#include "scheduler/shares.h"
+#include "shard/shard.h"
 
 namespace ringcheck::fleet {
 namespace {
 
 using testing::ElementsAre;
 using testing::HasSubstr;
-
-TEST(Shares, UsersGetEqualPartsWhateverTheirNumberOfJobs) {
-  const std::vector<Claim> claims = {{"ada", 1, 99}, {"ada", 1, 99}, {"ada", 1, 99}, {"bob", 1, 99}};
-  EXPECT_THAT(divide(claims, 12), ElementsAre(2, 2, 2, 6));
-}
-
-TEST(Shares, NeedsComeFirstAndWhatOneCannotUseGoesToOthers) {
-  const std::vector<Claim> claims = {{"ada", 7, 7}, {"bob", 1, 2}, {"cy", 1, 99}};
-  EXPECT_THAT(divide(claims, 4), ElementsAre(7, 1, 1));
-  EXPECT_THAT(divide(claims, 20), ElementsAre(7, 2, 11));
-}
-
-TEST(Shares, ForecastLooksOnlyAtJobsThatCameAsFar) {
-  const Forecast forecast({{1, true}, {1, true}, {10, true}, {20, true}});
-  EXPECT_EQ(forecast.peak_from(1), 8);
-  EXPECT_EQ(forecast.peak_from(2), 15);
-  EXPECT_EQ(forecast.peak_from(30), 30);
-}
-
-TEST(Shares, YoungJobsDoNotLowerTheForecast) {
-  EXPECT_EQ(Forecast({{1, false}, {1, false}, {2, false}, {9, false}}).peak_from(1), 9);
-}
 
 TEST(Placement, ASmallJobRunsOnOneWorkerAndLeavesNoLogs) {
   ModelFleet fleet(8);
@@ -38,7 +18,7 @@ TEST(Placement, ASmallJobRunsOnOneWorkerAndLeavesNoLogs) {
   fleet.run_for(0.2);
   EXPECT_EQ(fleet.searches[job].result, "safe");
   EXPECT_EQ(fleet.searches[job].peak_members, 1);
-  for (const auto& node : fleet.nodes) EXPECT_TRUE(node.runs.empty() && node.logs.empty());
+  for (const auto& node : fleet.nodes) EXPECT_TRUE(node.tasks.empty() && node.logs.empty());
   fleet.scheduler->add(fleet.searches[job].spec);
   EXPECT_TRUE(fleet.scheduler->status().jobs.empty());
 }
@@ -87,7 +67,7 @@ TEST(Placement, ASlowMemberIsReplacedWithoutARewind) {
   const JobId job = fleet.submit({.states = 3e8, .workers = 3});
   fleet.run_for(5);
   const size_t node = fleet.group_of(job).at(0);
-  fleet.searches[job].status.slow = {fleet.nodes[node].runs[job].member};
+  fleet.searches[job].status.slow = {fleet.nodes[node].tasks[job].member};
   fleet.run_for(5);
   EXPECT_THAT(fleet.group_of(job), testing::AllOf(testing::SizeIs(3), testing::Not(testing::Contains(node))));
   EXPECT_EQ(fleet.searches[job].rewinds, 0);
@@ -104,13 +84,59 @@ TEST(Placement, AWideGroupShrinksForANewcomer) {
   EXPECT_EQ(fleet.searches[first].rewinds, 0);
 }
 
-TEST(Placement, ALightUserGetsAFairShareButNoWastefulGroup) {
-  for (const auto& [workers, share] : {std::pair{9, 3}, std::pair{42, 6}}) {
+TEST(Placement, ALightUserRunsAtOnceAndGroupsStaySmall) {
+  for (const size_t workers : {3, 9, 42}) {
     ModelFleet fleet(workers);
-    for (int i = 0; i < 6; ++i) fleet.submit({.states = 2e9, .user = "ada", .live_share = 0.01});
-    const JobId light = fleet.submit({.states = 2e9, .user = "bob", .live_share = 0.01});
-    fleet.run_for(30);
-    EXPECT_NEAR(fleet.group_of(light).size(), share, 1) << workers;
+    for (int i = 0; i < 6; ++i) fleet.submit({.states = 2e10, .user = "ada", .live_share = 0.001});
+    const JobId light = fleet.submit({.states = 2e10, .user = "bob", .live_share = 0.001});
+    fleet.run_for(300);
+    EXPECT_THAT(
+        fleet.group_of(light).size(),
+        testing::AllOf(testing::Ge(std::max<size_t>(workers / 7 * 2 / 3, 1)), testing::Le(workers / 7 + 2)))
+        << workers;
+  }
+}
+
+TEST(Placement, AShortJobPassesTheSameUsersLongOnesAndNoWorkIsLost) {
+  for (const size_t workers : {1, 2, 8}) {
+    for (const double seconds : {13, 60}) {
+      ModelFleet fleet(workers);
+      for (size_t i = 0; i < 3 * workers; ++i) fleet.submit({.states = 2e9, .live_share = 0.04});
+      fleet.run_for(10);
+      const JobId job = fleet.submit({.states = seconds * 4.5e6, .live_share = 0.1});
+      EXPECT_TRUE(fleet.run_until([&] { return fleet.searches[job].result.has_value(); }, 3 * seconds + 5))
+          << workers << " workers, " << seconds << " s";
+      ASSERT_TRUE(fleet.finish(3000));
+      for (const auto& [id, search] : fleet.searches) EXPECT_NEAR(search.searched, search.job.states, 1);
+    }
+  }
+}
+
+TEST(Placement, ShortJobsThatNeverStopComingStarveNoLongOne) {
+  ModelFleet fleet(2);
+  for (int i = 0; i < 3; ++i) fleet.submit({.states = 1e9, .live_share = 0.01});
+  for (int i = 0; i < 100; ++i) {
+    fleet.submit({.states = 7e7, .user = "bob"});
+    fleet.run_for(10);
+  }
+  for (const JobId job : {1, 2, 3}) EXPECT_EQ(fleet.searches[job].result, "safe");
+}
+
+TEST(Placement, AWaitingJobSaysWhatItWaitsFor) {
+  ModelFleet fleet(2);
+  for (int i = 0; i < 3; ++i) fleet.submit({.states = 1e10, .live_share = 0.001});
+  fleet.run_for(300);
+  EXPECT_EQ(fleet.scheduler->status(3)->waiting, "1 worker, behind 2 jobs");
+}
+
+TEST(Placement, AJobThatIsSetAsideLosesItsLogsOnlyToAFullDisk) {
+  for (const uint64_t disk_gib : {1, 8}) {
+    ModelFleet fleet(1, disk_gib << 30);
+    const JobId job = fleet.submit({.states = 1e9, .live_share = 0.05});
+    fleet.run_for(100);
+    fleet.submit({.states = 5e7});
+    ASSERT_TRUE(fleet.finish(500));
+    EXPECT_EQ(fleet.searches[job].searched > 1.1e9, disk_gib == 1);
   }
 }
 
@@ -166,6 +192,15 @@ TEST(Placement, DrainingMovesWorkWithoutARewindAndOutlivesTheScheduler) {
   EXPECT_EQ(fleet.searches[job].rewinds, 0);
 }
 
+TEST(Placement, ADrainMovesTheLogsOfAJobThatIsSetAside) {
+  ModelFleet fleet(3);
+  for (int i = 0; i < 6; ++i) fleet.submit({.states = 1e10, .live_share = 0.001});
+  fleet.run_for(600);
+  fleet.scheduler->drain(ModelFleet::name_of(1), true);
+  EXPECT_TRUE(fleet.run_until([&] { return fleet.scheduler->status().workers[1].state == "drained"; }, 60));
+  for (const auto& [id, search] : fleet.searches) EXPECT_NEAR(search.searched, search.states, 1);
+}
+
 TEST(Placement, ACancelledJobFreesItsWorkers) {
   ModelFleet fleet(4);
   const JobId job = fleet.submit({.states = 5e9});
@@ -173,7 +208,10 @@ TEST(Placement, ACancelledJobFreesItsWorkers) {
   fleet.scheduler->cancel(job, "Cancelled by ada.");
   fleet.run_for(0.5);
   EXPECT_THAT(fleet.searches[job].result.value_or(""), HasSubstr("Cancelled by ada."));
-  for (const auto& node : fleet.nodes) EXPECT_TRUE(node.runs.empty() && node.logs.empty());
+  const auto result = nlohmann::json::parse(fleet.searches[job].result.value_or(""));
+  EXPECT_GT(result["states"], 1e7);
+  EXPECT_EQ(result["collision_probability"], collision_probability(result["states"]));
+  for (const auto& node : fleet.nodes) EXPECT_TRUE(node.tasks.empty() && node.logs.empty());
 }
 
 }  // namespace

@@ -19,7 +19,7 @@ TEST(Protocol, AJobArrivesAsItWasSent) {
 
 TEST(Protocol, AMessageOfTheWrongLengthIsRefused) {
   Hello hello{.id = 1, .name = "w", .crashed_in = {3}};
-  hello.report.runs.push_back({.job = 4, .status = {.suspects = {5, 6}}});
+  hello.report.tasks.push_back({.job = 4, .status = {.suspects = {5, 6}}});
   std::vector<uint8_t> bytes = encode(hello);
   EXPECT_EQ(encode(decode_from_worker(bytes)), bytes);
   for (size_t size = 0; size < bytes.size(); ++size) {

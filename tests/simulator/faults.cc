@@ -35,7 +35,6 @@ std::span<const Storm::Fault> Storm::all_faults() {
 }
 
 void Storm::take_down(Machine& machine, bool power, int down_us) {
-  if (machine.up()) cluster_.judge.note_death();
   if (power) {
     cluster_.judge.note_disk_fault();
     machine.cut_power();
@@ -50,7 +49,7 @@ void Storm::take_down(Machine& machine, bool power, int down_us) {
 void Storm::crash(const Target& target) { take_down(target.machine, false, duration_us()); }
 
 void Storm::crash_by_job(const Target& target) {
-  const bool blamed = target.machine.up() && ++blamed_crashes_ < cluster_.scenario.scheduler.crash_budget;
+  const bool blamed = target.machine.up() && ++blamed_crashes_ < cluster_.scenario.scheduler.crash_limit;
   crash(target);
   if (blamed) target.machine.boot({target.job});
 }

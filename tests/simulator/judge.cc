@@ -48,7 +48,7 @@ void Judge::see(Node node, const fleet::Assign& assign) {
 }
 
 void Judge::see(Node node, const fleet::Report& report) {
-  for (const fleet::RunReport& run : report.runs) {
+  for (const fleet::TaskReport& run : report.tasks) {
     const MemberStatus& status = run.status;
     world_.log("  worker {} reports job {}{}: term {}.{}, phase {}, level {} of {}, {} bytes, {} suspects",
                node, run.job, run.leader ? " as leader" : "", run.term >> 32, run.term & UINT32_MAX,
@@ -101,7 +101,7 @@ void Judge::see_worker_log(Node node, const std::string& line) {
 void Judge::see_scheduler_log(const std::string& line) {
   world_.log("scheduler: {}", line);
   if (mentions(line, "could not reach each other")) world_.count("members evicted");
-  if (mentions(line, "makes room")) world_.count("jobs requeued");
+  if (mentions(line, "is set aside")) world_.count("jobs set aside");
   if (mentions(line, "stood still")) fail_unless_lenient("the scheduler had to break a deadlock: " + line);
 }
 
@@ -126,9 +126,6 @@ void Judge::see_saved(JobId job, const JobResult& result) {
     world_.count(right.trace.empty() ? "right results without a trace" : "right results with a trace");
   } else if (mentions(result.json, kCancelReason) && cancelled_.contains(job)) {
     world_.count("jobs cancelled");
-  } else if (mentions(result.json, "It lost a worker") &&
-             std::min(strikes_, deaths_) > scenario_.scheduler.loss_budget) {
-    world_.count("jobs past the retry budget");
   } else if (mentions(result.json, "It does not fit") && scenario_.memory == Memory::kCramped) {
     world_.count(mentions(result.json, "had been found") ? "traces too big for a cramped fleet"
                                                          : "jobs too big for a cramped fleet");

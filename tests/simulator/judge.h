@@ -50,8 +50,6 @@ class Judge {
 
   // What may excuse an `incomplete`, or a rewind for a damaged log.
   void note_cancel(JobId job) { cancelled_.insert(job); }
-  void note_strike() { ++strikes_; }
-  void note_death() { ++deaths_; }
   void note_disk_fault() { disk_faults_ = true; }
 
   bool all_saved() const { return saved_.size() == scenario_.jobs.size(); }
@@ -69,8 +67,6 @@ class Judge {
   std::map<JobId, Assignment> assignments_;
   std::set<JobId> saved_;
   std::set<JobId> cancelled_;
-  uint32_t strikes_ = 0;
-  uint32_t deaths_ = 0;
   bool disk_faults_ = false;
 };
 

@@ -67,7 +67,6 @@ void Storm::strike(Node node, JobId job) {
   const Fault& fault = *dice_.among(faults_);
   world_.log("{}, aimed at worker {} of job {}", fault.name, node, job);
   world_.count(fault.name);
-  cluster_.judge.note_strike();
   (this->*fault.strike)({cluster_.machines[node], job});
 }
 

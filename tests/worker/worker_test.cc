@@ -42,7 +42,7 @@ class OneWorker : public testing::Test, public WorkerHost {
     const JobSpec spec{job, "ada", {{{"lanes.ring", ""}}, {}}, UINT64_MAX, 3 * length};
     const Group group{{.term = 1, .leader = job, .members = {job}}, {{job, 1, "w:1"}}, trial};
     worker.receive(link, Start{std::make_shared<JobSpec>(spec), job});
-    worker.receive(link, Assign{job, std::make_shared<Group>(group)});
+    worker.receive(link, Assign{job, std::make_shared<Group>(group), trial});
   }
 
   void run(int turns) {
@@ -121,7 +121,7 @@ TEST_F(OneWorker, SaysWhenATrialIsOutgrown) {
   worker.receive(1, Beat{1});
   start(1, 7, 60);
   run(5000);
-  const auto outgrown = [](const Report& report) { return report.runs.at(0).outgrown; };
+  const auto outgrown = [](const Report& report) { return report.tasks.at(0).outgrown; };
   EXPECT_THAT(sent_on<Report>(1), testing::Contains(testing::Truly(outgrown)));
 }
 

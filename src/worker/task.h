@@ -1,5 +1,5 @@
 // One job on one worker: it compiles the variant, hosts the Member, and turns its outcome into a result. The
-// slow parts are offloaded, and dropped if the run has ended by then. Not thread-safe.
+// slow parts are offloaded, and dropped if the task has ended by then. Not thread-safe.
 #pragma once
 
 #include <deque>
@@ -12,26 +12,30 @@
 
 namespace ringcheck::fleet {
 
-class Run final : public MemberNetwork, public std::enable_shared_from_this<Run> {
+class Task final : public MemberNetwork, public std::enable_shared_from_this<Task> {
  public:
   // `finish` is called at most once, from a later turn of the worker.
-  Run(const Start& start, const WorkerConfig& config, WorkerHost& host, std::function<void(Finished)> finish);
+  Task(const Start& start, const WorkerConfig& config, WorkerHost& host,
+       std::function<void(Finished)> finish);
 
   void compile();
-  void assign(std::shared_ptr<const Group> group);
+  void assign(const Assign& assign);
   void receive(const Envelope& envelope, Message message);
   void link_reset(WorkerId peer);
   // As Member::work.
   bool work();
 
-  // Looks at the member's status, and acts on it. The calls below tell what was last seen.
+  // Looks at the member's status, and acts on it. report() tells what was last seen.
   void review();
-  RunReport report() const;
-  bool trial() const { return group_ == nullptr || group_->trial; }
-  // A trial that has used up the memory set aside for it beside a large job.
-  bool crowded() const;
+  TaskReport report() const;
+
+  // Its place in the queue for the core, as in stride scheduling: work() moves it back by the time that it
+  // took, over the task's weight. So a job with slow steps gains nothing by them.
+  uint64_t turn = 0;
 
  private:
+  bool trial() const { return group_ == nullptr || group_->trial; }
+  bool outgrown() const;
   void send(MemberId to, Message message) override;
   void begin(Compiled compiled);
   void describe(SearchOutcome outcome);
@@ -47,7 +51,9 @@ class Run final : public MemberNetwork, public std::enable_shared_from_this<Run>
   std::shared_ptr<const Group> group_;
   std::unordered_map<MemberId, Peer> peers_;
   uint64_t assigned_us_ = 0;
-  uint64_t begun_us_ = 0;
+  bool guest_ = true;
+  const uint64_t started_us_;
+  uint64_t worked_us_ = 0;
   uint64_t busy_us_ = 0;  // When a review last found that the member had worked.
   bool worked_ = false;
   std::deque<std::pair<MemberId, Message>> early_;  // What arrived while it compiled.

@@ -1,4 +1,4 @@
-#include "worker/blame.h"
+#include "worker/self_restart.h"
 
 #include <unistd.h>
 

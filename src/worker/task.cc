@@ -1,4 +1,4 @@
-#include "worker/run.h"
+#include "worker/task.h"
 
 #include <fmt/core.h>
 
@@ -14,19 +14,23 @@ constexpr size_t kEarlyMessages = 16;  // More are dropped, and their senders re
 // Two trials fit beside a large job.
 constexpr uint64_t kTrialShare = 16;
 constexpr uint64_t kLeastTrialBytes = uint64_t{64} << 20;
+// A trial gets this many times as much of the core as another guest, and as the resident.
+constexpr uint64_t kGuestStride = 4;
+constexpr uint64_t kResidentStride = 16;
 
 }  // namespace
 
-Run::Run(const Start& start, const WorkerConfig& config, WorkerHost& host,
-         std::function<void(Finished)> finish)
+Task::Task(const Start& start, const WorkerConfig& config, WorkerHost& host,
+           std::function<void(Finished)> finish)
     : job_(start.job),
       identity_(identity_of(*job_)),
       self_(start.member),
       config_(config),
       host_(host),
-      finish_(std::move(finish)) {}
+      finish_(std::move(finish)),
+      started_us_(host.now_us()) {}
 
-void Run::compile() {
+void Task::compile() {
   auto made = std::make_shared<std::variant<Compiled, JobResult>>();
   host_.offload(
       job_->id, WorkerHost::Urgency::kAwaited,
@@ -39,18 +43,18 @@ void Run::compile() {
         }
       },
       [made, weak = weak_from_this()] {
-        const auto run = weak.lock();
-        if (run == nullptr) return;
-        if (auto* compiled = std::get_if<Compiled>(made.get())) return run->begin(std::move(*compiled));
-        run->finish_({run->job_->id, run->identity_, std::get<JobResult>(std::move(*made))});
+        const auto task = weak.lock();
+        if (task == nullptr) return;
+        if (auto* compiled = std::get_if<Compiled>(made.get())) return task->begin(std::move(*compiled));
+        task->finish_({task->job_->id, task->identity_, std::get<JobResult>(std::move(*made))});
       });
 }
 
-void Run::begin(Compiled compiled) {
+void Task::begin(Compiled compiled) {
   host_.entering(job_->id);
   compiled_ = std::move(compiled);
   disk_ = host_.open_logs(job_->id);
-  busy_us_ = begun_us_ = host_.now_us();
+  busy_us_ = host_.now_us();
   member_ = std::make_unique<Member>(
       compiled_.model,
       MemberConfig{.self = self_,
@@ -65,9 +69,10 @@ void Run::begin(Compiled compiled) {
   host_.entering({});
 }
 
-void Run::assign(std::shared_ptr<const Group> group) {
-  if (group_ != nullptr && group->assignment.term <= group_->assignment.term) return;
-  group_ = std::move(group);
+void Task::assign(const Assign& assign) {
+  if (group_ != nullptr && assign.group->assignment.term <= group_->assignment.term) return;
+  group_ = assign.group;
+  guest_ = assign.guest;
   busy_us_ = assigned_us_ = host_.now_us();
   peers_.clear();
   for (const Peer& peer : group_->peers) peers_.emplace(peer.member, peer);
@@ -76,27 +81,28 @@ void Run::assign(std::shared_ptr<const Group> group) {
   review();
 }
 
-void Run::send(MemberId to, Message message) {
+void Task::send(MemberId to, Message message) {
   if (const auto peer = peers_.find(to); peer != peers_.end()) {
     host_.send(peer->second, {job_->id, self_, to}, std::move(message));
   }
 }
 
-void Run::receive(const Envelope& envelope, Message message) {
+void Task::receive(const Envelope& envelope, Message message) {
   if (envelope.to != self_) return;
   if (member_ != nullptr) return member_->receive(envelope.from, message);
   if (early_.size() < kEarlyMessages) early_.emplace_back(envelope.from, std::move(message));
 }
 
-void Run::link_reset(WorkerId peer) {
+void Task::link_reset(WorkerId peer) {
   if (member_ == nullptr || group_ == nullptr) return;
   const auto found = std::ranges::find(group_->peers, peer, &Peer::worker);
   if (found != group_->peers.end()) member_->link_reset(found->member);
 }
 
-bool Run::work() {
+bool Task::work() {
   if (member_ == nullptr || broken_) return false;
   host_.entering(job_->id);
+  const uint64_t before_us = host_.now_us();
   bool more = false;
   try {
     more = member_->work();
@@ -105,6 +111,9 @@ bool Run::work() {
     describe(member_->partial_outcome(error.what()));
   }
   host_.entering({});
+  const uint64_t took_us = more ? host_.now_us() - before_us : 0;
+  worked_us_ += took_us;
+  turn += took_us * (trial() ? 1 : guest_ ? kGuestStride : kResidentStride);
   worked_ |= more;
   if (const std::string note = member_->take_epoch_note(); !note.empty())
     host_.log(fmt::format("job {} {}", job_->id, note));
@@ -112,11 +121,11 @@ bool Run::work() {
   return more;
 }
 
-void Run::describe(SearchOutcome outcome) {
+void Task::describe(SearchOutcome outcome) {
   describing_ = true;
   outcome.recoveries = std::max(outcome.recoveries, group_->recoveries);
   auto result = std::make_shared<JobResult>();
-  // The result is kept even if the run has been stopped meanwhile.
+  // The result is kept even if the task has been stopped meanwhile.
   host_.offload(
       job_->id, WorkerHost::Urgency::kAwaited,
       [result, describe = compiled_.describe, outcome = std::move(outcome), ms = elapsed_ms()] {
@@ -127,15 +136,13 @@ void Run::describe(SearchOutcome outcome) {
       });
 }
 
-void Run::review() {
+void Task::review() {
   if (member_ == nullptr) return;
   if (std::exchange(worked_, false) || describing_) busy_us_ = host_.now_us();
   const MemberStatus before = std::exchange(status_, member_->status());
   if (status_.last_trouble != before.last_trouble)
     host_.log(fmt::format("job {}: {}", job_->id, status_.last_trouble));
-  // A trial's compiled code may be thrown away within the second.
-  const bool stays = !trial() || host_.now_us() - begun_us_ > config_.trial_us / 5;
-  if (status_.large && stays && !std::exchange(optimising_, true)) {
+  if (status_.large && !trial() && !std::exchange(optimising_, true)) {
     host_.offload(
         job_->id, WorkerHost::Urgency::kSpare,
         [weak = std::weak_ptr(compiled_.model)] {
@@ -145,16 +152,20 @@ void Run::review() {
   }
 }
 
-bool Run::crowded() const {
-  return trial() && status_.memory_bytes > std::max(config_.memory_bytes / kTrialShare, kLeastTrialBytes);
+bool Task::outgrown() const {
+  if (!trial()) return false;
+  return status_.states >= config_.trial_states || status_.phase == MemberPhase::kNeedsRoom ||
+         status_.memory_bytes > std::max(config_.memory_bytes / kTrialShare, kLeastTrialBytes) ||
+         worked_us_ > config_.trial_us || host_.now_us() - started_us_ > 5 * config_.trial_us;
 }
 
-int64_t Run::elapsed_ms() const {
+int64_t Task::elapsed_ms() const {
   return group_->elapsed_ms + static_cast<int64_t>((host_.now_us() - assigned_us_) / 1000);
 }
 
-RunReport Run::report() const {
-  RunReport report{.job = job_->id, .identity = identity_, .member = self_, .trial = trial()};
+TaskReport Task::report() const {
+  TaskReport report{
+      .job = job_->id, .identity = identity_, .member = self_, .trial = trial(), .guest = guest_};
   if (group_ == nullptr) return report;
   report.term = group_->assignment.term;
   report.group_size = group_->peers.size();
@@ -164,11 +175,7 @@ RunReport Run::report() const {
   report.compiled = member_ != nullptr;
   report.idle_ms = report.compiled ? static_cast<int64_t>((host_.now_us() - busy_us_) / 1000) : 0;
   report.status = status_;
-  const bool long_search =
-      status_.phase == MemberPhase::kSearching &&
-      (status_.states >= config_.trial_states || host_.now_us() - begun_us_ > config_.trial_us);
-  report.outgrown =
-      trial() && (crowded() || (report.leader && long_search) || status_.phase == MemberPhase::kNeedsRoom);
+  report.outgrown = outgrown();
   return report;
 }
 

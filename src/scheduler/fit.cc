@@ -1,0 +1,91 @@
+#include "scheduler/fit.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace ringcheck::fleet {
+namespace {
+
+// The more workers are missing, the likelier it is that the job would fit with them.
+constexpr int64_t kPatienceMsPerAbsentWorker = 120'000;
+
+// Draining a worker that is away says that it will not come back.
+int64_t absent_workers(const State& state) {
+  return std::ranges::count_if(
+      state.workers, [](const auto& entry) { return entry.second.present == entry.second.draining; });
+}
+
+void take_shortage(State& state, JobEntry& job) {
+  const auto size = static_cast<uint32_t>(std::ranges::count(job.members, false, &MemberEntry::leaving));
+  const uint32_t fixed = job.spec->workers;
+  if (std::ranges::any_of(job.members, [](const auto& member) { return member.guest && !member.leaving; }) &&
+      state.in_service > 0) {
+    return;
+  }
+  job.note.too_few = std::max(job.note.too_few, size);
+  if (size < (fixed > 0 ? std::min(fixed, state.in_service) : state.in_service)) return;
+  if (!std::exchange(job.retried_room, true)) {
+    state.host.log(fmt::format("job {} is out of room on {} worker(s), and tries once more", job.id(), size));
+    for (const MemberEntry& member : job.members)
+      clear_disk(state, *member.worker, member.worker->disk_limit_bytes / 10);
+  } else if (fixed > 0 && size >= fixed) {
+    state.give_up(
+        job, fmt::format("It does not fit in the memory of the {} worker(s) that --workers allows.", fixed));
+  } else {
+    job.too_large_ms = state.now_ms;
+  }
+  state.remove_members(job);
+}
+
+void await_workers(State& state, JobEntry& job) {
+  if (state.in_service > job.note.too_few) return job.too_large_ms.reset();
+  const int64_t absent = absent_workers(state);
+  const int64_t waited_ms = state.now_ms - *job.too_large_ms;
+  // While new names keep coming, a cluster is starting.
+  if (waited_ms < absent * kPatienceMsPerAbsentWorker ||
+      state.now_ms - state.registered_ms < state.options.silence_ms)
+    return;
+  state.give_up(
+      job,
+      absent == 0
+          ? fmt::format("It does not fit in the memory of the {} registered worker(s).", job.note.too_few)
+          : fmt::format("It does not fit in the memory of {} worker(s), and it waited {} minutes "
+                        "for the {} that are away or drained.",
+                        job.note.too_few, waited_ms / 60'000, absent));
+}
+
+}  // namespace
+
+uint32_t workers_needed(const State& state, const JobEntry& job) {
+  const uint32_t fixed = job.spec->workers;
+  const uint32_t need = fixed > 0 ? fixed : std::max(job.note.peak_need, job.note.too_few + 1);
+  return std::min(need, std::max(state.in_service, 1U));
+}
+
+void check_fit(State& state, JobEntry& job) {
+  // A need grows in steps of a fifth or more, since each costs a move.
+  if (uint64_t{5} * job.progress.needed_members > uint64_t{6} * job.note.peak_need) {
+    job.note.peak_need = job.progress.needed_members;
+  }
+  if (job.is_in(MemberPhase::kNeedsRoom) && !job.suspending) take_shortage(state, job);
+  if (job.too_large_ms && !job.result) await_workers(state, job);
+}
+
+void clear_disk(State& state, WorkerEntry& worker, uint64_t room_bytes) {
+  std::multimap<int64_t, JobEntry*, std::greater<>> oldest_first;
+  for (const JobId id : worker.holds) oldest_first.emplace(state.find(id)->note.served_ms, state.find(id));
+  uint64_t kept_bytes = 0;
+  for (const auto& [served_ms, job] : oldest_first) {
+    const uint64_t bytes = job->holders.at(worker.name).disk_bytes;
+    if (job->result || kept_bytes + bytes <= room_bytes) {
+      kept_bytes += job->result ? 0 : bytes;
+    } else {
+      state.host.log(
+          fmt::format("job {} loses its logs on {}, whose disk is needed", job->id(), worker.name));
+      state.forget(*job, worker);
+    }
+  }
+}
+
+}  // namespace ringcheck::fleet

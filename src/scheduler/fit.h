@@ -1,0 +1,21 @@
+// How many workers a large job needs, and when to say that the cluster is too small for it.
+//
+// Running out of room once proves little: a recovery may have left the group lopsided, or other jobs may have
+// taken part of its workers. So a job is too large only if it runs out twice at one level on all the workers
+// that it may have, the second time in a group formed afresh on disks that were cleared for it.
+#pragma once
+
+#include "scheduler/state.h"
+
+namespace ringcheck::fleet {
+
+// To hold it, or the size that its user fixed. At least 1, and no more than are in service.
+uint32_t workers_needed(const State& state, const JobEntry& job);
+
+// Notes what the job needs, and ends it if it is too large.
+void check_fit(State& state, JobEntry& job);
+
+// Deletes logs of jobs that are set aside, the youngest first, until they take at most `room_bytes`.
+void clear_disk(State& state, WorkerEntry& worker, uint64_t room_bytes);
+
+}  // namespace ringcheck::fleet
