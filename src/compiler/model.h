@@ -28,6 +28,14 @@ struct Finding {
   StepId step = 0;  // The failing step; 0 for a violation of the state.
 };
 
+// A state that a long search for progress found to be stuck, or could not decide.
+struct Suspect {
+  uint64_t rank = 0;  // A hash of the state.
+  std::vector<uint64_t> state;
+  bool stuck = false;
+  auto operator<=>(const Suspect&) const = default;
+};
+
 // The step that gave a successor.
 struct Origin {
   uint32_t record = 0;  // Index in the batch.
@@ -37,10 +45,9 @@ struct Origin {
 // What one call of an expander gave. The spans last until the next call.
 struct Expansion {
   std::span<const uint64_t> records;  // The successors, one record after another, in no stated order.
-  // A batch gives all those of states. Skip masks can hide some of those of steps, but never all of a
-  // level's; with masks of 0, it gives the least of every record.
+  // A batch gives all those of states, but for a large hang, which may only be a suspect. Skip masks can hide
+  // some of those of steps, but never all of a level's; with masks of 0, it gives the least of every record.
   std::span<const Finding> findings;
-  bool stuck_undecided = false;     // The search for progress from one of the states hit its limit.
   bool unfinished = false;          // resume() has more of the batch to give.
   uint64_t work = 0;                // Roughly nanoseconds, but counted and not timed.
   std::span<const Origin> origins;  // After take_steps(), one for each successor.
@@ -62,6 +69,14 @@ class Expander {
 
   // Goes on with an unfinished batch.
   virtual Expansion resume() = 0;
+
+  // The least suspect among the states expanded since begin_levels(), or ever. The least of all that a
+  // level's expanders give depends on the level alone. If there is none, `findings` had every stuck state.
+  virtual std::optional<Suspect> suspect() const = 0;
+
+  // Forgets the suspect. `undecided` says that an earlier level's was undecided, so that `safe` is ruled out.
+  // There are then no more suspects, and only short searches for hangs.
+  virtual void begin_levels(bool undecided) = 0;
 
   // Orders the actions for pruning so that those which can change the bits of `projection` come lowest, which
   // makes a state's surviving last step tend to keep its owner. Every expander of one level must use the same

@@ -32,6 +32,8 @@ Explorer::Explorer(Setting& setting, Exchange& exchange)
   shard_.set_routes(exchange.routes(setting.plan.owners));
   context_.gauge.work.assign(share_.layout.partitions, 0);
   context_.gauge.busy_us = 0;
+  undecided_ = setting.plan.level > 0 && context_.knowledge.ledger[setting.plan.level].undecided;
+  shard_.expander().begin_levels(undecided_);
   if (setting.plan.level > 0) {
     for (const uint32_t partition : share_.partitions) {
       frontier_ += shard_.frontier_tally(partition);
@@ -147,7 +149,7 @@ RoundReport Explorer::make_report() {
     report.expanded = summary.expanded;
     report.transitions = summary.transitions;
     report.finding = std::move(summary.least_finding);
-    report.undecided = summary.stuck_undecided;
+    report.suspect = shard_.expander().suspect();
     // A level that is expanded again is the last, and the expander may have seen states beyond it.
     if (const auto reached = shard_.expander().coverage();
         !masks_cleared_ && has_new_points(reached, context_.knowledge.coverage)) {
@@ -210,7 +212,7 @@ void Explorer::close_level(const RoundReport& all) {
     return;
   }
   // Which failing steps are met depends on the skip masks, and so on timing. Without masks, all are.
-  if (all.finding && all.finding->step != 0 && !masks_cleared_) {
+  if (const auto finding = all.least_finding(); finding && finding->step != 0 && !masks_cleared_) {
     shard_.abandon_level();
     shard_.clear_skip_masks();
     masks_cleared_ = true;
@@ -220,7 +222,10 @@ void Explorer::close_level(const RoundReport& all) {
   ending_ = ending_after(all);
   if (all.frontier.count > 0) {
     transitions_ = all.transitions;
-    undecided_ = all.undecided;
+    if (all.suspect && !all.suspect->stuck) {
+      undecided_ = true;
+      shard_.expander().begin_levels(true);
+    }
     ++share_.level;
     share_.resumable = false;
     advance((all.orders & (kLogLevel | kCheckpoint)) != 0);
@@ -288,10 +293,10 @@ bool Explorer::reaches_trail() const {
 std::optional<Ending> Explorer::ending_after(const RoundReport& all) const {
   const uint32_t level = share_.level;
   const SearchLimits& limits = context_.config.limits;
-  if (all.finding) {
-    Trail trail{all.finding->kind, level, all.finding->state};
-    if (all.finding->step != 0) {
-      trail.steps.push_back(all.finding->step);
+  if (const auto finding = all.least_finding()) {
+    Trail trail{finding->kind, level, finding->state};
+    if (finding->step != 0) {
+      trail.steps.push_back(finding->step);
     }
     return Ending{static_cast<uint32_t>(level + trail.steps.size() + 1), "", trail};
   }

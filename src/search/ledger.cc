@@ -22,12 +22,13 @@ std::vector<Row> Ledger::rows_from(uint32_t level) const {
 }
 
 uint64_t Ledger::chain_of(uint32_t level, const Row& row) const {
-  return checksum(encode(row.states, row.min_progress), level == 0 ? job_ : rows_[level - 1].chain);
+  return checksum(encode(row.states, row.min_progress, row.undecided),
+                  level == 0 ? job_ : rows_[level - 1].chain);
 }
 
 bool Ledger::record(uint32_t level, Row row) {
   if (level != size()) {
-    return level < size() && rows_[level].states == row.states;
+    return level < size() && rows_[level].states == row.states && rows_[level].undecided == row.undecided;
   }
   row.chain = chain_of(level, row);
   rows_.push_back(row);

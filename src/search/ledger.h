@@ -17,9 +17,7 @@ namespace ringcheck::search {
 struct Row {
   Tally states;
   uint64_t min_progress = 0;
-  // A search for `stuck` from the level before hit its limit. Not in the chain: another expansion of that
-  // level may decide it. The first row stands, since false proves that none of its states is stuck.
-  bool undecided = false;
+  bool undecided = false;    // The suspect of some level before this one was undecided.
   uint64_t transitions = 0;  // Out of the level before. Not in the chain: it varies with arrival order.
   uint64_t chain = 0;        // A hash of the job's identity and the rows up to this one.
 };

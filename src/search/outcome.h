@@ -31,8 +31,8 @@ struct SearchOutcome {
   Verdict verdict = Verdict::kIncomplete;
   std::string reason;  // Why it is incomplete, as a sentence for the user; otherwise empty.
 
-  // These cover levels 0 to `depth`. Unless the search was stopped from outside, ran out of memory or left a
-  // search for `stuck` undecided, they and `violation` depend on the variant and the limits alone.
+  // These cover levels 0 to `depth`. Unless the search was stopped from outside or ran out of memory, they
+  // and `violation` depend on the variant and the limits alone.
   uint64_t states = 0;
   uint32_t depth = 0;
   uint64_t digest = 0;

@@ -31,6 +31,14 @@ void merge_coverage(std::vector<uint8_t>& into, const std::vector<uint8_t>& from
   }
 }
 
+std::optional<StateFinding> RoundReport::least_finding() const {
+  std::optional<StateFinding> least = finding;
+  if (suspect && suspect->stuck) {
+    keep_least(least, std::optional(StateFinding{suspect->state, ViolationKind::kStuck}));
+  }
+  return least;
+}
+
 void RoundReport::merge(const RoundReport& other) {
   orders |= other.orders;
   members += other.members;
@@ -42,7 +50,7 @@ void RoundReport::merge(const RoundReport& other) {
   expanded += other.expanded;
   transitions += other.transitions;
   keep_least(finding, other.finding);
-  undecided = undecided || other.undecided;
+  keep_least(suspect, other.suspect);
   merge_coverage(coverage, other.coverage);
   seeds.merge(other.seeds);
   keep_least(hop, other.hop);
@@ -58,9 +66,9 @@ void RoundReport::merge(const RoundReport& other) {
 bool RoundReport::fits(size_t state_words) const {
   const auto whole = [&](const Candidate& candidate) { return candidate.state.size() == state_words; };
   return (!finding || (finding->state.size() == state_words && finding->kind <= ViolationKind::kStuck)) &&
-         (!hop || whole(hop->from)) && std::ranges::all_of(seeds.levels, [&](const auto& level) {
-           return std::ranges::all_of(level.second, whole);
-         });
+         (!suspect || suspect->state.size() == state_words) && (!hop || whole(hop->from)) &&
+         std::ranges::all_of(seeds.levels,
+                             [&](const auto& level) { return std::ranges::all_of(level.second, whole); });
 }
 
 }  // namespace ringcheck::search

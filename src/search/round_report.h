@@ -42,7 +42,7 @@ struct RoundReport {
   uint64_t expanded = 0;
   uint64_t transitions = 0;
   std::optional<StateFinding> finding;
-  bool undecided = false;
+  std::optional<Suspect> suspect;
   std::vector<uint8_t> coverage;  // Empty unless it has something new.
 
   // In a walk.
@@ -58,6 +58,9 @@ struct RoundReport {
       0;  // The longest that a member has been held up by logs and copies since its last report.
   bool checkpoint_pending = false;
   bool checkpoint_failed = false;
+
+  // `finding`, or the suspect if that is stuck and comes first.
+  std::optional<StateFinding> least_finding() const;
 
   void merge(const RoundReport& other);
   // For a report that came from a peer.

@@ -66,6 +66,7 @@ std::vector<uint64_t> dive(const Model& model) {
   const size_t stride = model.state_words() + 1;
   const Fingerprinter fingerprinter(model.state_words(), {});
   const std::unique_ptr<Expander> expander = model.expander();
+  expander->begin_levels(true);  // The pilot needs no long search for `stuck`.
   std::vector<std::vector<uint64_t>> beams = {{model.initial_state().begin(), model.initial_state().end()}};
   beams[0].push_back(0);
   std::unordered_set<uint64_t> seen;
@@ -96,6 +97,7 @@ std::vector<uint64_t> dive(const Model& model) {
 
 std::vector<PilotLevel> search_some_levels(const Model& model) {
   Shard shard(std::shared_ptr<const Model>(std::shared_ptr<void>(), &model), {});
+  shard.expander().begin_levels(true);
   shard.set_routes(std::vector{kRouteHere});
   shard.seed(dive(model));
   shard.advance();
@@ -152,6 +154,7 @@ std::vector<uint64_t> parents_of(const std::vector<uint64_t>& states, const Pilo
   for (size_t at = 0; at < states.size(); at += words)
     wanted.insert(fingerprinter.fingerprint(&states[at]).high);
   const std::unique_ptr<Expander> expander = model.expander();
+  expander->begin_levels(true);
   const std::vector<uint64_t> candidates = decode_states(before.states, words).value();
   std::vector<uint64_t> record(words + 1);
   std::vector<uint64_t> parents;

@@ -9,6 +9,7 @@ constexpr uint64_t kAllowedWork = 500 << 20;
 
 PilotTrial::PilotTrial(const Model& model, const PilotSample& sample)
     : sample_(sample), words_(model.state_words()), fingerprinter_(words_, {}), expander_(model.expander()) {
+  expander_->begin_levels(true);
   for (size_t at = 0; at < sample.trial_states.size(); at += words_) {
     const uint64_t* state = &sample.trial_states[at];
     records_.insert(records_.end(), state, state + words_);

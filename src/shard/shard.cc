@@ -94,7 +94,6 @@ void Shard::Impl::take_expansion(const Expansion& expansion) {
   level.expanded += expansion.unfinished ? 0 : batch_.size() / stride;
   level.transitions += expansion.records.size() / stride;
   level.work += expansion.work;
-  level.stuck_undecided |= expansion.stuck_undecided;
   StateFinding candidate;
   for (const Finding& finding : expansion.findings) {
     const auto state = batch_.subspan(finding.record * stride, partitions.state_words());

@@ -82,8 +82,7 @@ struct LevelSummary {
   uint64_t transitions = 0;
   uint64_t work = 0;                          // As in Expansion.
   std::optional<StateFinding> least_finding;  // Among the states expanded.
-  bool stuck_undecided = false;
-  std::vector<PartitionSummary> partitions;  // Ascending; only those with any load.
+  std::vector<PartitionSummary> partitions;   // Ascending; only those with any load.
 };
 
 struct ShardOptions {

@@ -79,7 +79,6 @@ class NativeSearch {
     for (size_t first = 0; first < frontier.size(); first += words_ + 1) {
       const Words parent = state_at(frontier, first / (words_ + 1));
       const auto take = [&](const Expansion& expansion) {
-        expect(!expansion.stuck_undecided, "a search for progress was undecided");
         for (const Finding& finding : expansion.findings) {
           if (!least || (finding.step == 0 && least->first.step != 0)) {
             least = {finding, parent};
@@ -93,6 +92,10 @@ class NativeSearch {
         }
       };
       finish_batch(*expander_, expander_->expand(std::span(frontier).subspan(first, words_ + 1)), take);
+    }
+    if (const std::optional<Suspect> suspect = expander_->suspect()) {
+      expect(suspect->stuck, "a search for progress was undecided");
+      least = {{.kind = ViolationKind::kStuck}, suspect->state};
     }
     if (least ? least->first.step != 0 : !next.empty()) {
       levels.push_back(next.size() / (words_ + 1));

@@ -24,6 +24,8 @@ class MeddledExpander : public Expander {
   }
   Expansion take_steps(std::span<const uint64_t> records) override { return real_->take_steps(records); }
   Expansion resume() override { return real_->resume(); }
+  std::optional<Suspect> suspect() const override { return real_->suspect(); }
+  void begin_levels(bool undecided) override { real_->begin_levels(undecided); }
   void order_for(std::span<const uint64_t> projection) override { real_->order_for(projection); }
   std::span<const uint8_t> coverage() const override { return real_->coverage(); }
 

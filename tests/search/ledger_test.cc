@@ -18,18 +18,17 @@ search::Knowledge knowledge_of(const std::vector<uint64_t>& widths, bool undecid
   return knowledge;
 }
 
-TEST(Ledger, MembersThatDifferInADoubtStillShareRows) {
+TEST(Ledger, MembersThatDifferInADoubtRefuseEachOthersRows) {
   for (const bool undecided : {false, true}) {
     search::Knowledge behind = knowledge_of({1, 2, 3}, undecided);
-    ASSERT_TRUE(behind.learn(knowledge_of({1, 2, 3, 4, 0}, !undecided).news_from(3), 1));
-    EXPECT_EQ(behind.outcome_of({4}).verdict, undecided ? Verdict::kIncomplete : Verdict::kSafe);
+    EXPECT_FALSE(behind.learn(knowledge_of({1, 2, 3, 4, 0}, !undecided).news_from(3), 1));
   }
 }
 
 TEST(Ledger, ADoubtTravelsWithItsRowAndOutlastsARewind) {
   search::Knowledge newcomer = knowledge_of({});
   ASSERT_TRUE(newcomer.learn(knowledge_of({1, 2, 3, 0}, true).news_from(0), 1));
-  ASSERT_TRUE(newcomer.ledger.record(2, {.states = {3, 3}}));
+  EXPECT_FALSE(newcomer.ledger.record(2, {.states = {3, 3}}));
   EXPECT_EQ(newcomer.outcome_of({3}).verdict, Verdict::kIncomplete);
 }
 

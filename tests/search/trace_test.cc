@@ -45,6 +45,8 @@ class Needle final : public Model {
     }
     Expansion take_steps(std::span<const uint64_t> records) override { return expand(records); }
     Expansion resume() override { return {}; }
+    std::optional<Suspect> suspect() const override { return {}; }
+    void begin_levels(bool /*undecided*/) override {}
     void order_for(std::span<const uint64_t> /*projection*/) override {}
     std::span<const uint8_t> coverage() const override { return {}; }
 

@@ -73,7 +73,6 @@ class Group {
       total.max_progress = std::max(total.max_progress, part.max_progress);
       total.expanded += part.expanded;
       total.transitions += part.transitions;
-      total.stuck_undecided |= part.stuck_undecided;
       if (part.least_finding && (!total.least_finding || *part.least_finding < *total.least_finding)) {
         total.least_finding = std::move(part.least_finding);
       }

@@ -100,12 +100,10 @@ TEST(Shard, UnitesTheSkipMasksOfRepeats) {
 }
 
 TEST(Shard, ReportsFindingsInTheLevelThatExpandsThem) {
-  const LanesOptions options = {
-      .violation_at = {{1, 0, 2}}, .violation_kind = ViolationKind::kDuplicate, .undecided_at = {{1, 1, 0}}};
+  const LanesOptions options = {.violation_at = {{1, 0, 2}}, .violation_kind = ViolationKind::kDuplicate};
   Group group(lanes_model(options), {{}, 8}, 2);
   for (int depth = -1; depth < 5; ++depth) {
     const LevelSummary summary = group.close_level();
-    EXPECT_EQ(summary.stuck_undecided, depth == 2);
     const StateFinding planted = {lanes_state(options, {1, 0, 2}), ViolationKind::kDuplicate,
                                   kLanesFailingStep};
     EXPECT_EQ(summary.least_finding, depth == 3 ? std::optional(planted) : std::nullopt);

@@ -52,7 +52,6 @@ class LanesExpander final : public Expander {
     const size_t stride = words_ + 1;
     successors_.resize(std::max(successors_.size(), records.size() * options_.lanes * 2));
     findings_.clear();
-    bool undecided = false;
     uint64_t* out = successors_.data();
     for (uint32_t index = 0; index * stride < records.size(); ++index) {
       const auto state = records.subspan(index * stride, words_);
@@ -60,10 +59,10 @@ class LanesExpander final : public Expander {
         const ViolationKind kind = options_.violation_kind;
         findings_.push_back({index, kind, is_of_state(kind) ? 0 : kLanesFailingStep});
       }
-      undecided |= std::ranges::equal(state, undecided_);
+      if (std::ranges::equal(state, undecided_)) suspect_ = Suspect{.state = undecided_};
       out = take_pruned_steps(state.data(), records[index * stride + words_], out);
     }
-    return {{successors_.data(), out}, findings_, undecided};
+    return {{successors_.data(), out}, findings_};
   }
 
   Expansion take_steps(std::span<const uint64_t> records) override {
@@ -85,6 +84,9 @@ class LanesExpander final : public Expander {
   }
 
   Expansion resume() override { return {}; }
+
+  std::optional<Suspect> suspect() const override { return suspect_; }
+  void begin_levels(bool /*undecided*/) override { suspect_.reset(); }
 
   void order_for(std::span<const uint64_t> projection) override {
     lower_lanes_.assign(options_.lanes, 0);
@@ -129,6 +131,7 @@ class LanesExpander final : public Expander {
   size_t words_;
   std::vector<uint64_t> violating_;
   std::vector<uint64_t> undecided_;
+  std::optional<Suspect> suspect_;
   std::vector<uint64_t> lower_lanes_;
   std::vector<uint64_t> successors_;
   std::vector<Finding> findings_;

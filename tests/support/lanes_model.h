@@ -29,7 +29,7 @@ struct LanesOptions {
   // kLanesFailingStep.
   std::optional<std::vector<uint32_t>> violation_at;
   ViolationKind violation_kind = ViolationKind::kInvariant;
-  // Expanding the state with these counters sets stuck_undecided.
+  // The state with these counters is an undecided suspect.
   std::optional<std::vector<uint32_t>> undecided_at;
 };
 

@@ -35,18 +35,19 @@ class NativeExpander final : public Expander {
     stepper_.kernel = &model_.kernel();
     findings_.clear();
     origins_.clear();
-    undecided_ = false;
     written_ = 0;
     const uint64_t work_before = stepper_.work();
     stop_work_ = work_before + Stepper::kSliceWork;
     const bool finished = examine_records() && (plain_ ? take_actions<true>() : take_actions<false>());
-    return {{successors_.data(), written_}, findings_, undecided_, !finished,
-            stepper_.work() - work_before,  origins_};
+    return {{successors_.data(), written_}, findings_, !finished, stepper_.work() - work_before, origins_};
   }
 
   void order_for(std::span<const uint64_t> projection) override {
     order_ = PruningOrder(model_.table, projection);
   }
+
+  void begin_levels(bool undecided) override { judge_.begin_levels(undecided); }
+  std::optional<Suspect> suspect() const override { return judge_.suspect(); }
 
   std::span<const uint8_t> coverage() const override { return stepper_.coverage(); }
 
@@ -81,14 +82,24 @@ class NativeExpander final : public Expander {
       if (stepper_.work() >= stop_work_) {
         return false;
       }
-      examine(next_.record, records_ + next_.record * stride_);
+      next_.judging = next_.judging || examine(next_.record, records_ + next_.record * stride_);
+      if (next_.judging) {
+        if (!judge_.resume(stepper_, stop_work_)) {
+          return false;
+        }
+        next_.judging = false;
+        if (const std::optional<ViolationKind> kind = judge_.violation()) {
+          findings_.push_back({next_.record, *kind, 0});
+        }
+      }
     }
     std::ranges::for_each(candidates_, transpose<>);
     std::ranges::for_each(skipped_, transpose<>);
     return true;
   }
 
-  void examine(uint32_t record, const uint64_t* state) {
+  // Gives true if the judge has begun on the state.
+  bool examine(uint32_t record, const uint64_t* state) {
     if (model_.options.pruning == Pruning::kChecked && !plain_) {
       check_commutation(model_.table, stepper_, state);
     }
@@ -100,18 +111,16 @@ class NativeExpander final : public Expander {
       candidates_[word * blocks_ + record / kBlock][record % kBlock] = stepper_.candidates[word];
     }
     if (plain_) {
-      return;
+      return false;
     }
     if ((flags & kStatusMask) != kTaken) {
       findings_.push_back({record, violation_of(flags), 0});
     }
-    if ((flags & kMayBeQuiet) != 0) {
-      const RestJudge::Verdict verdict = judge_.judge(*stepper_.kernel, state, (flags & kDone) != 0);
-      undecided_ = undecided_ || verdict.undecided;
-      if (verdict.violation) {
-        findings_.push_back({record, *verdict.violation, 0});
-      }
+    if ((flags & kMayBeQuiet) == 0) {
+      return false;
     }
+    judge_.begin(*stepper_.kernel, state, (flags & kDone) != 0);
+    return true;
   }
 
   template <bool kPlain>
@@ -191,9 +200,10 @@ class NativeExpander final : public Expander {
   const uint64_t* records_ = nullptr;
   bool plain_ = false;  // Nothing is checked or skipped.
   struct {
-    uint32_t record = 0;  // To examine.
-    uint32_t action = 0;  // An index into order_.actions.
-    uint32_t choice = 0;  // Past the action's first, for its first taker.
+    uint32_t record = 0;   // To examine.
+    bool judging = false;  // That record.
+    uint32_t action = 0;   // An index into order_.actions.
+    uint32_t choice = 0;   // Past the action's first, for its first taker.
   } next_;
   uint64_t stop_work_ = 0;
 
@@ -206,7 +216,6 @@ class NativeExpander final : public Expander {
   std::vector<uint64_t> successors_;
   size_t written_ = 0;
   std::vector<Finding> findings_;
-  bool undecided_ = false;
   std::vector<Origin> origins_;
 };
 

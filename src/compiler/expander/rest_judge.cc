@@ -1,26 +1,25 @@
 #include "compiler/expander/rest_judge.h"
 
 #include <algorithm>
-#include <cstring>
 #include <map>
+#include <utility>
 
 namespace ringcheck::compiler {
 namespace {
 
-// Most states reach progress within this many first choices, which needs no visited set.
-constexpr int kWalkSteps = 512;
-// The search gives up once its states take this much.
-constexpr size_t kSearchBytes = size_t{256} << 20U;
-// After that, a search costs about as much as a walk, and still finds a state that is plainly stuck.
-constexpr size_t kShortSearchStates = 1024;
-constexpr size_t kHopefulBytes = size_t{16} << 20U;
-constexpr size_t kBytesOfOverhead = 80;
+constexpr int kWalkSteps = 128;
+// A short search may see this many states, or k states with a chance of kLuckyStates / k. That adds about 160
+// to the mean, and still finds most large hangs, from one of their many states.
+constexpr uint64_t kShortSearchStates = 128;
+constexpr uint64_t kLuckyStates = 16;
 
 }  // namespace
 
 RestJudge::RestJudge(const Plan& plan, const Layout& layout, const ActionTable& table)
     : stepper_(table, layout.words, plan.program.points.count),
       actions_(table.actions),
+      chain_(stepper_, actions_),
+      short_search_(stepper_, actions_),
       rest_(layout.words),
       here_(layout.words),
       next_(layout.words) {
@@ -30,8 +29,10 @@ RestJudge::RestJudge(const Plan& plan, const Layout& layout, const ActionTable& 
     const Action& action = actions_[index];
     Tier tier = kFabric;
     if (action.kind == ActionKind::kThread) {
-      const bool delivers = std::ranges::any_of(
-          plan.usage.deliverers, [&](const ThreadSet& threads) { return threads.contains(action.actor); });
+      const bool delivers = !plan.program.has_progress &&
+                            std::ranges::any_of(plan.usage.deliverers, [&](const ThreadSet& threads) {
+                              return threads.contains(action.actor);
+                            });
       tier = delivers ? kDeliverers : plan.program.threads[action.actor].is_service ? kServices : kProcesses;
     }
     if (!is_fault(action.kind)) {
@@ -65,15 +66,15 @@ bool RestJudge::any_candidate(Tier first, Tier last, const Visit& visit) const {
   return false;
 }
 
-bool RestJudge::is_quiet(const uint64_t* state) {
-  come_to_rest(state, here_);
+bool RestJudge::is_quiet() {
+  come_to_rest(here_);
   stepper_.scan(here_.data());
   return !any_candidate(kFabric, kFabric,
                         [&](uint32_t action) { return is_enabled(take_first_choice(action)); });
 }
 
-void RestJudge::come_to_rest(const uint64_t* state, std::vector<uint64_t>& rest) {
-  std::copy_n(state, rest.size(), rest.begin());
+void RestJudge::come_to_rest(std::vector<uint64_t>& rest) {
+  std::ranges::copy(state_, rest.begin());
   stepper_.run(stepper_.kernel->come_to_rest, rest.data());
 }
 
@@ -81,125 +82,127 @@ int64_t RestJudge::take_first_choice(uint32_t action) {
   return stepper_.take(action, actions_[action].choice, here_.data(), next_.data());
 }
 
-bool RestJudge::is_progress(int64_t status, const uint64_t* state) {
-  expect_finished(status);
-  return status != kTaken || stepper_.coverage()[Points::kProgress] != 0 ||
-         stepper_.run(stepper_.kernel->progress, state) != progress_;
-}
-
-bool RestJudge::walks_to_progress() {
-  here_ = rest_;
+// From `here_` to `next_`.
+int64_t RestJudge::take_walking_step() {
   int64_t status = kNotEnabled;
   const auto moves = [&](uint32_t action) { return is_enabled(status = take_first_choice(action)); };
+  // A poll that finds nothing can be a step that changes nothing.
+  const auto moves_on = [&](uint32_t action) {
+    return moves(action) && (status != kTaken || next_ != here_);
+  };
   const auto deliverer_moves = [&](const Deliverer& thread) {
     const auto [word, shift, bits] = thread.position;
-    return std::ranges::any_of(thread.actions[here_[word] >> shift & ((uint64_t{1} << bits) - 1)], moves);
+    return std::ranges::any_of(thread.actions[here_[word] >> shift & ((uint64_t{1} << bits) - 1)], moves_on);
   };
   // Threads take turns, or a producer would fill its whole window before the next thread in line saw a
   // message.
-  uint32_t next_thread = 0;
   const auto a_thread_moves = [&](uint32_t first, uint32_t end) {
     return any_candidate(kProcesses, kServices, [&](uint32_t action) {
       const uint32_t thread = actions_[action].actor;
       if (thread < first || thread >= end || !moves(action)) {
         return false;
       }
-      next_thread = thread + 1;
+      next_thread_ = thread + 1;
       return true;
     });
   };
-  for (int steps = 0; steps < kWalkSteps; ++steps) {
-    if (std::ranges::none_of(deliverers_, deliverer_moves)) {
-      stepper_.scan(here_.data());
-      if (!any_candidate(kFabric, kFabric, moves) && !a_thread_moves(next_thread, kNone) &&
-          !a_thread_moves(0, next_thread)) {
-        return false;
-      }
+  if (std::ranges::any_of(deliverers_, deliverer_moves)) {
+    return status;
+  }
+  stepper_.scan(here_.data());
+  const bool moved = any_candidate(kFabric, kFabric, moves) || a_thread_moves(next_thread_, kNone) ||
+                     a_thread_moves(0, next_thread_);
+  return moved ? status : int64_t{kNotEnabled};
+}
+
+Way RestJudge::walk(uint64_t stop_work) {
+  for (; steps_walked_ < kWalkSteps; ++steps_walked_) {
+    if (stepper_.work() >= stop_work) {
+      return Way::kUnfinished;
     }
-    if (is_progress(status, next_.data())) {
-      return true;
+    const int64_t status = take_walking_step();
+    if (!is_enabled(status)) {
+      break;
+    }
+    if (const Way way = way_after(stepper_, status, next_.data(), progress_); way != Way::kUnfinished) {
+      return way;
     }
     here_.swap(next_);
   }
-  return false;
+  return Way::kUndecided;
 }
 
-RestJudge::Answer RestJudge::search() {
-  const size_t bytes = stepper_.words * sizeof(uint64_t);
-  Seen seen;
-  std::vector<const Seen::value_type*> stack;
-  const Seen::value_type* from = nullptr;
-  const auto push = [&](const std::vector<uint64_t>& state) {
-    if (const auto [entry, is_new] =
-            seen.try_emplace(std::string(reinterpret_cast<const char*>(state.data()), bytes), Origin{from});
-        is_new) {
-      stack.push_back(&*entry);
-    }
-  };
-  for (push(rest_); !stack.empty();) {
-    if (seen.size() * (bytes + kBytesOfOverhead) > kSearchBytes ||
-        (gave_up_ && seen.size() > kShortSearchStates)) {
-      return Answer::kUndecided;
-    }
-    from = stack.back();
-    stack.pop_back();
-    if (hopeful_.contains(from->first)) {
-      remember_way_to(from->second.parent);
-      return Answer::kProgress;
-    }
-    std::memcpy(here_.data(), from->first.data(), bytes);
-    bool progress = (stepper_.scan(here_.data()) & kStatusMask) != kTaken;
-    const size_t before = stack.size();
-    any_candidate(kDeliverers, kServices, [&](uint32_t action) {
-      stepper_.take_all(
-          action, here_.data(), [&] { return next_.data(); },
-          [&](int64_t status, uint32_t) {
-            progress = progress || is_progress(status, next_.data());
-            push(next_);
-          });
-      return progress;
-    });
-    if (progress) {
-      remember_way_to(from);
-      return Answer::kProgress;
-    }
-    std::reverse(stack.begin() + before, stack.end());
+void RestJudge::begin_search() {
+  if (undecided_ || (suspect_ && suspect_->rank < StateHash(state_).rank)) {
+    return begin_short_search();
   }
-  return Answer::kStuck;
+  chain_.begin(rest_);
+  phase_ = Phase::kChain;
 }
 
-// If the way is too long to keep, its start is what the next searches will meet.
-void RestJudge::remember_way_to(const Seen::value_type* last) {
-  const size_t room = kHopefulBytes / (stepper_.words * sizeof(uint64_t) + kBytesOfOverhead);
-  std::vector<const std::string*> way;
-  for (; last != nullptr; last = last->second.parent) {
-    way.push_back(&last->first);
-  }
-  if (hopeful_.size() + way.size() > room) {
-    hopeful_.clear();
-  }
-  for (auto state = way.rbegin(); state != way.rend() && hopeful_.size() < room; ++state) {
-    hopeful_.insert(**state);
-  }
+void RestJudge::begin_short_search() {
+  const uint64_t luck = UINT32_MAX / (StateHash(state_).rest >> 32U | 1U);
+  short_search_.begin(rest_, UINT64_MAX, std::max(kShortSearchStates, kLuckyStates * luck));
+  phase_ = Phase::kShortSearch;
 }
 
-RestJudge::Verdict RestJudge::judge(const Kernel& kernel, const uint64_t* state, bool done) {
+// Gives false if it stopped short.
+bool RestJudge::take_phase(uint64_t stop_work) {
+  const Way way = phase_ == Phase::kWalk    ? walk(stop_work)
+                  : phase_ == Phase::kChain ? chain_.resume(stop_work)
+                                            : short_search_.resume(stop_work);
+  if (way == Way::kUnfinished) {
+    return false;
+  }
+  const Phase ended = std::exchange(phase_, Phase::kJudged);
+  if (ended == Phase::kWalk && way != Way::kProgress && is_quiet()) {
+    begin_search();
+  } else if (ended == Phase::kChain && way != Way::kProgress) {
+    Suspect found{StateHash(state_).rank, {state_.begin(), state_.end()}, way == Way::kNone};
+    suspect_ = suspect_ ? std::min(*suspect_, found) : found;
+    begin_short_search();
+  } else if (ended == Phase::kShortSearch && way == Way::kNone) {
+    violation_ = ViolationKind::kStuck;
+  }
+  return true;
+}
+
+void RestJudge::begin_levels(bool undecided) {
+  undecided_ = undecided;
+  suspect_.reset();
+}
+
+void RestJudge::begin(const Kernel& kernel, const uint64_t* state, bool done) {
   stepper_.kernel = &kernel;
+  state_ = {state, stepper_.words};
+  phase_ = Phase::kJudged;
+  violation_.reset();
   if (done) {
-    const int64_t finals = stepper_.run(kernel.check_finals, state);
-    return {finals != kTaken && is_quiet(state) ? std::optional(violation_of(finals)) : std::nullopt};
+    if (const int64_t finals = stepper_.run(kernel.check_finals, state); finals != kTaken && is_quiet()) {
+      violation_ = violation_of(finals);
+    }
+    return;
   }
   stepper_.coverage()[Points::kProgress] = 0;
   progress_ = stepper_.run(kernel.progress, state);
-  come_to_rest(state, rest_);
-  if (is_progress(stepper_.run(kernel.finish, rest_.data()), rest_.data()) || walks_to_progress() ||
-      !is_quiet(state)) {
-    return {};
+  come_to_rest(rest_);
+  const int64_t status = stepper_.run(kernel.finish, rest_.data());
+  expect_finished(status);
+  if (way_after(stepper_, status, rest_.data(), progress_) == Way::kUnfinished) {
+    here_ = rest_;
+    steps_walked_ = 0;
+    next_thread_ = 0;
+    phase_ = Phase::kWalk;
   }
-  const Answer answer = search();
-  gave_up_ = gave_up_ || answer == Answer::kUndecided;
-  return {answer == Answer::kStuck ? std::optional(ViolationKind::kStuck) : std::nullopt,
-          answer == Answer::kUndecided};
+}
+
+bool RestJudge::resume(Stepper& caller, uint64_t stop_work) {
+  const uint64_t own_stop_work = counted_work_ + (stop_work - std::min(stop_work, caller.work()));
+  while (phase_ != Phase::kJudged && take_phase(own_stop_work)) {
+  }
+  caller.count_work(stepper_.work() - counted_work_);
+  counted_work_ = stepper_.work();
+  return phase_ == Phase::kJudged;
 }
 
 }  // namespace ringcheck::compiler

@@ -1,0 +1,64 @@
+#include "compiler/expander/way_chain.h"
+
+namespace ringcheck::compiler {
+namespace {
+
+constexpr size_t kAnswers = 1 << 18;
+constexpr size_t kLongLinkStates = 16;
+
+}  // namespace
+
+void WayChain::begin(std::span<const uint64_t> root) {
+  links_.clear();
+  next_way_ = follow(root);
+}
+
+Way WayChain::resume(uint64_t stop_work) {
+  while (!links_.empty()) {
+    if (next_way_ == Way::kNone) {
+      // One way led into a hang, but there may be others.
+      next_way_ = Way::kUnfinished;
+      search_.begin(links_.back().root, UINT64_MAX);
+    }
+    if (next_way_ != Way::kUnfinished) {
+      close_link(next_way_);
+      continue;
+    }
+    const Way way = search_.resume(stop_work);
+    if (way == Way::kUnfinished) {
+      return way;
+    }
+    links_.back().is_long |= search_.states() >= kLongLinkStates;
+    if (way == Way::kHigher) {
+      next_way_ = follow(search_.higher());
+    } else {
+      close_link(way);
+    }
+  }
+  return next_way_;
+}
+
+// Gives the state's answer if it is remembered, and else begins a link there.
+Way WayChain::follow(std::span<const uint64_t> root) {
+  const StateHash hash(root);
+  if (!answers_.empty()) {
+    const Answer& known = answers_[hash.rest % kAnswers];
+    if (known.way != Way::kUnfinished && known.rank == hash.rank && known.rest == hash.rest >> 8U) {
+      return known.way;
+    }
+  }
+  links_.push_back({{root.begin(), root.end()}, hash});
+  search_.begin(links_.back().root, hash.rank);
+  return Way::kUnfinished;
+}
+
+void WayChain::close_link(Way way) {
+  if (const Link& link = links_.back(); link.is_long) {
+    answers_.resize(kAnswers);
+    answers_[link.hash.rest % kAnswers] = {link.hash.rank, link.hash.rest >> 8U, way};
+  }
+  links_.pop_back();
+  next_way_ = way;
+}
+
+}  // namespace ringcheck::compiler

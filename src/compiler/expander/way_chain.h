@@ -1,0 +1,45 @@
+// Decides whether a state has a way to progress, without searching a long way again from each of its states.
+//
+// A search stops at the first state of a higher rank than its root, and a new one begins there. Ranks rise,
+// so the chain ends, and a state whose next link can make progress can too. Ranks are random, so a link is
+// longer than k states with a chance of 1/k, and the chains from neighbouring states soon share their links.
+// A link's answer depends on its root alone, so remembering it saves time and changes nothing. A state from
+// which no more states can be reached than fit in one search is always decided. For one thread at a time.
+#pragma once
+
+#include <vector>
+
+#include "compiler/expander/way_search.h"
+
+namespace ringcheck::compiler {
+
+class WayChain {
+ public:
+  WayChain(Stepper& stepper, std::span<const Action> actions) : search_(stepper, actions) {}
+
+  void begin(std::span<const uint64_t> root);
+  // As WaySearch::resume(), but never gives kHigher.
+  Way resume(uint64_t stop_work);
+
+ private:
+  struct Link {
+    std::vector<uint64_t> root;
+    StateHash hash;
+    bool is_long = false;
+  };
+  struct Answer {
+    uint64_t rank = 0;
+    uint64_t rest : 56 = 0;
+    Way way : 8 = Way::kUnfinished;
+  };
+
+  Way follow(std::span<const uint64_t> root);
+  void close_link(Way way);
+
+  WaySearch search_;
+  std::vector<Link> links_;
+  Way next_way_ = Way::kUnfinished;  // That of the state after the last link, once it is known.
+  std::vector<Answer> answers_;      // Of long links, by hash. A newer one replaces an older.
+};
+
+}  // namespace ringcheck::compiler

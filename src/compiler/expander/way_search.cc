@@ -1,0 +1,139 @@
+#include "compiler/expander/way_search.h"
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include <algorithm>
+
+namespace ringcheck::compiler {
+namespace {
+
+constexpr size_t kChunkStates = 256;
+constexpr size_t kFirstSlots = 64;
+constexpr size_t kMostSlotsPerState = 4;
+constexpr uint64_t kLookUpWork = 50;
+
+}  // namespace
+
+StateHash::StateHash(std::span<const uint64_t> state) {
+  const XXH128_hash_t hash = XXH3_128bits(state.data(), state.size_bytes());
+  rank = hash.high64;
+  rest = hash.low64;
+}
+
+WaySearch::WaySearch(Stepper& stepper, std::span<const Action> actions)
+    : stepper_(stepper), actions_(actions), next_(stepper.words) {}
+
+void WaySearch::begin(std::span<const uint64_t> root, uint64_t ceiling, uint64_t most_states) {
+  release();
+  ceiling_ = ceiling;
+  most_states_ = std::min(
+      most_states, kMostBytes / (root.size_bytes() + sizeof(Frame) + kMostSlotsPerState * sizeof(uint32_t)));
+  states_ = 0;
+  slots_.assign(kFirstSlots, 0);
+  stepper_.coverage()[Points::kProgress] = 0;
+  progress_ = stepper_.run(stepper_.kernel->progress, root.data());
+  std::ranges::copy(root, next_.begin());
+  way_ = enter(StateHash(root));
+}
+
+Way WaySearch::resume(uint64_t stop_work) {
+  while (way_ == Way::kUnfinished) {
+    if (stepper_.work() >= stop_work) {
+      return way_;
+    }
+    way_ = take_next_step();
+  }
+  release();
+  return way_;
+}
+
+Way WaySearch::take_next_step() {
+  Frame& frame = path_.back();
+  if (frame.action == order_.size()) {
+    path_.pop_back();
+    if (path_.empty()) {
+      return Way::kNone;
+    }
+    const std::span<const uint64_t> parent = state_at(path_.back().state);
+    list_actions(parent.data(), StateHash(parent));
+    return Way::kUnfinished;
+  }
+  const uint32_t action = order_[frame.action];
+  const int64_t status = stepper_.take(action, actions_[action].choice + frame.choice,
+                                       state_at(frame.state).data(), next_.data());
+  frame.choice = stepper_.has_next_choice(action, status) ? frame.choice + 1 : 0;
+  frame.action += frame.choice == 0 ? 1 : 0;
+  if (!is_enabled(status)) {
+    return Way::kUnfinished;
+  }
+  const Way way = way_after(stepper_, status, next_.data(), progress_);
+  return way != Way::kUnfinished ? way : enter(StateHash(next_));
+}
+
+// Adds `next_` to the path, if it is new.
+Way WaySearch::enter(const StateHash& hash) {
+  if (hash.rank > ceiling_) {
+    return Way::kHigher;
+  }
+  stepper_.count_work(kLookUpWork + 2 * next_.size());
+  uint32_t& slot = slot_of(next_, hash);
+  if (slot != 0) {
+    return Way::kUnfinished;
+  }
+  if (states_ == most_states_) {
+    return Way::kUndecided;
+  }
+  if (states_ == chunks_.size() * kChunkStates) {
+    chunks_.emplace_back(kChunkStates * next_.size());
+  }
+  std::ranges::copy(next_, state_at(states_).begin());
+  path_.push_back({static_cast<uint32_t>(states_)});
+  slot = ++states_;
+  if (2 * states_ > slots_.size()) {
+    const size_t slots = 2 * slots_.size();
+    slots_ = std::vector<uint32_t>();
+    slots_.resize(slots);
+    for (uint32_t index = 0; index < states_; ++index) {
+      slot_of(state_at(index), StateHash(state_at(index))) = index + 1;
+    }
+  }
+  return list_actions(next_.data(), hash) ? Way::kUnfinished : Way::kProgress;
+}
+
+// Gives false if the state breaks an invariant.
+bool WaySearch::list_actions(const uint64_t* state, const StateHash& hash) {
+  const int64_t flags = stepper_.scan(state);
+  order_.clear();
+  stepper_.for_each_candidate([&](uint32_t action) {
+    if (!is_fault(actions_[action].kind)) {
+      order_.push_back(action);
+    }
+  });
+  std::ranges::rotate(order_, order_.begin() + ((hash.rest >> 32U) * order_.size() >> 32U));
+  return (flags & kStatusMask) == kTaken;
+}
+
+std::span<uint64_t> WaySearch::state_at(uint32_t index) {
+  return std::span(chunks_[index / kChunkStates]).subspan(index % kChunkStates * next_.size(), next_.size());
+}
+
+// The state's slot, or the empty one that it would get.
+uint32_t& WaySearch::slot_of(std::span<const uint64_t> state, const StateHash& hash) {
+  for (size_t at = hash.rest;; ++at) {
+    uint32_t& slot = slots_[at & (slots_.size() - 1)];
+    if (slot == 0 || std::ranges::equal(state_at(slot - 1), state)) {
+      return slot;
+    }
+  }
+}
+
+void WaySearch::release() {
+  path_.clear();
+  if (chunks_.size() > 1) {
+    chunks_.resize(1);
+    slots_ = std::vector<uint32_t>();
+  }
+}
+
+}  // namespace ringcheck::compiler

@@ -1,0 +1,85 @@
+// A depth-first search without faults, for a way from one state to progress.
+//
+// It takes one successor at a time, and a state's hash says which action is tried first. So no thread or arm
+// is starved, and searches that meet in a state tend to go on alike. Its end depends on the arguments of
+// begin() alone. For one thread at a time.
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "compiler/expander/stepper.h"
+
+namespace ringcheck::compiler {
+
+struct StateHash {
+  explicit StateHash(std::span<const uint64_t> state);
+
+  uint64_t rank;  // Puts states in an order that has nothing to do with their steps.
+  uint64_t rest;
+};
+
+enum class Way : uint8_t {
+  kUnfinished,
+  kProgress,
+  kNone,       // The state is stuck.
+  kUndecided,  // There are too many states, or a step passes a limit of the language.
+  kHigher,     // It reached a state above its ceiling.
+};
+
+// What the step that gave `status` and `state` settles, or kUnfinished. `before` is Kernel::progress before
+// it. The flag of Points::kProgress must have been clear.
+inline Way way_after(Stepper& stepper, int64_t status, const uint64_t* state, int64_t before) {
+  if ((status & kStatusMask) == kOutOfRounds || (status & kStatusMask) == kTooManyValues) {
+    return Way::kUndecided;
+  }
+  const bool progress = status != kTaken || stepper.coverage()[Points::kProgress] != 0 ||
+                        stepper.run(stepper.kernel->progress, state) != before;
+  return progress ? Way::kProgress : Way::kUnfinished;
+}
+
+class WaySearch {
+ public:
+  // A search that would take more than this is undecided.
+  static constexpr size_t kMostBytes = size_t{128} << 20U;
+
+  WaySearch(Stepper& stepper, std::span<const Action> actions);
+
+  void begin(std::span<const uint64_t> root, uint64_t ceiling, uint64_t most_states = UINT64_MAX);
+  // Stops short once the stepper's work has reached `stop_work`.
+  Way resume(uint64_t stop_work);
+
+  size_t states() const { return states_; }
+  std::span<const uint64_t> higher() const { return next_; }  // After kHigher.
+
+ private:
+  // A state of the path, and the step to try next.
+  struct Frame {
+    uint32_t state = 0;
+    uint32_t action = 0;  // An index into its `order_`.
+    uint32_t choice = 0;  // Past the action's first.
+  };
+
+  Way take_next_step();
+  Way enter(const StateHash& hash);
+  bool list_actions(const uint64_t* state, const StateHash& hash);
+  std::span<uint64_t> state_at(uint32_t index);
+  uint32_t& slot_of(std::span<const uint64_t> state, const StateHash& hash);
+  void release();
+
+  Stepper& stepper_;
+  std::span<const Action> actions_;
+  uint64_t ceiling_ = 0;
+  size_t most_states_ = 0;
+  int64_t progress_ = 0;
+  Way way_ = Way::kUnfinished;
+
+  size_t states_ = 0;
+  std::vector<std::vector<uint64_t>> chunks_;  // The states seen.
+  std::vector<uint32_t> slots_;                // A hash table of their indices, plus 1.
+  std::deque<Frame> path_;
+  std::vector<uint32_t> order_;  // The actions of the path's last state.
+  std::vector<uint64_t> next_;
+};
+
+}  // namespace ringcheck::compiler
