@@ -2,107 +2,63 @@
 
 #include <algorithm>
 #include <bit>
-#include <utility>
 
 namespace ringcheck::search {
 
-uint32_t differing_bits(std::span<const uint64_t> left, std::span<const uint64_t> right) {
-  uint32_t bits = 0;
-  for (size_t word = 0; word < left.size(); ++word) {
-    bits += left[word] == right[word] ? 0 : std::popcount(left[word] ^ right[word]);
-  }
-  return bits;
-}
-
-void Seeds::add(uint32_t level, uint32_t distance, std::span<const uint64_t> state) {
-  std::vector<Candidate>& least = levels[level];
-  if (least.size() >= most && (least.empty() || distance > least.back().distance)) {
-    return;
-  }
-  Candidate candidate{distance, {state.begin(), state.end()}};
-  const auto place = std::ranges::upper_bound(least, candidate);
-  least.insert(place, std::move(candidate));
-  least.resize(std::min<size_t>(least.size(), most));
-}
-
-void Seeds::merge(const Seeds& other) {
-  most = std::max(most, other.most);
-  for (const auto& [level, candidates] : other.levels) {
-    for (const Candidate& candidate : candidates) {
-      add(level, candidate.distance, candidate.state);
+void Nearest::offer(std::span<const uint64_t> state, Way way) {
+  uint32_t distance = 0;
+  for (size_t word = 0; word < state.size(); ++word) {
+    if (state[word] != target_[word] && (distance += std::popcount(state[word] ^ target_[word])) > reach_) {
+      return;
     }
   }
+  Way& known = states_.try_emplace({distance, {state.begin(), state.end()}}, way).first->second;
+  known = std::min(known, way);
+  if (states_.size() > most_) {
+    states_.erase(std::prev(states_.end()));
+    reach_ = states_.rbegin()->first.distance;
+  }
 }
-
-Beam::Beam(Expander& expander, Seeds seeds, std::vector<uint64_t> target, uint32_t level, uint32_t width)
-    : expander_(expander),
-      seeds_(std::move(seeds)),
-      target_(std::move(target)),
-      target_level_(level),
-      width_(width),
-      next_level_(seeds_.levels.empty() ? level : seeds_.levels.begin()->first) {}
 
 bool Beam::work() {
-  if (unfinished_) {
-    take(expander_.resume());
-  } else if (next_level_ < target_level_) {
-    open_level();
-    take(expander_.take_steps(records_));
+  if (!unfinished_) {
+    begin_step();
   }
-  return unfinished_ || next_level_ < target_level_;
+  const Expansion part = unfinished_ ? expander_.resume() : expander_.take_steps(records_);
+  unfinished_ = part.unfinished;
+  const size_t words = next_.state_words();
+  for (size_t index = 0; index < part.origins.size(); ++index) {
+    next_.offer(part.records.subspan(index * (words + 1), words),
+                {part.origins[index].record, part.origins[index].step});
+  }
+  return unfinished_ || ways_.size() < length_;
 }
 
-void Beam::offer(uint32_t distance, std::span<const uint64_t> state, Link link) {
-  if (next_.size() == width_ && distance > next_.rbegin()->first.distance) {
-    return;
-  }
-  Link& known = next_.try_emplace({distance, {state.begin(), state.end()}}, link).first->second;
-  known = std::min(known, link);
-  if (next_.size() > width_) {
-    next_.erase(std::prev(next_.end()));
-  }
-}
-
-void Beam::open_level() {
-  uint32_t index = 0;
-  for (const Candidate& seed : seeds_.levels[next_level_]) {
-    offer(seed.distance, seed.state, {next_level_, index++});
-  }
+void Beam::begin_step() {
   records_.clear();
-  links_.emplace_back().reserve(next_.size());
-  for (const auto& [candidate, link] : next_) {
+  ways_.emplace_back();
+  for (const auto& [candidate, way] : next_.states()) {
     records_.insert(records_.end(), candidate.state.begin(), candidate.state.end());
     records_.push_back(0);
-    links_.back().push_back(link);
+    ways_.back().push_back(way);
   }
-  next_.clear();
-  ++next_level_;
-}
-
-void Beam::take(const Expansion& part) {
-  unfinished_ = part.unfinished;
-  std::span<const uint64_t> records = part.records;
-  for (const auto [parent, step] : part.origins) {
-    const std::span<const uint64_t> state = records.first(target_.size());
-    records = records.subspan(target_.size() + 1);
-    if (const uint32_t distance = differing_bits(state, target_);
-        distance == 0 || next_level_ < target_level_) {
-      offer(distance, state, {links_.back()[parent].seed_level, parent, step});
-    }
+  next_ = next_.emptied();
+  if (ways_.size() == length_) {
+    next_.limit(0);
   }
 }
 
 std::optional<Hop> Beam::hop() const {
-  if (next_.empty()) {
+  if (next_.states().empty()) {
     return std::nullopt;
   }
-  Hop hop;
-  Link link = next_.begin()->second;
-  for (auto links = links_.rbegin(); link.seed_level + hop.steps.size() < target_level_; ++links) {
-    hop.steps.push_back(link.step);
-    link = (*links)[link.parent];
+  Nearest::Way way = next_.states().begin()->second;
+  Hop hop{.steps = {way.second}};
+  for (size_t step = length_ - 1; step > 0; --step) {
+    way = ways_[step][way.first];
+    hop.steps.push_back(way.second);
   }
-  hop.from = seeds_.levels.at(link.seed_level)[link.parent];
+  hop.from = std::next(starts_.states().begin(), way.first)->first;
   return hop;
 }
 

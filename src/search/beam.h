@@ -1,9 +1,9 @@
-// A beam search on one member, for a hop: a run from a state of a known level to a target of a later one.
+// A beam search on one member, for a hop: a run of a given length from one of some states to a target.
 //
-// It goes level by level. At each it adds that level's seeds, keeps the states that differ from the target in
-// the fewest bits, and takes all their steps. The target cannot be reached sooner than its level says, so a
-// run that arrives exactly then is part of a shortest trace. All ties are broken by the states' own words and
-// the steps' ids, so the hop depends on nothing but the arguments.
+// At each step it keeps the states that differ from the target in the fewest bits, and takes all their steps.
+// If it starts from states of one level and the length is what the target's level leaves, the hop is part of
+// a shortest trace. All ties are broken by the states' own words and the steps' ids, so the hop depends on
+// nothing but the arguments.
 #pragma once
 
 #include <compare>
@@ -24,15 +24,26 @@ struct Candidate {
   auto operator<=>(const Candidate&) const = default;
 };
 
-uint32_t differing_bits(std::span<const uint64_t> left, std::span<const uint64_t> right);
+// The least of the states that it has been offered, in whatever order, each with the least way to it.
+class Nearest {
+ public:
+  using Way = std::pair<uint32_t, StepId>;  // A parent's place among its own Nearest, and its step.
 
-// The least few states of each level. Merging them in any order gives the same.
-struct Seeds {
-  uint32_t most = 0;                                  // Of one level.
-  std::map<uint32_t, std::vector<Candidate>> levels;  // Each ascending.
+  Nearest(std::vector<uint64_t> target, uint32_t most) : target_(std::move(target)), most_(most) {}
 
-  void add(uint32_t level, uint32_t distance, std::span<const uint64_t> state);
-  void merge(const Seeds& other);
+  void offer(std::span<const uint64_t> state, Way way = {});
+  // Refuses states that are farther from now on.
+  void limit(uint32_t distance) { reach_ = distance; }
+
+  const std::map<Candidate, Way>& states() const { return states_; }
+  size_t state_words() const { return target_.size(); }
+  Nearest emptied() const { return {target_, most_}; }
+
+ private:
+  std::vector<uint64_t> target_;
+  uint32_t most_;
+  uint32_t reach_ = UINT32_MAX;
+  std::map<Candidate, Way> states_;
 };
 
 struct Hop {
@@ -44,40 +55,25 @@ struct Hop {
 
 class Beam {
  public:
-  // The seeds are of levels before `level`, which is the target's. Holds twice `width` states, and 16 bytes
-  // for each of `width` on every level.
-  Beam(Expander& expander, Seeds seeds, std::vector<uint64_t> target, uint32_t level, uint32_t width);
+  // The beam is as wide as `starts` may be, and holds three times as many states.
+  Beam(Expander& expander, Nearest starts, uint32_t length)
+      : expander_(expander), starts_(std::move(starts)), next_(starts_), length_(length) {}
 
   // Works for about a millisecond. Returns false once it has ended.
   bool work();
-  // Once it has ended. Of several hops, it is the longest.
+  // Once it has ended.
   std::optional<Hop> hop() const;
 
  private:
-  // How a state was reached.
-  struct Link {
-    uint32_t seed_level = 0;
-    uint32_t parent = 0;  // In the beam of the level before or, on `seed_level` itself, among the seeds.
-    StepId step = 0;
-
-    auto operator<=>(const Link&) const = default;
-  };
-
-  void offer(uint32_t distance, std::span<const uint64_t> state, Link link);
-  void open_level();
-  void take(const Expansion& part);
+  void begin_step();
 
   Expander& expander_;
-  Seeds seeds_;
-  std::vector<uint64_t> target_;
-  uint32_t target_level_;
-  uint32_t width_;
-
-  uint32_t next_level_;
-  std::map<Candidate, Link> next_;
-  std::vector<std::vector<Link>> links_;  // Of each level's beam so far.
-  std::vector<uint64_t> records_;         // The last level's beam.
-  bool unfinished_ = false;               // The expander has more of their steps.
+  Nearest starts_;
+  Nearest next_;
+  uint32_t length_;
+  std::vector<std::vector<Nearest::Way>> ways_;  // To the beam's states before each step so far.
+  std::vector<uint64_t> records_;                // The last of those beams.
+  bool unfinished_ = false;                      // The expander has more of their steps.
 };
 
 }  // namespace ringcheck::search

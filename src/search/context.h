@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -29,9 +28,6 @@ struct Share {
   Recorder recorder;
   uint32_t level = 0;                // Of the frontier.
   std::vector<uint32_t> partitions;  // Ascending.
-  // Only for an exact walk: the last few frontiers that this member has had, encoded. They are not logged.
-  std::map<uint32_t, std::vector<std::string>> whole_levels;
-  uint64_t whole_bytes = 0;
   // A search may start at this level: it is known that the level before it does not end the search.
   bool resumable = true;
 };
@@ -80,7 +76,7 @@ struct Context {
 
   uint64_t now_us() const { return environment.clock->now_us(); }
   uint64_t memory_bytes() const {
-    return share ? share->shard.memory_bytes() + share->recorder.samples.bytes() + share->whole_bytes : 0;
+    return share ? share->shard.memory_bytes() + share->recorder.waypoints.memory_bytes() : 0;
   }
   bool is_large() const {
     return knowledge.ledger.states_before(knowledge.ledger.size()).count >= config.tuning.large_states;
@@ -96,9 +92,13 @@ struct Context {
 inline Share::Share(const Context& context, const Layout& layout)
     : layout(layout),
       shard(context.model, layout, context.shard_options()),
-      recorder(shard, context.log.get(), stamp_of(context.job, layout),
-               std::min(context.config.tuning.log_buffer_bytes, context.config.memory_bytes / 64),
-               context.model->state_words()) {}
+      recorder(shard, layout, stamp_of(context.job, layout),
+               {.log = context.log.get(),
+                .scratch = context.environment.scratch,
+                .disk_bytes = context.config.disk_bytes / 4,
+                .memory_bytes = context.config.memory_bytes / 16,
+                .buffer_bytes =
+                    std::min(context.config.tuning.log_buffer_bytes, context.config.memory_bytes / 64)}) {}
 
 // One epoch, as one of its participants sees it.
 struct Setting {

@@ -7,9 +7,6 @@
 namespace ringcheck::search {
 namespace {
 
-// Whole levels may take one part in so many of a member's memory.
-constexpr uint64_t kWholeLevelsShare = 8;
-
 // As Member::work() asks of its host, with some slack.
 constexpr uint64_t kLongestIdleUs = 25'000;
 
@@ -38,7 +35,6 @@ Explorer::Explorer(Setting& setting, Exchange& exchange)
     for (const uint32_t partition : share_.partitions) {
       frontier_ += shard_.frontier_tally(partition);
     }
-    shard_.set_sampling(sample_threshold(context_.knowledge.ledger, share_.level));
     return;
   }
   shard_.seed();
@@ -253,41 +249,15 @@ void Explorer::advance(bool logged) {
     context_.gauge.work[part.partition] += part.expanded + part.probes;
   }
   share_.recorder.begin_level(summary, share_.level, logged);
-  shard_.set_sampling(sample_threshold(context_.knowledge.ledger, share_.level));
-  for (const uint32_t partition : share_.partitions) {
-    share_.recorder.samples.add(partition, share_.level, shard_.frontier_sample(partition));
-  }
-  if (const std::optional<Ending>& known = context_.knowledge.ending; known && known->trail->exact) {
-    keep_whole_level();
-  }
-}
-
-// The earliest levels give way to it.
-void Explorer::keep_whole_level() {
-  auto& levels = share_.whole_levels;
-  const auto drop = [&](uint32_t level) {
-    for (const std::string& part : levels[level]) {
-      share_.whole_bytes -= part.size();
-    }
-    levels.erase(level);
-  };
-  drop(share_.level);
-  while (share_.whole_bytes > context_.config.memory_bytes / kWholeLevelsShare) {
-    drop(levels.begin()->first);
-  }
-  for (const uint32_t partition : share_.partitions) {
-    std::string part;
-    shard_.encode_frontier(partition, part);
-    if (!part.empty()) {
-      share_.whole_bytes += part.size();
-      levels[share_.level].push_back(std::move(part));
-    }
+  const std::optional<Ending>& known = context_.knowledge.ending;
+  if (!ending_ && (share_.level % kWaypointStride == 0 || (known && known->trail && known->trail->exact))) {
+    share_.recorder.waypoints.begin_level(share_.level, share_.partitions, known.has_value());
   }
 }
 
 bool Explorer::reaches_trail() const {
   const std::optional<Ending>& known = context_.knowledge.ending;
-  return known && share_.level + 1 >= known->trail->level;
+  return known && share_.level >= waypoint_before(*known->trail);
 }
 
 std::optional<Ending> Explorer::ending_after(const RoundReport& all) const {

@@ -40,7 +40,6 @@ class Explorer {
   void close_level(const RoundReport& all);
   void advance(bool logged);
   void retire();
-  void keep_whole_level();
   bool reaches_trail() const;
   std::optional<Ending> ending_after(const RoundReport& all) const;
   void follow_orders(const RoundReport& all);

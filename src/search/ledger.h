@@ -54,7 +54,7 @@ struct Trail {
   uint32_t level = 0;
   std::vector<uint64_t> state;  // Of that level.
   std::vector<StepId> steps;    // From there to the violation, last first.
-  bool exact = false;  // The samples gave no hop from some state, so the rest is walked in whole levels.
+  bool exact = false;  // No beam found a hop to some state, so from there on every level is a waypoint.
 };
 
 // Made only after the audit has passed, unless it gives a reason.

@@ -206,8 +206,8 @@ void Loader::take(const PieceLabel& label, std::string_view bytes) {
   handled_bytes_ += bytes.size();
   if (label.kind == PieceKind::kManifest) {
     take_manifest(decode<Manifest>(bytes).value_or(Manifest{}), arrival);
-  } else if (label.kind == PieceKind::kSample) {
-    context_.share->recorder.samples.load({label, std::string(bytes)});
+  } else if (label.kind == PieceKind::kWaypoint) {
+    context_.share->recorder.waypoints.add({label, std::string(bytes)});
     arrival.piece_ids.push_back(label.id);
   } else {
     Shard& shard = context_.share->shard;

@@ -110,7 +110,8 @@ bool Log::put(const PieceLabel& label, std::string_view bytes) {
   if (bytes_ + record_bytes > budget_bytes_) {
     return false;
   }
-  const auto [open, is_new] = open_files_.try_emplace(label.kind == PieceKind::kFingerprints, next_file_);
+  const auto [open, is_new] = open_files_.try_emplace(
+      label.kind == PieceKind::kManifest ? PieceKind::kFrontier : label.kind, next_file_);
   next_file_ += is_new ? 1 : 0;
   const uint32_t file = open->second;
   const Place place{label, file, files_[file], bytes.size()};

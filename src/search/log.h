@@ -78,8 +78,8 @@ class Log {
   std::map<uint32_t, uint64_t> files_;                            // Their sizes.
   uint64_t bytes_ = 0;
   uint32_t next_file_ = 0;
-  // Fingerprints and the other pieces die at different times, so they go to different files.
-  std::map<bool, uint32_t> open_files_;
+  // Fingerprints, waypoints and the other pieces die at different times, so they go to different files.
+  std::map<PieceKind, uint32_t> open_files_;
   std::set<std::string> unsynced_;
   uint32_t saved_rows_ = 0;
 };

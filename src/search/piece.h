@@ -16,7 +16,7 @@ enum class PieceKind : uint8_t {
   kFingerprints,  // Lists for Shard::import_fingerprints(), each after its length in 4 bytes.
   kFrontier,      // From Shard::encode_frontier().
   kManifest,
-  kSample,  // See samples.h.
+  kWaypoint,  // See waypoints.h.
 };
 
 struct PieceLabel {
@@ -61,7 +61,7 @@ struct Manifest {
   Tally retired;  // The visited states that are in none of the segments.
   std::vector<Segment> segments;
   std::vector<uint64_t> frontier;
-  std::vector<uint64_t> samples;
+  std::vector<uint64_t> waypoints;
 
   Tally visited() const {
     Tally all = retired;
@@ -77,7 +77,7 @@ struct Manifest {
       ids.insert(ids.end(), segment.pieces.begin(), segment.pieces.end());
     }
     ids.insert(ids.end(), frontier.begin(), frontier.end());
-    ids.insert(ids.end(), samples.begin(), samples.end());
+    ids.insert(ids.end(), waypoints.begin(), waypoints.end());
     return ids;
   }
 };

@@ -11,22 +11,19 @@ PieceSource::PieceSource(Manifest manifest, Log* log, uint64_t stamp)
 }
 
 PieceSource::PieceSource(Manifest manifest, Log* log, uint64_t stamp, const Shard& shard,
-                         std::span<const Piece> samples)
+                         Waypoints& waypoints)
     : PieceSource(std::move(manifest), log, stamp) {
   const bool snapshot = !manifest_.segments.empty() && manifest_.segments.back().pieces.empty();
   stage_ = snapshot ? Stage::kVisited : Stage::kFrontier;
   shard_ = &shard;
-  samples_ = samples;
-  for (const Piece& sample : samples) {
-    manifest_.samples.push_back(sample.label.id);
-  }
+  waypoints_ = &waypoints;
+  manifest_.waypoints = waypoints.piece_ids(manifest_.partition);
+  waypoint_ids_.assign(manifest_.waypoints.begin(), manifest_.waypoints.end());
 }
 
 void PieceSource::skip_logged() {
   logged_.clear();
-  while (!samples_.empty() && log_->has(samples_.front().label.id)) {
-    samples_ = samples_.subspan(1);
-  }
+  std::erase_if(waypoint_ids_, [&](uint64_t id) { return log_->has(id); });
 }
 
 std::optional<Piece> PieceSource::next() {
@@ -51,8 +48,16 @@ std::optional<Piece> PieceSource::next() {
   if (!bytes.empty()) {
     return listed(PieceKind::kFrontier, std::move(bytes), manifest_.frontier);
   }
-  return samples_.empty() ? make_piece(manifest_, stamp_)
-                          : std::exchange(samples_, samples_.subspan(1)).front();
+  // A waypoint that has been lost is left out.
+  while (!waypoint_ids_.empty()) {
+    const uint64_t id = waypoint_ids_.front();
+    waypoint_ids_.pop_front();
+    if (std::optional<Piece> piece = waypoints_->get(partition, id)) {
+      return piece;
+    }
+    std::erase(manifest_.waypoints, id);
+  }
+  return make_piece(manifest_, stamp_);
 }
 
 Piece PieceSource::listed(PieceKind kind, std::string bytes, std::vector<uint64_t>& ids) const {

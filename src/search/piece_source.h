@@ -6,11 +6,11 @@
 #include <cstring>
 #include <deque>
 #include <optional>
-#include <span>
 #include <string>
 #include <string_view>
 
 #include "search/log.h"
+#include "search/waypoints.h"
 #include "shard/shard.h"
 
 namespace ringcheck::search {
@@ -21,8 +21,7 @@ class PieceSource {
   PieceSource(Manifest manifest, Log* log, uint64_t stamp);
   // The manifest lists only segments, and the rest is made from the shard, which must stay between levels. If
   // its last segment has no pieces, that is made too, from the whole visited set.
-  PieceSource(Manifest manifest, Log* log, uint64_t stamp, const Shard& shard,
-              std::span<const Piece> samples);
+  PieceSource(Manifest manifest, Log* log, uint64_t stamp, const Shard& shard, Waypoints& waypoints);
 
   // Leaves out the pieces that are in the log already.
   void skip_logged();
@@ -44,7 +43,8 @@ class PieceSource {
   std::deque<uint64_t> logged_;
   Stage stage_ = Stage::kRest;
   const Shard* shard_ = nullptr;
-  std::span<const Piece> samples_;
+  Waypoints* waypoints_ = nullptr;
+  std::deque<uint64_t> waypoint_ids_;
   Shard::Cursor cursor_;
 };
 

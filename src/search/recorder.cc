@@ -20,7 +20,7 @@ void Recorder::adopt(const Manifest& manifest) {
 }
 
 void Recorder::forget(uint32_t partition) {
-  samples.forget(partition);
+  waypoints.forget(partition);
   if (const auto chain = chains_.extract(partition)) {
     buffered_bytes_ -= chain.mapped().buffer.size();
   }
@@ -49,6 +49,10 @@ void Recorder::begin_level(const LevelSummary& summary, uint32_t level, bool log
 }
 
 void Recorder::record_some() {
+  if (!waypoints.recorded()) {
+    waypoints.record_some();
+    return;
+  }
   const uint64_t slice_bytes = buffer_bytes_ / kSlicesPerBuffer;
   for (uint64_t encoded_bytes = 0; encoded_bytes <= slice_bytes && !recorded();) {
     const uint32_t partition = unrecorded_.front();
@@ -117,7 +121,7 @@ PieceSource Recorder::pieces_of(uint32_t partition, uint32_t level) {
       manifest.segments.push_back(segment);
     }
   }
-  return {manifest, log_, stamp_, shard_, samples.pieces(partition)};
+  return {manifest, log_, stamp_, shard_, waypoints};
 }
 
 // If the chain goes on from that checkpoint, its other segments make up the difference exactly.
@@ -134,7 +138,7 @@ std::optional<std::vector<uint64_t>> Recorder::pieces_since(const Manifest& earl
 }
 
 std::vector<uint64_t> Recorder::piece_ids() const {
-  std::vector<uint64_t> ids;
+  std::vector<uint64_t> ids = waypoints.all_piece_ids();
   for (const auto& [partition, chain] : chains_) {
     const std::vector<uint64_t> closed = chain.closed.piece_ids();
     ids.insert(ids.end(), closed.begin(), closed.end());

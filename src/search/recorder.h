@@ -14,16 +14,20 @@
 
 #include "search/log.h"
 #include "search/piece_source.h"
-#include "search/samples.h"
+#include "search/waypoints.h"
 #include "shard/shard.h"
 
 namespace ringcheck::search {
 
 class Recorder {
  public:
-  // With no log, every partition always has a gap. At most about `buffer_bytes` wait in memory.
-  Recorder(const Shard& shard, Log* log, uint64_t stamp, uint64_t buffer_bytes, size_t state_words)
-      : samples(state_words, stamp), shard_(shard), log_(log), stamp_(stamp), buffer_bytes_(buffer_bytes) {}
+  // With no log, every partition always has a gap. At most about `room.buffer_bytes` wait in memory.
+  Recorder(const Shard& shard, const Layout& layout, uint64_t stamp, const Waypoints::Room& room)
+      : waypoints(shard, layout, stamp, room),
+        shard_(shard),
+        log_(room.log),
+        stamp_(stamp),
+        buffer_bytes_(room.buffer_bytes) {}
 
   // The partition's log goes on from this checkpoint, which it has just been brought to or written as.
   void adopt(const Manifest& manifest);
@@ -32,7 +36,7 @@ class Recorder {
   // Once for each level, when it has become the frontier. Unless `logged`, it leaves a gap.
   void begin_level(const LevelSummary& summary, uint32_t level, bool logged);
   // The frontier must stay as it is, and the calls below must wait, until it is all recorded.
-  bool recorded() const { return unrecorded_.empty(); }
+  bool recorded() const { return unrecorded_.empty() && waypoints.recorded(); }
   void record_some();
 
   // The partition as it is now, between levels, with `level` as its frontier.
@@ -43,7 +47,7 @@ class Recorder {
   // The pieces that the next checkpoint will need.
   std::vector<uint64_t> piece_ids() const;
 
-  Samples samples;
+  Waypoints waypoints;
 
  private:
   struct Chain {

@@ -3,16 +3,6 @@
 #include <algorithm>
 
 namespace ringcheck::search {
-namespace {
-
-template <class T>
-void keep_least(std::optional<T>& least, const std::optional<T>& other) {
-  if (other && (!least || *other < *least)) {
-    least = other;
-  }
-}
-
-}  // namespace
 
 Tally mark_of(uint32_t index) { return {1, checksum(encode(index), 0)}; }
 
@@ -52,7 +42,10 @@ void RoundReport::merge(const RoundReport& other) {
   keep_least(finding, other.finding);
   keep_least(suspect, other.suspect);
   merge_coverage(coverage, other.coverage);
-  seeds.merge(other.seeds);
+  for (const auto& [distance, count] : other.distances) {
+    distances[distance] += count;
+  }
+  starts.insert(starts.end(), other.starts.begin(), other.starts.end());
   keep_least(hop, other.hop);
   total_busy_us += other.total_busy_us;
   most_busy_us = std::max(most_busy_us, other.most_busy_us);
@@ -64,11 +57,9 @@ void RoundReport::merge(const RoundReport& other) {
 }
 
 bool RoundReport::fits(size_t state_words) const {
-  const auto whole = [&](const Candidate& candidate) { return candidate.state.size() == state_words; };
   return (!finding || (finding->state.size() == state_words && finding->kind <= ViolationKind::kStuck)) &&
-         (!suspect || suspect->state.size() == state_words) && (!hop || whole(hop->from)) &&
-         std::ranges::all_of(seeds.levels,
-                             [&](const auto& level) { return std::ranges::all_of(level.second, whole); });
+         (!suspect || suspect->state.size() == state_words) &&
+         (!hop || hop->from.state.size() == state_words) && starts.size() % state_words == 0;
 }
 
 }  // namespace ringcheck::search

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -46,7 +47,8 @@ struct RoundReport {
   std::vector<uint8_t> coverage;  // Empty unless it has something new.
 
   // In a walk.
-  Seeds seeds;
+  std::map<uint32_t, uint64_t> distances;  // How many of the nearest states are at each.
+  std::vector<uint64_t> starts;            // States, one after another, in no stated order.
   std::optional<Hop> hop;
 
   uint64_t total_busy_us = 0;
@@ -66,6 +68,13 @@ struct RoundReport {
   // For a report that came from a peer.
   bool fits(size_t state_words) const;
 };
+
+template <class T>
+void keep_least(std::optional<T>& least, const std::optional<T>& other) {
+  if (other && (!least || *other < *least)) {
+    least = other;
+  }
+}
 
 // Adds the points of `from` to `into`.
 void merge_coverage(std::vector<uint8_t>& into, const std::vector<uint8_t>& from);

@@ -1,25 +1,28 @@
 // One member's part in walking back from a violation to the initial state, for one epoch.
 //
-// The walk goes in hops. In one round the members merge the sampled states of the last few levels that are
-// nearest to the trail's state. In the next, the leader runs a beam search from them and tells all what it
-// found. If that is nothing, they try again with more levels and a wider beam.
+// The walk hops from waypoint to waypoint. The members find the states of the last waypoint that are nearest
+// to the trail's state, and the leader runs a beam search from them. If that finds no hop, they try again
+// with a wider beam. When the widest fails, the rest of the walk is exact: every level is a waypoint, and
+// every state of it is tried.
 //
-// When no try is left, the rest of the walk is exact: the job is searched again, this time keeping whole
-// levels, and each round finds the least predecessor in one of them. Which levels were kept decides only how
-// often that search is repeated. So every choice follows from the variant, and the trace does too.
+// So each hop follows from the variant alone. A waypoint that the group lacks, wholly or in part, is made
+// again by rewinding the ordinary search, which costs time and changes nothing.
 #pragma once
 
 #include <cstdint>
 #include <optional>
+#include <string>
+#include <vector>
 
 #include "search/beam.h"
 #include "search/context.h"
+#include "shard/record_stream.h"
 
 namespace ringcheck::search {
 
 class Tracer {
  public:
-  // The knowledge must have a trail, and the context's share must have reached the level before the trail's.
+  // The knowledge must have a trail, and the context's share must have reached the waypoint before it.
   Tracer(Setting& setting, Exchange& exchange);
 
   // Returns true if it did anything. Not to be called once the setting is paused or in trouble, or the
@@ -27,17 +30,23 @@ class Tracer {
   bool work();
 
  private:
-  struct Effort {
-    uint32_t levels = 0;
-    uint32_t width = 0;
+  // The rounds of one try. An exact hop takes only the first.
+  enum class Round : uint8_t {
+    kScan,    // Each member finds its own nearest states, and tells only their distances,
+    kGather,  // so that it need send only those that are among the group's nearest.
+    kHop,
   };
 
-  std::optional<Effort> effort() const;
+  void begin_try(uint32_t width);
   // These do a little of a round's work, and return false once it is all done.
-  bool gather_seeds();
   bool run_beam();
-  bool scan_whole_level();
-  void close_round(RoundReport all);
+  bool scan();
+  bool open_next_run();
+  void scan_states(std::span<const uint64_t> states);
+
+  void close_scan(const RoundReport& all);
+  void close_gather(const RoundReport& all);
+  void close_hop(const RoundReport& all);
 
   Setting& setting_;
   Context& context_;
@@ -45,12 +54,17 @@ class Tracer {
   Share& share_;
   Trail& trail_;
 
-  uint32_t tries_ = 0;   // That have failed, from the trail's state.
-  bool seeded_ = false;  // This is the second round of a try.
-  size_t next_ = 0;      // The partition or the part of a whole level to be read.
-  std::optional<shard::RecordReader> reader_;
-  std::optional<Beam> beam_;
+  uint32_t width_ = 0;
+  Round round_ = Round::kScan;
   RoundReport report_;
+  std::optional<Nearest> nearest_;
+  std::optional<Beam> beam_;
+
+  // What the scan has yet to read, of this member's part of the waypoint.
+  size_t opened_partitions_ = 0;
+  std::vector<uint64_t> piece_ids_;
+  std::vector<std::string> runs_;
+  std::optional<shard::RecordReader> reader_;  // Of the last run.
 };
 
 }  // namespace ringcheck::search

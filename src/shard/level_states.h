@@ -38,9 +38,6 @@ class LevelStates {
     *--held_.masks = record[state_words_];
     __builtin_prefetch(held_.next + 4 * kCacheLineBytes, 1);
     __builtin_prefetch(reinterpret_cast<char*>(held_.masks) - 2 * kCacheLineBytes, 1);
-    if (fingerprint.low < sample_below_) [[unlikely]] {
-      held_.sample.insert(held_.sample.end(), record, record + state_words_);
-    }
     held_.tally += fingerprint.tally(progress);
     held_.min_progress = std::min(held_.min_progress, progress);
     held_.max_progress = std::max(held_.max_progress, progress);
@@ -50,9 +47,6 @@ class LevelStates {
   const Tally& tally() const { return held_.tally; }
   Progress min_progress() const { return held_.min_progress; }
   Progress max_progress() const { return held_.max_progress; }
-
-  void set_sampling(uint32_t below) { sample_below_ = below; }
-  std::span<const uint64_t> sample() const { return held_.sample; }
 
   size_t pieces() const { return held_.piece_starts.size(); }
   // Appends the states of a piece, as a run of records without their masks.
@@ -93,7 +87,6 @@ class LevelStates {
     size_t first_in_memory = 0;
     uint64_t bytes = 0;
     uint64_t spillable_bytes = 0;
-    std::vector<uint64_t> sample;
   };
 
   bool add_block();
@@ -103,7 +96,6 @@ class LevelStates {
   const char* load(size_t index, std::vector<char>& buffer) const;
 
   Held held_;
-  uint32_t sample_below_ = 0;
   size_t state_words_;
   ptrdiff_t record_room_bytes_ = static_cast<ptrdiff_t>(encoding_room_bytes(state_words_) + sizeof(uint64_t));
   Codec codec_ = usable_codecs().front();

@@ -32,8 +32,6 @@ class RecordWriter {
   std::string_view bytes() const { return {buffer_.data(), size_bytes_}; }
   // Starts a new run in the same buffer.
   void reset();
-  // Empties the buffer, and goes on with the same run.
-  void drain() { size_bytes_ = 0; }
 
  private:
   const Codec* codec_;

@@ -202,14 +202,6 @@ void Shard::retire(uint64_t min_progress) {
   impl_->partitions.retire(shard::capped_progress(min_progress));
 }
 
-void Shard::set_sampling(uint32_t below) {
-  for (Partition* partition : impl_->partitions.all()) partition->found.set_sampling(below);
-}
-
-std::span<const uint64_t> Shard::frontier_sample(uint32_t partition) const {
-  return impl_->partitions.at(partition).frontier.sample();
-}
-
 uint64_t Shard::retired_below() const { return impl_->partitions.retired_below(); }
 
 Tally Shard::tally(uint32_t partition) const {

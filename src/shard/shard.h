@@ -163,12 +163,6 @@ class Shard {
   void retire(uint64_t min_progress);
   uint64_t retired_below() const;
 
-  // Between levels, for the partitions that are here. From now on, a new state is sampled if the last 32 bits
-  // of its fingerprint are under `below`.
-  void set_sampling(uint32_t below);
-  // The frontier's sampled states, one after another. None if the frontier was imported.
-  std::span<const uint64_t> frontier_sample(uint32_t partition) const;
-
   // --- Logs and moves. Each partition named must be here. The encoders append to `out`. ---
 
   // A partition can be larger than memory, so it is read in pieces of about a megabyte, each of which can be

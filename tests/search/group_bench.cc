@@ -158,6 +158,9 @@ class TimedGroup {
       node.member->receive(from, message);
     }
     const bool more = node.member->work();
+    if (node.id == assignment_.leader && !found_us_ && node.member->status().phase == MemberPhase::kTracing) {
+      found_us_ = node.clock_us;
+    }
     busy_us_ += node.settle() - start_us;
     if (const std::string note = node.member->take_epoch_note(); options_.verbose && !note.empty()) {
       fmt::print("{:.3f} s: {}\n", node.clock_us / 1e6, note);
@@ -177,6 +180,9 @@ class TimedGroup {
         leader.clock_us / 1e6, outcome.states, outcome.depth, outcome.digest, busy_us_ * 1e3 / states,
         static_cast<double>(wire_bytes_) / states, 100 * busy_us_ / leader.clock_us / options_.members,
         messages_, losses_);
+    if (found_us_) {
+      fmt::print("of which the trace took {:.3f} s\n", (leader.clock_us - *found_us_) / 1e6);
+    }
   }
 
   std::shared_ptr<const Model> model_;
@@ -186,6 +192,7 @@ class TimedGroup {
   std::map<MemberId, std::unique_ptr<Node>> nodes_;
   std::set<std::pair<double, MemberId>> agenda_;
   double busy_us_ = 0;
+  std::optional<double> found_us_;
   uint64_t messages_ = 0;
   uint64_t wire_bytes_ = 0;
   uint32_t losses_ = 0;

@@ -12,7 +12,7 @@ namespace {
 // to the violation are the ones that do not lead there. A state is its level and that number.
 class Needle final : public Model {
  public:
-  static constexpr uint64_t kRuns = 1 << 17;
+  static constexpr uint64_t kRuns = 1 << 18;
   static constexpr uint64_t kRun = 54'321;
   static constexpr uint64_t kDepth = 5;
 
@@ -91,7 +91,7 @@ TEST(Tracing, ALossKeepsTheStepsWalkedAndDoesNotRepeatTheSearch) {
   expect_same_answer(group.finish(), on_one_thread(far_violation()));
 }
 
-TEST(Tracing, TheWalkGoesOnWhenEverySampleIsLost) {
+TEST(Tracing, TheWalkGoesOnWhenEveryWaypointIsLost) {
   TestGroup group(lanes_model(far_violation()), small_config());
   group.add_members(3);
   group.assign();
@@ -105,7 +105,7 @@ TEST(Tracing, TheWalkGoesOnWhenEverySampleIsLost) {
   expect_same_answer(group.finish(), on_one_thread(far_violation()));
 }
 
-TEST(Tracing, SamplesMoveWithTheirPartitionsAtAnyMoment) {
+TEST(Tracing, WaypointsMoveWithTheirPartitionsAtAnyMoment) {
   const SearchOutcome wanted = on_one_thread(far_violation());
   for (const uint32_t steps : {0, 1, 17, 33}) {
     TestGroup group(lanes_model(far_violation()), small_config());
@@ -122,7 +122,7 @@ TEST(Tracing, SamplesMoveWithTheirPartitionsAtAnyMoment) {
   }
 }
 
-TEST(Tracing, ARunThatTheSamplesMissIsWalkedInWholeLevels) {
+TEST(Tracing, ARunThatNoBeamFindsIsWalkedExactly) {
   for (const uint32_t threads : {1, 3}) {
     const SearchOutcome outcome =
         search_on_threads(std::make_shared<Needle>(), {.threads = threads, .memory_bytes = 1 << 30});
