@@ -22,9 +22,8 @@ void Waypoints::begin_level(uint32_t level, std::span<const uint32_t> partitions
     }
   }
   // The logs and the search itself need the disk more.
-  if (room_.log != nullptr && room_.log->crowded()) {
-    room_.disk_bytes = std::min(room_.disk_bytes, stored_bytes_ / 4 * 3);
-  }
+  const bool crowded = room_.log != nullptr && room_.log->crowded();
+  most_stored_bytes_ = std::min(room_.disk_bytes, crowded ? stored_bytes_ / 4 * 3 : UINT64_MAX);
 }
 
 // A piece is a series of levels, each with a run of encoded states.
@@ -86,7 +85,7 @@ bool Waypoints::write_to_scratch(std::string_view bytes, Stored& stored) {
 
 // The earliest levels go first, since they are the quickest to find again.
 void Waypoints::make_room() {
-  while (stored_bytes_ > room_.disk_bytes || held_bytes_ > room_.memory_bytes) {
+  while (stored_bytes_ > most_stored_bytes_ || held_bytes_ > room_.memory_bytes) {
     uint32_t earliest = UINT32_MAX;
     for (const auto& [partition, chain] : chains_) {
       earliest = std::min(earliest, chain.pieces.empty() ? UINT32_MAX : chain.pieces.front().label.level);

@@ -94,6 +94,7 @@ class Waypoints {
 
   uint32_t level_ = 0;
   bool needed_ = false;
+  uint64_t most_stored_bytes_ = 0;
   std::deque<uint32_t> unrecorded_;
   Shard::Cursor cursor_;  // In the first of them.
 };
