@@ -8,7 +8,6 @@ namespace {
 
 // A try's beam is so many times wider than the last, up to so many bytes, counting what a state costs to
 // hold. Changing any of these changes traces.
-constexpr uint32_t kFirstWidth = 32;
 constexpr uint32_t kWidening = 8;
 constexpr size_t kWidestBytes = size_t{32} << 20;
 constexpr size_t kCandidateBytes = 128;
@@ -21,7 +20,15 @@ Tracer::Tracer(Setting& setting, Exchange& exchange)
       exchange_(exchange),
       share_(*context_.share),
       trail_(*context_.knowledge.ending->trail) {
-  begin_try(kFirstWidth);
+  begin_hop();
+}
+
+// A try scans the waypoint, so beside a wide one a wider beam costs little.
+void Tracer::begin_hop() {
+  if (trail_.level > 0) {
+    const uint64_t states = context_.knowledge.ledger[waypoint_before(trail_)].states.count;
+    begin_try(std::clamp<uint64_t>(states / 512, 16, 256));
+  }
 }
 
 void Tracer::begin_try(uint32_t width) {
@@ -172,7 +179,7 @@ void Tracer::close_hop(const RoundReport& all) {
     trail_.steps.insert(trail_.steps.end(), all.hop->steps.begin(), all.hop->steps.end());
     trail_.state = all.hop->from.state;
     context_.vitals.level = trail_.level = level;
-    begin_try(kFirstWidth);
+    begin_hop();
   }
 }
 

@@ -37,6 +37,7 @@ class Tracer {
     kHop,
   };
 
+  void begin_hop();
   void begin_try(uint32_t width);
   // These do a little of a round's work, and return false once it is all done.
   bool run_beam();
