@@ -6,8 +6,10 @@
 namespace ringcheck::search {
 namespace {
 
-// A piece is sealed, and a call of record_some() ends, at about this part of the buffers' limit.
-constexpr uint64_t kPiecesPerBuffer = 16;
+// A piece is read once for each level that it holds, so only small levels share one.
+constexpr uint64_t kSharedPieceBytes = 32 << 10;
+// A call of record_some() ends at about this part of the buffers' limit.
+constexpr uint64_t kSlicesPerBuffer = 16;
 // A scratch file is freed only when all its pieces are dropped.
 constexpr uint64_t kFilesPerDisk = 8;
 
@@ -28,8 +30,7 @@ void Waypoints::begin_level(uint32_t level, std::span<const uint32_t> partitions
 
 // A piece is a series of levels, each with a run of encoded states.
 void Waypoints::record_some() {
-  const uint64_t piece_bytes = room_.buffer_bytes / kPiecesPerBuffer;
-  for (uint64_t done_bytes = 0; done_bytes <= piece_bytes && !recorded();) {
+  for (uint64_t done_bytes = 0; done_bytes <= room_.buffer_bytes / kSlicesPerBuffer && !recorded();) {
     const uint32_t partition = unrecorded_.front();
     std::string states;
     if (!shard_.encode_frontier(partition, cursor_, states)) {
@@ -42,7 +43,7 @@ void Waypoints::record_some() {
     chain.last_level = level_;
     done_bytes += run.size();
     buffered_bytes_ += run.size();
-    if (chain.buffer.size() > piece_bytes || buffered_bytes_ > room_.buffer_bytes) {
+    if (chain.buffer.size() > kSharedPieceBytes || buffered_bytes_ > room_.buffer_bytes) {
       seal(partition, chain);
     }
   }
