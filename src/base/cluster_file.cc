@@ -41,8 +41,11 @@ ClusterFile parse_cluster_file(const nlohmann::json& json) {
   if (json.at("format") != kClusterFileFormat) {
     throw InputError(fmt::format("this program reads only format {}", kClusterFileFormat));
   }
-  ClusterFile cluster{.credentials = json.at("credentials").get<std::string>()};
+  ClusterFile cluster{.credentials = json.at("credentials").get<std::string>(),
+                      .authority = json.value("authority", ""),
+                      .api_ca = json.value("api_ca", "")};
   for (const nlohmann::json& one : json.at("coordinators")) {
+    if (one.at("host") == "") throw InputError("a host must not be empty");
     cluster.coordinators.push_back({one.at("host"), coordinator_port(one, "api_port"),
                                     coordinator_port(one, "worker_port"),
                                     coordinator_port(one, "peer_port")});
@@ -84,7 +87,10 @@ ClusterFile read_cluster_file(const std::filesystem::path& path) {
 }
 
 void to_json(nlohmann::json& json, const ClusterFile& cluster) {
-  json = {{"format", kClusterFileFormat}, {"credentials", cluster.credentials.string()}};
+  json = {{"format", kClusterFileFormat},
+          {"credentials", cluster.credentials.string()},
+          {"authority", cluster.authority}};
+  if (!cluster.api_ca.empty()) json["api_ca"] = cluster.api_ca;
   for (const CoordinatorAddress& one : cluster.coordinators) {
     json["coordinators"].push_back({{"host", one.host},
                                     {"api_port", one.api_port},

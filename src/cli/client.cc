@@ -9,7 +9,6 @@
 
 #include "base/error.h"
 #include "cli/terminal.h"
-#include "net/http_client.h"
 
 namespace ringcheck::cli {
 namespace {
@@ -23,7 +22,7 @@ constexpr double kRefusalPatienceS = 4;
 constexpr double kUnknownFatePatienceS = 15;
 constexpr double kOutagePatienceS = 3600;
 // A paused coordinator takes connections and never answers. The limit doubles each round, for a slow one.
-constexpr std::chrono::seconds kProbeTimeout{1};
+constexpr double kProbeTimeoutS = 1;
 constexpr double kFirstTimeoutS = 3;
 constexpr double kLastTimeoutS = 24;
 
@@ -51,6 +50,12 @@ ClusterFile cluster_of(const ClientOptions& options) {
   return read_cluster_file(options.cluster);
 }
 
+// Plain HTTP is enough on loopback, unless the operator has given the API certificates.
+bool is_local(const ClusterFile& cluster) {
+  return cluster.api_ca.empty() &&
+         std::ranges::all_of(cluster.coordinators, net::is_loopback, &CoordinatorAddress::host);
+}
+
 std::string request_body(const json& body) {
   return body.dump(-1, ' ', false, json::error_handler_t::replace);
 }
@@ -60,6 +65,7 @@ std::string request_body(const json& body) {
 Client::Client(const ClientOptions& options)
     : cluster_(cluster_of(options)),
       token_(cluster_.token()),
+      tls_(options.plain_http || is_local(cluster_) ? nullptr : net::tls_of_client(cluster_)),
       patience_s_(options.patience_s),
       current_(std::random_device()() % cluster_.coordinators.size()) {}
 
@@ -81,15 +87,20 @@ double Client::patience_s(const Call& request, bool fate_unknown) const {
   return fate_unknown && !request.body.empty() ? kUnknownFatePatienceS : kRefusalPatienceS;
 }
 
+HttpRequest Client::request_to(size_t coordinator, std::string target, double timeout_s) const {
+  const CoordinatorAddress& address = cluster_.coordinators[coordinator];
+  return {.server = {address.host, address.api_port},
+          .tls = tls_,
+          .target = std::move(target),
+          .timeout = std::chrono::milliseconds(std::lround(1000 * timeout_s))};
+}
+
 // Asks all of them for the dashboard's page, which needs nothing of the others. A paused coordinator then
 // costs no time-out, and is not left holding a write whose fate would be unknown.
 void Client::find_a_live_coordinator() {
   const size_t count = cluster_.coordinators.size();
-  std::vector<HttpRequest> probes;
-  for (size_t i = 0; i < count; ++i) {
-    const CoordinatorAddress& address = cluster_.coordinators[(current_ + i) % count];
-    probes.push_back({.server = {address.host, address.api_port}, .target = "/", .timeout = kProbeTimeout});
-  }
+  std::vector<HttpRequest> probes(count);
+  for (size_t i = 0; i < count; ++i) probes[i] = request_to((current_ + i) % count, "/", kProbeTimeoutS);
   const std::vector<HttpReply> replies = http_race(probes);
   const auto first = std::ranges::find_if(replies, &HttpReply::status);
   current_ = (current_ + (first - replies.begin())) % count;
@@ -104,13 +115,9 @@ std::string Client::call(const Call& request) {
   bool warned = false;
   for (double timeout_s = kFirstTimeoutS;; timeout_s = std::min(2 * timeout_s, kLastTimeoutS)) {
     for (size_t tried = 0; tried < count; ++tried, current_ = (current_ + 1) % count) {
-      const CoordinatorAddress& address = cluster_.coordinators[current_];
-      const HttpRequest attempt{
-          .server = {address.host, address.api_port},
-          .target = "/api/v1" + request.target,
-          .token = token_,
-          .body = request.body,
-          .timeout = std::chrono::milliseconds(std::lround(1000 * (timeout_s + request.hold_s)))};
+      HttpRequest attempt = request_to(current_, "/api/v1" + request.target, timeout_s + request.hold_s);
+      attempt.token = token_;
+      attempt.body = request.body;
       HttpReply reply = http_exchange(attempt);
       ever_answered_ |= reply.status != 0;
       if (reply.status / 100 == 2) return std::move(reply.body);
@@ -120,7 +127,7 @@ std::string Client::call(const Call& request) {
         throw ApiError(error);
       }
       fate_unknown |= reply.sent && reply.status != 429 && reply.status != 503;
-      problems[current_] = fmt::format("  {}:{}: {}", address.host, address.api_port,
+      problems[current_] = fmt::format("  {}: {}", attempt.server.text(),
                                        reply.status == 0 ? reply.body : error_of(reply).what());
       // One whole round comes first, so that the message has a line for each coordinator.
       const bool all_tried = std::ranges::none_of(problems, &std::string::empty);

@@ -10,12 +10,14 @@
 
 #include "base/cluster_file.h"
 #include "cli/exit_status.h"
+#include "net/http_client.h"
 
 namespace ringcheck::cli {
 
 struct ClientOptions {
-  std::string cluster;    // The path of cluster.json.
-  double patience_s = 0;  // How long to go on trying when no coordinator serves; 0 for the defaults.
+  std::string cluster;      // The path of cluster.json.
+  double patience_s = 0;    // How long to go on trying when no coordinator serves; 0 for the defaults.
+  bool plain_http = false;  // Send the token unencrypted, even off loopback.
 };
 
 // A request that was refused, or that no coordinator served. what() is ready to print.
@@ -49,12 +51,14 @@ class Client {
     double hold_s = 0;
     bool outwait = false;
   };
+  net::HttpRequest request_to(size_t coordinator, std::string target, double timeout_s) const;
   void find_a_live_coordinator();
   std::string call(const Call& request);
   double patience_s(const Call& request, bool fate_unknown) const;
 
   ClusterFile cluster_;
   std::string token_;
+  net::Tls tls_;  // Null if all traffic may be plain.
   double patience_s_;
   size_t current_;  // The coordinator to ask first.
   bool ever_answered_ = false;

@@ -23,6 +23,14 @@ Action define_coordinator(CLI::App& app) {
   app.add_option("--listen", options->listen_host,
                  "The address to listen on; 0.0.0.0 for all (default 127.0.0.1)")
       ->type_name("HOST");
+  CLI::Option* certificate =
+      app.add_option("--tls-cert", options->tls_certificate, "Your own certificate chain for the API, as PEM")
+          ->type_name("FILE");
+  certificate->needs(app.add_option("--tls-key", options->tls_key, "That certificate's private key")
+                         ->type_name("FILE")
+                         ->needs(certificate));
+  app.add_flag("--plain-http", options->plain_http,
+               "Serve the API without TLS too, for a proxy that adds it");
   app.add_option("--etcd", options->etcd, "The etcd program (default: etcd on PATH)")->type_name("PATH");
   app.add_option("--store-quota", options->store_quota_bytes, "The job store's size limit (default 8G)")
       ->transform(CLI::AsSizeValue(false).description(""))

@@ -1,6 +1,7 @@
 // `ringcheck credentials`: makes the files that a cluster on real machines starts from.
 #include <fmt/format.h>
 
+#include <fstream>
 #include <nlohmann/json.hpp>
 #include <set>
 
@@ -11,6 +12,8 @@
 #include "coordinator/api/access.h"
 #include "coordinator/common/durable_file.h"
 #include "net/address.h"
+#include "net/certificates.h"
+#include "net/tls.h"
 
 namespace ringcheck::cli {
 namespace {
@@ -19,13 +22,14 @@ struct CredentialsOptions {
   std::filesystem::path dir;
   std::vector<std::string> coordinators;
   int port = 7400;
+  std::string api_ca;
 };
 
-ClusterFile planned_cluster(const CredentialsOptions& options) {
+std::vector<CoordinatorAddress> planned_addresses(const CredentialsOptions& options) {
   if (options.coordinators.size() != kCoordinatorCount) {
     throw InputError(fmt::format("--coordinators takes {} hosts, as a,b,c.", kCoordinatorCount));
   }
-  ClusterFile cluster{.credentials = "credentials"};
+  std::vector<CoordinatorAddress> addresses;
   std::set<std::pair<std::string, int>> taken;
   for (const std::string& text : options.coordinators) {
     const bool has_port = text.find(':') != std::string::npos && !text.ends_with(']');
@@ -38,47 +42,72 @@ ClusterFile planned_cluster(const CredentialsOptions& options) {
                         kPortsOfCoordinator, text, port));
       }
     }
-    cluster.coordinators.push_back(coordinator_at(address.host, address.port));
+    addresses.push_back(coordinator_at(address.host, address.port));
   }
-  return cluster;
+  return addresses;
 }
 
+// Only the certificates, since the operator's file may hold a key too.
+std::string certificates_of(const std::string& path) {
+  std::string pem;
+  for (const net::Certificate& one : net::certificates_in(read_input_file(path, 1 << 20), path))
+    pem += net::to_pem(one);
+  return pem;
+}
+
+// What the folder has already is kept, unless an option replaces it.
 ExitStatus run_credentials(const CredentialsOptions& options) {
-  const nlohmann::json cluster = planned_cluster(options);
+  const std::filesystem::path file = options.dir / "cluster.json";
+  const bool fresh = !std::filesystem::exists(file);
+  ClusterFile cluster =
+      fresh ? ClusterFile{.credentials = options.dir / "credentials"} : read_cluster_file(file);
+  if (fresh || !options.coordinators.empty()) cluster.coordinators = planned_addresses(options);
+  if (!options.api_ca.empty()) cluster.api_ca = certificates_of(options.api_ca);
+  // New keys on a machine that was given only some of the files would make a second cluster, silently.
+  if (options.coordinators.empty()) std::ignore = cluster.coordinator_key();
+
   std::filesystem::create_directories(options.dir);
-  const bool fresh = !std::filesystem::exists(options.dir / "credentials");
-  coordinator::make_credentials(options.dir / "credentials");
-  coordinator::write_durably(options.dir / "cluster.json", cluster.dump(2) + "\n", 0644);
+  coordinator::make_credentials(cluster.credentials);
+  cluster.authority = net::authority_pem(cluster);
+  coordinator::write_durably(options.dir / "ca.crt", cluster.authority, 0644);
+  nlohmann::json json = fresh ? nlohmann::json::object() : nlohmann::json::parse(std::ifstream(file));
+  cluster.credentials = json.value("credentials", "credentials");
+  json.update(nlohmann::json(cluster));
+  coordinator::write_durably(file, json.dump(2) + "\n", 0644);
   print_output(
       fmt::format("{} in {}. Copy them, in the same layout:\n"
                   "  cluster.json                 to every machine and user\n"
+                  "  ca.crt                       to users, for their browsers and for curl\n"
                   "  credentials/worker.key       to workers and coordinators\n"
                   "  credentials/coordinator.key  to coordinators only\n"
                   "  credentials/token            to nobody: it is the administrator's\n"
                   "`ringcheck token USER` makes a token for each user.\n",
-                  fresh ? "The cluster's files are" : "The addresses are new and the keys are kept,",
+                  fresh ? "The cluster's files are" : "cluster.json is new and the keys are kept,",
                   options.dir.string()));
   return ExitStatus::kOk;
 }
 
 Action define_credentials(CLI::App& app) {
   auto options = std::make_shared<CredentialsOptions>();
-  app.add_option("--dir", options->dir,
-                 "Where to write cluster.json and credentials/; keys found there are kept")
+  app.add_option(
+         "--dir", options->dir,
+         "Where to write cluster.json, ca.crt and credentials/; keys and addresses found there are kept")
       ->type_name("DIR")
       ->required();
   app.add_option("--coordinators", options->coordinators, "The three coordinators, each as HOST or HOST:PORT")
       ->type_name("A,B,C")
-      ->delimiter(',')
-      ->required();
+      ->delimiter(',');
   app.add_option("--port", options->port, "The first of each coordinator's three ports (default 7400)")
       ->type_name("P")
       ->check(CLI::Range(1, 65533).description(""));
+  app.add_option("--api-ca", options->api_ca, "The authority of your own certificates for the API, as PEM")
+      ->type_name("FILE");
   return [options] { return run_credentials(*options); };
 }
 
 const Command kCredentials("credentials", Section::kOperate,
-                           "Make cluster.json and the keys for real machines", define_credentials);
+                           "Make cluster.json, the keys and the certificate for real machines",
+                           define_credentials);
 
 }  // namespace
 }  // namespace ringcheck::cli

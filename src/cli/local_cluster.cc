@@ -14,6 +14,7 @@
 #include "base/error.h"
 #include "cli/terminal.h"
 #include "coordinator/common/durable_file.h"
+#include "net/tls.h"
 
 namespace ringcheck::cli {
 
@@ -74,6 +75,7 @@ void LocalCluster::save() const {
   for (int index = 0; index < kCoordinatorCount; ++index) {
     cluster.coordinators.push_back(coordinator_at("127.0.0.1", port + index * kPortsOfCoordinator));
   }
+  cluster.authority = net::authority_pem({cluster.coordinators, dir / cluster.credentials});
   nlohmann::json json = cluster;
   json["nodes"] = nodes;
   json["worker_memory"] = worker_memory;

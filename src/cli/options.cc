@@ -16,6 +16,7 @@ void add_client_options(CLI::App& app, ClientOptions& options) {
   app.add_option("--patience", options.patience_s, "How long to go on trying while no coordinator serves")
       ->check(CLI::Range(0.001, 1e7).description(""))
       ->type_name("SECONDS");
+  app.add_flag("--plain-http", options.plain_http, "Use no TLS, and so send the token unencrypted");
 }
 
 void add_define_option(CLI::App& app, std::vector<std::string>& defines, bool sweeps) {

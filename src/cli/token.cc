@@ -16,6 +16,8 @@ struct TokenOptions {
   ClientOptions client;
   std::string user;
   bool admin = false;
+  bool read_only = false;
+  double lifetime_s = 0;
   bool revoke = false;
 };
 
@@ -28,8 +30,12 @@ ExitStatus run_token(const TokenOptions& options) {
   }
   if (options.client.cluster.empty()) throw InputError("Give --cluster PATH, or set RINGCHECK_CLUSTER.");
   const std::string key = read_cluster_file(options.client.cluster).coordinator_key();
-  print_output(coordinator::make_token(key, {options.user, options.admin, coordinator::unix_time_ms()}) +
-               "\n");
+  using coordinator::Role;
+  coordinator::Caller caller{options.user, options.admin ? Role::kAdmin : Role::kUser,
+                             coordinator::unix_time_ms()};
+  if (options.read_only) caller.role = Role::kReader;
+  if (options.lifetime_s > 0) caller.expires_ms = caller.issued_ms + std::llround(options.lifetime_s * 1000);
+  print_output(coordinator::make_token(key, caller) + "\n");
   return ExitStatus::kOk;
 }
 
@@ -38,7 +44,17 @@ Action define_token(CLI::App& app) {
   app.add_option("USER", options->user, "Whose token")->type_name("")->required();
   CLI::Option* admin =
       app.add_flag("--admin", options->admin, "Let it act for any user, drain workers and revoke");
-  app.add_flag("--revoke", options->revoke, "Instead, revoke all of this user's tokens")->excludes(admin);
+  CLI::Option* read_only =
+      app.add_flag("--read-only", options->read_only, "Let it see, and change nothing")->excludes(admin);
+  const std::map<std::string, double> units = {{"s", 1}, {"m", 60}, {"h", 3600}, {"d", 86'400}};
+  CLI::Option* expires =
+      app.add_option("--expires", options->lifetime_s,
+                     "How long it lasts, as 90s, 15m, 12h or 30d (default: for ever)")
+          ->transform(CLI::AsNumberWithUnit(units, CLI::AsNumberWithUnit::UNIT_REQUIRED).description(""))
+          ->check(CLI::Range(1.0, 36'500.0 * 86'400).description(""))
+          ->type_name("TIME");
+  app.add_flag("--revoke", options->revoke, "Instead, revoke all of this user's tokens")
+      ->excludes(admin, read_only, expires);
   add_client_options(app, options->client);
   return [options] { return run_token(*options); };
 }

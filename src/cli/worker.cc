@@ -27,7 +27,7 @@ struct WorkerFlags {
 std::string default_listen_host(const ClusterFile& cluster) {
   for (const CoordinatorAddress& coordinator : cluster.coordinators) {
     const std::string& host = coordinator.host;
-    if (host == "localhost" || host == "::1" || host.starts_with("127.")) continue;
+    if (net::is_loopback(host)) continue;
     throw InputError(
         fmt::format("the coordinator at {} is not on loopback, so say where other workers can "
                     "reach this one: --listen 0.0.0.0, or one address",
@@ -66,7 +66,8 @@ ExitStatus serve_as_worker(const WorkerFlags& flags) {
   }
   const ClusterFile cluster = read_cluster_file(flags.cluster);
   options.list_coordinators = [path = flags.cluster] { return worker_ports(read_cluster_file(path)); };
-  options.secret = cluster.worker_key();
+  options.tls_to_workers = net::tls_among_workers(cluster);
+  options.tls_to_coordinators = net::tls_of_worker(cluster);
   if (options.listen.host.empty()) options.listen.host = default_listen_host(cluster);
   options.advertise = advertised_address(flags.advertise, options.listen.host);
   spdlog::set_default_logger(spdlog::stderr_logger_mt("worker"));

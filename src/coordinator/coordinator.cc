@@ -30,6 +30,18 @@ sigset_t prepare_process() {
   return endings;
 }
 
+HttpOptions http_options(const CoordinatorOptions& options, const ClusterFile& cluster) {
+  const bool own = !options.tls_certificate.empty();
+  return {.listen = {options.listen_host, cluster.coordinators.at(options.index).api_port},
+          .make_tls =
+              [=] {
+                return own ? net::tls_of_api(options.tls_certificate, options.tls_key)
+                           : net::tls_of_api(cluster, options.index);
+              },
+          .renew_after = own ? 5s : 365 * 24h,
+          .plain_http = options.plain_http};
+}
+
 }  // namespace
 
 void run_coordinator(const CoordinatorOptions& options) {
@@ -49,11 +61,11 @@ void run_coordinator(const CoordinatorOptions& options) {
               std::bind_front(&Mender::mend, &mender), [&] { gate.condemn_disk(options.index, peers); }});
   JobStore store(etcd, log, options.store_quota_bytes);
   const FleetOptions fleet{.listen = net::Address{options.listen_host, address.worker_port}.text(),
-                           .secret = cluster.worker_key(),
+                           .tls = net::tls_of_coordinator(cluster),
                            .silence_ms = static_cast<int64_t>(options.worker_silence_s * 1000)};
   Leadership leadership(options.index, fleet, etcd, log, store, peers, port);
   Api api(cluster.coordinator_key(), options.index, log, store, peers, leadership);
-  HttpServer server(options.listen_host, address.api_port, api);
+  HttpServer server(http_options(options, cluster), api);
 
   spdlog::info("coordinator {} of build {} serves the API on {}:{}", options.index, build_id(),
                options.listen_host, address.api_port);

@@ -15,6 +15,9 @@ struct CoordinatorOptions {
   int index = 0;  // Its place in the cluster file.
   std::filesystem::path dir;
   std::string listen_host = "127.0.0.1";
+  std::filesystem::path tls_certificate;  // With its key, if the operator has one for the API.
+  std::filesystem::path tls_key;
+  bool plain_http = false;
   std::string etcd = "etcd";
   uint64_t store_quota_bytes = uint64_t{8} << 30;
   double worker_silence_s = 8;

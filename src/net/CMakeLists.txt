@@ -1,6 +1,5 @@
 find_package(Boost 1.81 REQUIRED)
 find_package(OpenSSL REQUIRED)
-pkg_check_modules(XXHASH REQUIRED IMPORTED_TARGET libxxhash)
 
 file(GLOB_RECURSE all_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/*.h ${PROJECT_SOURCE_DIR}/src/*.cc)
 set(build_id_source ${CMAKE_CURRENT_BINARY_DIR}/build_id.cc)
@@ -11,7 +10,7 @@ add_custom_command(
   DEPENDS ${all_sources} ${PROJECT_SOURCE_DIR}/cmake/build_id.cmake
   COMMENT "Hashing the sources for the build id")
 
-ringcheck_layer(net rc_base Boost::headers OpenSSL::Crypto PkgConfig::XXHASH)
+ringcheck_layer(net rc_base Boost::headers OpenSSL::SSL)
 target_sources(rc_net PRIVATE ${build_id_source})
 
 # Asio's fences repeat what its locks already give, and GCC warns that ThreadSanitizer cannot see them.

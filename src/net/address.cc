@@ -1,5 +1,6 @@
 #include "net/address.h"
 
+#include <arpa/inet.h>
 #include <fmt/core.h>
 
 #include <charconv>
@@ -12,6 +13,12 @@ namespace ringcheck::net {
 std::string Address::text() const {
   return host.find(':') == std::string::npos ? fmt::format("{}:{}", host, port)
                                              : fmt::format("[{}]:{}", host, port);
+}
+
+bool is_loopback(const std::string& host) {
+  in_addr ignored{};
+  return host == "localhost" || host == "::1" ||
+         (host.starts_with("127.") && inet_pton(AF_INET, host.c_str(), &ignored) == 1);
 }
 
 Address parse_address(std::string_view text) {

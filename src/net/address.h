@@ -13,6 +13,9 @@ struct Address {
   std::string text() const;
 };
 
+// True for `localhost` and for the addresses of loopback. No name is looked up.
+bool is_loopback(const std::string& host);
+
 // Reads HOST:PORT or [IPV6]:PORT. Throws InputError on anything else.
 Address parse_address(std::string_view text);
 

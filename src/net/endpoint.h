@@ -1,16 +1,17 @@
-// A node's framed, authenticated TCP links. A link delivers frames in order until it closes, and any fault of
-// one link (a stranger, silence in the handshake, a corrupt or long frame, a full queue) closes only that
-// link.
+// The links of a worker, or of a coordinator to its workers, behind callbacks. Each end's first frame is its
+// node id and its build. A link delivers frames in order until it closes, and any fault of one link (a
+// stranger, silence in the handshake, a damaged or long frame, a full queue) closes only that link.
 //
 // Not thread-safe: use it on the thread that runs `io`. The handler is never called from inside a call.
 #pragma once
 
-#include <functional>
 #include <memory>
+#include <span>
 #include <string>
+#include <vector>
 
 #include "net/address.h"
-#include "net/handshake.h"
+#include "net/tls.h"
 
 namespace boost::asio {
 class io_context;
@@ -19,9 +20,16 @@ class io_context;
 namespace ringcheck::net {
 
 using LinkId = uint64_t;  // Never 0, and never used again.
+using Bytes = std::vector<uint8_t>;
+using ByteView = std::span<const uint8_t>;
+
+struct Identity {
+  std::string build;
+  uint64_t node = 0;
+};
 
 struct EndpointOptions {
-  std::string secret;
+  Tls tls;
   Identity self;
   size_t frame_limit_bytes = size_t{16} << 20;
   size_t queue_limit_bytes = size_t{256} << 20;  // For each link.
@@ -32,7 +40,7 @@ struct EndpointOptions {
 class LinkHandler {
  public:
   virtual ~LinkHandler() = default;
-  // The other end has proved that it holds the secret. It may be of any build.
+  // The other end has proved itself. It may be of any build.
   virtual void on_open(LinkId link, const Identity& peer) = 0;
   // `frame` lasts for the call. Throwing InputError closes the link.
   virtual void on_frame(LinkId link, ByteView frame) = 0;

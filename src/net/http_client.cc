@@ -1,9 +1,14 @@
 #include "net/http_client.h"
 
+#include <fmt/format.h>
+
 #include <boost/asio.hpp>
+#include <boost/asio/ssl.hpp>
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
 #include <span>
+
+#include "base/error.h"
 
 namespace ringcheck::net {
 namespace {
@@ -66,13 +71,53 @@ awaitable<void> converse(Stream& stream, const HttpRequest& request, HttpReply& 
   reply.body = std::move(parser.get().body());
 }
 
+std::string handshake_problem(SSL* ssl, const beast::error_code& error, const std::string& host) {
+  switch (const auto verdict = SSL_get_verify_result(ssl)) {
+    case X509_V_OK:
+      return "it does not speak TLS (" + error.message() + "); is it of version 0.1.0?";
+    case X509_V_ERR_CERT_HAS_EXPIRED:
+      return "its certificate has expired";
+    case X509_V_ERR_CERT_NOT_YET_VALID:
+      return "its certificate is not valid yet; check the clocks";
+    case X509_V_ERR_HOSTNAME_MISMATCH:
+    case X509_V_ERR_IP_ADDRESS_MISMATCH:
+      return "its certificate is for another host than " + host;
+    case X509_V_ERR_PERMITTED_VIOLATION:
+      return "its certificate is for a host that the `authority` of cluster.json does not cover; run "
+             "`ringcheck credentials` again";
+    default:
+      return fmt::format("its certificate is not from an authority that cluster.json names ({})",
+                         X509_verify_cert_error_string(verdict));
+  }
+}
+
+// Nothing is sent until the server has shown a trusted certificate for its host.
+awaitable<void> converse_over_tls(Connection& connection, const HttpRequest& request, HttpReply& reply) {
+  asio::ssl::stream<Connection&> stream(connection, SSL_new(request.tls.get()));
+  SSL* ssl = stream.native_handle();
+  const std::string& host = request.server.host;
+  if (X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(ssl), host.c_str()) != 1) {
+    ensure(SSL_set1_host(ssl, host.c_str()) == 1 && !host.empty(), "a server has a name");
+    SSL_set_tlsext_host_name(ssl, host.c_str());
+  }
+  connection.expires_after(request.timeout);
+  beast::error_code error;
+  co_await stream.async_handshake(asio::ssl::stream_base::client, asio::redirect_error(use_awaitable, error));
+  if (error.category() == asio::error::ssl_category) {
+    reply.body = handshake_problem(ssl, error, host);
+    co_return;
+  }
+  if (error) throw boost::system::system_error(error);
+  co_await converse(stream, request, reply);
+}
+
 // An answer stops `io`, and with it the other exchanges of a race.
 awaitable<void> exchange(asio::io_context& io, const HttpRequest& request, HttpReply& reply) {
   try {
     Connection connection(io);
     co_await connect_to_server(connection, request);
-    co_await converse(connection, request, reply);
-    io.stop();
+    co_await (request.tls ? converse_over_tls : converse<Connection>)(connection, request, reply);
+    if (reply.status != 0) io.stop();
   } catch (const boost::system::system_error& error) {
     reply.body = error.code() == beast::error::timeout ? "no answer in time" : error.code().message();
   }

@@ -6,12 +6,14 @@
 #include <vector>
 
 #include "net/address.h"
+#include "net/tls.h"
 
 namespace ringcheck::net {
 
 struct HttpRequest {
   Address server;
   std::string socket_path;  // If given, the server is behind this Unix socket instead.
+  Tls tls;                  // Null for plain HTTP.
   std::string target;
   std::string token;                    // Sent as a bearer token, if given.
   std::string body;                     // JSON for a POST; empty for a GET.

@@ -24,7 +24,7 @@ class Fleet::Impl final : public net::LinkHandler, public fleet::SchedulerHost {
   Impl(boost::asio::io_context& io, const FleetOptions& options)
       : options_{.silence_ms = options.silence_ms},
         endpoint_(io,
-                  {.secret = options.secret,
+                  {.tls = options.tls,
                    .self = {std::string(build_id()), 0},
                    .frame_limit_bytes = fleet::kControlFrameLimitBytes},
                   *this),

@@ -8,6 +8,7 @@
 #include <optional>
 #include <string>
 
+#include "net/tls.h"
 #include "scheduler/status.h"
 #include "scheduler/store.h"
 
@@ -18,8 +19,8 @@ class io_context;
 namespace ringcheck {
 
 struct FleetOptions {
-  std::string listen;         // HOST:PORT.
-  std::string secret;         // The cluster's secret.
+  std::string listen;  // HOST:PORT.
+  net::Tls tls;
   int64_t silence_ms = 8000;  // A worker that is silent for this long is lost.
 };
 

@@ -36,15 +36,15 @@ class Process final : public WorkerHost {
  public:
   Process(const WorkerOptions& options, std::vector<JobId> crashed_in)
       : logs_(options.dir),
-        links_{.secret = options.secret, .self = {std::string(build_id()), net::random_id()}},
-        peers_(loop_.io(), links_,
+        self_{std::string(build_id()), net::random_id()},
+        peers_(loop_.io(), {options.tls_to_workers, self_},
                {[this](const Envelope& to, Message message) { worker_->receive(to, std::move(message)); },
                 [this](WorkerId peer) { worker_->link_reset(peer); }}) {
     net::Address advertised = options.advertise;
     const uint16_t port = peers_.listen(options.listen);
     if (advertised.port == 0) advertised.port = port;
     const WorkerConfig config{
-        .id = links_.self.node,
+        .id = self_.node,
         .name = options.name.empty() ? advertised.text() : options.name,
         .address = advertised.text(),
         .memory_bytes = options.memory_bytes > 0 ? options.memory_bytes : machine_memory_bytes() / 20 * 17,
@@ -53,7 +53,8 @@ class Process final : public WorkerHost {
     spdlog::info("worker {} of build {} at {}, with {} MiB of memory and {} MiB of disk", config.name,
                  build_id(), config.address, config.memory_bytes >> 20, config.disk_bytes >> 20);
     worker_.emplace(config, *this);
-    uplink_.emplace(options.list_coordinators, links_, config.name, uplink_events(options.hang_limit_s));
+    uplink_.emplace(options.list_coordinators, net::EndpointOptions{options.tls_to_coordinators, self_},
+                    config.name, uplink_events(options.hang_limit_s));
   }
 
   [[noreturn]] void run() {
@@ -126,7 +127,7 @@ class Process final : public WorkerHost {
 
   net::Loop loop_;
   LogFolder logs_;
-  net::EndpointOptions links_;
+  net::Identity self_;
   PeerLinks peers_;
   Activity searching_{true};
   std::array<uint32_t, 3> queued_{};

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "net/address.h"
+#include "net/tls.h"
 #include "search/assignment.h"
 
 namespace ringcheck::fleet {
@@ -14,7 +15,8 @@ namespace ringcheck::fleet {
 struct WorkerOptions {
   // Called at the start, and again from another thread while one does not answer. It may throw InputError.
   std::function<std::vector<net::Address>()> list_coordinators;
-  std::string secret;
+  net::Tls tls_to_workers;
+  net::Tls tls_to_coordinators;
   std::filesystem::path dir;
   std::string name;           // Empty for its advertised address.
   net::Address listen;        // Port 0 for any.

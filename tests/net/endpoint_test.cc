@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "net/loop.h"
+#include "net/test_cluster.h"
 
 namespace ringcheck::net {
 namespace {
@@ -47,10 +48,22 @@ class Links : public testing::Test {
     close(stranger);
   }
 
+  // Whether a frame gets from a dialer to a listener. If not, neither end may have seen the link open.
+  bool gets_through(const Tls& dialing, const Tls& listening) {
+    Node dialer(loop, {.tls = dialing});
+    Node listener(loop, {.tls = listening});
+    dialer.endpoint.send(dialer.endpoint.dial({"127.0.0.1", listener.endpoint.listen({"127.0.0.1", 0})}),
+                         {1});
+    run_until([&] { return !dialer.closes.empty() || !listener.frames.empty(); });
+    return !dialer.peers.empty() || !listener.peers.empty();
+  }
+
+  TestCluster cluster;
+  Tls tls = tls_among_workers(cluster);
   Loop loop;
-  Node server{loop, {.secret = "s", .self = {"old", 1}, .frame_limit_bytes = 4 << 20, .stranger_limit = 2}};
+  Node server{loop, {.tls = tls, .self = {"old", 1}, .frame_limit_bytes = 4 << 20, .stranger_limit = 2}};
   Address address{"127.0.0.1", server.endpoint.listen({"127.0.0.1", 0})};
-  Node client{loop, {.secret = "s", .self = {"new", 2}, .queue_limit_bytes = 64 << 20}};
+  Node client{loop, {.tls = tls, .self = {"new", 2}, .queue_limit_bytes = 64 << 20}};
 };
 
 TEST_F(Links, CarryFramesOfAllSizesInOrder) {
@@ -68,11 +81,47 @@ TEST_F(Links, CarryFramesOfAllSizesInOrder) {
 }
 
 TEST_F(Links, AnotherSecretGetsNothingThrough) {
-  Node stranger(loop, {.secret = "t"});
+  Node stranger(loop, {.tls = tls_among_workers(TestCluster())});
   stranger.endpoint.send(stranger.endpoint.dial(address), {1});
   run_until([&] { return !stranger.closes.empty(); });
   EXPECT_THAT(stranger.closes, ElementsAre(HasSubstr("secret")));
   EXPECT_TRUE(server.peers.empty() && server.frames.empty() && server.closes.empty());
+}
+
+TEST_F(Links, OnlyTheRightPairsOfRolesGetThrough) {
+  const TestCluster other;
+  const std::vector<Tls> roles = {tls,
+                                  tls_among_coordinators(cluster),
+                                  tls_of_worker(cluster),
+                                  tls_of_coordinator(cluster),
+                                  tls_of_worker(other),
+                                  tls_of_coordinator(other)};
+  const std::vector<size_t> partners = {0, 1, 3, 2, 5, 4};
+  for (size_t from = 0; from < roles.size(); ++from) {
+    for (size_t to = 0; to < roles.size(); ++to) {
+      EXPECT_EQ(gets_through(roles[from], roles[to]), to == partners[from]) << from << " to " << to;
+    }
+  }
+}
+
+TEST_F(Links, AWorkersKeyDoesNotMakeACoordinator) {
+  TestCluster posing;
+  posing.authority = authority_pem(cluster);
+  for (const char* name : {"worker.key", "coordinator.key"})
+    std::ofstream(posing.credentials / name) << cluster.worker_key();
+  EXPECT_TRUE(gets_through(tls_of_worker(posing), tls_of_coordinator(cluster)));
+  EXPECT_FALSE(gets_through(tls_of_worker(cluster), tls_of_coordinator(posing)));
+  EXPECT_FALSE(gets_through(tls_among_coordinators(posing), tls_among_coordinators(cluster)));
+  EXPECT_FALSE(gets_through(tls_among_coordinators(cluster), tls_among_coordinators(posing)));
+}
+
+// A TLS 1.3 server may ignore a shared key, and show a certificate instead.
+TEST_F(Links, ACertificateDoesNotStandInForASharedKey) {
+  cluster.coordinators = {{"127.0.0.1"}};
+  EXPECT_FALSE(gets_through(tls, tls_of_api(cluster, 0)));
+  EXPECT_FALSE(gets_through(tls_of_worker(cluster), tls_of_api(cluster, 0)));
+  EXPECT_FALSE(gets_through(tls_of_client(cluster), tls_of_coordinator(cluster)));
+  EXPECT_FALSE(gets_through(tls_of_client(cluster), tls));
 }
 
 TEST_F(Links, AnOversizedFrameClosesOnlyItsOwnLink) {
@@ -101,11 +150,25 @@ TEST_F(Links, SilentStrangersMakeWayForANodeWithTheSecret) {
 }
 
 TEST_F(Links, ASilentStrangerIsDroppedInTime) {
-  Node impatient(loop, {.secret = "s", .handshake_timeout_ms = 20});
+  Node impatient(loop, {.tls = tls, .handshake_timeout_ms = 20});
   await_hang_up(connect_silently(impatient.endpoint.listen({"127.0.0.1", 0})));
 }
 
 TEST_F(Links, ATakenPortIsAnError) { EXPECT_THROW(client.endpoint.listen(address), InputError); }
+
+TEST(Address, ReadsNamesAndBothKindsOfNumber) {
+  for (const char* text : {"host7:7420", "127.0.0.1:1", "[::1]:65535"})
+    EXPECT_EQ(parse_address(text).text(), text);
+  for (const char* text : {"", "host7", ":1", "host7:", "host7:65536", "host7:1x", "::1:5"}) {
+    EXPECT_THROW(parse_address(text), InputError) << text;
+  }
+}
+
+TEST(Address, ANameThatOnlyLooksLikeLoopbackIsNot) {
+  for (const char* host : {"localhost", "127.0.0.9", "::1"}) EXPECT_TRUE(is_loopback(host)) << host;
+  for (const char* host : {"127.0.0.1.example.net", "localhost.example.net", "192.0.2.1"})
+    EXPECT_FALSE(is_loopback(host)) << host;
+}
 
 }  // namespace
 }  // namespace ringcheck::net

@@ -5,8 +5,10 @@
 
 #include <ctime>
 
+#include "base/error.h"
 #include "net/endpoint.h"
 #include "net/loop.h"
+#include "net/test_cluster.h"
 
 namespace ringcheck::net {
 namespace {
@@ -17,7 +19,7 @@ constexpr size_t kBusyLinks = 64;
 struct Counter final : LinkHandler {
   void on_open(LinkId /*link*/, const Identity& /*peer*/) override { ++opened; }
   void on_frame(LinkId /*link*/, ByteView /*frame*/) override { ++frames; }
-  void on_close(LinkId /*link*/, const std::string& why) override { throw std::runtime_error(why); }
+  void on_close(LinkId /*link*/, const std::string& why) override { die(why); }
 
   size_t opened = 0;
   size_t frames = 0;
@@ -28,7 +30,7 @@ double cpu_us() { return 1e6 * static_cast<double>(std::clock()) / CLOCKS_PER_SE
 void measure() {
   Loop loop;
   Counter counter;
-  const EndpointOptions options{.secret = "secret"};
+  const EndpointOptions options{.tls = tls_among_workers(TestCluster())};
   Endpoint listener(loop.io(), options, counter);
   Endpoint dialer(loop.io(), options, counter);
   const Address address{"127.0.0.1", listener.listen({"127.0.0.1", 0})};

@@ -18,6 +18,7 @@ namespace ringcheck::coordinator {
 namespace {
 
 constexpr size_t kMaxUserBytes = 64;
+constexpr std::array<std::string_view, 3> kRoleNames = {"reader", "user", "admin"};
 
 std::string token_signature(std::string_view key, std::string_view claims) {
   return to_hex(net::keyed_hash(key, fmt::format("token {}", claims)).substr(0, 20));
@@ -34,8 +35,10 @@ void check_user_name(const std::string& user) {
 
 std::string make_token(std::string_view coordinator_key, const Caller& caller) {
   check_user_name(caller.user);
-  const std::string claims =
-      fmt::format("rc1.{}.{}.{}", caller.admin ? "admin" : "user", to_hex(caller.user), caller.issued_ms);
+  std::string claims = fmt::format("rc1.{}.{}.{}", kRoleNames.at(static_cast<size_t>(caller.role)),
+                                   to_hex(caller.user), caller.issued_ms);
+  // Version 0.1.0 refuses a token with this part. Without it, that version would take a reader for a user.
+  if (caller.expires_ms != 0 || caller.role == Role::kReader) claims += fmt::format(".{}", caller.expires_ms);
   return claims + "." + token_signature(coordinator_key, claims);
 }
 
@@ -50,8 +53,12 @@ std::optional<Caller> read_token(std::string_view coordinator_key, std::string_v
   }
   std::vector<std::string> parts;
   boost::split(parts, claims, [](char c) { return c == '.'; });
-  if (parts.size() != 4 || parts[0] != "rc1") return std::nullopt;
-  return Caller{from_hex(parts[2]).value(), parts[1] == "admin", std::stoll(parts[3])};
+  if (parts.size() == 4) parts.emplace_back("0");
+  if (parts.size() != 5 || parts[0] != "rc1") return std::nullopt;
+  const auto* role = std::ranges::find(kRoleNames, parts[1]);
+  if (role == kRoleNames.end()) return std::nullopt;
+  return Caller{from_hex(parts[2]).value(), static_cast<Role>(role - kRoleNames.begin()),
+                std::stoll(parts[3]), std::stoll(parts[4])};
 }
 
 void make_credentials(const std::filesystem::path& folder) {
@@ -63,7 +70,7 @@ void make_credentials(const std::filesystem::path& folder) {
   make("coordinator.key", to_hex(net::random_bytes(32)));
   make("worker.key", to_hex(net::random_bytes(32)));
   const std::string key = ClusterFile{.credentials = folder}.coordinator_key();
-  make("token", make_token(key, {.user = "admin", .admin = true, .issued_ms = unix_time_ms()}));
+  make("token", make_token(key, {.user = "admin", .role = Role::kAdmin, .issued_ms = unix_time_ms()}));
 }
 
 }  // namespace ringcheck::coordinator

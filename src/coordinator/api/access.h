@@ -10,10 +10,15 @@
 
 namespace ringcheck::coordinator {
 
+enum class Role : uint8_t { kReader, kUser, kAdmin };
+
 struct Caller {
   std::string user;
-  bool admin = false;
+  Role role = Role::kReader;
   int64_t issued_ms = 0;
+  int64_t expires_ms = 0;  // 0 for never.
+
+  bool admin() const { return role == Role::kAdmin; }
 };
 
 // Throws InputError unless the name has 1 to 64 bytes of UTF-8 and no control character.

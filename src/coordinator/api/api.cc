@@ -1,6 +1,6 @@
 #include "coordinator/api/api.h"
 
-#include <fmt/format.h>
+#include <fmt/chrono.h>
 
 #include <nlohmann/json.hpp>
 
@@ -47,7 +47,7 @@ Response dashboard_file(const Request& request) {
 }
 
 void require_admin(const Caller& caller) {
-  if (!caller.admin) throw Refusal(kForbidden, "this needs an administrator's token");
+  if (!caller.admin()) throw Refusal(kForbidden, "this needs an administrator's token");
 }
 
 }  // namespace
@@ -70,16 +70,35 @@ void Api::admit(Request& request, std::string_view authorization) {
   }
   const std::optional<Caller> caller = read_token(key_, authorization.substr(kScheme.size()));
   if (!caller) throw Refusal(kUnauthorized, "this token was not made for this cluster");
-  check_not_revoked(*caller);
+  check_still_valid(*caller);
+  if (caller->role == Role::kReader && request.method != "GET" && request.path != "/api/v1/wait") {
+    throw Refusal(kForbidden, "this token is read-only");
+  }
   check_rate(caller->user);
   request.caller = *caller;
 }
 
-void Api::check_not_revoked(const Caller& caller) const {
+void Api::check_still_valid(const Caller& caller) const {
+  if (caller.expires_ms != 0 && caller.expires_ms <= unix_time_ms()) {
+    throw Refusal(kUnauthorized,
+                  fmt::format("this token expired at {:%F %T} UTC", fmt::gmtime(caller.expires_ms / 1000)));
+  }
   if (caller.issued_ms <
       log_.read([&](const JobIndex& index) { return index.revoked_before_ms(caller.user); })) {
     throw Refusal(kUnauthorized, "this token was revoked");
   }
+}
+
+// Only a majority knows every revocation that was acknowledged. Without one, a coordinator tells only of the
+// cluster's health, as its refusals do to the same callers.
+void Api::confirm_caller(const Request& request) {
+  const bool about_health = request.path == "/api/v1/cluster" || request.path == "/metrics";
+  try {
+    if (!about_health || (log_.caught_up() && peers_.majority_runs())) log_.sync();
+  } catch (const Refusal&) {
+    if (!about_health) throw;
+  }
+  check_still_valid(request.caller);
 }
 
 void Api::check_rate(const std::string& user) {
@@ -105,11 +124,7 @@ Response Api::serve(const Request& request) {
       {"GET /api/v1/cluster", &Api::cluster}, {"GET /metrics", &Api::metrics}};
   if (!needs_token(request)) return dashboard_file(request);
 
-  // Until it has caught up, a coordinator tells only of itself. It does not even know what was revoked.
-  if (!log_.caught_up() && request.path != "/api/v1/cluster" && request.path != "/metrics") {
-    log_.sync();
-    check_not_revoked(request.caller);
-  }
+  confirm_caller(request);
   if (const auto route = kRoutes.find(request.method + " " + request.path); route != kRoutes.end()) {
     return (this->*route->second)(request);
   }
@@ -183,7 +198,9 @@ Response Api::cluster(const Request& request) {
   json object = cluster_object();
   object["workers"] = leadership_.ask({{"ask", "count"}}).value_or(json());
   object["user"] = request.caller.user;
-  object["admin"] = request.caller.admin;
+  object["admin"] = request.caller.admin();
+  object["read_only"] = request.caller.role == Role::kReader;
+  object["expires_at"] = request.caller.expires_ms == 0 ? json() : json(api_time(request.caller.expires_ms));
   return json_response(object);
 }
 

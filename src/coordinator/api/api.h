@@ -21,7 +21,8 @@ class Api final : public HttpService {
 
  private:
   void check_rate(const std::string& user);
-  void check_not_revoked(const Caller& caller) const;
+  void check_still_valid(const Caller& caller) const;
+  void confirm_caller(const Request& request);
 
   Response submit(const Request& request);
   Response list(const Request& request);

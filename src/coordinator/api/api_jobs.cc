@@ -21,7 +21,7 @@ constexpr Duration kCancelHold = 2s;
 std::optional<std::string> named_user(const Fields& fields, const Caller& caller) {
   std::optional<std::string> user = fields.text("user", 1024);
   if (user) check_user_name(*user);
-  if (user && !caller.admin && *user != caller.user) {
+  if (user && !caller.admin() && *user != caller.user) {
     throw Refusal(kForbidden, fmt::format("this is {}'s token, and cannot act for {}", caller.user, *user));
   }
   return user;
@@ -33,7 +33,7 @@ Response Api::submit(const Request& request) {
   const json body = parse_body(request.body);
   const Fields fields(body, {"user", "login", "jobs"});
   std::optional<std::string> user = named_user(fields, request.caller);
-  if (!user && request.caller.admin) user = fields.text("login", 1024);
+  if (!user && request.caller.admin()) user = fields.text("login", 1024);
   if (user) check_user_name(*user);
 
   auto jobs = check_jobs(fields.list("jobs", kMaxJobsInRequest), user.value_or(request.caller.user));
@@ -118,7 +118,7 @@ Response Api::cancel(const Request& request) {
   const Fields fields(body, {"user", "login", "jobs"});
   const std::vector<JobId> jobs = fields.job_ids("jobs");
   std::optional<std::string> owner = named_user(fields, request.caller);
-  if (!request.caller.admin) owner = request.caller.user;
+  if (!request.caller.admin()) owner = request.caller.user;
   store_.cancel(jobs, owner.value_or(request.caller.user), owner);
   Response response = once_finished(jobs, jobs.size(), kCancelHold, false);
   response.later = [answer = std::move(response.later)] {

@@ -24,6 +24,7 @@ struct Response {
   int status = 200;
   std::string content_type;
   std::string body;
+  std::string location;    // For a redirection.
   bool sandboxed = false;  // A page with inline scripts, which must run with no access to this origin.
 
   // If `later` is set, the answer is what it gives once `due` is true or `hold` has passed. No thread is kept

@@ -2,25 +2,35 @@
 
 #include <spdlog/spdlog.h>
 
+#include <boost/asio/ssl.hpp>
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
 #include <thread>
 
-#include "coordinator/link/listen.h"
+#include "net/listen.h"
 
 namespace ringcheck::coordinator {
 namespace {
 
+namespace asio = boost::asio;
 namespace http = boost::beast::http;
 using HttpParser = http::request_parser<http::string_body>;
+using asio::awaitable;
+using asio::use_awaitable;
+using asio::ip::tcp;
+using boost::beast::get_lowest_layer;
 using boost::beast::tcp_stream;
 
+constexpr uint8_t kFirstByteOfTls = 0x16;
 constexpr uint32_t kMaxHeaderBytes = 16 << 10;
 constexpr uint64_t kMaxBodyBytes = 32 << 20;
 constexpr uint64_t kMaxBodyBytesOfUser = 128 << 20;
 constexpr size_t kMaxRequestsOfUser = 1024;
 constexpr Duration kHeaderTimeout = 10s;
 constexpr Duration kTransferTimeout = 60s;
+
+// With this status a client turns to the next coordinator, which in an upgrade may still serve it.
+constexpr RefusalKind kTlsRequired{503, "tls_required"};
 
 constexpr const char* kPagePolicy =
     "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self' data:; connect-src 'self'; "
@@ -82,7 +92,8 @@ void check_read(const boost::system::error_code& error) {
   throw boost::system::system_error(error);
 }
 
-awaitable<void> send_response(tcp_stream& stream, Response response, bool keep_alive) {
+template <typename Stream>
+awaitable<void> send_response(Stream& stream, Response response, bool keep_alive) {
   http::response<http::string_body> message(static_cast<http::status>(response.status), 11,
                                             std::move(response.body));
   message.set(http::field::content_type, response.content_type);
@@ -91,9 +102,10 @@ awaitable<void> send_response(tcp_stream& stream, Response response, bool keep_a
   message.set("X-Content-Type-Options", "nosniff");
   message.set("Referrer-Policy", "no-referrer");
   if (response.status == kUnauthorized.status) message.set(http::field::www_authenticate, "Bearer");
+  if (!response.location.empty()) message.set(http::field::location, response.location);
   message.keep_alive(keep_alive);
   message.prepare_payload();
-  stream.expires_after(kTransferTimeout);
+  get_lowest_layer(stream).expires_after(kTransferTimeout);
   co_await http::async_write(stream, message, use_awaitable);
 }
 
@@ -105,15 +117,32 @@ awaitable<void> discard_input(tcp_stream& stream) {
   for (;;) co_await stream.async_read_some(asio::buffer(bytes), use_awaitable);
 }
 
+bool is_local(const tcp::socket& socket) {
+  const asio::ip::address from = socket.remote_endpoint().address();
+  const bool mapped = from.is_v6() && from.to_v6().is_v4_mapped();
+  return mapped ? make_address_v4(asio::ip::v4_mapped, from.to_v6()).is_loopback() : from.is_loopback();
+}
+
+// A browser is led on to HTTPS. A program is not, or it would go on showing its token on every first try.
+Response insist_on_tls(const HttpParser::value_type& request) {
+  Response response =
+      refusal_response({kTlsRequired, "this coordinator takes plain HTTP only on loopback; use https://"});
+  if (request.target() == "/" && request.count(http::field::host) > 0) {
+    response.status = 307;
+    response.location = fmt::format("https://{}/", std::string(request[http::field::host]));
+  }
+  return response;
+}
+
 }  // namespace
 
 class HttpServer::Impl {
  public:
-  Impl(const std::string& host, uint16_t port, HttpService& service) : service_(service) {
-    asio::co_spawn(io_,
-                   accept_forever(listen_on(io_, host, port),
-                                  [this](tcp::socket socket) { return converse(std::move(socket)); }),
-                   asio::detached);
+  Impl(HttpOptions options, HttpService& service)
+      : options_(std::move(options)), service_(service), tls_(options_.make_tls()) {
+    const auto serve = [this](tcp::socket socket) { return greet(tcp_stream(std::move(socket))); };
+    asio::co_spawn(io_, net::accept_all(net::listen_on(io_, options_.listen), serve), asio::detached);
+    asio::co_spawn(io_, keep_certificate_fresh(), asio::detached);
   }
 
   ~Impl() {
@@ -126,46 +155,81 @@ class HttpServer::Impl {
   }
 
  private:
-  awaitable<void> converse(tcp::socket socket) {
-    socket.set_option(tcp::no_delay(true));
-    tcp_stream stream(std::move(socket));
+  awaitable<net::Tls> make_tls() const { co_return options_.make_tls(); }
+
+  awaitable<void> keep_certificate_fresh() {
+    for (asio::steady_timer timer(io_);;) {
+      timer.expires_after(options_.renew_after);
+      co_await timer.async_wait(use_awaitable);
+      try {
+        tls_ = co_await asio::co_spawn(pool_, make_tls(), use_awaitable);
+      } catch (const InputError& error) {
+        spdlog::warn("keeping the API's last certificate: {}", error.what());
+      }
+    }
+  }
+
+  awaitable<void> greet(tcp_stream stream) {
+    stream.socket().set_option(tcp::no_delay(true));
+    std::optional<net::Strangers::Entry> stranger(std::in_place, strangers_, stream.socket());
     boost::beast::flat_buffer buffer;
+    stream.expires_after(kHeaderTimeout);
+    buffer.commit(co_await stream.async_read_some(buffer.prepare(512), use_awaitable));
+    if (*static_cast<const uint8_t*>(buffer.data().data()) != kFirstByteOfTls) {
+      stranger.reset();
+      co_return co_await converse(stream, buffer, options_.plain_http || is_local(stream.socket()));
+    }
+    asio::ssl::stream<tcp_stream&> secure(stream, SSL_new(tls_.get()));
+    buffer.consume(
+        co_await secure.async_handshake(asio::ssl::stream_base::server, buffer.data(), use_awaitable));
+    stranger.reset();
+    co_await converse(secure, buffer, true);
+  }
+
+  template <typename Stream>
+  awaitable<void> converse(Stream& stream, boost::beast::flat_buffer& buffer, bool is_private) {
     Response refusal;
     try {
-      for (bool more = true; more;) more = co_await exchange(stream, buffer);
+      for (bool more = true; more;) more = co_await exchange(stream, buffer, is_private);
       co_return;
     } catch (const Refusal& cause) {
       refusal = refusal_response(cause);
     }
-    const Lobby::Seat seat(lobby_, stream.socket());
+    const net::Strangers::Entry stranger(strangers_, get_lowest_layer(stream).socket());
     co_await send_response(stream, std::move(refusal), false);
-    co_await discard_input(stream);
+    co_await discard_input(get_lowest_layer(stream));
   }
 
   // One request and its answer. True if the connection stays open.
-  awaitable<bool> exchange(tcp_stream& stream, boost::beast::flat_buffer& buffer) {
+  template <typename Stream>
+  awaitable<bool> exchange(Stream& stream, boost::beast::flat_buffer& buffer, bool is_private) {
     HttpParser parser;
     parser.header_limit(kMaxHeaderBytes);
     parser.body_limit(kMaxBodyBytes);
     boost::system::error_code error;
-    std::optional<Lobby::Seat> seat(std::in_place, lobby_, stream.socket());
-    stream.expires_after(kHeaderTimeout);
+    std::optional<net::Strangers::Entry> stranger(std::in_place, strangers_,
+                                                  get_lowest_layer(stream).socket());
+    get_lowest_layer(stream).expires_after(kHeaderTimeout);
     co_await http::async_read_header(stream, buffer, parser, asio::redirect_error(use_awaitable, error));
     check_read(error);
+    if (!is_private) {
+      co_await send_response(stream, insist_on_tls(parser.get()), false);
+      co_await discard_input(get_lowest_layer(stream));
+    }
 
     Request request{.method = std::string(parser.get().method_string())};
     parse_target(parser.get().target(), request);
     service_.admit(request, parser.get()[http::field::authorization]);
     std::optional<LoadShare> share;
     if (!request.caller.user.empty()) {
-      seat.reset();
+      stranger.reset();
       share.emplace(loads_[request.caller.user],
                     parser.is_done() ? 0 : parser.content_length().value_or(kMaxBodyBytes));
     } else if (!parser.is_done()) {
       throw Refusal(kUnauthorized, "a request with a body needs a token");
     }
 
-    stream.expires_after(kTransferTimeout);
+    get_lowest_layer(stream).expires_after(kTransferTimeout);
     if (!parser.is_done() && boost::beast::iequals(parser.get()[http::field::expect], "100-continue")) {
       const std::string_view go_on = "HTTP/1.1 100 Continue\r\n\r\n";
       co_await asio::async_write(stream, asio::buffer(go_on), use_awaitable);
@@ -197,8 +261,10 @@ class HttpServer::Impl {
     co_return co_await asio::co_spawn(pool_, answer_or_refuse(response.later), use_awaitable);
   }
 
+  const HttpOptions options_;
   HttpService& service_;
-  Lobby lobby_;
+  net::Tls tls_;
+  net::Strangers strangers_;
   std::map<std::string, UserLoad> loads_;
   asio::io_context io_;
   asio::thread_pool pool_{32};  // These mostly wait for etcd.
@@ -206,8 +272,8 @@ class HttpServer::Impl {
   std::thread thread_;
 };
 
-HttpServer::HttpServer(const std::string& host, uint16_t port, HttpService& service)
-    : impl_(std::make_unique<Impl>(host, port, service)) {}
+HttpServer::HttpServer(HttpOptions options, HttpService& service)
+    : impl_(std::make_unique<Impl>(std::move(options), service)) {}
 
 HttpServer::~HttpServer() = default;
 

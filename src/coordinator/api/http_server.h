@@ -1,10 +1,13 @@
 // The API's port. One thread serves all sockets and handlers run on pools, so a slow, huge or malformed
-// request costs only its own connection. docs/api.md lists the limits.
+// request costs only its own connection. docs/api.md lists the limits. The first byte of a connection tells
+// TLS from plain HTTP.
 #pragma once
 
 #include <memory>
 
 #include "coordinator/api/http.h"
+#include "net/address.h"
+#include "net/tls.h"
 
 namespace ringcheck::coordinator {
 
@@ -24,10 +27,17 @@ class HttpService {
   virtual Response serve(const Request& request) = 0;
 };
 
+struct HttpOptions {
+  net::Address listen;
+  std::function<net::Tls()> make_tls;  // Throws InputError.
+  Duration renew_after{};              // When to call that again, for a newer certificate.
+  bool plain_http = false;             // Serve it to anyone, and not only on loopback.
+};
+
 class HttpServer {
  public:
   // Listens at once. Throws InputError if it cannot.
-  HttpServer(const std::string& host, uint16_t port, HttpService& service);
+  HttpServer(HttpOptions options, HttpService& service);
   ~HttpServer();
 
   void start();

@@ -1,80 +1,68 @@
-// A message is 4 bytes of length, then JSON. The caller sends {"to", "call", "request"} and gets one message
+// A message is one frame of JSON. The caller sends {"to", "call", "request"} and gets one message
 // back, any number of times. If the call is "etcd", the link instead becomes a pipe to that member's etcd.
 #include "coordinator/link/peer_port.h"
 
 #include <spdlog/spdlog.h>
 
-#include <boost/asio/ssl.hpp>
-#include <boost/beast/core/tcp_stream.hpp>
-#include <boost/endian/buffers.hpp>
 #include <future>
 #include <nlohmann/json.hpp>
 #include <thread>
 
-#include "coordinator/link/listen.h"
-#include "coordinator/link/shared_key_tls.h"
-#include "net/secrets.h"
+#include "net/link.h"
 
 namespace ringcheck::coordinator {
 namespace {
 
+namespace asio = boost::asio;
+using asio::awaitable;
+using asio::use_awaitable;
+using asio::ip::tcp;
 using nlohmann::json;
-using PeerLink = asio::ssl::stream<boost::beast::tcp_stream>;
+using PeerLink = std::shared_ptr<net::Link>;
 using EtcdSocket = asio::local::stream_protocol::socket;
 
 constexpr size_t kMaxPeerMessageBytes = 64 << 20;
+constexpr size_t kPipeBytes = 64 << 10;
 constexpr Duration kGreetingTimeout = 3s;
 constexpr Duration kIdleTimeout = 30s;
 
-asio::ssl::context make_link_context(std::string& key) {
-  asio::ssl::context context(asio::ssl::context::tlsv12);
-  require_shared_key(context.native_handle(), key);
-  return context;
+awaitable<void> send_message(net::Link& link, const json& message) {
+  const std::string text = message.dump(-1, ' ', false, json::error_handler_t::replace);
+  link.write_frame({reinterpret_cast<const uint8_t*>(text.data()), text.size()});
+  return link.flush();
 }
 
-awaitable<void> send_message(PeerLink& link, const json& message) {
-  std::string bytes = message.dump(-1, ' ', false, json::error_handler_t::replace);
-  const boost::endian::little_uint32_buf_t size(bytes.size());
-  bytes.insert(0, reinterpret_cast<const char*>(size.data()), sizeof size);
-  co_await asio::async_write(link, asio::buffer(bytes), use_awaitable);
+awaitable<json> receive_message(net::Link& link) {
+  co_return json::parse(co_await link.read_frame(kMaxPeerMessageBytes));
 }
 
-awaitable<json> receive_message(PeerLink& link) {
-  boost::endian::little_uint32_buf_t size(0);
-  co_await asio::async_read(link, asio::buffer(size.data(), sizeof size), use_awaitable);
-  if (size.value() > kMaxPeerMessageBytes) throw std::runtime_error("a peer's message is too large");
-  std::string bytes(size.value(), '\0');
-  co_await asio::async_read(link, asio::buffer(bytes), use_awaitable);
-  co_return json::parse(bytes);
-}
-
-struct EtcdPipe {
-  PeerLink link;
-  EtcdSocket etcd;
-};
-
-// Copies one way until either end fails, and then closes both.
-template <typename From, typename To>
-awaitable<void> pump(std::shared_ptr<EtcdPipe> pipe, From& from, To& to) {
-  std::vector<char> bytes(64 << 10);
-  boost::system::error_code error;
-  while (!error) {
-    const size_t size =
-        co_await from.async_read_some(asio::buffer(bytes), asio::redirect_error(use_awaitable, error));
-    if (error) break;
-    co_await asio::async_write(to, asio::buffer(bytes.data(), size),
-                               asio::redirect_error(use_awaitable, error));
+awaitable<void> copy_inward(net::Link& link, EtcdSocket& etcd) {
+  for (std::vector<uint8_t> bytes(kPipeBytes);;) {
+    const size_t size = co_await link.read_some(bytes);
+    co_await asio::async_write(etcd, asio::buffer(bytes, size), use_awaitable);
   }
-  pipe->link.next_layer().close();
-  error = pipe->etcd.close(error);
 }
 
-void join_pipe(PeerLink link, EtcdSocket etcd) {
-  link.next_layer().expires_never();
-  link.next_layer().socket().set_option(asio::socket_base::keep_alive(true));
-  const auto pipe = std::make_shared<EtcdPipe>(std::move(link), std::move(etcd));
-  asio::co_spawn(pipe->etcd.get_executor(), pump(pipe, pipe->link, pipe->etcd), asio::detached);
-  asio::co_spawn(pipe->etcd.get_executor(), pump(pipe, pipe->etcd, pipe->link), asio::detached);
+awaitable<void> copy_outward(net::Link& link, EtcdSocket& etcd) {
+  for (std::vector<uint8_t> bytes(kPipeBytes);;) {
+    const size_t size = co_await etcd.async_read_some(asio::buffer(bytes), use_awaitable);
+    link.write({bytes.data(), size});
+    co_await link.flush();
+  }
+}
+
+// Copies both ways until either end fails, and then closes both.
+void join_pipe(const PeerLink& link, EtcdSocket socket) {
+  link->expire_never();
+  link->socket().set_option(asio::socket_base::keep_alive(true));
+  const auto etcd = std::make_shared<EtcdSocket>(std::move(socket));
+  const auto close_both = [link, etcd](const std::exception_ptr&) {
+    link->close("the pipe has ended");
+    boost::system::error_code error;
+    error = etcd->close(error);
+  };
+  asio::co_spawn(etcd->get_executor(), copy_inward(*link, *etcd), close_both);
+  asio::co_spawn(etcd->get_executor(), copy_outward(*link, *etcd), close_both);
 }
 
 // Finds a peer's address. A name server that hangs must not hold up the links to the other peer, so each peer
@@ -133,13 +121,12 @@ class PeerPort::Impl {
        const Folder& folder)
       : index_(index),
         own_etcd_(folder.socket_path(Folder::member_socket(index))),
-        key_(net::keyed_hash(read_cluster_file(cluster_file).coordinator_key(), "peer links")),
-        tls_(make_link_context(key_)) {
+        tls_(net::tls_among_coordinators(read_cluster_file(cluster_file))) {
     for (int member = 0; member < kCoordinatorCount; ++member)
       addresses_.at(member).emplace(cluster_file, member);
     asio::co_spawn(io_,
-                   accept_forever(listen_on(io_, listen_host, address(index).peer_port),
-                                  [this](tcp::socket socket) { return serve(std::move(socket)); }),
+                   net::accept_all(net::listen_on(io_, {listen_host, address(index).peer_port}),
+                                   [this](tcp::socket socket) { return serve(std::move(socket)); }),
                    asio::detached);
     for (int member = 0; member < kCoordinatorCount; ++member) {
       if (member == index) continue;
@@ -147,8 +134,8 @@ class PeerPort::Impl {
       std::filesystem::remove(path);
       asio::co_spawn(
           io_,
-          accept_forever(asio::local::stream_protocol::acceptor(io_, path),
-                         [this, member](EtcdSocket etcd) { return carry(std::move(etcd), member); }),
+          net::accept_all(std::make_shared<asio::local::stream_protocol::acceptor>(io_, path),
+                          [this, member](EtcdSocket etcd) { return carry(std::move(etcd), member); }),
           asio::detached);
     }
   }
@@ -181,35 +168,49 @@ class PeerPort::Impl {
   std::map<std::string, Handler> handlers;
 
  private:
-  awaitable<void> open(PeerLink& link, int member, const json& message, Duration timeout) {
-    link.next_layer().expires_after(timeout);
-    const auto endpoints = addresses_.at(member)->endpoints();
-    co_await link.next_layer().async_connect(endpoints, use_awaitable);
-    link.next_layer().socket().set_option(tcp::no_delay(true));
-    co_await link.async_handshake(PeerLink::client, use_awaitable);
-    co_await send_message(link, message);
+  struct SpareLink {
+    PeerLink link;
+    Clock::time_point since;
+  };
+
+  awaitable<PeerLink> open(int member, Duration timeout) {
+    auto link = std::make_shared<net::Link>(tcp::socket(io_), tls_);
+    link->expire_after(timeout);
+    co_await link->connect(addresses_.at(member)->endpoints());
+    co_return link;
   }
 
-  // A handshake costs far more than a call, so the last link that served well is kept for the next.
+  // A handshake costs far more than a call, so links that served well are kept, but not until the other end
+  // gives up on them. When one fails the peer may have restarted, so the others go too.
   awaitable<json> exchange(int member, json message, Duration timeout) {
-    std::unique_ptr<PeerLink> link = std::move(spare_links_.at(member));
-    if (link) {
-      link->next_layer().expires_after(timeout);
-      co_await send_message(*link, message);
+    std::vector<SpareLink>& spares = spare_links_.at(member);
+    std::erase_if(spares,
+                  [](const SpareLink& spare) { return Clock::now() - spare.since > kIdleTimeout / 2; });
+    PeerLink link;
+    if (spares.empty()) {
+      link = co_await open(member, timeout);
     } else {
-      link = std::make_unique<PeerLink>(io_, tls_);
-      co_await open(*link, member, message, timeout);
+      link = std::move(spares.back().link);
+      spares.pop_back();
+      link->expire_after(timeout);
     }
-    json answer = co_await receive_message(*link);
-    spare_links_.at(member) = std::move(link);
-    co_return answer;
+    try {
+      co_await send_message(*link, message);
+      json answer = co_await receive_message(*link);
+      link->expire_never();
+      spares.push_back({std::move(link), Clock::now()});
+      co_return answer;
+    } catch (const net::LinkError&) {
+      spares.clear();
+      throw;
+    }
   }
 
   awaitable<void> carry(EtcdSocket etcd, int member) {
-    PeerLink link(io_, tls_);
+    const PeerLink link = co_await open(member, kGreetingTimeout);
     const json message = {{"to", member}, {"call", "etcd"}};
-    co_await open(link, member, message, kGreetingTimeout);
-    join_pipe(std::move(link), std::move(etcd));
+    co_await send_message(*link, message);
+    join_pipe(link, std::move(etcd));
   }
 
   awaitable<json> run_handler(json message) {
@@ -217,35 +218,31 @@ class PeerPort::Impl {
   }
 
   awaitable<void> serve(tcp::socket socket) {
-    socket.set_option(tcp::no_delay(true));
-    PeerLink link(std::move(socket), tls_);
-    link.next_layer().expires_after(kGreetingTimeout);
-    {
-      const Lobby::Seat seat(lobby_, link.next_layer().socket());
-      co_await link.async_handshake(PeerLink::server, use_awaitable);
-    }
+    const auto link = std::make_shared<net::Link>(std::move(socket), tls_);
+    link->expire_after(kGreetingTimeout);
+    co_await link->accept(strangers_);
     for (;;) {
-      json message = co_await receive_message(link);
+      json message = co_await receive_message(*link);
       if (message.at("to") != index_) co_return;
       if (message.at("call") == "etcd") break;
+      link->expire_never();
       const json answer = co_await asio::co_spawn(pool_, run_handler(std::move(message)), use_awaitable);
-      link.next_layer().expires_after(kIdleTimeout);
-      co_await send_message(link, answer);
+      link->expire_after(kIdleTimeout);
+      co_await send_message(*link, answer);
     }
     EtcdSocket etcd(io_);
     co_await etcd.async_connect(own_etcd_, use_awaitable);
-    join_pipe(std::move(link), std::move(etcd));
+    join_pipe(link, std::move(etcd));
   }
 
   const int index_;
   const EtcdSocket::endpoint_type own_etcd_;
-  std::string key_;
-  asio::ssl::context tls_;
+  const net::Tls tls_;
   std::array<std::optional<PeerAddress>, kCoordinatorCount> addresses_;
-  Lobby lobby_;
+  net::Strangers strangers_;
   asio::io_context io_;
-  std::array<std::unique_ptr<PeerLink>, kCoordinatorCount> spare_links_;
-  asio::thread_pool pool_{6};
+  std::array<std::vector<SpareLink>, kCoordinatorCount> spare_links_;
+  asio::thread_pool pool_{12};
   std::thread thread_;
 };
 

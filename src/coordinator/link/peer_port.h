@@ -2,8 +2,7 @@
 //
 // Each etcd knows its peers only as sockets in its own folder. What it sends there is carried to the peer's
 // port and handed to the etcd behind it. So etcd has no port of its own, and never learns an address that
-// could change. Links are TLS with a key that is derived from coordinator.key; both ends prove that they have
-// it.
+// could change.
 //
 // Thread-safe.
 #pragma once

@@ -1,0 +1,59 @@
+// The one link between nodes: a TLS connection that carries frames, or plain bytes. A frame is a 4-byte
+// length and then the payload. net/tls.h says what each end has proved once the link is open.
+//
+// Any fault closes the link, and from then on every awaitable throws LinkError with the first cause. One
+// coroutine may read while another flushes. Own it through a shared_ptr. Not thread-safe.
+#pragma once
+
+#include <boost/asio/ssl.hpp>
+#include <deque>
+#include <span>
+#include <vector>
+
+#include "net/listen.h"
+#include "net/tls.h"
+
+namespace ringcheck::net {
+
+class LinkError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+class Link : public std::enable_shared_from_this<Link> {
+ public:
+  Link(tcp::socket socket, Tls tls);
+
+  // A link is opened by one of these two.
+  awaitable<void> connect(tcp::resolver::results_type endpoints);
+  awaitable<void> accept(Strangers& strangers);
+
+  // Closes the link after this long, unless it is called again first.
+  void expire_after(std::chrono::milliseconds limit);
+  void expire_never() { deadline_.expires_at(asio::steady_timer::time_point::max()); }
+  void close(const std::string& why);
+
+  awaitable<size_t> read_some(std::span<uint8_t> room);
+  awaitable<std::vector<uint8_t>> read_frame(size_t limit_bytes);
+
+  // These only queue. flush() sends all that is queued, in as few system calls as the socket allows.
+  void write(std::span<const uint8_t> bytes);
+  void write_frame(std::span<const uint8_t> payload);
+  awaitable<void> flush();
+  size_t queued_bytes() const { return queued_bytes_; }
+
+  tcp::socket& socket() { return stream_.next_layer(); }
+
+ private:
+  awaitable<void> handshake(asio::ssl::stream_base::handshake_type role);
+  void check(const boost::system::error_code& error);
+
+  Tls tls_;
+  asio::ssl::stream<tcp::socket> stream_;
+  asio::steady_timer deadline_;
+  std::string failure_;
+  std::deque<std::vector<uint8_t>> queue_;
+  size_t queued_bytes_ = 0;
+};
+
+}  // namespace ringcheck::net
