@@ -1,39 +1,91 @@
 #include "net/link.h"
 
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+
 #include <boost/endian/buffers.hpp>
 
 namespace ringcheck::net {
+namespace {
 
 using FrameLength = boost::endian::little_uint32_buf_t;
 
+constexpr size_t kRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
+constexpr size_t kReadAheadBytes = 128 << 10;
+constexpr uint32_t kRecordsPerKey = 1 << 23;  // RFC 8446 allows AES-GCM 2^24.5.
+constexpr int kUnacknowledgedLimitMs = 30'000;
+
+std::string errno_text() { return std::generic_category().message(errno); }
+
+}  // namespace
+
 Link::Link(tcp::socket socket, Tls tls)
     : tls_(std::move(tls)),
-      stream_(std::move(socket), SSL_new(tls_.get())),
-      deadline_(stream_.get_executor()) {}
+      ssl_(SSL_new(tls_.get()), SSL_free),
+      socket_(std::move(socket)),
+      deadline_(socket_.get_executor()) {
+  SSL_set_mode(ssl_.get(), SSL_MODE_RELEASE_BUFFERS);
+  SSL_set_read_ahead(ssl_.get(), 1);
+}
+
+// OpenSSL writes its records to `records_`, and so never has to wait or to try again.
+const BIO_METHOD* Link::queue_method() {
+  static const BIO_METHOD* const kMethod = [] {
+    BIO_METHOD* method = BIO_meth_new(BIO_get_new_index(), "link");
+    BIO_meth_set_ctrl(
+        method, [](BIO*, int command, long, void*) -> long { return command == BIO_CTRL_FLUSH ? 1 : 0; });
+    BIO_meth_set_write(method, [](BIO* queue, const char* bytes, int count) {
+      auto* link = static_cast<Link*>(BIO_get_data(queue));
+      const auto* first = reinterpret_cast<const uint8_t*>(bytes);
+      link->records_.emplace_back(first, first + count);
+      link->queued_bytes_ += count;
+      ++link->records_under_key_;
+      return count;
+    });
+    return method;
+  }();
+  return kMethod;
+}
 
 awaitable<void> Link::connect(tcp::resolver::results_type endpoints) {
+  check_open();
   boost::system::error_code error;
-  check(error);
-  co_await asio::async_connect(socket(), endpoints, asio::redirect_error(use_awaitable, error));
-  check(error);
-  SSL_set_verify(stream_.native_handle(), SSL_VERIFY_PEER, nullptr);
-  co_await handshake(asio::ssl::stream_base::client);
+  co_await asio::async_connect(socket_, endpoints, asio::redirect_error(use_awaitable, error));
+  if (error) close(error.message());
+  SSL_set_verify(ssl_.get(), SSL_VERIFY_PEER,
+                 nullptr);  // Or any certificate could stand in for a shared key.
+  SSL_set_connect_state(ssl_.get());
+  co_await handshake();
 }
 
 awaitable<void> Link::accept(Strangers& strangers) {
-  const Strangers::Entry stranger(strangers, socket());
-  co_await handshake(asio::ssl::stream_base::server);
+  const Strangers::Entry stranger(strangers, socket_);
+  co_await await_socket(tcp::socket::wait_read);
+  SSL_set_accept_state(ssl_.get());
+  co_await handshake();
 }
 
-awaitable<void> Link::handshake(asio::ssl::stream_base::handshake_type role) {
+awaitable<void> Link::handshake() {
+  check_open();
+  const int socket = socket_.native_handle();
   const int on = 1;
-  const int unacknowledged_limit_ms = 30'000;
-  fcntl(socket().native_handle(), F_SETFD, FD_CLOEXEC);
-  setsockopt(socket().native_handle(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
-  setsockopt(socket().native_handle(), IPPROTO_TCP, TCP_USER_TIMEOUT, &unacknowledged_limit_ms, sizeof(int));
-  boost::system::error_code error;
-  co_await stream_.async_handshake(role, asio::redirect_error(use_awaitable, error));
-  check(error);
+  fcntl(socket, F_SETFD, FD_CLOEXEC);
+  fcntl(socket, F_SETFL, O_NONBLOCK);
+  setsockopt(socket, IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
+  setsockopt(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, &kUnacknowledgedLimitMs, sizeof(int));
+  BIO* queue = BIO_new(queue_method());
+  BIO_set_data(queue, this);
+  SSL_set_bio(ssl_.get(), BIO_new_socket(socket, BIO_NOCLOSE), queue);
+  for (;;) {
+    ERR_clear_error();
+    const int result = SSL_do_handshake(ssl_.get());
+    if (result != 1) check_starved(result);
+    co_await flush();
+    if (result == 1) break;
+    co_await await_socket(tcp::socket::wait_read);
+  }
+  SSL_set_default_read_buffer_len(ssl_.get(), kReadAheadBytes);
+  SSL_free_buffers(ssl_.get());
 }
 
 void Link::expire_after(std::chrono::milliseconds limit) {
@@ -47,22 +99,51 @@ void Link::expire_after(std::chrono::milliseconds limit) {
 void Link::close(const std::string& why) {
   if (failure_.empty()) failure_ = why;
   boost::system::error_code error;
-  error = socket().close(error);
+  error = socket_.close(error);
 }
 
-void Link::check(const boost::system::error_code& error) {
-  if (error)
-    close(error.message() +
-          (error.category() == asio::error::ssl_category ? ": is the cluster secret the same?" : ""));
+void Link::check_open() const {
   if (!failure_.empty()) throw LinkError(failure_);
 }
 
-awaitable<size_t> Link::read_some(std::span<uint8_t> room) {
+// Returns if a call to OpenSSL fell short only for lack of input.
+void Link::check_starved(int result) {
+  const int error = SSL_get_error(ssl_.get(), result);
+  if (error == SSL_ERROR_WANT_READ) return;
+  std::string why = error == SSL_ERROR_SYSCALL && errno != 0 ? errno_text() : "closed by the other end";
+  if (const char* reason = ERR_reason_error_string(ERR_peek_error());
+      error == SSL_ERROR_SSL && reason != nullptr) {
+    const bool no_tls = ERR_GET_REASON(ERR_peek_error()) == SSL_R_WRONG_VERSION_NUMBER;
+    why = heard_   ? reason
+          : no_tls ? "it does not speak TLS: is it of version 0.1.0?"
+                   : fmt::format("no trust ({}): is the cluster secret the same?", reason);
+    failure_ = why;
+    send_what_fits();  // The alert tells the other end why.
+  }
+  close(why);
+  check_open();
+}
+
+awaitable<void> Link::await_socket(tcp::socket::wait_type what) {
   boost::system::error_code error;
-  const size_t count = co_await stream_.async_read_some(asio::buffer(room.data(), room.size()),
-                                                        asio::redirect_error(use_awaitable, error));
-  check(error);
-  co_return count;
+  co_await socket_.async_wait(what, asio::redirect_error(use_awaitable, error));
+  if (error || !socket_.is_open()) close(error.message());
+  check_open();
+}
+
+// It waits before each read of the socket, so a busy link cannot starve the others.
+awaitable<size_t> Link::read_some(std::span<uint8_t> room) {
+  check_open();
+  for (bool starved = SSL_has_pending(ssl_.get()) == 0;; starved = true) {
+    if (starved) co_await await_socket(tcp::socket::wait_read);
+    ERR_clear_error();
+    size_t count = 0;
+    if (SSL_read_ex(ssl_.get(), room.data(), room.size(), &count) == 1) {
+      heard_ = true;
+      co_return count;
+    }
+    check_starved(0);
+  }
 }
 
 awaitable<std::vector<uint8_t>> Link::read_frame(size_t limit_bytes) {
@@ -79,24 +160,47 @@ awaitable<std::vector<uint8_t>> Link::read_frame(size_t limit_bytes) {
 }
 
 void Link::write(std::span<const uint8_t> bytes) {
-  queue_.emplace_back(bytes.begin(), bytes.end());
-  queued_bytes_ += bytes.size();
+  if (!failure_.empty() || bytes.empty()) return;
+  if (records_under_key_ >= kRecordsPerKey) {
+    records_under_key_ = 0;
+    SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED);
+  }
+  size_t count = 0;
+  if (SSL_write_ex(ssl_.get(), bytes.data(), bytes.size(), &count) != 1) close("cannot encrypt");
 }
 
+// The length shares a record with the start of the payload.
 void Link::write_frame(std::span<const uint8_t> payload) {
   const FrameLength length(payload.size());
-  write({length.data(), sizeof length});
-  queue_.back().insert(queue_.back().end(), payload.begin(), payload.end());
-  queued_bytes_ += payload.size();
+  std::array<uint8_t, kRecordBytes> record;
+  const size_t start = std::min(payload.size(), record.size() - sizeof length);
+  std::copy_n(payload.begin(), start, std::copy_n(length.data(), sizeof length, record.begin()));
+  write(std::span(record).first(sizeof length + start));
+  write(payload.subspan(start));
 }
 
 awaitable<void> Link::flush() {
-  for (; !queue_.empty(); queue_.pop_front()) {
-    boost::system::error_code error;
-    queued_bytes_ -= co_await asio::async_write(stream_, asio::buffer(queue_.front()),
-                                                asio::redirect_error(use_awaitable, error));
-    check(error);
+  check_open();
+  while (!send_what_fits()) co_await await_socket(tcp::socket::wait_write);
+}
+
+// True once nothing is left.
+bool Link::send_what_fits() {
+  while (!records_.empty()) {
+    std::array<iovec, 128> pieces;
+    const size_t count = std::min(pieces.size(), records_.size());
+    for (size_t i = 0; i < count; ++i) pieces[i] = {records_[i].data(), records_[i].size()};
+    pieces[0] = {records_[0].data() + sent_bytes_, records_[0].size() - sent_bytes_};
+    const msghdr message{.msg_iov = pieces.data(), .msg_iovlen = count};
+    const ssize_t sent = sendmsg(socket_.native_handle(), &message, MSG_NOSIGNAL);
+    if (sent < 0 && errno != EAGAIN) close(errno_text());
+    if (sent < 0) return false;
+    queued_bytes_ -= sent;
+    for (sent_bytes_ += sent; !records_.empty() && sent_bytes_ >= records_[0].size(); records_.pop_front()) {
+      sent_bytes_ -= records_[0].size();
+    }
   }
+  return true;
 }
 
 }  // namespace ringcheck::net

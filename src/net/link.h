@@ -1,11 +1,12 @@
 // The one link between nodes: a TLS connection that carries frames, or plain bytes. A frame is a 4-byte
 // length and then the payload. net/tls.h says what each end has proved once the link is open.
 //
+// It drives OpenSSL itself, so that an idle link holds no buffer and many records leave in one system call.
+//
 // Any fault closes the link, and from then on every awaitable throws LinkError with the first cause. One
 // coroutine may read while another flushes. Own it through a shared_ptr. Not thread-safe.
 #pragma once
 
-#include <boost/asio/ssl.hpp>
 #include <deque>
 #include <span>
 #include <vector>
@@ -36,24 +37,33 @@ class Link : public std::enable_shared_from_this<Link> {
   awaitable<size_t> read_some(std::span<uint8_t> room);
   awaitable<std::vector<uint8_t>> read_frame(size_t limit_bytes);
 
-  // These only queue. flush() sends all that is queued, in as few system calls as the socket allows.
+  // These only encrypt and queue. flush() sends all that is queued, in as few system calls as the socket
+  // allows.
   void write(std::span<const uint8_t> bytes);
   void write_frame(std::span<const uint8_t> payload);
   awaitable<void> flush();
   size_t queued_bytes() const { return queued_bytes_; }
 
-  tcp::socket& socket() { return stream_.next_layer(); }
+  tcp::socket& socket() { return socket_; }
 
  private:
-  awaitable<void> handshake(asio::ssl::stream_base::handshake_type role);
-  void check(const boost::system::error_code& error);
+  awaitable<void> handshake();
+  awaitable<void> await_socket(tcp::socket::wait_type what);
+  bool send_what_fits();
+  void check_open() const;
+  void check_starved(int result);
+  static const BIO_METHOD* queue_method();
 
   Tls tls_;
-  asio::ssl::stream<tcp::socket> stream_;
+  std::unique_ptr<SSL, void (*)(SSL*)> ssl_;
+  tcp::socket socket_;
   asio::steady_timer deadline_;
-  std::string failure_;
-  std::deque<std::vector<uint8_t>> queue_;
+  std::string failure_;  // Why it closed.
+  bool heard_ = false;   // The other end has sent data, so it has accepted this one.
+  std::deque<std::vector<uint8_t>> records_;
+  size_t sent_bytes_ = 0;  // Of the first record.
   size_t queued_bytes_ = 0;
+  uint32_t records_under_key_ = 0;
 };
 
 }  // namespace ringcheck::net
