@@ -15,6 +15,7 @@ FLAGS = ["headless", "disable-gpu", "disable-quic", "no-first-run", "disable-bac
 def chromium(profile: Path) -> WebDriver:
     options = Options()
     options.binary_location = shutil.which("chromium") or "chromium"
+    options.accept_insecure_certs = True  # A new profile does not know the cluster's authority.
     for flag in [*FLAGS, f"user-data-dir={profile}", *(["no-sandbox"] if os.geteuid() == 0 else [])]:
         options.add_argument(f"--{flag}")  # type: ignore[no-untyped-call]
     return WebDriver(service=Service(shutil.which("chromedriver") or "chromedriver"), options=options)

@@ -3,6 +3,7 @@
 import http.client
 import json
 import os
+import ssl
 import time
 import uuid
 from pathlib import Path
@@ -24,13 +25,21 @@ class Client:
         self.headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
         self.addresses = [(node["host"], node["api_port"]) for node in cluster["coordinators"]]
         self.current = 0
+        self.tls = None
+        if any(host != "127.0.0.1" for host, _ in self.addresses):
+            self.tls = ssl.create_default_context(cadata=cluster["authority"] + cluster.get("api_ca", ""))
+
+    def connection(self, index: int) -> http.client.HTTPConnection:
+        if self.tls is None:
+            return http.client.HTTPConnection(*self.addresses[index], timeout=WAIT_S + 5)
+        return http.client.HTTPSConnection(*self.addresses[index], timeout=WAIT_S + 5, context=self.tls)
 
     def request(self, route: str, body: Json | None = None) -> bytes:
         """Every request that is sent here can be repeated safely: submissions carry keys."""
         deadline = time.monotonic() + PATIENCE_S
         while time.monotonic() < deadline:
             asked = self.current
-            connection = http.client.HTTPConnection(*self.addresses[asked], timeout=WAIT_S + 5)
+            connection = self.connection(asked)
             try:
                 connection.request("GET" if body is None else "POST", "/api/v1/" + route,
                                    None if body is None else json.dumps(body), self.headers)

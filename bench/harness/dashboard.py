@@ -20,7 +20,7 @@ const [selector, done] = arguments;
 
 def time_pages(client: Client) -> None:
     host, port = client.addresses[client.current]
-    address = f"http://{host}:{port}/"
+    address = f"{'https' if client.tls else 'http'}://{host}:{port}/"
     broken = client.call("jobs?verdict=violation&limit=1")["jobs"][0]
     workers = len(client.call("workers")["workers"])
 

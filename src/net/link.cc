@@ -85,7 +85,6 @@ awaitable<void> Link::handshake() {
     co_await await_socket(tcp::socket::wait_read);
   }
   SSL_set_default_read_buffer_len(ssl_.get(), kReadAheadBytes);
-  SSL_free_buffers(ssl_.get());
 }
 
 void Link::expire_after(std::chrono::milliseconds limit) {

@@ -7,6 +7,8 @@
 // coroutine may read while another flushes. Own it through a shared_ptr. Not thread-safe.
 #pragma once
 
+#include <openssl/bio.h>
+
 #include <deque>
 #include <span>
 #include <vector>

@@ -13,9 +13,9 @@
 #include "net/build_id.h"
 #include "net/secrets.h"
 #include "report/result.h"
-#include "worker/self_restart.h"
 #include "worker/log_folder.h"
 #include "worker/peer_links.h"
+#include "worker/self_restart.h"
 #include "worker/uplink.h"
 
 namespace ringcheck::fleet {

@@ -6,6 +6,7 @@ Each method makes one call, adds it to the history and returns its record. The r
 import http.client
 import json
 import os
+import ssl
 import subprocess
 import tempfile
 from pathlib import Path
@@ -26,13 +27,16 @@ class Cluster:
 
     def __init__(self, path):
         self.path = Path(path).resolve()
-        credentials = self.path.parent / json.loads(self.path.read_text())["credentials"]
+        listing = json.loads(self.path.read_text())
+        self.tls = ssl.create_default_context(cadata=listing["authority"] + listing.get("api_ca", ""))
+        credentials = self.path.parent / listing["credentials"]
         self.token = os.environ.get("RINGCHECK_TOKEN") or (credentials / "token").read_text().strip()
 
     def exchange(self, index, route, body=None, timeout_s=ANSWER_TIMEOUT_S):
         """The outcome of one request, its status and the bytes of its answer."""
         address = json.loads(self.path.read_text())["coordinators"][index]
-        connection = http.client.HTTPConnection(address["host"], address["api_port"], CONNECT_TIMEOUT_S)
+        connection = http.client.HTTPSConnection(address["host"], address["api_port"], context=self.tls,
+                                                 timeout=CONNECT_TIMEOUT_S)
         outcome = "refused"
         try:
             connection.connect()

@@ -33,11 +33,12 @@ def test_without_a_majority_a_refusal_is_final_and_names_the_missing(start_clust
     status, answer = cluster.api(0, "/api/v1/jobs", {"jobs": [litmus_job(key="refused")]})
     assert status == 503
     eventually(lambda: re.search("coordinator 1.*coordinator 2", str(cluster.call(0, "/cluster")["problem"])))
-    assert cluster.call(0, f"/jobs/{cancelled['job']}") == result
+    assert cluster.api(0, f"/api/v1/jobs/{cancelled['job']}")[0] == 503  # The token may have been revoked.
     assert cluster.api(0, f"/api/v1/jobs/{queued['job']}")[0] == 503
     assert cluster.api(0, "/api/v1/jobs/3")[0] == 503
     cluster.up()
     assert [cluster.call(index, "/jobs")["total"] for index in COORDINATORS] == [2, 2, 2]
+    assert cluster.call(0, f"/jobs/{cancelled['job']}") == result
 
 
 def test_a_paused_scheduler_is_replaced_and_then_shows_nothing_stale(start_cluster):

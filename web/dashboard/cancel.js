@@ -4,7 +4,8 @@ import { confirmAndPost } from "./confirm.js";
 
 // Null unless the job is unfinished and the token may cancel it.
 export function cancelButton(job, cluster) {
-  if (job.state === "finished" || !(cluster.admin || cluster.user === job.user)) return null;
+  const allowed = cluster.admin || (cluster.user === job.user && !cluster.read_only);
+  if (job.state === "finished" || !allowed) return null;
   const label = `Cancel job ${job.job}`;
   return html("button", { "data-cancel": job.job, "data-about": `${job.user}'s ${job.file}`,
                           "aria-label": label }, "Cancel");

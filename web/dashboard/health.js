@@ -7,7 +7,7 @@ import { counted, moment, sentence } from "./words.js";
 // at the address that the cluster knows it by.
 export function coordinatorLink({ host, api_port: port }) {
   const address = `${host.includes(":") ? `[${host}]` : host}:${port}`;
-  return html("a", { href: `http://${address}/${location.hash}` }, address);
+  return html("a", { href: `${location.protocol}//${address}/${location.hash}` }, address);
 }
 
 // `cluster` is the last answer to /cluster, and `answers` whether it is fresh.
@@ -19,7 +19,8 @@ export function showHealth(cluster, answers) {
   const well = ready === cluster.coordinators.length && cluster.workers > 0;
   byId("health").className = !answers || !cluster.ready ? "bad" : well ? "good" : "weak";
   patch(byId("health"), answers ? text : "no answer");
-  patch(byId("who"), cluster.admin && cluster.user !== "admin" ? `${cluster.user} (admin)` : cluster.user);
+  const role = cluster.read_only ? " (read-only)" : cluster.admin && cluster.user !== "admin" ? " (admin)" : "";
+  patch(byId("who"), cluster.user + role);
 }
 
 // `problem` is null when all is well. `shownAt` is when the view last loaded, or null if it never has.

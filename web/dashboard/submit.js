@@ -41,10 +41,12 @@ function showPlan(error) {
       imports.length > 0 ? `, with ${imports.map(({ name }) => name).join(", ")}` : "");
     patch(plan, html("ul", {}, [...groups].map(line)));
     send.textContent = all.length > 0 ? `Submit ${counted(all.length, "job")}` : "Submit";
-    send.disabled = all.length === 0;
+    const wasReadOnly = send.disabled;
+  send.disabled = all.length === 0;
   } catch (problem) {
     patch(plan, html("p", { class: "error" }, problem.message));
-    send.disabled = true;
+    const wasReadOnly = send.disabled;
+  send.disabled = true;
   }
 }
 
@@ -109,6 +111,10 @@ function show({ variant }, cluster) {
     history.replaceState(null, "", linkTo("submit"));  // Coming back must not undo the edits.
   }
   showPlan();
+  const wasReadOnly = send.disabled;
+  send.disabled = cluster.read_only;
+  if (cluster.read_only) patch(outcome, html("p", {}, "Your token is read-only, so you cannot submit."));
+  else if (wasReadOnly) patch(outcome);
   return true;
 }
 
