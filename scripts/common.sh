@@ -11,7 +11,7 @@ declare -A packages=(
            libgmock-dev etcd-server"
   [lint]="git clang-format-19 clang-tidy-19 libclang-rt-19-dev flake8 mypy shellcheck eslint"
   [test]="python3 python3-pytest python3-pytest-xdist python3-selenium chromium chromium-driver ccache
-    iproute2 nftables"
+    iproute2 nftables openssl"
   [package]="dpkg-dev file"
   [bench]="python3 python3-selenium chromium chromium-driver spin gcc"
 )

@@ -1,12 +1,15 @@
 """The HTTP API and the job store. The cluster has no workers, so a job ends only when it is cancelled."""
 import base64
+import os
 import random
 import re
+import signal
 import socket
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from local_cluster import COORDINATORS, litmus_job
+from local_cluster import COORDINATORS, eventually, litmus_job
 
 PORT = 26200
 
@@ -128,11 +131,57 @@ def test_a_user_acts_only_for_themselves(cluster):
 def test_data_needs_a_valid_token(cluster):
     old = token_of(cluster, "eve")
     assert cluster.run("token", "eve", "--revoke").returncode == 0
-    cluster.call(0, "/summary")  # It has now seen the revocation.
     for token in ("", "nonsense", old, token_of(cluster, "eve").replace(".user.", ".admin.")):
         for path in ("/api/v1/jobs", "/api/v1/cluster", "/api/v1/jobs/1/variant", "/metrics"):
             assert cluster.api(0, path, token=token)[0] == 401
     assert cluster.call(0, "/cluster", token=token_of(cluster, "eve"))["user"] == "eve"
+
+
+def test_a_read_only_token_changes_nothing(cluster):
+    (job,) = cluster.submit(0, litmus_job(), user="rita")
+    reader = token_of(cluster, "rita", "--read-only")
+    for route, body in {"/jobs": {"jobs": [litmus_job()]}, "/cancel": {"jobs": [job["job"]]},
+                        "/drain": {"workers": ["w"]}, "/revoke": {"user": "rita"}}.items():
+        assert refusal(cluster, route, body, reader) == (403, "forbidden")
+    assert cluster.call(1, "/wait", {"jobs": [job["job"]]}, reader)["jobs"][0]["state"] == "queued"
+    assert cluster.exchange(2, "/metrics", token=reader)[0].status == 200
+    assert "read-only" in cluster.run("cancel", job["job"], token=reader).stderr
+    assert cluster.api(0, "/api/v1/jobs", token=reader.replace(".reader.", ".user."))[0] == 401
+
+
+def test_a_token_expires(cluster):
+    lasting = cluster.call(0, "/cluster", token=token_of(cluster, "tim", "--expires", "2d"))
+    assert lasting["expires_at"] - time.time() == pytest.approx(2 * 86_400, abs=600)
+    brief = token_of(cluster, "tim", "--expires", "1s")
+    eventually(lambda: "this token expired at" in cluster.run("status", token=brief).stderr)
+    claims, _, signature = brief.rsplit(".", 2)
+    for forged in (f"{claims}.0.{signature}", f"{claims}.{signature}"):
+        assert cluster.api(0, "/api/v1/jobs", token=forged)[0] == 401
+    for lifetime in ("30", "0d", "-1h", "soon"):
+        assert cluster.run("token", "tim", f"--expires={lifetime}").returncode == 2
+
+
+def test_a_revocation_holds_on_a_coordinator_that_missed_it(start_cluster):
+    cluster = start_cluster(0, port_offset=20)
+    token = token_of(cluster, "eve")
+    (job,) = cluster.submit(2, litmus_job(), token=token)
+    cluster.call(2, "/cancel", {"jobs": [job["job"]]})
+    paths = [f"/api/v1/jobs/{job['job']}", f"/api/v1/jobs/{job['job']}/variant", "/api/v1/workers"]
+
+    def send(number, *indices):
+        for index in indices:
+            for pid in (cluster.nodes()[f"coordinator-{index}"]["pid"], *cluster.etcd_pids(index)):
+                os.kill(pid, number)
+
+    send(signal.SIGSTOP, 2)
+    eventually(lambda: cluster.api(0, "/api/v1/revoke", {"user": "eve"})[0] == 200)
+    send(signal.SIGSTOP, 0, 1)
+    send(signal.SIGCONT, 2)
+    with ThreadPoolExecutor(3) as pool:
+        assert set(pool.map(lambda path: cluster.api(2, path, token=token)[0], paths)) <= {401, 503}
+    send(signal.SIGCONT, 0, 1)
+    eventually(lambda: cluster.api(2, paths[0], token=token)[0] != 503)
+    assert [cluster.api(2, path, token=token)[0] for path in paths] == [401] * 3
 
 
 @pytest.mark.parametrize("route,body,status", [

@@ -62,6 +62,23 @@ def test_a_token_signs_in_until_it_is_revoked(page, cluster):
     assert page.browser.execute_script("return sessionStorage.length + localStorage.length") == 0
 
 
+def test_over_https_a_reader_only_sees_and_an_expired_token_signs_out(page, cluster):
+    (job,) = cluster.submit(0, litmus_job(), user="rita")
+    page.address = page.address.replace("http:", "https:")
+    page.go("submit")
+    page.sign_in(cluster.run("token", "rita", "--read-only").stdout.strip())
+    page.expect("#who", ["rita (read-only)"])
+    page.expect("main", "Your token is read-only")
+    assert not page.find("main button.primary").is_enabled()
+    page.go(f"job/{job['job']}")
+    page.expect("main", job["file"])
+    assert page.texts("[data-cancel]") == []
+    brief = cluster.run("token", "rita", "--expires", "1s").stdout.strip()
+    page.browser.execute_script("sessionStorage.setItem('ringcheck-token', arguments[0])", brief)
+    page.go("workers")
+    page.expect("#sign-in", "This token expired at")
+
+
 def test_counts_filters_and_pages(page, cluster):
     broken = finish(cluster, "ada", litmus_job("blind-retry-ring"), litmus_job())
     safe = finish(cluster, "ada", *(job_of(LANES, file=f"many/{number}.ring") for number in range(55)))
