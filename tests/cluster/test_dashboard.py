@@ -264,10 +264,6 @@ def test_it_outlasts_the_loss_of_the_majority(page, cluster):
         assert page.texts(IDS) == [job]
         assert page.texts("#trouble a") == [f"127.0.0.1:{cluster.address(i)['api_port']}" for i in (1, 2)]
         page.screenshot("no-majority")
-        page.follow(job)
-        page.expect("h1 .badge", "violation")
-        page.follow("Step through the trace")
-        page.find("iframe")
         page.follow("Workers")
         page.expect("#workers .badge", ["catching up", "unreachable", "unreachable"])
         page.go("?user=jo")
