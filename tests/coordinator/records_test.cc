@@ -55,10 +55,10 @@ TEST(JobIndex, KeepsTheFirstResultAndReusesOnlyVerdictsOfTheSameBuild) {
 }
 
 TEST(Tokens, FailAfterAnyChange) {
-  const std::string token = make_token("key", {"zoë.b", false, 5});
+  const std::string token = make_token("key", {"zoë.b", Role::kUser, 5});
   const auto caller = read_token("key", token);
   ASSERT_TRUE(caller);
-  EXPECT_EQ(std::tuple(caller->user, caller->admin, caller->issued_ms), std::tuple("zoë.b", false, 5));
+  EXPECT_EQ(std::tuple(caller->user, caller->admin(), caller->issued_ms), std::tuple("zoë.b", false, 5));
   EXPECT_FALSE(read_token("another key", token));
   for (size_t i = 0; i < token.size(); ++i) {
     std::string changed = token;
