@@ -1,11 +1,14 @@
 // `ringcheck check`: searches one variant on this machine.
 #include <fmt/core.h>
 #include <sched.h>
-#include <sys/resource.h>
 
+#include <cstdlib>
+#include <mutex>
 #include <nlohmann/json.hpp>
 
 #include "base/machine_memory.h"
+#include "base/memory_limit.h"
+#include "base/scratch.h"
 #include "cli/interrupt.h"
 #include "cli/options.h"
 #include "cli/terminal.h"
@@ -33,6 +36,7 @@ struct CheckOptions {
   uint64_t max_states = SearchLimits().max_states;
   uint64_t max_depth = SearchLimits().max_depth;
   uint64_t memory_bytes = 0;
+  std::optional<uint64_t> disk_bytes;
   bool reference = false;
   bool literal = false;
   bool retransmit = false;
@@ -40,6 +44,34 @@ struct CheckOptions {
   bool no_prune = false;
   bool check_pruning = false;
   ShowOptions show;
+
+  std::string engine() const {
+    return literal || retransmit ? "reference-literal" : reference || all_kinds ? "reference" : "fast";
+  }
+};
+
+// How far the search has got: for the terminal, and for the result if it is cut short. Thread-safe.
+class SearchProgress {
+ public:
+  void show(uint64_t states, uint32_t depth, const std::string& finding, const std::string& line) {
+    const std::lock_guard lock(mutex_);
+    stopped_ = {finding.empty() ? "" : "; " + finding, states, depth};
+    if (line_) line_->show(line);
+  }
+
+  Result cut_short(const Program& program, const std::string& reason) {
+    const std::lock_guard lock(mutex_);
+    line_.reset();
+    return make_result(program.variant,
+                       {reason + stopped_.reason, stopped_.states, stopped_.depth, watch.seconds()});
+  }
+
+  const Stopwatch watch;
+
+ private:
+  std::mutex mutex_;
+  Stopped stopped_;
+  std::optional<ProgressLine> line_{std::in_place};
 };
 
 std::string search_progress(uint64_t states, uint64_t depth, uint64_t width, double states_per_s) {
@@ -47,16 +79,30 @@ std::string search_progress(uint64_t states, uint64_t depth, uint64_t width, dou
                      with_commas(width), with_commas(static_cast<uint64_t>(states_per_s)));
 }
 
-Result check_on_threads(const Program& program, const CheckOptions& options) {
-  const Stopwatch watch;
-  ProgressLine progress;
+// Not /tmp, which is often kept in memory.
+std::filesystem::path scratch_folder() {
+  const char* named = std::getenv("TMPDIR");
+  return named != nullptr && *named != '\0' ? named : "/var/tmp";
+}
+
+uint64_t usable_disk_bytes(const std::filesystem::path& folder) {
+  std::error_code error;
+  const uint64_t bytes = std::filesystem::space(folder, error).available;
+  return error ? 0 : bytes / 5 * 4;
+}
+
+Result check_on_threads(const Program& program, const CheckOptions& options, SearchProgress& progress) {
+  DiskQuota disk(options.disk_bytes.value_or(usable_disk_bytes(scratch_folder())));
+  const std::unique_ptr<Scratch> scratch = scratch_in(scratch_folder(), disk);
   ThreadOptions search;
   search.cancel = &catch_interrupts();
   search.threads = options.workers;
   search.limits = {options.max_states, static_cast<uint32_t>(options.max_depth)};
-  search.memory_bytes = options.memory_bytes;
+  search.memory_bytes = memory_limit_bytes();
+  search.scratch = disk.limit_bytes() > 0 ? scratch.get() : nullptr;
   search.progress = [&](const MemberStatus& status) {
     progress.show(
+        status.states, std::max(status.closed_levels, 1U) - 1, status.finding,
         status.traced_steps > 0
             ? fmt::format("found a violation; {} of its trace so far", counted(status.traced_steps, "step"))
             : fmt::format(
@@ -69,31 +115,22 @@ Result check_on_threads(const Program& program, const CheckOptions& options) {
                                                   : Pruning::kOn;
   SearchOutcome outcome = search_on_threads(compile(program, {.pruning = pruning}), search);
   if (outcome.verdict == Verdict::kIncomplete && *search.cancel) outcome.reason = kInterruptedReason;
-  return make_result(program, outcome, watch.seconds());
+  const Refusable refusable;
+  return make_result(program, outcome, progress.watch.seconds());
 }
 
-uint64_t peak_memory_bytes() {
-  rusage usage{};
-  getrusage(RUSAGE_SELF, &usage);
-  return static_cast<uint64_t>(usage.ru_maxrss) << 10;
-}
-
-ReferenceResult search_reference(const Semantics& semantics, const CheckOptions& options) {
-  const Stopwatch watch;
+ReferenceResult search_reference(const Semantics& semantics, const CheckOptions& options,
+                                 SearchProgress& progress) {
   const std::atomic<bool>& interrupted = catch_interrupts();
-  // Its tables double, and memory is tested only between levels.
-  const uint64_t memory_bytes =
-      options.memory_bytes > 0 ? options.memory_bytes : machine_memory().available_bytes / 2;
-  ProgressLine progress;
   const auto why_stop = [&](const ReferenceResult& so_far) -> std::string {
-    progress.show(
-        search_progress(so_far.states, so_far.depth, so_far.levels.back(), so_far.states / watch.seconds()));
+    progress.show(so_far.states, so_far.depth, "",
+                  search_progress(so_far.states, so_far.depth, so_far.levels.back(),
+                                  so_far.states / progress.watch.seconds()));
     if (interrupted) return kInterruptedReason;
-    if (so_far.depth > options.max_depth)
-      return fmt::format("the search passed its limit of depth {}", options.max_depth);
-    if (peak_memory_bytes() <= memory_bytes) return "";
-    return fmt::format("the search passed its limit of {} MiB of memory", with_commas(memory_bytes >> 20));
+    if (so_far.depth <= options.max_depth) return "";
+    return fmt::format("the search passed its limit of depth {}", options.max_depth);
   };
+  const Refusable refusable;
   return check_reference(
       semantics, {.max_states = options.max_states, .all_kinds = options.all_kinds, .why_stop = why_stop});
 }
@@ -124,27 +161,49 @@ void show_other_kinds(const std::vector<Trace>& traces, const ShowOptions& optio
   if (!options.json && !kinds.empty()) print_output(fmt::format("\nKinds found: {}.\n", listed(kinds)));
 }
 
+struct Checked {
+  Result result;
+  std::vector<Trace> traces;  // Of the reference checker.
+};
+
+Checked check_on_reference(const Program& program, const CheckOptions& options, SearchProgress& progress) {
+  const bool literal = options.literal || options.retransmit;
+  const auto semantics = literal ? literal_semantics(program, {.repaired_losses = options.retransmit})
+                                 : merged_semantics(program, {.keep_all_kinds = options.all_kinds});
+  const ReferenceResult found = search_reference(*semantics, options, progress);
+  return {make_result(program, found, options.engine(), progress.watch.seconds()), found.traces};
+}
+
+ExitStatus show(const Result& result, const CheckOptions& options) {
+  nlohmann::json job = nlohmann::json::parse(result.json);
+  job["file"] = options.file;
+  job["engine"] = options.engine();
+  return show_result(job, result.trace, options.show);
+}
+
+Checked check(const Program& program, const CheckOptions& options) {
+  SearchProgress progress;
+  const InterruptDeadline deadline(
+      [&] { return show(progress.cut_short(program, kInterruptedReason), options); });
+  try {
+    if (options.engine() != "fast") return check_on_reference(program, options, progress);
+    return {check_on_threads(program, options, progress)};
+  } catch (const std::bad_alloc&) {
+    return {progress.cut_short(program, no_room_reason(memory_limit_bytes(), nullptr))};
+  }
+}
+
 ExitStatus run_check(const CheckOptions& options) {
   check_outputs(options.show);
   if (options.all_kinds && (options.show.trace_out == "-" || options.show.html == "-")) {
     throw InputError("error: --all-kinds writes a file for each kind, so name a file for the trace");
   }
-  const Program program = load_program(options.file, parse_defines(options.defines));
-  const auto show = [&](const Result& result) {
-    nlohmann::json job = nlohmann::json::parse(result.json);
-    job["file"] = options.file;
-    return show_result(job, result.trace, options.show);
-  };
-  const bool literal = options.literal || options.retransmit;
-  if (!options.reference && !literal && !options.all_kinds) return show(check_on_threads(program, options));
-
-  const Stopwatch watch;
-  const auto semantics = literal ? literal_semantics(program, {.repaired_losses = options.retransmit})
-                                 : merged_semantics(program, {.keep_all_kinds = options.all_kinds});
-  const ReferenceResult found = search_reference(*semantics, options);
-  const ExitStatus status =
-      show(make_result(program, found, literal ? "reference-literal" : "reference", watch.seconds()));
-  if (options.all_kinds) show_other_kinds(found.traces, options.show);
+  limit_memory(options.memory_bytes > 0
+                   ? options.memory_bytes
+                   : std::max(machine_memory().available_bytes / 5 * 4, kLeastMemoryLimitBytes));
+  const Checked checked = check(load_program(options.file, parse_defines(options.defines)), options);
+  const ExitStatus status = show(checked.result, options);
+  if (options.all_kinds) show_other_kinds(checked.traces, options.show);
   return status;
 }
 
@@ -158,7 +217,12 @@ Action define_check(CLI::App& app) {
   add_count_option(app, "--max-depth", options->max_depth, UINT32_MAX,
                    "End as incomplete past this depth (default: 100,000)");
   app.add_option("--memory", options->memory_bytes,
-                 "End as incomplete past this much memory, as 8GiB (default: most of what is free)")
+                 "The most resident memory, as 8GiB (default: most of what is free)")
+      ->transform(CLI::AsSizeValue(false).description(""))
+      ->type_name("SIZE");
+  app.add_option(
+         "--disk", options->disk_bytes,
+         "The most disk in $TMPDIR or /var/tmp, for what outgrows the memory (default: most of what is free)")
       ->transform(CLI::AsSizeValue(false).description(""))
       ->type_name("SIZE");
   add_result_options(app, options->show);

@@ -1,10 +1,18 @@
 #include "cli/interrupt.h"
 
+#include <chrono>
+#include <condition_variable>
 #include <csignal>
+#include <cstdio>
+#include <cstdlib>
 #include <ctime>
+#include <mutex>
 
 namespace ringcheck::cli {
 namespace {
+
+constexpr auto kPollTime = std::chrono::milliseconds(50);
+constexpr auto kGraceTime = std::chrono::milliseconds(700);
 
 std::atomic<bool> interrupted = false;
 std::atomic<time_t> first_interrupt_s = 0;
@@ -30,6 +38,23 @@ const std::atomic<bool>& catch_interrupts() {
   sigaction(SIGINT, &action, nullptr);
   sigaction(SIGTERM, &action, nullptr);
   return interrupted;
+}
+
+InterruptDeadline::InterruptDeadline(std::function<ExitStatus()> report)
+    : thread_([report = std::move(report)](const std::stop_token& stop) {
+        std::mutex mutex;
+        std::condition_variable_any never;
+        std::unique_lock lock(mutex);
+        for (bool late = false; !late && !stop.stop_requested();) {
+          late = interrupted;
+          never.wait_for(lock, stop, late ? kGraceTime : kPollTime, [] { return false; });
+        }
+        if (stop.stop_requested()) return;
+        const ExitStatus status = report();
+        std::fflush(nullptr);
+        std::_Exit(static_cast<int>(status));
+      }) {
+  catch_interrupts();
 }
 
 }  // namespace ringcheck::cli

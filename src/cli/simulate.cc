@@ -32,18 +32,24 @@ ExitStatus run_simulate(const SimulateOptions& options) {
   const bool unbounded = options.seconds == 0 && options.simulation.runs == UINT64_MAX;
   const double limit_s = unbounded ? kDefaultSimulationS : options.seconds;
   ProgressLine progress;
-  uint64_t runs = 0;
+  std::atomic<uint64_t> runs = 0;
   SimulationOptions simulation = options.simulation;
   simulation.should_stop = [&] {
     progress.show(counted(runs++, "random run"));
     return interrupted || (limit_s > 0 && watch.seconds() >= limit_s);
   };
+  const auto show = [&](const Simulation& found) {
+    const Result result = make_result(program, found, watch.seconds());
+    nlohmann::json job = nlohmann::json::parse(result.json);
+    job["file"] = options.file;
+    job["runs"]["seed"] = simulation.seed;
+    return show_result(job, result.trace, options.show);
+  };
+  std::optional<InterruptDeadline> deadline(std::in_place,
+                                            [&] { return show({.runs = std::max<uint64_t>(runs, 1) - 1}); });
   const Simulation found = simulate(program, simulation);
-  const Result result = make_result(program, found, watch.seconds());
-  nlohmann::json job = nlohmann::json::parse(result.json);
-  job["file"] = options.file;
-  job["runs"]["seed"] = simulation.seed;
-  return show_result(job, result.trace, options.show);
+  deadline.reset();
+  return show(found);
 }
 
 Action define_simulate(CLI::App& app) {

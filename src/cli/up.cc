@@ -11,6 +11,7 @@
 
 #include "base/error.h"
 #include "base/machine_memory.h"
+#include "base/memory_limit.h"
 #include "cli/command.h"
 #include "cli/local_cluster.h"
 #include "cli/terminal.h"
@@ -21,7 +22,6 @@ namespace ringcheck::cli {
 namespace {
 
 constexpr int kFirstWorkerPort = kCoordinatorCount * kPortsOfCoordinator;
-constexpr uint64_t kLeastShareBytes = 64 << 20;
 constexpr double kUpTimeoutS = 120;
 
 struct UpOptions {
@@ -83,7 +83,8 @@ std::vector<std::string> node_arguments(const LocalCluster& cluster, size_t i, c
   if (i < kCoordinatorCount) return {"--index", std::to_string(i), "--etcd", options.etcd};
   const size_t worker = i - kCoordinatorCount;
   const auto share = [&](uint64_t bytes) {
-    return std::to_string(std::max(bytes / (cluster.nodes.size() - kCoordinatorCount), kLeastShareBytes));
+    return std::to_string(
+        std::max(bytes / (cluster.nodes.size() - kCoordinatorCount), kLeastMemoryLimitBytes));
   };
   return {"--name",   cluster.nodes[i].name,
           "--port",   std::to_string(cluster.port + kFirstWorkerPort + worker),

@@ -15,8 +15,6 @@
 namespace ringcheck::cli {
 namespace {
 
-constexpr uint64_t kLeastWorkerMemoryBytes = uint64_t{16} << 20;
-
 struct WorkerFlags {
   std::string cluster;
   std::string advertise;
@@ -61,9 +59,6 @@ ExitStatus serve_as_worker(const WorkerFlags& flags) {
       options.name.find_first_of("/ ") != std::string::npos) {
     throw InputError("--name takes up to 100 printable characters, with no space or slash");
   }
-  if (options.memory_bytes > 0 && options.memory_bytes < kLeastWorkerMemoryBytes) {
-    throw InputError("--memory must be at least 16M");
-  }
   const ClusterFile cluster = read_cluster_file(flags.cluster);
   options.list_coordinators = [path = flags.cluster] { return worker_ports(read_cluster_file(path)); };
   options.tls_to_workers = net::tls_among_workers(cluster);
@@ -92,10 +87,12 @@ Action define_worker(CLI::App& app) {
   app.add_option("--advertise", flags->advertise,
                  "Where other workers reach it (default: --listen, or the host name for 0.0.0.0)")
       ->type_name("HOST[:PORT]");
-  app.add_option("--memory", options.memory_bytes, "Memory for searches, such as 3G (default: 85% of all)")
+  app.add_option("--memory", options.memory_bytes,
+                 "The most resident memory, such as 3G (default: 85% of all)")
       ->transform(CLI::AsSizeValue(false).description(""))
       ->type_name("SIZE");
-  app.add_option("--disk", options.disk_bytes, "Disk for logs (default: 90% of what is free)")
+  app.add_option("--disk", options.disk_bytes,
+                 "The most disk, for logs and overflow (default: 90% of what is free)")
       ->transform(CLI::AsSizeValue(false).description(""))
       ->type_name("SIZE");
   app.add_option("--hang-limit", options.hang_limit_s, "Start afresh if one step of a search takes this long")

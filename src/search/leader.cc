@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <set>
 
+#include "search/sizing.h"
+
 namespace ringcheck::search {
 namespace {
 
@@ -12,7 +14,6 @@ namespace {
 constexpr uint32_t kChecksToStartAfresh = 2;
 constexpr uint32_t kChecksToGiveUp = 4;
 constexpr double kFullFill = 0.92;
-constexpr double kLopsidedFill = 0.65;
 constexpr uint32_t kTriesPerLevel = 4;
 constexpr double kSlowSpeed = 1.0 / 3;
 
@@ -144,7 +145,7 @@ uint32_t Leader::members_to_fit() {
   // If one member ran out while the others had room, the plan was at fault. The next one evens out memory
   // alone, and the same members try again. A level takes a few tries, since an overflow hides the sizes that
   // the member's partitions would have reached.
-  if (context_.log && census_.members == too_few && held_bytes <= kLopsidedFill * budget_bytes) {
+  if (context_.log && census_.members == too_few && too_few > 1 && held_bytes <= kWantedFill * budget_bytes) {
     Vitals& vitals = context_.vitals;
     if (vitals.cramped_members != too_few || vitals.level > vitals.cramped_level) {
       vitals.cramped_members = too_few;

@@ -50,7 +50,7 @@ class Log {
   void drop_checkpoints(const std::function<bool(uint32_t level)>& unwanted, std::vector<uint64_t> pinned);
 
   uint64_t bytes() const { return bytes_; }
-  bool crowded() const { return bytes_ > budget_bytes_ / 4 * 3; }
+  bool crowded() const { return bytes_ > budget_bytes_ / 4 * 3 || disk_.crowded(); }
 
  private:
   struct Place {

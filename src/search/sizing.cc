@@ -8,7 +8,6 @@
 namespace ringcheck::search {
 namespace {
 
-constexpr double kWantedFill = 0.65;
 constexpr double kStateUs = 0.3;
 constexpr double kMessageUs = 31;
 constexpr uint32_t kRecentLevels = 8;

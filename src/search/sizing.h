@@ -7,6 +7,9 @@
 
 namespace ringcheck::search {
 
+// A group is sized to be this full, so one that runs out of room at less was unevenly loaded.
+inline constexpr double kWantedFill = 0.65;
+
 // Enough to hold the job's live states, with room for them to grow.
 uint32_t needed_members(const Context& context);
 

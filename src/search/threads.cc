@@ -10,7 +10,7 @@
 #include <thread>
 #include <utility>
 
-#include "base/machine_memory.h"
+#include "base/memory_limit.h"
 #include "search/member.h"
 
 namespace ringcheck {
@@ -23,6 +23,9 @@ constexpr auto kSpinTime = std::chrono::microseconds(500);
 constexpr auto kSleepTime = std::chrono::milliseconds(10);
 constexpr auto kProgressGap = std::chrono::milliseconds(100);
 constexpr uint32_t kPartitionsPerThread = 8;
+// A thread's buffers and stack cannot go to disk, so with little memory there are fewer threads.
+constexpr uint64_t kLeastThreadBytes = 48 << 20;
+constexpr uint64_t kLinksShare = 32;  // All links together hold at most this part of the memory.
 
 // Bounded by the members' credits.
 class Mailbox {
@@ -67,8 +70,9 @@ class Mailbox {
 // One member and its world. Member n has mailbox n - 1.
 class Seat : MemberNetwork, MemberClock {
  public:
-  Seat(const std::shared_ptr<const Model>& model, const MemberConfig& config, std::deque<Mailbox>& mailboxes)
-      : self_(config.self), mailboxes_(mailboxes), member_(model, config, {this, nullptr, this}) {}
+  Seat(const std::shared_ptr<const Model>& model, const MemberConfig& config, std::deque<Mailbox>& mailboxes,
+       Scratch* scratch)
+      : self_(config.self), mailboxes_(mailboxes), member_(model, config, {this, nullptr, this, scratch}) {}
 
   Member& member() { return member_; }
 
@@ -95,17 +99,20 @@ class Seat : MemberNetwork, MemberClock {
   Member member_;
 };
 
+uint32_t usable_threads(const ThreadOptions& options) {
+  const uint64_t most = memory_limit_bytes() > 0 ? options.memory_bytes / kLeastThreadBytes : options.threads;
+  return std::max<uint64_t>(std::min<uint64_t>(options.threads, most), 1);
+}
+
 // The calling thread is the leader, and also stands in for the scheduler.
 class ThreadGroup {
  public:
   ThreadGroup(std::shared_ptr<const Model> model, const ThreadOptions& options)
       : model_(std::move(model)),
         options_(options),
-        threads_(std::max(options.threads, 1U)),
-        memory_bytes_(options.memory_bytes > 0 ? options.memory_bytes
-                                               : machine_memory().available_bytes / 10 * 8),
+        threads_(usable_threads(options)),
         mailboxes_(threads_),
-        leader_(model_, config_of(1), mailboxes_) {}
+        leader_(model_, config_of(1), mailboxes_, options.scratch) {}
 
   ~ThreadGroup() {
     for (std::jthread& thread : helpers_) {
@@ -123,8 +130,7 @@ class ThreadGroup {
       const MemberStatus status = leader.status();
       const bool crowded = status.phase == MemberPhase::kNeedsRoom;
       if (crowded && members_ == threads_) {
-        return leader.partial_outcome(fmt::format(
-            "the search needs more than the {} MiB of memory that it may use", memory_bytes_ >> 20));
+        return leader.partial_outcome(no_room_reason(options_.memory_bytes, options_.scratch));
       }
       const bool wide =
           status.states >= options_.spread_after_states && status.phase == MemberPhase::kSearching;
@@ -146,11 +152,17 @@ class ThreadGroup {
 
  private:
   MemberConfig config_of(MemberId self) const {
-    MemberConfig config{.self = self,
-                        .limits = options_.limits,
-                        .memory_bytes = memory_bytes_ / threads_,
-                        .tuning = options_.tuning};
+    MemberConfig config{
+        .self = self,
+        .limits = options_.limits,
+        .memory_bytes = options_.memory_bytes / threads_,
+        .disk_bytes = options_.scratch != nullptr ? options_.scratch->capacity_bytes() / threads_ : 0,
+        .tuning = options_.tuning};
     config.tuning.partitions = kPartitionsPerThread * threads_;
+    const uint64_t link_bytes = options_.memory_bytes / kLinksShare / threads_ / threads_;
+    config.tuning.window_bytes =
+        std::min<uint64_t>(config.tuning.window_bytes, std::max<uint64_t>(link_bytes, 16 << 10));
+    config.tuning.batch_bytes = std::min(config.tuning.batch_bytes, config.tuning.window_bytes / 4);
     return config;
   }
 
@@ -161,7 +173,7 @@ class ThreadGroup {
     }
     for (MemberId member = 2; member <= members; ++member) {
       helpers_.emplace_back([this, member](const std::stop_token& stop) {
-        Seat seat(model_, config_of(member), mailboxes_);
+        Seat seat(model_, config_of(member), mailboxes_, options_.scratch);
         while (!stop.stop_requested()) {
           seat.step(stop);
         }
@@ -182,7 +194,6 @@ class ThreadGroup {
   std::shared_ptr<const Model> model_;
   const ThreadOptions& options_;
   uint32_t threads_;
-  uint64_t memory_bytes_;
   std::deque<Mailbox> mailboxes_;
   Seat leader_;
   uint32_t members_ = 0;
@@ -191,6 +202,13 @@ class ThreadGroup {
 };
 
 }  // namespace
+
+std::string no_room_reason(uint64_t memory_bytes, const Scratch* scratch) {
+  const std::string disk =
+      scratch != nullptr ? fmt::format(" and {} MiB of disk", scratch->capacity_bytes() >> 20) : "";
+  return fmt::format("the search needs more than the {} MiB of memory{} that it may use", memory_bytes >> 20,
+                     disk);
+}
 
 SearchOutcome search_on_threads(const std::shared_ptr<const Model>& model, const ThreadOptions& options) {
   return ThreadGroup(model, options).run();

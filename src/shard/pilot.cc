@@ -14,6 +14,7 @@
 #include <map>
 #include <set>
 
+#include "base/memory_limit.h"
 #include "shard/pilot_sample.h"
 #include "shard/pilot_trial.h"
 
@@ -156,14 +157,9 @@ PartSet descend(PartSet start, const std::set<PartSet>& moves, CostEstimator& es
   }
 }
 
-}  // namespace
-
-Layout choose_layout(const Model& model, uint32_t members, uint32_t partitions) {
-  Layout layout = {{}, partitions};
-  if (members < 2 || partitions < 2 || model.components().size() < 2 || model.initial_violation())
-    return layout;
+std::vector<uint64_t> best_projection(const Model& model, uint32_t members) {
   const PilotSample sample = shard::take_pilot_sample(model);
-  if (sample.wide.width < kLeastTellingWidth || sample.trial_states.empty()) return layout;
+  if (sample.wide.width < kLeastTellingWidth || sample.trial_states.empty()) return {};
 
   shard::PilotTrial trial(model, sample);
   CostEstimator estimator(sample, trial, members);
@@ -176,8 +172,20 @@ Layout choose_layout(const Model& model, uint32_t members, uint32_t partitions) 
     if (estimator.cost(found) < estimator.cost(best)) best = found;
   }
   best = descend(best, moves_of(changes), estimator);
-  if (best != whole) layout.projection = sample.mask_of(best);
-  return layout;
+  return best == whole ? std::vector<uint64_t>() : sample.mask_of(best);
+}
+
+}  // namespace
+
+Layout choose_layout(const Model& model, uint32_t members, uint32_t partitions) {
+  if (members >= 2 && partitions >= 2 && model.components().size() >= 2 && !model.initial_violation()) {
+    try {
+      const Refusable refusable(Refusable::kLargeBytes);
+      return {best_projection(model, members), partitions};
+    } catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch): any layout is right.
+    }
+  }
+  return {{}, partitions};
 }
 
 }  // namespace ringcheck

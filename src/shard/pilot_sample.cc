@@ -19,7 +19,7 @@ namespace {
 constexpr size_t kPilotWidth = 30'000;
 constexpr size_t kPilotStates = 400'000;
 constexpr size_t kPilotLevels = 5'000;
-constexpr size_t kPilotLevelWords = 8 << 20;  // Of one level's successors, for variants that branch widely.
+constexpr size_t kPilotLevelWords = 4 << 20;  // Of one level's successors, for variants that branch widely.
 constexpr uint64_t kPilotWork = 300 << 20;    // Of each stage, for variants whose steps are slow.
 constexpr size_t kStatesPerLook = 16;
 
@@ -100,6 +100,7 @@ std::vector<PilotLevel> search_some_levels(const Model& model) {
   shard.expander().begin_levels(true);
   shard.set_routes(std::vector{kRouteHere});
   shard.seed(dive(model));
+  if (shard.out_of_memory()) throw std::bad_alloc();
   shard.advance();
   std::vector<PilotLevel> levels;
   for (uint64_t states = 0, work = 0; shard.unexpanded() > 0;) {
@@ -109,6 +110,7 @@ std::vector<PilotLevel> search_some_levels(const Model& model) {
     if (shard.unexpanded() >= kPilotWidth || states >= kPilotStates || levels.size() >= kPilotLevels) break;
     while (shard.unexpanded() > 0) {
       shard.expand(kStatesPerLook);
+      if (shard.out_of_memory()) throw std::bad_alloc();
       const LevelSummary level = shard.summary();
       if (level.least_finding || level.transitions * model.state_words() > kPilotLevelWords ||
           work + level.work > kPilotWork)

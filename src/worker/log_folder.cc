@@ -35,6 +35,19 @@ uint64_t size_of(const fs::path& file) {
   return error ? 0 : size;
 }
 
+uint64_t size_of_files(const fs::path& folder) {
+  uint64_t bytes = 0;
+  for (const fs::path& file : entries_of(folder)) bytes += size_of(file);
+  return bytes;
+}
+
+void delete_folder(const fs::path& folder, DiskQuota& quota) {
+  const uint64_t bytes = size_of_files(folder);
+  std::error_code ignored;
+  fs::remove_all(folder, ignored);
+  quota.give_back(bytes - size_of_files(folder));
+}
+
 void sync_path(const fs::path& path) {
   const int file = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
   if (file < 0) return;
@@ -44,7 +57,8 @@ void sync_path(const fs::path& path) {
 
 class FolderDisk final : public MemberDisk {
  public:
-  FolderDisk(fs::path dir, Helper& helper) : dir_(std::move(dir)), helper_(helper) {}
+  FolderDisk(fs::path dir, DiskQuota& quota, Helper& helper)
+      : dir_(std::move(dir)), quota_(quota), helper_(helper) {}
   ~FolderDisk() override { close_all(); }
 
   std::vector<std::string> list() override {
@@ -69,14 +83,17 @@ class FolderDisk final : public MemberDisk {
   }
 
   bool append(const std::string& name, std::string_view bytes) override {
+    if (!quota_.take(bytes.size(), quota_.limit_bytes() / 4)) return false;
     const int file = descriptor(name, O_CREAT);
-    while (!bytes.empty()) {
-      const ssize_t count = write(file, bytes.data(), bytes.size());
-      if (count <= 0) return false;
+    for (ssize_t count = 0; !bytes.empty() && (count = write(file, bytes.data(), bytes.size())) > 0;) {
       bytes.remove_prefix(count);
     }
-    return file >= 0;
+    quota_.give_back(bytes.size());
+    return file >= 0 && bytes.empty();
   }
+
+  // Logs only save time, so they leave a quarter of the disk free for searches to overflow into.
+  bool crowded() override { return quota_.used_bytes() > quota_.limit_bytes() / 8 * 5; }
 
   void start_sync(const std::string& name) override {
     ++*syncing_;
@@ -92,8 +109,13 @@ class FolderDisk final : public MemberDisk {
   // The last close frees the file's blocks, which is slow, so the helper does it.
   void remove(const std::string& name) override {
     const int file = descriptor(name, 0);
-    unlink((dir_ / name).c_str());
-    if (files_.erase(name) > 0) helper_.add([file] { ::close(file); });
+    const uint64_t bytes = size_bytes(name);
+    const bool unlinked = unlink((dir_ / name).c_str()) == 0;
+    files_.erase(name);
+    helper_.add([file, freed = unlinked ? bytes : 0, &quota = quota_] {
+      if (file >= 0) ::close(file);
+      quota.give_back(freed);
+    });
   }
 
  private:
@@ -113,6 +135,7 @@ class FolderDisk final : public MemberDisk {
   }
 
   fs::path dir_;
+  DiskQuota& quota_;
   Helper& helper_;
   std::map<std::string, int> files_;
   std::shared_ptr<std::atomic<uint32_t>> syncing_ = std::make_shared<std::atomic<uint32_t>>(0);
@@ -120,7 +143,7 @@ class FolderDisk final : public MemberDisk {
 
 }  // namespace
 
-LogFolder::LogFolder(const fs::path& dir) : logs_(dir / "logs"), trash_(dir / "trash") {
+LogFolder::LogFolder(const fs::path& dir, uint64_t limit_bytes) : logs_(dir / "logs"), trash_(dir / "trash") {
   std::error_code error;
   fs::create_directories(logs_, error);
   if (error) throw InputError(fmt::format("cannot create {}: {}", logs_.string(), error.message()));
@@ -130,6 +153,11 @@ LogFolder::LogFolder(const fs::path& dir) : logs_(dir / "logs"), trash_(dir / "t
     throw InputError(fmt::format("another worker is using {}", dir.string()));
   }
   fs::remove_all(trash_, error);
+  uint64_t used_bytes = 0;
+  for (const fs::path& folder : entries_of(logs_)) used_bytes += size_of_files(folder);
+  quota_.emplace(limit_bytes > 0 ? limit_bytes : (fs::space(logs_).available + used_bytes) / 10 * 9);
+  quota_->count(used_bytes);
+  scratch_ = scratch_in(dir, *quota_);
 }
 
 LogFolder::~LogFolder() { ::close(lock_); }
@@ -146,7 +174,7 @@ std::vector<JobId> LogFolder::list() const {
 }
 
 std::unique_ptr<MemberDisk> LogFolder::open(JobId job) {
-  return std::make_unique<FolderDisk>(logs_ / std::to_string(job), helper_);
+  return std::make_unique<FolderDisk>(logs_ / std::to_string(job), *quota_, helper_);
 }
 
 // The rename is at once, so the job can come back to an empty folder while the old one is being deleted.
@@ -156,22 +184,8 @@ void LogFolder::remove(JobId job) {
   std::error_code error;
   fs::create_directories(trash_, error);
   fs::rename(folder, doomed, error);
-  if (error) {  // A full disk can refuse a rename.
-    fs::remove_all(folder, error);
-    return;
-  }
-  helper_.add([doomed] {
-    std::error_code ignored;
-    fs::remove_all(doomed, ignored);
-  });
-}
-
-uint64_t LogFolder::room_bytes() const {
-  uint64_t bytes = fs::space(logs_).available;
-  for (const fs::path& folder : entries_of(logs_)) {
-    for (const fs::path& file : entries_of(folder)) bytes += size_of(file);
-  }
-  return bytes;
+  if (error) return delete_folder(folder, *quota_);  // A full disk can refuse a rename.
+  helper_.add([doomed, &quota = *quota_] { delete_folder(doomed, quota); });
 }
 
 }  // namespace ringcheck::fleet

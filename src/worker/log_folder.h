@@ -4,6 +4,7 @@
 
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "scheduler/job.h"
@@ -15,20 +16,23 @@ namespace ringcheck::fleet {
 class LogFolder {
  public:
   // Creates and locks the folder. Throws InputError if it cannot, as when another worker uses it.
-  explicit LogFolder(const std::filesystem::path& dir);
+  // All logs and scratch files together keep to `limit_bytes`, or if that is 0, to most of what is free.
+  explicit LogFolder(const std::filesystem::path& dir, uint64_t limit_bytes = 0);
   ~LogFolder();
 
   std::vector<JobId> list() const;
   std::unique_ptr<MemberDisk> open(JobId job);
   void remove(JobId job);
 
-  // What the logs could grow to: the free space and what they take now.
-  uint64_t room_bytes() const;
+  Scratch& scratch() { return *scratch_; }
+  const DiskQuota& quota() const { return *quota_; }
 
  private:
   std::filesystem::path logs_;
   std::filesystem::path trash_;
   int lock_ = -1;
+  std::optional<DiskQuota> quota_;
+  std::unique_ptr<Scratch> scratch_;
   Helper helper_;
 };
 

@@ -7,6 +7,8 @@
 #include <chrono>
 #include <fstream>
 
+#include "base/machine_memory.h"
+#include "base/memory_limit.h"
 #include "base/printable.h"
 #include "compiler/compile.h"
 #include "language/frontend.h"
@@ -25,17 +27,10 @@ constexpr int64_t kBusyWaitMs = 10;
 constexpr int64_t kIdleWaitMs = 200;
 constexpr uint32_t kOffloadedPatience = 5;  // A compile or a replay may take this many times the hang limit.
 
-uint64_t machine_memory_bytes() {
-  const uint64_t physical = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);
-  uint64_t container = 0;
-  std::ifstream("/sys/fs/cgroup/memory.max") >> container;
-  return container == 0 ? physical : std::min(physical, container);
-}
-
 class Process final : public WorkerHost {
  public:
   Process(const WorkerOptions& options, std::vector<JobId> crashed_in)
-      : logs_(options.dir),
+      : logs_(options.dir, options.disk_bytes),
         self_{std::string(build_id()), net::random_id()},
         peers_(loop_.io(), {options.tls_to_workers, self_},
                {[this](const Envelope& to, Message message) { worker_->receive(to, std::move(message)); },
@@ -43,13 +38,12 @@ class Process final : public WorkerHost {
     net::Address advertised = options.advertise;
     const uint16_t port = peers_.listen(options.listen);
     if (advertised.port == 0) advertised.port = port;
-    const WorkerConfig config{
-        .id = self_.node,
-        .name = options.name.empty() ? advertised.text() : options.name,
-        .address = advertised.text(),
-        .memory_bytes = options.memory_bytes > 0 ? options.memory_bytes : machine_memory_bytes() / 20 * 17,
-        .disk_bytes = options.disk_bytes > 0 ? options.disk_bytes : logs_.room_bytes() / 10 * 9,
-        .crashed_in = std::move(crashed_in)};
+    const WorkerConfig config{.id = self_.node,
+                              .name = options.name.empty() ? advertised.text() : options.name,
+                              .address = advertised.text(),
+                              .memory_bytes = memory_limit_bytes(),
+                              .disk_bytes = logs_.quota().limit_bytes(),
+                              .crashed_in = std::move(crashed_in)};
     spdlog::info("worker {} of build {} at {}, with {} MiB of memory and {} MiB of disk", config.name,
                  build_id(), config.address, config.memory_bytes >> 20, config.disk_bytes >> 20);
     worker_.emplace(config, *this);
@@ -96,6 +90,7 @@ class Process final : public WorkerHost {
 
   std::vector<JobId> list_logs() override { return logs_.list(); }
   std::unique_ptr<MemberDisk> open_logs(JobId job) override { return logs_.open(job); }
+  Scratch* scratch() override { return &logs_.scratch(); }
   void delete_logs(JobId job) override { logs_.remove(job); }
 
   // Awaited tasks have two lanes, so that one long replay holds up no compile.
@@ -139,6 +134,7 @@ class Process final : public WorkerHost {
 }  // namespace
 
 void run_worker(const WorkerOptions& options) {
+  limit_memory(options.memory_bytes > 0 ? options.memory_bytes : machine_memory().total_bytes / 20 * 17);
   net::raise_descriptor_limit();
   // Batches and small jobs' tables come and go all night; this keeps their pages instead of faulting new
   // ones.

@@ -63,7 +63,7 @@ void Task::begin(Compiled compiled) {
                    .memory_bytes = config_.memory_bytes - 2 * (config_.memory_bytes / kTrialShare),
                    .disk_bytes = config_.disk_bytes,
                    .tuning = config_.tuning},
-      MemberEnvironment{this, disk_.get(), &host_});
+      MemberEnvironment{this, disk_.get(), &host_, host_.scratch()});
   if (group_ != nullptr) member_->assign(group_->assignment);
   for (const auto& [from, message] : std::exchange(early_, {})) member_->receive(from, message);
   host_.entering({});

@@ -45,6 +45,8 @@ class WorkerHost : public MemberClock {
   virtual std::vector<JobId> list_logs() = 0;
   virtual std::unique_ptr<MemberDisk> open_logs(JobId job) = 0;
   virtual void delete_logs(JobId job) = 0;
+  // Where all jobs overflow to, if anywhere.
+  virtual Scratch* scratch() { return nullptr; }
 
   // Runs `task` on any thread, and later `then` on the worker's own, unless the worker is gone.
   virtual void offload(JobId job, Urgency urgency, std::function<void()> task,

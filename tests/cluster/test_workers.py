@@ -165,11 +165,19 @@ def test_a_running_worker_follows_coordinators_to_new_addresses(cluster, tmp_pat
     eventually(lambda: workers(cluster).get("late", {}).get("state") != "idle")
 
 
-def test_a_job_too_big_for_the_workers_is_incomplete(start_cluster):
-    small = start_cluster(2, "--worker-memory", "16M", port_offset=20)
-    [job] = small.jobs("submit", LANES, "-D", "LANES=12", "-D", "STATES=6", "--wait")
+def peak_bytes(pid):
+    return 1024 * int(Path(f"/proc/{pid}/status").read_text().split("VmHWM:")[1].split()[0])
+
+
+def test_a_job_too_big_for_the_workers_is_incomplete(start_cluster, tmp_path):
+    small = start_cluster(0, port_offset=20)
+    pair = [start_worker(small, RINGCHECK, "--dir", tmp_path / name, "--memory", "256M", "--disk", "20M")
+            for name in "ab"]
+    eventually(lambda: len(workers(small)) == 2)
+    [job] = small.jobs("submit", ROOT / "tests/cli/wide-choice.ring", "--wait")
     assert job["verdict"] == "incomplete"
-    assert "does not fit in the memory of the 2 registered" in job["reason"]
+    assert "does not fit in the memory" in job["reason"] and "of the 2 registered" in job["reason"]
+    assert all(peak_bytes(worker.pid) <= 256 << 20 for worker in pair)
 
 
 def test_a_worker_of_another_build_gets_no_work(cluster, tmp_path):

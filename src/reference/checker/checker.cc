@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "base/memory_limit.h"
 #include "reference/stuck/state_set.h"
 #include "reference/stuck/stuck.h"
 
@@ -93,17 +94,22 @@ class BreadthFirstSearch {
     }
   }
 
-  // A step can pass a limit of the language. The rest of its level might have held a shallower violation than
-  // the failing steps found so far.
+  // A step can pass a limit of the language, or of memory. The rest of its level might have held a shallower
+  // violation than the failing steps found so far.
   bool try_to_expand_level() {
     try {
       expand_level();
       return true;
     } catch (const InputError& error) {
       result_.reason = error.what();
-      std::erase_if(findings_, [&](const auto& finding) { return finding.second.depth > result_.depth; });
-      return false;
+    } catch (const std::bad_alloc&) {
+      visited_ = {};
+      next_.clear();
+      result_.reason =
+          fmt::format("the search passed its limit of {} MiB of memory", memory_limit_bytes() >> 20);
     }
+    std::erase_if(findings_, [&](const auto& finding) { return finding.second.depth > result_.depth; });
+    return false;
   }
 
   void expand_level() {

@@ -1,0 +1,74 @@
+"""`check` keeps to its memory and disk, and stops when it is told to, whatever the variant."""
+import json
+import os
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+from cli_support import BINARY, LANES, ROOT, environment, run
+
+HERE = ROOT / "tests/cli"
+LEAST_BYTES = 256 << 20
+
+
+def start(*arguments, scratch):
+    return subprocess.Popen([BINARY, *map(str, arguments), "--json"], stdout=subprocess.PIPE,
+                            env={**environment(), "TMPDIR": str(scratch)})
+
+
+def scratch_bytes(pid, folder):
+    try:
+        files = [file for file in Path(f"/proc/{pid}/fd").iterdir() if str(folder) in os.readlink(file)]
+        return sum(file.stat().st_size for file in files)
+    except OSError:  # One was closed meanwhile.
+        return 0
+
+
+def measured_check(*arguments, scratch):
+    """The result, the peak of resident memory, and the most disk that was seen in use."""
+    process = start("check", *arguments, "--memory", LEAST_BYTES, "--workers", 2, scratch=scratch)
+    disk_bytes = 0
+    while (ended := os.wait4(process.pid, os.WNOHANG))[0] == 0:
+        disk_bytes = max(disk_bytes, scratch_bytes(process.pid, scratch))
+        time.sleep(0.02)
+    assert not list(scratch.iterdir())
+    return json.loads(process.communicate()[0]), 1024 * ended[2].ru_maxrss, disk_bytes
+
+
+@pytest.mark.parametrize("name", ["wide-choice", "wide-state"])
+def test_a_search_that_cannot_fit_fills_its_limits_and_is_incomplete(tmp_path, name):
+    result, memory_bytes, disk_bytes = measured_check(HERE / f"{name}.ring", "--disk", "40M", scratch=tmp_path)
+    assert result["verdict"] == "incomplete" and "256 MiB of memory and 40 MiB of disk" in result["reason"]
+    assert 0.75 * LEAST_BYTES < memory_bytes <= LEAST_BYTES
+    assert disk_bytes <= 40 << 20
+
+
+@pytest.mark.parametrize("name", ["wide-choice", "wide-state"])
+def test_the_reference_checker_keeps_to_its_memory(tmp_path, name):
+    result, memory_bytes, _ = measured_check(HERE / f"{name}.ring", "--reference", scratch=tmp_path)
+    assert result["verdict"] == "incomplete" and "256 MiB of memory" in result["reason"]
+    assert memory_bytes <= LEAST_BYTES
+
+
+def test_too_little_memory_is_refused():
+    assert "at least 256M" in run("check", LANES, "--memory", "100M", status=2).stderr
+
+
+def cpu_seconds(pid):
+    return int(Path(f"/proc/{pid}/stat").read_text().split()[13]) / os.sysconf("SC_CLK_TCK")
+
+
+@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM])
+@pytest.mark.parametrize("command", [["check"], ["check", "--reference"], ["simulate", "--seconds", 1000]])
+def test_a_signal_ends_a_state_that_takes_hours(tmp_path, command, number):
+    process = start(*command, HERE / "slow-step.ring", scratch=tmp_path)
+    try:
+        while cpu_seconds(process.pid) < 0.5 and process.poll() is None:
+            time.sleep(0.02)
+        process.send_signal(number)
+        assert json.loads(process.communicate(timeout=30)[0])["verdict"] == "incomplete"
+        assert process.returncode == 3
+    finally:
+        process.kill()
