@@ -95,8 +95,8 @@ inline Share::Share(const Context& context, const Layout& layout)
       recorder(shard, layout, stamp_of(context.job, layout),
                {.log = context.log.get(),
                 .scratch = context.environment.scratch,
-                .disk_bytes = context.config.disk_bytes / 4,
-                .memory_bytes = context.config.memory_bytes / 16,
+                .disk_bytes = context.config.disk_bytes,
+                .memory_bytes = context.config.memory_bytes,
                 .buffer_bytes =
                     std::min(context.config.tuning.log_buffer_bytes, context.config.memory_bytes / 64)}) {}
 

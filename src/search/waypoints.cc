@@ -11,7 +11,7 @@ constexpr uint64_t kSharedPieceBytes = 32 << 10;
 // A call of record_some() ends at about this part of the buffers' limit.
 constexpr uint64_t kSlicesPerBuffer = 16;
 // A scratch file is freed only when all its pieces are dropped.
-constexpr uint64_t kFilesPerDisk = 8;
+constexpr uint64_t kFilesPerDisk = 32;
 
 }  // namespace
 
@@ -24,8 +24,9 @@ void Waypoints::begin_level(uint32_t level, std::span<const uint32_t> partitions
     }
   }
   // The logs and the search itself need the disk more.
-  const bool crowded = room_.log != nullptr && room_.log->crowded();
-  most_stored_bytes_ = std::min(room_.disk_bytes, crowded ? stored_bytes_ / 4 * 3 : UINT64_MAX);
+  const bool crowded = (room_.log != nullptr && room_.log->crowded()) ||
+                       stored_bytes_ + shard_.disk_bytes() > room_.disk_bytes / 4 * 3;
+  most_stored_bytes_ = crowded ? stored_bytes_ / 4 * 3 : room_.disk_bytes / 4;
 }
 
 // A piece is a series of levels, each with a run of encoded states.
@@ -86,7 +87,7 @@ bool Waypoints::write_to_scratch(std::string_view bytes, Stored& stored) {
 
 // The earliest levels go first, since they are the quickest to find again.
 void Waypoints::make_room() {
-  while (stored_bytes_ > most_stored_bytes_ || held_bytes_ > room_.memory_bytes) {
+  while (stored_bytes_ > most_stored_bytes_ || held_bytes_ > room_.memory_bytes / 16) {
     uint32_t earliest = UINT32_MAX;
     for (const auto& [partition, chain] : chains_) {
       earliest = std::min(earliest, chain.pieces.empty() ? UINT32_MAX : chain.pieces.front().label.level);

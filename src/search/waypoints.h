@@ -10,6 +10,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -32,8 +33,8 @@ class Waypoints {
   struct Room {
     Log* log = nullptr;
     Scratch* scratch = nullptr;
-    uint64_t disk_bytes = 0;
-    uint64_t memory_bytes = 0;
+    uint64_t disk_bytes = 0;    // The member's, of which waypoints take a quarter at most.
+    uint64_t memory_bytes = 0;  // Likewise, a 16th.
     uint64_t buffer_bytes = 0;  // Small levels wait in memory to share a piece, up to so many bytes in all.
   };
 

@@ -105,6 +105,17 @@ TEST(Tracing, TheWalkGoesOnWhenEveryWaypointIsLost) {
   expect_same_answer(group.finish(), on_one_thread(far_violation()));
 }
 
+TEST(Tracing, WaypointsThatDidNotFitAreMadeAgain) {
+  MemberConfig config = small_config();
+  config.disk_bytes = 8'000;
+  TestGroup group(lanes_model(far_violation()), config);
+  group.add_members(2);
+  group.assign();
+  const SearchOutcome outcome = group.finish();
+  expect_same_answer(outcome, on_one_thread(far_violation()));
+  EXPECT_GT(outcome.recoveries, 0);
+}
+
 TEST(Tracing, WaypointsMoveWithTheirPartitionsAtAnyMoment) {
   const SearchOutcome wanted = on_one_thread(far_violation());
   for (const uint32_t steps : {0, 1, 17, 33}) {
