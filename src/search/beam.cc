@@ -8,7 +8,8 @@ namespace ringcheck::search {
 void Nearest::offer(std::span<const uint64_t> state, Way way) {
   uint32_t distance = 0;
   for (size_t word = 0; word < state.size(); ++word) {
-    if (state[word] != target_[word] && (distance += std::popcount(state[word] ^ target_[word])) > reach_) {
+    distance += state[word] == target_[word] ? 0 : std::popcount(state[word] ^ target_[word]);
+    if (distance > reach_) {
       return;
     }
   }

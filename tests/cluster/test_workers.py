@@ -78,7 +78,8 @@ def test_a_worker_killed_during_a_walk_does_not_change_the_trace(cluster, tmp_pa
     [result] = cluster.jobs("wait", job)
     assert (result["verdict"], result["depth"], result["recoveries"]) == ("violation", depth, 1)
     cluster.run("trace", job, "--trace-out", tmp_path / "cluster.trace")
-    subprocess.run([RINGCHECK, "check", *variant, "--trace-out", tmp_path / "check.trace"], capture_output=True)
+    subprocess.run([RINGCHECK, "check", *variant, "--trace-out", tmp_path / "check.trace"],
+                   capture_output=True)
     assert (tmp_path / "cluster.trace").read_bytes() == (tmp_path / "check.trace").read_bytes()
 
 
