@@ -13,7 +13,7 @@
 #include "cli/options.h"
 #include "cli/terminal.h"
 #include "cli/variants.h"
-#include "compiler/compile.h"
+#include "job/variant_job.h"
 #include "reference/checker/checker.h"
 #include "reference/merged/merged.h"
 #include "report/result.h"
@@ -113,10 +113,9 @@ Result check_on_threads(const Program& program, const CheckOptions& options, Sea
   const Pruning pruning = options.no_prune        ? Pruning::kOff
                           : options.check_pruning ? Pruning::kChecked
                                                   : Pruning::kOn;
-  SearchOutcome outcome = search_on_threads(compile(program, {.pruning = pruning}), search);
+  SearchOutcome outcome = search_on_threads(compile_job(program, {.pruning = pruning}, {}), search);
   if (outcome.verdict == Verdict::kIncomplete && *search.cancel) outcome.reason = kInterruptedReason;
-  const Refusable refusable;
-  return make_result(program, outcome, progress.watch.seconds());
+  return finish_job(program, std::move(outcome), progress.watch.seconds(), {});
 }
 
 ReferenceResult search_reference(const Semantics& semantics, const CheckOptions& options,

@@ -8,6 +8,8 @@
 #include "base/error.h"
 #include "base/printable.h"
 #include "cli/command.h"
+#include "job/child_process.h"
+#include "job/variant_job.h"
 #include "language/syntax/diagnostics.h"
 #include "net/build_id.h"
 
@@ -81,6 +83,7 @@ int fail(const std::exception& error, ExitStatus status) {
 
 int main(int argc, char** argv) {
   using ringcheck::cli::ExitStatus;
+  if (argc == 2 && argv[1] == ringcheck::kChildArgument) ringcheck::serve_job_child();
   try {
     return static_cast<int>(ringcheck::cli::run(argc, argv));
   } catch (const ringcheck::cli::CommandError& error) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/error.h"
 #include "compiler/actions/usual_changes.h"
 #include "compiler/expander/native_model.h"
 #include "compiler/expander/stepper.h"
@@ -9,13 +10,14 @@
 namespace ringcheck {
 namespace compiler {
 
-NativeModel::NativeModel(Program checked, const CompileOptions& chosen)
+NativeModel::NativeModel(Program checked, const CompileOptions& chosen, CodeSource source)
     : program(std::move(checked)),
       options(chosen),
       plan(program, {}),
       layout(plan),
       table(plan, layout),
-      quick_(plan, layout, table, Effort::kQuickToCompile),
+      source_(std::move(source)),
+      quick_(table, code(CodeEffort::kQuickToCompile)),
       current_(&quick_),
       initial_state_(layout.blank_state(program)) {
   Stepper stepper(table, layout.words, program.points.count);
@@ -31,9 +33,17 @@ NativeModel::NativeModel(Program checked, const CompileOptions& chosen)
   }
 }
 
+std::string NativeModel::code(CodeEffort effort) const {
+  return source_ ? source_(effort) : write_kernel(plan, layout, table, effort);
+}
+
 void NativeModel::optimise() const {
   std::call_once(optimising_, [&] {
-    current_.store(&optimised_.emplace(plan, layout, table, Effort::kQuickToRun), std::memory_order_release);
+    try {
+      current_.store(&optimised_.emplace(table, code(CodeEffort::kQuickToRun)), std::memory_order_release);
+    } catch (const InputError&) {
+      return;  // The search goes on with the code that it has.
+    }
   });
 }
 
@@ -43,8 +53,15 @@ void check_state_width(const Program& program) {
   [[maybe_unused]] const compiler::Layout layout(Plan(program, {}));
 }
 
-std::shared_ptr<const Model> compile(const Program& program, const CompileOptions& options) {
-  return std::make_shared<compiler::NativeModel>(program, options);
+std::string generate_code(const Program& program, const CompileOptions& /*options*/, CodeEffort effort) {
+  const Plan plan(program, {});
+  const compiler::Layout layout(plan);
+  return write_kernel(plan, layout, compiler::ActionTable(plan, layout), effort);
+}
+
+std::shared_ptr<const Model> compile(const Program& program, const CompileOptions& options,
+                                     CodeSource source) {
+  return std::make_shared<compiler::NativeModel>(program, options, std::move(source));
 }
 
 }  // namespace ringcheck

@@ -2,7 +2,9 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
+#include <string>
 
 #include "compiler/model.h"
 #include "language/program.h"
@@ -24,7 +26,16 @@ struct CompileOptions {
 // Throws InputError if a state of the program is wider than kMaxStateBytes. Quick: it compiles nothing.
 void check_state_width(const Program& program);
 
+enum class CodeEffort : uint8_t { kQuickToCompile, kQuickToRun };
+
+// An object file for this processor. Its time and memory have no useful bound.
+std::string generate_code(const Program& program, const CompileOptions& options, CodeEffort effort);
+
+// Stands in for generate_code(), and may throw InputError.
+using CodeSource = std::function<std::string(CodeEffort)>;
+
 // Throws InputError as check_state_width does. The model does not refer to `program`. Thread-safe.
-std::shared_ptr<const Model> compile(const Program& program, const CompileOptions& options = {});
+std::shared_ptr<const Model> compile(const Program& program, const CompileOptions& options = {},
+                                     CodeSource source = {});
 
 }  // namespace ringcheck

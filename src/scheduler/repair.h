@@ -1,8 +1,8 @@
 // Takes dead, silent and cut-off workers out of groups, and ends a job that is the cause of their trouble.
 //
-// Partitions and failing machines must never end a job, so it takes evidence. A worker that crashes, hangs or
-// overfills its memory in a job's code says so itself. One that is killed leaves no word, and then only a
-// long run of deaths counts that strike one small group and spare the rest of the fleet.
+// Partitions and failing machines must never end a job, so it takes evidence. A worker that crashes or hangs
+// in a job's code says so itself. One that is killed leaves no word, and then only a long run of deaths
+// counts, which strike one small group and spare the rest of the fleet.
 #pragma once
 
 #include "scheduler/state.h"

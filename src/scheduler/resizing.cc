@@ -7,6 +7,7 @@
 namespace ringcheck::fleet {
 namespace {
 
+constexpr int64_t kLongCompileMs = 10'000;
 constexpr int64_t kSlowMs = 120'000;
 // A move stops the search while memory crosses the network, so a fuller group waits longer between moves.
 constexpr int64_t kBytesPerMsOfGap = 80'000;
@@ -161,6 +162,16 @@ class Resizer {
       if (job.size() > share.need) job.member(id)->leaving = job.changed = true;
     }
     const uint32_t size = job.size();
+    // A guest that is still compiling has nothing to hand over, and may be short of memory where it is.
+    const auto compiles = [](const auto& member) {
+      return member.guest && !member.leaving && !member.report.compiled;
+    };
+    while (size >= share.need && state_.now_ms - job.formed_ms > kLongCompileMs &&
+           std::ranges::any_of(job.members, compiles)) {
+      WorkerEntry& worker = *std::ranges::find_if(job.members, compiles)->worker;
+      state_.remove_member(job, worker);
+      state_.remove_holder(job, worker);
+    }
     for (MemberEntry& member : job.members) {
       const bool spared = member.worker->draining
                               ? size >= std::max(job.progress.needed_members, job.note.too_few + 1)

@@ -5,16 +5,15 @@
 #include <unistd.h>
 
 #include <chrono>
-#include <fstream>
+#include <csignal>
 
 #include "base/machine_memory.h"
 #include "base/memory_limit.h"
 #include "base/printable.h"
-#include "compiler/compile.h"
+#include "job/variant_job.h"
 #include "language/frontend.h"
 #include "net/build_id.h"
 #include "net/secrets.h"
-#include "report/result.h"
 #include "worker/log_folder.h"
 #include "worker/peer_links.h"
 #include "worker/self_restart.h"
@@ -25,7 +24,6 @@ namespace {
 
 constexpr int64_t kBusyWaitMs = 10;
 constexpr int64_t kIdleWaitMs = 200;
-constexpr uint32_t kOffloadedPatience = 5;  // A compile or a replay may take this many times the hang limit.
 
 class Process final : public WorkerHost {
  public:
@@ -53,29 +51,20 @@ class Process final : public WorkerHost {
 
   [[noreturn]] void run() {
     while (true) {
-      searching_.enter({});
+      hang_watch_.enter({});
       const bool more = worker_->work();
       loop_.turn(more ? 0 : worker_->idle() ? kIdleWaitMs : kBusyWaitMs);
     }
   }
 
  private:
-  struct Lane {
-    Activity activity;
-    Helper helper;
-  };
-
   Uplink::Events uplink_events(uint32_t hang_limit_s) {
     return {.message =
                 [this](LinkId link, ToWorker message) {
                   loop_.post([this, link, message = std::move(message)] { worker_->receive(link, message); });
                 },
             .closed = [this](LinkId link) { loop_.post([this, link] { worker_->closed(link); }); },
-            .second =
-                [this, hang_limit_s] {
-                  searching_.check(hang_limit_s);
-                  for (Lane& lane : lanes_) lane.activity.check(kOffloadedPatience * hang_limit_s);
-                }};
+            .second = [this, hang_limit_s] { hang_watch_.check(hang_limit_s); }};
   }
 
   uint64_t now_us() override {
@@ -93,40 +82,35 @@ class Process final : public WorkerHost {
   Scratch* scratch() override { return &logs_.scratch(); }
   void delete_logs(JobId job) override { logs_.remove(job); }
 
-  // Awaited tasks have two lanes, so that one long replay holds up no compile.
-  void offload(JobId job, Urgency urgency, std::function<void()> task, std::function<void()> then) override {
-    const size_t index = urgency == Urgency::kSpare ? 2 : queued_[1] < queued_[0] ? 1 : 0;
-    ++queued_[index];
-    lanes_[index].helper.add([this, job, index, task = std::move(task), then = std::move(then)]() mutable {
-      lanes_[index].activity.enter(job);
-      task();
-      lanes_[index].activity.enter({});
-      loop_.post([this, index, then = std::move(then)] {
-        --queued_[index];
-        then();
-      });
-    });
+  // A thread each, so that no job's compile or replay waits for another's. The process outlasts them all.
+  void offload(JobId job, std::function<void()> work, std::function<void()> then) override {
+    std::thread([this, job, work = std::move(work), then = std::move(then)]() mutable {
+      name_running_job(job);
+      work();
+      name_running_job({});
+      loop_.post(std::move(then));
+    }).detach();
   }
 
-  Compiled compile(const JobSpec& job) override {
+  Compiled compile(const JobSpec& job, std::stop_token stop) override {
     auto program = std::make_shared<const Program>(build_program(job.variant));
     require_goal(*program);
-    return {ringcheck::compile(*program), [program](const SearchOutcome& outcome, double seconds) {
-              Result result = make_result(*program, outcome, seconds);
+    const std::shared_ptr<const Model> model = compile_job(*program, {}, stop);
+    return {model, [model] { model->optimise(); },
+            [program, stop](const SearchOutcome& outcome, double seconds) {
+              Result result = finish_job(*program, outcome, seconds, stop);
               return JobResult{std::move(result.json), std::move(result.trace)};
             }};
   }
 
-  void entering(std::optional<JobId> job) override { searching_.enter(job); }
+  void entering(std::optional<JobId> job) override { hang_watch_.enter(job); }
   void log(const std::string& line) override { spdlog::info("{}", printable(line)); }
 
   net::Loop loop_;
   LogFolder logs_;
   net::Identity self_;
   PeerLinks peers_;
-  Activity searching_{true};
-  std::array<uint32_t, 3> queued_{};
-  std::array<Lane, 3> lanes_;
+  HangWatch hang_watch_;
   std::optional<Worker> worker_;
   std::optional<Uplink> uplink_;
 };
@@ -135,6 +119,8 @@ class Process final : public WorkerHost {
 
 void run_worker(const WorkerOptions& options) {
   limit_memory(options.memory_bytes > 0 ? options.memory_bytes : machine_memory().total_bytes / 20 * 17);
+  // Nothing needs flushing. The first process of a container would ignore these without a handler.
+  for (const int signal : {SIGTERM, SIGINT}) std::signal(signal, [](int) { std::_Exit(0); });
   net::raise_descriptor_limit();
   // Batches and small jobs' tables come and go all night; this keeps their pages instead of faulting new
   // ones.

@@ -20,7 +20,7 @@ struct Restart {
   std::vector<std::string> words;
   std::vector<char*> arguments;
   std::vector<char*> environment;
-  std::array<char, 64> blame{};
+  std::array<char, 64> setting{};
   std::array<char, 1 << 16> stack{};
   std::atomic_flag begun;
 };
@@ -30,7 +30,7 @@ thread_local std::optional<JobId> running_job;
 
 void restart_process(std::optional<JobId> job, std::string_view message) {
   while (restart->begun.test_and_set()) pause();
-  if (job) std::to_chars(restart->blame.begin() + kVariable.size() + 1, restart->blame.end() - 1, *job);
+  if (job) std::to_chars(restart->setting.begin() + kVariable.size() + 1, restart->setting.end() - 1, *job);
   std::ignore = write(STDERR_FILENO, message.data(), message.size());
   execve("/proc/self/exe", restart->arguments.data(), restart->environment.data());
 }
@@ -45,8 +45,8 @@ void on_fault(int signal) {
 
 std::vector<JobId> restart_after_crashes() {
   std::vector<JobId> crashed_in;
-  if (const char* blamed = std::getenv(std::string(kVariable).c_str())) {
-    if (*blamed != '\0') crashed_in.push_back(std::strtoull(blamed, nullptr, 10));
+  if (const char* named = std::getenv(std::string(kVariable).c_str())) {
+    if (*named != '\0') crashed_in.push_back(std::strtoull(named, nullptr, 10));
     unsetenv(std::string(kVariable).c_str());
   }
   static Restart prepared;
@@ -55,8 +55,8 @@ std::vector<JobId> restart_after_crashes() {
   for (std::string& word : prepared.words) prepared.arguments.push_back(word.data());
   prepared.arguments.push_back(nullptr);
   for (char** entry = environ; *entry != nullptr; ++entry) prepared.environment.push_back(*entry);
-  prepared.blame[kVariable.copy(prepared.blame.data(), kVariable.size())] = '=';
-  prepared.environment.insert(prepared.environment.end(), {prepared.blame.data(), nullptr});
+  prepared.setting[kVariable.copy(prepared.setting.data(), kVariable.size())] = '=';
+  prepared.environment.insert(prepared.environment.end(), {prepared.setting.data(), nullptr});
   restart = &prepared;
 
   const stack_t stack{.ss_sp = prepared.stack.data(), .ss_size = prepared.stack.size()};
@@ -69,16 +69,18 @@ std::vector<JobId> restart_after_crashes() {
   return crashed_in;
 }
 
-void Activity::enter(std::optional<JobId> job) {
+void name_running_job(std::optional<JobId> job) { running_job = job; }
+
+void HangWatch::enter(std::optional<JobId> job) {
   running_job = job;
   job_.store(job.value_or(0), std::memory_order_relaxed);
   inside_.store(job.has_value(), std::memory_order_relaxed);
   calls_.fetch_add(1, std::memory_order_relaxed);
 }
 
-void Activity::check(uint32_t limit_s) {
+void HangWatch::check(uint32_t limit_s) {
   const uint64_t calls = calls_;
-  stuck_s_ = (endless_ || inside_) && calls == checked_calls_ ? stuck_s_ + 1 : 0;
+  stuck_s_ = calls == checked_calls_ ? stuck_s_ + 1 : 0;
   checked_calls_ = calls;
   if (stuck_s_ < limit_s) return;
   restart_process(inside_ ? std::optional(job_.load()) : std::nullopt,

@@ -14,21 +14,20 @@ namespace ringcheck::fleet {
 // Call it once, before any thread starts. Gives the job, if any, that ended the previous process.
 std::vector<JobId> restart_after_crashes();
 
-// What one thread is doing. That thread calls enter(), and one other thread may call check().
-class Activity {
- public:
-  // An endless activity is stuck whenever enter() is not called, and any other only inside a job.
-  explicit Activity(bool endless = false) : endless_(endless) {}
+// Names the job whose code this thread runs from now on, if any.
+void name_running_job(std::optional<JobId> job);
 
-  // Names the job whose code the thread runs from now on, if any.
+// Watches a thread that must call enter() again and again. One other thread may call check().
+class HangWatch {
+ public:
+  // As name_running_job().
   void enter(std::optional<JobId> job);
 
-  // Call it once a second. Restarts the process as after a crash, once the thread has been stuck for
+  // Call it once a second. Restarts the process as after a crash, once enter() has not been called for
   // `limit_s` checks. Counting checks leaves out the time that the process was paused.
   void check(uint32_t limit_s);
 
  private:
-  const bool endless_;
   std::atomic<JobId> job_ = 0;
   std::atomic<bool> inside_ = false;
   std::atomic<uint64_t> calls_ = 0;

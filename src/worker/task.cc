@@ -30,23 +30,25 @@ Task::Task(const Start& start, const WorkerConfig& config, WorkerHost& host,
       finish_(std::move(finish)),
       started_us_(host.now_us()) {}
 
+void Task::offload(std::function<void()> work, std::function<void()> then) {
+  host_.offload(job_->id, std::move(work), [stop = stop_.get_token(), then = std::move(then)] {
+    if (!stop.stop_requested()) then();
+  });
+}
+
 void Task::compile() {
   auto made = std::make_shared<std::variant<Compiled, JobResult>>();
-  host_.offload(
-      job_->id, WorkerHost::Urgency::kAwaited,
-      [made, job = job_, &host = host_] {
+  offload(
+      [made, job = job_, &host = host_, stop = stop_.get_token()] {
         try {
-          *made = host.compile(*job);
+          *made = host.compile(*job, stop);
         } catch (const InputError& error) {
-          Result result = make_result(job->variant, {.reason = error.what()});
-          *made = JobResult{std::move(result.json), {}};
+          *made = JobResult{make_result(job->variant, {.reason = error.what()}).json, {}};
         }
       },
-      [made, weak = weak_from_this()] {
-        const auto task = weak.lock();
-        if (task == nullptr) return;
-        if (auto* compiled = std::get_if<Compiled>(made.get())) return task->begin(std::move(*compiled));
-        task->finish_({task->job_->id, task->identity_, std::get<JobResult>(std::move(*made))});
+      [this, made] {
+        if (auto* compiled = std::get_if<Compiled>(made.get())) return begin(std::move(*compiled));
+        finish_({job_->id, identity_, std::get<JobResult>(std::move(*made))});
       });
 }
 
@@ -125,15 +127,9 @@ void Task::describe(SearchOutcome outcome) {
   describing_ = true;
   outcome.recoveries = std::max(outcome.recoveries, group_->recoveries);
   auto result = std::make_shared<JobResult>();
-  // The result is kept even if the task has been stopped meanwhile.
-  host_.offload(
-      job_->id, WorkerHost::Urgency::kAwaited,
-      [result, describe = compiled_.describe, outcome = std::move(outcome), ms = elapsed_ms()] {
-        *result = describe(outcome, static_cast<double>(ms) / 1000);
-      },
-      [result, finish = finish_, job = job_->id, identity = identity_] {
-        finish({job, identity, std::move(*result)});
-      });
+  offload([result, describe = compiled_.describe, outcome = std::move(outcome),
+           ms = elapsed_ms()] { *result = describe(outcome, static_cast<double>(ms) / 1000); },
+          [this, result] { finish_({job_->id, identity_, std::move(*result)}); });
 }
 
 void Task::review() {
@@ -142,14 +138,7 @@ void Task::review() {
   const MemberStatus before = std::exchange(status_, member_->status());
   if (status_.last_trouble != before.last_trouble)
     host_.log(fmt::format("job {}: {}", job_->id, status_.last_trouble));
-  if (status_.large && !trial() && !std::exchange(optimising_, true)) {
-    host_.offload(
-        job_->id, WorkerHost::Urgency::kSpare,
-        [weak = std::weak_ptr(compiled_.model)] {
-          if (const auto model = weak.lock()) model->optimise();
-        },
-        [] {});
-  }
+  if (status_.large && !trial() && !std::exchange(optimising_, true)) offload(compiled_.optimise, [] {});
 }
 
 bool Task::outgrown() const {

@@ -1,5 +1,5 @@
 // One job on one worker: it compiles the variant, hosts the Member, and turns its outcome into a result. The
-// slow parts are offloaded, and dropped if the task has ended by then. Not thread-safe.
+// slow parts are offloaded, and stopped when the task ends. Not thread-safe.
 #pragma once
 
 #include <deque>
@@ -12,11 +12,12 @@
 
 namespace ringcheck::fleet {
 
-class Task final : public MemberNetwork, public std::enable_shared_from_this<Task> {
+class Task final : public MemberNetwork {
  public:
   // `finish` is called at most once, from a later turn of the worker.
   Task(const Start& start, const WorkerConfig& config, WorkerHost& host,
        std::function<void(Finished)> finish);
+  ~Task() override { stop_.request_stop(); }
 
   void compile();
   void assign(const Assign& assign);
@@ -37,6 +38,8 @@ class Task final : public MemberNetwork, public std::enable_shared_from_this<Tas
   bool trial() const { return group_ == nullptr || group_->trial; }
   bool outgrown() const;
   void send(MemberId to, Message message) override;
+  // `then` is not called once the task has ended.
+  void offload(std::function<void()> work, std::function<void()> then);
   void begin(Compiled compiled);
   void describe(SearchOutcome outcome);
   int64_t elapsed_ms() const;
@@ -47,6 +50,7 @@ class Task final : public MemberNetwork, public std::enable_shared_from_this<Tas
   const WorkerConfig& config_;
   WorkerHost& host_;
   std::function<void(Finished)> finish_;
+  std::stop_source stop_;
 
   std::shared_ptr<const Group> group_;
   std::unordered_map<MemberId, Peer> peers_;

@@ -75,9 +75,9 @@ void Worker::obey(const Start& start) {
   tasks_.erase(job);
   if (std::ranges::find(logs_, job) == logs_.end()) logs_.push_back(job);
   auto task =
-      std::make_shared<Task>(start, config_, host_, [this](Finished finished) { hold(std::move(finished)); });
+      std::make_unique<Task>(start, config_, host_, [this](Finished finished) { hold(std::move(finished)); });
   task->turn = turn_;
-  tasks_.emplace(job, task).first->second->compile();
+  tasks_.emplace(job, std::move(task)).first->second->compile();
 }
 
 void Worker::obey(const Assign& assign) {

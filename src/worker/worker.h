@@ -8,6 +8,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <stop_token>
 #include <string>
 #include <utility>
 #include <vector>
@@ -29,14 +30,13 @@ struct Envelope {
 // A job's variant, ready to search.
 struct Compiled {
   std::shared_ptr<const Model> model;
+  std::function<void()> optimise;
   std::function<JobResult(const SearchOutcome& outcome, double seconds)> describe;
 };
 
 // None of these may call back into the worker.
 class WorkerHost : public MemberClock {
  public:
-  enum class Urgency : uint8_t { kAwaited, kSpare };
-
   virtual void send(LinkId link, FromWorker message) = 0;
   // It may be lost, as in MemberNetwork.
   virtual void send(const Peer& peer, const Envelope& envelope, Message message) = 0;
@@ -48,11 +48,11 @@ class WorkerHost : public MemberClock {
   // Where all jobs overflow to, if anywhere.
   virtual Scratch* scratch() { return nullptr; }
 
-  // Runs `task` on any thread, and later `then` on the worker's own, unless the worker is gone.
-  virtual void offload(JobId job, Urgency urgency, std::function<void()> task,
-                       std::function<void()> then) = 0;
-  // Called from an offloaded task. Throws InputError if the variant does not compile.
-  virtual Compiled compile(const JobSpec& job) = 0;
+  // Runs `work` on any thread, and later `then` on the worker's own, unless the worker is gone.
+  virtual void offload(JobId job, std::function<void()> work, std::function<void()> then) = 0;
+  // Called from offloaded work. Throws InputError if the variant does not compile. It, and the functions
+  // that it gives, end early once `stop` is requested.
+  virtual Compiled compile(const JobSpec& job, std::stop_token stop) = 0;
 
   // Names the job whose code this thread runs from now on, if any, so that a crash can be blamed on it.
   virtual void entering(std::optional<JobId> job) = 0;
@@ -108,7 +108,7 @@ class Worker {
 
   WorkerConfig config_;
   WorkerHost& host_;
-  std::map<JobId, std::shared_ptr<Task>> tasks_;
+  std::map<JobId, std::unique_ptr<Task>> tasks_;
   std::map<JobId, Finished> results_;
   std::vector<JobId> logs_;  // Of the jobs that it runs, too.
 

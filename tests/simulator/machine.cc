@@ -154,9 +154,7 @@ std::unique_ptr<MemberDisk> Machine::open_logs(JobId job) {
   return disk.open(job, [this, job] { cluster_.judge.see_sync(node, job); });
 }
 
-// A spare task would optimise a model that other nights share, so it never gets its turn.
-void Machine::offload(JobId /*job*/, Urgency urgency, Action task, Action then) {
-  if (urgency == Urgency::kSpare) return;
+void Machine::offload(JobId /*job*/, Action task, Action then) {
   thread_.after(uint64_t{slowness} * spread(world_.dice, kMs, 200 * kMs),
                 [this, task = std::move(task), then = std::move(then)] {
                   task();
@@ -164,8 +162,9 @@ void Machine::offload(JobId /*job*/, Urgency urgency, Action task, Action then) 
                 });
 }
 
-fleet::Compiled Machine::compile(const JobSpec& job) {
-  return {cluster_.scenario.jobs.at(job.id - 1).specimen->model,
+// Other nights share the model, so it is never optimised.
+fleet::Compiled Machine::compile(const JobSpec& job, std::stop_token /*stop*/) {
+  return {cluster_.scenario.jobs.at(job.id - 1).specimen->model, [] {},
           [this, id = job.id](const SearchOutcome& outcome, double /*seconds*/) {
             return cluster_.judge.describe(node, id, outcome);
           }};

@@ -58,8 +58,8 @@ class Machine final : fleet::WorkerHost {
   std::vector<JobId> list_logs() override { return disk.list(); }
   std::unique_ptr<MemberDisk> open_logs(JobId job) override;
   void delete_logs(JobId job) override { disk.remove(job); }
-  void offload(JobId job, Urgency urgency, Action task, Action then) override;
-  fleet::Compiled compile(const JobSpec& job) override;
+  void offload(JobId job, Action task, Action then) override;
+  fleet::Compiled compile(const JobSpec& job, std::stop_token stop) override;
   void entering(std::optional<JobId> /*job*/) override {}
   void log(const std::string& line) override;
 

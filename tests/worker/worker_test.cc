@@ -25,15 +25,15 @@ class OneWorker : public testing::Test, public WorkerHost {
     return nullptr;
   }
   void delete_logs(JobId job) override { folders.erase(job); }
-  void offload(JobId, Urgency, std::function<void()> task, std::function<void()> then) override {
+  void offload(JobId, std::function<void()> task, std::function<void()> then) override {
     tasks.push_back(std::move(task));
     tasks.push_back(std::move(then));
   }
-  Compiled compile(const JobSpec& job) override {
+  Compiled compile(const JobSpec& job, std::stop_token) override {
     if (job.max_depth == 0) throw InputError("it is too wide");
-    return {lanes_model({.length = job.max_depth / 3}), [](const SearchOutcome& outcome, double) {
-              return JobResult{std::to_string(outcome.states), ""};
-            }};
+    return {
+        lanes_model({.length = job.max_depth / 3}), [] {},
+        [](const SearchOutcome& outcome, double) { return JobResult{std::to_string(outcome.states), ""}; }};
   }
   void entering(std::optional<JobId>) override {}
   void log(const std::string&) override {}

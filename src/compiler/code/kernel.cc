@@ -201,8 +201,14 @@ class KernelWriter {
 
 }  // namespace
 
-Kernel::Kernel(const Plan& plan, const Layout& layout, const ActionTable& table, Effort effort)
-    : module(effort, [&](Emitter& code) { KernelWriter(Codegen(plan, layout, code), table).write(); }),
+std::string write_kernel(const Plan& plan, const Layout& layout, const ActionTable& table,
+                         CodeEffort effort) {
+  return make_object(effort,
+                     [&](Emitter& code) { KernelWriter(Codegen(plan, layout, code), table).write(); });
+}
+
+Kernel::Kernel(const ActionTable& table, std::string_view object)
+    : module(object),
       start(module.find("start")),
       scan(module.find("scan")),
       come_to_rest(module.find("come_to_rest")),

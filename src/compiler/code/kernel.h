@@ -18,8 +18,11 @@ enum ScanFlag : uint16_t {
   kSourceAtRisk = 1 << 10,
 };
 
+// The object file of a Kernel.
+std::string write_kernel(const Plan& plan, const Layout& layout, const ActionTable& table, CodeEffort effort);
+
 struct Kernel {
-  Kernel(const Plan& plan, const Layout& layout, const ActionTable& table, Effort effort);
+  Kernel(const ActionTable& table, std::string_view object);
 
   NativeModule module;
 

@@ -11,7 +11,7 @@ namespace ringcheck::compiler {
 
 class NativeModel final : public Model {
  public:
-  NativeModel(Program checked, const CompileOptions& chosen);
+  NativeModel(Program checked, const CompileOptions& chosen, CodeSource source);
 
   size_t state_words() const override { return layout.words; }
   std::span<const uint64_t> initial_state() const override { return initial_state_; }
@@ -31,6 +31,9 @@ class NativeModel final : public Model {
   const ActionTable table;
 
  private:
+  std::string code(CodeEffort effort) const;
+
+  const CodeSource source_;
   Kernel quick_;
   mutable std::once_flag optimising_;
   mutable std::optional<Kernel> optimised_;

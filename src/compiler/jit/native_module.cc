@@ -29,7 +29,7 @@ void check(LLVMErrorRef error) {
 
 using Message = std::unique_ptr<char, decltype(&LLVMDisposeMessage)>;
 
-LLVMTargetMachineRef host_machine(Effort effort) {
+LLVMTargetMachineRef host_machine(CodeEffort effort) {
   static std::once_flag initialised;
   std::call_once(initialised, [] {
     LLVMInitializeNativeTarget();
@@ -43,40 +43,51 @@ LLVMTargetMachineRef host_machine(Effort effort) {
          "LLVM can generate code for this machine");
   return LLVMCreateTargetMachine(
       target, triple.get(), cpu.get(), features.get(),
-      effort == Effort::kQuickToRun ? LLVMCodeGenLevelDefault : LLVMCodeGenLevelNone, LLVMRelocPIC,
+      effort == CodeEffort::kQuickToRun ? LLVMCodeGenLevelDefault : LLVMCodeGenLevelNone, LLVMRelocPIC,
       LLVMCodeModelSmall);
 }
 
 }  // namespace
 
-NativeModule::NativeModule(Effort effort, const std::function<void(Emitter&)>& write) {
+std::string make_object(CodeEffort effort, const std::function<void(Emitter&)>& write) {
+  LLVMTargetMachineRef machine = host_machine(effort);
+  LLVMContextRef context = LLVMContextCreate();
+  LLVMModuleRef module = LLVMModuleCreateWithNameInContext("variant", context);
+  LLVMTargetDataRef layout = LLVMCreateTargetDataLayout(machine);
+  LLVMSetModuleDataLayout(module, layout);
+  LLVMDisposeTargetData(layout);
+  LLVMSetTarget(module, Message(LLVMGetTargetMachineTriple(machine), LLVMDisposeMessage).get());
+  {
+    Emitter emitter(module);
+    write(emitter);
+  }
+  LLVMPassBuilderOptionsRef options = LLVMCreatePassBuilderOptions();
+  check(LLVMRunPasses(module, effort == CodeEffort::kQuickToRun ? kThoroughPasses : kQuickPasses, machine,
+                      options));
+  LLVMDisposePassBuilderOptions(options);
+  char* error = nullptr;
+  LLVMMemoryBufferRef buffer = nullptr;
+  if (LLVMTargetMachineEmitToMemoryBuffer(machine, module, LLVMObjectFile, &error, &buffer) != 0) die(error);
+  std::string object(LLVMGetBufferStart(buffer), LLVMGetBufferSize(buffer));
+  LLVMDisposeMemoryBuffer(buffer);
+  LLVMContextDispose(context);
+  LLVMDisposeTargetMachine(machine);
+  return object;
+}
+
+NativeModule::NativeModule(std::string_view object) {
   LLVMOrcLLJITBuilderRef builder = LLVMOrcCreateLLJITBuilder();
   LLVMOrcLLJITBuilderSetJITTargetMachineBuilder(
-      builder, LLVMOrcJITTargetMachineBuilderCreateFromTargetMachine(host_machine(effort)));
+      builder,
+      LLVMOrcJITTargetMachineBuilderCreateFromTargetMachine(host_machine(CodeEffort::kQuickToCompile)));
   check(LLVMOrcCreateLLJIT(&jit_, builder));
   LLVMOrcJITDylibRef library = LLVMOrcLLJITGetMainJITDylib(jit_);
   LLVMOrcDefinitionGeneratorRef process_symbols = nullptr;  // For memcpy and memset.
   check(LLVMOrcCreateDynamicLibrarySearchGeneratorForProcess(
       &process_symbols, LLVMOrcLLJITGetGlobalPrefix(jit_), nullptr, nullptr));
   LLVMOrcJITDylibAddGenerator(library, process_symbols);
-
-  LLVMOrcThreadSafeContextRef context = LLVMOrcCreateNewThreadSafeContext();
-  LLVMModuleRef module =
-      LLVMModuleCreateWithNameInContext("variant", LLVMOrcThreadSafeContextGetContext(context));
-  LLVMSetDataLayout(module, LLVMOrcLLJITGetDataLayoutStr(jit_));
-  LLVMSetTarget(module, LLVMOrcLLJITGetTripleString(jit_));
-  {
-    Emitter emitter(module);
-    write(emitter);
-  }
-  LLVMTargetMachineRef machine = host_machine(effort);
-  LLVMPassBuilderOptionsRef options = LLVMCreatePassBuilderOptions();
-  check(LLVMRunPasses(module, effort == Effort::kQuickToRun ? kThoroughPasses : kQuickPasses, machine,
-                      options));
-  LLVMDisposePassBuilderOptions(options);
-  LLVMDisposeTargetMachine(machine);
-  check(LLVMOrcLLJITAddLLVMIRModule(jit_, library, LLVMOrcCreateNewThreadSafeModule(module, context)));
-  LLVMOrcDisposeThreadSafeContext(context);
+  check(LLVMOrcLLJITAddObjectFile(
+      jit_, library, LLVMCreateMemoryBufferWithMemoryRangeCopy(object.data(), object.size(), "variant")));
 }
 
 NativeModule::~NativeModule() { check(LLVMOrcDisposeLLJIT(jit_)); }

@@ -1,21 +1,24 @@
-// Native code for this machine, made in memory by LLVM's ORC. Making one is thread-safe, and so is running
-// it.
+// Native code for this machine, compiled by LLVM and linked in memory by its ORC. Making one is thread-safe,
+// and so is running it.
 #pragma once
 
 #include <functional>
 #include <string>
+#include <string_view>
 
+#include "compiler/compile.h"
 #include "compiler/jit/emitter.h"
 
 struct LLVMOrcOpaqueLLJIT;
 
 namespace ringcheck::compiler {
 
-enum class Effort : uint8_t { kQuickToCompile, kQuickToRun };
+// Compiles what `write` emits to an object file.
+std::string make_object(CodeEffort effort, const std::function<void(Emitter&)>& write);
 
 class NativeModule {
  public:
-  NativeModule(Effort effort, const std::function<void(Emitter&)>& write);
+  explicit NativeModule(std::string_view object);
   ~NativeModule();
   NativeModule(const NativeModule&) = delete;
   NativeModule& operator=(const NativeModule&) = delete;

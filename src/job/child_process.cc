@@ -1,0 +1,140 @@
+#include "job/child_process.h"
+
+#include <fmt/core.h>
+#include <spawn.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <deque>
+#include <fstream>
+#include <optional>
+#include <sstream>
+#include <thread>
+#include <utility>
+
+#include "base/error.h"
+#include "base/memory_limit.h"
+
+namespace ringcheck {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr auto kPollTime = std::chrono::milliseconds(2);
+constexpr auto kRoomPollTime = std::chrono::milliseconds(100);
+constexpr uint64_t kClaimBytes = 16 << 20;  // More than a child takes between two polls.
+constexpr int kTries = 3;                   // Something else may have killed it.
+
+// A file in memory, which needs no reader while it is written.
+struct Buffer {
+  Buffer() = default;
+  Buffer(const Buffer&) = delete;
+  Buffer& operator=(const Buffer&) = delete;
+  ~Buffer() { close(file); }
+
+  const int file = memfd_create("ringcheck", MFD_CLOEXEC);
+};
+
+std::string path_of(int file) { return fmt::format("/proc/self/fd/{}", file); }
+
+std::string read_whole(int file) {
+  return (std::ostringstream() << std::ifstream(path_of(file)).rdbuf()).str();
+}
+
+bool write_whole(int file, std::string_view bytes) {
+  return (std::ofstream(path_of(file)) << bytes << std::flush).good();
+}
+
+// Killed when this is destroyed. It has a process group of its own, so Ctrl-C is left to the parent.
+class Child {
+ public:
+  Child(const Buffer& input, const Buffer& output) {
+    posix_spawn_file_actions_t files;
+    posix_spawn_file_actions_init(&files);
+    posix_spawn_file_actions_adddup2(&files, input.file, STDIN_FILENO);
+    posix_spawn_file_actions_adddup2(&files, output.file, STDOUT_FILENO);
+    posix_spawn_file_actions_addclosefrom_np(&files, STDERR_FILENO + 1);
+    posix_spawnattr_t attributes;
+    posix_spawnattr_init(&attributes);
+    posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETPGROUP);
+    std::string name = "ringcheck";
+    std::string argument(kChildArgument);
+    const std::array<char*, 3> arguments = {name.data(), argument.data(), nullptr};
+    if (posix_spawn(&pid_, "/proc/self/exe", &files, &attributes, arguments.data(), environ) != 0) pid_ = 0;
+    posix_spawnattr_destroy(&attributes);
+    posix_spawn_file_actions_destroy(&files);
+  }
+  Child(const Child&) = delete;
+  Child& operator=(const Child&) = delete;
+  ~Child() {
+    if (pid_ != 0 && kill(pid_, SIGKILL) == 0) waitpid(pid_, nullptr, 0);
+  }
+
+  bool runs() {
+    if (pid_ != 0 && waitpid(pid_, &status_, WNOHANG) != 0) pid_ = 0;
+    return pid_ != 0;
+  }
+  bool succeeded() const { return status_ == 0; }
+  void signal(int number) const { kill(pid_, number); }
+
+  // What it does not share with its parent.
+  uint64_t memory_bytes() const {
+    uint64_t size = 0;
+    uint64_t resident = 0;
+    uint64_t shared = 0;
+    std::ifstream(fmt::format("/proc/{}/statm", pid_)) >> size >> resident >> shared;
+    return (resident - shared) * getpagesize();
+  }
+
+ private:
+  pid_t pid_ = 0;
+  int status_ = -1;
+};
+
+void watch(Child& child, std::string_view what, std::chrono::seconds patience, const std::stop_token& stop) {
+  std::deque<MemoryClaim> claims;
+  std::optional<Clock::time_point> stopped_at;
+  while (child.runs()) {
+    if (stop.stop_requested()) throw InputError(fmt::format("{} was stopped", what));
+    const uint64_t bytes = memory_limit_bytes() > 0 ? child.memory_bytes() : 0;
+    if (bytes > memory_limit_bytes() / 2 || (stopped_at && Clock::now() > *stopped_at + patience)) {
+      throw InputError(
+          fmt::format("{} needs more than the {} MiB of memory that it may use", what, bytes >> 20));
+    }
+    if (claims.size() * kClaimBytes >= bytes + kClaimBytes) {
+      if (std::exchange(stopped_at, {})) child.signal(SIGCONT);
+      std::this_thread::sleep_for(kPollTime);
+    } else if (!claims.emplace_back(kClaimBytes, 2)) {
+      claims.pop_back();
+      child.signal(SIGSTOP);
+      stopped_at = stopped_at.value_or(Clock::now());
+      std::this_thread::sleep_for(kRoomPollTime);
+    }
+  }
+}
+
+}  // namespace
+
+std::string call_child(std::string_view what, std::string_view request, std::chrono::seconds patience,
+                       const std::stop_token& stop) {
+  for (int tries = 0; tries < kTries; ++tries) {
+    const Buffer input;
+    const Buffer output;
+    if (!write_whole(input.file, request)) continue;
+    Child child(input, output);
+    watch(child, what, patience, stop);
+    if (child.succeeded()) return read_whole(output.file);
+  }
+  throw InputError(
+      fmt::format("{} crashed {} times, which is a fault in ringcheck or in the machine", what, kTries));
+}
+
+void serve_as_child(const std::function<std::string(std::string_view)>& reply_to) {
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  std::_Exit(write_whole(STDOUT_FILENO, reply_to(read_whole(STDIN_FILENO))) ? 0 : 1);
+}
+
+}  // namespace ringcheck

@@ -1,0 +1,27 @@
+// Runs work that can be neither interrupted nor refused memory, such as LLVM's, in a process of its own. That
+// process can be killed or stopped at any moment, and whatever it took goes back to the system when it ends.
+//
+// Its memory counts against this process's limit: the parent watches it grow and claims a step ahead of it.
+// If a claim is refused, the child is stopped until the searches here have made room.
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <stop_token>
+#include <string>
+#include <string_view>
+
+namespace ringcheck {
+
+// main() must pass a process with this one argument to serve_as_child().
+inline constexpr std::string_view kChildArgument = "--child";
+
+// Starts this program again and waits for its reply. Throws InputError, in a sentence that starts with
+// `what`, if the child needs over half of the memory, waits longer than `patience` for more, keeps crashing,
+// or is told to stop. Thread-safe.
+std::string call_child(std::string_view what, std::string_view request, std::chrono::seconds patience,
+                       const std::stop_token& stop);
+
+[[noreturn]] void serve_as_child(const std::function<std::string(std::string_view request)>& reply_to);
+
+}  // namespace ringcheck

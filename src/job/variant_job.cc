@@ -1,0 +1,72 @@
+#include "job/variant_job.h"
+
+#include <fmt/core.h>
+
+#include "base/error.h"
+#include "base/wire.h"
+#include "job/child_process.h"
+#include "language/frontend.h"
+#include "search/outcome.h"
+
+namespace ringcheck {
+namespace {
+
+constexpr std::chrono::seconds kPatience(60);
+constexpr std::chrono::seconds kOptimiserPatience(5);  // The search can do without it.
+
+struct CodeRequest {
+  Variant variant;
+  CompileOptions options;
+  CodeEffort effort{};
+};
+
+struct ReplayRequest {
+  Variant variant;
+  SearchOutcome outcome;
+  double seconds = 0;
+};
+
+using ChildRequest = std::variant<CodeRequest, ReplayRequest>;
+
+std::string reply_to(const CodeRequest& request) {
+  return generate_code(build_program(request.variant), request.options, request.effort);
+}
+
+std::string reply_to(const ReplayRequest& request) {
+  return wire::encode(make_result(build_program(request.variant), request.outcome, request.seconds));
+}
+
+}  // namespace
+
+std::shared_ptr<const Model> compile_job(const Program& program, const CompileOptions& options,
+                                         const std::stop_token& stop) {
+  return compile(program, options, [variant = program.variant, options, stop](CodeEffort effort) {
+    return call_child("compiling the variant",
+                      wire::encode(ChildRequest(CodeRequest{variant, options, effort})),
+                      effort == CodeEffort::kQuickToRun ? kOptimiserPatience : kPatience, stop);
+  });
+}
+
+Result finish_job(const Program& program, SearchOutcome outcome, double seconds,
+                  const std::stop_token& stop) {
+  if (!outcome.violation) return make_result(program, outcome, seconds);
+  try {
+    const ChildRequest request = ReplayRequest{program.variant, outcome, seconds};
+    return wire::decode<Result>(call_child("replaying it", wire::encode(request), kPatience, stop)).value();
+  } catch (const InputError& error) {
+    outcome.verdict = Verdict::kIncomplete;
+    outcome.reason = fmt::format("the search found a violation ({}) at depth {}, but {}",
+                                 name_of(outcome.violation->kind), outcome.violation->depth, error.what());
+    outcome.violation.reset();
+    return make_result(program, outcome, seconds);
+  }
+}
+
+void serve_job_child() {
+  serve_as_child([](std::string_view request) {
+    return std::visit([](const auto& chosen) { return reply_to(chosen); },
+                      wire::decode<ChildRequest>(request).value());
+  });
+}
+
+}  // namespace ringcheck

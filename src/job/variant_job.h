@@ -1,0 +1,25 @@
+// What comes before and after the search of one variant, the same for `check` and for a worker: compiling it,
+// and turning an outcome into a result. Code generation and replay, whose time and memory have no bound, run
+// in child processes. Thread-safe.
+#pragma once
+
+#include <memory>
+#include <stop_token>
+
+#include "compiler/compile.h"
+#include "report/result.h"
+
+namespace ringcheck {
+
+// Throws InputError if it cannot, or once `stop` is requested. From then on, Model::optimise() gives up too.
+std::shared_ptr<const Model> compile_job(const Program& program, const CompileOptions& options,
+                                         const std::stop_token& stop);
+
+// As make_result. If a violation cannot be replayed for want of memory, the result is incomplete and names
+// it.
+Result finish_job(const Program& program, SearchOutcome outcome, double seconds, const std::stop_token& stop);
+
+// The child's side of both.
+[[noreturn]] void serve_job_child();
+
+}  // namespace ringcheck
