@@ -194,7 +194,7 @@ struct Points {
     kStoresFull,   // The bound `stores` made a store wait.
     kFixed,
   };
-  // The bound `depth` made a step wait, at one of these queues.
+  // The bound `depth` made a step wait or a test fail, at one of these queues.
   enum Queue : uint32_t { kSendQueue, kPlacementQueue, kNoticeQueue, kQueues };
 
   struct Statement {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <numeric>
 #include <set>
 #include <stdexcept>
 
@@ -124,6 +125,23 @@ class NativeSearch {
   std::map<Words, Words> parents_;
 };
 
+// A bound that a safe search does not name has changed nothing, so a larger one must give the same levels.
+template <typename Flags>
+void expect_bounds_named(const Program& program, const std::vector<uint64_t>& levels, const Flags& reached,
+                         std::string_view name) {
+  Program roomier = program;
+  roomier.stores += reached[Points::kStoresFull] ? 0 : 1;
+  for (uint32_t pair = 0; pair < program.queue_pairs.size(); ++pair) {
+    const bool named =
+        std::ranges::any_of(std::array{Points::kSendQueue, Points::kPlacementQueue, Points::kNoticeQueue},
+                            [&](Points::Queue queue) { return reached[program.points.full(pair, queue)]; });
+    roomier.queue_pairs[pair].depth += named ? 0 : 1;
+  }
+  const ReferenceOptions options{.max_states = std::reduce(levels.begin(), levels.end())};
+  expect(check_reference(*merged_semantics(roomier), options).levels == levels,
+         "{} steps do not name a bound that matters", name);
+}
+
 void compare_native(const Program& program, const Semantics& semantics, const ReferenceResult& merged,
                     const Model& model, const Words& projection, std::string_view name) {
   const NativeSearch native(model, projection);
@@ -134,6 +152,9 @@ void compare_native(const Program& program, const Semantics& semantics, const Re
     make_trace(semantics, native.path, *native.kind);
   } else {
     expect_same_points(program, merged.coverage, native.coverage(), name);
+    if (!projection.empty()) {
+      expect_bounds_named(program, merged.levels, native.coverage(), name);
+    }
   }
 }
 
@@ -164,6 +185,7 @@ void compare_all(const Program& program, uint64_t max_states, bool optimise, Com
     compare_situations(program, {.keep_all_kinds = !comparison.safe}, all_kinds);
     if (comparison.safe) {
       expect_same_points(program, literal.coverage, merged.coverage, "merged");
+      expect_bounds_named(program, merged.levels, merged.coverage, "merged");
     }
   }
   if (merged.verdict == ReferenceResult::kIncomplete) {

@@ -23,6 +23,9 @@ bool SituationRecorder::has_only_picked_an_arm(const State& state) const {
 
 void SituationRecorder::expand(const State& state, Observer* observer, const TransitionVisitor& visit) const {
   inner_->expand(state, observer, visit);
+  if (observer == nullptr) {
+    return;  // A search for progress, whose states have no faults left.
+  }
   merged::StepBuilder run{plan_, fabric(), nullptr, state};
   run.finish();
   if (!run.outcome.ok() || has_only_picked_an_arm(run.state)) {

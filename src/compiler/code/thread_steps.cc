@@ -111,6 +111,9 @@ void ThreadWriter::write_test(Pc pc, Value (DirectionCode::*test)() const) const
   for_picked(pc, [&](EndId end) {
     const DirectionCode& direction = directions_[needs(at.code, kOfArrivals) ? peer_of(end) : end];
     const auto holds = [&] { return (direction.*test)(); };
+    if (needs(at.code, of(Condition::kRoom))) {
+      code_.reach_if(!holds(), codegen_.program.points.full(end / 2, Points::kSendQueue));
+    }
     code_.when(directions_[end].lazy() && codegen_.plan.can_force(at) && (only_waits ? 1 : choice_ & 1), [&] {
       code_.leave_if(only_waits ? 0 : holds(), kNotEnabled);
       if (at.code == Code::kDrained) {

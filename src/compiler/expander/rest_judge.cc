@@ -161,8 +161,9 @@ bool RestJudge::take_phase(uint64_t stop_work) {
     Suspect found{StateHash(state_).rank, {state_.begin(), state_.end()}, way == Way::kNone};
     suspect_ = suspect_ ? std::min(*suspect_, found) : found;
     begin_short_search();
-  } else if (ended == Phase::kShortSearch && way == Way::kNone) {
-    violation_ = ViolationKind::kStuck;
+  } else if (ended == Phase::kShortSearch) {
+    short_search_.release();
+    violation_ = way == Way::kNone ? std::optional(ViolationKind::kStuck) : std::nullopt;
   }
   return true;
 }

@@ -15,7 +15,7 @@ void WayChain::begin(std::span<const uint64_t> root) {
 
 Way WayChain::resume(uint64_t stop_work) {
   while (!links_.empty()) {
-    if (next_way_ == Way::kNone) {
+    if (next_way_ == Way::kNone && !search_.is_in_hang(links_.back().root)) {
       // One way led into a hang, but there may be others.
       next_way_ = Way::kUnfinished;
       search_.begin(links_.back().root, UINT64_MAX);
@@ -35,6 +35,7 @@ Way WayChain::resume(uint64_t stop_work) {
       close_link(way);
     }
   }
+  search_.release();
   return next_way_;
 }
 

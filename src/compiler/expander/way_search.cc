@@ -44,7 +44,6 @@ Way WaySearch::resume(uint64_t stop_work) {
     }
     way_ = take_next_step();
   }
-  release();
   return way_;
 }
 
@@ -128,7 +127,12 @@ uint32_t& WaySearch::slot_of(std::span<const uint64_t> state, const StateHash& h
   }
 }
 
+bool WaySearch::is_in_hang(std::span<const uint64_t> state) {
+  return way_ == Way::kNone && slot_of(state, StateHash(state)) != 0;
+}
+
 void WaySearch::release() {
+  way_ = Way::kUnfinished;
   path_.clear();
   if (chunks_.size() > 1) {
     chunks_.resize(1);

@@ -51,6 +51,10 @@ class WaySearch {
 
   size_t states() const { return states_; }
   std::span<const uint64_t> higher() const { return next_; }  // After kHigher.
+  // Whether the search ended in kNone and saw the state, which is then stuck too.
+  bool is_in_hang(std::span<const uint64_t> state);
+  // Forgets the search, and frees what a long one took.
+  void release();
 
  private:
   // A state of the path, and the step to try next.
@@ -65,7 +69,6 @@ class WaySearch {
   bool list_actions(const uint64_t* state, const StateHash& hash);
   std::span<uint64_t> state_at(uint32_t index);
   uint32_t& slot_of(std::span<const uint64_t> state, const StateHash& hash);
-  void release();
 
   Stepper& stepper_;
   std::span<const Action> actions_;

@@ -8,11 +8,15 @@
 
 #include "base/error.h"
 #include "base/memory_limit.h"
+#include "reference/stuck/progress_search.h"
 #include "reference/stuck/state_set.h"
-#include "reference/stuck/stuck.h"
 
 namespace ringcheck {
 namespace {
+
+// Once one search for progress is undecided, each further one might take as long. These still find a small
+// hang.
+constexpr uint64_t kShortSearchStates = 128;
 
 class BreadthFirstSearch {
  public:
@@ -21,7 +25,7 @@ class BreadthFirstSearch {
         fabric_(semantics.fabric()),
         options_(options),
         coverage_(fabric_.program()),
-        progress_(fabric_, options.max_states) {}
+        progress_(semantics) {}
 
   ReferenceResult run() {
     semantics_.start(&coverage_, [&](const Transition& start) { take(kNone, start); });
@@ -143,10 +147,11 @@ class BreadthFirstSearch {
       if (const auto broken = fabric_.broken_final(rest)) {
         note(broken->kind, result_.depth, origin);
       }
-    } else if (!findings_.contains(ViolationKind::kStuck) && !result_.undecided_depth) {
-      const ProgressSearch::Answer answer = progress_.from(rest);
+    } else if (!findings_.contains(ViolationKind::kStuck)) {
+      const ProgressSearch::Answer answer =
+          progress_.from(rest, result_.undecided_depth ? kShortSearchStates : options_.max_states);
       if (answer == ProgressSearch::kUndecided) {
-        result_.undecided_depth = result_.depth;
+        result_.undecided_depth = result_.undecided_depth.value_or(result_.depth);
       } else if (answer == ProgressSearch::kImpossible) {
         note(ViolationKind::kStuck, result_.depth, origin);
       }

@@ -6,15 +6,24 @@
 
 #include <algorithm>
 #include <random>
+#include <unordered_set>
 
+#include "reference/merged/merged.h"
+#include "reference/stuck/hang_run.h"
+#include "reference/stuck/progress_search.h"
 #include "reference/stuck/state_set.h"
-#include "reference/stuck/stuck.h"
 #include "reference/trace/step_words.h"
 
 namespace ringcheck {
 namespace {
 
-constexpr uint64_t kStepsAfterDone = 200;  // Services may yet misbehave.
+// Once a run is done, it ends after this many steps that reach no new state, and more if there are many
+// threads.
+constexpr uint64_t kStepsAfterDone = 200;
+constexpr uint64_t kStepsPerThread = 16;
+// A heartbeat reaches new states for ever, and would leave no time for other runs. So past this many steps,
+// runs that are done get only half of all.
+constexpr uint64_t kFreeStepsAfterDone = 2'000'000;
 constexpr uint64_t kFirstPatience = 256;   // Steps without progress before asking whether the run is stuck.
 constexpr uint64_t kStuckStates = 20'000;  // That one such question may visit.
 constexpr uint64_t kHeldSlowdown = 1 << 16;
@@ -66,6 +75,12 @@ class Scheduler {
     return chosen;
   }
 
+  // Any step but a fault, if there is one, with no regard to speeds.
+  Step pick_fairly(std::span<const Step> steps) {
+    return steps[below(
+        std::max<size_t>(std::ranges::count_if(steps, [](Step step) { return !is_fault(step.kind); }), 1))];
+  }
+
   // Holds back either the packets of an end that has just timed out, or the placing of them.
   void hold_leftovers(EndId end) {
     const uint64_t until = now_ + below(uint64_t{16} << below(9));
@@ -95,33 +110,14 @@ class Scheduler {
   uint64_t change_odds_ = 1;
 };
 
-// Cuts out each stretch of a run that comes back to a state that it has been in, such as a poll that failed.
-std::vector<Step> without_cycles(const Fabric& fabric, const std::vector<Step>& steps) {
-  State state;
-  fabric.start(state);
-  StateSet seen;
-  std::string bytes;
-  std::vector<uint32_t> before;   // The state before each step.
-  std::vector<size_t> last_exit;  // For each state, the last step that leaves it.
-  for (size_t index = 0; index < steps.size(); ++index) {
-    encode(state, bytes);
-    before.push_back(seen.insert(bytes).index);
-    last_exit.resize(seen.size());
-    last_exit[before.back()] = index;
-    fabric.apply(state, steps[index]);
-  }
-  std::vector<Step> kept;
-  for (size_t index = 0; index < steps.size(); ++index) {
-    index = last_exit[before[index]];
-    kept.push_back(steps[index]);
-  }
-  return kept;
-}
-
 class Simulator {
  public:
   Simulator(const Program& program, const SimulationOptions& options)
-      : fabric_(program), options_(options), scheduler_(fabric_, options.seed), coverage_(program) {}
+      : fabric_(program),
+        merged_(merged_semantics(program)),
+        options_(options),
+        scheduler_(fabric_, options.seed),
+        coverage_(program) {}
 
   Simulation run_all() {
     while (!result_.trace && result_.runs < options_.runs &&
@@ -133,7 +129,8 @@ class Simulator {
       result_.steps += path_.size();
       result_.runs_done += reached_done_ ? 1 : 0;
       if (kind) {
-        result_.trace = make_trace(fabric_.program(), without_cycles(fabric_, path_), *kind);
+        fabric_.start(state_);
+        result_.trace = make_trace(fabric_.program(), without_cycles(fabric_, state_, path_), *kind);
       }
     }
     result_.coverage = std::move(coverage_.flags);
@@ -144,7 +141,10 @@ class Simulator {
   std::optional<ViolationKind> run_once() {
     scheduler_.begin_run();
     Outcome outcome = fabric_.start(state_, &coverage_);
-    uint64_t idle = 0;  // Steps since the last progress.
+    uint64_t idle = 0;  // Steps since the last progress, or once done, the last new state.
+    const uint64_t most_idle = kStepsAfterDone + kStepsPerThread * fabric_.program().threads.size();
+    const bool lingers = steps_after_done_ <= kFreeStepsAfterDone + result_.steps / 2;
+    seen_after_done_.clear();
     uint64_t patience = kFirstPatience;
     while (outcome.ok()) {
       fabric_.observe(state_, coverage_);
@@ -153,18 +153,22 @@ class Simulator {
       fabric_.list_all(state_, steps_);
       const bool quiet = std::ranges::all_of(
           steps_, [](Step step) { return step.kind == StepKind::kThread || is_fault(step.kind); });
-      const bool suspect = quiet && (idle >= patience || steps_.empty() || is_fault(steps_.front().kind));
+      undecided_ = undecided_ && idle > 0;
+      const bool suspect = quiet && (idle >= patience || is_dead_end());
       if (const std::optional<ViolationKind> kind = judge(quiet, suspect)) {
         return kind;
       }
       patience *= suspect && idle >= patience ? 2 : 1;
       if (steps_.empty() || path_.size() >= options_.max_steps ||
-          (reached_done_ && quiet && idle > kStepsAfterDone)) {
+          (reached_done_ && quiet && idle > most_idle)) {
         return std::nullopt;
       }
-      path_.push_back(scheduler_.pick(steps_, idle >= patience));
+      // Before it is given up, a service that was drawn to be slow gets its turn.
+      const bool fair = reached_done_ && idle > most_idle / 2 && idle <= most_idle;
+      path_.push_back(fair ? scheduler_.pick_fairly(steps_) : scheduler_.pick(steps_, idle >= patience));
       outcome = fabric_.apply(state_, path_.back(), &coverage_);
-      idle = outcome.progress ? 0 : idle + 1;
+      steps_after_done_ += reached_done_ ? 1 : 0;
+      idle = outcome.progress || (reached_done_ && lingers && is_new_after_done()) ? 0 : idle + 1;
       if (is_time_out(path_.back().kind)) {
         scheduler_.hold_leftovers(path_.back().actor);
       }
@@ -173,7 +177,14 @@ class Simulator {
     return outcome.kind == Outcome::kViolation ? std::optional(outcome.violation.kind) : std::nullopt;
   }
 
-  std::optional<ViolationKind> judge(bool quiet, bool suspect) const {
+  bool is_dead_end() const { return steps_.empty() || is_fault(steps_.front().kind); }
+
+  bool is_new_after_done() {
+    encode(state_, bytes_);
+    return seen_after_done_.insert(StateSet::hash(bytes_)).second;
+  }
+
+  std::optional<ViolationKind> judge(bool quiet, bool suspect) {
     std::optional<Violation> broken = fabric_.broken_invariant(state_);
     if (!broken && reached_done_ && quiet) {
       broken = fabric_.broken_final(state_);
@@ -181,17 +192,25 @@ class Simulator {
     if (broken) {
       return broken->kind;
     }
-    const bool stuck = suspect && !reached_done_ &&
-                       ProgressSearch(fabric_, kStuckStates).from(state_) == ProgressSearch::kImpossible;
-    return stuck ? std::optional(ViolationKind::kStuck) : std::nullopt;
+    if (!suspect || reached_done_ || (undecided_ && !is_dead_end())) {
+      return std::nullopt;
+    }
+    const ProgressSearch::Answer answer = ProgressSearch(*merged_).from(state_, kStuckStates);
+    undecided_ = answer == ProgressSearch::kUndecided;
+    return answer == ProgressSearch::kImpossible ? std::optional(ViolationKind::kStuck) : std::nullopt;
   }
 
   Fabric fabric_;
+  std::unique_ptr<Semantics> merged_;  // For `stuck`.
   const SimulationOptions& options_;
   Scheduler scheduler_;
   Coverage coverage_;
   State state_;
   bool reached_done_ = false;
+  bool undecided_ = false;         // A question since the last progress was, and the next might take as long.
+  uint64_t steps_after_done_ = 0;  // Of all runs.
+  std::unordered_set<uint64_t> seen_after_done_;
+  std::string bytes_;
   std::vector<Step> steps_;
   std::vector<Step> path_;
   Simulation result_;

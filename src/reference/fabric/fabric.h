@@ -52,6 +52,7 @@ class Fabric {
   std::optional<Violation> broken_final(const State& state) const;
   // Reports the points that a state reaches by itself: done, covers, and each bound that makes a step wait.
   void observe(const State& state, Observer& observer) const;
+  void observe_accept(const State& state, EndId requester, Observer& observer) const;  // Only that bound.
 
   // The instruction that a thread rests at, and the parts of it that depend on the thread's variables.
   const Instruction& instruction(const State& state, uint32_t thread) const;

@@ -108,6 +108,14 @@ std::optional<Violation> Fabric::broken_final(const State& state) const {
   return first_broken(*this, state, program_.finals, ViolationKind::kFinal);
 }
 
+void Fabric::observe_accept(const State& state, EndId requester, Observer& observer) const {
+  const Wait wait = rules::accept_wait(*this, state, requester);
+  if (wait == Wait::kForPlacementRoom || wait == Wait::kForNoticeRoom) {
+    observer.reached(program_.points.full(
+        requester / 2, wait == Wait::kForNoticeRoom ? Points::kNoticeQueue : Points::kPlacementQueue));
+  }
+}
+
 void Fabric::observe(const State& state, Observer& observer) const {
   if (done(state)) {
     observer.reached(Points::kDone);
@@ -126,12 +134,8 @@ void Fabric::observe(const State& state, Observer& observer) const {
     }
   }
   for (EndId end = 0; end < program_.ends(); ++end) {
-    const Wait accepting = rules::accept_wait(*this, state, end);
-    if (accepting == Wait::kForPlacementRoom) {
-      observer.reached(program_.points.full(end / 2, Points::kPlacementQueue));
-    }
-    if (accepting == Wait::kForNoticeRoom ||
-        rules::place_wait(program_, state, end, 0) == Wait::kForNoticeRoom) {
+    observe_accept(state, end, observer);
+    if (rules::place_wait(program_, state, end, 0) == Wait::kForNoticeRoom) {
       observer.reached(program_.points.full(end / 2, Points::kNoticeQueue));
     }
   }

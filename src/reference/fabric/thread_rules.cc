@@ -181,6 +181,8 @@ class ThreadRun {
     const bool result = holds(move_.program, state_, index_, end, condition);
     if (result && condition == Condition::kIsDrained) {
       move_.reach(Points::kDrainedTrue);
+    } else if (!result && condition == Condition::kRoom) {
+      move_.reach(move_.program.points.full(end / 2, Points::kSendQueue));
     }
     give(at, result);
   }

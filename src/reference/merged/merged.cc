@@ -115,6 +115,9 @@ class MergedSteps {
                                  });
     };
     const bool lacked = lacks();
+    if (lacked && needed == of(Condition::kRoom) && run.observer != nullptr) {
+      run.observer->reached(plan_.program.points.full(end / 2, Points::kSendQueue));
+    }
     while (lacks() && run.acknowledge(end)) {
     }
     return lacked && !lacks();

@@ -90,8 +90,14 @@ void StepBuilder::fetch_sources(EndId end) {
 
 bool StepBuilder::accept(EndId end) {
   const std::vector<Packet>& in_flight = state.ends[end].in_flight;
-  return (!in_flight.empty() || fetch_next(end)) && !is_atomic(in_flight.front().verb) &&
-         take({StepKind::kAccept, end});
+  if ((in_flight.empty() && !fetch_next(end)) || is_atomic(in_flight.front().verb)) {
+    return false;
+  }
+  // A merged step that a bound stops half way leaves no state that shows it.
+  if (observer != nullptr && outcome.ok()) {
+    fabric.observe_accept(state, end, *observer);
+  }
+  return take({StepKind::kAccept, end});
 }
 
 bool StepBuilder::acknowledge(EndId end) {

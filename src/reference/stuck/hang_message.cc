@@ -13,6 +13,8 @@ using rules::Wait;
 HangMessage::HangMessage(const Fabric& fabric)
     : fabric_(fabric),
       threads_(fabric.program().threads.size()),
+      room_tested_(fabric.program().ends()),
+      sending_blocked_(fabric.program().ends(), true),
       placement_blocked_(fabric.program().ends(), true),
       notices_blocked_(fabric.program().ends(), true) {}
 
@@ -22,6 +24,9 @@ void HangMessage::add(const State& state) {
     const Instruction& at = fabric_.instruction(state, thread);
     const bool guard = at.in_guard || at.code == Code::kChoose;
     activity.moves = activity.moves || rules::thread_wait(fabric_, state, thread) == Wait::kNot;
+    if (at.code == Code::kHasRoom) {
+      room_tested_[fabric_.picked(state, thread)] = true;
+    }
     activity.only_polls = activity.only_polls && guard;
     if (activity.where.line == 0 ||
         std::pair(!guard, at.where.line) < std::pair(!activity.where_is_guard, activity.where.line)) {
@@ -32,6 +37,8 @@ void HangMessage::add(const State& state) {
   for (EndId end = 0; end < state.ends.size(); ++end) {
     const Wait accepting = rules::accept_wait(fabric_, state, peer_of(end));
     const Wait placing = rules::place_wait(fabric_.program(), state, end, 0);
+    sending_blocked_[end] =
+        sending_blocked_[end] && send_places(state.ends[end]) >= fabric_.program().queue_pair_of(end).depth;
     placement_blocked_[end] = placement_blocked_[end] && accepting == Wait::kForPlacementRoom;
     notices_blocked_[end] =
         notices_blocked_[end] && (accepting == Wait::kForNoticeRoom || placing == Wait::kForNoticeRoom);
@@ -81,8 +88,10 @@ Violation HangMessage::violation(const State& rest) const {
     clauses.emplace_back(program.has_progress ? "every thread has ended" : "every process has ended");
   }
   for (EndId end = 0; end < program.ends(); ++end) {
-    for (const auto& [blocked, queue] :
-         {std::pair(notices_blocked_[end], "notice"), std::pair(placement_blocked_[end], "placement")}) {
+    for (const auto& [blocked, queue] : std::initializer_list<std::pair<bool, const char*>>{
+             {room_tested_[end] && sending_blocked_[end], "send"},
+             {notices_blocked_[end], "notice"},
+             {placement_blocked_[end], "placement"}}) {
       if (blocked) {
         clauses.push_back(fmt::format("the {} queue of {} is full (the bound depth = {} blocks it)", queue,
                                       end_name(program, end), program.queue_pair_of(end).depth));

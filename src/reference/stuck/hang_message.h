@@ -31,7 +31,10 @@ class HangMessage {
 
   const Fabric& fabric_;
   std::vector<Activity> threads_;
-  std::vector<bool> placement_blocked_;  // For each responder, whether that holds in every state of the hang.
+  std::vector<bool> room_tested_;  // For each end, whether a thread asks `has_room` in the hang.
+  // For each end, whether that holds in every state of the hang.
+  std::vector<bool> sending_blocked_;
+  std::vector<bool> placement_blocked_;
   std::vector<bool> notices_blocked_;
 };
 

@@ -6,7 +6,6 @@
 #include <array>
 
 #include "reference/fabric/names.h"
-#include "reference/stuck/stuck.h"
 #include "reference/trace/cells.h"
 #include "reference/trace/history.h"
 #include "reference/trace/step_words.h"
@@ -32,7 +31,8 @@ class Narrator {
         summary_(fabric_, history_) {}
 
   Narration tell(const Trace& trace) {
-    told_.violation = replay(program_, trace);
+    std::vector<Step> continuation = trace.continuation.value_or(std::vector<Step>());
+    told_.violation = trace.continuation ? trace.violation : replay(program_, trace, &continuation);
     told_.depth = trace.depth();
     tell_steps(trace.opening, 0, false);
     for (uint32_t group = 0; group < trace.depth(); ++group) {
@@ -40,7 +40,7 @@ class Narrator {
     }
     tell_steps(trace.closing, told_.depth, false);
     if (told_.violation.kind == ViolationKind::kStuck) {
-      tell_steps(find_hang(fabric_, state_)->continuation, told_.depth, true);
+      tell_steps(continuation, told_.depth, true);
     } else if (told_.violation.where.line == 0 && !told_.events.empty()) {
       told_.violation.where = told_.events.back().where;  // A step of the fabric: blame its post.
     }

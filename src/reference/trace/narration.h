@@ -97,7 +97,8 @@ struct Narration {
   std::vector<Event> events;
 };
 
-// Replays the trace, and throws as replay() does. `program` is build_program(trace.variant). Thread-safe.
+// Replays the trace, unless make_trace() has, and throws as replay() does. `program` is
+// build_program(trace.variant). Thread-safe.
 Narration narrate(const Program& program, const Trace& trace);
 
 }  // namespace ringcheck

@@ -7,7 +7,7 @@
 #include <utility>
 
 #include "language/frontend.h"
-#include "reference/stuck/stuck.h"
+#include "reference/stuck/hang.h"
 
 namespace ringcheck {
 namespace {
@@ -37,13 +37,17 @@ Replayed run_steps(const Fabric& fabric, const std::vector<Step>& steps) {
   return replayed;
 }
 
-std::optional<Violation> violation_at(const Fabric& fabric, const Replayed& replayed, ViolationKind kind) {
+std::optional<Violation> violation_at(const Fabric& fabric, const Replayed& replayed, ViolationKind kind,
+                                      std::vector<Step>* continuation) {
   if (!replayed.outcome.ok()) {
     return replayed.outcome.kind == Outcome::kViolation ? std::optional(replayed.outcome.violation)
                                                         : std::nullopt;
   }
   if (kind == ViolationKind::kStuck) {
     const std::optional<Hang> hang = find_hang(fabric, replayed.state);
+    if (hang && continuation != nullptr) {
+      *continuation = hang->continuation;
+    }
     return hang ? std::optional(hang->violation) : std::nullopt;
   }
   std::optional<Violation> violation = fabric.broken_invariant(replayed.state);
@@ -54,14 +58,15 @@ std::optional<Violation> violation_at(const Fabric& fabric, const Replayed& repl
   return violation;
 }
 
-Violation replay_to(const Fabric& fabric, const Trace& trace, ViolationKind kind) {
+Violation replay_to(const Fabric& fabric, const Trace& trace, ViolationKind kind,
+                    std::vector<Step>* continuation) {
   const Replayed replayed = run_steps(fabric, trace.steps());
   if (!replayed.obstacle.empty()) {
     throw ReplayError("the trace does not replay: " + replayed.obstacle);
   }
   std::optional<Violation> violation;
   try {
-    violation = violation_at(fabric, replayed, kind);
+    violation = violation_at(fabric, replayed, kind, continuation);
   } catch (const InputError& error) {
     throw ReplayError(fmt::format("the trace does not replay: {}", error.what()));
   }
@@ -138,7 +143,7 @@ void prefer_lost_acknowledgements(const Fabric& fabric, Trace& trace) {
 Trace finish_trace(const Fabric& fabric, Trace trace, ViolationKind kind) {
   trace.variant = fabric.program().variant;
   prefer_lost_acknowledgements(fabric, trace);
-  trace.violation = replay_to(fabric, trace, kind);
+  trace.violation = replay_to(fabric, trace, kind, &trace.continuation.emplace());
   return trace;
 }
 
@@ -196,9 +201,12 @@ Trace make_trace(const Program& program, std::span<const Step> steps, ViolationK
   return finish_trace(Fabric(program, {.repaired_losses = true}), std::move(trace), kind);
 }
 
-Violation replay(const Program& program, const Trace& trace) {
-  Violation met = replay_to(Fabric(program, {.repaired_losses = true}), trace, trace.violation.kind);
-  if (met.where.file != trace.violation.where.file || met.where.line != trace.violation.where.line) {
+Violation replay(const Program& program, const Trace& trace, std::vector<Step>* continuation) {
+  Violation met =
+      replay_to(Fabric(program, {.repaired_losses = true}), trace, trace.violation.kind, continuation);
+  // A stuck state can lead to several hangs, so its line is only that of the one that was shown.
+  if (met.kind != ViolationKind::kStuck &&
+      (met.where.file != trace.violation.where.file || met.where.line != trace.violation.where.line)) {
     throw ReplayError(fmt::format("the trace does not replay: its violation is on line {}, not on line {}",
                                   met.where.line, trace.violation.where.line));
   }

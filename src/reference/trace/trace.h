@@ -4,6 +4,7 @@
 // keep no state, so any number of threads may call them.
 #pragma once
 
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -23,6 +24,8 @@ struct Trace {
   std::vector<std::vector<Step>> groups;  // The literal steps of each step of the search.
   std::vector<Step> closing;              // From the search's last state to the one that has the violation.
   Violation violation;
+  // As replay() gives it. Set only by make_trace(), which has replayed the trace; a large hang takes seconds.
+  std::optional<std::vector<Step>> continuation;
 
   size_t depth() const { return groups.size(); }
   std::vector<Step> steps() const;  // All three parts, in order.
@@ -49,7 +52,8 @@ Trace make_trace(const Program& program, std::span<const Step> steps, ViolationK
 
 // Runs the steps on the literal fabric of `program`, which is build_program(trace.variant), and returns the
 // violation that they end in. Throws ReplayError if a step is not enabled, if the run ends early, or if it
-// does not end in a violation of the stated kind on the stated line. narrate() does this too.
-Violation replay(const Program& program, const Trace& trace);
+// does not end in a violation of the stated kind on the stated line. narrate() does this too. For `stuck`, it
+// also gives the steps on to the hang itself.
+Violation replay(const Program& program, const Trace& trace, std::vector<Step>* continuation = nullptr);
 
 }  // namespace ringcheck

@@ -18,8 +18,9 @@
 
 #include "language/frontend.h"
 #include "reference/fabric/names.h"
+#include "reference/merged/merged.h"
+#include "reference/stuck/progress_search.h"
 #include "reference/stuck/state_set.h"
-#include "reference/stuck/stuck.h"
 #include "reference/trace/step_words.h"
 
 namespace ringcheck {
@@ -72,7 +73,7 @@ ToldStep perform(const Fabric& fabric, const State& before, Step step, State& af
 class Matcher {
  public:
   Matcher(const Program& program, const Trace& trace, const Program& other)
-      : fabric_(other), kind_(trace.violation.kind), progress_(fabric_, kSpareStates) {
+      : fabric_(other), kind_(trace.violation.kind), merged_(merged_semantics(other)), progress_(*merged_) {
     const Fabric old(program, {.repaired_losses = true});
     State state;
     State next;
@@ -168,7 +169,7 @@ class Matcher {
   bool has_old_violation(bool at_the_end) {
     if (kind_ == ViolationKind::kStuck) {
       return at_the_end && !fabric_.done(state_) && fabric_.quiet(state_) &&
-             progress_.from(state_) == ProgressSearch::kImpossible;
+             progress_.from(state_, kSpareStates) == ProgressSearch::kImpossible;
     }
     std::optional<Violation> broken = fabric_.broken_invariant(state_);
     if (!broken && fabric_.done(state_) && fabric_.quiet(state_)) {
@@ -257,6 +258,7 @@ class Matcher {
 
   Fabric fabric_;
   ViolationKind kind_;
+  std::unique_ptr<Semantics> merged_;
   ProgressSearch progress_;
   std::vector<ToldStep> old_steps_;
   std::unordered_map<std::string, uint32_t> last_due_;  // The last event with this text that is not optional.

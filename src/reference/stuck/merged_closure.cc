@@ -1,0 +1,101 @@
+// A state here can take far more bytes than the fast engine's, so its size must not decide how many fit. The
+// search is breadth-first, and keeps only a 128-bit hash of each state and the steps that led to it. Waiting
+// states are kept whole while there is room, and else made again from their steps.
+#include "reference/stuck/merged_closure.h"
+
+#include <fmt/format.h>
+#include <xxhash.h>
+
+#include <deque>
+#include <ranges>
+#include <set>
+
+#include "base/error.h"
+#include "reference/merged/merged.h"
+#include "reference/stuck/fault_free.h"
+#include "reference/stuck/state_set.h"
+
+namespace ringcheck {
+namespace {
+
+constexpr size_t kMostWaitingBytes = size_t{32} << 20U;
+
+class MergedClosure {
+ public:
+  MergedClosure(const Program& program, const State& start)
+      : merged_(merged_semantics(program)), start_(start) {}
+
+  std::optional<uint64_t> search() {
+    add(kNone, {}, start_);
+    State state;
+    for (uint32_t node = 0; node < nodes_.size(); ++node) {
+      take(node, state);
+      if (any_progress(*merged_, state, [&](const Transition& step) { add(node, step.steps, step.state); })) {
+        return std::nullopt;
+      }
+    }
+    return steps_back_from(nodes_.size() - 1).size();
+  }
+
+ private:
+  struct Node {
+    uint32_t parent = kNone;
+    const std::vector<Step>* steps = nullptr;
+  };
+
+  void add(uint32_t parent, std::span<const Step> steps, const State& state) {
+    merged_->key(state, bytes_);
+    const XXH128_hash_t hash = XXH3_128bits(bytes_.data(), bytes_.size());
+    if (!seen_.insert({reinterpret_cast<const char*>(&hash), sizeof(hash)}).is_new) {
+      return;
+    }
+    if (nodes_.size() == kMaxHangStates) {
+      throw InputError(
+          fmt::format("it takes more than {} states to tell whether the run is stuck", kMaxHangStates));
+    }
+    if (waiting_bytes_ < kMostWaitingBytes) {
+      encode(state, bytes_);
+      waiting_bytes_ += waiting_.emplace_back(nodes_.size(), bytes_).second.size() + sizeof(waiting_[0]);
+    }
+    nodes_.push_back({parent, &*runs_.emplace(steps.begin(), steps.end()).first});
+  }
+
+  void take(uint32_t node, State& state) {
+    if (!waiting_.empty() && waiting_.front().first == node) {
+      decode(waiting_.front().second, state);
+      waiting_bytes_ -= waiting_.front().second.size() + sizeof(waiting_[0]);
+      waiting_.pop_front();
+      return;
+    }
+    state = start_;
+    const std::vector<Step> steps = steps_back_from(node);
+    for (const Step step : steps | std::views::reverse) {
+      merged_->fabric().apply(state, step);
+    }
+  }
+
+  std::vector<Step> steps_back_from(uint32_t node) const {
+    std::vector<Step> steps;
+    for (; node != kNone; node = nodes_[node].parent) {
+      steps.insert(steps.end(), nodes_[node].steps->rbegin(), nodes_[node].steps->rend());
+    }
+    return steps;
+  }
+
+  std::unique_ptr<Semantics> merged_;
+  const State& start_;
+  StateSet seen_;
+  std::deque<Node> nodes_;
+  std::set<std::vector<Step>> runs_;  // Of literal steps, each of which makes a merged one.
+  std::deque<std::pair<uint32_t, std::string>> waiting_;
+  size_t waiting_bytes_ = 0;
+  std::string bytes_;
+};
+
+}  // namespace
+
+std::optional<uint64_t> steps_without_progress(const Program& program, const State& start) {
+  return MergedClosure(program, start).search();
+}
+
+}  // namespace ringcheck

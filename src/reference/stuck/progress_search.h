@@ -1,0 +1,24 @@
+// Decides `stuck` exactly, by a depth-first search for progress.
+#pragma once
+
+#include "reference/merged/semantics.h"
+#include "reference/stuck/state_set.h"
+
+namespace ringcheck {
+
+// Remembers states that can make progress, so that later questions stop at them. Not thread-safe.
+class ProgressSearch {
+ public:
+  enum Answer : uint8_t { kPossible, kImpossible, kUndecided };
+
+  explicit ProgressSearch(const Semantics& semantics) : semantics_(semantics) {}
+
+  // `start` is any quiet state that literal steps reach.
+  Answer from(const State& start, uint64_t max_states);
+
+ private:
+  const Semantics& semantics_;
+  StateSet hopeful_;  // Keys.
+};
+
+}  // namespace ringcheck
