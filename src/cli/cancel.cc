@@ -12,11 +12,8 @@
 namespace ringcheck::cli {
 namespace {
 
-struct CancelOptions {
-  ClientOptions client;
-  std::vector<std::string> ids;
+struct CancelOptions : JobOptions {
   std::string user;
-  bool json = false;
 };
 
 ExitStatus run_cancel(const CancelOptions& options) {
@@ -25,9 +22,9 @@ ExitStatus run_cancel(const CancelOptions& options) {
   request["jobs"] = options.ids;
   try {
     const Jobs jobs = client.post("/cancel", request).at("jobs");
-    if (!options.json) print_output(job_table(jobs, output_style(), false));
+    if (!options.show.json) print_output(job_table(jobs, output_style(), false));
     for (const nlohmann::json& job : jobs) {
-      if (options.json) print_output(json_line(job) + '\n');
+      if (options.show.json) print_output(json_line(job) + '\n');
       if (job.at("verdict") == "safe" || job.at("verdict") == "violation")
         print_note(fmt::format("Job {} had already finished, and keeps its verdict.",
                                job.at("job").get<std::string>()));
@@ -45,7 +42,7 @@ Action define_cancel(CLI::App& app) {
   auto options = std::make_shared<CancelOptions>();
   add_jobs_argument(app, options->ids)->required();
   app.add_option("--user", options->user, "Act as this user, who must own every job")->type_name("NAME");
-  app.add_flag("--json", options->json, "Print one JSON object a line, and nothing else");
+  app.add_flag("--json", options->show.json, "Print one JSON object a line, and nothing else");
   add_client_options(app, options->client);
   return [options] { return run_cancel(*options); };
 }

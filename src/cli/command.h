@@ -1,4 +1,4 @@
-// The table of commands. A command is one file of this folder, which defines one Command at namespace scope:
+// The table of commands. A command is one file of commands/, which defines one Command at namespace scope:
 //
 //   Action define_down(CLI::App& app) {
 //     auto options = std::make_shared<DownOptions>();

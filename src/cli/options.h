@@ -11,7 +11,14 @@
 
 namespace ringcheck::cli {
 
-// --cluster and --patience.
+// For the commands that show the jobs that they are given.
+struct JobOptions {
+  ClientOptions client;
+  std::vector<std::string> ids;
+  ShowOptions show;
+};
+
+// --cluster, --patience and --plain-http.
 void add_client_options(CLI::App& app, ClientOptions& options);
 
 // -D NAME=VALUE, any number of times.

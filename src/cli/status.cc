@@ -15,13 +15,10 @@ namespace {
 constexpr uint64_t kListedInTable = 50;
 constexpr uint64_t kListedAsJson = 1000;
 
-struct StatusOptions {
-  ClientOptions client;
-  std::vector<std::string> ids;
+struct StatusOptions : JobOptions {
   std::map<std::string, std::string> filters;  // By the API's name; empty if not given.
   uint64_t limit = 0;
   bool all = false;
-  ShowOptions show;
 };
 
 void list_newest(Client& client, const StatusOptions& options) {

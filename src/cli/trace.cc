@@ -10,13 +10,7 @@
 namespace ringcheck::cli {
 namespace {
 
-struct TraceOptions {
-  ClientOptions client;
-  std::vector<std::string> ids;
-  ShowOptions show;
-};
-
-ExitStatus run_trace(const TraceOptions& options) {
+ExitStatus run_trace(const JobOptions& options) {
   check_outputs(options.show);
   Client client(options.client);
   const std::string& id = options.ids[0];
@@ -36,7 +30,7 @@ ExitStatus run_trace(const TraceOptions& options) {
 }
 
 Action define_trace(CLI::App& app) {
-  auto options = std::make_shared<TraceOptions>();
+  auto options = std::make_shared<JobOptions>();
   add_jobs_argument(app, options->ids)->required()->expected(1);
   add_trace_options(app, options->show);
   app.add_flag("--json", options->show.json, "Print the job as one JSON object, and nothing else");

@@ -7,13 +7,7 @@
 namespace ringcheck::cli {
 namespace {
 
-struct WaitOptions {
-  ClientOptions client;
-  std::vector<std::string> ids;
-  ShowOptions show;
-};
-
-ExitStatus run_wait(const WaitOptions& options) {
+ExitStatus run_wait(const JobOptions& options) {
   Client client(options.client);
   ExitStatus status = ExitStatus::kOk;
   Jobs jobs = fetch_jobs(client, options.ids, status, true);
@@ -21,7 +15,7 @@ ExitStatus run_wait(const WaitOptions& options) {
 }
 
 Action define_wait(CLI::App& app) {
-  auto options = std::make_shared<WaitOptions>();
+  auto options = std::make_shared<JobOptions>();
   add_jobs_argument(app, options->ids)->required();
   add_result_options(app, options->show);
   add_client_options(app, options->client);

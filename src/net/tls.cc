@@ -29,7 +29,7 @@ Tls new_context(int oldest_version, const std::shared_ptr<void>& kept = nullptr)
 Tls new_link_context(int oldest_version, const std::shared_ptr<void>& kept) {
   Tls tls = new_context(oldest_version, kept);
   ensure(SSL_CTX_set_ciphersuites(tls.get(), "TLS_AES_128_GCM_SHA256") == 1 &&
-             SSL_CTX_set1_groups_list(tls.get(), "X25519") == 1 &&
+             SSL_CTX_set1_groups_list(tls.get(), "X25519:P-256:P-384") == 1 &&
              SSL_CTX_set_cipher_list(tls.get(), "ECDHE-PSK-CHACHA20-POLY1305") == 1,
          "OpenSSL lacks the links' ciphers");
   return tls;

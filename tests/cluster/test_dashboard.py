@@ -69,6 +69,8 @@ def test_over_https_a_reader_only_sees_and_an_expired_token_signs_out(page, clus
     page.sign_in(cluster.run("token", "rita", "--read-only").stdout.strip())
     page.expect("#who", ["rita (read-only)"])
     page.expect("main", "Your token is read-only")
+    page.choose(LANES)
+    page.expect("main button.primary", "Submit 1 job")
     assert not page.find("main button.primary").is_enabled()
     page.go(f"job/{job['job']}")
     page.expect("main", job["file"])

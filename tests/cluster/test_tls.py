@@ -23,7 +23,7 @@ UNSHARE = ["unshare", "--map-root-user", "--net"]
 
 
 class RemoteCluster(LocalCluster):
-    """It starts from the files of 0.1.0. Each kind of machine then gets only the files that are meant for it."""
+    """It starts from the files of 0.1.0. Each machine then gets only the files that are meant for it."""
 
     def __init__(self, folder):
         super().__init__(folder, 7400)
@@ -107,7 +107,8 @@ def certify(folder, hosts=HOSTS, days=1, authority="own"):
     if not (folder / "api.key").exists():
         openssl(folder, f"req {new_key} -subj /CN=api -keyout api.key -out api.csr")
     if not (folder / f"{authority}.crt").exists():
-        openssl(folder, f"req -x509 {new_key} -subj /CN={authority} -keyout {authority}.key -out {authority}.crt")
+        openssl(folder, f"req -x509 {new_key} -subj /CN={authority} -keyout {authority}.key "
+                        f"-out {authority}.crt")
     (folder / "names").write_text("subjectAltName=" + ",".join(f"IP:{host}" for host in hosts))
     openssl(folder, f"x509 -req -in api.csr -CA {authority}.crt -CAkey {authority}.key -days {days} "
                     "-extfile names -out draft.crt")
@@ -129,8 +130,10 @@ def cluster(tmp_path):
 def test_in_a_namespace(tmp_path):
     if subprocess.run([*UNSHARE, "true"], capture_output=True).returncode != 0:
         pytest.skip("this machine gives no network namespaces")
-    setup = "".join(f"ip address add {host}/32 dev lo && " for host in HOSTS) + 'ip link set lo up && exec "$@"'
-    tests = [sys.executable, "-m", "pytest", "-q", f"--basetemp={tmp_path}/inside", f"{__file__}::TestOffLoopback"]
+    setup = "".join(f"ip address add {host}/32 dev lo && " for host in HOSTS)
+    setup += 'ip link set lo up && exec "$@"'
+    tests = [sys.executable, "-m", "pytest", "-q", f"--basetemp={tmp_path}/inside",
+             f"{__file__}::TestOffLoopback"]
     done = subprocess.run([*UNSHARE, "sh", "-c", setup, "sh", *tests], env={**os.environ, INSIDE: "1"},
                           text=True, capture_output=True)
     assert done.returncode == 0, done.stdout + done.stderr
@@ -167,8 +170,9 @@ class TestOffLoopback:
 
     def test_old_files_name_the_step_and_plain_http_must_be_asked_for_at_both_ends(self, cluster):
         cluster.start_coordinators()
-        worker = ["worker", "--dir", cluster.dir / "w", "--listen", HOSTS[0]]
-        for refused in (cluster.as_user("status"), cluster.run(*worker, "--cluster", cluster.machine("w", "worker.key"))):
+        worker = ["worker", "--dir", cluster.dir / "w", "--listen", HOSTS[0],
+                  "--cluster", cluster.machine("w", "worker.key")]
+        for refused in (cluster.as_user("status"), cluster.run(*worker, timeout_s=30)):
             assert refused.returncode == 2 and "run `ringcheck credentials --dir DIR`" in refused.stderr
         cluster.upgrade()
         cluster.await_service()
@@ -218,5 +222,6 @@ class TestOffLoopback:
 
     def test_a_coordinator_does_not_start_with_the_wrong_key(self, cluster):
         flags = [*certify(cluster.dir)[:3], cluster.dir / "own.key"]
-        done = cluster.run("coordinator", "--index", 0, "--dir", cluster.dir / "c" / "data", *flags, timeout_s=30)
+        done = cluster.run("coordinator", "--index", 0, "--dir", cluster.dir / "c" / "data", *flags,
+                           timeout_s=30)
         assert done.returncode == 2 and "own.key as the certificate's key" in done.stderr

@@ -19,8 +19,8 @@ export function showHealth(cluster, answers) {
   const well = ready === cluster.coordinators.length && cluster.workers > 0;
   byId("health").className = !answers || !cluster.ready ? "bad" : well ? "good" : "weak";
   patch(byId("health"), answers ? text : "no answer");
-  const role = cluster.read_only ? " (read-only)" : cluster.admin && cluster.user !== "admin" ? " (admin)" : "";
-  patch(byId("who"), cluster.user + role);
+  const role = cluster.admin && cluster.user !== "admin" ? " (admin)" : "";
+  patch(byId("who"), cluster.user + (cluster.read_only ? " (read-only)" : role));
 }
 
 // `problem` is null when all is well. `shownAt` is when the view last loaded, or null if it never has.

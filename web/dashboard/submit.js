@@ -29,6 +29,7 @@ const form = html("form", { id: "submit" }, html("h1", {}, "Submit"), html("div"
 
 // The request whose fate may be unknown. Sent again, it has the same keys, so it makes no second job.
 let pending = { text: null, key: null };
+let readOnly = false;
 
 const variants = () => variantsOf(editor.files(), form.elements.defines.value);
 
@@ -41,12 +42,10 @@ function showPlan(error) {
       imports.length > 0 ? `, with ${imports.map(({ name }) => name).join(", ")}` : "");
     patch(plan, html("ul", {}, [...groups].map(line)));
     send.textContent = all.length > 0 ? `Submit ${counted(all.length, "job")}` : "Submit";
-    const wasReadOnly = send.disabled;
-  send.disabled = all.length === 0;
+    send.disabled = all.length === 0 || readOnly;
   } catch (problem) {
     patch(plan, html("p", { class: "error" }, problem.message));
-    const wasReadOnly = send.disabled;
-  send.disabled = true;
+    send.disabled = true;
   }
 }
 
@@ -103,6 +102,9 @@ async function load({ from }) {
 }
 
 function show({ variant }, cluster) {
+  if (cluster.read_only) patch(outcome, html("p", {}, "Your token is read-only, so you cannot submit."));
+  else if (readOnly) patch(outcome);
+  readOnly = cluster.read_only;
   userField.hidden = !cluster.admin;
   form.elements.user.placeholder = cluster.user;
   if (variant) {
@@ -111,10 +113,6 @@ function show({ variant }, cluster) {
     history.replaceState(null, "", linkTo("submit"));  // Coming back must not undo the edits.
   }
   showPlan();
-  const wasReadOnly = send.disabled;
-  send.disabled = cluster.read_only;
-  if (cluster.read_only) patch(outcome, html("p", {}, "Your token is read-only, so you cannot submit."));
-  else if (wasReadOnly) patch(outcome);
   return true;
 }
 

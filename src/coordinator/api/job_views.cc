@@ -81,7 +81,7 @@ std::vector<Job> JobViews::fresh(const std::vector<JobId>& jobs) const {
     return std::ranges::all_of(jobs,
                                [&](JobId id) { return index.find(id) != nullptr && index.find(id)->ending; });
   });
-  if (!all_finished || !log_.caught_up()) log_.sync();
+  if (!all_finished) log_.sync();
   return known(jobs);
 }
 

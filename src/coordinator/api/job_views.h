@@ -27,7 +27,7 @@ class JobViews {
   LiveJobs live();
   LiveJobs last_live() const;
 
-  // The newest records. If all have results, which never change, it needs no majority.
+  // The newest records. If all have results, which never change, it does not sync.
   std::vector<Job> fresh(const std::vector<JobId>& jobs) const;
 
   // The records as this coordinator has them now. Throws kNotFound.
