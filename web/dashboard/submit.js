@@ -34,7 +34,8 @@ let readOnly = false;
 const variants = () => variantsOf(editor.files(), form.elements.defines.value);
 
 function showPlan(error) {
-  patch(outcome, error instanceof Error ? html("p", { class: "error" }, error.message) : null);
+  patch(outcome, error instanceof Error ? html("p", { class: "error" }, error.message) : null,
+    readOnly ? html("p", {}, "Your token is read-only, so you cannot submit.") : null);
   try {
     const all = variants();
     const groups = new Set(all.map(({ files }) => files));
@@ -102,8 +103,6 @@ async function load({ from }) {
 }
 
 function show({ variant }, cluster) {
-  if (cluster.read_only) patch(outcome, html("p", {}, "Your token is read-only, so you cannot submit."));
-  else if (readOnly) patch(outcome);
   readOnly = cluster.read_only;
   userField.hidden = !cluster.admin;
   form.elements.user.placeholder = cluster.user;
