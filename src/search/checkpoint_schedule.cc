@@ -9,6 +9,8 @@ namespace {
 constexpr uint64_t kGapsPerCalmTime = 32;
 // A checkpoint stores whole states, so it waits until so many times its frontier's have been found.
 constexpr uint64_t kFrontiersApart = 4;
+// Rare snapshots save far less than a log of every level, so they earn only this part of what that would.
+constexpr double kSnapshotsShare = 0.3;
 // To write and copy a snapshot of one byte of a member's memory.
 constexpr double kSnapshotUsPerByte = 0.002;
 
@@ -19,23 +21,25 @@ CheckpointSchedule::CheckpointSchedule(Setting& setting)
       context_(setting.context),
       account_(context_.vitals.logging),
       now_us_(context_.now_us()) {
-  if (account_.calm_since_us == 0) {
-    account_.credit_us = static_cast<double>(context_.config.tuning.checkpoint_gap_us) / 4;
-  }
   if (account_.calm_since_us == 0 || plan_.lost_holders || plan_.level == 0) {
     account_.calm_since_us = account_.checkpoint_us = now_us_;
     account_.checkpoint_level = plan_.level;
     account_.logs_levels = true;
+    account_.credit_us = std::max(account_.credit_us, static_cast<double>(gap_us()) / 4);
   }
 }
 
 void CheckpointSchedule::closed_round(const RoundReport& all) {
   const uint64_t now_us = context_.now_us();
   const bool again = context_.share->level + 1 < context_.knowledge.ledger.size();
-  const double share = again ? 1 : context_.config.tuning.logging_percent / 100.0;
+  const double calm_share =
+      context_.config.tuning.logging_percent / 100.0 * (account_.logs_levels ? 1 : kSnapshotsShare);
+  const double share = again ? 1 : calm_share;
   account_.credit_us += share * static_cast<double>(now_us - now_us_) - static_cast<double>(all.logging_us);
   account_.logs_levels = (all.orders & kLogLevel) != 0;
   now_us_ = now_us;
+  failed_ = all.checkpoint_failed;
+  disk_too_small_ = all.disk_too_small;
   ++rounds_;
   if ((all.orders & kCheckpoint) != 0) {
     account_.checkpoint_us = now_us;
@@ -52,10 +56,10 @@ uint32_t CheckpointSchedule::orders(bool pending) const {
     return kCheckpoint | (account_.credit_us > 0 ? kLogLevel : 0U);
   }
   // Levels that no checkpoint follows were logged in vain, so a small debt is borne until the next.
-  const bool logs = account_.logs_levels && account_.credit_us > -static_cast<double>(gap_us()) / 2;
+  const bool logs =
+      account_.logs_levels && !failed_ && account_.credit_us > -static_cast<double>(gap_us()) / 2;
   // Until the first copy after a loss is done, one more loss can cost the whole search.
-  const bool late =
-      (checkpoints_ == 1 && plan_.lost_holders) || now_us_ - account_.checkpoint_us > gap_us() / 2;
+  const bool late = (checkpoints_ == 1 && plan_.lost_holders) || now_us_ - account_.checkpoint_us > gap_us();
   return (logs ? kLogLevel : 0U) | (pending && late ? kHurryCopies : 0U);
 }
 
@@ -77,7 +81,7 @@ bool CheckpointSchedule::wants_checkpoint() const {
       kSnapshotUsPerByte * static_cast<double>(context_.vitals.group_memory_bytes) / plan_.members;
   return level > 0 && now_us_ - account_.checkpoint_us >= gap_us() &&
          found.count >= (kFrontiersApart - 1) * ledger[level - 1].states.count &&
-         (account_.logs_levels || account_.credit_us >= snapshot_us);
+         (account_.logs_levels ? !failed_ : account_.credit_us >= snapshot_us && !disk_too_small_);
 }
 
 }  // namespace ringcheck::search

@@ -3,7 +3,8 @@
 // Logging earns a fixed share of the time that the group searches, and all of the time that it spends
 // searching levels again after a loss. It pays the time by which it holds the rounds up. While it is in
 // credit, every level is logged and checkpoints are cheap. Where disks or links are too slow for that, it
-// stops, and saves up for a snapshot. Every member keeps the account, but only the leader's orders are sent.
+// stops, and saves up for a snapshot. It also stops when a disk is full, since a snapshot leaves out what is
+// retired. Every member keeps the account, but only the leader's orders are sent.
 #pragma once
 
 #include <cstdint>
@@ -30,6 +31,9 @@ class CheckpointSchedule {
   uint64_t now_us_;
   uint64_t rounds_ = 0;
   uint64_t checkpoints_ = 0;
+  // As in the last round's report.
+  bool failed_ = false;
+  bool disk_too_small_ = false;
 };
 
 }  // namespace ringcheck::search

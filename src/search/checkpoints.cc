@@ -4,12 +4,32 @@
 
 namespace ringcheck::search {
 
-void Checkpoints::begin() {
+// With the copies that it keeps for others, which come to about as much again, and some slack.
+uint64_t Checkpoints::snapshot_bytes() const { return 12 * context_.share->shard.live_states() * 5 / 2; }
+
+void Checkpoints::begin(bool snapshot) {
   stage_ = Stage::kWriting;
   level_ = context_.share->level;
   failed_ = setting_.log() == nullptr;
-  if (!failed_ && setting_.log()->crowded()) {
-    drop([&](uint32_t level) { return level != last_level_ && level != level_; });
+  if (failed_) {
+    return;
+  }
+  if (setting_.log()->crowded()) {
+    drop([&](uint32_t level) { return level > level_; });
+  }
+  if (snapshot && !setting_.log()->has_room(snapshot_bytes()) && !disk_too_small()) {
+    drop([&](uint32_t level) { return level != level_; });
+  }
+}
+
+bool Checkpoints::disk_too_small() const { return snapshot_bytes() > context_.config.disk_bytes / 8 * 5; }
+
+void Checkpoints::yield_to_search() {
+  Log* log = setting_.log();
+  const uint64_t spilled_bytes = context_.share->shard.disk_bytes();
+  if (log != nullptr && log->bytes() > 0 && spilled_bytes > 0 &&
+      log->bytes() + spilled_bytes > context_.config.disk_bytes / 8 * 7) {
+    log->drop_checkpoints([](uint32_t /*level*/) { return true; }, {});
   }
 }
 
@@ -52,7 +72,8 @@ void Checkpoints::add_to(RoundReport& report) const {
   Log* log = setting_.log();
   const bool synced = stage_ == Stage::kSyncing && (log == nullptr || log->synced());
   report.checkpoint_pending = pending() && !(synced && copier_.done());
-  report.checkpoint_failed = failed_ || copier_.failed();
+  report.checkpoint_failed = pending() && (failed_ || copier_.failed());
+  report.disk_too_small = log != nullptr && !context_.vitals.logging.logs_levels && disk_too_small();
 }
 
 void Checkpoints::closed_round(const RoundReport& all) {
@@ -71,11 +92,10 @@ void Checkpoints::closed_round(const RoundReport& all) {
   last_level_ = level_;
   const std::optional<uint32_t> flawed =
       std::exchange(flawed_level_, all.checkpoint_failed ? std::optional(level_) : std::nullopt);
-  // A flawed checkpoint may still serve, but so does the last sound one, unless it leaves no room for more.
+  // A flawed checkpoint may still serve, but so does the last sound one.
   // Those of later levels are from before a rewind, and serve again if a lost disk comes back.
   if (log != nullptr) {
-    const bool replaces_all = !all.checkpoint_failed || log->crowded();
-    drop([&](uint32_t level) { return level < level_ && (replaces_all || level == flawed); });
+    drop([&](uint32_t level) { return level < level_ && (!all.checkpoint_failed || level == flawed); });
   }
 }
 

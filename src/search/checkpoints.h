@@ -18,13 +18,16 @@ class Checkpoints {
       : setting_(setting), context_(setting.context), copier_(setting), last_level_(setting.plan.level) {}
 
   // Of the context's share, which must stay between levels while writing().
-  void begin();
+  void begin(bool snapshot);
   bool writing() const { return stage_ == Stage::kWriting; }
   // The share's frontier must be recorded.
   void write_some();
 
   // Moves copies along. Returns true if it did anything.
   bool copy_some() { return copier_.work(); }
+
+  // Empties the log if the states that have overflowed from memory are about to need its room.
+  void yield_to_search();
 
   void add_to(RoundReport& report) const;
   // Once the round's row is in the ledger.
@@ -38,6 +41,8 @@ class Checkpoints {
  private:
   enum class Stage : uint8_t { kNone, kWriting, kWritten, kSyncing };
 
+  uint64_t snapshot_bytes() const;
+  bool disk_too_small() const;
   size_t write_next(Log& log);
   void drop(const std::function<bool(uint32_t level)>& unwanted);
 

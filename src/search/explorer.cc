@@ -70,10 +70,12 @@ bool Explorer::work() {
 // As far as it can be, this is left until the member waits for the others, since it then costs nothing.
 bool Explorer::work_on_logs(bool idle) {
   const uint64_t start_us = context_.now_us();
+  checkpoints_.yield_to_search();
   const bool holds_up = !idle || checkpoints_.writing() || exchange_.complete();
   bool worked = true;
   uint64_t times = 1;
   if (!share_.recorder.recorded() && !ending_ && idle) {
+    times = share_.recorder.waypoints.recorded() ? 1 : 0;  // Traces need those anyway.
     share_.recorder.record_some();
   } else if (checkpoints_.writing()) {
     checkpoints_.write_some();
@@ -127,7 +129,8 @@ bool Explorer::audit_next_partition() {
 RoundReport Explorer::make_report() {
   const uint64_t budget_bytes = context_.config.memory_bytes;
   RoundReport report{
-      .orders = pacer_.orders() | schedule_.orders(checkpoints_.pending()),
+      .orders = pacer_.orders(checkpoints_.pending() && !context_.vitals.logging.logs_levels) |
+                schedule_.orders(checkpoints_.pending()),
       .members = mark_of(setting_.self),
       .partitions = audited_marks_,
       .frontier = frontier_,
@@ -175,9 +178,10 @@ void Explorer::close_round(const RoundReport& all) {
   }
   context_.vitals.level = share_.level;
   pacer_.closed_round(all);
+  const bool logged_before = context_.vitals.logging.logs_levels;
   schedule_.closed_round(all);
   if (!setting_.trouble && !ending_) {
-    follow_orders(all);
+    follow_orders(all, logged_before);
   }
 }
 
@@ -225,17 +229,21 @@ void Explorer::close_level(const RoundReport& all) {
     ++share_.level;
     share_.resumable = false;
     advance((all.orders & (kLogLevel | kCheckpoint)) != 0);
-    retire();
+    prepare_for_losses();
   }
   auditing_ = ending_ || pausing_ || reaches_trail();
 }
 
-// A member can go back to the last checkpoint in place only if it has retired nothing that was live there.
-// Otherwise it loads that checkpoint whole.
-void Explorer::retire() {
-  const bool roomy = context_.memory_bytes() < context_.config.memory_bytes / 4 * 3;
-  const bool in_place = setting_.plan.logging && context_.vitals.logging.logs_levels && roomy;
-  shard_.retire(context_.knowledge.ledger.floor_at(in_place ? checkpoints_.last_level() : share_.level));
+// Spare memory makes losses and logs cheaper. A member can go back to the last checkpoint in place only if it
+// has retired nothing that was live there. Otherwise it loads that checkpoint whole.
+void Explorer::prepare_for_losses() {
+  const bool roomy =
+      context_.memory_bytes() < context_.config.memory_bytes / 4 * 3 && shard_.disk_bytes() == 0;
+  const bool prepared = setting_.plan.logging && context_.vitals.logging.logs_levels && roomy;
+  shard_.retire(context_.knowledge.ledger.floor_at(prepared ? checkpoints_.last_level() : share_.level));
+  if (prepared) {
+    shard_.keep_fingerprints();
+  }
 }
 
 void Explorer::advance(bool logged) {
@@ -282,7 +290,7 @@ std::optional<Ending> Explorer::ending_after(const RoundReport& all) const {
   return std::nullopt;
 }
 
-void Explorer::follow_orders(const RoundReport& all) {
+void Explorer::follow_orders(const RoundReport& all, bool logged_before) {
   if ((all.orders & kAgeGauge) != 0) {
     context_.gauge.busy_us /= 2;
     for (uint64_t& work : context_.gauge.work) {
@@ -290,7 +298,7 @@ void Explorer::follow_orders(const RoundReport& all) {
     }
   }
   if ((all.orders & kCheckpoint) != 0) {
-    checkpoints_.begin();
+    checkpoints_.begin(!logged_before);
   }
   hurry_copies_ = (all.orders & kHurryCopies) != 0;
   setting_.secured = setting_.secured || !checkpoints_.pending();

@@ -39,10 +39,10 @@ class Explorer {
   void close_audit(const RoundReport& all);
   void close_level(const RoundReport& all);
   void advance(bool logged);
-  void retire();
+  void prepare_for_losses();
   bool reaches_trail() const;
   std::optional<Ending> ending_after(const RoundReport& all) const;
-  void follow_orders(const RoundReport& all);
+  void follow_orders(const RoundReport& all, bool logged_before);
 
   Setting& setting_;
   Context& context_;

@@ -51,6 +51,8 @@ class Log {
 
   uint64_t bytes() const { return bytes_; }
   bool crowded() const { return bytes_ > budget_bytes_ / 4 * 3 || disk_.crowded(); }
+  // The last quarter of the budget may be kept for states that overflow from memory.
+  bool has_room(uint64_t bytes) const { return bytes_ + bytes <= budget_bytes_ / 4 * 3; }
 
  private:
   struct Place {

@@ -67,7 +67,7 @@ void Pacer::closed_round(const RoundReport& all) {
   }
 }
 
-uint32_t Pacer::orders() const {
+uint32_t Pacer::orders(bool copying_snapshot) const {
   const Plan& plan = setting_.plan;
   if (plan.leader != context_.config.self || plan.suspending) {
     return 0;
@@ -77,7 +77,7 @@ uint32_t Pacer::orders() const {
     orders |= kAgeGauge;
   }
   const bool outgrew_layout = plan.layout.partitions == 1 && context_.log && context_.is_large();
-  return orders | (outgrew_layout || wants_move() ? kPause : 0U);
+  return orders | (outgrew_layout || (!copying_snapshot && wants_move()) ? kPause : 0U);
 }
 
 bool Pacer::wants_move() const {

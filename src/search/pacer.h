@@ -12,8 +12,8 @@ class Pacer {
  public:
   explicit Pacer(Setting& setting);
 
-  // The Order bits for this member's report.
-  uint32_t orders() const;
+  // The Order bits for this member's report. A pause would waste a snapshot that is being copied.
+  uint32_t orders(bool copying_snapshot) const;
 
   void closed_round(const RoundReport& all);
 

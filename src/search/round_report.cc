@@ -54,6 +54,7 @@ void RoundReport::merge(const RoundReport& other) {
   logging_us = std::max(logging_us, other.logging_us);
   checkpoint_pending = checkpoint_pending || other.checkpoint_pending;
   checkpoint_failed = checkpoint_failed || other.checkpoint_failed;
+  disk_too_small = disk_too_small || other.disk_too_small;
 }
 
 bool RoundReport::fits(size_t state_words) const {

@@ -60,6 +60,7 @@ struct RoundReport {
       0;  // The longest that a member has been held up by logs and copies since its last report.
   bool checkpoint_pending = false;
   bool checkpoint_failed = false;
+  bool disk_too_small = false;  // For a snapshot and its share of the copies.
 
   // `finding`, or the suspect if that is stuck and comes first.
   std::optional<StateFinding> least_finding() const;

@@ -53,7 +53,7 @@ LevelStates::Block LevelStates::block(size_t index) const {
   Block block = held_.blocks[index];
   if (index + 1 == held_.blocks.size() && held_.next != nullptr) {
     block.state_bytes = held_.next - block.data;
-    block.records = reinterpret_cast<uint64_t*>(block.data + block.bytes) - held_.masks;
+    block.records = (reinterpret_cast<uint64_t*>(block.data + block.bytes) - held_.masks) / held_.tail_words;
   }
   return block;
 }
@@ -82,6 +82,18 @@ void LevelStates::encode(size_t piece, std::string& out) const {
   }
 }
 
+void LevelStates::write_fingerprints(size_t piece, FingerprintListWriter& writer) const {
+  std::vector<char> buffer;
+  for (size_t index = held_.piece_starts[piece]; index < piece_end(piece); ++index) {
+    const Block whole = block(index);
+    const auto* end = reinterpret_cast<const uint64_t*>(load(index, buffer) + whole.bytes);
+    for (const uint64_t* tail = end - whole.records * kLongTailWords; tail != end; tail += kLongTailWords) {
+      __builtin_prefetch(reinterpret_cast<const char*>(tail) + 8 * kCacheLineBytes);
+      writer.add(static_cast<Progress>(tail[2] >> 32), {tail[1], static_cast<uint32_t>(tail[2])});
+    }
+  }
+}
+
 uint64_t LevelStates::spill(uint64_t bytes) {
   uint64_t moved = 0;
   for (size_t& index = held_.first_in_memory; index < held_.blocks.size() && moved < bytes; ++index) {
@@ -101,6 +113,7 @@ uint64_t LevelStates::spill(uint64_t bytes) {
 }
 
 void LevelStates::clear() {
+  held_.tail_words = 1;
   if (held_.blocks.empty()) return;
   for (const Block& block : held_.blocks) {
     if (block.data != nullptr) {
@@ -145,14 +158,15 @@ std::span<uint64_t> LevelReader::read(std::span<uint64_t> room) {
   buffered_ = block.data == nullptr;
   if (record_ == 0 && block.starts_piece) previous_.assign(words, 0);
   const size_t count = std::min(block.records - record_, room.size() / (words + 1));
-  const uint64_t* mask = reinterpret_cast<const uint64_t*>(data + block.bytes) - record_;
+  const size_t tail_words = states_->held_.tail_words;
+  const uint64_t* mask = reinterpret_cast<const uint64_t*>(data + block.bytes) - record_ * tail_words;
   const char* in = data + byte_;
   const uint64_t* previous = previous_.data();
   for (uint64_t* record = room.data(); record != room.data() + count * (words + 1); record += words + 1) {
     __builtin_prefetch(in + 8 * kCacheLineBytes);
     in = states_->codec_.decode(in, previous, words, record);
     ensure(in != nullptr, "a level's states can be decoded");
-    record[words] = *--mask;
+    record[words] = *(mask -= tail_words);
     previous = record;
   }
   std::memmove(previous_.data(), previous, words * sizeof(uint64_t));

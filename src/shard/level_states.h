@@ -2,7 +2,8 @@
 //
 // Each state is encoded against the one before (see codec.h), so they can only be read in order. The chain
 // starts afresh about every megabyte, which makes such a stretch a piece for logs as it is. A block has its
-// states at the front and their skip masks at the back, where a repeat of a state can add to its mask.
+// states at the front and their skip masks at the back, where a repeat of a state can add to its mask. In a
+// level that is to be logged each mask has the state's fingerprint beside it, which saves hashing it again.
 #pragma once
 
 #include <algorithm>
@@ -15,6 +16,7 @@
 #include "shard/arena.h"
 #include "shard/codec.h"
 #include "shard/fingerprint.h"
+#include "shard/fingerprint_list.h"
 #include "shard/page_file.h"
 
 namespace ringcheck::shard {
@@ -35,7 +37,12 @@ class LevelStates {
       return nullptr;
     }
     held_.next = codec_.encode(record, previous_.data(), state_words_, held_.next);
-    *--held_.masks = record[state_words_];
+    held_.masks -= held_.tail_words;
+    held_.masks[0] = record[state_words_];
+    if (has_fingerprints()) {
+      held_.masks[1] = fingerprint.high;
+      held_.masks[2] = uint64_t{progress} << 32 | fingerprint.low;
+    }
     __builtin_prefetch(held_.next + 4 * kCacheLineBytes, 1);
     __builtin_prefetch(reinterpret_cast<char*>(held_.masks) - 2 * kCacheLineBytes, 1);
     held_.tally += fingerprint.tally(progress);
@@ -43,6 +50,11 @@ class LevelStates {
     held_.max_progress = std::max(held_.max_progress, progress);
     return held_.masks;
   }
+
+  // While it is empty, and until it is cleared.
+  void keep_fingerprints() { held_.tail_words = kLongTailWords; }
+  bool has_fingerprints() const { return held_.tail_words == kLongTailWords; }
+  void write_fingerprints(size_t piece, FingerprintListWriter& writer) const;
 
   const Tally& tally() const { return held_.tally; }
   Progress min_progress() const { return held_.min_progress; }
@@ -64,6 +76,8 @@ class LevelStates {
  private:
   friend class LevelReader;
 
+  static constexpr size_t kLongTailWords = 3;
+
   struct Block {
     char* data = nullptr;  // Null if it is on disk.
     uint64_t offset = 0;
@@ -78,6 +92,7 @@ class LevelStates {
   struct Held {
     char* next = nullptr;  // These two are in the last block, or null if that is closed.
     uint64_t* masks = nullptr;
+    size_t tail_words = 1;  // Of each record, at the back of its block.
     Tally tally;
     Progress min_progress = UINT32_MAX;
     Progress max_progress = 0;
@@ -97,7 +112,8 @@ class LevelStates {
 
   Held held_;
   size_t state_words_;
-  ptrdiff_t record_room_bytes_ = static_cast<ptrdiff_t>(encoding_room_bytes(state_words_) + sizeof(uint64_t));
+  ptrdiff_t record_room_bytes_ =
+      static_cast<ptrdiff_t>(encoding_room_bytes(state_words_) + kLongTailWords * sizeof(uint64_t));
   Codec codec_ = usable_codecs().front();
   std::vector<uint64_t> previous_;
   Arena* arena_;

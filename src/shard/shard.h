@@ -178,6 +178,8 @@ class Shard {
   bool encode_frontier(uint32_t partition, Cursor& at, std::string& out) const;
   // The frontier's fingerprints, 12 bytes each. Callable at any time.
   bool encode_fingerprints(uint32_t partition, Cursor& at, std::string& out) const;
+  // Between levels. Makes that quicker for the open level, at 16 bytes a state.
+  void keep_fingerprints();
   // Between levels. The whole visited set, frontier included, for import_fingerprints(); what has been
   // retired goes as a tally.
   bool encode_visited(uint32_t partition, Cursor& at, std::string& out) const;

@@ -58,13 +58,6 @@ void write_run(Progress progress, std::span<const Fingerprint> fingerprints, std
   for (const Fingerprint fingerprint : fingerprints) next = shard::write_fingerprint(fingerprint, next);
 }
 
-void write_fingerprints(const Partitions& partitions, shard::LevelReader& reader, std::string& out) {
-  shard::FingerprintListWriter writer(out);
-  partitions.for_each_fingerprint(
-      reader, [&](Progress progress, Fingerprint fingerprint) { writer.add(progress, fingerprint); });
-  writer.finish();
-}
-
 }  // namespace
 
 std::optional<std::vector<uint64_t>> decode_states(std::string_view bytes, size_t state_words) {
@@ -83,11 +76,23 @@ bool Shard::encode_frontier(uint32_t partition, Cursor& at, std::string& out) co
   return ++at.part < frontier.pieces();
 }
 
+void Shard::keep_fingerprints() {
+  impl_->ensure_between_levels();
+  for (Partition* partition : impl_->partitions.all()) partition->found.keep_fingerprints();
+}
+
 bool Shard::encode_fingerprints(uint32_t partition, Cursor& at, std::string& out) const {
   const LevelStates& frontier = impl_->partitions.at(partition).frontier;
-  shard::LevelReader reader;
-  if (at.part < frontier.pieces()) reader.open(frontier, at.part);
-  write_fingerprints(impl_->partitions, reader, out);
+  shard::FingerprintListWriter writer(out);
+  if (at.part < frontier.pieces() && frontier.has_fingerprints()) {
+    frontier.write_fingerprints(at.part, writer);
+  } else if (at.part < frontier.pieces()) {
+    shard::LevelReader reader;
+    reader.open(frontier, at.part);
+    impl_->partitions.for_each_fingerprint(
+        reader, [&](Progress progress, Fingerprint fingerprint) { writer.add(progress, fingerprint); });
+  }
+  writer.finish();
   return ++at.part < frontier.pieces();
 }
 
@@ -111,7 +116,10 @@ void Shard::encode_frontier(uint32_t partition, std::string& out) const {
 void Shard::encode_fingerprints(uint32_t partition, std::string& out) const {
   shard::LevelReader reader;
   reader.open(impl_->partitions.at(partition).frontier);
-  write_fingerprints(impl_->partitions, reader, out);
+  shard::FingerprintListWriter writer(out);
+  impl_->partitions.for_each_fingerprint(
+      reader, [&](Progress progress, Fingerprint fingerprint) { writer.add(progress, fingerprint); });
+  writer.finish();
 }
 
 void Shard::encode_visited(uint32_t partition, std::string& out) const {
