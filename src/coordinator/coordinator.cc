@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <csignal>
+#include <nlohmann/json.hpp>
 
 #include "coordinator/api/api.h"
 #include "coordinator/gate/gatekeeper.h"
@@ -50,16 +51,22 @@ void run_coordinator(const CoordinatorOptions& options) {
   const CoordinatorAddress& address = cluster.coordinators.at(options.index);
 
   const Folder folder(options.dir, options.index);
-  EtcdProcess process(options.etcd, folder, options.index, options.store_quota_bytes);
+  EtcdProcess process(options.etcd, folder, options.index);
   const EtcdClient etcd(folder.socket_path(Folder::client_socket()));
   PeerPort port(options.cluster_file, options.index, options.listen_host, folder);
   Peers peers(options.index, port);
-  Gatekeeper gate(folder, process, etcd, port);
-  const Mender mender(options.index, etcd, port);
-  JobLog log(etcd,
+  HighWater high_water(folder.data());
+  Gatekeeper gate(options.index, folder, process, etcd, high_water, peers, port);
+  Replicas replicas(options.index, etcd, high_water,
+                    {[&](int member) { return peers.status(member).running; },
+                     [&](int member, const nlohmann::json& request, Duration timeout) {
+                       return port.call(member, "copy", request, timeout);
+                     }});
+  port.handle("copy", [&](const nlohmann::json& request) { return replicas.answer(request); });
+  JobLog log(etcd, replicas,
              {[&] { return peers.majority_runs(); }, [&] { return peers.problem(); },
-              std::bind_front(&Mender::mend, &mender), [&] { gate.condemn_disk(options.index, peers); }});
-  JobStore store(etcd, log, options.store_quota_bytes);
+              [&] { gate.note_failed_sync(); }});
+  JobStore store(etcd, replicas, log, options.store_quota_bytes);
   const FleetOptions fleet{.listen = net::Address{options.listen_host, address.worker_port}.text(),
                            .tls = net::tls_of_coordinator(cluster),
                            .silence_ms = static_cast<int64_t>(options.worker_silence_s * 1000)};
@@ -71,18 +78,25 @@ void run_coordinator(const CoordinatorOptions& options) {
                options.listen_host, address.api_port);
   peers.start([&] {
     const bool running = process.running();
-    return PeerStatus{true, running, running && log.ready(), leadership.token(), gate.obstacle()};
+    return PeerStatus{true,
+                      running,
+                      running && log.ready(),
+                      leadership.token(),
+                      gate.obstacle(),
+                      process.failing(),
+                      gate.disk_lost(),
+                      folder.path()};
   });
   port.start();
   log.start();
   leadership.start();
   server.start();
-  if (options.index == 0) gate.run_rounds(peers);
+  gate.start();
 
   int received = 0;
   sigwait(&endings, &received);
   spdlog::info("stopping on signal {}", received);
-  process.kill_and_wait();
+  gate.stop_cleanly();
   std::_Exit(0);
 }
 

@@ -86,6 +86,12 @@ class LocalCluster:
             os.kill(pids[-1], signal.SIGKILL)
         eventually(lambda: not any(map(is_alive, pids)))
 
+    def stop(self, index):
+        """Stops a coordinator cleanly."""
+        pid = self.nodes()[f"coordinator-{index}"]["pid"]
+        os.kill(pid, signal.SIGTERM)
+        eventually(lambda: not is_alive(pid))
+
     def start_coordinator(self, index, *arguments):
         """Starts one coordinator, as `up` would, and returns once it listens."""
         listing = json.loads(self.file.read_text())

@@ -96,13 +96,141 @@ def test_an_old_disk_rejoins_a_running_pair(cluster, tmp_path, index):
     assert not (data(cluster, index).parent / "etcd.damaged").exists()
 
 
-def test_one_disk_refills_two_empty_ones(cluster):
-    job = save_job(cluster, 2, 0, 1)
-    cluster.kill(0, 1)
-    for index in (0, 1):
-        shutil.rmtree(data(cluster, index).parent)
+def refusal(cluster, index, words):
+    """Waits until this coordinator refuses a job with these words; gives the message."""
+    def message():
+        status, answer = cluster.api(index, "/api/v1/jobs", {"jobs": [litmus_job()]})
+        assert status == 503, answer
+        return words in answer["error"]["message"] and answer["error"]["message"]
+    return eventually(message)
+
+
+def obey(cluster, message):
+    """Runs the one command that a refusal names."""
+    (command,) = re.findall("`ringcheck (.*?)`", message)
+    done = cluster.run(*command.split())
+    assert done.returncode == 0, done.stderr
+
+
+def renew_token(cluster):
+    (cluster.dir / "credentials" / "token").unlink()
+    cluster.up()
+
+
+def test_a_restore_needs_the_operators_word_and_reuses_no_id_or_token(start_cluster, tmp_path):
+    cluster = start_cluster(0, port_offset=20)
+    ada = cluster.run("token", "ada").stdout.strip()
+    ids = [save_job(cluster, 2, 0, 1)["job"]]
+    cluster.stop(2)
+    shutil.copytree(data(cluster, 2), tmp_path / "backup")
+    for _ in range(2):  # The second time, from a backup that is older than the first restore.
+        ids += [save_job(cluster, 0, 1)["job"] for _ in range(3)]
+        cluster.call(0, "/revoke", {"user": "ada"})
+        cluster.kill(0, 1)
+        shutil.rmtree(tmp_path / "lost", ignore_errors=True)
+        shutil.move(data(cluster, 0), tmp_path / "lost")
+        for index in (1, 2):
+            shutil.rmtree(data(cluster, index))
+        shutil.copytree(tmp_path / "backup", data(cluster, 2))
+        for index in COORDINATORS:
+            cluster.start_coordinator(index)
+        obey(cluster, refusal(cluster, 1, "two disks are damaged or empty"))
+        eventually(lambda: all(cluster.api(index, "/api/v1/jobs")[0] == 401 for index in COORDINATORS))
+        renew_token(cluster)
+        assert [cluster.api(index, "/api/v1/jobs", token=ada)[0] for index in COORDINATORS] == [401] * 3
+        job = save_job(cluster, 0, 1, 2)
+        assert int(job["job"]) > max(map(int, ids))
+        assert [cluster.api(1, f"/api/v1/jobs/{one}")[0] for one in ids] == [200] + [404] * (len(ids) - 1)
+        ids.append(job["job"])
+
+        cluster.kill(*COORDINATORS)  # A lost disk turns up again, with a longer log from before the restore.
+        shutil.rmtree(data(cluster, 0))
+        shutil.move(tmp_path / "lost", data(cluster, 0))
+        cluster.up()
+        assert_everyone_has(cluster, job)
+        cluster.kill(2)
+
+
+def kill_etcd(cluster, index):
+    (etcd,) = cluster.etcd_pids(index)
+    os.kill(etcd, signal.SIGKILL)
+    eventually(lambda: not is_alive(etcd))
+
+
+@pytest.mark.parametrize("dead", COORDINATORS)
+def test_with_one_dead_the_others_may_restart_cleanly_or_lose_their_etcd(cluster, dead):
+    pair = [index for index in COORDINATORS if index != dead]
+    cluster.kill(dead)
+    jobs = [save_job(cluster, *pair)]
+    for index in pair:
+        cluster.stop(index)
+        cluster.start_coordinator(index)
+        jobs.append(save_job(cluster, *pair))
+        kill_etcd(cluster, index)
+        eventually(lambda: cluster.api(index, "/api/v1/summary")[0] == 200)
+        jobs.append(save_job(cluster, *pair))
+
+    cluster.kill(pair[0])
+    cluster.start_coordinator(pair[0])
+    obey(cluster, refusal(cluster, pair[1], "ringcheck rejoin"))
+    jobs.append(save_job(cluster, *pair))
+    cluster.up()
+    for job in jobs:
+        assert_everyone_has(cluster, job)
+
+
+@pytest.mark.parametrize("swap", ["after a crash", "after a clean stop", "under its etcd"])
+def test_the_backup_of_a_clean_stop_proves_nothing(cluster, tmp_path, swap):
+    """0 and 1 save a job that 2 misses. 0 dies, and 1 returns as it was at an earlier clean stop."""
+    cluster.stop(1)
+    shutil.copytree(data(cluster, 1), tmp_path / "backup")
+    cluster.up()
+    paused = [cluster.nodes()["coordinator-2"]["pid"], *cluster.etcd_pids(2)]
+    for pid in paused:
+        os.kill(pid, signal.SIGSTOP)
+    try:
+        job = save_job(cluster, 0, 1)
+        cluster.kill(0)
+    finally:
+        os.kill(paused[1], signal.SIGKILL)  # With it go the entries that wait in its sockets.
+        os.kill(paused[0], signal.SIGCONT)
+    eventually(lambda: cluster.call(1, "/cluster")["coordinators"][2]["state"] != "unreachable")
+
+    if swap != "under its etcd":
+        (cluster.kill if swap == "after a crash" else cluster.stop)(1)
+    shutil.move(data(cluster, 1), tmp_path / "current")
+    shutil.move(tmp_path / "backup", data(cluster, 1))
+    if swap == "under its etcd":
+        kill_etcd(cluster, 1)
+    else:
+        cluster.start_coordinator(1)
+    time.sleep(1.5)
+    refusal(cluster, 2, "coordinator 1 (127.0.0.1:26103) waits at the start gate")
+    assert cluster.etcd_pids(1) == []
     cluster.up()
     assert_everyone_has(cluster, job)
+
+
+def test_an_etcd_that_does_not_start_costs_no_data_and_no_majority(cluster, tmp_path):
+    """Nor does it count as a second lost disk, which would shut the gate."""
+    program, starts = tmp_path / "etcd", tmp_path / "starts"
+    program.write_text(f"#!/bin/sh\necho >> {starts}\nexit 1\n")
+    program.chmod(0o755)
+    aside = data(cluster, 0).with_name("etcd.damaged")
+    shutil.rmtree(aside, ignore_errors=True)
+    job = save_job(cluster, 1, 0, 2)
+    cluster.kill(0)
+    cluster.start_coordinator(0, "--etcd", program)
+    eventually(lambda: starts.exists() and len(starts.read_text()) > 8)
+    cluster.kill(1, 2)
+    shutil.rmtree(data(cluster, 2))
+    cluster.start_coordinator(1)
+    cluster.start_coordinator(2)
+    cluster.await_ready(1, 2)
+    program.unlink()
+    program.symlink_to(shutil.which("etcd"))
+    assert_everyone_has(cluster, job)
+    assert not aside.exists()
 
 
 def log_frames(path):
@@ -154,7 +282,7 @@ def test_a_damaged_disk_in_a_full_restart(cluster, harm, set_aside):
 
 
 @pytest.mark.parametrize("prefix", [b"log/0", b"blob/"])
-def test_values_that_went_bad_in_the_database_are_mended(cluster, prefix):
+def test_values_that_went_bad_in_the_database_are_repaired(cluster, prefix):
     """etcd has no checksums there, so it starts and serves them."""
     cluster.await_ready()
     job = cluster.submit(1, litmus_job(note=prefix.decode()))[0]
@@ -173,34 +301,7 @@ def test_values_that_went_bad_in_the_database_are_mended(cluster, prefix):
     cluster.start_coordinator(1)
     cluster.await_ready()
     assert [cluster.api(1, route) for route in routes] == before
-    assert prefix.decode() in (cluster.dir / "logs" / "coordinator-1.log").read_text()
-
-
-def test_a_database_with_a_false_key_is_refilled(cluster):
-    """The first entry turns into one past the end of the log, which no other copy can put right."""
-    job = save_job(cluster, 1, 0, 2)
-    time.sleep(0.5)
-    cluster.kill(1)
-    database, aside = data(cluster, 1) / "member" / "snap" / "db", data(cluster, 1).with_name("etcd.damaged")
-    shutil.rmtree(aside, ignore_errors=True)
-    database.write_bytes(database.read_bytes().replace(b"log/000000000001", b"log/000000000401"))
-    cluster.start_coordinator(1)
-    assert_everyone_has(cluster, job)
-    shutil.rmtree(aside)
-
-
-@pytest.mark.parametrize("false_number", [2, 7])
-def test_an_entry_under_a_neighbours_key_is_put_right(start_cluster, false_number):
-    """One flipped bit makes entry 3 hide the one before it, or take the place after the last."""
-    cluster = start_cluster(0, port_offset=20)
-    jobs = [save_job(cluster, 1, 0, 2) for _ in range(5)]
-    time.sleep(0.5)
-    cluster.kill(1)
-    database = data(cluster, 1) / "member" / "snap" / "db"
-    database.write_bytes(database.read_bytes().replace(b"log/%012d" % 3, b"log/%012d" % false_number))
-    cluster.start_coordinator(1)
-    for job in jobs:
-        assert_everyone_has(cluster, job)
+    assert any(prefix.decode() in log.read_text() for log in (cluster.dir / "logs").glob("coordinator-*"))
 
 
 def test_the_gate_stays_shut_if_the_only_copy_may_be_damaged(cluster, tmp_path):

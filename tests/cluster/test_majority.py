@@ -1,5 +1,6 @@
 """What coordinators do when some of them are away, and what `up` and `down` do."""
 import base64
+import contextlib
 import os
 import random
 import re
@@ -219,11 +220,14 @@ def test_a_cancel_that_was_saved_is_never_called_refused(start_cluster):
     for _ in range(4):
         cluster.await_ready()
         jobs = [job["job"] for job in cluster.submit(1, *[litmus_job()] * 200)]
-        (etcd,) = cluster.etcd_pids(1)
         with ThreadPoolExecutor(16) as pool:
             calls = [pool.submit(cluster.api, 1, "/api/v1/cancel", {"jobs": [job]}) for job in jobs]
             calls[20].result()
-            os.kill(etcd, signal.SIGKILL)
+            while not all(call.done() for call in calls):  # Left alone, it is back before anyone is refused.
+                with contextlib.suppress(OSError):
+                    for etcd in cluster.etcd_pids(1):
+                        os.kill(etcd, signal.SIGKILL)
+                time.sleep(0.005)
         refused += [job for job, call in zip(jobs, calls) if call.result()[0] == 503]
     cluster.await_ready()
     (last,) = cluster.submit(0, litmus_job())

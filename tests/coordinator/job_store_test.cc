@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <nlohmann/json.hpp>
 
 #include "coordinator/common/refusal.h"
 #include "coordinator/etcd/etcd_process.h"
@@ -18,20 +19,25 @@ namespace fs = std::filesystem;
 constexpr uint64_t kQuotaBytes = uint64_t{1} << 30;
 
 struct Replica {
-  Replica(const fs::path& root, int index)
-      : folder(root / std::to_string(index), index), process("etcd", folder, index, kQuotaBytes) {
+  Replica(const fs::path& root, int index, Replicas::Links links)
+      : folder(root / std::to_string(index), index),
+        process("etcd", folder, index),
+        replicas(index, etcd, high_water, std::move(links)) {
     for (const int peer : {(index + 1) % 3, (index + 2) % 3}) {
       const std::string name = Folder::member_socket(peer);
       fs::create_symlink(root / std::to_string(peer) / "sockets" / name, folder.socket_path(name));
     }
+    process.make_folder();
     process.start(1);
   }
 
   Folder folder;
   EtcdProcess process;
   EtcdClient etcd{folder.socket_path(Folder::client_socket())};
-  JobLog log{etcd, {[] { return true; }, [] { return "no majority"; }}};
-  JobStore store{etcd, log, kQuotaBytes};
+  HighWater high_water{folder.data()};
+  Replicas replicas;
+  JobLog log{etcd, replicas, {[] { return true; }, [] { return "no majority"; }, [] {}}};
+  JobStore store{etcd, replicas, log, kQuotaBytes};
 };
 
 // The third replica does not follow the log, so it is as stale as a coordinator that was paused.
@@ -39,7 +45,18 @@ class Store : public testing::Test {
  protected:
   Store() {
     std::signal(SIGPIPE, SIG_IGN);
-    for (int index = 0; index < 3; ++index) replicas_.at(index).emplace(root_, index);
+    const auto call = [this](int member, const nlohmann::json& request,
+                             Duration) -> std::optional<nlohmann::json> {
+      try {
+        const std::shared_lock lock(mutex_);
+        if (!ended_) return replicas_.at(member)->replicas.answer(request);
+      } catch (const EtcdError&) {
+        return std::nullopt;
+      }
+      return std::nullopt;
+    };
+    for (int index = 0; index < 3; ++index)
+      replicas_.at(index).emplace(root_, index, Replicas::Links{[](int) { return true; }, call});
     for (const int index : {0, 1}) replicas_.at(index)->log.start();
     const auto deadline = Clock::now() + 60s;
     while (!(replicas_[0]->log.ready() && replicas_[1]->log.ready()) && Clock::now() < deadline) {
@@ -47,6 +64,10 @@ class Store : public testing::Test {
     }
   }
   ~Store() override {
+    {
+      const std::lock_guard lock(mutex_);
+      ended_ = true;
+    }
     for (auto& replica : replicas_) replica.reset();
     fs::remove_all(root_);
   }
@@ -55,12 +76,14 @@ class Store : public testing::Test {
   JobId submit(const std::string& key) {
     return store(0).submit({{{.user = "ada", .key = key}, {{{"a.ring", key}}, {}}}}).at(0);
   }
-  std::optional<Ending> ending(JobId job) {
+  std::optional<SavedResult> ending(JobId job) {
     replicas_[1]->log.sync();
     return replicas_[1]->log.read([&](const JobIndex& index) { return index.find(job)->ending; });
   }
 
   const fs::path root_ = fs::temp_directory_path() / ("ringcheck-store-" + std::to_string(getpid()));
+  std::shared_mutex mutex_;
+  bool ended_ = false;
   std::array<std::optional<Replica>, 3> replicas_;
 };
 
@@ -91,10 +114,20 @@ TEST_F(Store, TheFirstResultStandsWithATraceLargerThanARequest) {
   const JobResult violation = {R"({"verdict": "violation", "states": 2})", net::random_bytes(4 << 20)};
   store(0).save_results({{job, violation}}, 1);
   store(0).save_results({{job, kSafeResult}}, 1);
-  const Ending saved = ending(job).value();
+  const SavedResult saved = ending(job).value();
   EXPECT_TRUE(store(1).blobs().load({saved.result, saved.trace}) ==
               (std::vector{violation.json, violation.trace}));
   EXPECT_TRUE(store(0).load_fleet(1).jobs.empty());
+}
+
+// What a snapshot from a damaged leader does: the same entry is missing in every database that is asked.
+TEST_F(Store, AMemberNeverDeniesAnEntryThatItVouchedFor) {
+  submit("first");
+  submit("second");
+  ending(2);
+  replicas_[0]->etcd.commit({.deletes = {entry_key(2)}}, 10s);
+  EXPECT_THROW(store(2).claim({1, 2, 22}), Refusal);
+  EXPECT_LT(replicas_[2]->log.length(), 2U);
 }
 
 TEST_F(Store, AProposalWithoutAMajorityHasAnUnknownFateAndASubmissionIsRefused) {

@@ -11,6 +11,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr uint64_t kMember = 0x8e9e05c52164694d;
+
 std::string varint(uint64_t value) {
   std::string bytes;
   for (; value >= 0x80; value >>= 7) bytes += static_cast<char>(value | 0x80);
@@ -33,10 +35,10 @@ class Wal : public testing::Test {
     const uint64_t header = frame.size() | (padding == 0 ? 0 : (0x80 | padding) << 56);
     files_.back().append(reinterpret_cast<const char*>(&header), 8).append(frame).append(padding, '\0');
   }
-  void begin_file() {
+  void begin_file(uint64_t member = 5, uint64_t cluster = 77) {
     files_.emplace_back();
     record(4, "");
-    record(1, number_field(1, 5) + number_field(2, 77));
+    record(1, number_field(1, member) + number_field(2, cluster));
   }
   void entry(uint64_t term, uint64_t index) {
     record(2, number_field(2, term) + number_field(3, index) + bytes_field(4, std::string(1500, 'x')));
@@ -47,7 +49,7 @@ class Wal : public testing::Test {
     for (size_t i = 0; i < files_.size(); ++i) {
       std::ofstream(folder_ / "member" / "wal" / (std::to_string(i) + ".wal")) << files_[i];
     }
-    return read_disk(folder_);
+    return read_wal(folder_).disk;
   }
 
   const fs::path folder_ = fs::temp_directory_path() / ("ringcheck-wal-" + std::to_string(getpid()));
@@ -56,7 +58,7 @@ class Wal : public testing::Test {
 };
 
 TEST_F(Wal, IsEmptyWithoutEntries) {
-  EXPECT_TRUE(read_disk(folder_).empty());
+  EXPECT_TRUE(read_wal(folder_).disk.empty());
   EXPECT_TRUE(read().empty());
 }
 
@@ -90,6 +92,35 @@ TEST_F(Wal, DropsATornLastRecord) {
   files_[0] = full;
   files_[0].replace(2048, 512, 512, '\0');
   EXPECT_EQ(read(), (DiskReport{77, 2, 8}));
+}
+
+// The checksum does not cover a record's type.
+TEST_F(Wal, IsDamagedByAnyFlippedBitInAType) {
+  std::vector<size_t> starts = {0};
+  const auto mark = [&] { starts.push_back(files_[0].size()); };
+  files_[0].clear();
+  crc_.reset();
+  record(4, "");
+  mark();
+  record(1, number_field(1, kMember) + number_field(2, kMember + 1));
+  mark();
+  record(5, number_field(1, 0) + number_field(2, 0));
+  for (const uint64_t vote : {uint64_t{0}, kMember}) {
+    mark();
+    entry(2, 8);
+    mark();
+    record(3, number_field(1, 2) + number_field(2, vote) + number_field(3, 8));
+  }
+  begin_file(kMember, kMember + 1);
+  begin_file(kMember, kMember + 1);
+  ASSERT_FALSE(read().damaged);
+  for (const size_t start : starts) {
+    for (int bit = 0; bit < 8; ++bit) {
+      files_[0][start + 9] ^= static_cast<char>(1 << bit);
+      EXPECT_TRUE(read().damaged) << start << " " << bit;
+      files_[0][start + 9] ^= static_cast<char>(1 << bit);
+    }
+  }
 }
 
 TEST_F(Wal, IsDamagedByAFlippedBitOrATearInAnEarlierFile) {

@@ -7,6 +7,10 @@
 
 namespace ringcheck::coordinator {
 
+// The operator's word, as files that `ringcheck rejoin` and `ringcheck restore` make. The gate deletes them.
+inline constexpr const char* kRejoinFile = "rejoin";
+inline constexpr const char* kRestoreFile = "restore";  // Holds the time, in milliseconds.
+
 class Folder {
  public:
   // Makes the folder if need be. Throws InputError if it is in use, or is another coordinator's.
@@ -15,6 +19,7 @@ class Folder {
   Folder(const Folder&) = delete;
   Folder& operator=(const Folder&) = delete;
 
+  const std::filesystem::path& path() const { return path_; }
   std::filesystem::path data() const { return path_ / "etcd"; }
   std::filesystem::path damaged_data() const { return path_ / "etcd.damaged"; }
   std::filesystem::path etcd_log() const { return path_ / "etcd.log"; }

@@ -20,6 +20,8 @@ class EtcdError : public std::runtime_error {
 struct KeyValue {
   std::string key;
   std::string value;
+
+  auto operator<=>(const KeyValue&) const = default;
 };
 
 // The keys from `first` up to but not including `end`; or the key `first` alone, if `end` is empty.
@@ -34,7 +36,6 @@ inline constexpr size_t kMaxTransactionKeys = 1024;
 
 struct Transaction {
   std::vector<std::string> if_absent;
-  std::vector<std::string> if_present;
   std::vector<KeyValue> if_equal;
   std::vector<KeyValue> if_below;  // The key's value sorts before this one.
   std::vector<KeyValue> puts;
@@ -51,8 +52,10 @@ struct EtcdStatus {
   uint64_t cluster = 0;
   bool leader = false;
   uint64_t term = 0;
+  uint64_t applied = 0;  // The last Raft entry that it has carried out.
   uint64_t used_bytes = 0;
   bool alarmed = false;
+  std::string version;
 };
 
 class EtcdClient {
@@ -71,7 +74,7 @@ class EtcdClient {
   // Only etcd's leader can do this.
   void hand_leadership_to(int member, Duration timeout) const;
 
-  // Lifts the ban on writes that etcd imposes when it reaches its quota, and keeps after the quota is raised.
+  // Lifts the ban on writes that etcd keeps in a store which once reached etcd's own quota.
   void clear_space_alarms(Duration timeout) const;
 
  private:

@@ -14,6 +14,7 @@
 #include "base/error.h"
 #include "coordinator/common/clock.h"
 #include "coordinator/common/durable_file.h"
+#include "coordinator/etcd/etcd_client.h"
 
 namespace ringcheck::coordinator {
 namespace {
@@ -59,8 +60,8 @@ void trim_etcd_log(const fs::path& log) {
 
 }  // namespace
 
-EtcdProcess::EtcdProcess(const std::string& program, const Folder& folder, int member, uint64_t quota_bytes)
-    : program_(find_etcd(program)), folder_(folder), member_(member), quota_bytes_(quota_bytes) {}
+EtcdProcess::EtcdProcess(const std::string& program, const Folder& folder, int member)
+    : program_(find_etcd(program)), folder_(folder), member_(member) {}
 
 std::vector<std::string> EtcdProcess::arguments(std::optional<uint64_t> seed) const {
   const auto url = [](int member) { return "unix://" + Folder::member_socket(member); };
@@ -81,49 +82,57 @@ std::vector<std::string> EtcdProcess::arguments(std::optional<uint64_t> seed) co
           "--max-txn-ops=2048",
           "--auto-compaction-mode=revision",
           "--auto-compaction-retention=1000",
-          fmt::format("--quota-backend-bytes={}", quota_bytes_),
+          "--quota-backend-bytes=-1",  // None. At its quota etcd would refuse results, too.
           "--logger=zap"};
+}
+
+// etcd syncs its files and their folder, but not the folders that lead to it.
+void EtcdProcess::make_folder() const {
+  if (!fs::create_directories(folder_.data() / "member")) return;
+  fs::permissions(folder_.data(), fs::perms::owner_all);
+  for (fs::path path = folder_.data(); path.has_relative_path(); path = path.parent_path()) sync_folder(path);
 }
 
 void EtcdProcess::start(std::optional<uint64_t> seed) {
   stop();
-  // etcd syncs its files and their folder, but not the folders that lead to it.
-  if (fs::create_directories(folder_.data() / "member")) {
-    fs::permissions(folder_.data(), fs::perms::owner_all);
-    for (fs::path path = folder_.data(); path.has_relative_path(); path = path.parent_path())
-      sync_folder(path);
-  }
   const fs::path socket = folder_.socket_path(Folder::member_socket(member_));
   fs::remove(socket);
   fs::remove(folder_.socket_path(Folder::client_socket()));
-  {
-    const std::lock_guard lock(mutex_);
-    stopping_ = false;
-    running_ = true;
-  }
-  supervisor_ = std::thread(&EtcdProcess::supervise, this, arguments(seed));
+  stopping_ = false;
+  running_ = true;
+  supervisor_ = std::thread(&EtcdProcess::supervise, this, seed);
   const auto deadline = Clock::now() + 3s;
   while (running_ && !fs::exists(socket) && Clock::now() < deadline) std::this_thread::sleep_for(5ms);
 }
 
 void EtcdProcess::stop() {
-  kill_and_wait();
+  {
+    const std::lock_guard lock(mutex_);
+    stopping_ = true;
+    if (pid_ > 0) kill(pid_, SIGKILL);
+  }
   if (supervisor_.joinable()) supervisor_.join();
 }
 
-void EtcdProcess::kill_and_wait() {
-  std::unique_lock lock(mutex_);
-  stopping_ = true;
-  if (pid_ > 0) kill(pid_, SIGKILL);
-  ended_.wait(lock, [&] { return !running_ || !stopping_; });
+void EtcdProcess::supervise(std::optional<uint64_t> seed) {
+  const auto started = Clock::now();
+  const int status = run(arguments(seed), [] { return false; });
+  const bool young = Clock::now() - started < 60s;
+  if (!stopping_)
+    spdlog::warn("etcd ended with wait status {:#x}; see {}", status, folder_.etcd_log().string());
+  if (!stopping_ || !young) {
+    failing_ = young && WIFEXITED(status);
+    failures_on_data_ = failing_ && works_on_an_empty_folder() ? failures_on_data_ + 1 : 0;
+  }
+  running_ = false;
 }
 
-// The kernel sends the death signal when the thread that forked ends, so that thread waits for the child.
-void EtcdProcess::supervise(std::vector<std::string> arguments) {
+// Runs etcd until it ends or `enough` says so, and gives its wait status. The kernel sends the death signal
+// when the thread that forked ends, so that thread waits for the child.
+int EtcdProcess::run(std::vector<std::string> arguments, const std::function<bool()>& enough) {
   std::vector<char*> pointers(arguments.size() + 1);
   for (size_t i = 0; i < arguments.size(); ++i) pointers[i] = arguments[i].data();
   const fs::path log = folder_.etcd_log();
-  const auto started = Clock::now();
   const pid_t parent = getpid();
 
   std::unique_lock lock(mutex_);
@@ -133,17 +142,43 @@ void EtcdProcess::supervise(std::vector<std::string> arguments) {
   while (pid_ > 0 && waitpid(pid_, &status, WNOHANG) == 0) {
     lock.unlock();
     trim_etcd_log(log);
+    if (enough()) kill(pid_, SIGKILL);
     std::this_thread::sleep_for(20ms);
     lock.lock();
   }
-  if (!stopping_) {
-    spdlog::warn("etcd ended with wait status {:#x}; see {}", status, log.string());
-    const bool gave_up = WIFEXITED(status) && WEXITSTATUS(status) != 0 && WEXITSTATUS(status) != kExecFailed;
-    failures_ = gave_up && Clock::now() - started < 60s ? failures_ + 1 : 0;
-  }
   pid_ = 0;
-  running_ = false;
-  ended_.notify_all();
+  return status;
+}
+
+// Another version may well run, and still refuse sound data that 3.4 wrote.
+bool EtcdProcess::works_on_an_empty_folder() {
+  const fs::path data = folder_.path() / "etcd.control";
+  const auto clean_up = [&] {
+    std::error_code error;
+    for (const char* socket : {"control:0", "control:1"}) fs::remove(folder_.socket_path(socket), error);
+    fs::remove_all(data, error);
+  };
+  clean_up();
+  const EtcdClient control(folder_.socket_path("control:0"));
+  const auto deadline = Clock::now() + 10s;
+  std::string version;
+  run({program_, "--data-dir=" + data.string(), "--listen-client-urls=unix://control:0",
+       "--advertise-client-urls=unix://control:0", "--listen-peer-urls=unix://control:1",
+       "--initial-advertise-peer-urls=unix://control:1", "--initial-cluster=default=unix://control:1",
+       "--heartbeat-interval=10", "--election-timeout=50", "--logger=zap", "--log-level=error"},
+      [&] {
+        try {
+          version = control.status(200ms).version;
+        } catch (const EtcdError&) {
+          return Clock::now() > deadline;
+        }
+        return true;
+      });
+  clean_up();
+  if (version.starts_with("3.4.")) return true;
+  spdlog::error("{} does not run as etcd 3.4 on an empty folder either; check it, and the free space",
+                program_);
+  return false;
 }
 
 }  // namespace ringcheck::coordinator

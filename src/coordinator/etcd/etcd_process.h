@@ -1,11 +1,14 @@
 // The etcd that a coordinator owns. It listens only on sockets in the coordinator's folder, and the kernel
-// kills it when the coordinator dies. running() and failures() are thread-safe; the rest needs one caller at
-// a time.
+// kills it when the coordinator dies. start() and stop() need one caller at a time; the rest is thread-safe.
+//
+// An etcd that gives up says nothing about its data: the program may be wrong, or the disk full. So each
+// failure is followed by a control run on an empty folder beside the data. The data is to blame only if,
+// twice in a row, etcd fails on it and then works without it.
 #pragma once
 
 #include <atomic>
-#include <condition_variable>
 #include <cstdint>
+#include <functional>
 #include <mutex>
 #include <optional>
 #include <string>
@@ -19,37 +22,39 @@ namespace ringcheck::coordinator {
 class EtcdProcess {
  public:
   // Throws InputError if `program`, a path or a name on PATH, is not there.
-  EtcdProcess(const std::string& program, const Folder& folder, int member, uint64_t quota_bytes);
+  EtcdProcess(const std::string& program, const Folder& folder, int member);
   ~EtcdProcess() { stop(); }
+
+  // Makes the data folder, so that it survives a power cut.
+  void make_folder() const;
 
   // Returns once etcd listens for its peers, or has ended. With a seed it founds a new cluster.
   void start(std::optional<uint64_t> seed);
   void stop();
 
-  // Returns once etcd is gone. Thread-safe.
-  void kill_and_wait();
-
   bool running() const { return running_; }
 
-  // How many times in a row etcd has given up, soon after its start.
-  int failures() const { return failures_; }
-  void forget_failures() { failures_ = 0; }
+  // Whether etcd gave up soon after its last start, and whether its data is to blame.
+  bool failing() const { return failing_; }
+  bool fails_on_its_data() const { return failures_on_data_ >= 2; }
+  void forget_failures() { failures_on_data_ = 0; }
 
  private:
   std::vector<std::string> arguments(std::optional<uint64_t> seed) const;
-  void supervise(std::vector<std::string> arguments);
+  void supervise(std::optional<uint64_t> seed);
+  int run(std::vector<std::string> arguments, const std::function<bool()>& enough);
+  bool works_on_an_empty_folder();
 
   const std::string program_;
   const Folder& folder_;
   const int member_;
-  const uint64_t quota_bytes_;
 
   std::mutex mutex_;
-  std::condition_variable ended_;
   int pid_ = 0;  // Not 0 only while that pid is certain to be etcd's.
-  bool stopping_ = false;
+  std::atomic<bool> stopping_ = false;
   std::atomic<bool> running_ = false;
-  std::atomic<int> failures_ = 0;
+  std::atomic<bool> failing_ = false;
+  std::atomic<int> failures_on_data_ = 0;
   std::thread supervisor_;
 };
 

@@ -13,6 +13,7 @@ std::optional<GateOrder> GateRound::order() const {
   if (plan_.empty()) return std::nullopt;
   GateOrder order = plan_.front();
   order.ticket = members_.at(order.member).ticket;
+  order.restored_ms = std::max(order.restored_ms, last_restore_ms());
   return order;
 }
 
@@ -27,6 +28,10 @@ void GateRound::advance(const GateReport& report) {
   } else if (plan_.empty() && phase_ == Phase::kCompare) {
     plan_cold_start();
   }
+}
+
+int64_t GateRound::last_restore_ms() const {
+  return std::max({members_[0].disk.restored_ms, members_[1].disk.restored_ms, members_[2].disk.restored_ms});
 }
 
 bool GateRound::clusters_are_mixed() const {
@@ -54,28 +59,53 @@ void GateRound::plan_after_survey() {
     obstacle_ = GateObstacle::kNoLeaderYet;
     return;
   }
-  plan_ = {{kStop, absent}, {.kind = kBarrier, .member = leader, .partner = partner}, {kStartWarm, absent}};
+  plan_ = {{.kind = kStop, .member = absent, .warm = true},
+           {.kind = kBarrier, .member = leader, .partner = partner},
+           {kStartWarm, absent}};
 }
 
 void GateRound::plan_cold_start() {
   phase_ = Phase::kLast;
-  std::array<int, kCoordinatorCount> ranking = {0, 1, 2};
   const auto disk = [&](int member) { return members_.at(member).disk; };
+  const auto failing = [&](int member) { return members_.at(member).failing; };
+  const auto lost = [&](int member) {
+    return disk(member).damaged || disk(member).empty() || disk(member).restored_ms < last_restore_ms();
+  };
+  std::array<int, kCoordinatorCount> ranking = {0, 1, 2};
   std::ranges::sort(ranking, std::greater(), [&](int member) {
-    return std::tuple(!disk(member).damaged, disk(member).term, disk(member).index, -member);
+    return std::tuple(!lost(member), disk(member).term, disk(member).index, !failing(member), -member);
   });
   const auto [best, second, worst] = ranking;
+  const bool others_are_empty = disk(second).empty() && disk(worst).empty();
 
-  if (disk(worst).damaged && (disk(second).damaged || disk(second).empty())) {
-    // The only copy of a job may be on a damaged disk, which an operator can perhaps still save.
-    obstacle_ = GateObstacle::kDamagedDisks;
-  } else if (disk(best).empty()) {
+  if (others_are_empty && disk(best).empty()) {
     for (const int member : ranking) {
       plan_.push_back({.kind = kStartFirst, .member = member, .seed = members_[0].ticket});
     }
+  } else if (!lost(second)) {
+    const bool pass_over = failing(second) && !failing(worst) && !disk(worst).damaged;
+    plan_ = {{kStartCold, best}, {kStartCold, pass_over ? worst : second}};
+  } else if (others_are_empty && !lost(best) && disk(best).term == 1) {
+    plan_ = {{kStartCold, best}, {kStartCold, second}};  // A first round was cut short: no leader has term 1.
   } else {
-    plan_ = {{kStartCold, best}, {kStartCold, second}};
+    plan_restore();
   }
+}
+
+void GateRound::plan_restore() {
+  const auto* source = std::ranges::find_if(members_, [](const GateReport& one) {
+    return one.restore_ms != 0 && !one.disk.damaged && !one.disk.empty();
+  });
+  if (source == members_.end()) {
+    obstacle_ = GateObstacle::kTwoDisksLost;
+    return;
+  }
+  const int member = static_cast<int>(source - members_.begin());
+  int partner = (member + 1) % kCoordinatorCount;
+  if (members_.at(partner).failing) partner = (member + 2) % kCoordinatorCount;
+  const int64_t restored_ms = std::max(source->restore_ms, last_restore_ms() + 1);
+  plan_ = {{.kind = kStartRestore, .member = member, .restored_ms = restored_ms},
+           {.kind = kStartCold, .member = partner, .restored_ms = restored_ms}};
 }
 
 }  // namespace ringcheck::coordinator

@@ -1,15 +1,17 @@
-// The start gate's protocol, free of sockets, disks and clocks.
+// The start gate's rounds, free of sockets, disks and clocks.
 //
 // Raft trusts a member's disk. One that comes back with an older disk can join a member that missed a job,
-// outvote the only other copy, and erase it. A member cannot tell that its own disk went back in time, so no
-// member starts etcd by itself. Coordinator 0 runs rounds, each of which needs all three machines:
+// outvote the only other copy, and erase it. So a member starts etcd by itself only if it can prove that its
+// disk is as etcd left it (gatekeeper.h). Otherwise it waits for a round. Coordinator 0 runs those, and each
+// needs all three machines:
 //
-//   warm   Two members run. With the third held down they change leader and commit a write, which only both
-//          together can do. Both then hold every entry, so no vote of the third can lose one. It starts.
-//   cold   Fewer than two run. All are stopped and their logs compared. The best log holds every entry that
-//   is
-//          left anywhere, and its member votes for no shorter one. The best two start.
-//   first  As cold, but all three disks are empty. All start, as a new cluster.
+//   warm     Two members run. With the third held down they change leader and commit a write, which only both
+//            together can do. Both then hold every entry, so no vote of the third can lose one. It starts.
+//   cold     Fewer than two run. All are stopped and their logs compared. The best log holds every entry that
+//            is left anywhere, and its member votes for no shorter one. It starts, with one other.
+//   first    As cold, but all three disks are empty. All start, as a new cluster.
+//   restore  As cold, but two disks are lost, and with them perhaps some jobs. The third starts only on the
+//            operator's word. From then on, a disk from before the restore counts as lost.
 //
 // A member draws a new ticket whenever its process starts, its etcd starts or ends, or it is told to stop. It
 // obeys only an order that names its present ticket. So what a round has learnt of a stopped member is still
@@ -32,19 +34,23 @@ struct DiskReport {
   uint64_t cluster = 0;  // etcd's cluster id, or 0 if it is not known.
   uint64_t term = 0;     // Of the last entry.
   uint64_t index = 0;
-  bool damaged = false;  // The log cannot be read, or etcd keeps failing on it.
+  bool damaged = false;
+  int64_t restored_ms = 0;  // The last restore that this data comes after.
 
   bool empty() const { return index == 0 && !damaged; }
   auto operator<=>(const DiskReport&) const = default;
 };
 
 struct GateOrder {
-  enum class Kind : uint8_t { kSurvey, kStop, kBarrier, kStartFirst, kStartCold, kStartWarm };
+  enum class Kind : uint8_t { kSurvey, kStop, kBarrier, kStartFirst, kStartCold, kStartWarm, kStartRestore };
   Kind kind = Kind::kSurvey;
   int member = 0;
   uint64_t ticket = 0;
   int partner = 0;    // For kBarrier: the other running member.
   uint64_t seed = 0;  // For kStartFirst: makes the new cluster's id.
+  bool warm = false;  // For kStop: the member may still start by itself, if it has a proof.
+  int64_t restored_ms =
+      0;  // For a start: data from before this restore is set aside, except by kStartRestore.
 
   bool applies_to(uint64_t present_ticket) const { return kind == Kind::kSurvey || ticket == present_ticket; }
   auto operator<=>(const GateOrder&) const = default;
@@ -55,13 +61,15 @@ struct GateReport {
   uint64_t ticket = 0;
   bool running = false;
   bool leader = false;
-  DiskReport disk;  // Whole after kStop. Otherwise only `cluster` is filled in.
+  DiskReport disk;         // Whole after kStop. Otherwise only `cluster` and `restored_ms` are filled in.
+  bool failing = false;    // Its etcd gave up soon after its last start.
+  int64_t restore_ms = 0;  // When the operator said to restore the cluster from this disk, or 0.
 
   auto operator<=>(const GateReport&) const = default;
 };
 
 // Why a round that reached everyone still started nobody.
-enum class GateObstacle : uint8_t { kNone, kNoLeaderYet, kMixedClusters, kDamagedDisks };
+enum class GateObstacle : uint8_t { kNone, kNoLeaderYet, kMixedClusters, kTwoDisksLost };
 
 // One round. Send order() to its member and pass the answer to advance(), until there is no order. If an
 // order fails or its answer is late, drop the round.
@@ -80,6 +88,8 @@ class GateRound {
 
   void plan_after_survey();
   void plan_cold_start();
+  void plan_restore();
+  int64_t last_restore_ms() const;
   bool clusters_are_mixed() const;
 
   Phase phase_ = Phase::kSurvey;

@@ -2,46 +2,163 @@
 
 #include <spdlog/spdlog.h>
 
-#include <nlohmann/json.hpp>
+#include <fstream>
 
-#include "coordinator/gate/wal.h"
+#include "base/error.h"
+#include "coordinator/common/durable_file.h"
+#include "coordinator/gate/gate_json.h"
 #include "net/secrets.h"
 
 namespace ringcheck::coordinator {
-
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DiskReport, cluster, term, index, damaged)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GateOrder, kind, member, ticket, partner, seed)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GateReport, ticket, running, leader, disk)
-
 namespace {
 
-constexpr int kFailuresForDamage = 2;
+namespace fs = std::filesystem;
+
 constexpr Duration kBarrierStepTimeout = 2s;
 
 Duration timeout_for(const GateOrder& order) {
   if (order.kind == GateOrder::Kind::kSurvey) return 2s;
-  return order.kind == GateOrder::Kind::kStop ? 20s : 10s;  // A stop reads up to 128 MB of log.
+  return order.kind == GateOrder::Kind::kStop ? 20s : 10s;  // A stop reads the whole log.
 }
 
 }  // namespace
 
-Gatekeeper::Gatekeeper(const Folder& folder, EtcdProcess& process, const EtcdClient& etcd, PeerPort& port)
-    : folder_(folder), process_(process), etcd_(etcd), port_(port), self_{.ticket = net::random_id()} {
+Gatekeeper::Gatekeeper(int index, const Folder& folder, EtcdProcess& process, const EtcdClient& etcd,
+                       HighWater& high_water, const Peers& peers, PeerPort& port)
+    : index_(index),
+      folder_(folder),
+      process_(process),
+      etcd_(etcd),
+      high_water_(high_water),
+      peers_(peers),
+      port_(port),
+      self_{.ticket = net::random_id()} {
+  asked_for_receipt_.at(index) = true;
+  disk_lost_ = !fs::exists(folder.data() / "member" / "wal");
+  fs::remove(folder.path() / kRejoinFile);  // It may have come with a backup.
   port_.handle("gate", [this](const nlohmann::json& order) { return obey(order.get<GateOrder>()); });
 }
 
+void Gatekeeper::start() {
+  keeper_ = std::jthread([this](const std::stop_token& stop) {
+    while (rest(stop, 20ms)) {
+      try {
+        const std::lock_guard lock(mutex_);
+        look_after_etcd();
+      } catch (const std::system_error& error) {
+        spdlog::error("cannot start etcd: {}", error.what());
+      }
+    }
+  });
+  if (index_ == 0) sequencer_ = std::jthread([this](const std::stop_token& stop) { run_rounds(stop); });
+}
+
+void Gatekeeper::look_after_etcd() {
+  if (self_.running && !process_.running()) keep_proof();
+  collect_receipt();
+  // The word for a restore stands until it has worked, since an empty partner may take several rounds to
+  // start.
+  if (peers_.status(index_).ready) fs::remove(folder_.path() / kRestoreFile);
+  if (fs::remove(folder_.path() / kRejoinFile) && !self_.running) {
+    spdlog::warn("the operator says that this disk is current");
+    proof_ = read_disk();
+    no_receipt_is_left_ = true;
+  }
+  if (!proof_ || Clock::now() - started_at_ < 1s) return;
+
+  const WalReport log = read_disk();
+  if (log != *proof_ || disk_lost_) {
+    spdlog::warn("this disk is damaged, or not as etcd left it, so it waits for both other coordinators");
+    proof_.reset();
+    return;
+  }
+  self_.disk = log.disk;
+  start_etcd("this disk is current");
+}
+
+void Gatekeeper::collect_receipt() {
+  for (int member = 0; member < kCoordinatorCount; ++member) {
+    if (asked_for_receipt_.at(member) || !peers_.status(member).reachable) continue;
+    const std::optional<Receipt> receipt = peers_.swap_receipt(member);
+    asked_for_receipt_.at(member) = receipt.has_value();
+    if (!receipt || receipt->log.disk.empty() || std::exchange(no_receipt_is_left_, true)) continue;
+    proof_ = receipt->log;
+  }
+  if (std::ranges::all_of(asked_for_receipt_, std::identity())) no_receipt_is_left_ = true;
+}
+
+// Call it when etcd has just ended. The files may have been changed under it, so they must reach the mark.
+void Gatekeeper::keep_proof() {
+  const WalReport log = read_disk();
+  const HighWaterMark mark = high_water_.mark();
+  if (!disk_lost_ && log.disk.term >= mark.raft_term && log.disk.index >= mark.raft_index &&
+      (log.disk.cluster == self_.disk.cluster || self_.disk.cluster == 0)) {
+    proof_ = log;
+  }
+  self_ = {.ticket = net::random_id()};
+}
+
+WalReport Gatekeeper::read_disk() {
+  WalReport log = read_wal(folder_.data());
+  const HighWaterMark mark = high_water_.on_disk();
+  log.disk.restored_ms = mark.restored_ms;
+  if (!log.disk.empty() && (condemned_ || process_.fails_on_its_data() || log.disk.index < mark.raft_index)) {
+    log.disk.damaged = true;
+  }
+  disk_lost_ = log.disk.damaged || log.disk.empty();
+  return log;
+}
+
+void Gatekeeper::stop_cleanly() {
+  mutex_.lock();  // For good.
+  process_.stop();
+  if (self_.running) keep_proof();
+  for (int member = 0; proof_ && member < kCoordinatorCount; ++member) {
+    if (member == index_ || !peers_.status(member).reachable) continue;
+    if (const auto last = peers_.swap_receipt(member)) {
+      peers_.swap_receipt(member, {last->ticket, *proof_});
+      return;
+    }
+  }
+}
+
+void Gatekeeper::note_failed_sync() {
+  const auto gap = Clock::now() - failed_at_;
+  if (gap < 2s) return;
+  failed_at_ = Clock::now();
+  bool to_blame = gap < 8s;
+  for (int member = 0; member < kCoordinatorCount; ++member) {
+    to_blame = to_blame && peers_.status(member).ready == (member != index_);
+  }
+  try {
+    const uint64_t before = applied_;
+    to_blame = to_blame && (applied_ = etcd_.status(200ms).applied) > before;
+  } catch (const EtcdError&) {
+    to_blame = false;
+  }
+  strikes_ = to_blame ? strikes_ + 1 : 0;
+  if (strikes_ < strikes_allowed_) return;
+
+  strikes_allowed_ *= 2;  // In case it was only slow.
+  spdlog::error("this etcd follows the others, but its answers stay wrong or missing");
+  const std::lock_guard lock(mutex_);
+  condemned_ = self_.running;
+  process_.stop();
+}
+
 GateReport Gatekeeper::obey(const GateOrder& order) {
-  const std::unique_lock lock(mutex_, std::try_to_lock);
+  const std::unique_lock lock(mutex_, std::chrono::system_clock::now() + 200ms);
   if (!lock) throw std::runtime_error("an earlier order is still being carried out");
-  if (self_.running && !process_.running()) self_ = {.ticket = net::random_id()};
+  look_after_etcd();
+  if (!no_receipt_is_left_) throw std::runtime_error("a peer may still hold a receipt");
   if (!order.applies_to(self_.ticket)) throw std::runtime_error("the ticket is out of date");
 
   if (order.kind == GateOrder::Kind::kStop) {
-    stop_etcd();
+    stop_etcd(order.warm);
   } else if (order.kind == GateOrder::Kind::kBarrier) {
     change_leader_and_write(order.partner);
   } else if (order.kind != GateOrder::Kind::kSurvey) {
-    start_etcd(order);
+    start_on_order(order);
   } else if (self_.running) {
     try {
       const EtcdStatus status = etcd_.status(200ms);
@@ -54,46 +171,66 @@ GateReport Gatekeeper::obey(const GateOrder& order) {
   return self_;
 }
 
-void Gatekeeper::stop_etcd() {
+void Gatekeeper::stop_etcd(bool keeps_proof) {
   process_.stop();
-  self_ = {.ticket = net::random_id(), .disk = read_disk(folder_.data())};
-  // What made etcd fail may have been put right, so the verdict on the disk lapses.
-  if (Clock::now() - started_at_ > 90s) process_.forget_failures();
-  if ((condemned_ || process_.failures() >= kFailuresForDamage) && !self_.disk.empty())
-    self_.disk.damaged = true;
-}
-
-void Gatekeeper::condemn_disk(int index, const Peers& peers) {
-  for (int member = 0; member < kCoordinatorCount; ++member) {
-    if (member != index && !peers.status(member).ready) return;
+  if (!keeps_proof) proof_.reset();
+  self_ = {.ticket = net::random_id(), .disk = read_disk().disk, .failing = process_.failing()};
+  std::ifstream(folder_.path() / kRestoreFile) >> self_.restore_ms;
+  // The others may start without a member whose etcd will not run, once they hold all that it has vouched
+  // for.
+  if (const HighWaterMark mark = high_water_.on_disk(); self_.failing && !disk_lost_ && mark.entries > 0) {
+    std::tie(self_.disk.term, self_.disk.index) = std::pair(mark.raft_term, mark.raft_index);
   }
-  const std::lock_guard lock(mutex_);
-  if (!self_.running) return;
-  condemned_ = true;
-  process_.stop();
 }
 
-void Gatekeeper::start_etcd(const GateOrder& order) {
-  if (self_.disk.damaged) {
-    // Only a warm start names a damaged member, and by then both others hold all that this disk did.
-    spdlog::warn("the job log on this disk is damaged; it moves to {}, and the others will refill it",
-                 folder_.damaged_data().string());
-    std::filesystem::remove_all(folder_.damaged_data());
-    std::filesystem::rename(folder_.data(), folder_.damaged_data());
+void Gatekeeper::start_on_order(const GateOrder& order) {
+  using enum GateOrder::Kind;
+  const bool restored = self_.disk.restored_ms < order.restored_ms;
+  const bool discard = self_.disk.damaged || (restored && order.kind != kStartRestore);
+  // etcd would take a log without entries for that of a member with no peers, so that goes too.
+  if ((discard || self_.disk.empty()) && fs::exists(folder_.data())) {
+    const fs::path aside = self_.disk.empty() ? folder_.path() / "etcd.empty" : folder_.damaged_data();
+    spdlog::warn("this disk's job store cannot be used; it moves to {}, and the others will refill it",
+                 aside.string());
+    fs::remove_all(aside);
+    fs::rename(folder_.data(), aside);
     process_.forget_failures();
     condemned_ = false;
-  } else if (self_.disk.empty() && std::filesystem::exists(folder_.data())) {
-    // etcd would take a log without entries for that of a member with no peers.
-    std::filesystem::remove_all(folder_.data().string() + ".empty");
-    std::filesystem::rename(folder_.data(), folder_.data().string() + ".empty");
   }
-  const bool first = order.kind == GateOrder::Kind::kStartFirst;
-  spdlog::info("the gate opens ({}); this disk's log ends at term {}, index {}",
-               first ? "first" : (order.kind == GateOrder::Kind::kStartCold ? "cold" : "warm"),
-               self_.disk.term, self_.disk.index);
-  self_ = {.ticket = net::random_id(), .running = true, .disk = {.cluster = self_.disk.cluster}};
+  // The index in memory is ahead of a restored log, unless that log is this member's own.
+  const HighWaterMark remembered = high_water_.mark();
+  if (remembered.entries > 0 && remembered.restored_ms < order.restored_ms &&
+      (discard || self_.disk.index < remembered.raft_index)) {
+    die("the cluster was restored from a disk that may lack jobs which this coordinator knew; start it "
+        "again");
+  }
+  if (discard || restored) {
+    process_.make_folder();
+    high_water_.reset({.restored_ms = order.restored_ms});
+  }
+  self_.disk.restored_ms = order.restored_ms;
+  constexpr std::array kRounds = {"first", "cold", "warm", "restore"};
+  start_etcd(kRounds.at(static_cast<int>(order.kind) - static_cast<int>(kStartFirst)),
+             order.kind == kStartFirst ? std::optional(order.seed) : std::nullopt);
+}
+
+void Gatekeeper::start_etcd(const char* why, std::optional<uint64_t> seed) {
   started_at_ = Clock::now();
-  process_.start(first ? std::optional(order.seed) : std::nullopt);
+  process_.make_folder();
+  HighWaterMark mark =
+      std::ranges::max({high_water_.mark(), high_water_.on_disk()}, {}, &HighWaterMark::entries);
+  mark.restored_ms = self_.disk.restored_ms;
+  high_water_.reset(mark);
+  sync_folder(folder_.data());
+
+  spdlog::info("the gate opens ({}); this disk's log ends at term {}, index {}", why, self_.disk.term,
+               self_.disk.index);
+  self_ = {.ticket = net::random_id(),
+           .running = true,
+           .disk = {.cluster = self_.disk.cluster, .restored_ms = mark.restored_ms}};
+  proof_.reset();
+  disk_lost_ = false;
+  process_.start(seed);
 }
 
 // A leader remembers how far the absent member's log went, and etcd panics if that member returns with less.
@@ -107,26 +244,18 @@ void Gatekeeper::change_leader_and_write(int partner) const {
   etcd_.commit({}, kBarrierStepTimeout);
 }
 
-void Gatekeeper::run_rounds(const Peers& peers) {
-  sequencer_ = std::jthread([this, &peers](const std::stop_token& stop) {
-    // Rounds slow down while they do not help, as when a member's disk is full.
-    Duration pause = 20ms;
-    while (rest(stop, pause)) {
-      bool all_reachable = true;
-      bool all_running = true;
-      bool all_ready = true;
-      for (int member = 0; member < kCoordinatorCount; ++member) {
-        const PeerStatus status = peers.status(member);
-        all_reachable = all_reachable && status.reachable;
-        all_running = all_running && status.running;
-        all_ready = all_ready && status.ready;
-      }
-      if (all_ready || !all_reachable) pause = 20ms;
-      if (all_running || !all_reachable) continue;
-      run_round();
-      pause = std::min<Duration>(pause * 5 / 4, 3s);
-    }
-  });
+void Gatekeeper::run_rounds(const std::stop_token& stop) {
+  // Rounds slow down while they do not help, as when a member's disk is full.
+  Duration pause = 20ms;
+  while (rest(stop, pause)) {
+    const std::array all = {peers_.status(0), peers_.status(1), peers_.status(2)};
+    const bool all_reachable = std::ranges::all_of(all, &PeerStatus::reachable);
+    if (!all_reachable) obstacle_ = GateObstacle::kNone;
+    if (!all_reachable || std::ranges::all_of(all, &PeerStatus::ready)) pause = 20ms;
+    if (!all_reachable || std::ranges::all_of(all, &PeerStatus::running)) continue;
+    run_round();
+    pause = std::min<Duration>(pause * 5 / 4, 3s);
+  }
 }
 
 void Gatekeeper::run_round() {
@@ -136,11 +265,12 @@ void Gatekeeper::run_round() {
     if (!answer) return;
     round.advance(answer->get<GateReport>());
   }
-  if (obstacle_.exchange(round.obstacle()) == round.obstacle()) return;
-  if (round.obstacle() == GateObstacle::kMixedClusters) {
-    spdlog::error("the gate stays shut: the coordinators' folders come from different clusters");
-  } else if (round.obstacle() == GateObstacle::kDamagedDisks) {
-    spdlog::error("the gate stays shut: one disk is damaged, and another is damaged or empty");
+  if (obstacle_.exchange(round.obstacle()) != round.obstacle() &&
+      round.obstacle() > GateObstacle::kNoLeaderYet) {
+    spdlog::error("the gate stays shut: {}",
+                  round.obstacle() == GateObstacle::kMixedClusters
+                      ? "the coordinators' folders come from different clusters"
+                      : "two disks are damaged or empty; see `ringcheck restore --help`");
   }
 }
 

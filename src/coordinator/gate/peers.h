@@ -1,5 +1,5 @@
 // What each coordinator last said of itself, asked for a few times a second. It explains refusals and prompts
-// the gate and elections, and no promise rests on it. Thread-safe.
+// the gate and elections, and no promise rests on it. The same call carries receipts. Thread-safe.
 #pragma once
 
 #include <array>
@@ -9,7 +9,7 @@
 #include <thread>
 #include <vector>
 
-#include "coordinator/gate/gate.h"
+#include "coordinator/gate/wal.h"
 #include "coordinator/link/peer_port.h"
 
 namespace ringcheck::coordinator {
@@ -20,8 +20,17 @@ struct PeerStatus {
   bool ready = false;    // It has caught up, and its writes succeed.
   uint32_t token = 0;    // The token under which it schedules, or 0.
   GateObstacle obstacle = GateObstacle::kNone;
+  bool failing = false;    // Its etcd gave up soon after its last start.
+  bool disk_lost = false;  // Its disk was last found empty or damaged.
+  std::string folder;
 
   const char* state() const;
+};
+
+// The log that a coordinator had when it stopped cleanly, kept in the memory of one peer.
+struct Receipt {
+  uint64_t ticket = 0;  // Changes at every swap.
+  WalReport log;        // Empty for none.
 };
 
 class Peers {
@@ -34,17 +43,23 @@ class Peers {
   CoordinatorAddress address(int member) const { return port_.address(member); }
   bool majority_runs() const;
 
+  // Takes the receipt that `member` keeps for this coordinator, and leaves `next` if that has the ticket of
+  // the last swap. So a delayed call leaves nothing. Nothing, if there is no answer.
+  std::optional<Receipt> swap_receipt(int member, const Receipt& next = {}) const;
+
   // Why this coordinator cannot save anything, naming those who are missing.
   std::string problem() const;
 
  private:
   void watch(const std::stop_token& stop, int member);
+  std::string advice() const;
 
   const int index_;
   PeerPort& port_;
   std::function<PeerStatus()> own_status_;
   mutable std::mutex mutex_;
   std::array<PeerStatus, kCoordinatorCount> statuses_;
+  std::array<Receipt, kCoordinatorCount> receipts_;
   std::vector<std::jthread> watchers_;
 };
 

@@ -1,6 +1,9 @@
 // A log file is a run of frames: 8 bytes of length, then a protobuf record {1: type, 2: crc, 3: data}, padded
 // to 8 bytes. The crc is CRC-32C over the data of all records so far, carried from file to file by a crc
 // record. Zeros follow the last frame.
+//
+// The crc does not cover the type. One flipped bit turns a vote into an entry whose term is a member's id,
+// which etcd accepts and which would win every election. So each record must also have the shape of its type.
 #include "coordinator/gate/wal.h"
 
 #include <algorithm>
@@ -18,6 +21,7 @@ namespace {
 namespace fs = std::filesystem;
 
 enum WalRecordType : uint64_t { kWalMetadata = 1, kWalEntry, kWalState, kWalCrc, kWalSnapshot };
+constexpr uint64_t kMaxTerm = uint64_t{1} << 32;  // Ids are hashes of 64 bits, and so above it.
 constexpr size_t kSectorBytes = 512;
 constexpr uint64_t kMaxWalRecordBytes = 10 << 20;
 
@@ -39,6 +43,7 @@ uint32_t extend_crc32c(uint32_t crc, std::string_view bytes) {
 struct WalMessage {
   std::array<uint64_t, 4> number{};
   std::string_view bytes;
+  uint64_t last_field = 0;
 };
 
 std::optional<WalMessage> parse_wal_message(std::string_view input) {
@@ -47,6 +52,7 @@ std::optional<WalMessage> parse_wal_message(std::string_view input) {
     const auto tag = read_varint(input);
     const auto value = read_varint(input);
     if (!tag || !value || *tag >> 3 == 0) return std::nullopt;
+    message.last_field = *tag >> 3;
     if ((*tag & 7) == 2 && *value <= input.size()) {
       message.bytes = input.substr(0, *value);
       input.remove_prefix(*value);
@@ -73,7 +79,8 @@ bool has_blank_sector(std::string_view record, size_t offset) {
 class WalReader {
  public:
   // Throws on damage.
-  void read_file(const fs::path& path, bool is_last) {
+  void read_file(const fs::path& path, bool is_last, bool check_crc) {
+    check_crc_ = check_crc;
     std::ifstream file(path, std::ios::binary);
     if (!file) throw std::runtime_error("unreadable log");
     std::string frame;
@@ -91,13 +98,13 @@ class WalReader {
     if (file.bad()) throw std::runtime_error("unreadable log");
   }
 
-  DiskReport report() const {
+  WalReport report() const {
     Position last = last_entry_;
     // A snapshot from the leader stands for entries that were never logged, once its index is committed.
     for (const Position& snapshot : snapshots_) {
       if (snapshot.second <= commit_) last = std::max(last, snapshot);
     }
-    return {.cluster = last.second == 0 ? 0 : cluster_, .term = last.first, .index = last.second};
+    return {{.cluster = last.second == 0 ? 0 : cluster_, .term = last.first, .index = last.second}, crc_};
   }
 
  private:
@@ -107,16 +114,36 @@ class WalReader {
     const auto record = parse_wal_message(bytes);
     if (!record) return false;
     const uint64_t type = record->number[1];
-    crc_ = type == kWalCrc && crc_ == 0 ? record->number[2] : extend_crc32c(crc_, record->bytes);
+    const bool given = !check_crc_ || (type == kWalCrc && crc_ == 0);
+    crc_ = given ? record->number[2] : extend_crc32c(crc_, record->bytes);
     const auto data = parse_wal_message(record->bytes);
     if (crc_ != record->number[2] || !data) return false;
-    if (type == kWalMetadata) cluster_ = data->number[2];
-    if (type == kWalEntry) last_entry_ = {data->number[2], data->number[3]};
-    if (type == kWalState) commit_ = data->number[3];
-    if (type == kWalSnapshot) snapshots_.emplace_back(data->number[2], data->number[1]);
-    return type >= kWalMetadata && type <= kWalSnapshot;
+    if (!take(type, *data)) throw std::runtime_error("a record has the wrong type");
+    return true;
   }
 
+  bool take(uint64_t type, const WalMessage& data) {
+    const auto [none, first, second, third] = data.number;
+    switch (type) {
+      case kWalCrc:
+        return data.last_field == 0;
+      case kWalMetadata:  // Member, cluster.
+        return data.last_field == 2 && (cluster_ == 0 || cluster_ == second) && (cluster_ = second) != 0;
+      case kWalEntry:  // Kind (0 or 1), term, index, data.
+        last_entry_ = {second, third};
+        return data.last_field >= 3 && first <= 1 && second > 0 && second < kMaxTerm;
+      case kWalState:  // Term, vote, commit.
+        commit_ = third;
+        return data.last_field == 3 && first > 0 && (second == 0 || second >= kMaxTerm);
+      case kWalSnapshot:  // Index, term.
+        snapshots_.emplace_back(second, first);
+        return data.last_field == 2 && second < kMaxTerm;
+      default:
+        return false;
+    }
+  }
+
+  bool check_crc_ = true;
   uint32_t crc_ = 0;
   uint64_t cluster_ = 0;
   uint64_t commit_ = 0;
@@ -126,7 +153,7 @@ class WalReader {
 
 }  // namespace
 
-DiskReport read_disk(const fs::path& data_dir) {
+WalReport read_wal(const fs::path& data_dir) {
   try {
     const fs::path folder = data_dir / "member" / "wal";
     if (!fs::exists(folder)) return {};
@@ -135,14 +162,14 @@ DiskReport read_disk(const fs::path& data_dir) {
       if (entry.path().extension() == ".wal") files.push_back(entry.path());
     }
     std::ranges::sort(files);
-    // etcd starts a new file only after 64 MB of records, so the last entry is in one of the last two.
+    // etcd starts a new file only after 64 MB of records, so the last entry is in one of the last two. The
+    // checksums of the others are left to etcd.
     WalReader reader;
-    for (size_t i = files.size() > 2 ? files.size() - 2 : 0; i < files.size(); ++i) {
-      reader.read_file(files[i], i + 1 == files.size());
-    }
+    for (size_t i = 0; i < files.size(); ++i)
+      reader.read_file(files[i], i + 1 == files.size(), i + 2 >= files.size());
     return reader.report();
   } catch (const std::runtime_error&) {
-    return {.damaged = true};
+    return {{.damaged = true}};
   }
 }
 

@@ -7,8 +7,15 @@
 
 namespace ringcheck::coordinator {
 
+struct WalReport {
+  DiskReport disk;
+  uint32_t crc = 0;  // Of all records, votes included, so it tells this log from any older copy.
+
+  bool operator==(const WalReport&) const = default;
+};
+
 // The last entry that etcd 3.4 would find in `data_dir`. A torn last record does not count, since etcd drops
 // it. Any other bad record makes the disk damaged.
-DiskReport read_disk(const std::filesystem::path& data_dir);
+WalReport read_wal(const std::filesystem::path& data_dir);
 
 }  // namespace ringcheck::coordinator

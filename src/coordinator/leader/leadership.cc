@@ -61,7 +61,7 @@ void Leadership::run(const std::stop_token& stop) {
     const uint64_t length = log_.length();
     const Tenure tenure = newest_tenure(log_);
     try {
-      if (writes_ && (tenure.token != token_ || !log_.ready())) leave_office();
+      if (writes_ && (tenure.token != token_ || writes_->deposed() || !log_.ready())) leave_office();
       if (!writes_ && should_claim(tenure)) take_office({tenure.token + 1, index_, process_});
       if (writes_) feed();
     } catch (const std::runtime_error& error) {
@@ -83,7 +83,7 @@ bool Leadership::should_claim(const Tenure& tenure) {
 void Leadership::take_office(const Tenure& tenure) {
   token_ = tenure.token;
   if (!store_.claim(tenure)) return;
-  fed_up_to_ = log_.read([](const JobIndex& index) { return index.jobs().size(); });
+  fed_up_to_ = log_.read([](const JobIndex& index) { return index.last_id(); });
   cancels_fed_.clear();
   StoredFleet stored = store_.load_fleet(tenure.token);
   spdlog::info("scheduling under token {}, with {} unfinished jobs", tenure.token, stored.jobs.size());

@@ -63,6 +63,7 @@ void SchedulerWrites::carry_out(const std::function<void()>& write, std::vector<
     write();
   } catch (const Deposed&) {
     fate = WriteFate::kDeposed;
+    deposed_ = true;
   } catch (const std::exception& error) {
     spdlog::warn("the scheduler's write will be tried again: {}", error.what());
     fate = WriteFate::kUnknown;

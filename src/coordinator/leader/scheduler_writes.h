@@ -22,6 +22,9 @@ class SchedulerWrites final : public SchedulerStore {
   void save_note(JobId job, const std::string& note, Done done) override;
   void save_roster(const std::string& roster, Done done) override;
 
+  // Whether a write was refused for its token. A damaged database does that too, and a new tenure repairs it.
+  bool deposed() const { return deposed_; }
+
  private:
   struct QueuedResult {
     std::pair<JobId, JobResult> result;
@@ -39,6 +42,7 @@ class SchedulerWrites final : public SchedulerStore {
   JobStore& store_;
   const uint32_t token_;
   const Post post_;
+  std::atomic<bool> deposed_ = false;
   std::mutex mutex_;
   std::condition_variable_any queued_;
   std::deque<QueuedResult> results_;

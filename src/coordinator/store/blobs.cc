@@ -50,6 +50,18 @@ void Blobs::save(const BlobBatch& batch) const {
   flush();
 }
 
+// The blob is damaged here, or this member was refilled under a running coordinator and is behind the index.
+std::string Blobs::repair(const std::string& name, Duration timeout) const {
+  for (const int peer : replicas_.peers()) {
+    const auto chunks =
+        replicas_.peer_values(peer, chunks_of(name), timeout).value_or(std::vector<KeyValue>());
+    if (content_hash(joined(chunks)) != name) continue;
+    for (const KeyValue& chunk : chunks) replicas_.save_again(chunk, timeout);
+    return joined(chunks);
+  }
+  throw EtcdError("blob " + name + " is damaged or missing here, and no other coordinator gave a sound copy");
+}
+
 std::vector<std::string> Blobs::load(const std::vector<std::string>& names) const {
   std::vector<std::string> blobs;
   while (blobs.size() < names.size()) {
@@ -62,11 +74,8 @@ std::vector<std::string> Blobs::load(const std::vector<std::string>& names) cons
       std::vector<std::string> frames;
       for (const std::vector<KeyValue>& chunks : etcd_.read_local(ranges, timeout)) {
         const std::string& name = names.at(first + frames.size());
-        const auto is_whole = [&](const std::vector<KeyValue>& copy) {
-          return content_hash(joined(copy)) == name;
-        };
-        // It is damaged, or this member was refilled under a running coordinator and is behind the index.
-        frames.push_back(joined(is_whole(chunks) ? chunks : log_.mend(chunks_of(name), is_whole)));
+        frames.push_back(joined(chunks));
+        if (content_hash(frames.back()) != name) frames.back() = repair(name, timeout);
       }
       for (const std::string& frame : frames) blobs.push_back(expand(frame));
     });

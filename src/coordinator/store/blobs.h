@@ -1,5 +1,6 @@
 // Texts, results and traces in etcd: compressed, named by their content, and cut into chunks that fit a
-// request. A blob is saved before the log entry that names it, and never changes. Thread-safe.
+// request. A blob is saved before the log entry that names it, and never changes. Its name is its checksum,
+// so one member's word is enough, and a copy that fails is replaced by a peer's. Thread-safe.
 #pragma once
 
 #include <map>
@@ -26,7 +27,8 @@ class BlobBatch {
 // Both calls throw Refusal (kUnavailable) if etcd cannot serve them.
 class Blobs {
  public:
-  Blobs(const EtcdClient& etcd, const JobLog& log) : etcd_(etcd), log_(log) {}
+  Blobs(const EtcdClient& etcd, const Replicas& replicas, const JobLog& log)
+      : etcd_(etcd), replicas_(replicas), log_(log) {}
 
   void save(const BlobBatch& batch) const;
 
@@ -35,7 +37,10 @@ class Blobs {
   std::string load_one(const std::string& name) const { return std::move(load({name})[0]); }
 
  private:
+  std::string repair(const std::string& name, Duration timeout) const;
+
   const EtcdClient& etcd_;
+  const Replicas& replicas_;
   const JobLog& log_;
 };
 

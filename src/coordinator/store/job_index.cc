@@ -1,5 +1,7 @@
 #include "coordinator/store/job_index.h"
 
+#include <algorithm>
+
 #include "base/error.h"
 
 namespace ringcheck::coordinator {
@@ -14,7 +16,7 @@ std::string paired(const std::string& first, std::string_view second) {
 
 void JobIndex::apply(Change change) {
   for (Submission& submission : change.submissions) add(std::move(submission));
-  for (Ending& ending : change.endings) end(std::move(ending));
+  for (SavedResult& ending : change.endings) end(std::move(ending));
   for (const Cancellation& cancellation : change.cancellations) {
     if (unfinished_.contains(cancellation.job)) cancelled_.emplace(cancellation.job, cancellation.user);
   }
@@ -25,10 +27,14 @@ void JobIndex::apply(Change change) {
   for (const Revocation& revocation : change.revocations) {
     revoked_[revocation.user] = std::max(revoked_[revocation.user], revocation.before_ms);
   }
+  for (const Restore& restore : change.restores) {
+    restored_ms_ = restore.at_ms;
+    last_id_ = std::max<JobId>(last_id_, restore.at_ms);
+  }
 }
 
 void JobIndex::add(Submission submission) {
-  ensure(submission.job == jobs_.size() + 1, "job ids have no gaps");
+  ensure(submission.job == ++last_id_, "job ids rise by one");
   by_key_.emplace(paired(submission.user, submission.key), submission.job);
   blobs_.insert(submission.text);
   unfinished_.insert(submission.job);
@@ -36,10 +42,10 @@ void JobIndex::add(Submission submission) {
   jobs_.push_back({std::move(submission)});
 }
 
-void JobIndex::end(Ending ending) {
+void JobIndex::end(SavedResult ending) {
   if (unfinished_.erase(ending.job) == 0) return;
   cancelled_.erase(ending.job);
-  Job& job = jobs_[ending.job - 1];
+  Job& job = jobs_[place_of(ending.job)];
   unfinished_text_bytes_ -= job.submission.text_bytes;
   if (ending.verdict == "safe" || ending.verdict == "violation") {
     by_identity_.emplace(paired(job.submission.identity, ending.build), ending.job);
@@ -48,19 +54,29 @@ void JobIndex::end(Ending ending) {
   job.ending = std::move(ending);
 }
 
+size_t JobIndex::place_of(JobId job) const {
+  return std::ranges::lower_bound(jobs_, job, {}, [](const Job& one) { return one.submission.job; }) -
+         jobs_.begin();
+}
+
+const Job* JobIndex::find(JobId job) const {
+  const size_t place = place_of(job);
+  return place < jobs_.size() && jobs_[place].submission.job == job ? &jobs_[place] : nullptr;
+}
+
 const Job* JobIndex::find_by_key(const std::string& user, const std::string& key) const {
   const auto found = by_key_.find(paired(user, key));
   return found == by_key_.end() ? nullptr : find(found->second);
 }
 
-const Ending* JobIndex::reusable(const std::string& identity, std::string_view build) const {
+const SavedResult* JobIndex::reusable(const std::string& identity, std::string_view build) const {
   const auto found = by_identity_.find(paired(identity, build));
   return found == by_identity_.end() ? nullptr : &*find(found->second)->ending;
 }
 
 int64_t JobIndex::revoked_before_ms(const std::string& user) const {
   const auto found = revoked_.find(user);
-  return found == revoked_.end() ? 0 : found->second;
+  return std::max(restored_ms_, found == revoked_.end() ? 0 : found->second);
 }
 
 }  // namespace ringcheck::coordinator

@@ -16,7 +16,7 @@ namespace ringcheck::coordinator {
 
 struct Job {
   Submission submission;
-  std::optional<Ending> ending;
+  std::optional<SavedResult> ending;
 };
 
 class JobIndex {
@@ -24,13 +24,14 @@ class JobIndex {
   // The first ending of a job stands, and so does its first cancellation.
   void apply(Change change);
 
-  // By ascending id, from 1 with no gaps.
+  // By ascending id, from 1. Only a restore leaves a gap.
   const std::deque<Job>& jobs() const { return jobs_; }
-  const Job* find(JobId job) const { return job >= 1 && job <= jobs_.size() ? &jobs_[job - 1] : nullptr; }
+  JobId last_id() const { return last_id_; }
+  const Job* find(JobId job) const;
   const Job* find_by_key(const std::string& user, const std::string& key) const;
 
   // The `safe` or `violation` that this build found for a job of this identity.
-  const Ending* reusable(const std::string& identity, std::string_view build) const;
+  const SavedResult* reusable(const std::string& identity, std::string_view build) const;
 
   bool has_blob(const std::string& name) const { return blobs_.contains(name); }
   const std::set<JobId>& unfinished() const { return unfinished_; }
@@ -41,10 +42,12 @@ class JobIndex {
 
   const Tenure& tenure() const { return tenure_; }
   int64_t revoked_before_ms(const std::string& user) const;
+  int64_t restored_ms() const { return restored_ms_; }
 
  private:
+  size_t place_of(JobId job) const;
   void add(Submission submission);
-  void end(Ending ending);
+  void end(SavedResult ending);
 
   std::deque<Job> jobs_;
   std::unordered_map<std::string, JobId> by_key_;
@@ -55,6 +58,8 @@ class JobIndex {
   std::map<JobId, std::string> cancelled_;
   std::map<std::string, int64_t> revoked_;
   Tenure tenure_;
+  JobId last_id_ = 0;
+  int64_t restored_ms_ = 0;
 };
 
 }  // namespace ringcheck::coordinator

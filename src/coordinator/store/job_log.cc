@@ -6,15 +6,12 @@
 #include <array>
 #include <utility>
 
-#include "base/error.h"
-#include "coordinator/common/encoding.h"
 #include "coordinator/common/refusal.h"
 #include "net/secrets.h"
 
 namespace ringcheck::coordinator {
 namespace {
 
-constexpr uint64_t kEntriesAtOnce = 512;
 constexpr Duration kPollInterval = 30ms;
 constexpr Duration kHeartbeatInterval = 500ms;
 constexpr Duration kPatience = 3s;
@@ -23,37 +20,20 @@ constexpr Duration kPatience = 3s;
 // one.
 constexpr std::array<Duration, 3> kTries = {500ms, 1s, 3s};
 
-constexpr std::string_view kLostEntries =
-    "the job log has lost entries that this coordinator saw, so two disks were lost at once; restart it to "
-    "go on "
-    "from what is left";
+// The epoch of the scheduler's token after a restore, which counts seconds. Elections are rarer than that.
+constexpr int64_t kTokenEpochMs = 1'700'000'000'000;
 
-std::string entry_key(uint64_t number) { return fmt::format("log/{:012}", number); }
-
-// A range with no end would make etcd walk all later keys.
-KeyRange entries_after(uint64_t length) {
-  return {entry_key(length + 1), entry_key(length + 1 + kEntriesAtOnce)};
-}
-
-Transaction reading_after(uint64_t length) {
-  Transaction transaction{.reads = {entries_after(length)}};
-  if (length > 0) transaction.if_present = {entry_key(length)};
-  return transaction;
-}
-
-Transaction appending_after(uint64_t length, const LogEntry& entry, uint32_t token) {
-  Transaction transaction = reading_after(length);
-  transaction.if_absent = {entry_key(length + 1)};
-  transaction.puts = {{entry_key(length + 1), encode_entry(entry)}};
+Transaction appending_after(uint64_t length, const LogEntry& entry) {
+  Transaction transaction{.if_absent = {entry_key(length + 1)},
+                          .puts = {{entry_key(length + 1), encode_entry(entry)}}};
   if (transaction.puts[0].value.size() > kMaxTransactionBytes) {
     throw Refusal(kTooLarge, "these jobs' names, parameters and tags are too large to save at once");
   }
-  if (token != 0) transaction.if_equal = {{kTokenKey, std::to_string(token)}};
   for (const Tenure& tenure : entry.change.tenures) {
     transaction.puts.push_back({kTokenKey, std::to_string(tenure.token)});
     transaction.puts.push_back({kSerialKey, serial_text(0)});
   }
-  for (const Ending& ending : entry.change.endings) {
+  for (const SavedResult& ending : entry.change.endings) {
     if (ending.reused_from == 0) transaction.deletes.push_back(note_key(ending.job));
   }
   return transaction;
@@ -82,11 +62,12 @@ void JobLog::follow(const std::stop_token& stop) {
     lock.unlock();
     const auto began = Clock::now();
     try {
-      if (!asked && !failing_ && began - synced_at_.load() < kHeartbeatInterval) {
-        read_on(kTries[0]);
+      if (!asked && !failing_ && began - synced_at_.load() < kHeartbeatInterval &&
+          !replicas_.has_news(end(), kTries[0])) {
         continue;
       }
       catch_up(kTries.at(timeouts % kTries.size()));
+      record_restore();
       timeouts = 0;
       failing_ = false;
       synced_at_ = Clock::now();
@@ -96,67 +77,70 @@ void JobLog::follow(const std::stop_token& stop) {
       lock.unlock();
       changed_.notify_all();
       look_after_space();
-    } catch (const EtcdError&) {
+    } catch (const std::runtime_error& error) {
+      spdlog::debug("no sync: {}", error.what());
       if (Clock::now() - began >= kTries[0]) ++timeouts;
       failing_ = true;
+      outlook_.sync_failed();
       rest(stop, 10ms);
     }
   }
 }
 
+LogPosition JobLog::end() const {
+  return read([&](const JobIndex&) { return LogPosition{length_, last_id_}; });
+}
+
+// An entry that was acknowledged before the call is held by two members, so one of any two names it. Reading
+// goes on until both hold all that either had at first.
 void JobLog::catch_up(Duration timeout) {
-  const TransactionResult result = etcd_.commit(reading_after(length_), timeout);
-  ensure(result.succeeded, kLostEntries);
-  apply(result.reads.at(0));
-  if (result.reads.at(0).size() == kEntriesAtOnce) read_on(kTries.back());
-}
-
-void JobLog::read_on(Duration timeout) {
-  std::vector<KeyValue> entries;
-  do {
-    entries = std::move(etcd_.read_local({entries_after(length_)}, timeout).at(0));
-    apply(entries);
-  } while (entries.size() == kEntriesAtOnce);
-}
-
-void JobLog::apply(const std::vector<KeyValue>& entries) {
-  if (entries.empty()) return;
-  const std::lock_guard one_at_a_time(apply_mutex_);
-  for (const auto& [key, value] : entries) {
-    if (key <= entry_key(length_)) continue;
-    if (key != entry_key(length_ + 1) || !try_expand(value)) mend_next_entry();
-    LogEntry entry;
-    try {
-      entry = decode_entry(value);
-    } catch (const std::exception& error) {
-      die(fmt::format("cannot read {} of the job log: {}", key, error.what()));
+  std::optional<uint64_t> target;
+  std::optional<KeyValue> unconfirmed;  // An entry that only one of the two had.
+  while (!target || length_ < *target) {
+    const LogPosition from = end();
+    auto [shorter, longer] = replicas_.read_two(from, timeout);
+    const size_t agreed = shorter.entries.size();
+    if (!target && !shorter.more && !longer.more) target = from.length + longer.entries.size();
+    if (agreed == 0 && longer.entries.empty() && (!target || from.length < *target)) {
+      replicas_.change_peer();
+      throw EtcdError(entry_key(from.length + 1) + " is damaged or missing on both members that were asked");
     }
-    // A new process has seen no entry that the log could have lost, so this one lies under a false key.
-    if (!caught_up_ && entry.previous != last_id_) mend_next_entry();
+    if (agreed < longer.entries.size()) {
+      // Missing once, it may just be newer than that member's answer. Missing twice, it is damaged there.
+      const KeyValue& next = longer.entries[agreed].stored;
+      if (unconfirmed && unconfirmed->key == next.key) {
+        replicas_.save_again(next, timeout);
+        apply(from, shorter.entries);
+        throw EtcdError(next.key + " was saved again");
+      }
+      unconfirmed = next;
+    }
+    apply(from, shorter.entries);
+    if (!target) timeout = kTries.back();
+  }
+}
+
+void JobLog::apply(LogPosition from, std::span<StoredEntry> entries) {
+  for (StoredEntry& next : entries) {
     const std::unique_lock lock(index_mutex_);
-    ensure(entry.previous == last_id_, kLostEntries);
-    index_.apply(std::move(entry.change));
-    last_id_ = entry.id;
+    if (from.length++ != length_) continue;  // Another thread was first.
+    index_.apply(std::move(next.entry.change));
+    last_id_ = next.entry.id;
     ++length_;
   }
   const std::lock_guard lock(sync_mutex_);
   changed_.notify_all();
 }
 
-// Always throws EtcdError, so that the caller reads the entries again.
-void JobLog::mend_next_entry() {
-  const std::string key = entry_key(length_ + 1);
-  try {
-    mend({key, ""}, [this](const std::vector<KeyValue>& copy) {
-      return copy.size() == 1 && try_expand(copy[0].value) &&
-             decode_entry(copy[0].value).previous == last_id_;
-    });
-  } catch (const EtcdError& error) {
-    if (std::exchange(reported_damage_, length_ + 1) != length_ + 1) spdlog::error("{}", error.what());
-    outlook_.beyond_mending();
-    throw;
-  }
-  throw EtcdError(key + " has been mended");
+// Every member that starts after a restore knows of it, and answers nobody until the log does too.
+void JobLog::record_restore() {
+  const int64_t at_ms = replicas_.restored_ms();
+  const auto plan = [&](const JobIndex& index) {
+    if (index.restored_ms() >= at_ms) return Change();
+    const auto token = std::max<int64_t>(index.tenure().token + 1, (at_ms - kTokenEpochMs) / 1000);
+    return Change{.tenures = {{.token = static_cast<uint32_t>(token)}}, .restores = {{at_ms}}};
+  };
+  if (!read(plan).empty()) append(plan);
 }
 
 void JobLog::look_after_space() {
@@ -199,7 +183,7 @@ void JobLog::persist(const std::function<void(Duration)>& call) const {
   throw Refusal(kUnavailable, outlook_.problem());
 }
 
-void JobLog::append(const std::function<Change(const JobIndex&)>& plan, uint32_t token) {
+void JobLog::append(const std::function<Change(const JobIndex&)>& plan) {
   const auto deadline = Clock::now() + 2 * kPatience;
   // Writers on one coordinator take turns, since all but one would only lose the race for the next entry.
   const std::unique_lock turn(append_mutex_, std::chrono::system_clock::now() + kPatience);
@@ -208,19 +192,25 @@ void JobLog::append(const std::function<Change(const JobIndex&)>& plan, uint32_t
     LogEntry entry{.id = net::random_id()};
     const uint64_t length = read([&](const JobIndex& index) {
       entry.change = plan(index);
+      if (entry.change.restores.empty() && index.restored_ms() < replicas_.restored_ms()) {
+        throw Refusal(kUnavailable, "the job store is being restored");
+      }
       entry.previous = last_id_;
       return length_.load();
     });
     if (entry.change.empty()) return;
     if (Clock::now() > deadline) throw Refusal(kUnavailable, "the job log is too busy");
-    const Transaction transaction = appending_after(length, entry, token);
+    const Transaction transaction = appending_after(length, entry);
     try {
-      persist([&](Duration timeout) { apply(etcd_.commit(transaction, timeout).reads.at(0)); });
+      // Once the place is taken, by this entry or another, no copy of the transaction can commit later.
+      persist([&](Duration timeout) {
+        etcd_.commit(transaction, timeout);
+        catch_up(timeout);
+        if (length_ == length) throw EtcdError("the entry was not saved");
+      });
     } catch (const Refusal& refusal) {
       throw Refusal(kFateUnknown, refusal.what());
     }
-    // The place is taken now, by this entry or another, so no copy of the transaction can commit later.
-    ensure(length_ > length, kLostEntries);
   }
 }
 

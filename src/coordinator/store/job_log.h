@@ -5,7 +5,12 @@
 // is true at the moment of the write, however stale its reads were. Nothing rests on watches, leases or
 // revisions.
 //
-// The index holds only committed entries, and never goes back. Thread-safe.
+// Each etcd member decides a transaction on its own database, which may be damaged. So no member's word is
+// taken for anything. The outcome of a write is ignored. An entry is applied only when two members hold it,
+// and the log ends only where two members say so (replicas.h). One of the two is sound, so both facts are
+// true.
+//
+// The index never goes back. Thread-safe.
 #pragma once
 
 #include <atomic>
@@ -13,11 +18,12 @@
 #include <functional>
 #include <mutex>
 #include <shared_mutex>
+#include <span>
 #include <thread>
 
 #include "coordinator/etcd/etcd_client.h"
 #include "coordinator/store/job_index.h"
-#include "coordinator/store/mender.h"
+#include "coordinator/store/replicas.h"
 
 namespace ringcheck::coordinator {
 
@@ -33,11 +39,11 @@ class JobLog {
   struct Outlook {
     std::function<bool()> majority_runs;
     std::function<std::string()> problem;
-    std::function<std::vector<KeyValue>(const KeyRange&, const SoundnessTest&)> mend;  // As Mender::mend.
-    std::function<void()> beyond_mending;  // An entry is damaged, and mend() did not help.
+    std::function<void()> sync_failed;
   };
 
-  JobLog(const EtcdClient& etcd, Outlook outlook) : etcd_(etcd), outlook_(std::move(outlook)) {}
+  JobLog(const EtcdClient& etcd, Replicas& replicas, Outlook outlook)
+      : etcd_(etcd), replicas_(replicas), outlook_(std::move(outlook)) {}
 
   // Starts following the log.
   void start();
@@ -47,8 +53,8 @@ class JobLog {
 
   // Saves what `plan` makes of the index, unless that is empty. `plan` runs again each time that the log has
   // moved on, also by an earlier try of its own, so it must ask only for what is still missing. It may throw.
-  // With a token, the write also compares that. Throws Refusal: kUnavailable, kFateUnknown or kTooLarge.
-  void append(const std::function<Change(const JobIndex&)>& plan, uint32_t token = 0);
+  // Throws Refusal: kUnavailable, kFateUnknown or kTooLarge.
+  void append(const std::function<Change(const JobIndex&)>& plan);
 
   template <typename Reader>
   auto read(const Reader& reader) const {
@@ -71,20 +77,16 @@ class JobLog {
   // Runs a call to etcd until it succeeds, with rising time-outs. Throws Refusal (kUnavailable) in the end.
   void persist(const std::function<void(Duration timeout)>& call) const;
 
-  // As Mender::mend.
-  std::vector<KeyValue> mend(const KeyRange& range, const SoundnessTest& is_sound) const {
-    return outlook_.mend(range, is_sound);
-  }
-
  private:
   void follow(const std::stop_token& stop);
+  LogPosition end() const;
   void catch_up(Duration timeout);
-  void read_on(Duration timeout);
-  void apply(const std::vector<KeyValue>& entries);
-  void mend_next_entry();
+  void apply(LogPosition from, std::span<StoredEntry> entries);
+  void record_restore();
   void look_after_space();
 
   const EtcdClient& etcd_;
+  Replicas& replicas_;
   const Outlook outlook_;
 
   mutable std::shared_mutex index_mutex_;
@@ -92,8 +94,6 @@ class JobLog {
   uint64_t last_id_ = 0;
   std::atomic<uint64_t> length_ = 0;
 
-  std::mutex apply_mutex_;
-  uint64_t reported_damage_ = 0;  // The last entry that could not be mended. Guarded by apply_mutex_.
   std::timed_mutex append_mutex_;
 
   mutable std::mutex sync_mutex_;

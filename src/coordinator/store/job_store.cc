@@ -33,7 +33,7 @@ Change plan_submission(const JobIndex& index, const std::vector<JobStore::NewJob
     }
     if (earlier != &job) continue;
 
-    const JobId id = index.jobs().size() + change.submissions.size() + 1;
+    const JobId id = index.last_id() + change.submissions.size() + 1;
     change.submissions.emplace_back(job).job = id;
     if (!jobs[i].result.empty()) {
       change.endings.push_back({.job = id,
@@ -41,14 +41,25 @@ Change plan_submission(const JobIndex& index, const std::vector<JobStore::NewJob
                                 .result = jobs[i].result,
                                 .build = std::string(build_id()),
                                 .finished_ms = job.submitted_ms});
-    } else if (const Ending* known = job.reuse ? index.reusable(job.identity, build_id()) : nullptr) {
-      Ending& ending = change.endings.emplace_back(*known);
+    } else if (const SavedResult* known = job.reuse ? index.reusable(job.identity, build_id()) : nullptr) {
+      SavedResult& ending = change.endings.emplace_back(*known);
       ending.reused_from = known->job;
       ending.job = id;
       ending.finished_ms = job.submitted_ms;
     }
   }
   return change;
+}
+
+void check_queue(const JobIndex& index, const Change& change) {
+  uint64_t text_bytes = index.unfinished_text_bytes();
+  for (const Submission& job : change.submissions) text_bytes += job.text_bytes;
+  const size_t jobs = index.unfinished().size() + change.submissions.size() - change.endings.size();
+  if (jobs > kMaxUnfinishedJobs || text_bytes > kMaxUnfinishedTextBytes) {
+    throw Refusal(kBusy,
+                  fmt::format("the queue is full: it holds up to {} unfinished jobs, with {} MiB of text",
+                              kMaxUnfinishedJobs, kMaxUnfinishedTextBytes >> 20));
+  }
 }
 
 }  // namespace
@@ -69,13 +80,14 @@ std::vector<JobId> JobStore::submit(std::vector<NewJob> jobs) {
   }
   const auto plan = [&](const JobIndex& index) {
     Change change = plan_submission(index, jobs);
-    if (!change.empty()) check_room(index, change);
+    if (!change.empty()) check_queue(index, change);
     return change;
   };
 
   // A proposal made without a majority can commit much later, so a refusal is certain only if it comes first.
   log_.sync();
   if (!log_.read(plan).empty()) {
+    check_space(texts);
     blobs_.save(texts);
     log_.append(plan);
   }
@@ -90,20 +102,16 @@ std::vector<JobId> JobStore::submit(std::vector<NewJob> jobs) {
 }
 
 // The last quarter of the quota is kept for the results of jobs that were acknowledged.
-void JobStore::check_room(const JobIndex& index, const Change& change) const {
-  if (log_.used_bytes() > quota_bytes_ / 4 * 3) {
+void JobStore::check_space(const BlobBatch& texts) const {
+  uint64_t used_bytes = 0;
+  log_.persist([&](Duration timeout) { used_bytes = etcd_.status(timeout).used_bytes; });
+  uint64_t new_bytes = 0;
+  for (const auto& text : texts.frames()) new_bytes += text.second.size();
+  if (used_bytes + new_bytes > quota_bytes_ / 4 * 3) {
     throw Refusal(kStoreFull,
                   fmt::format("the job store holds {} MiB of its {} MiB and takes no more jobs; restart "
                               "the coordinators with a larger --store-quota",
-                              log_.used_bytes() >> 20, quota_bytes_ >> 20));
-  }
-  uint64_t text_bytes = index.unfinished_text_bytes();
-  for (const Submission& job : change.submissions) text_bytes += job.text_bytes;
-  const size_t jobs = index.unfinished().size() + change.submissions.size() - change.endings.size();
-  if (jobs > kMaxUnfinishedJobs || text_bytes > kMaxUnfinishedTextBytes) {
-    throw Refusal(kBusy,
-                  fmt::format("the queue is full: it holds up to {} unfinished jobs, with {} MiB of text",
-                              kMaxUnfinishedJobs, kMaxUnfinishedTextBytes >> 20));
+                              used_bytes >> 20, quota_bytes_ >> 20));
   }
 }
 
@@ -143,7 +151,7 @@ bool JobStore::claim(const Tenure& tenure) {
 
 void JobStore::save_results(const std::vector<std::pair<JobId, JobResult>>& results, uint32_t token) {
   BlobBatch batch;
-  std::vector<Ending> endings;
+  std::vector<SavedResult> endings;
   for (const auto& [job, result] : results) {
     const json object = json::parse(result.json);
     endings.push_back({.job = job,
@@ -155,16 +163,14 @@ void JobStore::save_results(const std::vector<std::pair<JobId, JobResult>>& resu
                        .finished_ms = unix_time_ms()});
   }
   blobs_.save(batch);
-  log_.append(
-      [&](const JobIndex& index) {
-        Change change;
-        for (const Ending& ending : endings) {
-          if (index.unfinished().contains(ending.job)) change.endings.push_back(ending);
-        }
-        if (!change.empty() && index.tenure().token != token) throw Deposed();
-        return change;
-      },
-      token);
+  log_.append([&](const JobIndex& index) {
+    Change change;
+    for (const SavedResult& ending : endings) {
+      if (index.unfinished().contains(ending.job)) change.endings.push_back(ending);
+    }
+    if (!change.empty() && index.tenure().token != token) throw Deposed();
+    return change;
+  });
 }
 
 // A try that got no answer can commit after a later write. The serial keeps it from bringing back an older
@@ -192,10 +198,10 @@ void JobStore::save_roster(const std::string& roster, uint32_t token) {
 StoredFleet JobStore::load_fleet(uint32_t token) const {
   std::map<std::string, std::string> values;
   log_.persist([&](Duration timeout) {
-    const KeyRange notes{std::string(kNotePrefix), std::string(kNotePrefix) + "~"};
-    for (const auto& pairs : etcd_.commit({.reads = {notes, {kRosterKey, ""}}}, timeout).reads) {
-      // A damaged note or roster is as good as none: the scheduler learns the rest from the workers.
-      for (const KeyValue& pair : pairs) values[pair.key] = try_expand(pair.value).value_or("");
+    // The range holds the notes and the roster. One that is missing costs time only: the workers know the
+    // rest.
+    for (const auto& [key, value] : replicas_.agreed_values({std::string(kNotePrefix), "s"}, timeout)) {
+      values[key] = try_expand(value).value_or("");
     }
   });
   const auto unfinished = log_.read([](const JobIndex& index) {

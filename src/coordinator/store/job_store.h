@@ -23,8 +23,8 @@ struct Deposed : std::runtime_error {
 
 class JobStore {
  public:
-  JobStore(const EtcdClient& etcd, JobLog& log, uint64_t quota_bytes)
-      : etcd_(etcd), log_(log), blobs_(etcd, log), quota_bytes_(quota_bytes) {}
+  JobStore(const EtcdClient& etcd, const Replicas& replicas, JobLog& log, uint64_t quota_bytes)
+      : etcd_(etcd), replicas_(replicas), log_(log), blobs_(etcd, replicas, log), quota_bytes_(quota_bytes) {}
 
   struct NewJob {
     Submission
@@ -58,9 +58,10 @@ class JobStore {
 
  private:
   void save_for_scheduler(const std::string& key, const std::string& value, uint32_t token);
-  void check_room(const JobIndex& index, const Change& change) const;
+  void check_space(const BlobBatch& texts) const;
 
   const EtcdClient& etcd_;
+  const Replicas& replicas_;
   JobLog& log_;
   const Blobs blobs_;
   const uint64_t quota_bytes_;

@@ -4,18 +4,21 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/error.h"
 #include "coordinator/common/encoding.h"
 
 namespace ringcheck::coordinator {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Submission, job, user, key, file, text, text_bytes, defines, params, tags,
                                    max_states, max_depth, workers, reuse, identity, submitted_ms, night)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Ending, job, verdict, states, result, trace, build, reused_from,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SavedResult, job, verdict, states, result, trace, build, reused_from,
                                    finished_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Cancellation, job, user)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tenure, token, coordinator, process)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Revocation, user, before_ms)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Change, submissions, endings, cancellations, tenures, revocations)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Restore, at_ms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Change, submissions, endings, cancellations, tenures,
+                                                revocations, restores)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogEntry, id, previous, change)
 
 std::string encode_entry(const LogEntry& entry) {
@@ -24,11 +27,12 @@ std::string encode_entry(const LogEntry& entry) {
   return compress(json.dump());
 }
 
-LogEntry decode_entry(const std::string& bytes) {
-  const nlohmann::json json = nlohmann::json::parse(expand(bytes));
+std::optional<LogEntry> decode_entry(const std::string& bytes) {
+  const auto json = nlohmann::json::parse(try_expand(bytes).value_or(""), nullptr, false);
+  if (!json.contains("previous")) return std::nullopt;
   if (json.at("format") != kStoreFormat) {
-    throw std::runtime_error(fmt::format("the job log is in format {}, and this program reads format {}",
-                                         json.at("format").dump(), kStoreFormat));
+    die(fmt::format("the job log is in format {}, and this program reads format {}", json.at("format").dump(),
+                    kStoreFormat));
   }
   return json.get<LogEntry>();
 }

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <nlohmann/json_fwd.hpp>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -33,7 +34,8 @@ struct Submission {
   std::string night;
 };
 
-struct Ending {
+// How a job ended.
+struct SavedResult {
   JobId job = 0;
   std::string verdict;
   uint64_t states = 0;
@@ -62,17 +64,25 @@ struct Revocation {
   int64_t before_ms = 0;
 };
 
+// The log was taken from one disk, and may have lost its end. Job ids go on from `at_ms`, which is above any
+// that the lost entries held, and all tokens from before it are void, since those entries may have revoked
+// some.
+struct Restore {
+  int64_t at_ms = 0;
+};
+
 // One entry of the log. It takes effect as a whole.
 struct Change {
   std::vector<Submission> submissions;
-  std::vector<Ending> endings;
+  std::vector<SavedResult> endings;
   std::vector<Cancellation> cancellations;
   std::vector<Tenure> tenures;
   std::vector<Revocation> revocations;
+  std::vector<Restore> restores;
 
   bool empty() const {
     return submissions.empty() && endings.empty() && cancellations.empty() && tenures.empty() &&
-           revocations.empty();
+           revocations.empty() && restores.empty();
   }
 };
 
@@ -84,8 +94,8 @@ struct LogEntry {
 
 std::string encode_entry(const LogEntry& entry);
 
-// Throws std::exception if the bytes are damaged, or in another format.
-LogEntry decode_entry(const std::string& bytes);
+// Nothing, if the bytes are damaged or are not an entry. Ends the process if the entry is in another format.
+std::optional<LogEntry> decode_entry(const std::string& bytes);
 
 // The night that a moment belongs to, as the local date on which it began at noon.
 std::string night_of(int64_t time_ms);

@@ -1,0 +1,72 @@
+// `ringcheck rejoin` and `ringcheck restore`: the operator's word to a coordinator that waits at the start
+// gate. It is a file in the coordinator's folder, since no token can be checked while there is no majority.
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "base/error.h"
+#include "cli/command.h"
+#include "cli/terminal.h"
+#include "coordinator/common/clock.h"
+#include "coordinator/common/durable_file.h"
+#include "coordinator/common/folder.h"
+
+namespace ringcheck::cli {
+namespace {
+
+// Gives whether a running coordinator took the word.
+bool leave_word(const std::filesystem::path& dir, const char* name) {
+  using namespace std::chrono_literals;
+  if (!std::filesystem::exists(dir / "etcd" / "member" / "wal")) {
+    throw InputError(
+        fmt::format("{} holds no job store. Give the folder that the refusal names.", dir.string()));
+  }
+  coordinator::write_durably(dir / name, std::to_string(coordinator::unix_time_ms()), 0644);
+  const auto deadline = coordinator::Clock::now() + 5s;
+  while (std::filesystem::exists(dir / name)) {
+    if (coordinator::Clock::now() > deadline) return false;
+    std::this_thread::sleep_for(20ms);
+  }
+  return true;
+}
+
+std::shared_ptr<std::string> add_folder_option(CLI::App& app) {
+  auto dir = std::make_shared<std::string>();
+  app.add_option("--dir", *dir, "That coordinator's folder, on this machine")->type_name("DIR")->required();
+  return dir;
+}
+
+Action define_rejoin(CLI::App& app) {
+  app.footer("Never do this for a folder that was put back from a backup: it could erase acknowledged jobs.");
+  return [dir = add_folder_option(app)] {
+    if (!leave_word(*dir, coordinator::kRejoinFile)) {
+      std::filesystem::remove(std::filesystem::path(*dir) / coordinator::kRejoinFile);
+      throw InputError(fmt::format("No coordinator is running in {}. Start it first.", *dir));
+    }
+    print_output("The coordinator takes its disk as current, and starts unless the disk is damaged.\n");
+    return ExitStatus::kOk;
+  };
+}
+
+Action define_restore(CLI::App& app) {
+  app.footer(
+      "It has no effect unless the two other disks are damaged or empty. Jobs that only they held are lost.");
+  return [dir = add_folder_option(app)] {
+    const bool taken = leave_word(*dir, coordinator::kRestoreFile);
+    print_output(
+        fmt::format("{}If the two other disks are lost, this one refills them. Job ids then jump ahead, and "
+                    "every token made until now is void:\n"
+                    "delete credentials/token and run `ringcheck credentials` or `ringcheck up` for a new "
+                    "one, and `ringcheck token NAME` for each user.\n",
+                    taken ? "" : "This takes effect once all three coordinators run.\n"));
+    return ExitStatus::kOk;
+  };
+}
+
+const Command kRejoin("rejoin", Section::kOperate,
+                      "Let a coordinator that crashed go on while another is away", define_rejoin);
+const Command kRestore("restore", Section::kOperate, "Rebuild the job store from one coordinator's disk",
+                       define_restore);
+
+}  // namespace
+}  // namespace ringcheck::cli

@@ -1,0 +1,16 @@
+// The gate's messages on the peer port. A field that a message lacks has its default.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "coordinator/gate/gate.h"
+
+namespace ringcheck::coordinator {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DiskReport, cluster, term, index, damaged, restored_ms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(GateOrder, kind, member, ticket, partner, seed, warm,
+                                                restored_ms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(GateReport, ticket, running, leader, disk, failing,
+                                                restore_ms)
+
+}  // namespace ringcheck::coordinator

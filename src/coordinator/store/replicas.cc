@@ -1,0 +1,185 @@
+// A request is {"first", "end", "timeout_ms"}, and for the job log also {"length", "last_id"}. The answer
+// maps keys to values, both in base64. An empty entry at its end says that the log goes on.
+#include "coordinator/store/replicas.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <boost/asio/post.hpp>
+#include <boost/asio/use_future.hpp>
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "base/cluster_file.h"
+#include "coordinator/common/encoding.h"
+
+namespace ringcheck::coordinator {
+namespace {
+
+using nlohmann::json;
+
+constexpr Duration kAskOtherPeerAfter = 200ms;
+constexpr uint64_t kEntriesAtOnce = 512;
+constexpr size_t kEntryBytesAtOnce = 8 << 20;
+
+// A range with no end would make etcd walk all later keys.
+KeyRange entries_after(uint64_t length, uint64_t count = kEntriesAtOnce) {
+  return {entry_key(length + 1), entry_key(length + 1 + count)};
+}
+
+// The sound entries that follow the position, up to the first that does not.
+LogReading chain_after(LogPosition end, std::vector<KeyValue> pairs) {
+  LogReading reading;
+  size_t bytes = 0;
+  for (KeyValue& pair : pairs) {
+    if (pair.key != entry_key(end.length + 1)) continue;  // Perhaps a damaged key, which sorts anywhere.
+    std::optional<LogEntry> entry = decode_entry(pair.value);
+    reading.more = pair.value.empty() || (bytes += pair.value.size()) > kEntryBytesAtOnce;
+    if (reading.more || !entry || entry->previous != end.last_id) break;
+    end = {end.length + 1, entry->id};
+    reading.entries.push_back({std::move(pair), std::move(*entry)});
+  }
+  reading.more = reading.more || reading.entries.size() == kEntriesAtOnce;
+  return reading;
+}
+
+}  // namespace
+
+std::string entry_key(uint64_t number) { return fmt::format("log/{:012}", number); }
+
+Replicas::Replicas(int index, const EtcdClient& etcd, HighWater& high_water, Links links)
+    : index_(index),
+      etcd_(etcd),
+      high_water_(high_water),
+      links_(std::move(links)),
+      peer_((index + 1) % kCoordinatorCount) {}
+
+LogReading Replicas::vouch(LogPosition after, Duration timeout) const {
+  const HighWaterMark mark = high_water_.mark();
+  LogReading reading =
+      chain_after(after, etcd_.commit({.reads = {entries_after(after.length)}}, timeout).reads.at(0));
+  const uint64_t length = after.length + reading.entries.size();
+  if (length < mark.entries) {
+    reading.more = true;
+  } else if (after.length < mark.entries &&
+             reading.entries[mark.entries - after.length - 1].entry.id != mark.last_id) {
+    throw EtcdError(entry_key(mark.entries) + " has changed on this member");
+  } else if (length > mark.entries && !reading.entries.empty()) {
+    const EtcdStatus status = etcd_.status(timeout);
+    try {
+      high_water_.raise({length, reading.entries.back().entry.id, status.term, status.applied});
+    } catch (const std::system_error& error) {
+      throw EtcdError(error.what());
+    }
+  }
+  return reading;
+}
+
+json Replicas::answer(const json& request) const {
+  const Duration timeout(request.value("timeout_ms", 2000));
+  json values = json::object();
+  const auto add = [&](const KeyValue& pair) { values[to_base64(pair.key)] = to_base64(pair.value); };
+  if (request.contains("length")) {
+    const LogPosition after{request.at("length"), request.at("last_id")};
+    const LogReading reading = vouch(after, timeout);
+    for (const StoredEntry& entry : reading.entries) add(entry.stored);
+    if (reading.more) add({entry_key(after.length + reading.entries.size() + 1), ""});
+  } else {
+    std::ranges::for_each(
+        etcd_.commit({.reads = {{request.at("first"), request.at("end")}}}, timeout).reads.at(0), add);
+  }
+  return values;
+}
+
+std::optional<std::vector<KeyValue>> Replicas::ask(int member, const KeyRange& range, json request,
+                                                   Duration timeout) const {
+  request.update({{"first", range.first}, {"end", range.end}, {"timeout_ms", timeout.count()}});
+  const std::optional<json> values = links_.call(member, request, timeout);
+  if (!values) return std::nullopt;
+  std::vector<KeyValue> pairs;
+  for (const auto& item : values->items()) {
+    pairs.push_back({from_base64(item.key()), from_base64(item.value().get<std::string>())});
+  }
+  std::ranges::sort(pairs, {}, &KeyValue::key);
+  return pairs;
+}
+
+std::optional<std::vector<KeyValue>> Replicas::peer_values(int member, const KeyRange& range,
+                                                           Duration timeout) const {
+  return ask(member, range, json::object(), timeout);
+}
+
+std::array<int, 2> Replicas::peers() const {
+  const int peer = peer_;
+  const int other = 0 + 1 + 2 - index_ - peer;
+  return links_.runs(peer) || !links_.runs(other) ? std::array{peer, other} : std::array{other, peer};
+}
+
+Replicas::PeerReading Replicas::begin_reading(int peer, LogPosition after, Duration timeout) {
+  return boost::asio::post(
+      callers_, boost::asio::use_future([=, this] {
+        auto pairs = ask(peer, entries_after(after.length),
+                         {{"length", after.length}, {"last_id", after.last_id}}, timeout);
+        return pairs ? std::optional(chain_after(after, std::move(*pairs))) : std::nullopt;
+      }));
+}
+
+std::array<LogReading, 2> Replicas::read_two(LogPosition after, Duration timeout) {
+  if (!links_.runs(index_)) throw EtcdError("etcd is not running");
+  const std::array<int, 2> asked = peers();
+  std::vector<PeerReading> readings;
+  readings.push_back(begin_reading(asked[0], after, timeout));
+  LogReading ours = vouch(after, timeout);
+  const auto own_came_at = Clock::now();
+
+  // The second peer is asked if the first fails, disagrees or is late. The first answer that agrees counts.
+  for (size_t i = 0;; i = (i + 1) % readings.size()) {
+    if (readings.size() == 1 && (!readings[0].valid() || Clock::now() - own_came_at > kAskOtherPeerAfter)) {
+      readings.push_back(begin_reading(asked[1], after, timeout));
+    }
+    if (std::ranges::none_of(readings, &PeerReading::valid)) throw EtcdError("no peer gave the same job log");
+    if (!readings[i].valid() || readings[i].wait_for(5ms) != std::future_status::ready) continue;
+    std::optional<LogReading> theirs = readings[i].get();
+    if (!theirs) continue;
+    // Each entry names the one before it, so it is enough to compare the last that both have.
+    const size_t common = std::min(ours.entries.size(), theirs->entries.size());
+    if (common > 0 && ours.entries[common - 1].entry.id != theirs->entries[common - 1].entry.id) continue;
+    peer_ = asked.at(i);
+    if (ours.entries.size() > common) std::swap(ours, *theirs);
+    return {std::move(ours), std::move(*theirs)};
+  }
+}
+
+bool Replicas::has_news(LogPosition after, Duration timeout) const {
+  return !chain_after(after, etcd_.read_local({entries_after(after.length, 1)}, timeout).at(0))
+              .entries.empty();
+}
+
+std::vector<KeyValue> Replicas::agreed_values(const KeyRange& range, Duration timeout) const {
+  std::map<KeyValue, std::set<int>> holders;
+  const auto count = [&](int member, const std::vector<KeyValue>& pairs) {
+    for (const KeyValue& pair : pairs) holders[pair].insert(member);
+  };
+  std::vector<KeyValue> own = etcd_.commit({.reads = {range}}, timeout).reads.at(0);
+  count(index_, own);
+  bool answered = false;
+  for (const int peer : peers()) {
+    const auto theirs = peer_values(peer, range, timeout);
+    if (theirs == own) return own;
+    if (theirs) count(peer, *theirs);
+    answered = answered || theirs;
+  }
+  if (!answered) throw EtcdError("no other coordinator gave its copy of " + range.first);
+  std::vector<KeyValue> agreed;
+  for (const auto& [pair, members] : holders) {
+    if (members.size() >= 2) agreed.push_back(pair);
+  }
+  return agreed;
+}
+
+void Replicas::save_again(const KeyValue& pair, Duration timeout) const {
+  spdlog::warn("{} is damaged or missing on one member; it is saved again from another", pair.key);
+  etcd_.commit({.puts = {pair}}, timeout);
+}
+
+}  // namespace ringcheck::coordinator

@@ -1,0 +1,94 @@
+// The three members' copies of the store: this coordinator's own, which it also shows to the others, and
+// theirs.
+//
+// A member vouches only for entries that pass their checksum and name the entry before them. That leaves two
+// things which damage can do unseen: hide the last entries, and so let a second entry take a place. Asking
+// two members catches both, unless etcd has meanwhile copied the damaged database to the other as a snapshot.
+// So a member also keeps a high-water mark, and never denies or contradicts an entry that it has vouched for.
+// Thread-safe.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <boost/asio/thread_pool.hpp>
+#include <functional>
+#include <future>
+#include <nlohmann/json_fwd.hpp>
+#include <optional>
+#include <vector>
+
+#include "coordinator/etcd/etcd_client.h"
+#include "coordinator/etcd/high_water.h"
+#include "coordinator/store/records.h"
+
+namespace ringcheck::coordinator {
+
+std::string entry_key(uint64_t number);
+
+// The end of the first `length` entries of the job log.
+struct LogPosition {
+  uint64_t length = 0;
+  uint64_t last_id = 0;
+};
+
+struct StoredEntry {
+  KeyValue stored;
+  LogEntry entry;
+};
+
+// What one member holds after some position.
+struct LogReading {
+  std::vector<StoredEntry> entries;
+  bool more = false;  // The log goes on: the answer was full, or the member has lost what follows.
+};
+
+// Calls throw EtcdError. Those that read through Raft see all that was committed before them.
+class Replicas {
+ public:
+  struct Links {
+    std::function<bool(int member)> runs;
+    // Passes a request to that member's answer().
+    std::function<std::optional<nlohmann::json>(int member, const nlohmann::json& request, Duration timeout)>
+        call;
+  };
+
+  Replicas(int index, const EtcdClient& etcd, HighWater& high_water, Links links);
+
+  nlohmann::json answer(const nlohmann::json& request) const;
+
+  // What this member and one peer hold, through Raft, the shorter first. One is the beginning of the other.
+  std::array<LogReading, 2> read_two(LogPosition after, Duration timeout);
+  void change_peer() { peer_ = peers()[1]; }
+
+  // Whether this member holds the next entry. Cheap, and no more than a hint.
+  bool has_news(LogPosition after, Duration timeout) const;
+
+  // The keys on whose values two members agree, through Raft. Nobody may be writing them.
+  std::vector<KeyValue> agreed_values(const KeyRange& range, Duration timeout) const;
+
+  // The one to ask first, then the other.
+  std::array<int, 2> peers() const;
+  std::optional<std::vector<KeyValue>> peer_values(int member, const KeyRange& range, Duration timeout) const;
+
+  // For a value that never changes. Raft takes it to every member, which repairs each damaged copy.
+  void save_again(const KeyValue& pair, Duration timeout) const;
+
+  int64_t restored_ms() const { return high_water_.mark().restored_ms; }
+
+ private:
+  using PeerReading = std::future<std::optional<LogReading>>;
+
+  PeerReading begin_reading(int peer, LogPosition after, Duration timeout);
+  LogReading vouch(LogPosition after, Duration timeout) const;
+  std::optional<std::vector<KeyValue>> ask(int member, const KeyRange& range, nlohmann::json request,
+                                           Duration timeout) const;
+
+  const int index_;
+  const EtcdClient& etcd_;
+  HighWater& high_water_;
+  const Links links_;
+  std::atomic<int> peer_;
+  boost::asio::thread_pool callers_{16};  // A call to a silent peer holds a thread until it times out.
+};
+
+}  // namespace ringcheck::coordinator

@@ -1,0 +1,199 @@
+"""No damage to one coordinator's folder causes a wrong answer, and the cluster repairs it by itself.
+
+DAMAGE_ROUNDS and DAMAGE_SEED make the random test longer, or different.
+"""
+import os
+import random
+import re
+import struct
+import time
+
+import pytest
+from local_cluster import COORDINATORS, eventually, litmus_job
+
+PORT = 26700
+PAGE_BYTES = 4096
+
+
+class Witness:
+    """Remembers every acknowledgement, and holds each later answer to it."""
+
+    def __init__(self, cluster):
+        self.cluster = cluster
+        self.keys = {}
+        self.results = {}
+        self.revoked = []
+
+    def submit(self, index):
+        key = f"key {len(self.keys)} {random.random()}"
+        status, answer = self.cluster.api(index, "/api/v1/jobs", {"jobs": [litmus_job(note=key, key=key)]})
+        if status == 200:
+            job = answer["jobs"][0]["job"]
+            assert job not in self.keys and answer["jobs"][0]["key"] == key
+            self.keys[job] = key
+        assert status in (0, 200, 503, 504), answer
+        return status == 200 and job
+
+    def add_history(self, last, index):
+        """Ends the log with an entry of the given kind."""
+        job = eventually(lambda: self.submit(index))
+        if last == "result":
+            self.cluster.call(index, "/cancel", {"jobs": [job]})
+            (self.results[job],) = self.cluster.call(index, "/wait", {"jobs": [job], "timeout_s": 60})["jobs"]
+        elif last == "revocation":
+            self.revoked.append(self.cluster.run("token", f"user{job}").stdout.strip())
+            self.cluster.call(index, "/revoke", {"user": f"user{job}"})
+
+    def check(self, index):
+        """False if this coordinator refuses; fails if it is wrong."""
+        for token in self.revoked[-2:]:
+            assert self.cluster.api(index, "/api/v1/jobs", token=token)[0] in (0, 401, 503)
+        for job in [*list(self.keys)[-6:], *list(self.keys)[:2]]:
+            for part in ("", "/variant"):
+                status, answer = self.cluster.api(index, f"/api/v1/jobs/{job}{part}")
+                assert status in (0, 200, 503), answer
+                if status != 200:
+                    return False
+                if part:
+                    assert self.keys[job] in answer["files"][0]["text"]
+                else:
+                    assert answer["key"] == self.keys[job]
+                    assert job not in self.results or answer == self.results[job]
+        return True
+
+    def check_until_healed(self, victim):
+        eventually(lambda: all([self.check(victim), self.submit(victim)]), 120)
+        self.cluster.await_ready()
+        for index in COORDINATORS:
+            eventually(lambda: self.check(index))
+
+
+def database(cluster, index):
+    return cluster.dir / f"coordinator-{index}" / "etcd" / "member" / "snap" / "db"
+
+
+def flip(path, offsets, bit):
+    with open(path, "r+b") as file:
+        for offset in offsets:
+            os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ 1 << bit]), offset)
+
+
+def every_copy(content, text, shift):
+    """The database keeps old copies of its pages, so each is hit."""
+    return [found.start() + shift for found in re.finditer(re.escape(text), content)]
+
+
+def newest_key(content):
+    return max(re.findall(rb"log/\d{12}", content))
+
+
+# Where to flip, from the database's bytes, and which bit.
+AIMS = {
+    "the newest key": lambda content: (every_copy(content, newest_key(content), 0), 0),
+    "the newest key's number": lambda content: (every_copy(content, newest_key(content), 15), 0),
+    "an old key, to past the end": lambda content: (every_copy(content, b"log/%012d" % 1, 13), 2),
+    "an old key, to its neighbour": lambda content: (every_copy(content, b"log/%012d" % 3, 15), 0),
+    "the key token": lambda content: (every_copy(content, b"\x05token", 1), 0),
+    "the consistent index": lambda content: (every_copy(content, b"consistent_index", 19), 0),
+}
+
+
+@pytest.fixture(scope="module")
+def shared(start_shared_cluster):
+    return Witness(start_shared_cluster(0))
+
+
+@pytest.mark.parametrize("aim,last", [*((aim, "submission") for aim in AIMS),
+                                      ("the newest key", "result"), ("the newest key", "revocation")])
+def test_a_flipped_bit_in_the_database(shared, aim, last):
+    cluster = shared.cluster
+    for _ in range(3):
+        shared.add_history(last, 0)
+    time.sleep(0.3)  # etcd writes its database every 0.1 s.
+    cluster.kill(1)
+    offsets, bit = AIMS[aim](database(cluster, 1).read_bytes())
+    assert offsets
+    flip(database(cluster, 1), offsets, bit)
+    (cluster.dir / "coordinator-1" / "etcd" / "high-water").unlink()  # As in a store that 0.1.0 wrote.
+    cluster.start_coordinator(1)
+    shared.check_until_healed(1)
+
+
+def test_a_damaged_member_and_a_sound_one_give_no_wrong_answer_without_the_third(shared):
+    cluster = shared.cluster
+    cluster.kill(0)
+    shared.add_history("submission", 2)
+    time.sleep(0.3)
+    cluster.stop(1)
+    flip(database(cluster, 1), *AIMS["the newest key"](database(cluster, 1).read_bytes()))
+    cluster.start_coordinator(1)
+    eventually(lambda: all([shared.check(1), shared.submit(1)]))
+    cluster.up()
+    shared.check_until_healed(1)
+
+
+def live_pages(content):
+    """The pages of a bbolt file that hold its present data."""
+    def walk(page):
+        _, flags, count, _ = struct.unpack_from("<QHHI", content, page * PAGE_BYTES)
+        yield page
+        for item in range(page * PAGE_BYTES + 16, page * PAGE_BYTES + 16 + 16 * count, 16):
+            kind, place, key_bytes, _ = struct.unpack_from("<IIII", content, item)
+            if flags == 1:
+                yield from walk(struct.unpack_from("<Q", content, item + 8)[0])
+            elif kind == 1 and (bucket := struct.unpack_from("<Q", content, item + place + key_bytes)[0]):
+                yield from walk(bucket)
+
+    meta = max((0, PAGE_BYTES), key=lambda start: struct.unpack_from("<Q", content, start + 64))
+    return list(walk(struct.unpack_from("<Q", content, meta + 32)[0]))
+
+
+def random_target(folder, dice):
+    """A file and an offset. Most bytes are dead or well guarded, so the others get more than their share."""
+    path = folder / "member" / "snap" / "db"
+    content = path.read_bytes()
+    kind = dice.choice(("any file", "log record", "meta", "page head", "page", "root page", "near a key"))
+    try:
+        pages = live_pages(content)
+    except (struct.error, RecursionError):  # etcd was writing, or an earlier flip is still there.
+        kind = "any file"
+    if kind == "any file":
+        path = dice.choice([one for one in sorted(folder.rglob("*"))
+                            if one.is_file() and one.suffix != ".tmp" and one.stat().st_size])
+        return path, dice.randrange(max(1, len(path.read_bytes().rstrip(b"\0"))))
+    if kind == "log record":
+        path = max(folder.glob("member/wal/*.wal"))
+        content, starts = path.read_bytes(), [0]
+        while header := int.from_bytes(content[starts[-1]:starts[-1] + 8], "little"):
+            starts.append(starts[-1] + 8 + (header & (1 << 56) - 1) + (header >> 56 & 7))
+        return path, dice.choice(starts[-20:-1]) + dice.randrange(12)
+    if kind == "meta":
+        return path, dice.choice((0, PAGE_BYTES)) + dice.randrange(80)
+    if kind == "near a key":
+        key = dice.choice((newest_key(content), b"token", b"serial", b"blob/", b"consistent_index"))
+        places = every_copy(content, key, dice.randrange(-20, 30))
+        return path, dice.choice([place for place in places if place // PAGE_BYTES in pages] or places)
+    start = (pages[0] if kind == "root page" else dice.choice(pages)) * PAGE_BYTES
+    used = len(content[start:start + PAGE_BYTES].rstrip(b"\0"))
+    return path, start + dice.randrange(48 if kind == "page head" else max(1, used))
+
+
+def test_random_flips_while_stopped_or_running(start_cluster):
+    """One disk takes them all, so they add up."""
+    witness = Witness(start_cluster(0, port_offset=20))
+    cluster, dice = witness.cluster, random.Random(os.environ.get("DAMAGE_SEED", "1"))
+    victim = dice.choice(COORDINATORS)
+    folder = cluster.dir / f"coordinator-{victim}" / "etcd"
+    for _ in range(int(os.environ.get("DAMAGE_ROUNDS", "10"))):
+        witness.add_history(dice.choice(("submission", "result", "revocation")), (victim + 1) % 3)
+        time.sleep(0.15)
+        halt = dice.choice((cluster.kill, cluster.stop, None))
+        if halt:
+            halt(victim)
+        path, offset = random_target(folder, dice)
+        bit = dice.randrange(8)
+        print(time.strftime("%X"), halt and halt.__name__, path.name, offset, bit, flush=True)
+        flip(path, [offset], bit)
+        if halt:
+            cluster.start_coordinator(victim)
+        witness.check_until_healed(victim)
