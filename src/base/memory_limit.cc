@@ -77,6 +77,12 @@ void measure_memory() {
   measure_room();
 }
 
+void release_spare_memory() {
+  const std::lock_guard lock(account_mutex);
+  if (const auto release = release_cached_memory.load()) release(limit_bytes);
+  trim_heap();
+}
+
 MemoryClaim::MemoryClaim(uint64_t bytes, int margins) {
   if (limit_bytes == 0) return;
   const std::lock_guard lock(account_mutex);

@@ -31,6 +31,9 @@ int64_t memory_room_bytes();
 // Measures it anew. About once a second, this first hands the allocator's free pages back to the system.
 void measure_memory();
 
+// Hands back all that is only cached, as when there is nothing to do.
+void release_spare_memory();
+
 // Called when a claim is short of so many bytes. It must not allocate.
 void on_memory_shortage(void (*release_cached)(uint64_t bytes));
 

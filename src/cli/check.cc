@@ -187,6 +187,8 @@ Checked check(const Program& program, const CheckOptions& options) {
   try {
     if (options.engine() != "fast") return check_on_reference(program, options, progress);
     return {check_on_threads(program, options, progress)};
+  } catch (const ChildFailed& error) {
+    return {progress.cut_short(program, error.what())};
   } catch (const std::bad_alloc&) {
     return {progress.cut_short(program, no_room_reason(memory_limit_bytes(), nullptr))};
   }

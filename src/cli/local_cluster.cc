@@ -24,7 +24,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalNode, name, role, pid, dir)
 
 namespace {
 
-constexpr double kGentleStopS = 3;
+constexpr double kGentleStopS = 1;
+constexpr double kDyingS = 30;  // The kernel may need this long to take back a large process's memory.
 
 // A dying process loses its command line before it gives up its ports and locks.
 bool has_ended(pid_t pid) {
@@ -111,7 +112,7 @@ void await_end(const LocalNode& node) {
   const auto dying = [&] {
     return std::ifstream(fmt::format("/proc/{}/cmdline", node.pid)).peek() == EOF && !has_ended(node.pid);
   };
-  for (const Stopwatch watch; dying() && watch.seconds() < kGentleStopS;) {
+  for (const Stopwatch watch; dying() && watch.seconds() < kDyingS;) {
     std::this_thread::sleep_for(std::chrono::milliseconds(10));
   }
 }
@@ -128,7 +129,7 @@ size_t stop_nodes(const std::vector<LocalNode>& nodes) {
     std::erase_if(left, [](const LocalNode& node) { return has_ended(node.pid); });
     for (const LocalNode& node : left) {
       if (watch.seconds() > kGentleStopS && node.running()) kill(node.pid, SIGKILL);
-      if (watch.seconds() > 10 * kGentleStopS) throw std::runtime_error(node.name + " does not stop.");
+      if (watch.seconds() > kDyingS) throw std::runtime_error(node.name + " does not stop.");
     }
   }
   return count;

@@ -8,7 +8,6 @@
 #include "base/error.h"
 #include "base/printable.h"
 #include "cli/command.h"
-#include "job/child_process.h"
 #include "job/variant_job.h"
 #include "language/syntax/diagnostics.h"
 #include "net/build_id.h"

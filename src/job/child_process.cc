@@ -15,7 +15,6 @@
 #include <thread>
 #include <utility>
 
-#include "base/error.h"
 #include "base/memory_limit.h"
 
 namespace ringcheck {
@@ -98,10 +97,10 @@ void watch(Child& child, std::string_view what, std::chrono::seconds patience, c
   std::deque<MemoryClaim> claims;
   std::optional<Clock::time_point> stopped_at;
   while (child.runs()) {
-    if (stop.stop_requested()) throw InputError(fmt::format("{} was stopped", what));
+    if (stop.stop_requested()) throw ChildFailed(fmt::format("{} was stopped", what));
     const uint64_t bytes = memory_limit_bytes() > 0 ? child.memory_bytes() : 0;
     if (bytes > memory_limit_bytes() / 2 || (stopped_at && Clock::now() > *stopped_at + patience)) {
-      throw InputError(
+      throw ChildFailed(
           fmt::format("{} needs more than the {} MiB of memory that it may use", what, bytes >> 20));
     }
     if (claims.size() * kClaimBytes >= bytes + kClaimBytes) {
@@ -128,7 +127,7 @@ std::string call_child(std::string_view what, std::string_view request, std::chr
     watch(child, what, patience, stop);
     if (child.succeeded()) return read_whole(output.file);
   }
-  throw InputError(
+  throw ChildFailed(
       fmt::format("{} crashed {} times, which is a fault in ringcheck or in the machine", what, kTries));
 }
 

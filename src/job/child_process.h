@@ -11,12 +11,19 @@
 #include <string>
 #include <string_view>
 
+#include "base/error.h"
+
 namespace ringcheck {
+
+class ChildFailed : public InputError {
+ public:
+  using InputError::InputError;
+};
 
 // main() must pass a process with this one argument to serve_as_child().
 inline constexpr std::string_view kChildArgument = "--child";
 
-// Starts this program again and waits for its reply. Throws InputError, in a sentence that starts with
+// Starts this program again and waits for its reply. Throws ChildFailed, in a sentence that starts with
 // `what`, if the child needs over half of the memory, waits longer than `patience` for more, keeps crashing,
 // or is told to stop. Thread-safe.
 std::string call_child(std::string_view what, std::string_view request, std::chrono::seconds patience,

@@ -2,9 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "base/error.h"
 #include "base/wire.h"
-#include "job/child_process.h"
 #include "language/frontend.h"
 #include "search/outcome.h"
 
@@ -53,7 +51,7 @@ Result finish_job(const Program& program, SearchOutcome outcome, double seconds,
   try {
     const ChildRequest request = ReplayRequest{program.variant, outcome, seconds};
     return wire::decode<Result>(call_child("replaying it", wire::encode(request), kPatience, stop)).value();
-  } catch (const InputError& error) {
+  } catch (const ChildFailed& error) {
     outcome.verdict = Verdict::kIncomplete;
     outcome.reason = fmt::format("the search found a violation ({}) at depth {}, but {}",
                                  name_of(outcome.violation->kind), outcome.violation->depth, error.what());

@@ -7,11 +7,13 @@
 #include <stop_token>
 
 #include "compiler/compile.h"
+#include "job/child_process.h"
 #include "report/result.h"
 
 namespace ringcheck {
 
-// Throws InputError if it cannot, or once `stop` is requested. From then on, Model::optimise() gives up too.
+// Throws as compile() and call_child() do, also once `stop` is requested. From then on, Model::optimise()
+// gives up too.
 std::shared_ptr<const Model> compile_job(const Program& program, const CompileOptions& options,
                                          const std::stop_token& stop);
 

@@ -24,6 +24,7 @@ namespace {
 
 constexpr int64_t kBusyWaitMs = 10;
 constexpr int64_t kIdleWaitMs = 200;
+constexpr int64_t kTidyMs = 500;
 
 class Process final : public WorkerHost {
  public:
@@ -111,6 +112,9 @@ class Process final : public WorkerHost {
   net::Identity self_;
   PeerLinks peers_;
   HangWatch hang_watch_;
+  net::Ticker tidier_{loop_.io(), kTidyMs, [this] {
+                        if (worker_->idle()) release_spare_memory();
+                      }};
   std::optional<Worker> worker_;
   std::optional<Uplink> uplink_;
 };

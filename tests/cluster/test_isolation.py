@@ -1,0 +1,103 @@
+"""No job holds up another or outlasts its cancel, whatever it does, and every node stops when told to."""
+import os
+import signal
+import time
+from pathlib import Path
+
+import pytest
+from local_cluster import ROOT, eventually, is_alive
+
+PORT = 25900
+LANES = ROOT / "examples" / "lanes.ring"
+# Far less than any of these jobs would take, and far more than a loaded machine needs.
+SOON_S = 20
+
+
+@pytest.fixture(scope="module")
+def cluster(start_shared_cluster):
+    return start_shared_cluster(1, "--worker-memory", "1G")
+
+
+def long_program(folder, statement):
+    """Within the limits of the language, but LLVM takes minutes or gigabytes over it."""
+    body = "\n".join(statement.format(line % 250) for line in range(6_000))
+    path = folder / "long.ring"
+    path.write_text("fabric { }\nhost h { mem x: 0..255; mem y: 0..255; }\n"
+                    f"process p on h {{ var a: mod 251 = any(0, 3); var b: mod 251 = 1;\n{body}\nx = a; }}\n"
+                    "process q on h { var b: mod 251 = 0; b = x; y = b; }\n")
+    return path
+
+
+def children(pid):
+    tasks = Path(f"/proc/{pid}/task")
+    return [child for listing in tasks.glob("*/children") for child in listing.read_text().split()]
+
+
+def resident_mib(pid):
+    return int(Path(f"/proc/{pid}/statm").read_text().split()[1]) * os.sysconf("SC_PAGESIZE") >> 20
+
+
+def scratch_files(pid):
+    return [link for link in Path(f"/proc/{pid}/fd").iterdir() if "deleted" in str(link.resolve())]
+
+
+def is_clean(cluster):
+    node = cluster.nodes()["worker-0"]
+    try:
+        return (not children(node["pid"]) and resident_mib(node["pid"]) < 200
+                and not any(path.is_file() for path in Path(node["dir"]).rglob("*"))
+                and not any(link.stat().st_blocks for link in scratch_files(node["pid"])))
+    except FileNotFoundError:  # A thread or a file went while it was looked at.
+        return False
+
+
+@pytest.mark.parametrize("kind", ["slow-step", "wide-choice", "slow-compile", "large"])
+def test_a_job_delays_no_other_and_leaves_nothing_once_cancelled(cluster, tmp_path, kind):
+    variant = {"slow-compile": [long_program(tmp_path, "if (a > {}) {{ b = b * 3 + a; }} a = a + b;")],
+               "large": [LANES, "-D", "LANES=12", "-D", "STATES=6"]}.get(kind, [ROOT / "tests" / "cli" / f"{kind}.ring"])
+    jobs = [cluster.jobs("submit", *variant, "--no-reuse")[0]["job"] for _ in range(2)]
+    eventually(lambda: (cluster.call(0, f"/jobs/{jobs[1]}")["seconds"] or 0) > 3)
+    [small] = cluster.jobs("submit", LANES, "--no-reuse", "--wait", timeout_s=SOON_S)
+    assert small["verdict"] == "safe"
+    assert cluster.run("cancel", *jobs).returncode == 0
+    eventually(lambda: is_clean(cluster), SOON_S)
+    for job in cluster.jobs("wait", *jobs):
+        assert job["verdict"] == "incomplete"
+        assert (job["collision_probability"] > 0) == (job["states"] > 1)
+
+
+def test_a_variant_that_takes_too_much_memory_to_compile_is_incomplete(cluster, tmp_path):
+    path = long_program(tmp_path, "x = a; a = y + {} % 5;")
+    pid = cluster.nodes()["worker-0"]["pid"]
+    for command in (["submit", path, "--wait"], ["check", path, "--memory", "1G"]):
+        [job] = cluster.jobs(*command)
+        assert job["verdict"] == "incomplete"
+        assert "compiling the variant needs more than" in job["reason"]
+    assert is_alive(pid)
+
+
+def test_a_short_job_passes_a_long_one_which_then_goes_on(cluster):
+    [long] = cluster.jobs("submit", LANES, "-D", "LANES=5", "-D", "STATES=36", "--no-reuse")
+    eventually(lambda: (cluster.call(0, f"/jobs/{long['job']}")["states"] or 0) > 4e6)
+    [short] = cluster.jobs("submit", LANES, "-D", "LANES=5", "-D", "STATES=25", "--no-reuse", "--wait")
+    assert (short["verdict"], short["states"]) == ("safe", 25 ** 5)
+    assert cluster.call(0, f"/jobs/{long['job']}")["verdict"] is None
+    [long] = cluster.jobs("wait", long["job"])
+    assert (long["verdict"], long["states"]) == ("safe", 36 ** 5)
+    log = (cluster.dir / "logs" / "worker-0.log").read_text()
+    assert " from level 0 " not in [line for line in log.splitlines() if f"job {long['job']} begins" in line][-1]
+
+
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGINT])
+def test_nodes_stop_on_a_signal_in_the_middle_of_a_step(cluster, tmp_path, number):
+    cluster.up()
+    slow = [ROOT / "tests" / "cli" / "slow-step.ring", long_program(tmp_path, "if (a > {}) {{ b = b * 3 + a; }} a = a + b;")]
+    jobs = [job["job"] for path in slow for job in cluster.jobs("submit", path, "--no-reuse")]
+    time.sleep(1)
+    pids = [node["pid"] for node in cluster.nodes().values()]
+    offspring = [int(child) for pid in pids for child in children(pid)]
+    for pid in pids:
+        os.kill(pid, number)
+    eventually(lambda: not any(map(is_alive, pids + offspring)), SOON_S)
+    cluster.up()
+    assert cluster.run("cancel", *jobs).returncode == 0
