@@ -3,8 +3,8 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
-#include <span>
 #include <string>
 
 #include "language/program.h"
@@ -47,5 +47,9 @@ struct Evaluation {
 
 // Evaluates left to right, with short circuits, up to the first failure.
 Evaluation evaluate(const Program& program, ExprId expr, const Environment& environment);
+
+// The value that the expression has whenever it does not fail, if the scalars that are known settle that.
+using KnownVariables = std::function<std::optional<int64_t>(uint32_t variable)>;
+std::optional<int64_t> known_value(const Program& program, ExprId id, const KnownVariables& variables);
 
 }  // namespace ringcheck

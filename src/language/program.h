@@ -75,8 +75,7 @@ struct Expr {
 struct Array {
   std::string name;
   uint32_t host = 0;
-  uint32_t first =
-      0;  // Address of its first word. Addresses run through all hosts, from 0 to Program::words.
+  uint32_t first = 0;  // Address of its first word. Addresses run through all hosts, up to Program::words.
   uint32_t size = 1;
   std::vector<uint32_t> shape;  // The dimensions as declared; empty for a single word.
   Type type;
@@ -112,9 +111,8 @@ struct Stream {
 };
 
 struct Variable {
-  std::string
-      name;   // Empty for a temporary, which holds the result of a step or an operand saved across one.
-  Type type;  // It starts at type.low, and only ever holds values of this type.
+  std::string name;  // Empty for a temporary, which holds a step's result or an operand saved across one.
+  Type type;         // It starts at type.low, and only ever holds values of this type.
   uint32_t size = 1;
 };
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "language/instruction_fields.h"
+#include "language/traverse.h"
 
 namespace ringcheck {
 namespace {
@@ -41,19 +41,12 @@ bool unseen(const Program& program, const Usage& usage, uint32_t thread, const I
 
 // Whether the eager step at `start` can be followed by itself with only eager steps between.
 bool repeats(const Thread& thread, const std::vector<bool>& eager, Pc start) {
-  std::vector<bool> seen(thread.code.size());
-  for (std::vector<Pc> work = {thread.code[start].next}; !work.empty();) {
-    const Pc pc = work.back();
-    work.pop_back();
-    if (pc == start) {
-      return true;
-    }
-    if (!seen[pc] && (eager[pc] || !is_step(thread.code[pc].code))) {
-      seen[pc] = true;
-      std::ranges::copy(following(thread.code[pc]), std::back_inserter(work));
-    }
-  }
-  return false;
+  bool found = false;
+  walk(thread, thread.code[start].next, [&](Pc pc) {
+    found = found || pc == start;
+    return !found && (eager[pc] || !is_step(thread.code[pc].code));
+  });
+  return found;
 }
 
 }  // namespace

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <set>
 
-#include "language/instruction_fields.h"
-#include "merge/known.h"
+#include "language/evaluate.h"
+#include "language/traverse.h"
 
 namespace ringcheck {
 namespace {
@@ -70,19 +70,14 @@ class SelectorFlow {
   }
 
   void select(ExprId id) {
-    if (id == kNone) {
-      return;
-    }
-    const Expr& expr = program_.exprs[id];
-    const auto variable = static_cast<uint32_t>(expr.value);
-    if (expr.op == Op::kVar && thread_.variables[variable].size == 1 && find(variable) == nullptr &&
-        valuations_ * span_of(variable) <= kMaxValuations) {
-      selectors_.push_back({variable, valuations_});
-      valuations_ *= span_of(variable);
-    }
-    for (const ExprId operand : {expr.a, expr.b, expr.c}) {
-      select(operand);
-    }
+    for_each_part(program_, id, [&](const Expr& part) {
+      const auto variable = static_cast<uint32_t>(part.value);
+      if (part.op == Op::kVar && thread_.variables[variable].size == 1 && find(variable) == nullptr &&
+          valuations_ * span_of(variable) <= kMaxValuations) {
+        selectors_.push_back({variable, valuations_});
+        valuations_ *= span_of(variable);
+      }
+    });
   }
 
   uint32_t digit(const EndLiveness::Selector& selector, uint32_t valuation) const {
@@ -133,19 +128,21 @@ class SelectorFlow {
 
   void link(Pc pc, uint32_t valuation) {
     const Instruction& instruction = thread_.code[pc];
-    std::vector<Pc> targets = following(instruction);
+
     std::optional<int64_t> value;
     if (instruction.code == Code::kBranch || instruction.code == Code::kAssign) {
       value = value_of(instruction.value, valuation);
     }
-    if (instruction.code == Code::kBranch && value) {
-      targets = {*value != 0 ? instruction.next : instruction.other};
-    }
+    const Pc only = instruction.code != Code::kBranch || !value ? kNone
+                    : *value != 0                               ? instruction.next
+                                                                : instruction.other;
     const std::set<uint32_t> set = assign({valuation}, instruction.variable, value);
     for (const uint32_t after : assign(set, instruction.id_variable, std::nullopt)) {
-      for (const Pc target : targets) {
-        before_[target * valuations_ + after].push_back(pc * valuations_ + valuation);
-      }
+      for_each_target(instruction, [&](Pc target) {
+        if (only == kNone || target == only) {
+          before_[target * valuations_ + after].push_back(pc * valuations_ + valuation);
+        }
+      });
     }
   }
 
@@ -153,8 +150,8 @@ class SelectorFlow {
   const Thread& thread_;
   std::vector<EndLiveness::Selector> selectors_;
   uint32_t valuations_ = 1;
-  std::vector<std::vector<uint32_t>>
-      before_;  // For each node, pc * valuations_ + valuation, those that lead to it.
+  // For each node, pc * valuations_ + valuation, those that lead to it.
+  std::vector<std::vector<uint32_t>> before_;
 };
 
 }  // namespace

@@ -1,22 +1,9 @@
 #include "merge/liveness.h"
 
-#include "language/instruction_fields.h"
+#include "language/traverse.h"
 
 namespace ringcheck {
 namespace {
-
-void mark_reads(const Program& program, ExprId id, std::vector<bool>& live) {
-  if (id == kNone) {
-    return;
-  }
-  const Expr& expr = program.exprs[id];
-  if (expr.op == Op::kVar) {
-    live[expr.value] = true;
-  }
-  for (const ExprId operand : {expr.a, expr.b, expr.c}) {
-    mark_reads(program, operand, live);
-  }
-}
 
 std::vector<std::vector<bool>> analyse(const Program& program, const Thread& thread) {
   const size_t variables = thread.variables.size();
@@ -24,15 +11,15 @@ std::vector<std::vector<bool>> analyse(const Program& program, const Thread& thr
   std::vector<std::vector<Pc>> before(thread.code.size());
   std::vector<std::pair<Pc, uint32_t>> work;
   for (Pc pc = 0; pc < thread.code.size(); ++pc) {
-    for (const Pc next : following(thread.code[pc])) {
-      before[next].push_back(pc);
-    }
-    for_each_operand(thread.code[pc], [&](ExprId operand) { mark_reads(program, operand, live[pc]); });
-    for (uint32_t variable = 0; variable < variables; ++variable) {
-      if (live[pc][variable]) {
-        work.emplace_back(pc, variable);
-      }
-    }
+    for_each_target(thread.code[pc], [&](Pc next) { before[next].push_back(pc); });
+    for_each_operand(thread.code[pc], [&](ExprId operand) {
+      for_each_part(program, operand, [&](const Expr& part) {
+        if (part.op == Op::kVar && !live[pc][part.value]) {
+          live[pc][part.value] = true;
+          work.emplace_back(pc, part.value);
+        }
+      });
+    });
   }
   while (!work.empty()) {
     const auto [pc, variable] = work.back();

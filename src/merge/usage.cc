@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
-#include "language/instruction_fields.h"
-#include "merge/known.h"
+#include "language/evaluate.h"
+#include "language/traverse.h"
 
 namespace ringcheck {
 namespace {
@@ -57,19 +57,6 @@ std::vector<bool> find_waits(const Program& program, const Thread& thread) {
     }
   }
   return waits;
-}
-
-void note_property(const Program& program, ExprId id, Usage& usage) {
-  if (id == kNone) {
-    return;
-  }
-  const Expr& expr = program.exprs[id];
-  if (expr.op == Op::kWord) {
-    usage.arrays[expr.value].read = true;
-  }
-  for (const ExprId operand : {expr.a, expr.b, expr.c}) {
-    note_property(program, operand, usage);
-  }
 }
 
 void note_memory(const Instruction& instruction, uint32_t thread, Usage& usage) {
@@ -142,25 +129,15 @@ bool EndUsage::reads_source(uint32_t array) const {
 
 std::vector<Pc> next_steps(const Thread& thread, Pc pc, bool in_guard) {
   std::vector<Pc> steps;
-  std::set<Pc> seen = {pc};
-  for (std::vector<Pc> work = {pc}; !work.empty();) {
-    const Pc at = work.back();
-    work.pop_back();
-    const Instruction& instruction = thread.code[at];
-    const bool opens = instruction.code == Code::kAwait || instruction.code == Code::kChoose;
-    if (instruction.code == Code::kRetry || (in_guard && (!instruction.in_guard || opens))) {
-      continue;
-    }
-    if (is_step(instruction.code)) {
+  walk(thread, pc, [&](Pc at) {
+    const Code code = thread.code[at].code;
+    const bool opens = code == Code::kAwait || code == Code::kChoose;
+    const bool outside = code == Code::kRetry || (in_guard && (!thread.code[at].in_guard || opens));
+    if (!outside && is_step(code)) {
       steps.push_back(at);
-      continue;
     }
-    for (const Pc next : following(instruction)) {
-      if (seen.insert(next).second) {
-        work.push_back(next);
-      }
-    }
-  }
+    return !outside && !is_step(code);
+  });
   return steps;
 }
 
@@ -190,7 +167,11 @@ Usage find_usage(const Program& program) {
   }
   for (const auto* properties : {&program.invariants, &program.finals, &program.covers}) {
     for (const Property& property : *properties) {
-      note_property(program, property.holds, usage);
+      for_each_part(program, property.holds, [&](const Expr& part) {
+        if (part.op == Op::kWord) {
+          usage.arrays[part.value].read = true;
+        }
+      });
     }
   }
   return usage;

@@ -4,7 +4,7 @@
 #include "base/error.h"
 #include "fuzz/target.h"
 #include "language/frontend.h"
-#include "language/instruction_fields.h"
+#include "language/traverse.h"
 #include "random/generator.h"
 #include "support/listing.h"
 

@@ -7,8 +7,8 @@
 #include "language/build.h"
 #include "language/evaluate.h"
 #include "language/intervals.h"
-#include "language/operators.h"
 #include "language/passes/passes.h"
+#include "language/syntax/operators.h"
 #include "random/dice.h"
 #include "random/generator.h"
 

@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "language/evaluate.h"
-#include "language/operators.h"
+#include "language/syntax/operators.h"
 #include "language/tables/settings.h"
 
 namespace ringcheck {

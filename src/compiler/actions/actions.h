@@ -36,8 +36,7 @@ struct Action {
 struct Skips {
   uint64_t always = 0;
   uint64_t loaders = 0;  // If the action left their view as it was.
-  uint64_t writers =
-      0;  // If they would leave the action's view as it was. Each is the slot of just one action.
+  uint64_t writers = 0;  // If they would leave the action's view as it was. Each holds just one action.
 };
 
 struct ActionTable {

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "compiler/actions/footprint.h"
-#include "language/instruction_fields.h"
+#include "language/traverse.h"
 
 namespace ringcheck::compiler {
 namespace {
@@ -11,22 +11,18 @@ namespace {
 // The components that a thread changes from the step at `pc` up to its next one that is not eager.
 void add_run(const Plan& plan, const Layout& layout, uint32_t id, Pc start, std::set<size_t>& changes) {
   const Thread& thread = plan.program.threads[id];
-  std::set<Pc> seen = {start};
-  for (std::vector<Pc> work = {start}; !work.empty();) {
-    const Instruction& at = thread.code[work.back()];
-    work.pop_back();
-
+  walk(thread, start, [&](Pc pc) {
+    const Instruction& at = thread.code[pc];
+    if (pc != start && is_step(at.code) && !plan.eager[id][pc]) {
+      return false;
+    }
     for (const uint32_t picked : at.pick.ids) {
-      const bool receives = needs(at.code, of(Condition::kNotice));
+      const EndId end = needs(at.code, of(Condition::kNotice)) ? peer_of(picked) : picked;
       changes.insert(is_on_stream(at.code) ? layout.stream_component(picked)
-                                           : layout.direction_component(receives ? peer_of(picked) : picked));
+                                           : layout.direction_component(end));
     }
-    for (const Pc next : following(at)) {
-      if ((plan.eager[id][next] || !is_step(thread.code[next].code)) && seen.insert(next).second) {
-        work.push_back(next);
-      }
-    }
-  }
+    return true;
+  });
 }
 
 std::set<size_t> changed_components(const Plan& plan, const Layout& layout, const Action& action) {

@@ -1,20 +1,19 @@
 #include "compiler/code/view_code.h"
 
 #include "compiler/code/thread_code.h"
+#include "language/traverse.h"
 
 namespace ringcheck::compiler {
 namespace {
 
 // Whether the expression has a value in every state in which the thread rests at `rest`, given `loaded`.
 bool is_known_at(const Plan& plan, uint32_t thread, Pc rest, ExprId id, uint32_t loaded) {
-  if (id == kNone) {
-    return true;
-  }
-  const Expr& expr = plan.program.exprs[id];
-  const auto known = [&](ExprId operand) { return is_known_at(plan, thread, rest, operand, loaded); };
-  const bool unknown =
-      expr.op == Op::kVar && expr.value != loaded && !plan.liveness.live(thread, rest, expr.value);
-  return !unknown && known(expr.a) && known(expr.b) && known(expr.c);
+  bool known = true;
+  for_each_part(plan.program, id, [&](const Expr& part) {
+    known = known &&
+            (part.op != Op::kVar || part.value == loaded || plan.liveness.live(thread, rest, part.value));
+  });
+  return known;
 }
 
 // The condition that is the only use of the loaded value, or kNone.

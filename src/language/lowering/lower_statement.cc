@@ -1,6 +1,6 @@
 #include "language/intervals.h"
 #include "language/lowering/lowering.h"
-#include "language/syntax/nesting.h"
+#include "language/syntax/diagnostics.h"
 
 namespace ringcheck::language {
 

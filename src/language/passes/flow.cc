@@ -4,8 +4,8 @@
 #include <utility>
 
 #include "base/error.h"
-#include "language/instruction_fields.h"
 #include "language/passes/passes.h"
+#include "language/traverse.h"
 
 namespace ringcheck::language {
 namespace {
@@ -82,22 +82,13 @@ Pc past_jumps(std::vector<Instruction>& code, Pc pc) {
 }
 
 bool has_step_free_round(const Thread& thread, Pc enter, Pc round) {
-  std::vector<bool> seen(round - enter + 1);
-  std::vector<Pc> open = {enter};
-  while (!open.empty() && !seen.back()) {
-    const Instruction& instruction = thread.code[open.back()];
-    open.pop_back();
-    if (is_step(instruction.code) || instruction.code == Code::kRetry) {
-      continue;
-    }
-    for_each_target(instruction, [&](Pc pc) {
-      if (pc > enter && pc <= round && !seen[pc - enter]) {
-        seen[pc - enter] = true;
-        open.push_back(pc);
-      }
-    });
-  }
-  return seen.back();
+  bool found = false;
+  walk(thread, enter, [&](Pc pc) {
+    const Code code = thread.code[pc].code;
+    found = found || pc == round;
+    return !found && pc >= enter && pc < round && !is_step(code) && code != Code::kRetry;
+  });
+  return found;
 }
 
 }  // namespace

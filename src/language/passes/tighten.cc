@@ -4,9 +4,9 @@
 // always passes is dropped. No step is ever removed, and no range violation or wrap is lost.
 #include <algorithm>
 
-#include "language/instruction_fields.h"
 #include "language/intervals.h"
 #include "language/passes/passes.h"
+#include "language/traverse.h"
 
 namespace ringcheck::language {
 namespace {

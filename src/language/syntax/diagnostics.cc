@@ -6,7 +6,6 @@
 #include "base/printable.h"
 #include "language/frontend.h"
 #include "language/limits.h"
-#include "language/syntax/text.h"
 
 namespace ringcheck {
 

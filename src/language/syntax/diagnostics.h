@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "language/limits.h"
 #include "language/program.h"
 
 namespace ringcheck::language {
@@ -26,6 +27,29 @@ template <typename... Args>
 [[noreturn]] void refuse(Location where, fmt::format_string<Args...> format, Args&&... args) {
   throw SourceError(where, fmt::format(format, std::forward<Args>(args)...));
 }
+
+inline void check_nesting(int64_t depth, Location where, std::string_view what) {
+  if (depth > limits::kNesting) {
+    refuse(where, "{} are nested deeper than the limit of {}", what, limits::kNesting);
+  }
+}
+
+// Counts one level of recursion while it lives, so that no input can overflow the stack.
+class Nested {
+ public:
+  Nested(int64_t& depth, Location where, std::string_view what) : depth_(depth) {
+    check_nesting(++depth_, where, what);
+  }
+  ~Nested() { --depth_; }
+  Nested(const Nested&) = delete;
+  Nested& operator=(const Nested&) = delete;
+
+ private:
+  int64_t& depth_;
+};
+
+// A column is a character of UTF-8, not a byte.
+constexpr bool continues_character(char byte) { return (static_cast<unsigned char>(byte) & 0xc0U) == 0x80; }
 
 // The whole message: the position, the cause, the source line and a caret.
 std::string render(const Variant& variant, const SourceError& error);

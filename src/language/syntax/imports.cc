@@ -2,13 +2,29 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <nlohmann/json.hpp>
 
 #include "language/limits.h"
 #include "language/syntax/diagnostics.h"
-#include "language/syntax/text.h"
 
 namespace ringcheck::language {
 namespace {
+
+// Valid UTF-8 with LF line endings and no byte order mark. A byte that is not UTF-8 becomes U+FFFD, so a
+// comment saved in Latin-1 does no harm.
+std::string normalized(std::string_view text) {
+  while (text.starts_with("\xef\xbb\xbf")) {
+    text.remove_prefix(3);
+  }
+  std::string lines;
+  for (size_t i = 0; i < text.size(); ++i) {
+    if (text.substr(i, 2) != "\r\n") {
+      lines += text[i] == '\r' ? '\n' : text[i];
+    }
+  }
+  using nlohmann::json;
+  return json::parse(json(lines).dump(-1, ' ', false, json::error_handler_t::replace));
+}
 
 class Importer {
  public:

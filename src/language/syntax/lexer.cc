@@ -7,7 +7,6 @@
 #include "base/printable.h"
 #include "language/limits.h"
 #include "language/syntax/diagnostics.h"
-#include "language/syntax/text.h"
 
 namespace ringcheck::language {
 namespace {

@@ -2,8 +2,8 @@
 #include <array>
 #include <utility>
 
-#include "language/operators.h"
-#include "language/syntax/nesting.h"
+#include "language/syntax/diagnostics.h"
+#include "language/syntax/operators.h"
 #include "language/syntax/parser.h"
 
 namespace ringcheck::language {

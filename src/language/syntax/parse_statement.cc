@@ -1,4 +1,4 @@
-#include "language/syntax/nesting.h"
+#include "language/syntax/diagnostics.h"
 #include "language/syntax/parser.h"
 
 namespace ringcheck::language {

@@ -87,6 +87,9 @@ Fabric::Fabric(const Program& program, FabricOptions options)
       adapter = adapters_.insert(adapter, {host, path, {}});
     }
     adapter->ends.push_back(end);
+    if (!program.queue_pair_of(end).reliable) {
+      adapter->unreliable_ends.push_back(end);
+    }
     adapter_of_.push_back(adapter - adapters_.begin());
   }
   for (uint32_t array = 0; array < program.arrays.size(); ++array) {

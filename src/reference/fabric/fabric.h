@@ -26,6 +26,7 @@ struct Adapter {
   uint32_t host = 0;
   uint32_t path = 0;
   std::vector<EndId> ends;
+  std::vector<EndId> unreliable_ends;  // Those that die with it.
 };
 
 class Fabric {

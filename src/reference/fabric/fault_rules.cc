@@ -88,9 +88,7 @@ void repair_loss(Move& move, EndId end, StepKind kind) {
 // Kill an adapter.
 
 bool can_kill(const Fabric& fabric, const State& state, uint32_t adapter) {
-  return state.nic_failures > 0 && std::ranges::any_of(fabric.adapters()[adapter].ends, [&](EndId end) {
-           return !fabric.program().queue_pair_of(end).reliable;
-         });
+  return state.nic_failures > 0 && !fabric.adapters()[adapter].unreliable_ends.empty();
 }
 
 void kill(Move& move, uint32_t adapter) {
@@ -98,10 +96,7 @@ void kill(Move& move, uint32_t adapter) {
   --state.nic_failures;
   state.failed_paths[move.fabric.adapters()[adapter].path] = 1;
   move.reach(Points::kNicFailure);
-  for (const EndId end : move.fabric.adapters()[adapter].ends) {
-    if (move.program.queue_pair_of(end).reliable) {
-      continue;
-    }
+  for (const EndId end : move.fabric.adapters()[adapter].unreliable_ends) {
     go_into_error(state.ends[end], Status::kFlushed);
     for (std::vector<Pending>& queue = state.ends[end].placement; !queue.empty(); queue.pop_back()) {
       note_departure(state, end, queue.size() - 1);

@@ -310,8 +310,7 @@ class MergedSteps {
     if (!fabric_.enabled(state_, kill)) {
       return;
     }
-    std::vector<EndId> ends = fabric_.adapters()[kill.actor].ends;
-    std::erase_if(ends, [&](EndId end) { return plan_.program.queue_pair_of(end).reliable; });
+    const std::vector<EndId>& ends = fabric_.adapters()[kill.actor].unreliable_ends;
     offer(ActionKind::kKillAdapter, ends.front(), 0, [&](StepBuilder& run) {
       std::ranges::for_each(ends, [&](EndId end) { run.fetch_sources(end); });
       return run.take(kill);

@@ -11,31 +11,14 @@ namespace ringcheck {
 uint64_t StateSet::hash(std::string_view bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
 
 StateSet::Insertion StateSet::insert(std::string_view bytes) {
-  const auto hashed = static_cast<uint32_t>(hash(bytes));
-  Slot& slot = slots_[find(bytes, hashed)];
-  if (slot.number != 0) {
-    return {slot.number - 1, false};
+  const Probe probe{hash(bytes) >> 32, bytes, states_};
+  if (const auto found = entries_.find(probe); found != entries_.end()) {
+    return {static_cast<uint32_t>(*found), false};
   }
   ensure(size() < UINT32_MAX / 2, "a set of states has room");
   states_.push_back(keep(bytes));
-  slot = {hashed, size()};
-  if (states_.size() * 2 > slots_.size()) {
-    grow();
-  }
+  entries_.insert(probe.high << 32 | (size() - 1));
   return {size() - 1, true};
-}
-
-bool StateSet::contains(std::string_view bytes) const {
-  return slots_[find(bytes, static_cast<uint32_t>(hash(bytes)))].number != 0;
-}
-
-size_t StateSet::find(std::string_view bytes, uint32_t hash) const {
-  const size_t mask = slots_.size() - 1;
-  size_t at = hash & mask;
-  while (slots_[at].number != 0 && (slots_[at].hash != hash || states_[slots_[at].number - 1] != bytes)) {
-    at = (at + 1) & mask;
-  }
-  return at;
 }
 
 std::string_view StateSet::keep(std::string_view bytes) {
@@ -45,16 +28,6 @@ std::string_view StateSet::keep(std::string_view bytes) {
   }
   std::string& block = blocks_.back().append(bytes);
   return std::string_view(block).substr(block.size() - bytes.size());
-}
-
-void StateSet::grow() {
-  std::vector<Slot> old(slots_.size() * 2);
-  old.swap(slots_);
-  for (const Slot& slot : old) {
-    if (slot.number != 0) {
-      slots_[find(states_[slot.number - 1], slot.hash)] = slot;
-    }
-  }
 }
 
 }  // namespace ringcheck

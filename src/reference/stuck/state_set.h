@@ -1,6 +1,7 @@
 // An exact set of encoded states, numbered in the order of their insertion. Not thread-safe.
 #pragma once
 
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <cstdint>
 #include <deque>
 #include <string>
@@ -17,7 +18,9 @@ class StateSet {
   };
 
   Insertion insert(std::string_view bytes);
-  bool contains(std::string_view bytes) const;
+  bool contains(std::string_view bytes) const {
+    return entries_.contains(Probe{hash(bytes) >> 32, bytes, states_});
+  }
   // Valid for as long as the set is.
   std::string_view operator[](uint32_t index) const { return states_[index]; }
   uint32_t size() const { return static_cast<uint32_t>(states_.size()); }
@@ -26,18 +29,26 @@ class StateSet {
   static uint64_t hash(std::string_view bytes);
 
  private:
-  struct Slot {
-    uint32_t hash = 0;
-    uint32_t number = 0;  // The index plus 1, or 0 for an empty slot.
+  // An entry holds half of a state's hash above its index, so the table can grow without reading any state.
+  struct Probe {
+    uint64_t high = 0;
+    std::string_view bytes;
+    const std::vector<std::string_view>& states;
+    bool operator==(uint64_t entry) const {
+      return entry >> 32 == high && states[entry & UINT32_MAX] == bytes;
+    }
+  };
+  struct Hash {
+    using is_transparent = void;
+    size_t operator()(uint64_t entry) const { return entry >> 32; }
+    size_t operator()(const Probe& probe) const { return probe.high; }
   };
 
-  size_t find(std::string_view bytes, uint32_t hash) const;
   std::string_view keep(std::string_view bytes);
-  void grow();
 
   std::deque<std::string> blocks_;  // Each is filled only up to its capacity, so its bytes never move.
   std::vector<std::string_view> states_;
-  std::vector<Slot> slots_ = std::vector<Slot>(16);
+  boost::unordered_flat_set<uint64_t, Hash, std::equal_to<>> entries_;
 };
 
 }  // namespace ringcheck

@@ -138,11 +138,9 @@ void History::follow_end(const State& before, const State& after, uint32_t index
 }
 
 void History::follow_kill(uint32_t index, Event& event) {
-  for (const EndId end : fabric_.adapters()[event.step.actor].ends) {
-    if (!fabric_.program().queue_pair_of(end).reliable) {
-      fail_all(end, index, event);
-      std::ranges::unique_copy(std::exchange(ends_[end].placement, {}), std::back_inserter(event.lost));
-    }
+  for (const EndId end : fabric_.adapters()[event.step.actor].unreliable_ends) {
+    fail_all(end, index, event);
+    std::ranges::unique_copy(std::exchange(ends_[end].placement, {}), std::back_inserter(event.lost));
   }
   for (const uint32_t number : event.lost) {
     stories_[number - 1].lost_with_adapter = true;

@@ -1,5 +1,7 @@
-// Visits the fields of an instruction that are set. The instruction may be const or not.
+// Visits the parts of instructions, expressions and threads. An instruction may be const or not.
 #pragma once
+
+#include <set>
 
 #include "language/program.h"
 
@@ -34,10 +36,33 @@ void for_each_target(AnInstruction& instruction, Visit visit) {
   }
 }
 
-inline std::vector<Pc> following(const Instruction& instruction) {
-  std::vector<Pc> targets;
-  for_each_target(instruction, [&](Pc pc) { targets.push_back(pc); });
-  return targets;
+// Visits `start` once, and likewise what follows each instruction for which `goes_on(pc)` is true.
+template <typename GoesOn>
+void walk(const Thread& thread, Pc start, GoesOn goes_on) {
+  std::set<Pc> seen = {start};
+  for (std::vector<Pc> work = {start}; !work.empty();) {
+    const Pc pc = work.back();
+    work.pop_back();
+    if (goes_on(pc)) {
+      for_each_target(thread.code[pc], [&](Pc next) {
+        if (seen.insert(next).second) {
+          work.push_back(next);
+        }
+      });
+    }
+  }
+}
+
+// The expression itself, if there is one, then the parts of its operands.
+template <typename Visit>
+void for_each_part(const Program& program, ExprId id, const Visit& visit) {
+  if (id != kNone) {
+    const Expr& expr = program.exprs[id];
+    visit(expr);
+    for (const ExprId operand : {expr.a, expr.b, expr.c}) {
+      for_each_part(program, operand, visit);
+    }
+  }
 }
 
 }  // namespace ringcheck
