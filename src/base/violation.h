@@ -27,8 +27,4 @@ inline constexpr std::array<std::string_view, 11> kViolationNames = {
 
 constexpr std::string_view name_of(ViolationKind kind) { return kViolationNames[static_cast<size_t>(kind)]; }
 
-// True for the kinds that a state has. The others are met by a step, one level deeper than the state it
-// leaves.
-constexpr bool is_of_state(ViolationKind kind) { return kind >= ViolationKind::kInvariant; }
-
 }  // namespace ringcheck

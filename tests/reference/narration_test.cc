@@ -73,6 +73,17 @@ TEST(Narration, DoesNotBlameAPendingWriteOfTheValueThatWasRead) {
   EXPECT_THAT(summary, testing::Not(HasSubstr("not yet visible")));
 }
 
+TEST(Narration, DoesNotBlameALoadForAPropertyThatFailsToEvaluate) {
+  const std::string thread = "process p on tx { x = y + 2; }";
+  const Narration of_state =
+      narration_of(two_hosts("cpu = sc;", "", thread + "invariant tx.cell[tx.x] == 0;"));
+  EXPECT_EQ(of_state.violation.kind, ViolationKind::kRange);
+  EXPECT_THAT(of_state.summary, testing::ElementsAre(HasSubstr("index 2 is outside")));
+  const Narration of_step = narration_of(two_hosts("cpu = sc;", "", "process p on tx { cell[y + 2] = 1; }"));
+  EXPECT_EQ(of_step.violation.kind, ViolationKind::kRange);
+  EXPECT_THAT(summary_of(of_step), HasSubstr("p loaded tx.y = 0"));
+}
+
 TEST(Narration, GivesEachFailedRequestItsFate) {
   using enum StepKind;
   const Program program = two_hosts("loss = 1; cpu = sc;", "", R"(process p on tx {

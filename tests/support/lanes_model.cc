@@ -57,7 +57,7 @@ class LanesExpander final : public Expander {
       const auto state = records.subspan(index * stride, words_);
       if (std::ranges::equal(state, violating_)) {
         const ViolationKind kind = options_.violation_kind;
-        findings_.push_back({index, kind, is_of_state(kind) ? 0 : kLanesFailingStep});
+        findings_.push_back({index, kind, kind >= ViolationKind::kInvariant ? 0 : kLanesFailingStep});
       }
       if (std::ranges::equal(state, undecided_)) suspect_ = Suspect{.state = undecided_};
       out = take_pruned_steps(state.data(), records[index * stride + words_], out);

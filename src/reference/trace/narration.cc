@@ -47,7 +47,7 @@ class Narrator {
     history_.conclude(state_);
     told_.requests = history_.stories();
     told_.cells = cells_.cells();
-    told_.summary = summary_.sentences(told_, state_);
+    told_.summary = summary_.sentences(told_, state_, step_failed_);
     arrange_lanes();
     return std::move(told_);
   }
@@ -64,6 +64,7 @@ class Narrator {
       before_ = state_;
       Effects effects;
       const Outcome outcome = fabric_.apply(state_, step, &effects);
+      step_failed_ = !outcome.ok();
       const auto index = static_cast<uint32_t>(told_.events.size());
       Event event{.step = step, .depth = depth, .continuation = continuation};
       if (step.kind == StepKind::kThread) {
@@ -170,6 +171,7 @@ class Narrator {
   Fabric fabric_;
   State state_;
   State before_;
+  bool step_failed_ = false;
   History history_;
   Cells cells_;
   Summary summary_;

@@ -123,11 +123,11 @@ void Summary::explain_failures(const Narration& narration) {
   }
 }
 
-std::vector<std::string> Summary::sentences(const Narration& narration, const State& last) {
+std::vector<std::string> Summary::sentences(const Narration& narration, const State& last, bool step_failed) {
   explain_failures(narration);
   const Violation& violation = narration.violation;
-  if (!is_of_state(violation.kind) && !narration.events.empty() &&
-      narration.events.back().step.kind == StepKind::kThread && !found_.contains(Hazard::kReadTooSoon)) {
+  if (step_failed && narration.events.back().step.kind == StepKind::kThread &&
+      !found_.contains(Hazard::kReadTooSoon)) {
     const Reader& reader = readers_[narration.events.back().step.actor];
     found_[Hazard::kOverrun] = reader.overrun;
     found_[Hazard::kLastLoad] = reader.last_load;

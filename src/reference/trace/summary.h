@@ -23,8 +23,9 @@ class Summary {
   // Call for each step of the trace itself, once the history has followed it.
   void watch(const State& before, const Event& event, uint32_t index, const Effects& effects);
 
-  // Call once the history has concluded, in the state `last`.
-  std::vector<std::string> sentences(const Narration& narration, const State& last);
+  // Call once the history has concluded, in the state `last`. Unless the last step failed, the violation is
+  // that state's, even if it is a `range` violation: a property can fail to evaluate.
+  std::vector<std::string> sentences(const Narration& narration, const State& last, bool step_failed);
 
  private:
   // When there are too many sentences, the first of these are kept.
