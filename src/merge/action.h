@@ -2,6 +2,7 @@
 // that a path found by one can be followed on the other.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "base/step_id.h"
@@ -71,6 +72,13 @@ constexpr ActionRow action_row(ActionKind kind) {
 // clang-format on
 
 inline constexpr Table<ActionKind, action_row> kActions;
+
+static_assert(std::ranges::all_of(kActions, [](ActionKind kind) {
+  StepRow row = kSteps[kActions[kind].step];
+  row.words = kActions[kind].words;
+  return kind == ActionKind::kThread || kActions[kind].commutes == Commutes::kNever ||
+         is_declared_in_full(row);
+}));
 
 constexpr bool is_fault(ActionKind kind) { return is_fault(kActions[kind].step); }
 constexpr bool is_of_thread(ActionKind kind) { return is_of_thread(kActions[kind].step); }

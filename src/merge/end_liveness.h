@@ -2,7 +2,7 @@
 //
 // The error completions left on such an end are dead values. Which end a statement uses often depends on a
 // small variable, as in `link[active]`, so the analysis follows the values of these selectors through the
-// code.
+// code. A variable that it does not follow may have any value, so it can only find an end needed too often.
 #pragma once
 
 #include <map>

@@ -7,6 +7,8 @@
 namespace ringcheck {
 namespace {
 
+constexpr Guards kForceable = kOfSendQueue | of(Condition::kIsDrained);
+
 std::vector<bool> find_failing_ends(const Program& program, const Usage& usage) {
   const auto by_itself = [&](EndId end) {
     const bool times_out = program.loss + program.link_failures > 0 && !usage.ends[end].posts.empty();
@@ -25,12 +27,17 @@ Direction plan_direction(const Plan& plan, EndId end) {
   const EndUsage& requester = plan.usage.ends[end];
   const EndUsage& responder = plan.usage.ends[peer_of(end)];
   const auto a_post = [&](const auto& test) { return std::ranges::any_of(requester.posts, test); };
-  // Whether a two-way test can tell that one of these has not yet come about.
-  const auto timed = [&](Guards conditions) {
-    return !requester.threads(&EndUse::two_way, conditions & ~kOfArrivals).empty() ||
-           !responder.threads(&EndUse::two_way, conditions & kOfArrivals).empty();
+  const auto asked = [&](Guards EndUse::* how, Guards conditions) {
+    return !requester.threads(how, conditions & ~kOfArrivals).empty() ||
+           !responder.threads(how, conditions & kOfArrivals).empty();
   };
-  const auto seen = [&](StepKind step) { return timed(kSteps[step].enables); };
+  // Whether a two-way test can tell that the step has not yet been taken.
+  const auto seen = [&](StepKind step, Guards except = 0) {
+    return asked(&EndUse::two_way, kSteps[step].enables & ~except);
+  };
+  // No thread may need what only a lazy step brings about, unless both engines know how to force that step.
+  const Guards unforced = (kSteps[StepKind::kAccept].enables | kSteps[StepKind::kAcknowledge].enables) &
+                          ~(kForceable | of(Condition::kNotice));
   const bool early_notices =
       queue_pair.early_notice && a_post([](const Post* post) { return post->notice != kNone; });
   const bool disturbed = plan.can_fail[end] || plan.can_fail[peer_of(end)];
@@ -39,9 +46,10 @@ Direction plan_direction(const Plan& plan, EndId end) {
   Direction direction;
   direction.used = !requester.posts.empty();
   if (!disturbed && !has_sources && responder.settlers().empty() && !seen(StepKind::kAcknowledge) &&
-      !(early_notices && timed(of(Condition::kNotice)))) {
+      !seen(StepKind::kAccept, of(Condition::kIsDrained) | (early_notices ? 0 : of(Condition::kNotice)))) {
     direction.timing = Timing::kEager;
-  } else if (!early_notices && !seen(StepKind::kVanish)) {
+  } else if (!early_notices && !seen(StepKind::kVanish) && !asked(&EndUse::waits_for, unforced) &&
+             !asked(&EndUse::tests, unforced)) {
     direction.timing = Timing::kLazy;
   }
   direction.lazy_sources =
@@ -81,8 +89,7 @@ Plan::Plan(const Program& checked, const MergeOptions& options)
 }
 
 Guards Plan::forces(Code code, EndId end) const {
-  const Guards room = program.queue_pair_of(end).overflows ? 0 : of(Condition::kRoom);
-  const Guards lazily = room | of(Condition::kCompletion, Condition::kIsDrained);
+  const Guards lazily = kForceable & ~(program.queue_pair_of(end).overflows ? of(Condition::kRoom) : 0);
   return directions[end].timing == Timing::kLazy ? kInstructions[code].needs() & lazily : 0;
 }
 
