@@ -231,8 +231,10 @@ void Fabric::list(const State& state, StepKind kind, uint32_t actor, std::vector
 
 void Fabric::list_all(const State& state, std::vector<Step>& steps) const {
   for (const StepKind kind : kSteps) {
-    for (uint32_t actor = 0; actor < actors(kind); ++actor) {
-      if (!is_of_end(kind) || !idle(state.ends[actor])) {
+    const bool of_end = is_of_end(kind);
+    const uint32_t count = actors(kind);
+    for (uint32_t actor = 0; actor < count; ++actor) {
+      if (!of_end || !idle(state.ends[actor])) {
         list(state, kind, actor, steps);
       }
     }

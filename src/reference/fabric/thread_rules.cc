@@ -87,8 +87,8 @@ class ThreadRun {
       case Code::kAbort: abort_run(at); break;
       case Code::kAny: give(at, value(at.value) + which); break;
       case Code::kChoose: return at.arms[which];
-      case Code::kJump: case Code::kAwait: case Code::kRetry: case Code::kEnd: break;
-      case Code::kFence: case Code::kFinishSettle: break;  // They only wait.
+      case Code::kJump: case Code::kAwait: case Code::kRetry: case Code::kEnd:
+      case Code::kFence: case Code::kFinishSettle: break;  // These only lead on, or wait.
     }
     // clang-format on
     return at.next;

@@ -67,7 +67,7 @@ class MergedSteps {
       case ActionKind::kCommitStore: return offer_if(fabric_.enabled(state_, literal), take);
       case ActionKind::kFetch: return list_fetches(actor);
       case ActionKind::kAccept: return offer_if(offers_accept(actor), [&](StepBuilder& run) { return run.accept(actor); });
-      case ActionKind::kAtomic: return offer_if(true, [&](StepBuilder& run) { return run_atomic(run, actor); });
+      case ActionKind::kAtomic: return offer_if(!state_.ends[actor].in_flight.empty(), [&](StepBuilder& run) { return run_atomic(run, actor); });
       case ActionKind::kPlace: return list_placements(actor);
       case ActionKind::kSample: return list_samples(actor);
       case ActionKind::kAcknowledge:
