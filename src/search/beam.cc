@@ -1,14 +1,22 @@
 #include "search/beam.h"
 
 #include <algorithm>
-#include <bit>
 
 namespace ringcheck::search {
+namespace {
+
+uint32_t nonzero_bytes(uint64_t word) {
+  constexpr uint64_t kLowSeven = 0x7f7f7f7f7f7f7f7f;
+  const uint64_t tops = (((word & kLowSeven) + kLowSeven) | word) & ~kLowSeven;
+  return (tops >> 7) * 0x0101010101010101 >> 56;
+}
+
+}  // namespace
 
 void Nearest::offer(std::span<const uint64_t> state, Way way) {
   uint32_t distance = 0;
   for (size_t word = 0; word < state.size(); ++word) {
-    distance += state[word] == target_[word] ? 0 : std::popcount(state[word] ^ target_[word]);
+    distance += nonzero_bytes(state[word] ^ target_[word]);
     if (distance > reach_) {
       return;
     }

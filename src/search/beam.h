@@ -1,9 +1,9 @@
 // A beam search on one member, for a hop: a run of a given length from one of some states to a target.
 //
-// At each step it keeps the states that differ from the target in the fewest bits, and takes all their steps.
-// If it starts from states of one level and the length is what the target's level leaves, the hop is part of
-// a shortest trace. All ties are broken by the states' own words and the steps' ids, so the hop depends on
-// nothing but the arguments.
+// At each step it keeps the states that differ from the target in the fewest bytes, and takes all their
+// steps. If it starts from states of one level and the length is what the target's level leaves, the hop is
+// part of a shortest trace. All ties are broken by the states' own words and the steps' ids, so the hop
+// depends on nothing but the arguments.
 #pragma once
 
 #include <compare>
@@ -18,7 +18,7 @@
 namespace ringcheck::search {
 
 struct Candidate {
-  uint32_t distance = 0;  // The bits in which it differs from the target.
+  uint32_t distance = 0;  // The bytes in which it differs from the target.
   std::vector<uint64_t> state;
 
   auto operator<=>(const Candidate&) const = default;

@@ -8,7 +8,7 @@ namespace {
 
 // A try's beam is so many times wider than the last, up to so many bytes, counting what a state costs to
 // hold. Changing any of these changes traces.
-constexpr uint32_t kWidening = 8;
+constexpr uint32_t kWidening = 4;
 constexpr size_t kWidestBytes = size_t{32} << 20;
 constexpr size_t kCandidateBytes = 128;
 

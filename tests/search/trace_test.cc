@@ -13,7 +13,7 @@ namespace {
 class Needle final : public Model {
  public:
   static constexpr uint64_t kRuns = 1 << 18;
-  static constexpr uint64_t kRun = 54'321;
+  static constexpr uint64_t kRun = kRuns - 2;
   static constexpr uint64_t kDepth = 5;
 
   size_t state_words() const override { return 2; }
