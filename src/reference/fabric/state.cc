@@ -116,7 +116,7 @@ uint32_t placement_places(const EndState& end) {
   return std::ranges::count_if(end.placement, &Pending::last) + (arriving ? 1 : 0);
 }
 
-void encode(const State& state, std::string& bytes) {
+[[gnu::flatten]] void encode(const State& state, std::string& bytes) {
   StateWriter writer{bytes};
   transfer(writer, state);
   bytes.resize(writer.next - bytes.data());
