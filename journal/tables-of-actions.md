@@ -43,13 +43,14 @@ columns by taking steps: it compares what is open before and after, and changes 
 - With the claim to commute struck from `poll`, `mfence`, `close` and Sample, 600 random variants still agreed on all
   engines. So the fallback works, and is not only declared.
 - Instructions, by cachegrind: the fast engine took 6.518e9 before and 6.504e9 after on `fetch-add-tail` with two rings.
-  The reference checker at first took 3% to 4.5% more, for looking rows up in its inner loops.
+  The reference checker at first took 3% to 4.5% more, for looking rows up in its inner loops and for calls that were no
+  longer inlined. It now takes 4% fewer on merged steps and 2% more on literal ones, on `failover-ring`.
 
 ## What went wrong
 
-- I expected the tables to pay for themselves in lines. They are about 560 lines and replaced about 220, because
+- I expected the tables to pay for themselves in lines. They are 614 lines and replaced far fewer, because
   `enables` and `disables` of the fabric's steps had never been written down. Moving the program listing to the tests and
-  sharing the walks over expressions and threads won back most of the rest.
+  sharing the walks over expressions and threads won some back. The four folders still ended about 100 lines longer.
 - g++ 12 cannot read a partly filled `std::array<std::string_view>` of a constant table in a `static_assert`. A verb's
   operands are one string for that reason.
 - The trace reader's scan for nesting looked like a job for nlohmann's parser callback. That parser searches the parent
