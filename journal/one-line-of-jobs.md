@@ -1,0 +1,87 @@
+# Scheduling when no work need be thrown away
+
+In 0.1.0's wide night seven jobs were requeued after minutes and began again, and a job of 13 s waited 966 s. That scheduler
+(`sizing-groups.md`) forecast each job's peak in order to admit few, because taking a job out cost all its work. Once a job can
+stop at a checkpoint and overflow to disk, a wrong admission costs only a move. So the forecast, the admission rule, the turns and
+requeueing all went (33fa932), and one sorted line of jobs took their place.
+
+**The tables are modelled**, by `night_model`, with two seeds a cell. The wide night's jobs have the states, depth, memory and CPU time
+that 0.1.0 measured. "Memory" scales what they hold, and "overflow" is how many times its memory a group can hold with its disks.
+A job of 30 s is submitted every 200 s, by the night's own user.
+
+| night, workers, memory, overflow | 0.1.0's rules (3b15ba0): night, s | repeated | slowest job of 30 s | now: night, s | slowest job of 30 s |
+|---|---|---|---|---|---|
+| wide, 32, 1, 1 | 1,613, 1,387 | 12%, 4% | 1,603, 1,347 | 1,431, 1,539 | 31, 44 |
+| wide, 32, 0.4, 1 | 1,226, 1,234 | 4% | 349, 361 | 1,136, 1,152 | 31, 37 |
+| wide, 32, 0.4, 3 | 1,108, 1,110 | 0 | 36 | 1,087, 1,091 | 31 |
+| wide, 8, 0.4, 3 | 3,776, 3,625 | 0 | 2,618, 3,622 | 4,001, 3,806 | 41, 51 |
+| ordinary, 32 | 2,650, 2,248 | 2%, 0 | 123, 1,062 | 2,617, 2,361 | 35, 75 |
+| ordinary, 1,000 | 233, 263 | 0 | 10, 15 | 240, 256 | 16, 14 |
+| worst, 1,000, 0.1, 3 | 1,443, 1,423 | 0 | 26 | 1,424, 1,404 | 24 |
+| worst, 1,000, 0.5, 3 | 2,098, 2,053 | 11%, 10% | 719, 845 | 2,071, 2,021 | 57, 34 |
+
+Nothing is repeated now, and small jobs take 0.35 s under both. I expected shorter nights, and they are about the same. A night is
+about twice its floor under any rule, because of what a group costs; the order of jobs moves only a few percent. The gain is in
+waiting. On 8 workers it is paid for, by 5%: the visiting jobs now run during the night, and each sets a large one aside. The old
+rules ran with disks of 7 GiB and the new with 28. With 7, the new ones repeated 10 to 20% on 8 workers, since logs had to go.
+
+## Spare workers
+
+They go by a level's cost in worker-seconds, to some power. Each cell is the mean of two seeds.
+
+| power | wide, 32, 0.4, 3 | ordinary, 1,000 | worst, 1,000, 0.1, 3 |
+|---|---|---|---|
+| 0 (equal) | 1,137 | 250 | 1,391 |
+| 0.5 (chosen) | 1,089 | 248 | 1,414 |
+| 0.75 | 1,088 | 245 | 1,451 |
+| 1 | 1,085 | 250 | 1,476 |
+| 1.3 | 1,076 | 252 | 1,521 |
+
+Equal shares leave the one costly job of the wide night for last, on a group too large. High powers hurt the worst night, where all jobs
+have the same states and costly levels only mean few levels. Giving each job a second worker first, for its copy, changed no night by more
+than 4% either way. Users no longer have a claim on spare workers: they take turns in the line, which is where a wait is felt.
+
+## When to resume
+
+Jobs that resumed into a gap were often set aside again within seconds, as an older job grew.
+
+| a job that is set aside resumes | wide, 32, 1, 1 | its reloads | 12 jobs that each grow to all 8 workers |
+|---|---|---|---|
+| whenever it fits | 1,516, 1,561 | 39, 38 | about 890 |
+| with half as much again (chosen) | 1,431, 1,539 | 33, 31 | about 860 |
+| whenever it fits, but never past a job that waits | 1,536, 1,482 | 26, 26 | about 850 |
+| both | 1,433, 1,467 | 22, 22 | about 825 |
+
+The last is the best here, and I did not take it. One narrow job of ten hours, and behind it one that needs every worker, would
+idle the whole cluster. For the same reason the extra half is waived when workers would be idle.
+
+## What I got wrong
+
+- Age by the clock let a job on nine workers count as short for 80 s. It is now time multiplied by need.
+- With the two ages of short jobs ranked before users, one user's twenty new jobs held up another's job of 22 s. Users come first.
+- Ranking users by their total service would swap two equal users at every plan. The line depends only on ids, ages and needs, so
+  it is stable, and a new scheduler finds the same one.
+- Logs that were set aside could keep only half of a disk at first. Jobs lost them while the disk had room.
+
+## Real processes
+
+REAL
+
+## Ending a job only on evidence
+
+0.1.0 ended a job after 13 deaths without a new level. Steady attrition does that to any large group with long levels. I thought of dropping the rule, but a job
+that gets its workers killed would then empty the fleet. What tells the two apart is the rest of the fleet: attrition strikes it
+too. So any death elsewhere clears the count, and a group of over a quarter of the fleet is never charged. The price is that on under 13
+workers only a worker's own word can end a job.
+
+"Does not fit" waited for every registered worker, for up to a day, so that no partition could end a job. A fixed wait of minutes would end a
+job while 400 of 1,000 workers were cut off. Two minutes for each absent worker is short for one dead machine, and 13 hours for
+that partition.
+
+## Child processes
+
+A variant of 16,000 plain steps, within every limit, took LLVM 8.7 GB and 51 s of CPU. One of 11,000 branches had not compiled after
+100 s. Neither can be interrupted or refused memory. A process for each whole job would have isolated the most, but every message would cross one more
+process on a machine of one core, and the simulator could no longer run the worker. So only code generation and replay moved out
+(1f70f0b). That adds about 30 ms to a small job, mostly for loading LLVM. Plain `fork` would be quicker, but each page that a search
+of 3 GB wrote meanwhile would be copied.
