@@ -65,7 +65,9 @@ idle the whole cluster. For the same reason the extra half is waived when worker
 
 ## Real processes
 
-REAL
+The wide night with its parameters cut to a half or two thirds, 5.7e8 states, ran on `up --workers 6 --worker-memory 500M` on a busy
+machine. It took 61 s, and the workers were busy for 88% of that. Jobs were set aside about 40 times, and each went on from the level at which it had
+stopped. No worker passed 440 MiB.
 
 ## Ending a job only on evidence
 
@@ -85,3 +87,6 @@ A variant of 16,000 plain steps, within every limit, took LLVM 8.7 GB and 51 s o
 process on a machine of one core, and the simulator could no longer run the worker. So only code generation and replay moved out
 (1f70f0b). That adds about 30 ms to a small job, mostly for loading LLVM. Plain `fork` would be quicker, but each page that a search
 of 3 GB wrote meanwhile would be copied.
+
+The first version ended a healthy job with "compiling needs more than 265 MiB". `posix_spawn` returns a moment before the child has
+its own address space, and the first look at its size saw the parent's. The child now says when it has started.

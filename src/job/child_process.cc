@@ -50,7 +50,7 @@ bool write_whole(int file, std::string_view bytes) {
 // Killed when this is destroyed. It has a process group of its own, so Ctrl-C is left to the parent.
 class Child {
  public:
-  Child(const Buffer& input, const Buffer& output) {
+  Child(const Buffer& input, const Buffer& output) : input_(input) {
     posix_spawn_file_actions_t files;
     posix_spawn_file_actions_init(&files);
     posix_spawn_file_actions_adddup2(&files, input.file, STDIN_FILENO);
@@ -79,8 +79,10 @@ class Child {
   bool succeeded() const { return status_ == 0; }
   void signal(int number) const { kill(pid_, number); }
 
-  // What it does not share with its parent.
+  // What it does not share with its parent. For a moment after the spawn the kernel still shows the parent's
+  // memory, so the child first moves the offset of its input to say that it has its own.
   uint64_t memory_bytes() const {
+    if (lseek(input_.file, 0, SEEK_CUR) == 0) return 0;
     uint64_t size = 0;
     uint64_t resident = 0;
     uint64_t shared = 0;
@@ -89,6 +91,7 @@ class Child {
   }
 
  private:
+  const Buffer& input_;
   pid_t pid_ = 0;
   int status_ = -1;
 };
@@ -133,6 +136,7 @@ std::string call_child(std::string_view what, std::string_view request, std::chr
 
 void serve_as_child(const std::function<std::string(std::string_view)>& reply_to) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
+  lseek(STDIN_FILENO, 0, SEEK_END);  // See Child::memory_bytes().
   std::_Exit(write_whole(STDOUT_FILENO, reply_to(read_whole(STDIN_FILENO))) ? 0 : 1);
 }
 

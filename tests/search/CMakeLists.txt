@@ -1,4 +1,4 @@
-ringcheck_test(search THREADED rc_search rc_lanes_model)
+ringcheck_test(search THREADED rc_job rc_lanes_model)
 
 if(RINGCHECK_SANITIZE STREQUAL "thread")  # The other suites run on one thread.
   set_tests_properties(search_test PROPERTIES ENVIRONMENT "GTEST_FILTER=Threads.*:Checks.*")

@@ -3,7 +3,7 @@
 
 #include <gtest/gtest.h>
 
-#include "search/threads.h"
+#include "job/threads.h"
 #include "support/lanes_model.h"
 
 namespace ringcheck {

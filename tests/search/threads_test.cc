@@ -1,4 +1,4 @@
-#include "search/threads.h"
+#include "job/threads.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

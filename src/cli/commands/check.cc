@@ -13,11 +13,11 @@
 #include "cli/options.h"
 #include "cli/terminal.h"
 #include "cli/variants.h"
+#include "job/threads.h"
 #include "job/variant_job.h"
 #include "reference/checker/checker.h"
 #include "reference/merged/merged.h"
 #include "report/result.h"
-#include "search/threads.h"
 
 namespace ringcheck::cli {
 namespace {

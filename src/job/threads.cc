@@ -1,4 +1,4 @@
-#include "search/threads.h"
+#include "job/threads.h"
 
 #include <fmt/format.h>
 
@@ -68,10 +68,10 @@ class Mailbox {
 };
 
 // One member and its world. Member n has mailbox n - 1.
-class Seat : MemberNetwork, MemberClock {
+class ThreadMember : MemberNetwork, MemberClock {
  public:
-  Seat(const std::shared_ptr<const Model>& model, const MemberConfig& config, std::deque<Mailbox>& mailboxes,
-       Scratch* scratch)
+  ThreadMember(const std::shared_ptr<const Model>& model, const MemberConfig& config,
+               std::deque<Mailbox>& mailboxes, Scratch* scratch)
       : self_(config.self), mailboxes_(mailboxes), member_(model, config, {this, nullptr, this, scratch}) {}
 
   Member& member() { return member_; }
@@ -173,9 +173,9 @@ class ThreadGroup {
     }
     for (MemberId member = 2; member <= members; ++member) {
       helpers_.emplace_back([this, member](const std::stop_token& stop) {
-        Seat seat(model_, config_of(member), mailboxes_, options_.scratch);
+        ThreadMember hosted(model_, config_of(member), mailboxes_, options_.scratch);
         while (!stop.stop_requested()) {
-          seat.step(stop);
+          hosted.step(stop);
         }
       });
     }
@@ -195,7 +195,7 @@ class ThreadGroup {
   const ThreadOptions& options_;
   uint32_t threads_;
   std::deque<Mailbox> mailboxes_;
-  Seat leader_;
+  ThreadMember leader_;
   uint32_t members_ = 0;
   bool optimising_ = false;
   std::vector<std::jthread> helpers_;
