@@ -94,9 +94,10 @@ void LevelStates::write_fingerprints(size_t piece, FingerprintListWriter& writer
   }
 }
 
-uint64_t LevelStates::spill(uint64_t bytes) {
+uint64_t LevelStates::spill(uint64_t bytes, uint64_t kept_bytes) {
   uint64_t moved = 0;
-  for (size_t& index = held_.first_in_memory; index < held_.blocks.size() && moved < bytes; ++index) {
+  for (size_t& index = held_.first_in_memory; moved < bytes && moved + kept_bytes < held_.spillable_bytes;
+       ++index) {
     Block& block = held_.blocks[index];
     if (block.bytes < kLeastPageBytes) continue;
     const std::span<const char> page(block.data, block.bytes);

@@ -66,8 +66,9 @@ class LevelStates {
 
   uint64_t bytes() const { return held_.bytes; }  // In memory and on disk.
   uint64_t spillable_bytes() const { return held_.spillable_bytes; }
-  // Moves blocks to disk until it has moved so many bytes, and returns how many it did.
-  uint64_t spill(uint64_t bytes);
+  // Moves blocks to disk until it has moved so many bytes or only `kept_bytes` are left. Returns how many it
+  // moved.
+  uint64_t spill(uint64_t bytes, uint64_t kept_bytes);
 
   void clear();
   // Moves the states of `other` here, in place of these.

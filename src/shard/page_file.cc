@@ -29,6 +29,7 @@ std::optional<uint64_t> PageFile::write(std::span<const char> page) {
 }
 
 void PageFile::release(uint64_t offset, size_t bytes) {
+  block_offset_.reset();
   free_pages(bytes).push(offset);
   used_bytes_ -= bytes;
   if (used_bytes_ > 0) return;
@@ -36,6 +37,15 @@ void PageFile::release(uint64_t offset, size_t bytes) {
   file_.reset();
   free_ = {};
   end_ = 0;
+}
+
+std::span<const char> PageFile::read_block(uint64_t offset) {
+  if (block_offset_ != offset) {
+    block_.resize(kLeastPageBytes);
+    read(offset, block_);
+    block_offset_ = offset;
+  }
+  return block_;
 }
 
 void PageFile::read(uint64_t offset, std::span<char> bytes) const {

@@ -35,6 +35,8 @@ class PageFile {
 
   // Any part of a page. Throws ScratchError if it cannot be read.
   void read(uint64_t offset, std::span<char> bytes) const;
+  // The kLeastPageBytes at `offset`, which last until the next call. Asking for the same again costs nothing.
+  std::span<const char> read_block(uint64_t offset);
   void prefetch(uint64_t offset, size_t bytes) const { file_->prefetch(offset, bytes); }
 
   bool exists() const { return scratch_ != nullptr; }
@@ -49,6 +51,8 @@ class PageFile {
   Scratch* scratch_;
   std::unique_ptr<ScratchFile> file_;
   uint64_t end_ = 0;
+  std::vector<char> block_;
+  std::optional<uint64_t> block_offset_;
   uint64_t used_bytes_ = 0;
   std::array<FreePages, std::bit_width(kSegmentBytes / kLeastPageBytes)> free_;
 };

@@ -1,24 +1,18 @@
 #include "shard/partitions.h"
 
 #include <algorithm>
-#include <ranges>
 #include <utility>
 
 #include "base/error.h"
 
 namespace ringcheck::shard {
-namespace {
-
-constexpr uint64_t kSpillBytes = 2 << 20;  // At one time.
-
-}  // namespace
 
 Partitions::Partitions(const Model& model, const Layout& layout, const ShardOptions& options)
     : arena(options.memory_budget_bytes),
       file(options.scratch),
       outbox(model.state_words() + 1, options.batch_bytes),
       record_words_(model.state_words() + 1),
-      table_bytes_(options.table_bytes),
+      overflow_(arena, file, options.table_bytes),
       fingerprinter_(model.state_words(), model.progress_fields(), layout),
       routes_(layout.partitions, kRouteNowhere),
       by_number_(layout.partitions) {}
@@ -27,6 +21,7 @@ void Partitions::set_routes(std::span<const Route> routes) {
   ensure(routes.size() == routes_.size(), "there must be one route for each partition");
   routes_.assign(routes.begin(), routes.end());
   outbox.connect(routes);
+  overflow_.forget_slices();
   for (uint32_t number = 0; number < routes.size(); ++number) {
     if (routes[number] != kRouteHere) {
       by_number_[number].reset();
@@ -50,6 +45,7 @@ Partition& Partitions::at(uint32_t partition) const {
 }
 
 void Partitions::clear(uint32_t partition) {
+  overflow_.forget_slices();
   const auto place = std::ranges::find(owned_, &at(partition));
   by_number_[partition] = std::make_unique<Partition>(partition, arena, file, state_words());
   *place = by_number_[partition].get();
@@ -119,12 +115,17 @@ std::span<Partitions::Probe> Partitions::prefetch(std::span<Probe> probes) {
       return {};
     }
     probe.slice->table.prefetch(probe.fingerprint);
+    ++probe.slice->heat;
+    if (probe.slice->run) probe.slice->run->prefetch(probe.fingerprint);
   }
   return probes;
 }
 
 void Partitions::run(std::span<const Probe> probes) {
   for (const Probe& probe : probes) {
+    const SortedRun* spilled = probe.slice->run.get();
+    if (spilled != nullptr && spilled->may_hold(probe.fingerprint) && spilled->holds(probe.fingerprint))
+      continue;
     const Insertion insertion = probe.slice->table.insert(probe.fingerprint);
     if (insertion == Insertion::kPresent) {
       // Its first may have been in the same round.
@@ -145,34 +146,9 @@ void Partitions::run(std::span<const Probe> probes) {
 }
 
 bool Partitions::make_room() {
-  if (file.exists() && arena.crowded() && spill_levels()) return true;
-  return arena.largest_table_bytes > table_bytes_ && split_a_table();
-}
-
-bool Partitions::split_a_table() {
-  if (std::ranges::any_of(owned_,
-                          [&](Partition* partition) { return partition->visited.split_one(table_bytes_); })) {
-    return true;
-  }
-  arena.largest_table_bytes = 0;
-  return false;
-}
-
-// The frontier is read in the order of the partitions, and the open level after it. So those of the frontier
-// that have been expanded go first, then the open level, and what is needed soonest goes last.
-bool Partitions::spill_levels() {
-  uint64_t moved = 0;
-  const auto spill = [&](LevelStates& states) {
-    moved += moved < kSpillBytes ? states.spill(kSpillBytes - moved) : 0;
-  };
-  for (Partition* partition : owned_) {
-    if (partition->expanded == partition->frontier.tally().count) spill(partition->frontier);
-  }
-  const uint64_t before = moved;
-  for (Partition* partition : owned_ | std::views::reverse) spill(partition->found);
-  if (moved > before) recent_.forget();
-  for (Partition* partition : owned_ | std::views::reverse) spill(partition->frontier);
-  return moved > 0;
+  const Overflow::Moved moved = overflow_.make_room(owned_);
+  if (moved == Overflow::Moved::kLevels) recent_.forget();
+  return moved != Overflow::Moved::kNothing;
 }
 
 void Partitions::erase_found() {
@@ -181,7 +157,7 @@ void Partitions::erase_found() {
     reader.open(partition->found);
     for_each_fingerprint(reader, [&](Progress progress, Fingerprint fingerprint) {
       Slice* slice = partition->visited.slice_for(progress, fingerprint);
-      ensure(slice != nullptr && slice->table.erase(fingerprint),
+      ensure(slice != nullptr && slice->erase(fingerprint),
              "a state to be forgotten is not in the visited set");
     });
     partition->found.clear();
@@ -196,6 +172,7 @@ void Partitions::start_level(size_t frontier_states) {
 void Partitions::retire(Progress below) {
   if (below <= retired_below_) return;
   retired_below_ = below;
+  overflow_.forget_slices();
   for (Partition* partition : owned_) partition->visited.retire(below);
 }
 

@@ -11,28 +11,12 @@
 #include "shard/arena.h"
 #include "shard/fingerprint.h"
 #include "shard/layout.h"
-#include "shard/level_states.h"
 #include "shard/outbox.h"
+#include "shard/overflow.h"
 #include "shard/page_file.h"
 #include "shard/recent_states.h"
-#include "shard/visited_set.h"
 
 namespace ringcheck::shard {
-
-struct Partition {
-  Partition(uint32_t number, Arena& arena, PageFile& file, size_t state_words)
-      : number(number), found(arena, file, state_words), visited(arena), frontier(arena, file, state_words) {}
-
-  uint32_t number;
-
-  // The open level. Exactly the states of `found` have been added to `visited` in it.
-  uint64_t expanded = 0;
-  uint64_t probes = 0;
-  LevelStates found;
-
-  VisitedSet visited;
-  LevelStates frontier;
-};
 
 // What to do with a record whose partition is not here.
 enum class Strays : uint8_t { kRoute, kRefuse };
@@ -100,14 +84,12 @@ class Partitions {
   };
 
   void list_owned();
-  bool split_a_table();
-  bool spill_levels();
   std::span<Probe> without_repeats(std::span<Probe> probes);
   std::span<Probe> prefetch(std::span<Probe> probes);
   void run(std::span<const Probe> probes);
 
   size_t record_words_;
-  size_t table_bytes_;
+  Overflow overflow_;
   Fingerprinter fingerprinter_;
   RecentStates recent_;
   Progress retired_below_ = 0;

@@ -161,7 +161,7 @@ std::optional<Tally> Shard::forget(uint32_t partition, std::string_view bytes) {
   Partitions& partitions = impl_->partitions;
   if (shard::read_list_header(bytes) != Tally{}) return std::nullopt;
   const auto erase = [&](shard::Slice* slice, Fingerprint fingerprint) {
-    return slice != nullptr && slice->table.erase(fingerprint);
+    return slice != nullptr && slice->erase(fingerprint);
   };
   return read_runs(bytes, [&](const FingerprintRun& run, const Tally& /*tally*/) {
     return run.progress >= partitions.retired_below() &&

@@ -6,7 +6,6 @@ namespace ringcheck::shard {
 namespace {
 
 constexpr size_t kTableOverheadBytes = 192;  // The map's node, and the heap's own records.
-constexpr size_t kPieceFingerprints = 64 << 10;
 
 template <typename SliceType, typename Visit>
 void for_each_leaf(SliceType& slice, const Visit& visit) {
@@ -16,7 +15,7 @@ void for_each_leaf(SliceType& slice, const Visit& visit) {
 
 Tally tally_of(Progress progress, const Slice& root) {
   Tally total;
-  for_each_leaf(root, [&](const Slice& slice) { total += slice.table.tally(progress); });
+  for_each_leaf(root, [&](const Slice& slice) { total += slice.tally(progress); });
   return total;
 }
 
@@ -35,21 +34,8 @@ Slice* VisitedSet::find_or_add(Progress progress, Fingerprint first) {
   return &found->second;
 }
 
-bool VisitedSet::split_one(size_t most_bytes) {
-  Slice* large = nullptr;
-  for (auto& [progress, root] : roots_) {
-    for_each_leaf(root, [&](Slice& slice) { large = slice.table.bytes() > most_bytes ? &slice : large; });
-  }
-  return large != nullptr && split(*large);
-}
-
-bool VisitedSet::split(Slice& slice) {
-  // Only fingerprints that were made to share their keys can run out of bits.
-  if (slice.table.multiplier() << 24 == 0 || !arena_.reserve(slice.table.bytes() + 4 * kSegmentBytes))
-    return false;
-  for (auto& half : slice.halves) half = std::make_unique<Slice>(arena_, slice.table.multiplier() << 1);
-  slice.table.split_into(slice.halves[0]->table, slice.halves[1]->table);
-  return true;
+void VisitedSet::for_each_slice(const std::function<void(Slice&)>& visit) {
+  for (auto& [progress, root] : roots_) for_each_leaf(root, visit);
 }
 
 void VisitedSet::retire(Progress below) {
@@ -70,10 +56,10 @@ bool VisitedSet::visit_piece(Shard::Cursor& at, const Visit& visit) const {
     int depth = 0;
     for (; slice->halves[0]; ++depth) slice = slice->halves[at.key << depth >> 63].get();
     // The keys that share `bits` leading bits with at.key, from it on.
-    const int bits = depth + std::bit_width(slice->table.size() / kPieceFingerprints);
+    const int bits = depth + std::bit_width(slice->size() / kPieceFingerprints);
     const uint64_t last = at.key | UINT64_MAX >> bits;
     fingerprints.clear();
-    slice->table.collect(at.key << depth, last << depth, fingerprints);
+    slice->collect(at.key << depth, last << depth, fingerprints);
     if (!fingerprints.empty()) visit(entry->first, fingerprints);
     visited += fingerprints.size() + 1;
     at = {entry->first + uint64_t{last == UINT64_MAX}, last + 1};
@@ -91,7 +77,9 @@ Tally VisitedSet::live() const {
 uint64_t VisitedSet::bytes() const {
   uint64_t total = roots_.size() * kTableOverheadBytes;
   for (const auto& [progress, root] : roots_) {
-    for_each_leaf(root, [&](const Slice& slice) { total += slice.table.bytes(); });
+    for_each_leaf(root, [&](const Slice& slice) {
+      total += slice.table.bytes() + (slice.size() - slice.table.size()) * kTightBytesPerFingerprint;
+    });
   }
   return total;
 }

@@ -3,10 +3,9 @@
 // No step lowers progress, so once the whole frontier has passed a value, its tables can never be probed
 // again. retire() frees them, and keeps only their tally.
 //
-// The states of one progress are ordered by a key: the fingerprint's high word times an odd salt. A table
-// that grows too large is split by the key's next bit, which bounds the time of everything that is done to a
-// whole table. The salt comes from the first fingerprint, so fingerprints that were written out in one set's
-// order look random to the set that takes them in, and do not pile up at one end of a growing table.
+// The states of one progress are ordered by a key: the fingerprint's high word times an odd salt. The salt
+// comes from the first fingerprint, so fingerprints that were written out in one set's order look random to
+// the set that takes them in, and do not pile up at one end of a growing table.
 #pragma once
 
 #include <array>
@@ -21,17 +20,9 @@
 #include "shard/arena.h"
 #include "shard/fingerprint.h"
 #include "shard/shard.h"
-#include "shard/table.h"
+#include "shard/slice.h"
 
 namespace ringcheck::shard {
-
-// The fingerprints of one progress whose keys start with the same bits.
-struct Slice {
-  Slice(Arena& arena, uint64_t multiplier) : table(arena, multiplier) {}
-
-  std::array<std::unique_ptr<Slice>, 2> halves;  // Once it has been split. The table is then empty.
-  Table table;
-};
 
 // One thread at a time. The arena must outlive it.
 class VisitedSet {
@@ -53,25 +44,24 @@ class VisitedSet {
     return slice;
   }
 
-  // Splits one table of more than so many bytes. False if there is none, or no memory for it.
-  bool split_one(size_t most_bytes);
+  // Of those that have not been split.
+  void for_each_slice(const std::function<void(Slice&)>& visit);
 
   void retire(Progress below);
   void add_retired(const Tally& tally) { retired_ += tally; }
 
   // Visits about a megabyte of fingerprints from `at` on, and moves it past them. True if more remain. Tables
-  // may grow and split between two calls.
+  // may grow, split and spill between two calls.
   bool visit_piece(Shard::Cursor& at, const Visit& visit) const;
 
   Tally live() const;
   const Tally& retired() const { return retired_; }
-  uint64_t bytes() const;
+  uint64_t bytes() const;  // As it would be with nothing on disk.
 
  private:
   using Entry = std::pair<const Progress, Slice>;
 
   Slice* find_or_add(Progress progress, Fingerprint first);
-  bool split(Slice& slice);
 
   std::array<Entry*, 32> recent_{};
   std::map<Progress, Slice> roots_;

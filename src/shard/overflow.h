@@ -1,0 +1,45 @@
+// Chooses what goes to disk when memory is short.
+//
+// Levels go first, since they are written and read once, in order. Then go the slices of the visited set that
+// free the most memory for what they cost: the run that must be written again, and the probes that may have
+// to read it. Those are mostly the states of low progress, which only stragglers still meet.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "shard/partition.h"
+
+namespace ringcheck::shard {
+
+// One thread at a time. The arena and the file must outlive it.
+class Overflow {
+ public:
+  // What a call has moved.
+  enum class Moved : uint8_t { kNothing, kLevels, kSlices };
+
+  Overflow(Arena& arena, PageFile& file, size_t table_bytes)
+      : arena_(arena), file_(file), table_bytes_(table_bytes) {}
+
+  // Does a few milliseconds of splitting slices or of moving states to disk, if any is due.
+  Moved make_room(std::span<Partition* const> partitions);
+
+  // Needed before any slice is destroyed.
+  void forget_slices() { victims_.clear(); }
+
+ private:
+  bool spill_levels(std::span<Partition* const> partitions) const;
+  bool spill_slices(std::span<Partition* const> partitions);
+  void choose_victims(std::span<Partition* const> partitions);
+  bool split_a_slice(std::span<Partition* const> partitions);
+
+  Arena& arena_;
+  PageFile& file_;
+  size_t table_bytes_;
+  std::vector<Slice*> victims_;  // The best is last.
+  uint32_t pause_ = 0;           // Calls to let pass, after one that could move nothing.
+};
+
+}  // namespace ringcheck::shard

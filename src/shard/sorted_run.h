@@ -1,0 +1,105 @@
+// Fingerprints on disk, sorted by key, with a Bloom filter of them in memory.
+//
+// The filter never denies a fingerprint that is here, and admits about one in a thousand that is not. Only
+// the disk confirms one, so the filter adds nothing to the chance of a collision. The first fingerprint of
+// each block is in memory too, so a look-up reads one block. All that takes about 2 bytes a fingerprint.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "shard/arena.h"
+#include "shard/fingerprint.h"
+#include "shard/fingerprint_list.h"
+#include "shard/page_file.h"
+
+namespace ringcheck::shard {
+
+// One thread at a time. The arena and the file must outlive it.
+class SortedRun {
+ public:
+  // For so many fingerprints, whose key is their high word times `multiplier`. The caller reserves
+  // memory_bytes(count) first.
+  SortedRun(Arena& arena, PageFile& file, uint64_t multiplier, size_t count);
+  ~SortedRun();
+  SortedRun(const SortedRun&) = delete;
+  SortedRun& operator=(const SortedRun&) = delete;
+
+  static size_t memory_bytes(size_t count);
+
+  // Writing: those of each call have greater keys than all before, in any order. Both are false if the disk
+  // is full, and the run is then useless.
+  bool append(std::span<const Fingerprint> fingerprints);
+  bool finish();
+
+  [[gnu::always_inline]] void prefetch(Fingerprint fingerprint) const {
+    __builtin_prefetch(&line_of(fingerprint));
+  }
+  bool may_hold(Fingerprint fingerprint) const {
+    const Line& line = line_of(fingerprint);
+    uint64_t all = 1;
+    uint64_t bits = filter_bits(fingerprint);
+    for (size_t word = 0; word < line.size(); ++word, bits >>= 6) all &= line[word] >> (bits % 64);
+    return all != 0;
+  }
+
+  // Starts to read the block that holds() would.
+  void read_ahead(Fingerprint fingerprint) const;
+  bool holds(Fingerprint fingerprint) const { return position_of(fingerprint).has_value(); }
+  // False if it was not there.
+  bool erase(Fingerprint fingerprint);
+
+  // Appends those with keys from `first` to `last`.
+  void collect(uint64_t first, uint64_t last, std::vector<Fingerprint>& out) const;
+
+  size_t size() const { return size_; }
+  Tally tally(Progress progress) const { return {size_, digest_at(progress, digest_)}; }
+
+ private:
+  using Line = std::array<uint64_t, kCacheLineBytes / sizeof(uint64_t)>;
+  using Order = std::pair<uint64_t, uint32_t>;
+  static constexpr size_t kLinesPerSegment = kSegmentBytes / sizeof(Line);
+  static constexpr size_t kBlockBytes = kLeastPageBytes;
+  static constexpr size_t kPerBlock = kBlockBytes / kFingerprintBytes;
+
+  struct Block {
+    Fingerprint first;
+    uint64_t offset;
+    uint64_t checksum;
+  };
+
+  static uint64_t filter_bits(Fingerprint fingerprint) {
+    return fingerprint.digest() * 0x9e3779b97f4a7c15 >> 16;
+  }
+  Order order_of(Fingerprint fingerprint) const { return {fingerprint.high * multiplier_, fingerprint.low}; }
+  Line& line_of(Fingerprint fingerprint) const {
+    const size_t index = (Wide{order_of(fingerprint).first} * lines_) >> 64;
+    return filter_[index / kLinesPerSegment][index % kLinesPerSegment];
+  }
+
+  std::vector<Fingerprint> sorted(std::span<const Fingerprint> fingerprints) const;
+  bool write_page();
+  size_t block_of(Order order) const;
+  FingerprintRun entries_of(size_t block, std::span<const char> bytes) const;
+  std::optional<size_t> position_of(Fingerprint fingerprint) const;
+
+  uint64_t multiplier_;
+  size_t lines_;
+  std::vector<Line*> filter_;
+  std::vector<Block> blocks_;
+  std::vector<std::pair<uint64_t, size_t>> pages_;  // Offset and bytes.
+  std::vector<char> unwritten_;
+  std::vector<bool> erased_;  // By position; empty if none is.
+  size_t written_ = 0;
+  size_t size_ = 0;
+  uint64_t digest_ = 0;
+  size_t index_bytes_;
+  Arena& arena_;
+  PageFile& file_;
+};
+
+}  // namespace ringcheck::shard
