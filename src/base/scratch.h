@@ -38,7 +38,7 @@ class DiskQuota {
 
   // False, and nothing is taken, unless `spare_bytes` would be left.
   bool take(uint64_t bytes, uint64_t spare_bytes = 0) {
-    if ((used_bytes_ += bytes) + spare_bytes <= limit_bytes_) return true;
+    if (used_bytes_.fetch_add(bytes) + bytes + spare_bytes <= limit_bytes_) return true;
     used_bytes_ -= bytes;
     return false;
   }

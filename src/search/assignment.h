@@ -84,7 +84,7 @@ struct MemberStatus {
 
   uint64_t memory_bytes = 0;  // This member's.
   uint64_t disk_bytes = 0;
-  uint64_t group_memory_bytes = 0;
+  uint64_t group_memory_bytes = 0;  // With what has overflowed to disk.
 
   uint32_t recoveries = 0;
   uint32_t failed_checks =

@@ -78,6 +78,11 @@ struct Context {
   uint64_t memory_bytes() const {
     return share ? share->shard.memory_bytes() + share->recorder.waypoints.memory_bytes() : 0;
   }
+  // What the search holds, and the most that it could, in memory and scratch together.
+  uint64_t stored_bytes() const { return memory_bytes() + (share ? share->shard.disk_bytes() : 0); }
+  uint64_t capacity_bytes() const {
+    return config.memory_bytes + (environment.scratch != nullptr ? config.disk_bytes : 0);
+  }
   bool is_large() const {
     return knowledge.ledger.states_before(knowledge.ledger.size()).count >= config.tuning.large_states;
   }

@@ -127,7 +127,7 @@ bool Explorer::audit_next_partition() {
 }
 
 RoundReport Explorer::make_report() {
-  const uint64_t budget_bytes = context_.config.memory_bytes;
+  const uint64_t budget_bytes = context_.capacity_bytes();
   RoundReport report{
       .orders = pacer_.orders(checkpoints_.pending() && !context_.vitals.logging.logs_levels) |
                 schedule_.orders(checkpoints_.pending()),
@@ -139,8 +139,8 @@ RoundReport Explorer::make_report() {
       .visited = visited_,
       .total_busy_us = context_.gauge.busy_us,
       .most_busy_us = context_.gauge.busy_us,
-      .total_memory_bytes = context_.memory_bytes(),
-      .most_memory_permille = static_cast<uint32_t>(context_.memory_bytes() / (budget_bytes / 1000 + 1))};
+      .total_memory_bytes = context_.stored_bytes(),
+      .most_memory_permille = static_cast<uint32_t>(context_.stored_bytes() / (budget_bytes / 1000 + 1))};
   report.logging_us = std::exchange(logging_us_, 0);
   checkpoints_.add_to(report);
   if (!auditing_) {

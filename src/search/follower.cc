@@ -116,7 +116,7 @@ void Follower::send_inventory() {
     inventory.memory_level = context_.share->level;
     inventory.in_memory = context_.share->partitions;
   }
-  inventory.budget_bytes = context_.config.memory_bytes;
+  inventory.budget_bytes = context_.capacity_bytes();
   inventory.work_per_second = context_.gauge.work_per_second;
   if (const Log* log = context_.log.get()) {
     inventory.log_layout = log->layout();

@@ -24,7 +24,10 @@ double recent_width(const Ledger& ledger) {
 }  // namespace
 
 uint32_t needed_members(const Context& context) {
-  const double room_bytes = kWantedFill * static_cast<double>(context.config.memory_bytes) + 1;
+  // Logs may have all but a quarter of the disk.
+  const uint64_t overflow_bytes = (context.capacity_bytes() - context.config.memory_bytes) / 4;
+  const double room_bytes =
+      kWantedFill * static_cast<double>(context.config.memory_bytes + overflow_bytes) + 1;
   return std::max(1.0, std::ceil(static_cast<double>(context.vitals.group_memory_bytes) / room_bytes));
 }
 

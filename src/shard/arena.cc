@@ -140,7 +140,10 @@ class SegmentStore {
 
 }  // namespace
 
-Arena::Arena(size_t budget_bytes) : budget_bytes_(budget_bytes) { ++SegmentStore::instance().arenas; }
+Arena::Arena(size_t budget_bytes, size_t table_bytes)
+    : table_bytes(table_bytes), budget_bytes_(budget_bytes) {
+  ++SegmentStore::instance().arenas;
+}
 
 Arena::~Arena() {
   SegmentStore::instance().put(spare_segments_.size(), spare_segments_);

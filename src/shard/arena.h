@@ -9,6 +9,7 @@
 #include <array>
 #include <bit>
 #include <cstddef>
+#include <cstdint>
 #include <unordered_map>
 #include <vector>
 
@@ -20,7 +21,7 @@ inline constexpr size_t kSegmentBytes = 32 << 10;
 // One thread at a time; the store of segments behind all arenas is thread-safe.
 class Arena {
  public:
-  explicit Arena(size_t budget_bytes);
+  explicit Arena(size_t budget_bytes, size_t table_bytes = SIZE_MAX);
   ~Arena();
   Arena(const Arena&) = delete;
   Arena& operator=(const Arena&) = delete;
@@ -29,9 +30,6 @@ class Arena {
   // calls reserve() first.
   void* allocate(size_t bytes);
   void release(void* block, size_t bytes);
-
-  // The most that one table has had since this was last cleared.
-  size_t largest_table_bytes = 0;
 
   // Counts memory that the caller got elsewhere.
   void charge(size_t bytes) { used_bytes_ += bytes; }
@@ -48,6 +46,10 @@ class Arena {
 
   size_t used_bytes() const { return used_bytes_; }
   void set_budget(size_t bytes) { budget_bytes_ = bytes; }
+
+  // A table should be split rather than grow past this. One that is about to sets `split_due`.
+  const size_t table_bytes;
+  bool split_due = false;
 
  private:
   // A segment cut into blocks of one size.

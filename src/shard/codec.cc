@@ -65,17 +65,17 @@ char* encode_by_words(const uint64_t* record, uint64_t* previous, size_t words, 
 }
 
 template <typename Bytes>
-const char* decode_by_words(const char* in, const uint64_t* previous, size_t words, uint64_t* record) {
-  std::memmove(record, previous, words * sizeof(uint64_t));
+const char* decode_by_words(const char* in, uint64_t* previous, size_t words, uint64_t* record) {
   for (size_t first = 0; first < words; first += kGroupWords) {
     const unsigned present = static_cast<uint8_t>(*in);
     if (present >> std::min(words - first, kGroupWords) != 0) return nullptr;
     const char* mask = in + 1;
     in = mask + std::popcount(present);
     for (unsigned left = present; left != 0; left &= left - 1) {
-      record[first + std::countr_zero(left)] ^= Bytes::unpack(static_cast<uint8_t>(*mask++), in);
+      previous[first + std::countr_zero(left)] ^= Bytes::unpack(static_cast<uint8_t>(*mask++), in);
     }
   }
+  std::memcpy(record, previous, words * sizeof(uint64_t));
   return in;
 }
 
@@ -108,8 +108,7 @@ RINGCHECK_BMI2 char* encode_bmi2(const uint64_t* record, uint64_t* previous, siz
   return encode_by_words<Bmi2Bytes>(record, previous, words, out);
 }
 
-RINGCHECK_BMI2 const char* decode_bmi2(const char* in, const uint64_t* previous, size_t words,
-                                       uint64_t* record) {
+RINGCHECK_BMI2 const char* decode_bmi2(const char* in, uint64_t* previous, size_t words, uint64_t* record) {
   return decode_by_words<Bmi2Bytes>(in, previous, words, record);
 }
 
@@ -131,7 +130,7 @@ RINGCHECK_AVX512 char* encode_avx512(const uint64_t* record, uint64_t* previous,
   return out;
 }
 
-RINGCHECK_AVX512 const char* decode_avx512(const char* in, const uint64_t* previous, size_t words,
+RINGCHECK_AVX512 const char* decode_avx512(const char* in, uint64_t* previous, size_t words,
                                            uint64_t* record) {
   for (size_t first = 0; first < words; first += kGroupWords) {
     const uint8_t lanes = group_lanes(words - first);
@@ -140,7 +139,8 @@ RINGCHECK_AVX512 const char* decode_avx512(const char* in, const uint64_t* previ
     const uint64_t masks = Bmi2Bytes::unpack(present, in);
     const __m512i difference = _mm512_maskz_expand_epi8(masks, _mm512_loadu_si512(in));
     in += std::popcount(masks);
-    const __m512i group = _mm512_xor_si512(difference, _mm512_maskz_loadu_epi64(lanes, previous + first));
+    const __m512i group = _mm512_xor_si512(difference, _mm512_loadu_si512(previous + first));
+    _mm512_storeu_si512(previous + first, group);
     _mm512_mask_storeu_epi64(record + first, lanes, group);
   }
   return in;

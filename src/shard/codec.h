@@ -12,17 +12,18 @@
 
 namespace ringcheck::shard {
 
+constexpr size_t padded_words(size_t words) { return (words + 7) / 8 * 8; }
+
 // The room that encode() needs, which is also how far decode() may read.
 constexpr size_t encoding_room_bytes(size_t words) { return (words + 7) / 8 * 73 + 8; }
 
 struct Codec {
   std::string_view name;
-  // Encodes `record`, copies it to `previous`, and returns the end of the encoding. `previous` is padded with
-  // zeros to whole groups.
+  // Both leave a copy of the record in `previous`, which has padded_words(), and return the end of the
+  // encoding.
   char* (*encode)(const uint64_t* record, uint64_t* previous, size_t words, char* out);
-  // Decodes one record, and returns the end of its encoding, or null if it names a word past the record's
-  // end.
-  const char* (*decode)(const char* in, const uint64_t* previous, size_t words, uint64_t* record);
+  // Null if the encoding names a word past the record's end.
+  const char* (*decode)(const char* in, uint64_t* previous, size_t words, uint64_t* record);
 };
 
 // Those that this processor can run, the fastest first. Thread-safe.

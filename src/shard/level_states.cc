@@ -1,7 +1,6 @@
 #include "shard/level_states.h"
 
 #include <bit>
-#include <cstring>
 #include <utility>
 
 #include "base/error.h"
@@ -29,7 +28,7 @@ bool LevelStates::add_block() {
   if (starts_piece) {
     held_.piece_starts.push_back(held_.blocks.size());
     held_.piece_bytes = 0;
-    previous_.assign((state_words_ + 7) / 8 * 8, 0);
+    previous_.assign(padded_words(state_words_), 0);
   }
   held_.next = static_cast<char*>(arena_->allocate(bytes));
   held_.masks = reinterpret_cast<uint64_t*>(held_.next + bytes);
@@ -157,20 +156,17 @@ std::span<uint64_t> LevelReader::read(std::span<uint64_t> room) {
   const LevelStates::Block block = states_->block(block_);
   const char* data = buffered_ ? buffer_.data() : states_->load(block_, buffer_);
   buffered_ = block.data == nullptr;
-  if (record_ == 0 && block.starts_piece) previous_.assign(words, 0);
+  if (record_ == 0 && block.starts_piece) previous_.assign(padded_words(words), 0);
   const size_t count = std::min(block.records - record_, room.size() / (words + 1));
   const size_t tail_words = states_->held_.tail_words;
   const uint64_t* mask = reinterpret_cast<const uint64_t*>(data + block.bytes) - record_ * tail_words;
   const char* in = data + byte_;
-  const uint64_t* previous = previous_.data();
   for (uint64_t* record = room.data(); record != room.data() + count * (words + 1); record += words + 1) {
     __builtin_prefetch(in + 8 * kCacheLineBytes);
-    in = states_->codec_.decode(in, previous, words, record);
+    in = states_->codec_.decode(in, previous_.data(), words, record);
     ensure(in != nullptr, "a level's states can be decoded");
     record[words] = *(mask -= tail_words);
-    previous = record;
   }
-  std::memmove(previous_.data(), previous, words * sizeof(uint64_t));
   byte_ = in - data;
   record_ += count;
   if (record_ == block.records) {

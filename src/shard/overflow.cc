@@ -13,7 +13,6 @@ constexpr size_t kVictimsShare = 32;  // Slices are chosen for this much at a ti
 constexpr size_t kSpillShare = 16;    // One call moves at most this.
 
 constexpr size_t kMostSpillBytes = 2 << 20;
-constexpr size_t kLeastSpilledFingerprints = 256;
 // In fingerprints written.
 constexpr double kProbeCost = 64;
 constexpr uint32_t kPauseCalls = 16;
@@ -36,8 +35,7 @@ Overflow::Moved Overflow::make_room(std::span<Partition* const> partitions) {
     if (spill_levels(partitions)) return Moved::kLevels;
     pause_ = kPauseCalls;
   }
-  return arena_.largest_table_bytes > table_bytes_ && split_a_slice(partitions) ? Moved::kSlices
-                                                                                : Moved::kNothing;
+  return arena_.split_due && split_a_slice(partitions) ? Moved::kSlices : Moved::kNothing;
 }
 
 // The frontier is read in the order of the partitions, and the open level after it. So those of the frontier
@@ -63,8 +61,8 @@ bool Overflow::spill_slices(std::span<Partition* const> partitions) {
   if (victims_.empty()) choose_victims(partitions);
   size_t moved = 0;
   for (const size_t wanted = spill_bytes(arena_); !victims_.empty() && moved < wanted; victims_.pop_back()) {
-    const size_t bytes = victims_.back()->size() * kTightBytesPerFingerprint;
-    if (!victims_.back()->spill(arena_, file_, table_bytes_)) {
+    const size_t bytes = victims_.back()->bytes();
+    if (!victims_.back()->spill(arena_, file_)) {
       victims_.clear();
       break;
     }
@@ -79,7 +77,7 @@ void Overflow::choose_victims(std::span<Partition* const> partitions) {
     partition->visited.for_each_slice([&](Slice& slice) {
       const double cost = static_cast<double>(slice.size()) + kProbeCost * static_cast<double>(slice.heat);
       slice.heat /= 2;
-      if (slice.table.size() < kLeastSpilledFingerprints) return;
+      if (slice.table.bytes() < kLeastPageBytes) return;
       ranked.emplace_back(cost / static_cast<double>(slice.table.bytes()), &slice);
     });
   }
@@ -95,12 +93,11 @@ bool Overflow::split_a_slice(std::span<Partition* const> partitions) {
   Slice* large = nullptr;
   for (Partition* partition : partitions) {
     partition->visited.for_each_slice(
-        [&](Slice& slice) { large = slice.table.bytes() > table_bytes_ ? &slice : large; });
+        [&](Slice& slice) { large = slice.table.split_due() ? &slice : large; });
   }
   forget_slices();
-  if (large != nullptr && (large->run ? large->spill(arena_, file_, table_bytes_) : large->split(arena_)))
-    return true;
-  arena_.largest_table_bytes = 0;
+  if (large != nullptr && (large->run ? large->spill(arena_, file_) : large->split(arena_))) return true;
+  arena_.split_due = false;
   return false;
 }
 

@@ -20,8 +20,7 @@ class Overflow {
   // What a call has moved.
   enum class Moved : uint8_t { kNothing, kLevels, kSlices };
 
-  Overflow(Arena& arena, PageFile& file, size_t table_bytes)
-      : arena_(arena), file_(file), table_bytes_(table_bytes) {}
+  Overflow(Arena& arena, PageFile& file) : arena_(arena), file_(file) {}
 
   // Does a few milliseconds of splitting slices or of moving states to disk, if any is due.
   Moved make_room(std::span<Partition* const> partitions);
@@ -37,7 +36,6 @@ class Overflow {
 
   Arena& arena_;
   PageFile& file_;
-  size_t table_bytes_;
   std::vector<Slice*> victims_;  // The best is last.
   uint32_t pause_ = 0;           // Calls to let pass, after one that could move nothing.
 };

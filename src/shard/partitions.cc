@@ -8,11 +8,11 @@
 namespace ringcheck::shard {
 
 Partitions::Partitions(const Model& model, const Layout& layout, const ShardOptions& options)
-    : arena(options.memory_budget_bytes),
+    : arena(options.memory_budget_bytes, options.table_bytes),
       file(options.scratch),
       outbox(model.state_words() + 1, options.batch_bytes),
       record_words_(model.state_words() + 1),
-      overflow_(arena, file, options.table_bytes),
+      overflow_(arena, file),
       fingerprinter_(model.state_words(), model.progress_fields(), layout),
       routes_(layout.partitions, kRouteNowhere),
       by_number_(layout.partitions) {}

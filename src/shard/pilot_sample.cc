@@ -10,6 +10,7 @@
 
 #include "shard/fingerprint.h"
 #include "shard/keys.h"
+#include "shard/record_stream.h"
 #include "shard/shard.h"
 
 namespace ringcheck::shard {
@@ -34,13 +35,24 @@ constexpr size_t kMaxParts = 64;
 
 struct PilotLevel {
   size_t width = 0;
-  std::string states;
+  std::vector<std::string> pieces;
+
+  std::vector<uint64_t> states(size_t words) const {
+    std::vector<uint64_t> all;
+    for (const std::string& piece : pieces) {
+      RecordReader(piece, words, words).read([&](std::span<const uint64_t> more) {
+        all.insert(all.end(), more.begin(), more.end());
+        return true;
+      });
+    }
+    return all;
+  }
 };
 
 // About `count` of the level's states, chosen by their fingerprints.
 std::vector<uint64_t> pick_states(const PilotLevel& level, size_t words, size_t count) {
   const Fingerprinter fingerprinter(words, {});
-  const std::vector<uint64_t> states = decode_states(level.states, words).value();
+  const std::vector<uint64_t> states = level.states(words);
   const uint64_t limit = UINT64_MAX / std::max(level.width, count) * count;
   std::vector<uint64_t> picked;
   for (const uint64_t* state = states.data(); state != states.data() + states.size(); state += words) {
@@ -105,7 +117,8 @@ std::vector<PilotLevel> search_some_levels(const Model& model) {
   std::vector<PilotLevel> levels;
   for (uint64_t states = 0, work = 0; shard.unexpanded() > 0;) {
     levels.push_back({shard.unexpanded()});
-    shard.encode_frontier(0, levels.back().states);
+    for (Shard::Cursor at; shard.encode_frontier(0, at, levels.back().pieces.emplace_back());) {
+    }
     states += shard.unexpanded();
     if (shard.unexpanded() >= kPilotWidth || states >= kPilotStates || levels.size() >= kPilotLevels) break;
     while (shard.unexpanded() > 0) {
@@ -157,7 +170,7 @@ std::vector<uint64_t> parents_of(const std::vector<uint64_t>& states, const Pilo
     wanted.insert(fingerprinter.fingerprint(&states[at]).high);
   const std::unique_ptr<Expander> expander = model.expander();
   expander->begin_levels(true);
-  const std::vector<uint64_t> candidates = decode_states(before.states, words).value();
+  const std::vector<uint64_t> candidates = before.states(words);
   std::vector<uint64_t> record(words + 1);
   std::vector<uint64_t> parents;
   for (size_t at = 0, work = 0; at < candidates.size() && work < kPilotWork; at += words) {

@@ -20,11 +20,12 @@ RecordReader::RecordReader(std::string_view bytes, size_t words, size_t stride_w
       bytes_(bytes),
       words_(words),
       stride_words_(stride_words),
-      records_((1 + std::min(bytes.size(), kRecordsPerRead)) * stride_words) {}
+      previous_(padded_words(words)),
+      records_(std::min(bytes.size(), kRecordsPerRead) * stride_words) {}
 
 std::optional<std::span<const uint64_t>> RecordReader::next() {
   const size_t room_bytes = encoding_room_bytes(words_);
-  uint64_t* const first = records_.data() + stride_words_;
+  uint64_t* const first = records_.data();
   uint64_t* record = first;
   for (; !bytes_.empty() && record != records_.data() + records_.size(); record += stride_words_) {
     // The codec reads ahead without looking, so the last few records are decoded from a padded copy.
@@ -32,11 +33,10 @@ std::optional<std::span<const uint64_t>> RecordReader::next() {
       padded_tail_.assign(bytes_).append(room_bytes, '\0');
       bytes_ = {padded_tail_.data(), bytes_.size()};
     }
-    const char* end = codec_.decode(&bytes_.front(), record - stride_words_, words_, record);
+    const char* end = codec_.decode(&bytes_.front(), previous_.data(), words_, record);
     if (end == nullptr || end > bytes_.data() + bytes_.size()) return std::nullopt;
     bytes_.remove_prefix(end - bytes_.data());
   }
-  std::copy_n(record - stride_words_, words_, records_.data());
   return std::span<const uint64_t>(first, record);
 }
 

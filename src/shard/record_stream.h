@@ -17,7 +17,7 @@ namespace ringcheck::shard {
 class RecordWriter {
  public:
   explicit RecordWriter(size_t words, const Codec& codec = usable_codecs().front())
-      : codec_(&codec), words_(words), previous_((words + 7) / 8 * 8) {}
+      : codec_(&codec), words_(words), previous_(padded_words(words)) {}
 
   void add(const uint64_t* record) {
     if (buffer_.size() < size_bytes_ + encoding_room_bytes(words_)) [[unlikely]] {
@@ -67,7 +67,8 @@ class RecordReader {
   std::string_view bytes_;
   size_t words_;
   size_t stride_words_;
-  std::vector<uint64_t> records_;  // The previous record, then those decoded.
+  std::vector<uint64_t> previous_;
+  std::vector<uint64_t> records_;
   std::string padded_tail_;
 };
 

@@ -38,9 +38,6 @@ inline constexpr int kFingerprintBits = 96;
 // A bound on the chance that two of so many states share a fingerprint, which would hide one of them.
 double collision_probability(uint64_t states);
 
-// The states of an encode_frontier(), one after another, or nothing if the bytes are malformed.
-std::optional<std::vector<uint64_t>> decode_states(std::string_view bytes, size_t state_words);
-
 // Where a partition's records go: the number (under kMaxMembers) of the next member on their way, or one of:
 using Route = uint32_t;
 inline constexpr Route kRouteHere = 0xffffffff;     // This shard owns the partition.
@@ -184,15 +181,10 @@ class Shard {
   // retired goes as a tally.
   bool encode_visited(uint32_t partition, Cursor& at, std::string& out) const;
 
-  // The same, as one piece of any size.
-  void encode_frontier(uint32_t partition, std::string& out) const;
-  void encode_fingerprints(uint32_t partition, std::string& out) const;
-  void encode_visited(uint32_t partition, std::string& out) const;
-
   // Between levels. Each returns the tally of what the bytes hold, computed from them, to be held against the
-  // ledger. It returns nothing if they are malformed, repeat a visited state, hold a state of another
-  // partition or do not fit in memory; then clear() the partition. Call retire() first: what is below it is
-  // only tallied.
+  // ledger. It returns nothing if they are malformed, repeat a state that is in memory, hold a state of
+  // another partition or do not fit in memory; then clear() the partition. Call retire() first: what is below
+  // it is only tallied.
   std::optional<Tally> import_fingerprints(uint32_t partition, std::string_view bytes);
   // An encode_frontier(), which is added to the frontier. It does not touch the visited set.
   std::optional<Tally> import_frontier(uint32_t partition, std::string_view bytes);

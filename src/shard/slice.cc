@@ -34,17 +34,17 @@ void Slice::collect(uint64_t first, uint64_t last, std::vector<Fingerprint>& out
 }
 
 bool Slice::split(Arena& arena) {
-  if (!has_bits_left(*this) || !arena.reserve(table.bytes() + 4 * kSegmentBytes)) return false;
+  if (!has_bits_left(*this)) return false;
   std::array made = {std::make_unique<Slice>(arena, table.multiplier() << 1),
                      std::make_unique<Slice>(arena, table.multiplier() << 1)};
-  table.split_into(made[0]->table, made[1]->table);
+  if (!table.split_into(made[0]->table, made[1]->table)) return false;
   halves = std::move(made);
   return true;
 }
 
-bool Slice::spill(Arena& arena, PageFile& file, size_t most_bytes) {
+bool Slice::spill(Arena& arena, PageFile& file) {
   if (!arena.reserve(SortedRun::memory_bytes(size()))) return false;
-  if (size() * kTightBytesPerFingerprint <= most_bytes || !has_bits_left(*this)) {
+  if (size() * kTightBytesPerFingerprint <= arena.table_bytes || !has_bits_left(*this)) {
     std::unique_ptr<SortedRun> merged = write_run(*this, 0, 0, arena, file);
     if (!merged) return false;
     run = std::move(merged);

@@ -16,11 +16,18 @@
 
 namespace ringcheck::shard {
 
+// What a fingerprint takes in a table that is nearly full.
+inline constexpr size_t kTightBytesPerFingerprint = 16;
+// So many are read from a slice at one time.
+inline constexpr size_t kPieceFingerprints = 64 << 10;
+
 // One thread at a time.
 struct Slice {
   Slice(Arena& arena, uint64_t multiplier) : table(arena, multiplier) {}
 
   size_t size() const { return table.size() + (run ? run->size() : 0); }
+  // As it would be with nothing on disk.
+  size_t bytes() const { return table.bytes() + (run ? run->size() * kTightBytesPerFingerprint : 0); }
   Tally tally(Progress progress) const {
     return table.tally(progress) + (run ? run->tally(progress) : Tally{});
   }
@@ -35,18 +42,13 @@ struct Slice {
 
   // Only with no run.
   bool split(Arena& arena);
-  // Merges the table into the run, and splits if the two would make a table of more than `most_bytes`.
-  bool spill(Arena& arena, PageFile& file, size_t most_bytes);
+  // Merges the table into the run, and splits if the two would make too large a table.
+  bool spill(Arena& arena, PageFile& file);
 
   std::array<std::unique_ptr<Slice>, 2> halves;  // Once it has been split. It is then empty itself.
   std::unique_ptr<SortedRun> run;
   uint64_t heat = 0;  // Recent probes.
   Table table;
 };
-
-// What a fingerprint takes in a table that is nearly full.
-inline constexpr size_t kTightBytesPerFingerprint = 16;
-// So many are read from a slice at one time.
-inline constexpr size_t kPieceFingerprints = 64 << 10;
 
 }  // namespace ringcheck::shard

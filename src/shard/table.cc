@@ -49,6 +49,7 @@ bool Table::erase(Fingerprint fingerprint) {
     here.fill = here.is_open() ? last : last + kWasFull;
     ++holes_;
     --size_;
+    upper_ -= key(fingerprint) >> 63;
     digest_ -= fingerprint.digest();
     return true;
   }
@@ -65,27 +66,37 @@ void Table::collect(uint64_t first, uint64_t last, std::vector<Fingerprint>& out
   }
 }
 
-void Table::split_into(Table& lower, Table& upper) {
-  std::array<size_t, 2> sizes{};
-  for_each([&](Fingerprint fingerprint) { ++sizes[key(fingerprint) >> 63]; });
+// Rounded down to what the arena gives, unless that is too few for any load.
+size_t Table::buckets_for(size_t size, size_t percent) {
+  size_t buckets = std::max<size_t>(1, size * 100 / (kSlots * percent));
+  buckets = buckets < kBucketsPerSegment ? std::bit_floor(buckets) : buckets - buckets % kBucketsPerSegment;
+  while (buckets * kSlots * kTightestLoads.most_percent / 100 < size)
+    buckets += std::min(buckets, kBucketsPerSegment);
+  return buckets;
+}
+
+bool Table::split_into(Table& lower, Table& upper) {
+  const size_t buckets = buckets_for(std::max(upper_, size_ - upper_), loads_for(arena_).grown_percent);
+  if (!arena_.reserve(2 * buckets * sizeof(Bucket))) return false;
   const std::array halves = {&lower, &upper};
-  for (const size_t side : {0, 1}) {
-    halves[side]->rebuild((sizes[side] * buckets_ / (size_ + 1) / kBucketsPerSegment + 1) *
-                          kBucketsPerSegment);
-    halves[side]->size_ = sizes[side];
-  }
+  for (Table* half : halves) half->rebuild(buckets);
   for_each([&](Fingerprint fingerprint) {
     Table& half = *halves[key(fingerprint) >> 63];
     half.place(fingerprint);
     half.digest_ += fingerprint.digest();
+    half.upper_ += half.key(fingerprint) >> 63;
   });
+  lower.size_ = size_ - upper_;
+  upper.size_ = upper_;
   clear();
+  return true;
 }
 
 void Table::clear() {
   for (Bucket* segment : std::exchange(segments_, {})) arena_.release(segment, segment_bytes());
   buckets_ = 1;
-  room_ = size_ = digest_ = holes_ = 0;
+  room_ = size_ = upper_ = digest_ = holes_ = 0;
+  split_due_ = false;
   segments_.push_back(new_segment());
 }
 
@@ -95,15 +106,18 @@ bool Table::make_room() {
     // Under the number of slots, so every probe ends at an open bucket.
     const auto capacity = [&](size_t buckets) { return buckets * kSlots * loads.most_percent / 100; };
     if (wanted + holes_ > capacity(buckets_)) {
-      size_t buckets = std::max(buckets_, wanted * 100 / (kSlots * loads.grown_percent));
-      buckets =
-          buckets < kBucketsPerSegment ? std::bit_floor(buckets) : buckets - buckets % kBucketsPerSegment;
+      size_t buckets = std::max(buckets_, buckets_for(wanted, loads.grown_percent));
       while (capacity(buckets) < wanted) buckets += std::min(buckets, kBucketsPerSegment);
       if (!arena_.reserve((buckets - buckets_) * sizeof(Bucket))) continue;
       rebuild(buckets);
     }
     room_ = capacity(buckets_) - size_ - holes_;
     reach_ = loads.reach;
+    // A large table looks again a little early, so that there is time to split it before it must grow.
+    const size_t notice = 2 * bytes() > arena_.table_bytes ? buckets_ / 16 + 1 : 0;
+    split_due_ = split_due_ || room_ <= notice;
+    arena_.split_due = arena_.split_due || split_due_;
+    room_ -= split_due_ ? 0 : notice;
     return true;
   }
   return false;
@@ -125,7 +139,6 @@ void Table::rebuild(size_t buckets) {
       std::exchange(segments_, std::vector<Bucket*>((buckets + kBucketsPerSegment - 1) / kBucketsPerSegment));
   buckets_ = buckets;
   holes_ = 0;
-  arena_.largest_table_bytes = std::max(arena_.largest_table_bytes, bytes());
   for (Bucket* segment : old_segments) {
     for (const Bucket& old : std::span(segment, old_segment_bytes / sizeof(Bucket))) {
       for (uint32_t slot = 0; slot < old.count(); ++slot) place(old.entry(slot));

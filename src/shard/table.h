@@ -46,6 +46,7 @@ class Table {
         here.append(fingerprint);
         --room_;
         ++size_;
+        upper_ += key(fingerprint) >> 63;
         digest_ += fingerprint.digest();
         return Insertion::kNew;
       }
@@ -61,9 +62,11 @@ class Table {
   // Appends those with keys from `first` to `last`, in nearly ascending order.
   void collect(uint64_t first, uint64_t last, std::vector<Fingerprint>& out) const;
 
-  // Moves all to two empty tables with twice this one's multiplier, by the first bit of their keys. The
-  // caller reserves as much memory as this table has, and a few segments.
-  void split_into(Table& lower, Table& upper);
+  // It is large, and will soon have to grow.
+  bool split_due() const { return split_due_; }
+  // Moves all to two empty tables with twice this one's multiplier, by the first bit of their keys. False,
+  // and nothing moves, if there is no memory.
+  bool split_into(Table& lower, Table& upper);
   void clear();
 
   template <typename Visit>
@@ -122,6 +125,7 @@ class Table {
   }
   size_t segment_bytes() const { return std::min(bytes(), kSegmentBytes); }
 
+  static size_t buckets_for(size_t size, size_t percent);
   bool make_room();
   void rebuild(size_t buckets);
   void place(Fingerprint fingerprint);
@@ -133,7 +137,9 @@ class Table {
   size_t room_ = 0;     // Insertions left before make_room() must look again.
   size_t reach_ = 1;    // Buckets to prefetch past the home.
   size_t size_ = 0;
+  size_t upper_ = 0;  // Those whose keys start with a 1.
   uint64_t digest_ = 0;
+  bool split_due_ = false;
   size_t holes_ = 0;  // At least the slots that erase() has left unusable.
   Arena& arena_;
 };

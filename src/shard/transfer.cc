@@ -53,22 +53,7 @@ bool change_each(shard::VisitedSet& visited, const FingerprintRun& run, const Ch
   return true;
 }
 
-void write_run(Progress progress, std::span<const Fingerprint> fingerprints, std::string& out) {
-  char* next = shard::start_run(progress, fingerprints.size(), out);
-  for (const Fingerprint fingerprint : fingerprints) next = shard::write_fingerprint(fingerprint, next);
-}
-
 }  // namespace
-
-std::optional<std::vector<uint64_t>> decode_states(std::string_view bytes, size_t state_words) {
-  std::vector<uint64_t> states;
-  const auto keep = [&](std::span<const uint64_t> more) {
-    states.insert(states.end(), more.begin(), more.end());
-    return true;
-  };
-  if (!RecordReader(bytes, state_words, state_words).read(keep)) return std::nullopt;
-  return states;
-}
 
 bool Shard::encode_frontier(uint32_t partition, Cursor& at, std::string& out) const {
   const LevelStates& frontier = impl_->partitions.at(partition).frontier;
@@ -100,36 +85,10 @@ bool Shard::encode_visited(uint32_t partition, Cursor& at, std::string& out) con
   impl_->ensure_between_levels();
   const shard::VisitedSet& visited = impl_->partitions.at(partition).visited;
   shard::write_list_header(at == Cursor{} ? visited.retired() : Tally{}, out);
-  return visited.visit_piece(
-      at, [&](Progress progress, std::span<const Fingerprint> some) { write_run(progress, some, out); });
-}
-
-void Shard::encode_frontier(uint32_t partition, std::string& out) const {
-  const size_t stride = impl_->partitions.record_words();
-  shard::RecordWriter writer(stride - 1);
-  shard::LevelReader reader;
-  reader.open(impl_->partitions.at(partition).frontier);
-  for (std::vector<uint64_t> record(stride); !reader.read(record).empty();) writer.add(record.data());
-  out += writer.bytes();
-}
-
-void Shard::encode_fingerprints(uint32_t partition, std::string& out) const {
-  shard::LevelReader reader;
-  reader.open(impl_->partitions.at(partition).frontier);
-  shard::FingerprintListWriter writer(out);
-  impl_->partitions.for_each_fingerprint(
-      reader, [&](Progress progress, Fingerprint fingerprint) { writer.add(progress, fingerprint); });
-  writer.finish();
-}
-
-void Shard::encode_visited(uint32_t partition, std::string& out) const {
-  const shard::VisitedSet& visited = impl_->partitions.at(partition).visited;
-  shard::write_list_header(visited.retired(), out);
-  const auto write = [&](Progress progress, std::span<const Fingerprint> some) {
-    write_run(progress, some, out);
-  };
-  for (Cursor at; visited.visit_piece(at, write);) {
-  }
+  return visited.visit_piece(at, [&](Progress progress, std::span<const Fingerprint> some) {
+    char* next = shard::start_run(progress, some.size(), out);
+    for (const Fingerprint fingerprint : some) next = shard::write_fingerprint(fingerprint, next);
+  });
 }
 
 std::optional<Tally> Shard::import_fingerprints(uint32_t partition, std::string_view bytes) {

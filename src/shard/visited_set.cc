@@ -77,9 +77,7 @@ Tally VisitedSet::live() const {
 uint64_t VisitedSet::bytes() const {
   uint64_t total = roots_.size() * kTableOverheadBytes;
   for (const auto& [progress, root] : roots_) {
-    for_each_leaf(root, [&](const Slice& slice) {
-      total += slice.table.bytes() + (slice.size() - slice.table.size()) * kTightBytesPerFingerprint;
-    });
+    for_each_leaf(root, [&](const Slice& slice) { total += slice.bytes(); });
   }
   return total;
 }

@@ -39,8 +39,9 @@ class VisitedSet {
     Entry* entry = recent_[progress % recent_.size()];
     Slice* slice =
         entry != nullptr && entry->first == progress ? &entry->second : find_or_add(progress, fingerprint);
-    while (slice != nullptr && slice->halves[0])
-      slice = slice->halves[slice->table.key(fingerprint) >> 63].get();
+    if (slice == nullptr) return nullptr;
+    for (uint64_t key = slice->table.key(fingerprint); slice->halves[0]; key <<= 1)
+      slice = slice->halves[key >> 63].get();
     return slice;
   }
 

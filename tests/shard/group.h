@@ -19,6 +19,14 @@ inline Tally audit_of(const Shard& shard, uint32_t partition) {
   return total;
 }
 
+inline std::vector<std::string> pieces_of(const Shard& shard, decltype(&Shard::encode_frontier) encode,
+                                          uint32_t partition) {
+  std::vector<std::string> pieces;
+  for (Shard::Cursor at; (shard.*encode)(partition, at, pieces.emplace_back());) {
+  }
+  return pieces;
+}
+
 class Group {
  public:
   // With `row_length`, members form a grid, and a record goes along its row and then down its column.

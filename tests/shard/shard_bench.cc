@@ -51,7 +51,6 @@ void measure(const std::shared_ptr<const Model>& model, const Settings& settings
   uint64_t peak_bytes = 0;
   uint64_t peak_live = 0;
   uint64_t state_log_bytes = 0;
-  std::string log;
   for (LevelSummary level = group.close_level(); level.found.count > 0; level = group.close_level()) {
     total += level.found;
     transitions += level.transitions;
@@ -59,10 +58,10 @@ void measure(const std::shared_ptr<const Model>& model, const Settings& settings
     for (const PartitionSummary& part : level.partitions) {
       loads[group.owners[part.partition]] += part.found.count;
       if (settings.at("log") == 0) continue;
-      log.clear();
-      group.owner_of(part.partition).encode_frontier(part.partition, log);
-      state_log_bytes += log.size();
-      group.owner_of(part.partition).encode_fingerprints(part.partition, log);
+      const Shard& owner = group.owner_of(part.partition);
+      for (const std::string& piece : pieces_of(owner, &Shard::encode_frontier, part.partition))
+        state_log_bytes += piece.size();
+      pieces_of(owner, &Shard::encode_fingerprints, part.partition);
     }
     busiest += std::ranges::max(loads);
     uint64_t bytes = 0;

@@ -19,14 +19,20 @@ class Transfer : public testing::Test {
     std::string fingerprints;
   };
 
+  std::string only_piece(decltype(&Shard::encode_frontier) encode, uint32_t partition) {
+    const std::vector<std::string> pieces = pieces_of(group_.owner_of(partition), encode, partition);
+    EXPECT_EQ(pieces.size(), 1);
+    return pieces.front();
+  }
+
   void run_levels(int count) {
     for (; count > 0; --count) {
       const LevelSummary level = group_.close_level();
       log_.emplace_back(kLogPartitions);
       for (const PartitionSummary& part : level.partitions) log_.back()[part.partition].summary = part;
       for (uint32_t partition = 0; partition < kLogPartitions; ++partition) {
-        group_.owner_of(partition).encode_frontier(partition, log_.back()[partition].states);
-        group_.owner_of(partition).encode_fingerprints(partition, log_.back()[partition].fingerprints);
+        log_.back()[partition].states = only_piece(&Shard::encode_frontier, partition);
+        log_.back()[partition].fingerprints = only_piece(&Shard::encode_fingerprints, partition);
       }
       min_progress_ = level.min_progress;
     }
@@ -55,8 +61,7 @@ class Transfer : public testing::Test {
 TEST_F(Transfer, MovesAPartitionWhole) {
   run_levels(18);
   group_.retire(min_progress_);
-  std::string visited;
-  group_.owner_of(2).encode_visited(2, visited);
+  const std::string visited = only_piece(&Shard::encode_visited, 2);
   const Tally tally = group_.owner_of(2).tally(2);
   EXPECT_LT(visited.size(), tally.count * 12);
   group_.owners[2] = 1;
@@ -85,13 +90,6 @@ TEST_F(Transfer, RebuildsFromWhatIsLeftOfTheFingerprintLog) {
   EXPECT_EQ(owner.live_states(), live);
   import_frontier(3);
   expect_right_ending();
-}
-
-TEST_F(Transfer, ALoggedFrontierDecodesToItsStates) {
-  run_levels(15);
-  for (const auto& level : log_) {
-    EXPECT_EQ(decode_states(level[0].states, 10).value().size(), level[0].summary.found.count * 10);
-  }
 }
 
 TEST_F(Transfer, ClearedMasksPruneNothing) {
