@@ -3,6 +3,7 @@
 Each method makes one call, adds it to the history and returns its record. The record's `outcome` is `ok`,
 `not_found`, `conflict`, `forbidden`, `refused` (nothing was saved), `unknown` (it may be) or `error`.
 """
+import functools
 import http.client
 import json
 import os
@@ -22,20 +23,25 @@ ANSWER_TIMEOUT_S = 8
 COMMAND_TIMEOUT_S = 30
 
 
+@functools.cache
+def trusting(authorities):
+    return ssl.create_default_context(cadata=authorities)
+
+
 class Cluster:
     """What cluster.json says now. A coordinator may move to another address."""
 
     def __init__(self, path):
         self.path = Path(path).resolve()
-        listing = json.loads(self.path.read_text())
-        self.tls = ssl.create_default_context(cadata=listing["authority"] + listing.get("api_ca", ""))
-        credentials = self.path.parent / listing["credentials"]
+        credentials = self.path.parent / json.loads(self.path.read_text())["credentials"]
         self.token = os.environ.get("RINGCHECK_TOKEN") or (credentials / "token").read_text().strip()
 
     def exchange(self, index, route, body=None, timeout_s=ANSWER_TIMEOUT_S):
         """The outcome of one request, its status and the bytes of its answer."""
-        address = json.loads(self.path.read_text())["coordinators"][index]
-        connection = http.client.HTTPSConnection(address["host"], address["api_port"], context=self.tls,
+        listing = json.loads(self.path.read_text())
+        address = listing["coordinators"][index]
+        tls = trusting(listing["authority"] + listing.get("api_ca", ""))
+        connection = http.client.HTTPSConnection(address["host"], address["api_port"], context=tls,
                                                  timeout=CONNECT_TIMEOUT_S)
         outcome = "refused"
         try:

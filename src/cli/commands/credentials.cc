@@ -94,11 +94,13 @@ Action define_credentials(CLI::App& app) {
          "Where to write cluster.json, ca.crt and credentials/; keys and addresses found there are kept")
       ->type_name("DIR")
       ->required();
-  app.add_option("--coordinators", options->coordinators, "The three coordinators, each as HOST or HOST:PORT")
-      ->type_name("A,B,C")
-      ->delimiter(',');
+  CLI::Option* coordinators = app.add_option("--coordinators", options->coordinators,
+                                             "The three coordinators, each as HOST or HOST:PORT")
+                                  ->type_name("A,B,C")
+                                  ->delimiter(',');
   app.add_option("--port", options->port, "The first of each coordinator's three ports (default 7400)")
       ->type_name("P")
+      ->needs(coordinators)
       ->check(CLI::Range(1, 65533).description(""));
   app.add_option("--api-ca", options->api_ca, "The authority of your own certificates for the API, as PEM")
       ->type_name("FILE");
