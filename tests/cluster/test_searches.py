@@ -43,7 +43,9 @@ def test_every_litmus_and_field_bug_file_gives_its_expected_result(cluster):
     (RING, "SLOTS=4 MESSAGES=10 DEPTH=4 SETTLE=0", "violation"),
     (LANES, "LANES=5 STATES=20", "safe"),
     (LANES, "LANES=4 STATES=80 REPEAT=1", "violation"),
-], ids=["ring", "broken-ring", "lanes", "broken-lanes"])
+    (ROOT / "tests/cli/hang-in-a-wide-ring.ring", "", "violation"),
+    (ROOT / "tests/cli/bug-beside-a-long-counter.ring", "", "violation"),
+], ids=["ring", "broken-ring", "lanes", "broken-lanes", "large-hang", "undecided"])
 def test_count_digest_and_trace_are_the_same_for_any_group(cluster, tmp_path, file, defines, verdict):
     answers = set()
     for workers in (1, 3, 16):
