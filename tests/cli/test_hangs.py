@@ -54,14 +54,16 @@ def test_a_hang_whose_replay_has_large_states_replays(tmp_path):
 @ENGINES
 def test_a_safe_names_the_bound_behind_a_guard(engine):
     [result] = run_json("check", LITMUS / "room-test-hides-a-bound.ring", *engine, status=0)
-    assert result["bounds"]["waited"] == [{"bound": "depth", "value": 1, "queue_pair": "link", "queue": "send"}]
+    [waited] = result["bounds"]["waited"]
+    assert waited == {"bound": "depth", "value": 1, "queue_pair": "link", "queue": "send"}
 
 
 @pytest.mark.parametrize("engine", [[], ["--reference"], ["--reference", "--literal"]])
 @pytest.mark.parametrize("when_full", ["wait", "overflow"])
 @pytest.mark.parametrize("body, named", [
     ("write(link, rx.cell, 1); if (has_room(link)) { old = 1; }", True),
-    ("read(link, rx.cell, old, signaled = false); choose { when (has_room(link)) { } when (true) { } }", True),
+    ("read(link, rx.cell, old, signaled = false); choose { when (has_room(link)) { } when (true) { } }",
+     True),
     ("if (has_room(link)) { write(link, rx.cell, 1); }", False)])
 def test_a_bound_is_named_if_it_decided_a_test(tmp_path, engine, when_full, body, named):
     file = variant(tmp_path, ROOM.replace("WHEN_FULL", when_full).replace("BODY", body))
@@ -69,7 +71,8 @@ def test_a_bound_is_named_if_it_decided_a_test(tmp_path, engine, when_full, body
 
 
 def test_a_hang_names_the_bound_behind_a_guard(tmp_path):
-    text = ROOM.replace("WHEN_FULL", "wait").replace("BODY", "write(link, rx.cell, 1); await (has_room(link));")
+    body = "write(link, rx.cell, 1); await (has_room(link));"
+    text = ROOM.replace("WHEN_FULL", "wait").replace("BODY", body)
     assert "(the bound depth = 1 blocks it)" in hang(tmp_path, variant(tmp_path, text))[0]["message"]
 
 

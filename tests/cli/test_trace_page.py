@@ -83,7 +83,8 @@ def test_every_event_of_every_field_bug_can_be_shown(page):
 
 
 def test_a_trace_without_events(page, tmp_path):
-    (tmp_path / "at-once.ring").write_text("fabric { }\nhost h { mem x: 0..1; }\ninvariant h.x == 1;\n")
+    (tmp_path / "at-once.ring").write_text(
+        "fabric { }\nhost h { mem x: 0..1; }\nprocess p on h { }\ninvariant h.x == 1;\n")
     page.open(tmp_path / "at-once.ring")
     assert page.texts("#position") == ["event 0 of 0"] and "invariant" in page.texts("#event .alarm")[0]
 
