@@ -32,7 +32,7 @@ and was not measured there.
 The 3.2 ms were a surprise, and the same in both. The profile was all big-number arithmetic, which a pre-shared key should not
 need. The machine's OpenSSL configuration put P-384 first, for which OpenSSL 3.0 has no fast code. With X25519 named first, a
 handshake takes 0.33 ms and an idle end 17 KiB. A worker with 64 peers so pays about 10 ms once, and 1.1 MiB. The API still follows
-the machine's configuration.
+the machine's configuration. A link between a worker and a coordinator, with its two signatures, takes 0.86 ms and 22 KiB an end.
 
 One plan was to leave loopback unencrypted, to keep `up` fast. It was dropped after a profile: on `lanes.ring` with 1e8 states and 4
 workers, libcrypto took 1.8% of the workers' CPU. One path is worth more than that, and every local test now tests it.
