@@ -1,0 +1,54 @@
+# Traces from waypoints
+
+0.1.0 found the levels of a trace by searching again ([traces-without-parents.md](traces-without-parents.md)). That cost 1.15 to 1.6
+searches, needed more memory than the search, and kept the levels it found in memory only. One job spent 24 minutes and 35
+recoveries on its walk. The aim was a quarter of a search, with the same bytes for any group and any faults.
+
+One fact opens the choice: the violation's level is known, so *any* run that reaches it in that many steps is a shortest trace. The
+run can be guessed, as long as the guessing depends on the variant alone.
+
+## What was tried
+
+First a throwaway program saved every level of a search and replayed each way of walking on it, on one core. Its walk, over its search:
+
+| kept | bytes a state | credit-ring, 1.1e7 | cursor-rewind, 2.9e7 | rendezvous, 3.1e7 | nccl, 7.9e6 | nccl, 9.1e6 |
+|---|---|---|---|---|---|---|
+| every 8th level | 2 to 9 | | 1.0% | | 0.2% | 0.6% |
+| every 16th level | 1 to 5 | 4.6% | 0.4% | 0.5% | 6.5% | 1.7% |
+| 1 state in 64 of each level | about 0.5 | 2.8% | 0.2% | 0.3% | 22% | 1.6% |
+| 2 x sqrt(width) states of each | about 0.2 | 2.4% | 0.4% | 0.1% | 18%, or no hop | 51%, or no hop |
+
+**Every level on disk** takes 14 to 71 bytes a state on these, and more as rings grow. With the stride set to 1, four local workers
+used 10 to 36% more processor time than with no waypoints (means of three runs, four variants), against 5 to 11% with 8. Safe jobs pay
+that too, so the design lost before any walk, and summaries to skip blocks were not built. It survives as the exact walk.
+
+**A sample of every level** (125aa42) was built and landed first. A state is kept if its fingerprint is small, and a beam search starts
+from the samples of the last few levels. On the first four variants that I tried it was as quick as waypoints with a tenth of the
+bytes, and I hoped to keep the sample in the ledger. I had assumed that a state has many ancestors a few levels back, since steps commute.
+
+That is false where it matters. A first bug lies at the edge of the state space. In nccl's hang the ancestors number 3 to 32 on each
+of the last 30 levels, which hold 110,000 to 330,000 states, and on some earlier levels there is one. A sample misses them, so the beam
+must run 15 to 25 steps, and that far from the target the best ancestor ranks in the thousands by distance. Two nccl variants needed the
+widest beam, and took a third of their run. On 32 projected members the walk took 1.1 searches on credit-ring and 1.2 on
+standby-replay; part of that was every member sending its nearest states to every other.
+
+Over a dozen other distances did not save it. Weights learnt from how often a bit flips, or raised after each failed try, gained up to 8
+times on some variants and lost on others, and all but one still found no hop on one nccl variant or the other.
+
+**Every 8th level** (bf54c66) always has an ancestor at most 8 steps back; in that hang, the best one 8 levels before it ranks 20th. Over about 100 buggy variants
+of the examples no beam was wider than 2,048, and none on nccl with 2.5e8 states. A stride of 16 would halve the cost to safe jobs, but
+already needed a beam of 16,384 at 7.9e6 states.
+
+## What else changed the numbers
+
+- Members first merge only the distances of their nearest states, and then send just those within the group's cut-off.
+- The beam runs on the leader alone, so a deep search on many members is the worst case: 36% on credit-ring with 1.0e8 states on
+  32 projected members. Counting differing bytes instead of bits cut the sum of its beams' widths from 25,122 to 6,894 at 2.8e7 states,
+  since a counter that is one off can differ in many bits. With that and widening by 4 instead of 8, the 5.7e7 form went from 25% to 19%.
+- There is no second search to maintain. An epoch with a known violation is planned like any other, and a waypoint that is missing,
+  for whatever reason, is found out by counting its states against the ledger.
+
+## What is still weak
+
+A run that defeats the distance, such as one of 260,000 that are scrambled at the last step, costs a second search, and more if the disk
+holds few levels. A search one state wide pays about as much for its walk as for itself, though both take under 0.1 s at depth 20,000.
