@@ -96,13 +96,13 @@ class Child {
   int status_ = -1;
 };
 
-void watch(Child& child, std::string_view what, std::chrono::seconds patience, const std::stop_token& stop) {
+void watch(Child& child, std::string_view what, const ChildControl& control) {
   std::deque<MemoryClaim> claims;
   std::optional<Clock::time_point> stopped_at;
   while (child.runs()) {
-    if (stop.stop_requested()) throw ChildFailed(fmt::format("{} was stopped", what));
+    if (control.stop.stop_requested()) throw ChildFailed(fmt::format("{} was stopped", what));
     const uint64_t bytes = memory_limit_bytes() > 0 ? child.memory_bytes() : 0;
-    if (bytes > memory_limit_bytes() / 2 || (stopped_at && Clock::now() > *stopped_at + patience)) {
+    if (bytes > memory_limit_bytes() / 2 || (stopped_at && Clock::now() > *stopped_at + control.patience)) {
       throw ChildFailed(
           fmt::format("{} needs more than the {} MiB of memory that it may use", what, bytes >> 20));
     }
@@ -120,14 +120,13 @@ void watch(Child& child, std::string_view what, std::chrono::seconds patience, c
 
 }  // namespace
 
-std::string call_child(std::string_view what, std::string_view request, std::chrono::seconds patience,
-                       const std::stop_token& stop) {
+std::string call_child(std::string_view what, std::string_view request, const ChildControl& control) {
   for (int tries = 0; tries < kTries; ++tries) {
     const Buffer input;
     const Buffer output;
     if (!write_whole(input.file, request)) continue;
     Child child(input, output);
-    watch(child, what, patience, stop);
+    watch(child, what, control);
     if (child.succeeded()) return read_whole(output.file);
   }
   throw ChildFailed(

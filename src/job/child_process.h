@@ -23,11 +23,15 @@ class ChildFailed : public InputError {
 // main() must pass a process with this one argument to serve_as_child().
 inline constexpr std::string_view kChildArgument = "--child";
 
+struct ChildControl {
+  std::stop_token stop;
+  std::chrono::seconds patience{5};  // How long a child waits for memory.
+};
+
 // Starts this program again and waits for its reply. Throws ChildFailed, in a sentence that starts with
-// `what`, if the child needs over half of the memory, waits longer than `patience` for more, keeps crashing,
-// or is told to stop. Thread-safe.
-std::string call_child(std::string_view what, std::string_view request, std::chrono::seconds patience,
-                       const std::stop_token& stop);
+// `what`, if the child needs over half of the memory, runs out of patience, keeps crashing, or is told to
+// stop. Thread-safe.
+std::string call_child(std::string_view what, std::string_view request, const ChildControl& control);
 
 [[noreturn]] void serve_as_child(const std::function<std::string(std::string_view request)>& reply_to);
 

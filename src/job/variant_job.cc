@@ -9,9 +9,6 @@
 namespace ringcheck {
 namespace {
 
-constexpr std::chrono::seconds kPatience(60);
-constexpr std::chrono::seconds kOptimiserPatience(5);  // The search can do without it.
-
 struct CodeRequest {
   Variant variant;
   CompileOptions options;
@@ -37,20 +34,21 @@ std::string reply_to(const ReplayRequest& request) {
 }  // namespace
 
 std::shared_ptr<const Model> compile_job(const Program& program, const CompileOptions& options,
-                                         const std::stop_token& stop) {
-  return compile(program, options, [variant = program.variant, options, stop](CodeEffort effort) {
+                                         const ChildControl& control) {
+  return compile(program, options, [variant = program.variant, options, control](CodeEffort effort) {
+    // A search can do without optimised code, so that never waits long.
     return call_child("compiling the variant",
                       wire::encode(ChildRequest(CodeRequest{variant, options, effort})),
-                      effort == CodeEffort::kQuickToRun ? kOptimiserPatience : kPatience, stop);
+                      effort == CodeEffort::kQuickToRun ? ChildControl{control.stop} : control);
   });
 }
 
 Result finish_job(const Program& program, SearchOutcome outcome, double seconds,
-                  const std::stop_token& stop) {
+                  const ChildControl& control) {
   if (!outcome.violation) return make_result(program, outcome, seconds);
   try {
     const ChildRequest request = ReplayRequest{program.variant, outcome, seconds};
-    return wire::decode<Result>(call_child("replaying it", wire::encode(request), kPatience, stop)).value();
+    return wire::decode<Result>(call_child("replaying it", wire::encode(request), control)).value();
   } catch (const ChildFailed& error) {
     outcome.verdict = Verdict::kIncomplete;
     outcome.reason = fmt::format("the search found a violation ({}) at depth {}, but {}",

@@ -4,7 +4,6 @@
 #pragma once
 
 #include <memory>
-#include <stop_token>
 
 #include "compiler/compile.h"
 #include "job/child_process.h"
@@ -12,14 +11,13 @@
 
 namespace ringcheck {
 
-// Throws as compile() and call_child() do, also once `stop` is requested. From then on, Model::optimise()
-// gives up too.
+// Throws as compile() and call_child() do. Model::optimise() heeds the same stop token.
 std::shared_ptr<const Model> compile_job(const Program& program, const CompileOptions& options,
-                                         const std::stop_token& stop);
+                                         const ChildControl& control);
 
 // As make_result. If a violation cannot be replayed for want of memory, the result is incomplete and names
 // it.
-Result finish_job(const Program& program, SearchOutcome outcome, double seconds, const std::stop_token& stop);
+Result finish_job(const Program& program, SearchOutcome outcome, double seconds, const ChildControl& control);
 
 // The child's side of both.
 [[noreturn]] void serve_job_child();

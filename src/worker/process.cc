@@ -25,6 +25,7 @@ namespace {
 constexpr int64_t kBusyWaitMs = 10;
 constexpr int64_t kIdleWaitMs = 200;
 constexpr int64_t kTidyMs = 500;
+constexpr std::chrono::minutes kChildPatience(30);  // Another job may fill the memory for a long time.
 
 class Process final : public WorkerHost {
  public:
@@ -96,10 +97,11 @@ class Process final : public WorkerHost {
   Compiled compile(const JobSpec& job, std::stop_token stop) override {
     auto program = std::make_shared<const Program>(build_program(job.variant));
     require_goal(*program);
-    const std::shared_ptr<const Model> model = compile_job(*program, {}, stop);
+    const ChildControl control{std::move(stop), kChildPatience};
+    const std::shared_ptr<const Model> model = compile_job(*program, {}, control);
     return {model, [model] { model->optimise(); },
-            [program, stop](const SearchOutcome& outcome, double seconds) {
-              Result result = finish_job(*program, outcome, seconds, stop);
+            [program, control](const SearchOutcome& outcome, double seconds) {
+              Result result = finish_job(*program, outcome, seconds, control);
               return JobResult{std::move(result.json), std::move(result.trace)};
             }};
   }
