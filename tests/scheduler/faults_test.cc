@@ -141,6 +141,20 @@ TEST_F(Faults, AfterAPowerCutTheGroupFormsOnItsLogs) {
   expect_safe_with_no_work_repeated();
 }
 
+TEST(Notes, OneOfTheFirstReleaseIsRead) {
+  ModelFleet fleet(4);
+  fleet.stop_scheduler();
+  const JobId job = fleet.submit({.states = 1e8});
+  fleet.searches[job].note =
+      R"({"best_levels":9,"best_traced":0,"crashes":0,"elapsed_ms":70000,"format":1,"group_size":2,)"
+      R"("large":true,"losses":[5],"peak_need":2,"recoveries":3,"too_few":0})";
+  fleet.start_scheduler();
+  EXPECT_EQ(fleet.scheduler->status(job)->recoveries, 3);
+  EXPECT_EQ(fleet.scheduler->status(job)->seconds, 70);
+  ASSERT_TRUE(fleet.finish(60));
+  EXPECT_EQ(fleet.searches[job].result, "safe");
+}
+
 TEST_F(Faults, AResultIsHeldUntilItIsSaved) {
   fleet.fate = WriteFate::kUnknown;
   EXPECT_FALSE(fleet.finish(120));
