@@ -9,8 +9,6 @@ namespace {
 
 // Memory matters only for a seat that is fuller than this, or than the average.
 constexpr double kRoomyFill = 0.65;
-// A partition moves as one piece, which both ends must hold beside their own.
-constexpr double kMostMovedBytes = 1e9;
 
 // A seat's strain is its time or its memory as a multiple of the fair share, whichever is worse.
 class Scales {
@@ -51,10 +49,8 @@ class Scales {
     const uint32_t to = roomiest();
     std::vector<uint32_t>& held = loads_[from].burdens;
     // The heaviest burden that leaves the receiver no worse off than the giver, or else the least bad.
-    const auto outcome = [&, from = from, worst = worst](uint32_t burden) {
-      return burdens_[burden].bytes > kMostMovedBytes
-                 ? worst
-                 : std::max(strain(from, burdens_[burden], -1), strain(to, burdens_[burden], 1));
+    const auto outcome = [&, from = from](uint32_t burden) {
+      return std::max(strain(from, burdens_[burden], -1), strain(to, burdens_[burden], 1));
     };
     const auto best = std::ranges::min_element(held, {}, outcome);
     if (outcome(*best) >= worst * 0.9999) {

@@ -11,7 +11,7 @@
 
 namespace ringcheck::search {
 
-inline constexpr uint32_t kLogVersion = 1;
+inline constexpr uint32_t kLogVersion = 2;
 inline constexpr size_t kRecordHeaderBytes = 40;
 
 struct RecordHeader {
