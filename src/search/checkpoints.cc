@@ -1,11 +1,19 @@
 #include "search/checkpoints.h"
 
+#include <fmt/format.h>
+
+#include <algorithm>
 #include <utility>
 
 namespace ringcheck::search {
 
 // With the copies that it keeps for others, which come to about as much again, and some slack.
-uint64_t Checkpoints::snapshot_bytes() const { return 12 * context_.share->shard.live_states() * 5 / 2; }
+uint64_t Checkpoints::snapshot_bytes() const {
+  const Share& share = *context_.share;
+  return (share.shard.live_states() * 12 + share.shard.unexpanded() * 24 +
+          share.recorder.waypoints.stored_bytes()) *
+         5 / 2;
+}
 
 void Checkpoints::begin(bool snapshot) {
   stage_ = Stage::kWriting;
@@ -17,18 +25,20 @@ void Checkpoints::begin(bool snapshot) {
   if (setting_.log()->crowded()) {
     drop([&](uint32_t level) { return level > level_; });
   }
-  if (snapshot && !setting_.log()->has_room(snapshot_bytes()) && !disk_too_small()) {
+  if (snapshot && setting_.log()->room_bytes() < snapshot_bytes() && !disk_too_small()) {
     drop([&](uint32_t level) { return level != level_; });
   }
 }
 
-bool Checkpoints::disk_too_small() const { return snapshot_bytes() > context_.config.disk_bytes / 8 * 5; }
+bool Checkpoints::disk_too_small() const {
+  const Log& log = *setting_.log();
+  return log.room_bytes() < snapshot_bytes() - std::min(snapshot_bytes(), log.bytes());
+}
 
 void Checkpoints::yield_to_search() {
   Log* log = setting_.log();
-  const uint64_t spilled_bytes = context_.share->shard.disk_bytes();
-  if (log != nullptr && log->bytes() > 0 && spilled_bytes > 0 &&
-      log->bytes() + spilled_bytes > context_.config.disk_bytes / 8 * 7) {
+  if (log != nullptr && log->bytes() > 0 && context_.share->shard.disk_bytes() > 0 &&
+      log->room_bytes() == 0) {
     log->drop_checkpoints([](uint32_t /*level*/) { return true; }, {});
   }
 }
@@ -41,6 +51,7 @@ void Checkpoints::write_some() {
     }
   }
   if (failed_) {
+    context_.note = fmt::format("cannot write its checkpoint of level {} to this disk", level_);
     written_.clear();
     source_.reset();
   }

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "base/memory_limit.h"
@@ -73,6 +74,7 @@ struct Context {
   std::unique_ptr<Share> share;
   Gauge gauge;
   Vitals vitals;
+  std::string note;  // For Member::take_note().
 
   uint64_t now_us() const { return environment.clock->now_us(); }
   uint64_t memory_bytes() const {

@@ -49,8 +49,8 @@ class MemberDisk {
   virtual std::optional<std::string> read(const std::string& name, uint64_t offset, size_t bytes) = 0;
   // Creates the file if need be. Does not wait for the device. False if the disk is full or broken.
   virtual bool append(const std::string& name, std::string_view bytes) = 0;
-  // Whether the worker is short of disk, so that whatever can be spared should be removed.
-  virtual bool crowded() { return false; }
+  // How much more append() would take now. Other jobs share the disk.
+  virtual uint64_t room_bytes() { return UINT64_MAX; }
   // Starts to make the file and its name survive a power cut, without waiting.
   virtual void start_sync(const std::string& name) = 0;
   // Whether every start_sync so far has finished.

@@ -245,7 +245,7 @@ bool Leader::work() {
       slow_.push_back(census_.participants[place]);
     }
   }
-  note_ = note_on(plan);
+  context_.note = note_on(plan);
   census_.inventories.clear();
   planned_ = true;
   return true;

@@ -26,9 +26,6 @@ class Leader {
   // Plans once every inventory is in. Returns true if it did anything.
   bool work();
 
-  // For the operator's log: why the epoch began and where it starts. Given once, after the plan is made.
-  std::string take_note() { return std::exchange(note_, {}); }
-
   bool planned() const { return planned_; }
   // Above 0 if there is no plan because the job does not fit: the members that it needs at least.
   uint32_t wanted_members() const { return wanted_members_; }
@@ -49,7 +46,6 @@ class Leader {
   Census census_;
   std::vector<MemberId> previous_;
   uint32_t losses_ = 0;
-  std::string note_;
   std::map<MemberId, uint32_t> awaited_;  // With their places in the census.
   std::map<MemberId, Standing> pausing_;  // Some of those awaited.
   std::map<Epoch, uint32_t> paused_;      // How many members have paused in each epoch.

@@ -5,6 +5,7 @@
 // damaged fails its checksum, and is forgotten. Failures to write only leave the log without a piece.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -50,9 +51,10 @@ class Log {
   void drop_checkpoints(const std::function<bool(uint32_t level)>& unwanted, std::vector<uint64_t> pinned);
 
   uint64_t bytes() const { return bytes_; }
-  bool crowded() const { return bytes_ > budget_bytes_ / 4 * 3 || disk_.crowded(); }
-  // The last quarter of the budget may be kept for states that overflow from memory.
-  bool has_room(uint64_t bytes) const { return bytes_ + bytes <= budget_bytes_ / 4 * 3; }
+  uint64_t room_bytes() const {
+    return std::min(budget_bytes_ - std::min(budget_bytes_, bytes_), disk_.room_bytes());
+  }
+  bool crowded() const { return room_bytes() < budget_bytes_ / 8; }
 
  private:
   struct Place {

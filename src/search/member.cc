@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/error.h"
 #include "search/follower.h"
@@ -48,7 +49,6 @@ class Member::Parts {
   void receive(MemberId from, const Message& message);
   bool work();
   MemberStatus status() const;
-  std::string take_epoch_note() { return leader_ ? leader_->take_note() : ""; }
 
   search::Context context;
   search::Follower follower{context};
@@ -269,7 +269,7 @@ void Member::link_reset(MemberId peer) {
 
 bool Member::work() { return parts_->work(); }
 
-std::string Member::take_epoch_note() { return parts_->take_epoch_note(); }
+std::string Member::take_note() { return std::exchange(parts_->context.note, {}); }
 
 MemberStatus Member::status() const { return parts_->status(); }
 

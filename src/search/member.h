@@ -40,8 +40,9 @@ class Member {
   // do at once. Otherwise call it after the next input, and at least every 20 ms.
   bool work();
 
-  // For the operator's log, if the last work() planned an epoch; otherwise empty. It reads on from "job 7 ".
-  std::string take_epoch_note();
+  // For the operator's log, if the last work() planned an epoch or failed to write a checkpoint; otherwise
+  // empty. It reads on from "job 7 ".
+  std::string take_note();
 
   MemberStatus status() const;
 

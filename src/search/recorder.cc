@@ -7,7 +7,7 @@ namespace ringcheck::search {
 namespace {
 
 // One call of record_some() encodes, and one piece holds, about this part of the buffers' limit.
-constexpr uint64_t kSlicesPerBuffer = 16;
+constexpr uint64_t kPiecesPerBuffer = 16;
 
 }  // namespace
 
@@ -53,7 +53,7 @@ void Recorder::record_some() {
     waypoints.record_some();
     return;
   }
-  const uint64_t slice_bytes = buffer_bytes_ / kSlicesPerBuffer;
+  const uint64_t slice_bytes = buffer_bytes_ / kPiecesPerBuffer;
   for (uint64_t encoded_bytes = 0; encoded_bytes <= slice_bytes && !recorded();) {
     const uint32_t partition = unrecorded_.front();
     Chain& chain = chains_[partition];

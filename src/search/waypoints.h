@@ -60,6 +60,7 @@ class Waypoints {
   void add(Piece piece);
   void forget(uint32_t partition);
 
+  uint64_t stored_bytes() const { return stored_bytes_; }
   uint64_t memory_bytes() const { return buffered_bytes_ + held_bytes_; }
 
  private:

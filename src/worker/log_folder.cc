@@ -83,7 +83,7 @@ class FolderDisk final : public MemberDisk {
   }
 
   bool append(const std::string& name, std::string_view bytes) override {
-    if (!quota_.take(bytes.size(), quota_.limit_bytes() / 4)) return false;
+    if (!quota_.take(bytes.size(), spare_bytes())) return false;
     const int file = descriptor(name, O_CREAT);
     for (ssize_t count = 0; !bytes.empty() && (count = write(file, bytes.data(), bytes.size())) > 0;) {
       bytes.remove_prefix(count);
@@ -92,8 +92,9 @@ class FolderDisk final : public MemberDisk {
     return file >= 0 && bytes.empty();
   }
 
-  // Logs only save time, so they leave a quarter of the disk free for searches to overflow into.
-  bool crowded() override { return quota_.used_bytes() > quota_.limit_bytes() / 8 * 5; }
+  uint64_t room_bytes() override {
+    return quota_.limit_bytes() - std::min(quota_.limit_bytes(), quota_.used_bytes() + spare_bytes());
+  }
 
   void start_sync(const std::string& name) override {
     ++*syncing_;
@@ -119,6 +120,9 @@ class FolderDisk final : public MemberDisk {
   }
 
  private:
+  // Logs only save time, so they leave an eighth of the disk free for searches to overflow into.
+  uint64_t spare_bytes() const { return quota_.limit_bytes() / 8; }
+
   int descriptor(const std::string& name, int flags) {
     if (const auto found = files_.find(name); found != files_.end()) return found->second;
     if (files_.size() == kOpenFiles) close_all();

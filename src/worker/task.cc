@@ -117,7 +117,7 @@ bool Task::work() {
   worked_us_ += took_us;
   turn += took_us * (trial() ? 1 : guest_ ? kGuestStride : kResidentStride);
   worked_ |= more;
-  if (const std::string note = member_->take_epoch_note(); !note.empty())
+  if (const std::string note = member_->take_note(); !note.empty())
     host_.log(fmt::format("job {} {}", job_->id, note));
   if (member_->outcome() && !describing_) describe(*member_->outcome());
   return more;

@@ -162,7 +162,7 @@ class TimedGroup {
       found_us_ = node.clock_us;
     }
     busy_us_ += node.settle() - start_us;
-    if (const std::string note = node.member->take_epoch_note(); options_.verbose && !note.empty()) {
+    if (const std::string note = node.member->take_note(); options_.verbose && !note.empty()) {
       fmt::print("{:.3f} s: {}\n", node.clock_us / 1e6, note);
     }
     const double arrival_us = node.inbox.empty() ? node.clock_us + kIdleUs : node.inbox.begin()->first;

@@ -51,7 +51,7 @@ TEST_F(Moves, GrowingTwiceInQuickSuccession) {
 TEST_F(Moves, TheLeaderTellsOfEachEpoch) {
   const auto next_note = [&] {
     std::string note;
-    group.run_until([&] { return !(note = group.leader().take_epoch_note()).empty(); });
+    group.run_until([&] { return !(note = group.leader().take_note()).empty(); });
     return note;
   };
   group.config.tuning.balance_gap_us = 1'000'000'000;
@@ -132,7 +132,7 @@ TEST(Balance, AGroupThatWasSlowToLoadSearchesForLongerBeforeItMoves) {
   TestGroup group(lanes_model({.lanes = 3, .length = 40}), config);
   group.add_members(4);
   group.assign();
-  const auto planned = [&] { return !group.leader().take_epoch_note().empty(); };
+  const auto planned = [&] { return !group.leader().take_note().empty(); };
   ASSERT_TRUE(group.run_until(planned));
   std::vector<MemberId> others = group.assignment.members;
   std::erase(others, group.assignment.leader);
