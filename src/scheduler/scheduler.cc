@@ -90,7 +90,7 @@ struct Scheduler::Parts {
     }
     // Jobs that are set aside lose their work only when a running job would otherwise find the disk full.
     for (auto& [name, worker] : state.workers) {
-      const uint64_t usable_bytes = worker.disk_limit_bytes / 10 * 9;
+      const uint64_t usable_bytes = worker.disk_limit_bytes / 4 * 3;
       if (worker.disk_bytes > 0)
         clear_disk(state, worker, usable_bytes - std::min(usable_bytes, worker.disk_bytes));
     }

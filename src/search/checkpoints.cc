@@ -37,9 +37,10 @@ bool Checkpoints::disk_too_small() const {
 
 void Checkpoints::yield_to_search() {
   Log* log = setting_.log();
-  if (log != nullptr && log->bytes() > 0 && context_.share->shard.disk_bytes() > 0 &&
-      log->room_bytes() == 0) {
-    log->drop_checkpoints([](uint32_t /*level*/) { return true; }, {});
+  if (log != nullptr && !yielded_ && context_.share->shard.disk_bytes() > 0 && log->room_bytes() == 0) {
+    log->drop_checkpoints([](uint32_t /*level*/) { return true; },
+                          context_.share->recorder.waypoints.all_piece_ids());
+    yielded_ = true;
   }
 }
 
@@ -89,6 +90,7 @@ void Checkpoints::add_to(RoundReport& report) const {
 
 void Checkpoints::closed_round(const RoundReport& all) {
   Log* log = setting_.log();
+  yielded_ = false;
   if (stage_ == Stage::kWritten) {
     stage_ = Stage::kSyncing;
     if (log != nullptr) {

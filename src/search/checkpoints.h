@@ -26,7 +26,7 @@ class Checkpoints {
   // Moves copies along. Returns true if it did anything.
   bool copy_some() { return copier_.work(); }
 
-  // Empties the log if the states that have overflowed from memory are about to need its room.
+  // Drops every checkpoint if the states that have overflowed from memory are about to need its room.
   void yield_to_search();
 
   void add_to(RoundReport& report) const;
@@ -57,6 +57,7 @@ class Checkpoints {
   std::vector<Manifest> written_;
   std::optional<PieceSource> source_;  // Of the next partition.
   bool failed_ = false;
+  bool yielded_ = false;  // In this round.
 };
 
 }  // namespace ringcheck::search

@@ -23,9 +23,8 @@ void Waypoints::begin_level(uint32_t level, std::span<const uint32_t> partitions
       unrecorded_.push_back(partition);
     }
   }
-  // The logs and the search itself need the disk more.
-  const bool crowded = (room_.log != nullptr && room_.log->crowded()) ||
-                       stored_bytes_ + shard_.disk_bytes() > room_.disk_bytes / 4 * 3;
+  // The search itself needs the disk more.
+  const bool crowded = stored_bytes_ + shard_.disk_bytes() > room_.disk_bytes / 4 * 3;
   most_stored_bytes_ = crowded ? stored_bytes_ / 4 * 3 : room_.disk_bytes / 4;
 }
 

@@ -107,7 +107,7 @@ TEST(Tracing, TheWalkGoesOnWhenEveryWaypointIsLost) {
 
 TEST(Tracing, WaypointsThatDidNotFitAreMadeAgain) {
   MemberConfig config = small_config();
-  config.disk_bytes = 8'000;
+  config.disk_bytes = 1'000;
   TestGroup group(lanes_model(far_violation()), config);
   group.add_members(2);
   group.assign();
