@@ -22,7 +22,7 @@ Program build_loose_program(const Variant& variant) {
           fmt::format("a file's name is longer than the limit of {} bytes", limits::kStringBytes));
     }
   }
-  Program program{.variant = variant};
+  Program program{.variant = variant, .old = old_rules_of(variant.fabric)};
   try {
     const std::vector<Declaration> declarations =
         gather_declarations(program.variant, [](const std::string& name, Location import) -> std::string {

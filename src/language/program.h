@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "language/fabric_version.h"
 #include "language/tables/instructions.h"
 #include "language/tables/verbs.h"
 
@@ -25,6 +26,7 @@ struct Variant {
   };
   std::vector<File> files;                     // The main file, then what it imports.
   std::map<std::string, std::string> defines;  // -D NAME=VALUE.
+  uint32_t fabric = kFabricVersion;            // Only a trace file stores this.
   bool operator==(const Variant&) const = default;
 };
 
@@ -216,6 +218,7 @@ struct Points {
 
 struct Program {
   Variant variant;
+  OldRules old;                                             // Of variant.fabric.
   std::vector<std::pair<std::string, std::string>> params;  // Every parameter and its value, as declared.
 
   // The fabric's settings.

@@ -46,6 +46,7 @@ TEST(Golden, TracesReplay) {
   for (const std::string kind : {"corrupt", "stuck", "final"}) {
     const std::string file = golden(kind + ".trace");
     const Trace trace = read_trace(file);
+    EXPECT_EQ(trace.variant.fabric, kFirstFabric);
     const Program program = build_program(trace.variant);
     EXPECT_THAT(trace_text(program, narrate(program, trace), {}, false), HasSubstr("=> " + kind));
     EXPECT_THAT(trace_html(file), HasSubstr("\"kind\":\"" + kind));

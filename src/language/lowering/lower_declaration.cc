@@ -96,7 +96,19 @@ class Declarations {
       refuse(declaration.where, "the variant already has a fabric block");
     }
     has_fabric_ = true;
-    read_settings(builder_, globals_, declaration.settings, kFabricSettings, program_);
+    const std::vector<Setting>& block = declaration.settings;
+    check_setting_names(block, kFabricSettings, kQueuePairSettings);
+    if (const Setting* late = find_setting(block, "signaled"); late && !program_.threads.empty()) {
+      refuse(late->key.where,
+             "a fabric block that sets 'signaled' must come before every process and service");
+    }
+    const GivenSettings given = read_settings(builder_, globals_, block, kFabricSettings);
+    apply_settings(kFabricSettings, given, given, program_.old, program_);
+    for_all_pairs_ = read_settings(builder_, globals_, block, kQueuePairSettings);
+    for (size_t pair = 0; pair < for_each_pair_.size(); ++pair) {
+      apply_settings(kQueuePairSettings, for_each_pair_[pair], for_all_pairs_, program_.old,
+                     program_.queue_pairs[pair]);
+    }
   }
 
   void host(const Declaration& declaration) {
@@ -166,7 +178,9 @@ class Declarations {
     if (pair.hosts[0] == pair.hosts[1]) {
       refuse(declaration.members[1].where, "a queue pair joins two different hosts");
     }
-    read_settings(builder_, scope, declaration.settings, kQueuePairSettings, pair);
+    check_setting_names(declaration.settings, kQueuePairSettings);
+    for_each_pair_.push_back(read_settings(builder_, scope, declaration.settings, kQueuePairSettings));
+    apply_settings(kQueuePairSettings, for_each_pair_.back(), for_all_pairs_, program_.old, pair);
   }
 
   void fill(const Declaration& declaration, const Scope& scope, Stream& stream) {
@@ -190,6 +204,9 @@ class Declarations {
   Program& program_;
   Scope& globals_;
   bool has_fabric_ = false;
+  // The fabric block may come after a queue pair, whose settings are then worked out again.
+  GivenSettings for_all_pairs_ = GivenSettings(kQueuePairSettings.size());
+  std::vector<GivenSettings> for_each_pair_;
 };
 
 }  // namespace

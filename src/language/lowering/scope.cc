@@ -5,6 +5,17 @@
 #include "language/syntax/diagnostics.h"
 
 namespace ringcheck::language {
+namespace {
+
+// The constants that are newer than the first release. They lie outside every scope, so a variant's own name
+// wins.
+const Symbol* newer_constant(const std::string& name) {
+  static const std::map<std::string, Symbol> kConstants = {{"RNR_EXC", {.value = 3}}};
+  const auto found = kConstants.find(name);
+  return found == kConstants.end() ? nullptr : &found->second;
+}
+
+}  // namespace
 
 std::string_view describe(Symbol::Kind kind) {
   constexpr std::array<std::string_view, 10> kNames = {
@@ -50,7 +61,7 @@ const Symbol* Scope::find(const std::string& name, std::optional<Symbol::Kind> k
     }
     return result != nullptr;
   });
-  return result;
+  return result == nullptr && (!kind || kind == Symbol::kConstant) ? newer_constant(name) : result;
 }
 
 const Symbol& Scope::get(const Name& name) const {

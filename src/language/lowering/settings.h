@@ -2,6 +2,8 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -31,27 +33,49 @@ int64_t setting_value(ProgramBuilder& builder, const Scope& scope, const Row& ro
   return found - names.begin();
 }
 
-// Gives each row's field its value in the block, or else its default.
-template <typename Owner>
-void read_settings(ProgramBuilder& builder, const Scope& scope, const std::vector<Setting>& block,
-                   const auto& rows, Owner& owner) {
-  const auto find = [&](std::string_view name) {
-    return std::ranges::find_if(block, [&](const Setting& each) { return each.key.text == name; });
-  };
-  std::vector<std::string> names(rows.size());
-  std::ranges::transform(rows, names.begin(), &SettingRow<Owner>::name);
+// For each row, the value that a block gives it, if any.
+using GivenSettings = std::vector<std::optional<int64_t>>;
+
+// Refuses a setting that is given twice, or is in none of the tables.
+void check_setting_names(const std::vector<Setting>& block, const auto&... tables) {
+  std::vector<std::string> names;
+  const auto name = [](const auto& row) { return std::string(row.name); };
+  (std::ranges::transform(tables, std::back_inserter(names), name), ...);
+  std::set<std::string> seen;
   for (const auto& [key, value] : block) {
     if (std::ranges::count(names, key.text) == 0) {
       refuse(key.where, "unknown setting '{}'{}", key.text, suggestion_or_list(key.text, names));
     }
-    if (&find(key.text)->value != &value) {
+    if (!seen.insert(key.text).second) {
       refuse(key.where, "'{}' is set twice", key.text);
     }
   }
-  for (const SettingRow<Owner>& row : rows) {
-    const auto given = find(row.name);
-    row.field.set(owner,
-                  given == block.end() ? row.fallback : setting_value(builder, scope, row, given->value));
+}
+
+inline const Setting* find_setting(const std::vector<Setting>& block, std::string_view name) {
+  const auto found = std::ranges::find_if(block, [&](const Setting& each) { return each.key.text == name; });
+  return found == block.end() ? nullptr : &*found;
+}
+
+GivenSettings read_settings(ProgramBuilder& builder, const Scope& scope, const std::vector<Setting>& block,
+                            const auto& rows) {
+  GivenSettings given(rows.size());
+  for (size_t index = 0; index < rows.size(); ++index) {
+    if (const Setting* setting = find_setting(block, rows[index].name)) {
+      given[index] = setting_value(builder, scope, rows[index], setting->value);
+    }
+  }
+  return given;
+}
+
+// Gives each row's field its value in `own`, or else in `shared`, or else its default.
+template <typename Owner>
+void apply_settings(const auto& rows, const GivenSettings& own, const GivenSettings& shared, OldRules old,
+                    Owner& owner) {
+  for (size_t index = 0; index < rows.size(); ++index) {
+    const SettingRow<Owner>& row = rows[index];
+    const auto derive = old.defaults && row.first_fallback ? row.first_fallback : row.derived_fallback;
+    row.field.set(owner, own[index].value_or(shared[index].value_or(derive ? derive(owner) : row.fallback)));
   }
 }
 

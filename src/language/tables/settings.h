@@ -1,5 +1,5 @@
 // The settings of `fabric { }` and `qp { }`. Parsing, the defaults, a result's `bounds` and the verdict's
-// text all follow from these rows, in their order.
+// text all follow from these rows, in their order. A queue pair's setting may also stand in `fabric { }`.
 #pragma once
 
 #include <array>
@@ -23,6 +23,9 @@ struct SettingRow {
   Field field;
   Kind kind = kNumber;
   int64_t fallback = 0;  // The default.
+  // For a default that follows from the rows above, or that version 1 of the fabric does not share.
+  int64_t (*derived_fallback)(const Owner&) = nullptr;
+  int64_t (*first_fallback)(const Owner&) = nullptr;
   int64_t low = INT64_MIN;
   int64_t high = INT64_MAX;
   std::array<std::string_view, 4> choices;  // By value.

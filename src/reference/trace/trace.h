@@ -15,7 +15,7 @@
 
 namespace ringcheck {
 
-inline constexpr int kTraceFormatVersion = 1;
+inline constexpr int kTraceFormatVersion = 2;  // Version 1 has no `fabric`, and means the first.
 inline constexpr size_t kMaxTraceBytes = size_t{64} << 20;
 
 struct Trace {

@@ -51,11 +51,13 @@ std::string body_text(const Trace& trace) {
   for (const std::vector<Step>& group : trace.groups) {
     groups += (groups.empty() ? "\n  " : ",\n  ") + steps_text(group);
   }
-  return fmt::format(
-      " \"violation\": {},\n \"depth\": {},\n \"variant\": {},\n \"opening\": {},\n \"steps\": [{}],\n"
-      " \"closing\": {}",
-      compact(stated), trace.depth(), compact(trace.variant), steps_text(trace.opening), groups,
-      steps_text(trace.closing));
+  const uint32_t fabric = trace.variant.fabric;
+  return (fabric == kFirstFabric ? "" : fmt::format(" \"fabric\": {},\n", fabric)) +
+         fmt::format(
+             " \"violation\": {},\n \"depth\": {},\n \"variant\": {},\n \"opening\": {},\n \"steps\": [{}],\n"
+             " \"closing\": {}",
+             compact(stated), trace.depth(), compact(trace.variant), steps_text(trace.opening), groups,
+             steps_text(trace.closing));
 }
 
 std::string checksum_of(std::string_view body) {
@@ -129,8 +131,9 @@ Trace parse_trace(const Json& json) {
   if (!json.is_object() || json.value("format", Json()) != kTraceFormat) {
     reject(fmt::format("its `format` is not \"{}\"", kTraceFormat));
   }
-  if (const uint32_t version = number_at(json, "version"); version != kTraceFormatVersion) {
-    reject(fmt::format("it has format version {}, and this ringcheck reads version {}", version,
+  const uint32_t version = number_at(json, "version");
+  if (version < 1 || version > kTraceFormatVersion) {
+    reject(fmt::format("it has format version {}, and this ringcheck reads versions 1 to {}", version,
                        kTraceFormatVersion));
   }
   const Json& stated = json.at("violation");
@@ -141,6 +144,11 @@ Trace parse_trace(const Json& json) {
       .violation = {violation_named(stated.at("kind").get<std::string>()),
                     stated.at("message").get<std::string>(),
                     {number_at(stated, "file"), number_at(stated, "line"), number_at(stated, "column")}}};
+  trace.variant.fabric = version == 1 ? kFirstFabric : number_at(json, "fabric");
+  if (trace.variant.fabric < kFirstFabric || trace.variant.fabric > kFabricVersion) {
+    reject(fmt::format("it was found on version {} of the fabric, and this ringcheck knows versions {} to {}",
+                       trace.variant.fabric, kFirstFabric, kFabricVersion));
+  }
   for (const Json& group : json.at("steps").get_ref<const Json::array_t&>()) {
     trace.groups.push_back(parse_steps(group));
   }
@@ -156,7 +164,7 @@ Trace parse_trace(const Json& json) {
 std::string write_trace(const Trace& trace) {
   const std::string body = body_text(trace);
   return fmt::format("{{\"format\": \"{}\",\n \"version\": {},\n \"checksum\": \"{}\",\n{}}}\n", kTraceFormat,
-                     kTraceFormatVersion, checksum_of(body), body);
+                     trace.variant.fabric == kFirstFabric ? 1 : kTraceFormatVersion, checksum_of(body), body);
 }
 
 Trace read_trace(std::string_view text) {
