@@ -92,6 +92,7 @@ void run_coordinator(const CoordinatorOptions& options) {
   leadership.start();
   server.start();
   gate.start();
+  const std::jthread scrubber([&](const std::stop_token& stop) { store.scrub(stop); });
 
   int received = 0;
   sigwait(&endings, &received);

@@ -6,6 +6,7 @@ import contextlib
 import dataclasses
 import functools
 import itertools
+import shutil
 import signal
 import time
 from typing import Callable
@@ -169,6 +170,38 @@ def rot(strike):
         strike.note(strike.nodes[0], damage.flip_bits(strike.nodes[0].data, strike.dice))
 
 
+def rot_and_restart(strike):
+    """The restart makes it read its log, so that no damage is left when the next disk is harmed."""
+    rot(strike)
+    strike.hold(2, 5)
+    kill(strike.nodes)
+    start(strike)
+
+
+def restart_beside_a_dead_one(strike):
+    """The second coordinator stops cleanly and then loses its etcd. It can prove its disk current."""
+    dead, other = strike.nodes
+    strike.begin()
+    kill([dead])
+    strike.hold(1, 2)
+    kill([other], signal.SIGTERM)
+    other.start()
+    strike.hold(1, 3)
+    send(other.children(), signal.SIGKILL)
+    strike.hold(1, 3)
+    dead.start()
+
+
+def return_without_etcd(strike):
+    [node] = strike.nodes
+    strike.begin()
+    kill([node])
+    node.start(flags=["--etcd", shutil.which("false")])
+    strike.hold(2, 5)
+    kill([node])
+    node.start()
+
+
 def fill_disk(strike):
     """In half of the cases the node also restarts on the full disk."""
     [node] = strike.nodes
@@ -309,6 +342,9 @@ KINDS = [
     Kind("old disk: coordinator, with another behind", all_coordinators, forget_behind_a_laggard,
          spoils_a_store=True),
     Kind("bit-flipped disk: running worker", a_member_with_logs, rot, 2),
+    Kind("bit-flipped disk: running coordinator", a_coordinator, rot_and_restart, spoils_a_store=True),
+    Kind("wrong etcd: coordinator", a_coordinator, return_without_etcd),
+    Kind("restart: coordinator, with another dead", two_coordinators, restart_beside_a_dead_one),
     Kind("full disk: worker", a_member_with_logs, fill_disk, 2, needs_isolation=True),
     Kind("full disk: coordinator", a_coordinator, fill_disk, needs_isolation=True),
     *network_kinds("worker", a_member),

@@ -56,8 +56,8 @@ class Node:
         self.host, self.prefix = testbed.machines.add(name, self.folder)
         self.arguments, self.process = [], None
 
-    def start(self, program=RINGCHECK, name=None):
-        named = ["--name", name or self.name] if self.index is None else []
+    def start(self, program=RINGCHECK, name=None, flags=()):
+        named = ["--name", name or self.name] if self.index is None else flags
         with open(self.log, "a") as log:
             self.process = subprocess.Popen([*self.prefix, program, *map(str, self.arguments), *named],
                                             stdin=subprocess.DEVNULL, stdout=log, stderr=log)

@@ -132,6 +132,16 @@ def test_a_damaged_member_and_a_sound_one_give_no_wrong_answer_without_the_third
     shared.check_until_healed(1)
 
 
+def test_a_damaged_text_that_nobody_asks_for_is_found_and_repaired(start_cluster):
+    cluster = start_cluster(0, port_offset=20)
+    victim = (cluster.await_ready() + 1) % 3
+    cluster.call(0, "/cancel", {"jobs": [cluster.submit(0, litmus_job())[0]["job"]]})
+    time.sleep(0.3)
+    flip(database(cluster, victim), every_copy(database(cluster, victim).read_bytes(), b"blob/", 80), 0)
+    log = cluster.dir / "logs" / f"coordinator-{victim}.log"
+    eventually(lambda: re.search("blob/.* is saved again", log.read_text()))
+
+
 def live_pages(content):
     """The pages of a bbolt file that hold its present data."""
     def walk(page):

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/json_limits.h"
 #include "coordinator/common/encoding.h"
 
 namespace ringcheck::coordinator {
@@ -27,26 +28,6 @@ std::string percent_decoded(std::string_view text) {
     i += 2;
   }
   return decoded;
-}
-
-// A value costs far more memory than its text, so the limits are checked before anything is built.
-void check_json_shape(std::string_view text) {
-  int depth = 0;
-  size_t values = 0;
-  bool in_string = false;
-  for (size_t i = 0; i < text.size(); ++i) {
-    const char c = text[i];
-    if (c == '"') in_string = !in_string;
-    if (in_string && c == '\\') ++i;
-    if (in_string) continue;
-    if (c == ']' || c == '}') --depth;
-    if ((c == '[' || c == '{') && ++depth > kMaxJsonDepth) {
-      throw Refusal(kTooLarge, fmt::format("the body nests more than {} deep", kMaxJsonDepth));
-    }
-    if ((c == ',' || c == '[' || c == '{') && ++values > kMaxJsonValues) {
-      throw Refusal(kTooLarge, fmt::format("the body holds more than {} values", kMaxJsonValues));
-    }
-  }
 }
 
 }  // namespace
@@ -81,7 +62,8 @@ void parse_target(std::string_view target, Request& request) {
 }
 
 json parse_body(const std::string& body) {
-  check_json_shape(body);
+  if (const auto excess = json_excess(body, kMaxJsonDepth, kMaxJsonValues))
+    throw Refusal(kTooLarge, "the body " + *excess);
   try {
     json object = json::parse(body);
     if (!object.is_object()) throw Refusal(kBadRequest, "the body must be a JSON object");

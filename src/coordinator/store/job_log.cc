@@ -20,7 +20,7 @@ constexpr Duration kPatience = 3s;
 // one.
 constexpr std::array<Duration, 3> kTries = {500ms, 1s, 3s};
 
-// The epoch of the scheduler's token after a restore, which counts seconds. Elections are rarer than that.
+// A restore sets the scheduler's token to the seconds since this time, which is above any that was lost.
 constexpr int64_t kTokenEpochMs = 1'700'000'000'000;
 
 Transaction appending_after(uint64_t length, const LogEntry& entry) {
@@ -92,9 +92,8 @@ LogPosition JobLog::end() const {
 }
 
 // An entry that was acknowledged before the call is held by two members, so one of any two names it. Reading
-// goes on until both hold all that either had at first.
-void JobLog::catch_up(Duration timeout) {
-  std::optional<uint64_t> target;
+// goes on until both hold all that either had at first, or up to the target if one is given.
+void JobLog::catch_up(Duration timeout, std::optional<uint64_t> target) {
   std::optional<KeyValue> unconfirmed;  // An entry that only one of the two had.
   while (!target || length_ < *target) {
     const LogPosition from = end();
@@ -205,8 +204,7 @@ void JobLog::append(const std::function<Change(const JobIndex&)>& plan) {
       // Once the place is taken, by this entry or another, no copy of the transaction can commit later.
       persist([&](Duration timeout) {
         etcd_.commit(transaction, timeout);
-        catch_up(timeout);
-        if (length_ == length) throw EtcdError("the entry was not saved");
+        catch_up(timeout, length + 1);
       });
     } catch (const Refusal& refusal) {
       throw Refusal(kFateUnknown, refusal.what());

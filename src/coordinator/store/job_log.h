@@ -80,7 +80,7 @@ class JobLog {
  private:
   void follow(const std::stop_token& stop);
   LogPosition end() const;
-  void catch_up(Duration timeout);
+  void catch_up(Duration timeout, std::optional<uint64_t> target = {});
   void apply(LogPosition from, std::span<StoredEntry> entries);
   void record_restore();
   void look_after_space();

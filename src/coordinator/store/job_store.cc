@@ -1,6 +1,7 @@
 #include "coordinator/store/job_store.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <nlohmann/json.hpp>
 
@@ -13,6 +14,8 @@ namespace ringcheck::coordinator {
 namespace {
 
 using nlohmann::json;
+
+constexpr size_t kBlobsScrubbedPerSecond = 12;
 
 // The jobs of a submission that the log does not hold yet, each finished at once if its result is known.
 Change plan_submission(const JobIndex& index, const std::vector<JobStore::NewJob>& jobs) {
@@ -213,6 +216,26 @@ StoredFleet JobStore::load_fleet(uint32_t token) const {
     fleet.jobs.push_back({std::move(spec), std::move(note)});
   }
   return fleet;
+}
+
+void JobStore::scrub(const std::stop_token& stop) const {
+  for (size_t next = 0; rest(stop, 1s);) {
+    std::vector<std::string> names;
+    log_.read([&](const JobIndex& index) {
+      if (next >= index.jobs().size()) next = 0;
+      for (; next < index.jobs().size() && names.size() < kBlobsScrubbedPerSecond; ++next) {
+        const Job& job = index.jobs()[next];
+        names.push_back(job.submission.text);
+        if (job.ending) names.insert(names.end(), {job.ending->result, job.ending->trace});
+      }
+    });
+    std::erase(names, "");
+    try {
+      if (log_.ready()) blobs_.load(names);
+    } catch (const Refusal& refusal) {
+      spdlog::warn("some stored results could not be checked: {}", refusal.what());
+    }
+  }
 }
 
 std::vector<JobSpec> JobStore::load_specs(const std::vector<JobId>& jobs) const {

@@ -53,6 +53,10 @@ class JobStore {
   StoredFleet load_fleet(uint32_t token) const;
   std::vector<JobSpec> load_specs(const std::vector<JobId>& jobs) const;
 
+  // Reads every job's blobs, slowly and for ever, so that a damaged one is repaired before its other copies
+  // go.
+  void scrub(const std::stop_token& stop) const;
+
   const Blobs& blobs() const { return blobs_; }
   uint64_t quota_bytes() const { return quota_bytes_; }
 

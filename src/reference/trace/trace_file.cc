@@ -7,6 +7,7 @@
 #include <charconv>
 #include <nlohmann/json.hpp>
 
+#include "base/json_limits.h"
 #include "language/frontend.h"
 #include "reference/trace/trace.h"
 
@@ -63,24 +64,6 @@ std::string body_text(const Trace& trace) {
 std::string checksum_of(std::string_view body) {
   const XXH128_hash_t hash = XXH3_128bits(body.data(), body.size());
   return fmt::format("{:016x}{:016x}", hash.high64, hash.low64);
-}
-
-// Each level of nesting costs the JSON parser far more memory than its one byte of input.
-void limit_nesting(std::string_view text) {
-  size_t nesting = 0;
-  bool in_string = false;
-  for (size_t at = 0; at < text.size(); ++at) {
-    if (in_string) {
-      in_string = text[at] != '"';
-      at += text[at] == '\\' ? 1 : 0;
-    } else if (text[at] == '"') {
-      in_string = true;
-    } else if ((text[at] == '[' || text[at] == '{') && ++nesting > kMaxTraceNesting) {
-      reject(fmt::format("it is nested more than {} deep", kMaxTraceNesting));
-    } else if ((text[at] == ']' || text[at] == '}') && nesting > 0) {
-      --nesting;
-    }
-  }
 }
 
 ViolationKind violation_named(std::string_view name) {
@@ -171,7 +154,7 @@ Trace read_trace(std::string_view text) {
   if (text.size() > kMaxTraceBytes) {
     reject(fmt::format("it is larger than {} MiB", kMaxTraceBytes >> 20));
   }
-  limit_nesting(text);
+  if (const auto excess = json_excess(text, kMaxTraceNesting)) reject("it " + *excess);
   try {
     return parse_trace(Json::parse(text));
   } catch (const Json::parse_error& error) {
