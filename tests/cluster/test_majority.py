@@ -105,10 +105,12 @@ def test_each_answer_under_faults_tells_the_truth(start_cluster):
             assert ids.get(key, job["job"]) == job["job"]
 
 
-def test_a_full_store_refuses_jobs_and_still_saves_results(start_cluster):
+@pytest.mark.parametrize("quota", ["64M", "8M"])
+def test_a_full_store_refuses_jobs_and_still_saves_results(start_cluster, quota):
+    """The small store fills within a second."""
     cluster = start_cluster(0)
     cluster.kill(0)
-    cluster.start_coordinator(0, "--store-quota", "64M")
+    cluster.start_coordinator(0, "--store-quota", quota)
     cluster.await_ready()
     noise = random.Random(2)
     (job,) = cluster.submit(0, litmus_job())

@@ -130,6 +130,14 @@ TEST_F(Store, AMemberNeverDeniesAnEntryThatItVouchedFor) {
   EXPECT_LT(replicas_[2]->log.length(), 2U);
 }
 
+TEST_F(Store, AnIndexThatIsAheadOfTheLogOrBesideItGetsNoAnswer) {
+  ending(submit("first"));
+  const uint64_t id = replicas_[1]->high_water.mark().last_id;
+  EXPECT_NO_THROW(replicas_[1]->replicas.read_two({1, id}, 10s));
+  EXPECT_THROW(replicas_[1]->replicas.read_two({2, id}, 10s), EtcdError);
+  EXPECT_THROW(replicas_[1]->replicas.read_two({1, id + 1}, 10s), EtcdError);
+}
+
 TEST_F(Store, AProposalWithoutAMajorityHasAnUnknownFateAndASubmissionIsRefused) {
   submit("k");
   replicas_[1]->process.stop();

@@ -45,16 +45,20 @@ std::vector<std::vector<KeyValue>> range_results(const json& answer) {
 
 json conditions_of(const Transaction& transaction) {
   json conditions = json::array();
-  for (const std::string& key : transaction.if_absent) {
-    conditions.push_back(
-        {{"key", to_base64(key)}, {"target", "VERSION"}, {"result", "EQUAL"}, {"version", 0}});
-  }
+  const auto on_versions = [&](const std::vector<std::string>& keys, const char* result) {
+    for (const std::string& key : keys) {
+      conditions.push_back(
+          {{"key", to_base64(key)}, {"target", "VERSION"}, {"result", result}, {"version", 0}});
+    }
+  };
   const auto on_values = [&](const std::vector<KeyValue>& pairs, const char* result) {
     for (const auto& [key, value] : pairs) {
       conditions.push_back(
           {{"key", to_base64(key)}, {"target", "VALUE"}, {"result", result}, {"value", to_base64(value)}});
     }
   };
+  on_versions(transaction.if_absent, "EQUAL");
+  on_versions(transaction.if_present, "GREATER");
   on_values(transaction.if_equal, "EQUAL");
   on_values(transaction.if_below, "LESS");
   return conditions;

@@ -36,6 +36,7 @@ inline constexpr size_t kMaxTransactionKeys = 1024;
 
 struct Transaction {
   std::vector<std::string> if_absent;
+  std::vector<std::string> if_present;
   std::vector<KeyValue> if_equal;
   std::vector<KeyValue> if_below;  // The key's value sorts before this one.
   std::vector<KeyValue> puts;

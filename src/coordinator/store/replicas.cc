@@ -56,8 +56,14 @@ Replicas::Replicas(int index, const EtcdClient& etcd, HighWater& high_water, Lin
 
 LogReading Replicas::vouch(LogPosition after, Duration timeout) const {
   const HighWaterMark mark = high_water_.mark();
-  LogReading reading =
-      chain_after(after, etcd_.commit({.reads = {entries_after(after.length)}}, timeout).reads.at(0));
+  Transaction transaction{.reads = {entries_after(after.length)}};
+  if (after.length > 0) transaction.if_present = {entry_key(after.length)};
+  TransactionResult result = etcd_.commit(transaction, timeout);
+  // The asker may also be a coordinator that went on running while two disks were put back.
+  if (!result.succeeded || (after.length == mark.entries && after.last_id != mark.last_id)) {
+    throw EtcdError(entry_key(after.length) + " is missing on this member, or is not the asker's");
+  }
+  LogReading reading = chain_after(after, std::move(result.reads.at(0)));
   const uint64_t length = after.length + reading.entries.size();
   if (length < mark.entries) {
     reading.more = true;
