@@ -49,8 +49,11 @@ bool Explorer::work() {
   const bool measured = !auditing_;
   bool worked = !checkpoints_.writing() && work_on_round();
   const bool recorded = share_.recorder.recorded() || ending_;
+  const bool settling = !setting_.trouble && exchange_.complete() && shard_.settle();
+  worked = worked || settling;
   const std::optional<RoundReport> all =
-      setting_.trouble || !recorded ? std::nullopt : exchange_.take_result();
+      !setting_.check_memory(shard_) || setting_.trouble || !recorded || settling ? std::nullopt
+                                                                                  : exchange_.take_result();
   if (all) {
     close_round(*all);
     worked = true;

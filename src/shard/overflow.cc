@@ -1,6 +1,7 @@
 #include "shard/overflow.h"
 
 #include <algorithm>
+#include <cmath>
 #include <ranges>
 #include <utility>
 
@@ -10,11 +11,14 @@ namespace {
 // Parts of the shard's memory.
 constexpr size_t kLevelsShare = 16;   // Levels may keep this, so that their blocks are full when they go.
 constexpr size_t kVictimsShare = 32;  // Slices are chosen for this much at a time.
+constexpr size_t kFiltersShare = 2;   // Filters may have this.
 constexpr size_t kSpillShare = 16;    // One call moves at most this.
 
 constexpr size_t kMostSpillBytes = 2 << 20;
 // In fingerprints written.
 constexpr double kProbeCost = 64;
+// A fold makes a filter admit up to 2^5 times as much.
+constexpr int kFoldCostBits = 5;
 constexpr uint32_t kPauseCalls = 16;
 
 size_t spill_bytes(const Arena& arena) {
@@ -58,6 +62,7 @@ bool Overflow::spill_levels(std::span<Partition* const> partitions) const {
 }
 
 bool Overflow::spill_slices(std::span<Partition* const> partitions) {
+  if (victims_.empty() && fold_filters(partitions)) return true;
   if (victims_.empty()) choose_victims(partitions);
   size_t moved = 0;
   for (const size_t wanted = spill_bytes(arena_); !victims_.empty() && moved < wanted; victims_.pop_back()) {
@@ -69,6 +74,28 @@ bool Overflow::spill_slices(std::span<Partition* const> partitions) {
     moved += bytes;
   }
   return moved > 0;
+}
+
+bool Overflow::fold_filters(std::span<Partition* const> partitions) const {
+  std::vector<Slice*> slices;
+  size_t bytes = 0;
+  for (Partition* partition : partitions) {
+    partition->visited.for_each_slice([&](Slice& slice) {
+      if (!slice.run || slice.run->filter_bytes() <= kCacheLineBytes) return;
+      slices.push_back(&slice);
+      bytes += slice.run->filter_bytes();
+    });
+  }
+  const size_t before = arena_.used_bytes();
+  if (bytes <= before / kFiltersShare) return false;
+  std::ranges::stable_sort(slices, {}, [](const Slice* slice) {
+    return std::ldexp(static_cast<double>(slice->heat + 1), kFoldCostBits * slice->run->folds()) /
+           static_cast<double>(slice->run->filter_bytes());
+  });
+  for (Slice* slice : slices) {
+    if (before - arena_.used_bytes() <= before / kVictimsShare) slice->run->fold();
+  }
+  return true;
 }
 
 void Overflow::choose_victims(std::span<Partition* const> partitions) {

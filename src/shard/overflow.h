@@ -2,7 +2,8 @@
 //
 // Levels go first, since they are written and read once, in order. Then go the slices of the visited set that
 // free the most memory for what they cost: the run that must be written again, and the probes that may have
-// to read it. Those are mostly the states of low progress, which only stragglers still meet.
+// to read it. Those are mostly the states of low progress, which only stragglers still meet. Once the filters
+// of the runs leave the tables little room, the coldest are halved.
 #pragma once
 
 #include <cstddef>
@@ -31,6 +32,7 @@ class Overflow {
  private:
   bool spill_levels(std::span<Partition* const> partitions) const;
   bool spill_slices(std::span<Partition* const> partitions);
+  bool fold_filters(std::span<Partition* const> partitions) const;
   void choose_victims(std::span<Partition* const> partitions);
   bool split_a_slice(std::span<Partition* const> partitions);
 

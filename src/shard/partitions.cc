@@ -13,6 +13,7 @@ Partitions::Partitions(const Model& model, const Layout& layout, const ShardOpti
       outbox(model.state_words() + 1, options.batch_bytes),
       record_words_(model.state_words() + 1),
       overflow_(arena, file),
+      candidates_(file, record_words_, options.candidate_bytes),
       fingerprinter_(model.state_words(), model.progress_fields(), layout),
       routes_(layout.partitions, kRouteNowhere),
       by_number_(layout.partitions) {}
@@ -54,6 +55,8 @@ void Partitions::clear(uint32_t partition) {
 // Works in rounds, so that one round's buckets are fetched from memory while the next round is hashed.
 bool Partitions::absorb(std::span<const uint64_t> records, Strays strays) {
   make_room();
+  if (candidates_.deciding()) settle();
+  while (candidates_.full()) settle();
   std::array<std::array<Probe, kRecordsPerRound>, 2> rounds;
   std::array<WordSums, kRecordsPerRound> all_sums;
   std::span<Probe> fetching;
@@ -86,7 +89,7 @@ bool Partitions::absorb(std::span<const uint64_t> records, Strays strays) {
 }
 
 // Sorts them out without a branch, since none could be predicted.
-std::span<Partitions::Probe> Partitions::without_repeats(std::span<Probe> probes) {
+std::span<Probe> Partitions::without_repeats(std::span<Probe> probes) {
   struct Repeat {
     const uint64_t* record;
     Fingerprint fingerprint;
@@ -107,7 +110,7 @@ std::span<Partitions::Probe> Partitions::without_repeats(std::span<Probe> probes
   return probes.first(kept);
 }
 
-std::span<Partitions::Probe> Partitions::prefetch(std::span<Probe> probes) {
+std::span<Probe> Partitions::prefetch(std::span<Probe> probes) {
   for (Probe& probe : probes) {
     probe.slice = probe.partition->visited.slice_for(probe.progress, probe.fingerprint);
     if (probe.slice == nullptr) [[unlikely]] {
@@ -121,28 +124,38 @@ std::span<Partitions::Probe> Partitions::prefetch(std::span<Probe> probes) {
   return probes;
 }
 
-void Partitions::run(std::span<const Probe> probes) {
-  for (const Probe& probe : probes) {
-    const SortedRun* spilled = probe.slice->run.get();
-    if (spilled != nullptr && spilled->may_hold(probe.fingerprint) && spilled->holds(probe.fingerprint))
-      continue;
-    const Insertion insertion = probe.slice->table.insert(probe.fingerprint);
-    if (insertion == Insertion::kPresent) {
-      // Its first may have been in the same round.
-      if (recent_.holds(probe.fingerprint))
-        recent_.skip_mask(probe.fingerprint) |= probe.record[state_words()];
-      continue;
-    }
-    if (insertion == Insertion::kNew) [[likely]] {
-      if (uint64_t* mask = probe.partition->found.add(probe.record, probe.fingerprint, probe.progress)) {
-        recent_.add(probe.fingerprint, mask);
-        continue;
-      }
-      probe.slice->table.erase(probe.fingerprint);
-    }
-    out_of_memory = true;
+[[gnu::always_inline]] inline void Partitions::insert(const Probe& probe) {
+  const Insertion insertion = probe.slice->table.insert(probe.fingerprint);
+  if (insertion == Insertion::kPresent) {
+    // Its first may have been in the same round.
+    if (recent_.holds(probe.fingerprint)) recent_.skip_mask(probe.fingerprint) |= probe.record[state_words()];
     return;
   }
+  if (insertion == Insertion::kNew) [[likely]] {
+    if (uint64_t* mask = probe.partition->found.add(probe.record, probe.fingerprint, probe.progress)) {
+      return recent_.add(probe.fingerprint, mask);
+    }
+    probe.slice->table.erase(probe.fingerprint);
+  }
+  out_of_memory = true;
+}
+
+void Partitions::run(std::span<const Probe> probes) {
+  for (const Probe& probe : probes) {
+    if (const SortedRun* spilled = probe.slice->run.get();
+        spilled != nullptr && spilled->may_hold(probe.fingerprint)) {
+      candidates_.add(probe);
+    } else if (!out_of_memory) {
+      insert(probe);
+    }
+  }
+}
+
+bool Partitions::settle() {
+  if (settled()) return false;
+  make_room();
+  for (const Probe& probe : candidates_.decide()) insert(probe);
+  return true;
 }
 
 bool Partitions::make_room() {
@@ -166,6 +179,7 @@ void Partitions::erase_found() {
 
 void Partitions::start_level(size_t frontier_states) {
   for (Partition* partition : owned_) partition->expanded = partition->probes = 0;
+  candidates_.clear();
   recent_.start_level(frontier_states);
 }
 

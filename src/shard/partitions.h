@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "shard/arena.h"
+#include "shard/candidates.h"
 #include "shard/fingerprint.h"
 #include "shard/layout.h"
 #include "shard/outbox.h"
@@ -38,6 +39,10 @@ class Partitions {
 
   // Does a few milliseconds of splitting tables or of moving states to disk, if any is due. True if it did.
   bool make_room();
+
+  // Decides some of the candidates. False if there are none.
+  bool settle();
+  bool settled() const { return candidates_.empty(); }
 
   // Passes the progress and fingerprint of each state that is left in `reader` to `visit`.
   template <typename Visit>
@@ -75,21 +80,15 @@ class Partitions {
  private:
   static constexpr size_t kRecordsPerRound = 64;
 
-  struct Probe {
-    Fingerprint fingerprint;
-    Progress progress;
-    Slice* slice;
-    Partition* partition;
-    const uint64_t* record;
-  };
-
   void list_owned();
   std::span<Probe> without_repeats(std::span<Probe> probes);
   std::span<Probe> prefetch(std::span<Probe> probes);
   void run(std::span<const Probe> probes);
+  void insert(const Probe& probe);
 
   size_t record_words_;
   Overflow overflow_;
+  Candidates candidates_;
   Fingerprinter fingerprinter_;
   RecentStates recent_;
   Progress retired_below_ = 0;

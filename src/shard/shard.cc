@@ -156,6 +156,7 @@ std::optional<uint32_t> Shard::receive(std::string_view bytes, bool may_forward)
 std::optional<Batch> Shard::next_batch() { return impl_->partitions.outbox.next_batch(); }
 void Shard::flush() { impl_->partitions.outbox.flush(); }
 void Shard::flush(Route to) { impl_->partitions.outbox.flush(to); }
+bool Shard::settle() { return impl_->partitions.settle(); }
 bool Shard::make_room() { return impl_->partitions.make_room(); }
 bool Shard::out_of_memory() const { return impl_->partitions.out_of_memory; }
 
@@ -183,6 +184,7 @@ void Shard::clear_skip_masks() {
 void Shard::advance() {
   ensure(unexpanded() == 0, "a level was closed before its frontier was expanded");
   ensure(impl_->partitions.outbox.empty(), "a level was closed with records unsent");
+  ensure(impl_->partitions.settled(), "a level was closed before it was settled");
   ensure(!out_of_memory(), "a level was closed after it ran out of memory");
   for (Partition* partition : impl_->partitions.all()) partition->frontier.take(partition->found);
   impl_->count_frontier();

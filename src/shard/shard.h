@@ -4,7 +4,7 @@
 //
 //   set_routes(); seed();
 //   repeat:  expand(), next_batch() and receive(), then flush(), until the whole group is quiet;
-//            summary(); advance(); log encode_frontier() or encode_fingerprints(); retire()
+//            settle(); summary(); advance(); log encode_frontier() or encode_fingerprints(); retire()
 //
 // so level 0 is an open level that holds the initial state, over an empty frontier. Calls marked "between
 // levels" need an open level on which nothing has been done: the start, or after advance() or
@@ -84,9 +84,10 @@ struct LevelSummary {
 
 struct ShardOptions {
   size_t memory_budget_bytes = std::numeric_limits<size_t>::max();  // Beside the process's limit.
-  size_t batch_bytes = 56 << 10;  // A batch is ready at this size, and passes it by less than one record.
-  size_t table_bytes = 16 << 20;  // A larger table is split.
-  Scratch* scratch = nullptr;     // Where states go when memory is short. It must outlive the shard.
+  size_t batch_bytes = 56 << 10;      // A batch is ready at this size, and passes it by less than one record.
+  size_t table_bytes = 16 << 20;      // A larger table is split.
+  size_t candidate_bytes = 64 << 20;  // Of the successors that are looked up on disk together.
+  Scratch* scratch = nullptr;         // Where states go when memory is short. It must outlive the shard.
 };
 
 // The scratch disk has lost or damaged states. Any call that reads states may throw it, and the shard is then
@@ -138,6 +139,10 @@ class Shard {
   // partition that was being imported cleared.
   bool out_of_memory() const;
 
+  // Successors that may be repeats of states on disk are not looked up at once. Once no more can arrive, call
+  // this until it is false. It takes a few milliseconds, or as long as a hundred reads.
+  bool settle();
+
   // What this shard has done in the open level so far. Not if out_of_memory().
   LevelSummary summary() const;
 
@@ -145,8 +150,8 @@ class Shard {
   // frontier's masks, so that expanding it gives the least finding whatever came before. Between levels.
   void clear_skip_masks();
 
-  // Closes the open level: its states become the frontier. Needs the frontier all expanded and every batch
-  // taken.
+  // Closes the open level: its states become the frontier. Needs the frontier all expanded, the level settled
+  // and every batch taken.
   void advance();
 
   // Forgets the open level's states, counters, findings and batches, and clears out_of_memory(). The frontier

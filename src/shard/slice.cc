@@ -10,10 +10,13 @@ constexpr size_t kFingerprintsPerMerge = 8 << 10;  // They stay in the cache.
 // Only fingerprints that were made to share their keys can run out of bits.
 bool has_bits_left(const Slice& slice) { return slice.table.multiplier() << 24 != 0; }
 
+int folds_of(const Slice& slice) { return slice.run ? slice.run->folds() : 0; }
+
 // Of the slice's keys, those whose first `bits` (0 or 1) are `side`. Null if the disk is full.
 std::unique_ptr<SortedRun> write_run(const Slice& slice, int bits, uint64_t side, Arena& arena,
                                      PageFile& file) {
-  auto run = std::make_unique<SortedRun>(arena, file, slice.table.multiplier() << bits, slice.size() >> bits);
+  auto run = std::make_unique<SortedRun>(arena, file, slice.table.multiplier() << bits, slice.size() >> bits,
+                                         folds_of(slice));
   const size_t per_merge = slice.run ? 4 * kFingerprintsPerMerge : kFingerprintsPerMerge;
   const uint64_t span = UINT64_MAX >> std::max<int>(bits, std::bit_width(slice.size() / per_merge));
   std::vector<Fingerprint> fingerprints;
@@ -43,7 +46,7 @@ bool Slice::split(Arena& arena) {
 }
 
 bool Slice::spill(Arena& arena, PageFile& file) {
-  if (!arena.reserve(SortedRun::memory_bytes(size()))) return false;
+  if (!arena.reserve(SortedRun::memory_bytes(size(), folds_of(*this)))) return false;
   if (size() * kTightBytesPerFingerprint <= arena.table_bytes || !has_bits_left(*this)) {
     std::unique_ptr<SortedRun> merged = write_run(*this, 0, 0, arena, file);
     if (!merged) return false;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cstring>
+#include <functional>
 #include <numeric>
 #include <ranges>
 
@@ -12,37 +13,52 @@ namespace {
 constexpr size_t kFilterBytesPerFingerprint = 2;
 constexpr size_t kFingerprintsPerIndexByte = 10;
 
-// As the arena gives memory: a power of two, or a whole number of segments.
-size_t filter_bytes(size_t count) {
-  const size_t bytes = std::max(count * kFilterBytesPerFingerprint, kCacheLineBytes);
-  return bytes < kSegmentBytes ? std::bit_floor(bytes + bytes / 3)
-                               : (bytes + kSegmentBytes / 2) / kSegmentBytes * kSegmentBytes;
+// A power of two, so that it can be folded again and again.
+size_t filter_bytes_for(size_t count, int folds) {
+  const size_t bytes = std::max(count * kFilterBytesPerFingerprint >> folds, kCacheLineBytes);
+  return std::bit_ceil(bytes - bytes / 4);
 }
 
 }  // namespace
 
-size_t SortedRun::memory_bytes(size_t count) {
-  return filter_bytes(count) + count / kFingerprintsPerIndexByte;
+size_t SortedRun::memory_bytes(size_t count, int folds) {
+  return filter_bytes_for(count, folds) + count / kFingerprintsPerIndexByte;
 }
 
-SortedRun::SortedRun(Arena& arena, PageFile& file, uint64_t multiplier, size_t count)
+SortedRun::SortedRun(Arena& arena, PageFile& file, uint64_t multiplier, size_t count, int folds)
     : multiplier_(multiplier),
-      lines_(filter_bytes(count) / sizeof(Line)),
+      folds_(folds),
+      lines_(filter_bytes_for(count, folds) / sizeof(Line)),
       index_bytes_(count / kFingerprintsPerIndexByte),
       arena_(arena),
       file_(file) {
-  const size_t bytes = std::min(lines_, kLinesPerSegment) * sizeof(Line);
   while (filter_.size() * kLinesPerSegment < lines_) {
-    filter_.push_back(static_cast<Line*>(std::memset(arena_.allocate(bytes), 0, bytes)));
+    filter_.push_back(static_cast<Line*>(std::memset(arena_.allocate(segment_bytes()), 0, segment_bytes())));
   }
   blocks_.reserve(count / kPerBlock + 1);
   arena_.charge(index_bytes_);
 }
 
 SortedRun::~SortedRun() {
-  for (Line* segment : filter_) arena_.release(segment, std::min(lines_, kLinesPerSegment) * sizeof(Line));
+  for (Line* segment : filter_) arena_.release(segment, segment_bytes());
   for (const auto& [offset, bytes] : pages_) file_.release(offset, bytes);
   arena_.refund(index_bytes_);
+}
+
+// A key's line is its share of the lines, rounded down, so with half as many it is half the number.
+void SortedRun::fold() {
+  for (size_t index = 0; index < lines_ / 2; ++index) {
+    std::ranges::transform(line(2 * index), line(2 * index + 1), line(index).begin(), std::bit_or());
+  }
+  const size_t old_bytes = segment_bytes();
+  lines_ /= 2;
+  ++folds_;
+  if (segment_bytes() < old_bytes) {
+    filter_.insert(filter_.begin(), static_cast<Line*>(std::memcpy(arena_.allocate(segment_bytes()),
+                                                                   filter_[0], segment_bytes())));
+  }
+  for (const size_t kept = filter_.size() / 2; filter_.size() > kept; filter_.pop_back())
+    arena_.release(filter_.back(), old_bytes);
 }
 
 // Keys are spread evenly, so one pass of counting leaves each near its place.
@@ -73,9 +89,9 @@ bool SortedRun::append(std::span<const Fingerprint> fingerprints) {
       blocks_.push_back({fingerprint});
     }
     write_fingerprint(fingerprint, &unwritten_[unwritten_.size() - kBlockBytes + place * kFingerprintBytes]);
-    Line& line = line_of(fingerprint);
+    Line& words = line_of(fingerprint);
     uint64_t bits = filter_bits(fingerprint);
-    for (size_t word = 0; word < line.size(); ++word, bits >>= 6) line[word] |= uint64_t{1} << (bits % 64);
+    for (size_t word = 0; word < words.size(); ++word, bits >>= 6) words[word] |= uint64_t{1} << (bits % 64);
     digest_ += fingerprint.digest();
     size_ = ++written_;
   }
@@ -113,10 +129,6 @@ size_t SortedRun::block_of(Order order) const {
 FingerprintRun SortedRun::entries_of(size_t block, std::span<const char> bytes) const {
   verify_page(bytes, blocks_[block].checksum);
   return {0, std::min(kPerBlock, written_ - block * kPerBlock), {bytes.data(), bytes.size()}};
-}
-
-void SortedRun::read_ahead(Fingerprint fingerprint) const {
-  if (!blocks_.empty()) file_.prefetch(blocks_[block_of(order_of(fingerprint))].offset, kBlockBytes);
 }
 
 std::optional<size_t> SortedRun::position_of(Fingerprint fingerprint) const {

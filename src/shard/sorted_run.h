@@ -22,14 +22,20 @@ namespace ringcheck::shard {
 // One thread at a time. The arena and the file must outlive it.
 class SortedRun {
  public:
-  // For so many fingerprints, whose key is their high word times `multiplier`. The caller reserves
-  // memory_bytes(count) first.
-  SortedRun(Arena& arena, PageFile& file, uint64_t multiplier, size_t count);
+  // For so many fingerprints, whose key is their high word times `multiplier`. The filter starts as if it had
+  // been folded so many times. The caller reserves memory_bytes() first.
+  SortedRun(Arena& arena, PageFile& file, uint64_t multiplier, size_t count, int folds);
   ~SortedRun();
   SortedRun(const SortedRun&) = delete;
   SortedRun& operator=(const SortedRun&) = delete;
 
-  static size_t memory_bytes(size_t count);
+  static size_t memory_bytes(size_t count, int folds);
+
+  // Halves the filter, which then admits more, by uniting neighbouring lines. Only if filter_bytes() is more
+  // than kCacheLineBytes.
+  void fold();
+  int folds() const { return folds_; }
+  size_t filter_bytes() const { return lines_ * sizeof(Line); }
 
   // Writing: those of each call have greater keys than all before, in any order. Both are false if the disk
   // is full, and the run is then useless.
@@ -40,15 +46,17 @@ class SortedRun {
     __builtin_prefetch(&line_of(fingerprint));
   }
   bool may_hold(Fingerprint fingerprint) const {
-    const Line& line = line_of(fingerprint);
+    const Line& words = line_of(fingerprint);
     uint64_t all = 1;
     uint64_t bits = filter_bits(fingerprint);
-    for (size_t word = 0; word < line.size(); ++word, bits >>= 6) all &= line[word] >> (bits % 64);
+    for (size_t word = 0; word < words.size(); ++word, bits >>= 6) all &= words[word] >> (bits % 64);
     return all != 0;
   }
 
-  // Starts to read the block that holds() would.
-  void read_ahead(Fingerprint fingerprint) const;
+  // Of the block that holds() reads.
+  uint64_t offset_of(Fingerprint fingerprint) const {
+    return blocks_.empty() ? 0 : blocks_[block_of(order_of(fingerprint))].offset;
+  }
   bool holds(Fingerprint fingerprint) const { return position_of(fingerprint).has_value(); }
   // False if it was not there.
   bool erase(Fingerprint fingerprint);
@@ -77,9 +85,11 @@ class SortedRun {
   }
   Order order_of(Fingerprint fingerprint) const { return {fingerprint.high * multiplier_, fingerprint.low}; }
   Line& line_of(Fingerprint fingerprint) const {
-    const size_t index = (Wide{order_of(fingerprint).first} * lines_) >> 64;
-    return filter_[index / kLinesPerSegment][index % kLinesPerSegment];
+    return line((Wide{order_of(fingerprint).first} * lines_) >> 64);
   }
+
+  Line& line(size_t index) const { return filter_[index / kLinesPerSegment][index % kLinesPerSegment]; }
+  size_t segment_bytes() const { return std::min(filter_bytes(), kSegmentBytes); }
 
   std::vector<Fingerprint> sorted(std::span<const Fingerprint> fingerprints) const;
   bool write_page();
@@ -88,6 +98,7 @@ class SortedRun {
   std::optional<size_t> position_of(Fingerprint fingerprint) const;
 
   uint64_t multiplier_;
+  int folds_;
   size_t lines_;
   std::vector<Line*> filter_;
   std::vector<Block> blocks_;

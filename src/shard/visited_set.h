@@ -45,6 +45,11 @@ class VisitedSet {
     return slice;
   }
 
+  // There must be a slice for it.
+  uint64_t key(Progress progress, Fingerprint fingerprint) const {
+    return roots_.at(progress).table.key(fingerprint);
+  }
+
   // Of those that have not been split.
   void for_each_slice(const std::function<void(Slice&)>& visit);
 

@@ -65,7 +65,7 @@ class Group {
       moved = false;
       for (const auto& member : members) {
         member->flush();
-        moved |= deliver(*member);
+        moved |= deliver(*member) || member->settle();
       }
     }
   }

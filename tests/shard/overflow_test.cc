@@ -16,7 +16,10 @@ constexpr size_t kSmallBudgetBytes = 900 << 10;
 class Overflowing : public testing::Test {
  protected:
   ShardOptions tight(MemoryScratch& scratch) const {
-    return {.memory_budget_bytes = kSmallBudgetBytes, .table_bytes = 32 << 10, .scratch = &scratch};
+    return {.memory_budget_bytes = kSmallBudgetBytes,
+            .table_bytes = 32 << 10,
+            .candidate_bytes = 16 << 10,
+            .scratch = &scratch};
   }
 
   static std::vector<Tally> run(Group& group, size_t levels) {
@@ -50,6 +53,15 @@ TEST_F(Overflowing, FindsTheSameLevelsWithinItsBudget) {
     EXPECT_TRUE(sweep || group.members[0]->disk_bytes() > kSmallBudgetBytes);
   }
   EXPECT_EQ(scratch_.quota.used_bytes(), 0);
+}
+
+TEST_F(Overflowing, GoesOnWithLessThanAByteOfMemoryForEachState) {
+  const LanesOptions lanes = {.lanes = 5, .length = 15, .back_edges = true};
+  Group group(
+      lanes_model(lanes), {}, 1,
+      {.memory_budget_bytes = lanes_state_count(lanes) - 1, .table_bytes = 256 << 10, .scratch = &scratch_});
+  group.finish();
+  EXPECT_EQ(group.audit().count, lanes_state_count(lanes));
 }
 
 TEST_F(Overflowing, SplitsLargeTablesWithNoDiskAtAll) {
