@@ -4,6 +4,11 @@
 #include <utility>
 
 namespace ringcheck::search {
+namespace {
+
+constexpr const char* kLostPiece = "a piece of the log is missing or damaged";
+
+}  // namespace
 
 Loader::Loader(Setting& setting)
     : setting_(setting), context_(setting.context), plan_(setting.plan), stamp_(setting.stamp()) {
@@ -23,6 +28,31 @@ Loader::Loader(Setting& setting)
       link_to(source).await(true);
     }
   }
+  tell_sources();
+}
+
+void Loader::tell_sources() {
+  std::map<uint32_t, std::vector<uint64_t>> held;
+  if (const Log* log = setting_.log()) {
+    for (const auto& [id, place] : log->index()) {
+      if (arrivals_.contains(place.label.partition)) {
+        held[plan_.sources[place.label.partition]].push_back(id);
+      }
+    }
+  }
+  for (const auto& [source, partitions] : awaited_) {
+    if (source != setting_.self) {
+      link_to(source).send(encode(PieceMessage::kHeld, held[source]));
+    }
+  }
+}
+
+bool Loader::may_send() const {
+  if (remote_.partitions.empty()) {
+    return false;
+  }
+  const Link& owner = link_to(plan_.owners[remote_.partitions.front()]);
+  return held_.contains(owner.peer()) && !owner.blocked();
 }
 
 void Loader::prepare_share() {
@@ -84,8 +114,7 @@ bool Loader::work() {
 }
 
 bool Loader::handle_next() {
-  const bool sent = !remote_.partitions.empty() &&
-                    !link_to(plan_.owners[remote_.partitions.front()]).blocked() && send_next(remote_);
+  const bool sent = may_send() && send_next(remote_);
   const bool received = !setting_.trouble && receive_next();
   return sent || received || (!ahead_.empty() && undo_next()) ||
          (!local_.partitions.empty() && send_next(local_));
@@ -143,9 +172,15 @@ bool Loader::send_next(Queue& queue) {
   if (!queue.source) {
     queue.source = source_of(partition);
   }
+  const bool local = plan_.owners[partition] == setting_.self;
+  Link& owner = link_to(plan_.owners[partition]);
+  const auto held = [&](uint64_t id) { return local || std::ranges::binary_search(held_[owner.peer()], id); };
+  if (const std::optional<uint64_t> id = queue.source ? queue.source->skip_if(held) : std::nullopt) {
+    local ? take_logged(*id) : owner.send(encode(PieceMessage::kNamed, *id));
+    return true;
+  }
   const std::optional<Piece> piece = queue.source ? queue.source->next() : std::nullopt;
-  if (!setting_.check(piece.has_value(), "a piece of the log is missing or damaged",
-                      TroubleKind::kDamagedLog)) {
+  if (!setting_.check(piece.has_value(), kLostPiece, TroubleKind::kDamagedLog)) {
     return true;
   }
   const bool last = piece->label.kind == PieceKind::kManifest;
@@ -153,12 +188,12 @@ bool Loader::send_next(Queue& queue) {
     queue.source.reset();
     queue.partitions.pop_front();
   }
-  if (plan_.owners[partition] == setting_.self) {
+  if (local) {
     take(piece->label, piece->bytes);
     return true;
   }
   handled_bytes_ += piece->bytes.size();
-  link_to(plan_.owners[partition]).send(encode(PieceMessage::kMoved, piece->label), piece->bytes);
+  owner.send(encode(PieceMessage::kMoved, piece->label), piece->bytes);
   if (Share& share = *context_.share; last && std::erase(share.partitions, partition) > 0) {
     share.shard.clear(partition);
     share.recorder.forget(partition);
@@ -186,15 +221,37 @@ bool Loader::receive_next() {
   }
   Reader reader(*link->peek());
   PieceMessage message{};
-  PieceLabel label;
-  reader(message, label);
-  if (setting_.check(reader.ok() && message == PieceMessage::kMoved &&
-                         label.id == piece_id(label, reader.rest(), stamp_),
-                     "a moved piece is damaged")) {
-    take(label, reader.rest());
+  reader(message);
+  if (message == PieceMessage::kHeld) {
+    reader(held_[link->peer()]);
+  } else if (message == PieceMessage::kNamed) {
+    take_logged(decode<uint64_t>(reader.rest()).value_or(0));
+  } else {
+    PieceLabel label;
+    reader(label);
+    const bool whole = message == PieceMessage::kMoved && label.id == piece_id(label, reader.rest(), stamp_);
+    if (setting_.check(reader.ok() && whole, "a moved piece is damaged")) {
+      take(label, reader.rest());
+    }
   }
   link->pop();
   return true;
+}
+
+// A waypoint is not read until a trace needs it.
+void Loader::take_logged(uint64_t id) {
+  Log* log = context_.log.get();
+  if (!setting_.check(log != nullptr && log->has(id), kLostPiece, TroubleKind::kDamagedLog)) {
+    return;
+  }
+  const Log::Place place = log->index().at(id);
+  if (place.label.kind == PieceKind::kWaypoint && arrivals_.contains(place.label.partition)) {
+    context_.share->recorder.waypoints.add_logged(place.label, place.bytes);
+    arrivals_[place.label.partition].piece_ids.push_back(id);
+  } else if (const auto piece = log->get(id);
+             setting_.check(piece.has_value(), kLostPiece, TroubleKind::kDamagedLog)) {
+    take(piece->label, piece->bytes);
+  }
 }
 
 void Loader::take(const PieceLabel& label, std::string_view bytes) {

@@ -1,10 +1,10 @@
 // The one way in which partitions reach their owners when an epoch begins, whatever the cause.
 //
 // A partition's source sends its pieces, from memory if it has them there and otherwise from its log, and the
-// manifest last. The owner believes none of it until the pieces are exactly those of the manifest. An owner
-// that has the partition at a later level keeps its tables, takes out the states that it has found since the
-// checkpoint, and loads only the frontier. The epoch's first round then holds the sum of all partitions
-// against the ledger.
+// manifest last. Pieces that the owner has in its own log, as a keeper does, are only named. The owner
+// believes none of it until the pieces are exactly those of the manifest. An owner that has the partition at
+// a later level keeps its tables, takes out the states that it has found since the checkpoint, and loads only
+// the frontier. The epoch's first round then holds the sum of all partitions against the ledger.
 #pragma once
 
 #include <cstdint>
@@ -45,6 +45,8 @@ class Loader {
   };
 
   void prepare_share();
+  void tell_sources();
+  bool may_send() const;
   bool in_memory(uint32_t partition) const;
   bool handle_next();
   bool undo_next();
@@ -53,6 +55,7 @@ class Loader {
   bool send_next(Queue& queue);
   std::optional<PieceSource> source_of(uint32_t partition) const;
   bool receive_next();
+  void take_logged(uint64_t id);
   void take(const PieceLabel& label, std::string_view bytes);
   void take_manifest(const Manifest& manifest, const Arrival& arrival);
   void arrived(const Manifest& manifest);
@@ -67,6 +70,7 @@ class Loader {
   std::optional<Undo> undo_;    // Of the first of them.
   Queue remote_;
   Queue local_;
+  std::map<MemberId, std::vector<uint64_t>> held_;  // By new owner, once it has said; ascending.
   std::map<uint32_t, Arrival> arrivals_;
   std::map<uint32_t, uint32_t> awaited_;  // By source: the partitions still to come.
 };

@@ -23,6 +23,13 @@ namespace ringcheck::search {
 
 class Log {
  public:
+  struct Place {
+    PieceLabel label;
+    uint32_t file = 0;
+    uint64_t offset = 0;
+    uint64_t bytes = 0;
+  };
+
   // Reads the index, and tells `knowledge` what the saved ledger holds.
   Log(MemberDisk& disk, uint64_t job, uint64_t budget_bytes, Knowledge& knowledge, size_t state_words);
 
@@ -33,6 +40,7 @@ class Log {
   // True if the log has the piece afterwards.
   bool put(const PieceLabel& label, std::string_view bytes);
   bool has(uint64_t id) const { return pieces_.contains(id); }
+  const std::map<uint64_t, Place>& index() const { return pieces_; }  // By id.
   bool has_all(const Manifest& manifest) const;
   // Nothing if the piece is missing or damaged.
   std::optional<Piece> get(uint64_t id);
@@ -57,12 +65,6 @@ class Log {
   bool crowded() const { return room_bytes() < budget_bytes_ / 8; }
 
  private:
-  struct Place {
-    PieceLabel label;
-    uint32_t file = 0;
-    uint64_t offset = 0;
-    uint64_t bytes = 0;
-  };
   using Slot = std::pair<uint32_t, uint32_t>;  // Level and partition.
 
   void read_ledger(Knowledge& knowledge, size_t state_words);

@@ -81,7 +81,7 @@ uint32_t Pacer::orders(bool copying_snapshot) const {
 }
 
 bool Pacer::wants_move() const {
-  if (rounds_ == 0) {
+  if (rounds_ == 0 || setting_.plan.members == 1) {
     return false;
   }
   if (last_.most_memory_permille >=

@@ -94,7 +94,9 @@ struct Holding {
 
 // The first byte of a payload on Lane::kPieces.
 enum class PieceMessage : uint8_t {
-  kMoved,    // A label and its piece, for the partition's new owner.
+  kHeld,     // From a new owner to a source: the ids of the pieces of those partitions that are in its log.
+  kMoved,    // A label and its piece, for the new owner,
+  kNamed,    // or only the id, of one that it holds.
   kOffer,    // The manifests of a checkpoint to be copied.
   kWant,     // The ids of those pieces that the keeper lacks.
   kCopy,     // A label and its piece, for the keeper.

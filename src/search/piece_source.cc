@@ -26,6 +26,16 @@ void PieceSource::skip_logged() {
   std::erase_if(waypoint_ids_, [&](uint64_t id) { return log_->has(id); });
 }
 
+std::optional<uint64_t> PieceSource::skip_if(const std::function<bool(uint64_t id)>& held) {
+  std::deque<uint64_t>& ids = logged_.empty() && stage_ == Stage::kRest ? waypoint_ids_ : logged_;
+  if (ids.empty() || !held(ids.front())) {
+    return std::nullopt;
+  }
+  const uint64_t id = ids.front();
+  ids.pop_front();
+  return id;
+}
+
 std::optional<Piece> PieceSource::next() {
   if (!logged_.empty()) {
     const uint64_t id = logged_.front();

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <cstring>
 #include <deque>
+#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -26,6 +27,8 @@ class PieceSource {
   // Leaves out the pieces that are in the log already.
   void skip_logged();
 
+  // Passes over the next piece and gives its id, if that is known without reading it and is `held`.
+  std::optional<uint64_t> skip_if(const std::function<bool(uint64_t id)>& held);
   // Nothing if the log has lost the piece. Not to be called after it has given the manifest.
   std::optional<Piece> next();
 

@@ -147,12 +147,14 @@ std::vector<std::vector<uint32_t>> latest_holders(const Census& census, const La
 
 void place_partitions(const Census& census, const Start& start, Plan& plan) {
   std::vector<Burden> burdens = burdens_of(census, start.layout);
+  const std::vector<std::vector<uint32_t>> logged_by = latest_holders(census, start.layout);
   for (uint32_t partition = 0; partition < start.holders.size(); ++partition) {
-    const std::vector<uint32_t>& holders = start.holders[partition];
-    // A partition whose owner has gone is best left with a log of it.
-    const uint32_t holder = holders[partition % holders.size()];
-    if (!burdens[partition].seat && holder < census.members) {
-      burdens[partition].seat = holder;
+    // A partition whose owner has gone or is leaving is best left with a log of it.
+    std::vector<uint32_t> heirs = start.holders[partition];
+    std::erase_if(heirs, [&](uint32_t holder) { return holder >= census.members; });
+    heirs = heirs.empty() ? logged_by[partition] : heirs;
+    if (!burdens[partition].seat && !heirs.empty()) {
+      burdens[partition].seat = heirs[partition % heirs.size()];
     }
   }
   const std::vector<double> speeds = relative_speeds(census);
@@ -166,7 +168,7 @@ void place_partitions(const Census& census, const Start& start, Plan& plan) {
   const bool recovering =
       std::ranges::any_of(census.inventories, [](const auto& it) { return it.halted.has_value(); });
   plan.owners = balance(seats, burdens, recovering || census.suspend ? 1.2 : 1.03);
-  plan.keepers = choose_keepers(plan.owners, census.members, latest_holders(census, start.layout));
+  plan.keepers = choose_keepers(plan.owners, census.members, logged_by);
   for (uint32_t partition = 0; partition < start.holders.size(); ++partition) {
     const std::vector<uint32_t>& holders = start.holders[partition];
     const bool at_hand = std::ranges::find(holders, plan.owners[partition]) != holders.end();

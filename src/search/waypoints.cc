@@ -71,6 +71,13 @@ void Waypoints::add(Piece piece) {
   chain.pieces.push_back(std::move(stored));
 }
 
+void Waypoints::add_logged(const PieceLabel& label, uint64_t bytes) {
+  Chain& chain = chains_[label.partition];
+  chain.last_level = label.level;
+  chain.pieces.push_back({label, bytes});
+  stored_bytes_ += bytes;
+}
+
 bool Waypoints::write_to_scratch(std::string_view bytes, Stored& stored) {
   if (room_.scratch != nullptr && (!file_ || file_bytes_ > room_.disk_bytes / kFilesPerDisk)) {
     file_ = room_.scratch->create();

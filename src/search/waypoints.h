@@ -58,6 +58,7 @@ class Waypoints {
 
   // Takes the next of a partition's pieces.
   void add(Piece piece);
+  void add_logged(const PieceLabel& label, uint64_t bytes);
   void forget(uint32_t partition);
 
   uint64_t stored_bytes() const { return stored_bytes_; }

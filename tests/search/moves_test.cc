@@ -97,6 +97,27 @@ TEST_F(Moves, TheLeaderIsDrainedAndReplacedByANewcomer) {
   EXPECT_EQ(group.leader().status().term, group.assignment.term);
 }
 
+TEST(Draining, AKeeperIsNotSentWhatItHasAlready) {
+  const LanesOptions lanes{.lanes = 3, .length = 30, .progress_lanes = 0};
+  MemberConfig config = small_config();
+  config.tuning.log_buffer_bytes = 100'000;
+  TestGroup group(lanes_model(lanes), config);
+  group.add_members(2);
+  group.assign();
+  ASSERT_TRUE(group.run_to_level(70));
+  const MemberId leaver = group.any_member();
+  group.unlist(leaver);
+  group.assignment.leaving = {leaver};
+  group.sent_bytes = 0;
+  group.assign();
+  ASSERT_TRUE(group.run_until([&] { return group.leader().status().term == group.assignment.term; }));
+  const uint64_t moved_bytes = 12 * group.leader().status().states / 2;
+  EXPECT_LT(group.sent_bytes, moved_bytes / 2);
+  const SearchOutcome outcome = group.finish();
+  expect_same_answer(outcome, on_one_thread(lanes));
+  EXPECT_EQ(outcome.recoveries, 0);
+}
+
 TEST_F(Moves, AGroupThatGrowsTwentyfoldGoesOnFromWhereItWas) {
   start(2, 20);
   group.add_members(38);

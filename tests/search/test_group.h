@@ -131,6 +131,7 @@ class TestGroup {
   uint32_t mishap_percent = 0;  // Of messages: as many are lost, as many repeated, and as many damaged.
   std::set<std::pair<MemberId, MemberId>> cuts;
   uint64_t messages = 0;
+  uint64_t sent_bytes = 0;
 
  private:
   struct Node : MemberNetwork, MemberClock {
@@ -156,6 +157,7 @@ class TestGroup {
 
   void carry(MemberId from, MemberId to, Message message) {
     ++messages;
+    sent_bytes += message->size();
     const auto mishap = [&] { return random() % 100 < mishap_percent; };
     if (cuts.contains({from, to}) || mishap()) {
       return;
