@@ -1,6 +1,9 @@
 #include "search/checkpoint_schedule.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
+#include <utility>
 
 namespace ringcheck::search {
 namespace {
@@ -36,7 +39,11 @@ void CheckpointSchedule::closed_round(const RoundReport& all) {
       context_.config.tuning.logging_percent / 100.0 * (account_.logs_levels ? 1 : kSnapshotsShare);
   const double share = again ? 1 : calm_share;
   account_.credit_us += share * static_cast<double>(now_us - now_us_) - static_cast<double>(all.logging_us);
-  account_.logs_levels = (all.orders & kLogLevel) != 0;
+  const bool logged = std::exchange(account_.logs_levels, (all.orders & kLogLevel) != 0);
+  if (logged && !account_.logs_levels && plan_.logging && plan_.leader == context_.config.self) {
+    context_.note = fmt::format("stops logging at level {}: {}", context_.share->level,
+                                failed_ ? "a disk is full" : "it takes too much of the time");
+  }
   now_us_ = now_us;
   failed_ = all.checkpoint_failed;
   disk_too_small_ = all.disk_too_small;

@@ -40,7 +40,7 @@ class Member {
   // do at once. Otherwise call it after the next input, and at least every 20 ms.
   bool work();
 
-  // For the operator's log, if the last work() planned an epoch or failed to write a checkpoint; otherwise
+  // For the operator's log, if the last work() planned an epoch or had trouble with the log; otherwise
   // empty. It reads on from "job 7 ".
   std::string take_note();
 

@@ -93,6 +93,8 @@ void Judge::see_worker_log(Node node, const std::string& line) {
     world_.count("epochs out of memory");
   } else if (mentions(line, "a piece of the log is missing or damaged") && disk_faults_) {
     world_.count("damaged logs found");
+  } else if (mentions(line, " stops logging at ")) {
+    world_.count("logs stopped");
   } else if (mentions(line, "cannot write its checkpoint")) {
     world_.count("checkpoints that did not fit");
   } else if (mentions(line, "the trace needs a level that was not kept") &&
