@@ -38,17 +38,22 @@ class Resizer {
       if (worker.resident == nullptr && state.ready(worker) && !is_awaited(state, worker))
         free_.push_back(&worker);
     }
-    std::ranges::stable_sort(free_, {}, [&](const WorkerEntry* worker) {
-      return std::tuple(!swift(*worker), !worker->holds.empty(), ~worker->memory_limit_bytes);
+    std::ranges::sort(free_, {}, [&](const WorkerEntry* worker) {
+      return std::tuple(!swift(*worker), !worker->holds.empty(), ~worker->memory_limit_bytes,
+                        std::string_view(worker->name));
     });
   }
 
   void run() {
     for (const Share& share : running_) meet_need(share);
-    std::ranges::stable_sort(running_, {}, [](const Share& s) { return 1.0 * s.job->size() / s.target; });
+    std::ranges::sort(running_, {},
+                      [](const Share& s) { return std::pair(1.0 * s.job->size() / s.target, s.job->id()); });
     for (const Share& share : running_) grow(share);
     std::for_each(running_.rbegin(), running_.rend(), [&](const Share& share) { shrink(share); });
-    for (const Share& share : running_) let_go(share);
+    for (const Share& share : running_) {
+      replace_slow(share);
+      let_go(share);
+    }
   }
 
  private:
@@ -63,16 +68,14 @@ class Resizer {
            state_.now_ms - job.assigned_ms >= gaps * (state_.options.resize_gap_ms + move_ms);
   }
 
-  // Gives the job up to `count` free workers that suit, and says how many.
-  uint32_t take(JobEntry& job, uint32_t count, const std::function<bool(const WorkerEntry&)>& suits) {
-    uint32_t taken = 0;
+  // Gives the job up to `count` free workers that suit.
+  void take(JobEntry& job, uint32_t count, const std::function<bool(const WorkerEntry&)>& suits) {
     std::erase_if(free_, [&](WorkerEntry* worker) {
-      if (taken == count || state_.excludes(job, *worker) || !suits(*worker)) return false;
+      if (count == 0 || state_.excludes(job, *worker) || !suits(*worker)) return false;
       state_.settle(job, *worker);
-      ++taken;
+      --count;
       return true;
     });
-    return taken;
   }
 
   uint32_t spare() const { return free_.size() - std::min<size_t>(free_.size(), lacking_); }
@@ -127,9 +130,9 @@ class Resizer {
     const uint32_t size = job.size();
     if (size < share.need || size >= share.target) return;
     const auto is_swift = [&](const WorkerEntry& worker) { return swift(worker); };
-    const uint32_t step = std::min<uint32_t>({share.target - size, spare(),
-                                              static_cast<uint32_t>(std::ranges::count_if(
-                                                  free_, [&](const WorkerEntry* w) { return swift(*w); }))});
+    const uint32_t swift_workers =
+        std::ranges::count_if(free_, is_swift, [](auto* worker) -> auto& { return *worker; });
+    const uint32_t step = std::min({share.target - size, spare(), swift_workers});
     if (job.changed || (2 * step >= size && may_move(job, 1)) || (10 * step >= size && may_move(job, 4))) {
       take(job, step, is_swift);
     }
@@ -152,8 +155,7 @@ class Resizer {
     }
   }
 
-  // Slow members, guests and those on draining workers leave once the rest can do without them.
-  void let_go(const Share& share) {
+  void replace_slow(const Share& share) {
     JobEntry& job = *share.job;
     for (const MemberId id : may_move(job, 1) ? job.progress.slow : std::vector<MemberId>()) {
       if (job.member(id) == nullptr || !job.member(id)->stays()) continue;
@@ -161,6 +163,11 @@ class Resizer {
       take(job, std::min(spare(), 1U), [&](const WorkerEntry& worker) { return swift(worker); });
       if (job.size() > share.need) job.member(id)->leaving = job.changed = true;
     }
+  }
+
+  // Guests and members on draining workers leave once the rest can do without them.
+  void let_go(const Share& share) {
+    JobEntry& job = *share.job;
     const uint32_t size = job.size();
     // A guest that is still compiling has nothing to hand over, and may be short of memory where it is.
     const auto compiles = [](const auto& member) {

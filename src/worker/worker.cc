@@ -110,14 +110,13 @@ void Worker::link_reset(WorkerId peer) {
 
 // The core goes to the task with work whose turn is first. One that has no work saves up no turns.
 bool Worker::search() {
-  std::vector<Task*> order;
-  order.reserve(tasks_.size());
-  for (const auto& [job, task] : tasks_) order.push_back(task.get());
-  std::ranges::stable_sort(order, {}, &Task::turn);
-  return std::ranges::any_of(order, [&](Task* task) {
-    turn_ = task->turn = std::max(task->turn, turn_);
-    return task->work();
-  });
+  std::multimap<uint64_t, Task*> queue;
+  for (const auto& [job, task] : tasks_) queue.emplace(task->turn, task.get());
+  for (const auto& [turn, task] : queue) {
+    turn_ = task->turn = std::max(turn, turn_);
+    if (task->work()) return true;
+  }
+  return false;
 }
 
 bool Worker::work() {

@@ -9,6 +9,8 @@ from local_cluster import ROOT, eventually, is_alive
 
 PORT = 25900
 LANES = ROOT / "examples" / "lanes.ring"
+SLOW_STEP = ROOT / "tests" / "cli" / "slow-step.ring"
+BRANCH = "if (a > {}) {{ b = b * 3 + a; }} a = a + b;"
 # Far less than any of these jobs would take, and far more than a loaded machine needs.
 SOON_S = 20
 
@@ -53,8 +55,9 @@ def is_clean(cluster):
 
 @pytest.mark.parametrize("kind", ["slow-step", "wide-choice", "slow-compile", "large"])
 def test_a_job_delays_no_other_and_leaves_nothing_once_cancelled(cluster, tmp_path, kind):
-    variant = {"slow-compile": [long_program(tmp_path, "if (a > {}) {{ b = b * 3 + a; }} a = a + b;")],
-               "large": [LANES, "-D", "LANES=12", "-D", "STATES=6"]}.get(kind, [ROOT / "tests" / "cli" / f"{kind}.ring"])
+    variant = {"slow-step": [SLOW_STEP], "wide-choice": [SLOW_STEP.with_name("wide-choice.ring")],
+               "slow-compile": [long_program(tmp_path, BRANCH)],
+               "large": [LANES, "-D", "LANES=12", "-D", "STATES=6"]}[kind]
     jobs = [cluster.jobs("submit", *variant, "--no-reuse")[0]["job"] for _ in range(2)]
     eventually(lambda: (cluster.call(0, f"/jobs/{jobs[1]}")["seconds"] or 0) > 3)
     [small] = cluster.jobs("submit", LANES, "--no-reuse", "--wait", timeout_s=SOON_S)
@@ -85,13 +88,14 @@ def test_a_short_job_passes_a_long_one_which_then_goes_on(cluster):
     [long] = cluster.jobs("wait", long["job"])
     assert (long["verdict"], long["states"]) == ("safe", 36 ** 5)
     log = (cluster.dir / "logs" / "worker-0.log").read_text()
-    assert " from level 0 " not in [line for line in log.splitlines() if f"job {long['job']} begins" in line][-1]
+    epochs = [line for line in log.splitlines() if f"job {long['job']} begins" in line]
+    assert " from level 0 " not in epochs[-1]
 
 
 @pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGINT])
 def test_nodes_stop_on_a_signal_in_the_middle_of_a_step(cluster, tmp_path, number):
     cluster.up()
-    slow = [ROOT / "tests" / "cli" / "slow-step.ring", long_program(tmp_path, "if (a > {}) {{ b = b * 3 + a; }} a = a + b;")]
+    slow = [SLOW_STEP, long_program(tmp_path, BRANCH)]
     jobs = [job["job"] for path in slow for job in cluster.jobs("submit", path, "--no-reuse")]
     time.sleep(1)
     pids = [node["pid"] for node in cluster.nodes().values()]
