@@ -67,7 +67,11 @@ idle the whole cluster. For the same reason the extra half is waived when worker
 
 The wide night with its parameters cut to a half or two thirds, 5.7e8 states, ran on `up --workers 6 --worker-memory 500M` on a busy
 machine. It took 61 s, and the workers were busy for 88% of that. Jobs were set aside about 40 times, and each went on from the level at which it had
-stopped. No worker passed 440 MiB.
+stopped. No worker passed 440 MiB. 0.1.0 gave the same counts in 97 s, requeued four jobs, and took up to 652 MiB. Each is one run, and the search
+had changed too, so the gain is not the scheduler's alone.
+
+On three workers with six long jobs of the same user, a job of 17.6 s took 18.1 s. Small jobs of 923,521 states took 0.25 to 0.37 s at the 95th
+percentile, client included, also beside `slow-step.ring` and `wide-choice.ring`. After a cancel of everything, the memory was back in 0.5 s and the disk in 0.7 s.
 
 ## Ending a job only on evidence
 

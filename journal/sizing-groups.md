@@ -1,5 +1,7 @@
 # How many large jobs to admit, and how to size their groups
 
+These were 0.1.0's rules; `one-line-of-jobs.md` has what replaced them.
+
 A job's size is unknown until it ends. Admit too many and they fill the fleet's memory with none finished; move partitions too
 often and the searches stand still. A night on 1,000 machines is too dear to try each rule on, so `night_model` runs the real
 `Scheduler` against modelled searches.
