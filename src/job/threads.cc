@@ -137,7 +137,7 @@ class ThreadGroup {
       if (members_ < threads_ && (crowded || wide)) {
         assign(threads_);
       }
-      // With a core to spare, this overlaps the pilot.
+      // With a core to spare, this overlaps the choice of a layout.
       if ((status.large || (members_ > 1 && options_.spread_after_states > 0)) &&
           !std::exchange(optimising_, true)) {
         optimise();

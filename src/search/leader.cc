@@ -202,17 +202,27 @@ std::string Leader::note_on(const Plan& plan) const {
 }
 
 bool Leader::work() {
-  Knowledge& knowledge = context_.knowledge;
-  if (!awaited_.empty() || planned_ || wanted_members_ > 0 || knowledge.settled()) {
+  if (!awaited_.empty() || planned_ || wanted_members_ > 0 || context_.knowledge.settled()) {
     return false;
   }
+  if (!afresh_) {
+    judge_survey();
+  }
+  if (std::optional<Plan> plan = afresh_ ? make_plan(context_, census_, *afresh_, chooser_) : std::nullopt) {
+    send_plan(std::move(*plan));
+  }
+  return true;
+}
+
+void Leader::judge_survey() {
+  Knowledge& knowledge = context_.knowledge;
   // Only now, since this member's own run may have been going on. A member whose ledger is at odds with the
   // leader's will refuse the plan, as a failed check.
   for (const Inventory& inventory : census_.inventories) {
     knowledge.learn(inventory.news, context_.model->state_words());
   }
   if (knowledge.settled()) {
-    return true;
+    return;
   }
   History& history = knowledge.history;
   const Trouble* failed = trouble_of_kind(TroubleKind::kFailedCheck);
@@ -226,13 +236,17 @@ bool Leader::work() {
   }
   wanted_members_ = failed_check ? 0 : members_to_fit();
   if (knowledge.settled() || wanted_members_ > 0) {
-    return true;
+    return;
   }
   census_.by_memory = context_.vitals.cramped_members == census_.members;
   census_.distrust_memory = failed_check;
-  const bool afresh = (failed_check && history.failed_checks >= kChecksToStartAfresh) ||
-                      trouble_of_kind(TroubleKind::kSearchAgain) != nullptr;
-  Plan plan = make_plan(context_, census_, afresh);
+  afresh_ = (failed_check && history.failed_checks >= kChecksToStartAfresh) ||
+            trouble_of_kind(TroubleKind::kSearchAgain) != nullptr;
+}
+
+void Leader::send_plan(Plan plan) {
+  Knowledge& knowledge = context_.knowledge;
+  History& history = knowledge.history;
   history.recoveries += is_recovery(plan) ? 1 : 0;
   plan.lost_holders = is_recovery(plan) || plan.participants.size() > plan.members;
   history.most_members = std::max(history.most_members, plan.members);
@@ -248,7 +262,7 @@ bool Leader::work() {
   context_.note = note_on(plan);
   census_.inventories.clear();
   planned_ = true;
-  return true;
+  chooser_.reset();
 }
 
 }  // namespace ringcheck::search

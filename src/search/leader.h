@@ -34,6 +34,8 @@ class Leader {
  private:
   bool gave_up(const Inventory& inventory) const;
   const Trouble* trouble_of_kind(TroubleKind kind) const;
+  void judge_survey();
+  void send_plan(Plan plan);
   uint32_t members_to_fit();
   bool is_recovery(const Plan& plan) const;
   void halt_the_stranded();
@@ -49,6 +51,8 @@ class Leader {
   std::map<MemberId, uint32_t> awaited_;  // With their places in the census.
   std::map<MemberId, Standing> pausing_;  // Some of those awaited.
   std::map<Epoch, uint32_t> paused_;      // How many members have paused in each epoch.
+  std::optional<bool> afresh_;            // Set once the survey has been judged.
+  std::optional<LayoutChooser> chooser_;
   bool planned_ = false;
   uint32_t wanted_members_ = 0;
   std::vector<MemberId> slow_;

@@ -36,7 +36,7 @@ class Member {
   // A hint that messages to or from `peer` may have been lost, so that they are sent again sooner.
   void link_reset(MemberId peer);
 
-  // Works for a few milliseconds at most, apart from one pilot search a job. Returns true if there is more to
+  // Works for a few milliseconds at most, or one step of a thread. Returns true if there is more to
   // do at once. Otherwise call it after the next input, and at least every 20 ms.
   bool work();
 

@@ -4,11 +4,9 @@
 #include <cmath>
 #include <map>
 
-#include "base/error.h"
 #include "search/balance.h"
 #include "search/keepers.h"
 #include "search/sizing.h"
-#include "shard/pilot.h"
 
 namespace ringcheck::search {
 namespace {
@@ -73,7 +71,8 @@ Start latest_start(const Census& census, const Layout& layout, uint32_t end_leve
   return {layout};
 }
 
-Start choose_start(const Context& context, const Census& census, bool afresh) {
+std::optional<Start> choose_start(const Context& context, const Census& census, bool afresh,
+                                  std::optional<LayoutChooser>& chooser) {
   const uint32_t end_level = afresh ? 0 : context.knowledge.ledger.size();
   const bool shared = census.members > 1 || (context.log && context.is_large());
   std::optional<Start> best;
@@ -87,14 +86,12 @@ Start choose_start(const Context& context, const Census& census, bool afresh) {
   if (best || !shared) {
     return best.value_or(Start{});
   }
-  const uint32_t partitions = partitions_for(context, census.members);
-  const uint32_t members = context.log ? std::max(census.members, kUsualMembers) : census.members;
-  try {
-    return {choose_layout(*context.model, members, partitions)};
-  } catch (const InputError&) {
-    // The search will meet the same state and say so, unless it finds a violation first.
-    return {Layout{{}, partitions}};
+  if (!chooser) {
+    const uint32_t members = context.log ? std::max(census.members, kUsualMembers) : census.members;
+    chooser.emplace(*context.model, members, partitions_for(context, census.members));
   }
+  const std::optional<Layout> layout = chooser->work();
+  return layout ? std::optional(Start{*layout}) : std::nullopt;
 }
 
 // A partition would rather stay with its last owner, and failing that is given to whoever has most room.
@@ -196,8 +193,13 @@ std::vector<double> relative_speeds(const Census& census) {
   return speeds;
 }
 
-Plan make_plan(const Context& context, const Census& census, bool afresh) {
-  const Start start = choose_start(context, census, afresh);
+std::optional<Plan> make_plan(const Context& context, const Census& census, bool afresh,
+                              std::optional<LayoutChooser>& chooser) {
+  const std::optional<Start> chosen = choose_start(context, census, afresh, chooser);
+  if (!chosen) {
+    return std::nullopt;
+  }
+  const Start& start = *chosen;
   Plan plan{.participants = census.participants,
             .members = census.members,
             .leader = context.config.self,

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "search/context.h"
+#include "shard/projection/layout_chooser.h"
 
 namespace ringcheck::search {
 
@@ -20,8 +21,10 @@ struct Census {
 };
 
 // Goes on from the latest level of which every partition is in somebody's memory or log, and otherwise, or if
-// `afresh`, from level 0. It may run the pilot. The context's knowledge must hold that of the inventories.
-Plan make_plan(const Context& context, const Census& census, bool afresh);
+// `afresh`, from level 0. The context's knowledge must hold that of the inventories. Nothing while `chooser`,
+// which starts empty, is still choosing a new layout; then call it again.
+std::optional<Plan> make_plan(const Context& context, const Census& census, bool afresh,
+                              std::optional<LayoutChooser>& chooser);
 
 // The speed of each member, as a multiple of the median. It is 1 if it is unknown, or within the noise.
 std::vector<double> relative_speeds(const Census& census);

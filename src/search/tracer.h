@@ -16,7 +16,7 @@
 
 #include "search/beam.h"
 #include "search/context.h"
-#include "shard/record_stream.h"
+#include "shard/encoding/record_stream.h"
 
 namespace ringcheck::search {
 

@@ -8,7 +8,7 @@
 #include <optional>
 #include <vector>
 
-#include "shard/record_stream.h"
+#include "shard/encoding/record_stream.h"
 #include "shard/shard.h"
 
 namespace ringcheck::shard {

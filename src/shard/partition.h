@@ -2,8 +2,8 @@
 
 #include <cstdint>
 
-#include "shard/level_states.h"
-#include "shard/visited_set.h"
+#include "shard/store/level_states.h"
+#include "shard/store/visited_set.h"
 
 namespace ringcheck::shard {
 

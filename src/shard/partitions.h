@@ -8,14 +8,14 @@
 #include <span>
 #include <vector>
 
-#include "shard/arena.h"
 #include "shard/candidates.h"
-#include "shard/fingerprint.h"
+#include "shard/encoding/fingerprint.h"
 #include "shard/layout.h"
 #include "shard/outbox.h"
 #include "shard/overflow.h"
-#include "shard/page_file.h"
 #include "shard/recent_states.h"
+#include "shard/store/arena.h"
+#include "shard/store/page_file.h"
 
 namespace ringcheck::shard {
 

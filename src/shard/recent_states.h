@@ -13,7 +13,7 @@
 #include <vector>
 
 #include "base/error.h"
-#include "shard/fingerprint.h"
+#include "shard/encoding/fingerprint.h"
 
 namespace ringcheck::shard {
 

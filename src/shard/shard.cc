@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "base/memory_limit.h"
-#include "shard/record_stream.h"
+#include "shard/encoding/record_stream.h"
 #include "shard/shard_impl.h"
 
 namespace ringcheck {

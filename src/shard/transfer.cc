@@ -1,6 +1,6 @@
 // A Shard's partitions as bytes, for logs, moves and recovery.
-#include "shard/fingerprint_list.h"
-#include "shard/record_stream.h"
+#include "shard/encoding/fingerprint_list.h"
+#include "shard/encoding/record_stream.h"
 #include "shard/shard_impl.h"
 
 namespace ringcheck {

@@ -1,10 +1,10 @@
-#include "shard/codec.h"
+#include "shard/encoding/codec.h"
 
 #include <gtest/gtest.h>
 
 #include <random>
 
-#include "shard/record_stream.h"
+#include "shard/encoding/record_stream.h"
 
 namespace ringcheck::shard {
 namespace {

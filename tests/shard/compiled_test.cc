@@ -7,7 +7,7 @@
 #include "language/frontend.h"
 #include "random/generator.h"
 #include "shard/group.h"
-#include "shard/pilot.h"
+#include "shard/projection/layout_chooser.h"
 
 namespace ringcheck::shard {
 namespace {

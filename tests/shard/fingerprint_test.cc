@@ -1,4 +1,4 @@
-#include "shard/fingerprint.h"
+#include "shard/encoding/fingerprint.h"
 
 #include <gtest/gtest.h>
 

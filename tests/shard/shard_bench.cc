@@ -1,6 +1,6 @@
 // Searches on a group of shards in one thread, and prints what the data plane cost.
 // Usage: shard_bench FILE.ring [PARAMETER=VALUE]... [members=N] [partitions=N] [budget_mb=N]
-//   pilot=N  chooses the projection for a group of N; without it, the whole state is hashed
+//   group=N  chooses the projection for a group of N; without it, the whole state is hashed
 //   sweep=0  retires nothing
 //   log=1    also encodes each level's states and fingerprints
 #include <fmt/core.h>
@@ -12,7 +12,7 @@
 #include "compiler/compile.h"
 #include "language/frontend.h"
 #include "shard/group.h"
-#include "shard/pilot.h"
+#include "shard/projection/layout_chooser.h"
 
 namespace ringcheck::shard {
 namespace {
@@ -28,8 +28,8 @@ double user_seconds() {
 
 Layout layout_for(const Model& model, const Settings& settings) {
   const double start = user_seconds();
-  Layout layout = choose_layout(model, settings.at("pilot"), settings.at("partitions"));
-  fmt::print("{} words; pilot {:.3f} s, projection:", model.state_words(), user_seconds() - start);
+  Layout layout = choose_layout(model, settings.at("group"), settings.at("partitions"));
+  fmt::print("{} words; layout chosen in {:.3f} s, projection:", model.state_words(), user_seconds() - start);
   for (const Component& component : model.components()) {
     for (size_t word = 0; word < layout.projection.size(); ++word) {
       if ((layout.projection[word] & component.mask[word]) == 0) continue;
@@ -92,7 +92,7 @@ void measure(const std::shared_ptr<const Model>& model, const Settings& settings
 int main(int argc, char** argv) {
   using namespace ringcheck;
   if (argc < 2) return 2;
-  shard::Settings settings = {{"members", 1}, {"partitions", 1}, {"pilot", 1},
+  shard::Settings settings = {{"members", 1}, {"partitions", 1}, {"group", 1},
                               {"sweep", 1},   {"log", 0},        {"budget_mb", 30000}};
   std::map<std::string, std::string> defines;
   for (const std::string argument : std::span(argv + 2, argv + argc)) {

@@ -5,8 +5,8 @@
 #include <numeric>
 #include <random>
 
+#include "shard/encoding/record_stream.h"
 #include "shard/group.h"
-#include "shard/record_stream.h"
 #include "support/lanes_model.h"
 
 namespace ringcheck::shard {

@@ -1,4 +1,4 @@
-#include "shard/table.h"
+#include "shard/store/table.h"
 
 #include <gtest/gtest.h>
 

@@ -12,7 +12,7 @@
 #include <string_view>
 #include <vector>
 
-#include "shard/fingerprint.h"
+#include "shard/encoding/fingerprint.h"
 
 namespace ringcheck::shard {
 

@@ -1,5 +1,5 @@
 // Of a state that one call cannot expand, the first successors stand for all.
-#include "shard/pilot_sample.h"
+#include "shard/projection/state_sample.h"
 
 #include <algorithm>
 #include <bit>
@@ -7,21 +7,22 @@
 #include <memory>
 #include <string>
 #include <unordered_set>
+#include <utility>
 
-#include "shard/fingerprint.h"
-#include "shard/keys.h"
-#include "shard/record_stream.h"
+#include "shard/encoding/fingerprint.h"
+#include "shard/encoding/keys.h"
+#include "shard/encoding/record_stream.h"
 #include "shard/shard.h"
 
 namespace ringcheck::shard {
 namespace {
 
 // The search stops at a finding, or at the first of these.
-constexpr size_t kPilotWidth = 30'000;
-constexpr size_t kPilotStates = 400'000;
-constexpr size_t kPilotLevels = 5'000;
-constexpr size_t kPilotLevelWords = 4 << 20;  // Of one level's successors, for variants that branch widely.
-constexpr uint64_t kPilotWork = 300 << 20;    // Of each stage, for variants whose steps are slow.
+constexpr size_t kMostWidth = 30'000;
+constexpr size_t kMostStates = 400'000;
+constexpr size_t kMostLevels = 5'000;
+constexpr size_t kMostLevelWords = 4 << 20;  // Of one level's successors, for variants that branch widely.
+constexpr uint64_t kMostWork = 300 << 20;    // Of each stage, for variants whose steps are slow.
 constexpr size_t kStatesPerLook = 16;
 
 constexpr size_t kDiveLevels = 300;
@@ -33,7 +34,7 @@ constexpr size_t kTrialStates = 768;
 constexpr size_t kNarrowingFactor = 8;
 constexpr size_t kMaxParts = 64;
 
-struct PilotLevel {
+struct SearchedLevel {
   size_t width = 0;
   std::vector<std::string> pieces;
 
@@ -50,7 +51,7 @@ struct PilotLevel {
 };
 
 // About `count` of the level's states, chosen by their fingerprints.
-std::vector<uint64_t> pick_states(const PilotLevel& level, size_t words, size_t count) {
+std::vector<uint64_t> pick_states(const SearchedLevel& level, size_t words, size_t count) {
   const Fingerprinter fingerprinter(words, {});
   const std::vector<uint64_t> states = level.states(words);
   const uint64_t limit = UINT64_MAX / std::max(level.width, count) * count;
@@ -74,11 +75,11 @@ std::vector<uint64_t> some_of_each(const std::vector<std::vector<uint64_t>>& bea
 // The first levels have no deliveries, credits or failovers yet, so a projection that includes those looks
 // free there, and any one level has a bias of its own. This gives records from the middle half of a narrow
 // beam's way.
-std::vector<uint64_t> dive(const Model& model) {
+std::vector<uint64_t> dive(const Model& model, const OnWork& on_work) {
   const size_t stride = model.state_words() + 1;
   const Fingerprinter fingerprinter(model.state_words(), {});
   const std::unique_ptr<Expander> expander = model.expander();
-  expander->begin_levels(true);  // The pilot needs no long search for `stuck`.
+  expander->begin_levels(true);  // A sample needs no long search for `stuck`.
   std::vector<std::vector<uint64_t>> beams = {{model.initial_state().begin(), model.initial_state().end()}};
   beams[0].push_back(0);
   std::unordered_set<uint64_t> seen;
@@ -88,7 +89,8 @@ std::vector<uint64_t> dive(const Model& model) {
       const Expansion expansion = expander->expand({&beams.back()[at], stride});
       words_made += expansion.records.size();
       work += expansion.work;
-      if (!expansion.findings.empty() || words_made > kPilotLevelWords || work > kPilotWork)
+      on_work(expansion.work);
+      if (!expansion.findings.empty() || words_made > kMostLevelWords || work > kMostWork)
         return some_of_each(beams, stride);
       for (const uint64_t* child = expansion.records.data();
            child != expansion.records.data() + expansion.records.size(); child += stride) {
@@ -107,29 +109,30 @@ std::vector<uint64_t> dive(const Model& model) {
   return some_of_each(beams, stride);
 }
 
-std::vector<PilotLevel> search_some_levels(const Model& model) {
+std::vector<SearchedLevel> search_some_levels(const Model& model, const OnWork& on_work) {
   Shard shard(std::shared_ptr<const Model>(std::shared_ptr<void>(), &model), {});
   shard.expander().begin_levels(true);
   shard.set_routes(std::vector{kRouteHere});
-  shard.seed(dive(model));
+  shard.seed(dive(model, on_work));
   if (shard.out_of_memory()) throw std::bad_alloc();
   shard.advance();
-  std::vector<PilotLevel> levels;
+  std::vector<SearchedLevel> levels;
   for (uint64_t states = 0, work = 0; shard.unexpanded() > 0;) {
     levels.push_back({shard.unexpanded()});
     for (Shard::Cursor at; shard.encode_frontier(0, at, levels.back().pieces.emplace_back());) {
     }
     states += shard.unexpanded();
-    if (shard.unexpanded() >= kPilotWidth || states >= kPilotStates || levels.size() >= kPilotLevels) break;
-    while (shard.unexpanded() > 0) {
+    if (shard.unexpanded() >= kMostWidth || states >= kMostStates || levels.size() >= kMostLevels) break;
+    for (uint64_t counted = 0; shard.unexpanded() > 0;) {
       shard.expand(kStatesPerLook);
       if (shard.out_of_memory()) throw std::bad_alloc();
       const LevelSummary level = shard.summary();
-      if (level.least_finding || level.transitions * model.state_words() > kPilotLevelWords ||
-          work + level.work > kPilotWork)
+      work += level.work - counted;
+      on_work(level.work - std::exchange(counted, level.work));
+      if (level.least_finding || level.transitions * model.state_words() > kMostLevelWords ||
+          work > kMostWork)
         return levels;
     }
-    work += shard.summary().work;
     shard.advance();
   }
   return levels;
@@ -145,7 +148,7 @@ std::vector<std::vector<uint64_t>> part_masks(const Model& model) {
   return masks;
 }
 
-LevelSample sample_level(const PilotLevel& level, const std::vector<std::vector<uint64_t>>& masks) {
+LevelSample sample_level(const SearchedLevel& level, const std::vector<std::vector<uint64_t>>& masks) {
   const size_t words = masks.front().size();
   const std::vector<uint64_t> states = pick_states(level, words, kSampledStates);
   LevelSample sample = {level.width, std::vector<std::vector<uint64_t>>(masks.size())};
@@ -161,8 +164,8 @@ LevelSample sample_level(const PilotLevel& level, const std::vector<std::vector<
   return sample;
 }
 
-std::vector<uint64_t> parents_of(const std::vector<uint64_t>& states, const PilotLevel& before,
-                                 const Model& model) {
+std::vector<uint64_t> parents_of(const std::vector<uint64_t>& states, const SearchedLevel& before,
+                                 const Model& model, const OnWork& on_work) {
   const size_t words = model.state_words();
   const Fingerprinter fingerprinter(words, {});
   std::unordered_set<uint64_t> wanted;
@@ -173,10 +176,11 @@ std::vector<uint64_t> parents_of(const std::vector<uint64_t>& states, const Pilo
   const std::vector<uint64_t> candidates = before.states(words);
   std::vector<uint64_t> record(words + 1);
   std::vector<uint64_t> parents;
-  for (size_t at = 0, work = 0; at < candidates.size() && work < kPilotWork; at += words) {
+  for (size_t at = 0, work = 0; at < candidates.size() && work < kMostWork; at += words) {
     std::copy_n(&candidates[at], words, record.begin());
     const Expansion expansion = expander->expand(record);
     work += expansion.work;
+    on_work(expansion.work);
     const std::span<const uint64_t> children = expansion.records;
     for (size_t child = 0; child < children.size(); child += words + 1) {
       if (!wanted.contains(fingerprinter.fingerprint(&children[child]).high)) continue;
@@ -189,7 +193,7 @@ std::vector<uint64_t> parents_of(const std::vector<uint64_t>& states, const Pilo
 
 }  // namespace
 
-std::vector<uint64_t> PilotSample::mask_of(PartSet parts) const {
+std::vector<uint64_t> StateSample::mask_of(PartSet parts) const {
   std::vector<uint64_t> mask(masks.front().size());
   for (; parts != 0; parts &= parts - 1) {
     for (size_t word = 0; word < mask.size(); ++word) mask[word] |= masks[std::countr_zero(parts)][word];
@@ -197,7 +201,7 @@ std::vector<uint64_t> PilotSample::mask_of(PartSet parts) const {
   return mask;
 }
 
-PartSet PilotSample::changed_parts(const uint64_t* from, const uint64_t* to) const {
+PartSet StateSample::changed_parts(const uint64_t* from, const uint64_t* to) const {
   PartSet parts = 0;
   for (size_t part = 0; part < masks.size(); ++part) {
     for (size_t word = 0; word < masks[part].size(); ++word) {
@@ -207,16 +211,17 @@ PartSet PilotSample::changed_parts(const uint64_t* from, const uint64_t* to) con
   return parts;
 }
 
-PilotSample take_pilot_sample(const Model& model) {
-  const std::vector<PilotLevel> levels = search_some_levels(model);
-  const auto wide = std::ranges::max_element(levels, {}, &PilotLevel::width);
+StateSample take_state_sample(const Model& model, const OnWork& on_work) {
+  const std::vector<SearchedLevel> levels = search_some_levels(model, on_work);
+  const auto wide = std::ranges::max_element(levels, {}, &SearchedLevel::width);
   auto narrow = wide;
   while (narrow != levels.begin() && narrow->width * kNarrowingFactor > wide->width) --narrow;
-  PilotSample sample = {part_masks(model)};
+  StateSample sample = {part_masks(model)};
   sample.wide = sample_level(*wide, sample.masks);
   sample.narrow = sample_level(*narrow, sample.masks);
   sample.trial_states = pick_states(*wide, model.state_words(), kTrialStates);
-  if (wide != levels.begin()) sample.trial_parents = parents_of(sample.trial_states, *(wide - 1), model);
+  if (wide != levels.begin())
+    sample.trial_parents = parents_of(sample.trial_states, *(wide - 1), model, on_work);
   return sample;
 }
 

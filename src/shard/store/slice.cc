@@ -1,4 +1,4 @@
-#include "shard/slice.h"
+#include "shard/store/slice.h"
 
 #include <bit>
 

@@ -1,4 +1,4 @@
-#include "shard/page_file.h"
+#include "shard/store/page_file.h"
 
 #include <xxhash.h>
 

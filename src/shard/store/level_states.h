@@ -13,11 +13,11 @@
 #include <string>
 #include <vector>
 
-#include "shard/arena.h"
-#include "shard/codec.h"
-#include "shard/fingerprint.h"
-#include "shard/fingerprint_list.h"
-#include "shard/page_file.h"
+#include "shard/encoding/codec.h"
+#include "shard/encoding/fingerprint.h"
+#include "shard/encoding/fingerprint_list.h"
+#include "shard/store/arena.h"
+#include "shard/store/page_file.h"
 
 namespace ringcheck::shard {
 

@@ -10,8 +10,8 @@
 #include <cstdint>
 #include <vector>
 
-#include "shard/arena.h"
-#include "shard/fingerprint.h"
+#include "shard/encoding/fingerprint.h"
+#include "shard/store/arena.h"
 
 namespace ringcheck::shard {
 

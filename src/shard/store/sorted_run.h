@@ -12,10 +12,10 @@
 #include <span>
 #include <vector>
 
-#include "shard/arena.h"
-#include "shard/fingerprint.h"
-#include "shard/fingerprint_list.h"
-#include "shard/page_file.h"
+#include "shard/encoding/fingerprint.h"
+#include "shard/encoding/fingerprint_list.h"
+#include "shard/store/arena.h"
+#include "shard/store/page_file.h"
 
 namespace ringcheck::shard {
 

@@ -1,4 +1,4 @@
-#include "shard/visited_set.h"
+#include "shard/store/visited_set.h"
 
 #include <vector>
 

@@ -1,14 +1,18 @@
-// What the pilot keeps of a short search: how the parts of a state vary within a level, and a few states on
+// What is kept of a short search: how the parts of a state vary within a level, and a few states on
 // which to try out a pruning order.
 #pragma once
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <vector>
 
 #include "compiler/model.h"
 
 namespace ringcheck::shard {
+
+// Told of each call of an expander, with its Expansion::work. It may throw, to end the search.
+using OnWork = std::function<void(uint64_t work)>;
 
 // A bit for each part. A part is a component, or several if the model has more than 64.
 using PartSet = uint64_t;
@@ -18,7 +22,7 @@ struct LevelSample {
   std::vector<std::vector<uint64_t>> hashes;  // For each part, a hash of it in each sampled state.
 };
 
-struct PilotSample {
+struct StateSample {
   std::vector<std::vector<uint64_t>> masks;  // Of each part.
   LevelSample wide;                          // The widest level that was reached.
   LevelSample narrow;                        // One on the way to it.
@@ -30,6 +34,6 @@ struct PilotSample {
 };
 
 // A function of the model alone. Thread-safe.
-PilotSample take_pilot_sample(const Model& model);
+StateSample take_state_sample(const Model& model, const OnWork& on_work);
 
 }  // namespace ringcheck::shard

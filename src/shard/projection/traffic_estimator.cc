@@ -1,4 +1,4 @@
-#include "shard/pilot_trial.h"
+#include "shard/projection/traffic_estimator.h"
 
 namespace ringcheck::shard {
 namespace {
@@ -7,8 +7,12 @@ constexpr uint64_t kAllowedWork = 500 << 20;
 
 }  // namespace
 
-PilotTrial::PilotTrial(const Model& model, const PilotSample& sample)
-    : sample_(sample), words_(model.state_words()), fingerprinter_(words_, {}), expander_(model.expander()) {
+TrafficEstimator::TrafficEstimator(const Model& model, const StateSample& sample, const OnWork& on_work)
+    : sample_(sample),
+      on_work_(on_work),
+      words_(model.state_words()),
+      fingerprinter_(words_, {}),
+      expander_(model.expander()) {
   expander_->begin_levels(true);
   for (size_t at = 0; at < sample.trial_states.size(); at += words_) {
     const uint64_t* state = &sample.trial_states[at];
@@ -18,25 +22,27 @@ PilotTrial::PilotTrial(const Model& model, const PilotSample& sample)
   }
 }
 
-bool PilotTrial::spent() const { return work_ > kAllowedWork; }
+bool TrafficEstimator::spent() const { return work_ > kAllowedWork; }
 
 // It leaves the skip masks at zero.
 template <typename Visit>
-void PilotTrial::for_each_step(Visit visit) {
+void TrafficEstimator::for_each_step(Visit visit) {
   for (size_t at = 0; at < records_.size() && !spent(); at += words_ + 1) {
     const Expansion expansion = expander_->expand({&records_[at], words_ + 1});
     const std::span<const uint64_t> next = expansion.records;
     for (size_t child = 0; child < next.size(); child += words_ + 1) visit(&records_[at], &next[child]);
     work_ += expansion.work;
+    on_work_(expansion.work);
     records_[at + words_] = 0;
   }
 }
 
-Traffic PilotTrial::traffic(PartSet projection) {
+Traffic TrafficEstimator::traffic(PartSet projection) {
   const std::vector<uint64_t> mask = sample_.mask_of(projection);
   expander_->order_for(mask);
   for (Expansion part = expander_->expand(sample_.trial_parents);; part = expander_->resume()) {
     work_ += part.work;
+    on_work_(part.work);
     for (size_t at = 0; at < part.records.size(); at += words_ + 1) {
       if (part.records[at + words_] == 0) continue;
       const auto found = skip_mask_at_.find(fingerprinter_.fingerprint(&part.records[at]).high);
@@ -55,7 +61,7 @@ Traffic PilotTrial::traffic(PartSet projection) {
   return traffic;
 }
 
-std::map<PartSet, size_t> PilotTrial::step_changes() {
+std::map<PartSet, size_t> TrafficEstimator::step_changes() {
   std::map<PartSet, size_t> changes;
   for_each_step(
       [&](const uint64_t* from, const uint64_t* to) { ++changes[sample_.changed_parts(from, to)]; });

@@ -1,4 +1,4 @@
-#include "shard/level_states.h"
+#include "shard/store/level_states.h"
 
 #include <bit>
 #include <utility>

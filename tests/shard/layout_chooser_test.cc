@@ -1,7 +1,9 @@
-#include "shard/pilot.h"
+#include "shard/projection/layout_chooser.h"
 
 #include <gtest/gtest.h>
 
+#include "compiler/compile.h"
+#include "language/frontend.h"
 #include "shard/group.h"
 #include "support/lanes_model.h"
 
@@ -44,7 +46,7 @@ class LopsidedModel final : public Model {
   std::vector<Component> components_ = {{"bit", {4, 0}}, {"rest", {~uint64_t{4}, ~uint64_t{0}}}};
 };
 
-TEST(Pilot, CutsTrafficAndKeepsBalance) {
+TEST(LayoutChooser, CutsTrafficAndKeepsBalance) {
   const LanesOptions options = {.lanes = 8, .length = 6, .padding_words = 3};
   const Layout layout = choose_layout(*lanes_model(options), 8, 256);
   EXPECT_EQ(layout, choose_layout(*lanes_model(options), 8, 256));
@@ -54,7 +56,7 @@ TEST(Pilot, CutsTrafficAndKeepsBalance) {
   EXPECT_LT(traffic.imbalance, 1.15);
 }
 
-TEST(Pilot, FallsBackOnThePlainHash) {
+TEST(LayoutChooser, FallsBackOnThePlainHash) {
   EXPECT_TRUE(choose_layout(LopsidedModel(), 32, 1024).projection.empty());
   EXPECT_TRUE(choose_layout(*lanes_model({.lanes = 3, .length = 3}), 1000, 4096).projection.empty());
   EXPECT_TRUE(choose_layout(*lanes_model({.lanes = 1, .length = 9}), 4, 64).projection.empty());
@@ -73,6 +75,15 @@ TEST(Layout, KnowsWhatIsValid) {
   EXPECT_FALSE(is_valid({{}, 0}, 2));
   EXPECT_FALSE(is_valid({{}, kMaxPartitions + 1}, 2));
   EXPECT_FALSE(is_valid({{1}, 3}, 2));
+}
+
+TEST(LayoutChooser, CanBeDroppedAtAnyPoint) {
+  const auto model =
+      compile(build_program(load_variant(RINGCHECK_SOURCE_DIR "/tests/cli/slow-step.ring", {})));
+  for (const int calls : {0, 1, 3}) {
+    LayoutChooser chooser(*model, 8, 256);
+    for (int call = 0; call < calls; ++call) EXPECT_FALSE(chooser.work());
+  }
 }
 
 }  // namespace

@@ -10,8 +10,8 @@
 #include <vector>
 
 #include "compiler/model.h"
-#include "shard/fingerprint.h"
-#include "shard/pilot_sample.h"
+#include "shard/encoding/fingerprint.h"
+#include "shard/projection/state_sample.h"
 
 namespace ringcheck::shard {
 
@@ -21,10 +21,10 @@ struct Traffic {
   double moving = 0;  // Those that change the projection.
 };
 
-// One thread at a time. The sample must outlive it, and have trial states.
-class PilotTrial {
+// One thread at a time. The arguments must outlive it, and the sample must have trial states.
+class TrafficEstimator {
  public:
-  PilotTrial(const Model& model, const PilotSample& sample);
+  TrafficEstimator(const Model& model, const StateSample& sample, const OnWork& on_work);
 
   Traffic traffic(PartSet projection);
 
@@ -38,7 +38,8 @@ class PilotTrial {
   template <typename Visit>
   void for_each_step(Visit visit);
 
-  const PilotSample& sample_;
+  const StateSample& sample_;
+  const OnWork& on_work_;
   size_t words_;
   Fingerprinter fingerprinter_;
   std::unique_ptr<Expander> expander_;

@@ -1,4 +1,4 @@
-#include "shard/arena.h"
+#include "shard/store/arena.h"
 
 #include <sanitizer/asan_interface.h>
 #include <sys/mman.h>

@@ -11,8 +11,8 @@
 #include <memory>
 #include <vector>
 
-#include "shard/sorted_run.h"
-#include "shard/table.h"
+#include "shard/store/sorted_run.h"
+#include "shard/store/table.h"
 
 namespace ringcheck::shard {
 

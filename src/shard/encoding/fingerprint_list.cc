@@ -1,4 +1,4 @@
-#include "shard/fingerprint_list.h"
+#include "shard/encoding/fingerprint_list.h"
 
 #include "base/varint.h"
 

@@ -1,4 +1,4 @@
-#include "shard/record_stream.h"
+#include "shard/encoding/record_stream.h"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "shard/word_sums.h"
+#include "shard/encoding/word_sums.h"
 
 #include <algorithm>
 
@@ -6,7 +6,7 @@
 #include <immintrin.h>
 #endif
 
-#include "shard/keys.h"
+#include "shard/encoding/keys.h"
 
 namespace ringcheck::shard {
 namespace {

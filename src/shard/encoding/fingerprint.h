@@ -11,9 +11,9 @@
 #include <vector>
 
 #include "compiler/model.h"
+#include "shard/encoding/word_sums.h"
 #include "shard/layout.h"
 #include "shard/tally.h"
-#include "shard/word_sums.h"
 
 namespace ringcheck::shard {
 

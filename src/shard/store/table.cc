@@ -1,4 +1,4 @@
-#include "shard/table.h"
+#include "shard/store/table.h"
 
 #include <algorithm>
 #include <bit>

@@ -10,7 +10,7 @@
 #include <string_view>
 #include <vector>
 
-#include "shard/codec.h"
+#include "shard/encoding/codec.h"
 
 namespace ringcheck::shard {
 

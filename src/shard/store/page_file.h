@@ -15,7 +15,7 @@
 #include <vector>
 
 #include "base/scratch.h"
-#include "shard/arena.h"
+#include "shard/store/arena.h"
 
 namespace ringcheck::shard {
 

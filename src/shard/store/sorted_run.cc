@@ -1,4 +1,4 @@
-#include "shard/sorted_run.h"
+#include "shard/store/sorted_run.h"
 
 #include <algorithm>
 #include <bit>

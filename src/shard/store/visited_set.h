@@ -17,10 +17,10 @@
 #include <optional>
 #include <span>
 
-#include "shard/arena.h"
-#include "shard/fingerprint.h"
+#include "shard/encoding/fingerprint.h"
 #include "shard/shard.h"
-#include "shard/slice.h"
+#include "shard/store/arena.h"
+#include "shard/store/slice.h"
 
 namespace ringcheck::shard {
 

@@ -1,4 +1,4 @@
-#include "shard/codec.h"
+#include "shard/encoding/codec.h"
 
 #include <algorithm>
 #include <bit>

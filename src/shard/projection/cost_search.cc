@@ -1,11 +1,11 @@
 // A projection decides how many steps pruning leaves, how many of those change owner, and how even the load
-// is. The first two are measured (see pilot_trial.h).
+// is. The first two are measured (see traffic_estimator.h).
 //
 // As for the load: if two states of a level share their projection with probability q, the load of one of M
 // members has a relative variance of M q, and the busiest lies about sqrt(2 ln M) deviations above the mean.
-// The pilot sees only narrow levels, so it extends the fall of q with width to the levels that such a group
+// The sample has only narrow levels, so this extends the fall of q with width to the levels that such a group
 // will meet.
-#include "shard/pilot.h"
+#include "shard/projection/cost_search.h"
 
 #include <algorithm>
 #include <bit>
@@ -14,16 +14,11 @@
 #include <map>
 #include <set>
 
-#include "base/memory_limit.h"
-#include "shard/pilot_sample.h"
-#include "shard/pilot_trial.h"
+#include "shard/projection/state_sample.h"
+#include "shard/projection/traffic_estimator.h"
 
-namespace ringcheck {
+namespace ringcheck::shard {
 namespace {
-
-using shard::LevelSample;
-using shard::PartSet;
-using shard::PilotSample;
 
 // Where a state's own cost, to check and store it, is 1.
 constexpr double kTransitionCost = 1;
@@ -38,13 +33,13 @@ constexpr double kTogether = 0.6;
 
 class CostEstimator {
  public:
-  CostEstimator(const PilotSample& sample, shard::PilotTrial& trial, uint32_t members)
+  CostEstimator(const StateSample& sample, TrafficEstimator& trial, uint32_t members)
       : sample_(sample), trial_(trial), members_(members) {}
 
   double cost(PartSet projection) {
     const auto [entry, is_new] = known_.try_emplace(projection);
     if (is_new) {
-      const shard::Traffic traffic = trial_.traffic(projection);
+      const Traffic traffic = trial_.traffic(projection);
       if (trial_.spent()) return entry->second = std::numeric_limits<double>::infinity();
       const double sent = traffic.moving * (1 - 1 / members_);
       entry->second =
@@ -100,8 +95,8 @@ class CostEstimator {
     size_t states = 0;
   };
 
-  const PilotSample& sample_;
-  shard::PilotTrial& trial_;
+  const StateSample& sample_;
+  TrafficEstimator& trial_;
   double members_;
   double least_transitions_ = std::numeric_limits<double>::infinity();
   std::map<PartSet, double> known_;
@@ -157,11 +152,13 @@ PartSet descend(PartSet start, const std::set<PartSet>& moves, CostEstimator& es
   }
 }
 
-std::vector<uint64_t> best_projection(const Model& model, uint32_t members) {
-  const PilotSample sample = shard::take_pilot_sample(model);
+}  // namespace
+
+std::vector<uint64_t> cheapest_projection(const Model& model, uint32_t members, const OnWork& on_work) {
+  const StateSample sample = take_state_sample(model, on_work);
   if (sample.wide.width < kLeastTellingWidth || sample.trial_states.empty()) return {};
 
-  shard::PilotTrial trial(model, sample);
+  TrafficEstimator trial(model, sample, on_work);
   CostEstimator estimator(sample, trial, members);
   const std::map<PartSet, size_t> changes = trial.step_changes();
   const std::set<PartSet> clusters = clusters_of(changes, sample.masks.size());
@@ -175,17 +172,4 @@ std::vector<uint64_t> best_projection(const Model& model, uint32_t members) {
   return best == whole ? std::vector<uint64_t>() : sample.mask_of(best);
 }
 
-}  // namespace
-
-Layout choose_layout(const Model& model, uint32_t members, uint32_t partitions) {
-  if (members >= 2 && partitions >= 2 && model.components().size() >= 2 && !model.initial_violation()) {
-    try {
-      const Refusable refusable(Refusable::kLargeBytes);
-      return {best_projection(model, members), partitions};
-    } catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch): any layout is right.
-    }
-  }
-  return {{}, partitions};
-}
-
-}  // namespace ringcheck
+}  // namespace ringcheck::shard
