@@ -24,11 +24,13 @@ namespace {
 constexpr uint64_t kMargins = 32;
 constexpr uint64_t kLeastMarginBytes = 16 << 20;
 constexpr size_t kLeastPageBytes = 4096;
+constexpr auto kDemandTime = std::chrono::seconds(10);
 constexpr auto kTrimGap = std::chrono::seconds(1);
 
 // None of these has a destructor, since `new` is called until the very end.
 std::atomic<uint64_t> limit_bytes = 0;
 std::atomic<int64_t> room_bytes = std::numeric_limits<int64_t>::max() / 2;
+std::atomic<uint64_t> demand_bytes = 0;
 std::atomic<void (*)(uint64_t)> release_cached_memory = nullptr;
 thread_local size_t least_refusable_bytes = Refusable::kNever;
 thread_local size_t unmeasured_bytes = 0;
@@ -37,6 +39,7 @@ std::mutex account_mutex;
 int statm_file = -1;
 uint64_t claimed_bytes = 0;
 std::chrono::steady_clock::time_point last_trim;
+std::chrono::steady_clock::time_point last_refusal;
 
 // This and the next need the mutex.
 int64_t measure_room() {
@@ -49,6 +52,14 @@ int64_t measure_room() {
 void trim_heap() {
   malloc_trim(0);
   last_trim = std::chrono::steady_clock::now();
+}
+
+[[noreturn]] void refuse(size_t bytes) {
+  const std::lock_guard lock(account_mutex);
+  demand_bytes =
+      std::min(2 * demand_bytes + std::max<uint64_t>(bytes, memory_margin_bytes()), limit_bytes / 2);
+  last_refusal = std::chrono::steady_clock::now();
+  throw std::bad_alloc();
 }
 
 }  // namespace
@@ -67,13 +78,16 @@ void limit_memory(uint64_t bytes) {
 
 uint64_t memory_limit_bytes() { return limit_bytes; }
 uint64_t memory_margin_bytes() { return std::max(limit_bytes / kMargins, kLeastMarginBytes); }
+uint64_t memory_demand_bytes() { return demand_bytes; }
 int64_t memory_room_bytes() { return room_bytes; }
 void on_memory_shortage(void (*release_cached)(uint64_t)) { release_cached_memory = release_cached; }
 
 void measure_memory() {
   if (limit_bytes == 0) return;
   const std::lock_guard lock(account_mutex);
-  if (std::chrono::steady_clock::now() > last_trim + kTrimGap) trim_heap();
+  const auto now = std::chrono::steady_clock::now();
+  if (now > last_trim + kTrimGap) trim_heap();
+  if (now > last_refusal + kDemandTime) demand_bytes = 0;
   measure_room();
 }
 
@@ -127,7 +141,7 @@ void* allocate_within_limit(size_t bytes) {
   unmeasured_bytes = 0;
   const bool large = bytes >= Refusable::kLargeBytes && limit_bytes > 0;
   const MemoryClaim claim(large ? bytes : 0);
-  if (!claim && bytes >= least_refusable_bytes && std::uncaught_exceptions() == 0) throw std::bad_alloc();
+  if (!claim && bytes >= least_refusable_bytes && std::uncaught_exceptions() == 0) refuse(bytes);
   void* block = allocate();
   if (large) touch_pages(block, bytes);
   return block;

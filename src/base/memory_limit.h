@@ -28,7 +28,10 @@ uint64_t memory_margin_bytes();
 
 // What is neither resident nor claimed, as of the last measurement.
 int64_t memory_room_bytes();
-// Measures it anew. About once a second, this first hands the allocator's free pages back to the system.
+// What `new` has lately been refused. Searches free that much more, so that a second try succeeds.
+uint64_t memory_demand_bytes();
+// Measures the room anew. About once a second, this first hands the allocator's free pages back to the
+// system.
 void measure_memory();
 
 // Hands back all that is only cached, as when there is nothing to do.

@@ -21,6 +21,7 @@ constexpr size_t kWordsPerBatch = 16 << 10;
 // A call of expand() stops sooner if its states prove much dearer than usual.
 constexpr uint64_t kWorkPerState = 1024;
 constexpr uint64_t kWorkPerSuccessorWord = 8;
+constexpr uint32_t kMostRefusals = 6;  // Of memory, for one batch.
 
 void keep_least(LevelSummary& summary, const StateFinding& finding) {
   if (!summary.least_finding || finding < *summary.least_finding) summary.least_finding = finding;
@@ -71,16 +72,32 @@ void Shard::Impl::expand_frontier(size_t max_states) {
   const uint64_t first = frontier_expanded;
   for (uint64_t work = 0; frontier_expanded < frontier_states && frontier_expanded - first < max_states &&
                           work / kWorkPerState < max_states;) {
-    ensure(in_batch_ || gather_batch(max_states), "the frontier is shorter than its count");
+    if (batch_state_ == BatchState::kRefused && partitions.make_room()) return;
+    ensure(batch_state_ != BatchState::kNone || gather_batch(max_states),
+           "the frontier is shorter than its count");
     level_started = true;
-    const Expansion expansion = [&] {
-      const Refusable refusable;
-      return in_batch_ ? expander->resume() : expander->expand(batch_);
-    }();
-    take_expansion(expansion);
-    work += expansion.work + kWorkPerSuccessorWord * expansion.records.size();
-    in_batch_ = expansion.unfinished;
-    frontier_expanded += in_batch_ ? 0 : batch_.size() / partitions.record_words();
+    const std::optional<Expansion> expansion = expand_batch();
+    if (!expansion) return;
+    take_expansion(*expansion);
+    work += expansion->work + kWorkPerSuccessorWord * expansion->records.size();
+    frontier_expanded += expansion->unfinished ? 0 : batch_.size() / partitions.record_words();
+  }
+}
+
+// A search for `stuck` can need much memory for a moment. If it is refused, states go to disk and the batch
+// begins again, which repeats some successors and loses none.
+std::optional<Expansion> Shard::Impl::expand_batch() {
+  try {
+    const Refusable refusable;
+    const Expansion expansion =
+        batch_state_ == BatchState::kUnfinished ? expander->resume() : expander->expand(batch_);
+    batch_state_ = expansion.unfinished ? BatchState::kUnfinished : BatchState::kNone;
+    refusals_ = expansion.unfinished ? refusals_ : 0;
+    return expansion;
+  } catch (const std::bad_alloc&) {
+    if (!partitions.file.exists() || ++refusals_ == kMostRefusals) throw;
+    batch_state_ = BatchState::kRefused;
+    return std::nullopt;
   }
 }
 
@@ -111,7 +128,8 @@ void Shard::Impl::start_level() {
   frontier_expanded = 0;
   level = {};
   opened_ = 0;
-  in_batch_ = false;
+  batch_state_ = BatchState::kNone;
+  refusals_ = 0;
 }
 
 Shard::Shard(std::shared_ptr<const Model> model, const Layout& layout, const ShardOptions& options)

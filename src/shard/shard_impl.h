@@ -32,14 +32,18 @@ class Shard::Impl {
   LevelSummary level;  // What expansion has given; the partitions hold the rest.
 
  private:
+  enum class BatchState : uint8_t { kNone, kUnfinished, kRefused };
+
   bool gather_batch(size_t max_states);
+  std::optional<Expansion> expand_batch();
   void take_expansion(const Expansion& expansion);
 
   shard::LevelReader reader_;
   size_t opened_ = 0;  // The reader is on the last of so many of partitions.all().
   std::vector<uint64_t> batch_room_;
   std::span<uint64_t> batch_;
-  bool in_batch_ = false;  // The expander has not finished it.
+  BatchState batch_state_ = BatchState::kNone;
+  uint32_t refusals_ = 0;
 };
 
 }  // namespace ringcheck

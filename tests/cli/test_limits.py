@@ -7,10 +7,11 @@ import time
 from pathlib import Path
 
 import pytest
-from cli_support import BINARY, LANES, ROOT, environment, run
+from cli_support import BINARY, LANES, ROOT, environment, run, run_json
 
 HERE = ROOT / "tests/cli"
 LEAST_BYTES = 256 << 20
+ANSWER = ["verdict", "states", "depth", "digest"]
 
 
 def start(*arguments, scratch):
@@ -35,6 +36,14 @@ def measured_check(*arguments, scratch):
         time.sleep(0.02)
     assert not list(scratch.iterdir())
     return json.loads(process.communicate()[0]), 1024 * ended[2].ru_maxrss, disk_bytes
+
+
+def test_a_search_that_outgrows_its_memory_goes_on_with_the_same_answer(tmp_path):
+    variant = [ROOT / "bench/wide-night/cursor-rewind.ring", "-DSLOTS=8", "-DWINDOW=4", "-DMESSAGES=11"]
+    [roomy] = run_json("check", *variant, "--workers", 2, status=0)
+    result, memory_bytes, disk_bytes = measured_check(*variant, scratch=tmp_path)
+    assert [result[key] for key in ANSWER] == [roomy[key] for key in ANSWER]
+    assert memory_bytes <= LEAST_BYTES and disk_bytes > 50 << 20
 
 
 @pytest.mark.parametrize("name", ["wide-choice", "wide-state"])

@@ -138,5 +138,36 @@ TEST(Chaos, NoFaultChangesTheAnswer) {
   }
 }
 
+TEST(Chaos, NoFaultChangesTheAnswerOfASearchThatOverflows) {
+  LanesOptions lanes = {
+      .lanes = 5, .length = 10, .progress_lanes = 1, .back_edges = true, .padding_words = 3};
+  const SearchOutcome safe = on_one_thread(lanes);
+  LanesOptions violating = lanes;
+  violating.violation_at = {8, 7, 8, 7, 8};
+  const SearchOutcome violation = on_one_thread(violating);
+  const uint64_t first = from_environment("RINGCHECK_FIRST_SEED", 0);
+  for (uint64_t seed = first; seed < first + from_environment("RINGCHECK_SEEDS", 6) && !HasFailure();
+       ++seed) {
+    SCOPED_TRACE("seed " + std::to_string(seed));
+    TestGroup group(lanes_model(seed % 2 == 0 ? lanes : violating), small_config(), seed);
+    group.scratch = std::make_unique<MemoryScratch>();
+    group.scratch->damaged_read = 1 + group.random() % 5'000;
+    group.config.memory_bytes = 640 << 10;
+    group.config.tuning.slice_states = 256;
+    group.config.tuning.batch_bytes = 2'000;
+    group.add_members(2);
+    group.assign();
+    group.run_until([&] { return group.scratch->written_bytes > (1 << 20); });
+    ASSERT_FALSE(group.leader().outcome());
+    Storm storm(group);
+    for (int strikes = 0; strikes < 8 && !group.leader().outcome(); ++strikes) {
+      storm.strike();
+      group.run_for(group.random() % 100'000);
+    }
+    expect_same_answer(group.finish(), seed % 2 == 0 ? safe : violation);
+    EXPECT_LE(group.leader().status().failed_checks, 1);
+  }
+}
+
 }  // namespace
 }  // namespace ringcheck

@@ -89,6 +89,22 @@ TEST(Checks, ASearchThatKeepsFailingThemIsIncomplete) {
   EXPECT_THAT(outcome.reason, HasSubstr("failed its own checks 4 times"));
 }
 
+TEST(Checks, ABatchThatIsRefusedMemoryBeginsAgain) {
+  int calls = 0;
+  const auto starve = [&](Expansion&) {
+    if (++calls % 7 < 3) {
+      throw std::bad_alloc();
+    }
+  };
+  TestGroup group(std::make_shared<MeddledModel>(starve), small_config());
+  group.scratch = std::make_unique<MemoryScratch>();
+  group.add_members(2);
+  group.assign();
+  const SearchOutcome outcome = group.finish();
+  expect_same_answer(outcome, on_one_thread(deep_lanes()));
+  EXPECT_EQ(outcome.recoveries, 0);
+}
+
 TEST(Checks, AStateThatTheModelRefusesEndsTheSearchOnAnyThread) {
   std::atomic<int> calls = 0;
   const auto refuse = [&](Expansion&) {

@@ -13,6 +13,7 @@
 
 #include "search/member.h"
 #include "search/memory_disk.h"
+#include "support/memory_scratch.h"
 
 namespace ringcheck {
 
@@ -43,8 +44,8 @@ class TestGroup {
   MemberId start(std::shared_ptr<MemoryDisk> disk = std::make_shared<MemoryDisk>()) {
     config.self = random() | 1;
     auto& node = nodes_[config.self] = std::make_unique<Node>(*this, config.self, std::move(disk));
-    node->member =
-        std::make_unique<Member>(model_, config, MemberEnvironment{node.get(), node->disk.get(), node.get()});
+    node->member = std::make_unique<Member>(
+        model_, config, MemberEnvironment{node.get(), node->disk.get(), node.get(), scratch.get()});
     return config.self;
   }
 
@@ -124,7 +125,8 @@ class TestGroup {
   void slow_down(MemberId id, uint32_t times) { nodes_.at(id)->slowness = times; }
 
   std::mt19937_64 random;
-  MemberConfig config;  // For the workers started from now on.
+  std::unique_ptr<MemoryScratch> scratch;  // If set, all members that start overflow to it.
+  MemberConfig config;                     // For the workers started from now on.
   Assignment assignment;
   uint64_t now_us = 1;
   uint64_t max_delay_us = 0;

@@ -38,6 +38,25 @@ TEST_F(RealFolder, KeepsFilesAcrossARestart) {
   EXPECT_EQ(disk->size_bytes("f0"), 0);
 }
 
+TEST_F(RealFolder, AllJobsAndScratchKeepToOneLimit) {
+  const std::string kilobyte(1000, 'x');
+  ASSERT_TRUE(LogFolder(dir).open(1)->append("a", kilobyte));
+  LogFolder folder(dir, 8000);
+  int appended = 0;
+  while (folder.open(2 + appended % 3)->append("a", kilobyte)) ++appended;
+  EXPECT_EQ(appended, 6);  // The last eighth is kept for scratch.
+  {
+    const auto file = folder.scratch().create();
+    EXPECT_TRUE(file->write(0, kilobyte));
+    EXPECT_FALSE(file->write(1, kilobyte));
+    EXPECT_TRUE(file->write(0, kilobyte));
+  }
+  folder.remove(1);
+  folder.open(2)->remove("a");
+  while (folder.quota().used_bytes() != 4000) std::this_thread::yield();
+  EXPECT_TRUE(folder.open(5)->append("a", kilobyte));
+}
+
 TEST_F(RealFolder, ARemovedJobComesBackEmpty) {
   LogFolder folder(dir);
   ASSERT_TRUE(folder.open(7)->append("a", "x"));

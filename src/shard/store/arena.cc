@@ -174,7 +174,8 @@ bool Arena::crowded() const {
   if (static_cast<double>(used_bytes_) > kWantedShare * static_cast<double>(budget_bytes_)) return true;
   const SegmentStore& store = SegmentStore::instance();
   const bool large = 2 * used_bytes_ * store.arenas >= store.taken_bytes;
-  return used_bytes_ > kMostHeapBytes && !store.has_room(0, large ? kWantedMargins : kWantedMargins - 1);
+  return used_bytes_ > kMostHeapBytes &&
+         !store.has_room(memory_demand_bytes(), large ? kWantedMargins : kWantedMargins - 1);
 }
 
 size_t Arena::trip_segments() const {

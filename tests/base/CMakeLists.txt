@@ -1,0 +1,1 @@
+ringcheck_test(base rc_base)
