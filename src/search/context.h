@@ -54,6 +54,7 @@ struct Vitals {
   uint32_t level = 0;
   double states_per_second = 0;
   uint64_t group_memory_bytes = 0;
+  uint64_t group_waypoint_bytes = 0;
   LoggingAccount logging;
   double last_waste = 0;  // That the last move was meant to mend.
   double patience = 1;

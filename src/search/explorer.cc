@@ -143,6 +143,7 @@ RoundReport Explorer::make_report() {
       .total_busy_us = context_.gauge.busy_us,
       .most_busy_us = context_.gauge.busy_us,
       .total_memory_bytes = context_.stored_bytes(),
+      .total_waypoint_bytes = share_.recorder.waypoints.stored_bytes(),
       .most_memory_permille = static_cast<uint32_t>(context_.stored_bytes() / (budget_bytes / 1000 + 1))};
   report.logging_us = std::exchange(logging_us_, 0);
   checkpoints_.add_to(report);
@@ -261,7 +262,8 @@ void Explorer::advance(bool logged) {
   }
   share_.recorder.begin_level(summary, share_.level, logged);
   const std::optional<Ending>& known = context_.knowledge.ending;
-  if (!ending_ && (share_.level % kWaypointStride == 0 || (known && known->trail && known->trail->exact))) {
+  const uint32_t most_stride = known && known->trail ? known->trail->most_stride : UINT32_MAX;
+  if (!ending_ && share_.level % waypoint_stride(share_.level, most_stride) == 0) {
     share_.recorder.waypoints.begin_level(share_.level, share_.partitions, known.has_value());
   }
 }

@@ -64,13 +64,14 @@ bool Knowledge::learn(const News& news, size_t state_words) {
   }
   const std::optional<Trail>& trail = news.ending->trail;
   if (news.ending->levels > ledger.size() ||
-      (trail && (trail->state.size() != state_words || trail->kind > ViolationKind::kStuck ||
+      (trail && (trail->state.size() != state_words || trail->most_stride == 0 ||
+                 trail->kind > ViolationKind::kStuck ||
                  trail->level + trail->steps.size() + 1 != news.ending->levels))) {
     return false;
   }
-  if (!ending ||
-      (trail && ending->trail &&
-       std::pair(trail->level, !trail->exact) < std::pair(ending->trail->level, !ending->trail->exact))) {
+  if (!ending || (trail && ending->trail &&
+                  std::pair(trail->level, trail->most_stride) <
+                      std::pair(ending->trail->level, ending->trail->most_stride))) {
     ending = news.ending;
   }
   return true;

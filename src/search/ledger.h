@@ -54,7 +54,10 @@ struct Trail {
   uint32_t level = 0;
   std::vector<uint64_t> state;  // Of that level.
   std::vector<StepId> steps;    // From there to the violation, last first.
-  bool exact = false;  // No beam found a hop to some state, so from there on every level is a waypoint.
+  // Lowered when no beam finds a hop between waypoints that are further apart.
+  uint32_t most_stride = UINT32_MAX;
+
+  bool exact() const { return most_stride == 1; }
 };
 
 // Made only after the audit has passed, unless it gives a reason.

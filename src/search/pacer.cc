@@ -57,6 +57,7 @@ void Pacer::closed_round(const RoundReport& all) {
   aged_us_ = (all.orders & kAgeGauge) != 0 ? now_us : aged_us_;
 
   context_.vitals.group_memory_bytes = all.total_memory_bytes;
+  context_.vitals.group_waypoint_bytes = all.total_waypoint_bytes;
   rate_states_ += all.expanded;
   double& rate = context_.vitals.states_per_second;
   if (const uint64_t passed_us = now_us - rate_us_; passed_us >= kRateWindowUs) {

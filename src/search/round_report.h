@@ -54,6 +54,7 @@ struct RoundReport {
   uint64_t total_busy_us = 0;
   uint64_t most_busy_us = 0;
   uint64_t total_memory_bytes = 0;
+  uint64_t total_waypoint_bytes = 0;
   uint32_t most_memory_permille = 0;
 
   uint64_t logging_us =

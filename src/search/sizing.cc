@@ -8,6 +8,7 @@
 namespace ringcheck::search {
 namespace {
 
+constexpr double kWantedWaypointFill = 0.75;
 constexpr double kStateUs = 0.3;
 constexpr double kMessageUs = 31;
 constexpr uint32_t kRecentLevels = 8;
@@ -24,11 +25,15 @@ double recent_width(const Ledger& ledger) {
 }  // namespace
 
 uint32_t needed_members(const Context& context) {
-  // Logs may have all but a quarter of the disk.
+  // Most of the disk is for logs.
   const uint64_t overflow_bytes = (context.capacity_bytes() - context.config.memory_bytes) / 4;
   const double room_bytes =
       kWantedFill * static_cast<double>(context.config.memory_bytes + overflow_bytes) + 1;
-  return std::max(1.0, std::ceil(static_cast<double>(context.vitals.group_memory_bytes) / room_bytes));
+  const double waypoint_room_bytes =
+      kWantedWaypointFill * static_cast<double>(context.config.disk_bytes) / kDisksPerWaypoints + 1;
+  return std::ceil(
+      std::max({1.0, static_cast<double>(context.vitals.group_memory_bytes) / room_bytes,
+                static_cast<double>(context.vitals.group_waypoint_bytes) / waypoint_room_bytes}));
 }
 
 uint32_t partitions_for(const Context& context, uint32_t members) {

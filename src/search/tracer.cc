@@ -117,14 +117,14 @@ bool Tracer::open_next_run() {
 void Tracer::scan_states(std::span<const uint64_t> states) {
   const size_t words = trail_.state.size();
   report_.frontier.count += states.size() / words;
-  if (trail_.exact) {
+  if (trail_.exact()) {
     nearest_.emplace(trail_.state, states.size() / words);
     nearest_->limit(report_.hop ? report_.hop->from.distance : UINT32_MAX);
   }
   for (; !states.empty(); states = states.subspan(words)) {
     nearest_->offer(states.first(words));
   }
-  if (trail_.exact) {
+  if (trail_.exact()) {
     beam_.emplace(share_.shard.expander(), *nearest_, 1);
   }
 }
@@ -134,7 +134,7 @@ void Tracer::close_scan(const RoundReport& all) {
   if (!setting_.check(whole, "the trace needs a level that was not kept", TroubleKind::kSearchAgain)) {
     return;
   }
-  if (trail_.exact) {
+  if (trail_.exact()) {
     if (setting_.check(all.hop.has_value(), "a state of the trace has no predecessor")) {
       close_hop(all);
     }
@@ -170,8 +170,12 @@ void Tracer::close_gather(const RoundReport& all) {
 void Tracer::close_hop(const RoundReport& all) {
   const auto widest = static_cast<uint32_t>(kWidestBytes / (8 * trail_.state.size() + kCandidateBytes));
   if (!all.hop) {
-    trail_.exact = width_ >= widest;
-    begin_try(std::min(kWidening * width_, widest));
+    if (width_ < widest) {
+      begin_try(std::min(kWidening * width_, widest));
+    } else {
+      trail_.most_stride = trail_.level - waypoint_before(trail_) > kLeastStride ? kLeastStride : 1;
+      begin_hop();
+    }
     return;
   }
   const uint32_t level = waypoint_before(trail_);

@@ -2,8 +2,8 @@
 //
 // The walk hops from waypoint to waypoint. The members find the states of the last waypoint that are nearest
 // to the trail's state, and the leader runs a beam search from them. If that finds no hop, they try again
-// with a wider beam. When the widest fails, the rest of the walk is exact: every level is a waypoint, and
-// every state of it is tried.
+// with a wider beam. When the widest fails, the rest of the walk uses waypoints that are closer together.
+// In the end it is exact: every level is a waypoint, and every state of it is tried.
 //
 // So each hop follows from the variant alone. A waypoint that the group lacks, wholly or in part, is made
 // again by rewinding the ordinary search, which costs time and changes nothing.

@@ -25,7 +25,7 @@ void Waypoints::begin_level(uint32_t level, std::span<const uint32_t> partitions
   }
   // The search itself needs the disk more.
   const bool crowded = stored_bytes_ + shard_.disk_bytes() > room_.disk_bytes / 4 * 3;
-  most_stored_bytes_ = crowded ? stored_bytes_ / 4 * 3 : room_.disk_bytes / 4;
+  most_stored_bytes_ = crowded ? stored_bytes_ / 4 * 3 : room_.disk_bytes / (needed ? 2 : kDisksPerWaypoints);
 }
 
 // A piece is a series of levels, each with a run of encoded states.

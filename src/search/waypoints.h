@@ -5,6 +5,7 @@
 // room is short the earliest are dropped, and the tracer finds that out by counting.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <deque>
 #include <map>
@@ -20,12 +21,19 @@
 
 namespace ringcheck::search {
 
-// Every so many levels is a waypoint. Changing it changes traces.
-inline constexpr uint32_t kWaypointStride = 8;
+// Waypoints take at most one part in so many of a member's disk, or half once a violation is known.
+inline constexpr uint64_t kDisksPerWaypoints = 4;
+inline constexpr uint32_t kLeastStride = 8;  // Unless a walk is exact.
+
+// Every so many levels is a waypoint, at most `most`. Changing this changes traces. A deep search has
+// forgotten most of its states, so waypoints would be most of what it stores, copies and moves.
+inline uint32_t waypoint_stride(uint32_t level, uint32_t most = UINT32_MAX) {
+  return std::min(most, level < 256 ? kLeastStride : level < 512 ? 2 * kLeastStride : 4 * kLeastStride);
+}
 
 // The level from which the trail's next hop starts. The trail must not be complete.
 inline uint32_t waypoint_before(const Trail& trail) {
-  return trail.exact ? trail.level - 1 : (trail.level - 1) / kWaypointStride * kWaypointStride;
+  return trail.level - 1 - (trail.level - 1) % waypoint_stride(trail.level - 1, trail.most_stride);
 }
 
 class Waypoints {
@@ -33,8 +41,8 @@ class Waypoints {
   struct Room {
     Log* log = nullptr;
     Scratch* scratch = nullptr;
-    uint64_t disk_bytes = 0;    // The member's, of which waypoints take a quarter at most.
-    uint64_t memory_bytes = 0;  // Likewise, a 16th.
+    uint64_t disk_bytes = 0;    // The member's.
+    uint64_t memory_bytes = 0;  // Likewise. Waypoints take a 16th of it at most.
     uint64_t buffer_bytes = 0;  // Small levels wait in memory to share a piece, up to so many bytes in all.
   };
 

@@ -116,6 +116,46 @@ TEST(Tracing, WaypointsThatDidNotFitAreMadeAgain) {
   EXPECT_GT(outcome.recoveries, 0);
 }
 
+TEST(Tracing, WithAnyDiskEveryRepeatedSearchGainsAHop) {
+  const LanesOptions lanes{.lanes = 2, .length = 200, .progress_lanes = 2, .violation_at = {{190, 185}}};
+  const SearchOutcome wanted = on_one_thread(lanes);
+  for (const uint64_t disk_bytes : {0, 100, 1'000, 3'000}) {
+    SCOPED_TRACE(disk_bytes);
+    MemberConfig config = small_config();
+    config.disk_bytes = disk_bytes;
+    config.memory_bytes = 60'000;
+    config.tuning.log_buffer_bytes = 100;
+    TestGroup group(lanes_model(lanes), config);
+    group.add_members(3);
+    group.assign();
+    std::optional<uint32_t> steps;
+    ASSERT_TRUE(group.run_until([&] {
+      if (group.leader().take_note().ends_with("was not kept")) {
+        const uint32_t walked = group.leader().status().traced_steps;
+        EXPECT_LT(std::exchange(steps, walked), walked);
+      }
+      return HasFailure();
+    }));
+    EXPECT_TRUE(steps);
+    expect_same_answer(group.finish(), wanted);
+  }
+}
+
+TEST(Tracing, ADeepWalkTakesLongerHopsAndAsksForRoomForItsWaypoints) {
+  const LanesOptions lanes{.lanes = 2, .length = 400, .progress_lanes = 2, .violation_at = {{390, 380}}};
+  MemberConfig config = small_config();
+  config.tuning.slice_states = 256;
+  config.disk_bytes = 20'000;
+  TestGroup group(lanes_model(lanes), config);
+  group.add_members(1);
+  group.assign();
+  ASSERT_TRUE(group.run_to_level(700));
+  EXPECT_GT(group.leader().status().needed_members, 1);
+  ASSERT_TRUE(group.run_until([&] { return group.leader().status().traced_steps > 2; }));
+  EXPECT_EQ(group.leader().status().traced_steps, 770 - 736);
+  expect_same_answer(group.finish(), on_one_thread(lanes));
+}
+
 TEST(Tracing, WaypointsMoveWithTheirPartitionsAtAnyMoment) {
   const SearchOutcome wanted = on_one_thread(far_violation());
   for (const uint32_t steps : {0, 1, 17, 33}) {
