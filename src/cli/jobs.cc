@@ -15,6 +15,7 @@
 #include "language/frontend.h"
 #include "report/result.h"
 #include "report/verdict_text.h"
+#include "report/weakenings.h"
 
 namespace ringcheck::cli {
 namespace {
@@ -86,6 +87,7 @@ json job_entry(const std::string& file, const Variant& variant, const JobLimits&
   if (limits.max_states > 0) entry["max_states"] = limits.max_states;
   if (limits.max_depth > 0) entry["max_depth"] = limits.max_depth;
   if (limits.workers > 0) entry["workers"] = limits.workers;
+  if (limits.assumptions) entry["assumptions"] = true;
   return entry;
 }
 
@@ -158,7 +160,7 @@ JobList list_jobs(Client& client, const std::string& filters, uint64_t limit) {
   return list;
 }
 
-void wait_for(Client& client, Jobs& jobs, const std::function<void(const json&)>& finished) {
+void wait_for(Client& client, Jobs& jobs, const std::function<void(json&)>& finished) {
   ProgressLine progress;
   for (size_t told = 0;;) {
     for (; told < jobs.size() && has_finished(jobs[told]); ++told) finished(jobs[told]);
@@ -177,7 +179,26 @@ void wait_for(Client& client, Jobs& jobs, const std::function<void(const json&)>
   }
 }
 
-ExitStatus show_jobs(Client& client, const Jobs& jobs, const ShowOptions& options) {
+void add_weakened_outcomes(Client& client, std::span<json> jobs, bool wait) {
+  std::vector<json*> weakenings;
+  std::vector<std::string> ids;
+  for (json& job : jobs) {
+    if (!job.contains("weakenings")) continue;
+    for (json& weakening : job.at("weakenings")) {
+      if (weakening.at("job").is_null() || !weakening.value("verdict", json()).is_null()) continue;
+      weakenings.push_back(&weakening);
+      ids.push_back(weakening.at("job"));
+    }
+  }
+  if (ids.empty()) return;
+  ExitStatus unused = ExitStatus::kOk;
+  Jobs weakened = fetch_jobs(client, ids, unused, wait);
+  if (wait) wait_for(client, weakened, [](const json&) {});
+  for (size_t i = 0; i < ids.size(); ++i) add_outcome(*weakenings[i], weakened.at(i));
+}
+
+ExitStatus show_jobs(Client& client, Jobs jobs, const ShowOptions& options) {
+  add_weakened_outcomes(client, jobs, false);
   if (jobs.size() == 1 && !options.json) {
     const json& job = jobs[0];
     const bool has_trace = job.value("has_trace", false);
@@ -195,10 +216,11 @@ ExitStatus show_jobs(Client& client, const Jobs& jobs, const ShowOptions& option
 
 ExitStatus wait_and_show(Client& client, Jobs jobs, const ShowOptions& options) {
   ExitStatus status = ExitStatus::kOk;
-  wait_for(client, jobs, [&](const json& job) {
+  wait_for(client, jobs, [&](json& job) {
+    add_weakened_outcomes(client, {&job, 1}, true);
     if (options.json) status = worse(status, show_result(job, "", options));
   });
-  return options.json ? status : show_jobs(client, jobs, options);
+  return options.json ? status : show_jobs(client, std::move(jobs), options);
 }
 
 }  // namespace ringcheck::cli

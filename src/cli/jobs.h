@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <nlohmann/json_fwd.hpp>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -15,11 +16,12 @@ namespace ringcheck::cli {
 
 using Jobs = std::vector<nlohmann::json>;
 
-// Each is 0 to leave it to the cluster.
+// A limit is 0 to leave it to the cluster.
 struct JobLimits {
   uint64_t max_states = 0;
   uint64_t max_depth = 0;
   uint64_t workers = 0;
+  bool assumptions = false;
 };
 
 // An element of a submission's `jobs`, as yet without its key.
@@ -58,10 +60,13 @@ JobList list_jobs(Client& client, const std::string& filters, uint64_t limit);
 
 // Replaces each job with its result, and shows progress meanwhile. Calls `finished` for each in their order,
 // as soon as it and all before it have finished.
-void wait_for(Client& client, Jobs& jobs, const std::function<void(const nlohmann::json&)>& finished);
+void wait_for(Client& client, Jobs& jobs, const std::function<void(nlohmann::json&)>& finished);
+
+// Gives each item of the jobs' `weakenings` the outcome of its own job: so far, or with `wait` in the end.
+void add_weakened_outcomes(Client& client, std::span<nlohmann::json> jobs, bool wait);
 
 // One job in full, or several as a table with the main findings under each.
-ExitStatus show_jobs(Client& client, const Jobs& jobs, const ShowOptions& options);
+ExitStatus show_jobs(Client& client, Jobs jobs, const ShowOptions& options);
 
 // wait_for, then show_jobs.
 ExitStatus wait_and_show(Client& client, Jobs jobs, const ShowOptions& options);

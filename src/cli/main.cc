@@ -5,12 +5,12 @@
 #include <cstdio>
 #include <map>
 
+#include "base/build_id.h"
 #include "base/error.h"
 #include "base/printable.h"
 #include "cli/command.h"
 #include "job/variant_job.h"
 #include "language/syntax/diagnostics.h"
-#include "net/build_id.h"
 
 namespace ringcheck::cli {
 namespace {

@@ -75,17 +75,17 @@ void apply_setting(ManifestEntry& entry, const std::string& key, const json& val
         value.is_string() && is_expectation(value.get<std::string>()), place,
         R"(must be "safe", "incomplete", "violation", or a violation with its kinds, as "violation duplicate|corrupt")");
     entry.expect = value;
-  } else if (key == "require_covers") {
+  } else if (key == "require_covers" || key == "assumptions") {
     demand(value.is_boolean(), place, "must be true or false");
-    entry.require_covers = value;
+    (key == "assumptions" ? entry.limits.assumptions : entry.require_covers) = value;
   } else if (key == "max_states") {
     entry.limits.max_states = manifest_count(value, place, 1e15);
   } else if (key == "max_depth") {
     entry.limits.max_depth = manifest_count(value, place, UINT32_MAX);
   } else {
     demand(key == "workers", place,
-           "is not a key of a manifest. A job has file, params, expect, require_covers, max_states, "
-           "max_depth and workers");
+           "is not a key of a manifest. A job has file, params, expect, require_covers, assumptions, "
+           "max_states, max_depth and workers");
     entry.limits.workers = manifest_count(value, place, UINT32_MAX);
   }
 }

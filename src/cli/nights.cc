@@ -80,7 +80,13 @@ Night compare_night(Client& client, const NightScope& scope, const std::string& 
   if (scope.manifest.empty()) {
     std::erase_if(before.jobs, [](const auto& job) { return !run_of(job).empty() && !is_date(run_of(job)); });
   }
-  judge_night(night, tonight.jobs, before.jobs, options.require_covers, [&](const nlohmann::json& job) {
+  // A weakened job is told with the job that it weakens.
+  Jobs jobs = tonight.jobs;
+  for (Jobs* some : {&jobs, &before.jobs}) {
+    std::erase_if(*some, [](const auto& job) { return !job.value("weakens", nlohmann::json()).is_null(); });
+  }
+  add_weakened_outcomes(client, jobs, false);
+  judge_night(night, jobs, before.jobs, options.require_covers, [&](const nlohmann::json& job) {
     return client.get(fmt::format("/jobs/{}/variant", job.at("job").get<std::string>())).get<Variant>();
   });
   return night;

@@ -43,6 +43,11 @@ CLI::Option* add_count_option(CLI::App& app, const std::string& name, uint64_t& 
   return app.add_option_function<std::string>(name, parse, help)->type_name("N");
 }
 
+void add_assumptions_option(CLI::App& app, bool& assumptions) {
+  app.add_flag("--assumptions", assumptions,
+               "If it is safe, weaken the fabric one setting at a time, and list what breaks it");
+}
+
 void add_result_options(CLI::App& app, ShowOptions& options) {
   app.add_flag("--json", options.json, "Print one JSON object a line, and nothing else");
   app.add_flag("--require-covers", options.require_covers,

@@ -28,6 +28,8 @@ void add_define_option(CLI::App& app, std::vector<std::string>& defines, bool sw
 CLI::Option* add_count_option(CLI::App& app, const std::string& name, uint64_t& count, uint64_t most,
                               const std::string& help);
 
+void add_assumptions_option(CLI::App& app, bool& assumptions);
+
 // --json and --require-covers.
 void add_result_options(CLI::App& app, ShowOptions& options);
 

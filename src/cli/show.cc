@@ -11,6 +11,7 @@
 #include "report/trace_html.h"
 #include "report/trace_text.h"
 #include "report/verdict_text.h"
+#include "report/weakenings.h"
 
 namespace ringcheck::cli {
 
@@ -62,7 +63,7 @@ ExitStatus show_result(const nlohmann::json& job, const std::string& trace_file,
   if (options.json) print_output(json_line(job) + '\n');
   if (!options.output_is_taken()) {
     const TextStyle style = output_style();
-    print_output(verdict_text(job, style) + grounds_text(job, style));
+    print_output(verdict_text(job, style) + grounds_text(job, style) + weakenings_text(job, style));
     if (!trace_file.empty()) print_output('\n' + events_text(trace_file, options));
   }
   save_trace(trace_file, options);

@@ -6,10 +6,10 @@
 #include <csignal>
 #include <nlohmann/json.hpp>
 
+#include "base/build_id.h"
 #include "coordinator/api/api.h"
 #include "coordinator/gate/gatekeeper.h"
 #include "net/address.h"
-#include "net/build_id.h"
 #include "net/endpoint.h"
 
 namespace ringcheck::coordinator {

@@ -12,6 +12,7 @@
 #include "report/caveats.h"
 #include "report/result.h"
 #include "report/verdict_text.h"
+#include "report/weakenings.h"
 
 namespace ringcheck {
 namespace {
@@ -84,6 +85,9 @@ NightRow row_of(const json& job, bool require_covers) {
                                : findings_of(job),
                .states = job.at("states"),
                .seconds = job.value("seconds", json()).is_number() ? job.at("seconds").get<double>() : 0};
+  if (const std::string note = older_fabric_note(fabric_version_of(job)); !note.empty())
+    row.findings.push_back(note);
+  row.weakenings = weakening_findings(job);
   judge_row(row, job, require_covers);
   return row;
 }
@@ -190,6 +194,12 @@ void judge_night(Night& night, const std::vector<json>& jobs, const std::vector<
     row.job_before = old->at("job");
     row.verdict_before = outcome_of(*old);
     row.changed = !job.at("verdict").is_null() && row.verdict != row.verdict_before;
+    if (row.changed && row.standing == NightRow::kUnexpected &&
+        fabric_version_of(*old) != fabric_version_of(job)) {
+      row.findings.push_back(
+          fmt::format("Job {} was searched on version {} of the fabric, and this one on version {}.",
+                      row.job_before, fabric_version_of(*old), fabric_version_of(job)));
+    }
     row.no_longer_reached = lost_coverage(job, *old, variant_of);
   }
   for (const auto& [identity, job] : earlier.of_anyone) {
@@ -215,6 +225,7 @@ std::string night_json_lines(const Night& night) {
                       {"standing", kStandings.at(row.standing)},
                       {"problem", or_null(row.problem)},
                       {"findings", row.findings},
+                      {"weakenings", row.weakenings},
                       {"job_before", or_null(row.job_before)},
                       {"outcome_before", or_null(row.verdict_before)},
                       {"changed", row.changed},

@@ -39,8 +39,9 @@ struct NightRow {
   std::string label;
   std::string verdict;  // As verdict_label() gives it.
   std::string expected;
-  std::string problem;                // Why it is not as expected.
-  std::vector<std::string> findings;  // What happened, or what a `safe` did not cover.
+  std::string problem;                  // Why it is not as expected.
+  std::vector<std::string> findings;    // What happened, or what a `safe` did not cover.
+  std::vector<std::string> weakenings;  // What weaker fabrics do to a `safe`, if that was asked.
   uint64_t states = 0;
   double seconds = 0;
   std::string job_before;  // Both empty if the night before has no verdict for it.

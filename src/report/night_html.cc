@@ -18,6 +18,8 @@ std::string html_row(const NightRow& row) {
   std::string notes = row.problem.empty() ? "" : fmt::format("<p><b>{}</b></p>", markup_escaped(row.problem));
   for (const std::string& lost : row.no_longer_reached)
     notes += fmt::format("<p>No longer reached: {}</p>", markup_escaped(lost));
+  for (const std::string& weakening : row.weakenings)
+    notes += fmt::format("<p>{}</p>", markup_escaped(weakening));
   std::string findings;
   for (const std::string& finding : row.findings)
     findings += fmt::format("<p>{}</p>", markup_escaped(finding));

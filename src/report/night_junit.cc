@@ -18,6 +18,7 @@ std::string junit_case(const Night& night, const NightRow& row) {
     lines.push_back(fmt::format("On the night of {} it was {}.", night.date_before, row.verdict_before));
   for (const std::string& lost : row.no_longer_reached) lines.push_back("No longer reached: " + lost);
   lines.insert(lines.end(), row.findings.begin(), row.findings.end());
+  lines.insert(lines.end(), row.weakenings.begin(), row.weakenings.end());
   const std::string text = markup_escaped(fmt::format("{}", fmt::join(lines, "\n")));
   const std::string body =
       row.standing == NightRow::kAsExpected

@@ -21,6 +21,14 @@ std::string row_lines(const NightRow& row, const std::string& headline, bool fin
   return out;
 }
 
+// Nothing if the list is empty.
+std::string row_with_list(const NightRow& row, const std::vector<std::string>& list, TextStyle::Ink ink,
+                          const TextStyle& style) {
+  std::string lines = list.empty() ? "" : row_lines(row, row.verdict, false, style);
+  for (const std::string& item : list) lines += style.paragraph("      ", item, ink);
+  return lines;
+}
+
 }  // namespace
 
 std::string night_text(const Night& night, const TextStyle& style, bool every_row) {
@@ -44,13 +52,10 @@ std::string night_text(const Night& night, const TextStyle& style, bool every_ro
                ? row_lines(row, fmt::format("{} -> {}", row.verdict_before, row.verdict), false, style)
                : "";
   });
-  section(
-      fmt::format("Reached on the night of {}, but no longer:", night.date_before), [&](const NightRow& row) {
-        std::string lines = row.no_longer_reached.empty() ? "" : row_lines(row, row.verdict, false, style);
-        for (const std::string& lost : row.no_longer_reached)
-          lines += style.paragraph("      ", lost, TextStyle::kYellow);
-        return lines;
-      });
+  section(fmt::format("Reached on the night of {}, but no longer:", night.date_before),
+          [&](const NightRow& row) {
+            return row_with_list(row, row.no_longer_reached, TextStyle::kYellow, style);
+          });
   for (const auto& [standing, heading] :
        {std::pair(NightRow::kNotSubmitted, "Not submitted:"), std::pair(NightRow::kUnexpected, "Unexpected:"),
         std::pair(NightRow::kUndecided, "Undecided:")}) {
@@ -58,6 +63,8 @@ std::string night_text(const Night& night, const TextStyle& style, bool every_ro
       return row.standing == standing ? row_lines(row, row.problem, true, style) : "";
     });
   }
+  section("On a weaker fabric, one setting at a time:",
+          [&](const NightRow& row) { return row_with_list(row, row.weakenings, TextStyle::kDim, style); });
   section(every_row ? "As expected:" : "Safe, with caveats (--full lists them):",
           [&](const NightRow& row) -> std::string {
             if (row.standing != NightRow::kAsExpected) return "";

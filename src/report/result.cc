@@ -6,6 +6,7 @@
 #include <cmath>
 #include <nlohmann/json.hpp>
 
+#include "base/build_id.h"
 #include "language/frontend.h"
 #include "reference/checker/checker.h"
 #include "reference/checker/simulate.h"
@@ -20,18 +21,13 @@ namespace {
 
 using nlohmann::json;
 
-json param_value(const std::string& text) {
-  int64_t number = 0;
-  const char* end = text.data() + text.size();
-  const auto [stop, error] = std::from_chars(text.data(), end, number);
-  return error == std::errc() && stop == end ? json(number) : json(text);
-}
-
 // Every key, for a search that found nothing and says nothing.
 json blank_result(const Variant& variant, const std::string& engine, double seconds) {
   json params = json::object();
-  for (const auto& [name, value] : variant.defines) params[name] = param_value(value);
+  for (const auto& [name, value] : variant.defines) params[name] = param_json(value);
   json result = {{"format", kResultFormatVersion},
+                 {"build", build_id()},
+                 {"fabric_version", variant.fabric},
                  {"file", variant.files.empty() ? "" : variant.files[0].name},
                  {"params", params},
                  {"engine", engine},
@@ -107,9 +103,16 @@ Result finished(const json& result, std::string trace) { return {json_line(resul
 
 std::string json_line(const json& value) { return value.dump(-1, ' ', true, json::error_handler_t::replace); }
 
+json param_json(const std::string& text) {
+  int64_t number = 0;
+  const char* end = text.data() + text.size();
+  const auto [stop, error] = std::from_chars(text.data(), end, number);
+  return error == std::errc() && stop == end ? json(number) : json(text);
+}
+
 json params_json(const Program& program) {
   json params = json::object();
-  for (const auto& [name, value] : program.params) params[name] = param_value(value);
+  for (const auto& [name, value] : program.params) params[name] = param_json(value);
   return params;
 }
 
@@ -175,6 +178,7 @@ Result make_result(const Program& program, const Simulation& simulation, double 
 Result make_result(const Program& program, const Trace& trace) {
   json result = blank_result(program.variant, "replay", 0);
   result.update({{"verdict", "violation"},
+                 {"build", trace.build.empty() ? json() : json(trace.build)},
                  {"violation", violation_json(program, trace, false)},
                  {"depth", trace.depth()}});
   add_grounds(result, program, {});

@@ -63,5 +63,6 @@ std::string json_line(const nlohmann::json& value);
 
 // The value of `params`: every parameter, as a number or as the name of an enum's value.
 nlohmann::json params_json(const Program& program);
+nlohmann::json param_json(const std::string& text);
 
 }  // namespace ringcheck

@@ -138,9 +138,12 @@ std::string trace_opening(const Program& program, const Narration& narration, co
   const std::string label = variant_label(
       nlohmann::json{{"file", program.variant.files[0].name}, {"params", params_json(program)}});
   std::string out = fmt::format(
-      "{} at depth {}: {}\n\n",
+      "{} at depth {}: {}\n",
       style.paint(TextStyle::kRed, fmt::format("violation ({})", name_of(narration.violation.kind))),
       narration.depth, printable(label));
+  if (const std::string note = older_fabric_note(program.variant.fabric); !note.empty())
+    out += style.paragraph("  ! ", note, TextStyle::kYellow);
+  out += '\n';
   for (const std::string& sentence : narration.summary) out += style.paragraph("  ", sentence);
   return out;
 }

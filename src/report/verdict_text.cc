@@ -7,6 +7,7 @@
 
 #include "base/printable.h"
 #include "language/tables/settings.h"
+#include "report/weakenings.h"
 
 namespace ringcheck {
 namespace {
@@ -123,6 +124,9 @@ std::string table_note(const json& job, bool findings) {
   std::string note;
   if (!findings && field(job, "verdict") == "incomplete") note = plain(job.at("reason"));
   if (const size_t n = field(job, "caveats").size(); n > 0 && !findings) note = counted(n, "caveat");
+  if (fabric_version_of(job) < kFabricVersion) {
+    note += fmt::format("{}on fabric {}", note.empty() ? "" : ", ", fabric_version_of(job));
+  }
   if (const json& earlier = field(job, "reused_from"); !earlier.is_null()) {
     note += fmt::format("{}reused from job {}", note.empty() ? "" : ", ", plain(earlier));
   }
@@ -154,6 +158,18 @@ std::vector<std::string> findings_of(const json& job) {
   return job.value("caveats", std::vector<std::string>());
 }
 
+uint32_t fabric_version_of(const json& job) {
+  return job.value("fabric_version", job.at("state") == "finished" ? kFirstFabric : kFabricVersion);
+}
+
+std::string older_fabric_note(uint32_t version) {
+  if (version >= kFabricVersion) return "";
+  return fmt::format(
+      "This was found on version {} of the fabric, the rules of 0.1.0, and is shown under those rules. A new "
+      "search uses version {}, and may end differently.",
+      version, kFabricVersion);
+}
+
 std::string verdict_text(const json& job, const TextStyle& style) {
   const json& violation = field(job, "violation");
   std::string out = style.paint(ink_of_verdict(job), verdict_label(job));
@@ -167,6 +183,8 @@ std::string verdict_text(const json& job, const TextStyle& style) {
     out += style.paragraph("  ", "Waiting: " + why);
   for (const json& caveat : field(job, "caveats"))
     out += style.paragraph("  ! ", plain(caveat), TextStyle::kYellow);
+  if (const std::string note = older_fabric_note(fabric_version_of(job)); !note.empty())
+    out += style.paragraph("  ! ", note, TextStyle::kYellow);
   if (field(violation, "minimal") == false) {
     const char* why = field(job, "engine") == "simulate" ? "it comes from a random run"
                                                          : "an earlier state may or may not be stuck";
@@ -203,6 +221,9 @@ std::string grounds_text(const json& job, const TextStyle& style) {
     out +=
         style.paragraph("Bounds:    ", (waited.empty() ? "none" : listed(waited, 8)) + " made a step wait.");
   }
+  const std::string build = plain(field(job, "build"));
+  out += style.paragraph("Version:   ", fmt::format("fabric {}{}.", fabric_version_of(job),
+                                                    build.empty() ? "" : ", build " + build));
   const std::vector<std::string> assumptions = job.at("assumptions");
   return out +
          style.paragraph("Assumes:   ", fmt::format("{}.", fmt::join(assumptions, "; ")), TextStyle::kDim);
@@ -229,8 +250,10 @@ std::string job_table(const std::vector<json>& jobs, const TextStyle& style, boo
                     with_commas(number_at(job, "states")),
                     field(job, "seconds").is_number() ? duration_text(job.at("seconds")) : "",
                     printable(variant_label(job)), style.paint(TextStyle::kDim, table_note(job, findings)));
-    for (const std::string& finding : findings ? findings_of(job) : std::vector<std::string>()) {
-      out += style.paragraph(std::string(id_columns + 2, ' ') + "- ", finding, TextStyle::kDim);
+    if (!findings) continue;
+    for (const auto& list : {findings_of(job), weakening_findings(job)}) {
+      for (const std::string& finding : list)
+        out += style.paragraph(std::string(id_columns + 2, ' ') + "- ", finding, TextStyle::kDim);
     }
   }
   return out;

@@ -30,4 +30,10 @@ std::string grounds_text(const nlohmann::json& job, const TextStyle& style);
 // A heading, and one line a job. With `findings`, its caveats, violation or reason follow each line.
 std::string job_table(const std::vector<nlohmann::json>& jobs, const TextStyle& style, bool findings);
 
+// The version of the fabric that a job was searched on, or will be. A result of 0.1.0 does not name it.
+uint32_t fabric_version_of(const nlohmann::json& job);
+
+// What to say of a result or trace that was found on this version of the fabric. Empty unless it is outdated.
+std::string older_fabric_note(uint32_t version);
+
 }  // namespace ringcheck

@@ -4,8 +4,8 @@
 
 #include <map>
 
+#include "base/build_id.h"
 #include "base/printable.h"
-#include "net/build_id.h"
 #include "net/endpoint.h"
 #include "net/loop.h"
 #include "scheduler/scheduler.h"

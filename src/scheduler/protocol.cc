@@ -3,9 +3,9 @@
 #include <fmt/core.h>
 #include <xxhash.h>
 
+#include "base/build_id.h"
 #include "base/error.h"
 #include "base/wire.h"
-#include "net/build_id.h"
 
 namespace ringcheck::fleet {
 namespace {

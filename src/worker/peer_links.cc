@@ -2,8 +2,8 @@
 
 #include <cstring>
 
+#include "base/build_id.h"
 #include "base/error.h"
-#include "net/build_id.h"
 #include "net/loop.h"
 
 namespace ringcheck::fleet {

@@ -7,12 +7,12 @@
 #include <chrono>
 #include <csignal>
 
+#include "base/build_id.h"
 #include "base/machine_memory.h"
 #include "base/memory_limit.h"
 #include "base/printable.h"
 #include "job/variant_job.h"
 #include "language/frontend.h"
-#include "net/build_id.h"
 #include "net/secrets.h"
 #include "worker/log_folder.h"
 #include "worker/peer_links.h"

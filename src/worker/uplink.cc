@@ -5,9 +5,9 @@
 
 #include <algorithm>
 
+#include "base/build_id.h"
 #include "base/error.h"
 #include "base/printable.h"
-#include "net/build_id.h"
 
 namespace ringcheck::fleet {
 namespace {

@@ -16,6 +16,7 @@ RESULT_KEYS = {
     "job", "user", "file", "params", "state", "verdict", "reason", "states", "depth", "digest", "transitions",
     "seconds", "workers", "recoveries", "collision_probability", "fingerprint_bits", "violation",
     "done_reached", "progress_reached", "aborts_reached", "bounds", "assumptions", "coverage", "format",
+    "build", "fabric_version",
 }
 
 # Markup in a message and in a comment, and a terminal escape in the file's name.

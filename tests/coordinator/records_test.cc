@@ -23,6 +23,9 @@ TEST(Records, KeepTheirStoredForm) {
   const LogEntry entry = decode_entry(compress(kSavedEntry)).value();
   nlohmann::json saved = nlohmann::json::parse(kSavedEntry);
   saved["change"]["restores"] = nlohmann::json::array();
+  saved["change"]["endings"][0]["weakened"] = nlohmann::json::array();
+  saved["change"]["submissions"][0].update(
+      {{"assumptions", false}, {"weakenings", nlohmann::json::object()}, {"weakens", 0}});
   EXPECT_EQ(nlohmann::json::parse(expand(encode_entry(entry))), saved);
 }
 

@@ -41,6 +41,7 @@ function record(job) {
     ["Finished", job.finished_at && moment(job.finished_at)],
     ["Reused", job.reused_from && ["The result is that of job ", jobLink(job.reused_from),
                                    ", which was identical."]],
+    ["Weakens", job.weakens && ["Job ", jobLink(job.weakens), ", which is safe."]],
     ["Tags", assignments(job.tags)],
   ];
 }

@@ -1,8 +1,11 @@
 // A finished job's result: what happened, what a `safe` did and did not cover, and what it rests on.
 import { html, prose } from "../trace/dom.js";
-import { facts, section } from "./parts.js";
+import { facts, jobLink, section } from "./parts.js";
 import { linkTo } from "./route.js";
 import { assignments, commas, counted, sentence } from "./words.js";
+
+const OLDER_FABRIC =
+  "This was found on version 1 of the fabric, the rules of 0.1.0. A new search may end differently.";
 
 const list = (kind, items) => html("ul", { class: kind }, items.map((item) => html("li", {}, prose(item))));
 
@@ -48,9 +51,18 @@ function violationFindings(job) {
       : null);
 }
 
+function weakenedJobs({ weakenings }) {
+  const item = ({ setting, value, job }) => html("li", {}, html("code", {}, `${setting} = ${value}`),
+    job ? [": job ", jobLink(job)] : ": not searched");
+  return weakenings && section("On a weaker fabric, one setting at a time",
+    weakenings.length > 0 ? html("ul", {}, weakenings.map(item)) : html("p", {}, "None applies."));
+}
+
 export function findings(job) {
-  if (job.verdict === "safe") return [safeFindings(job)];
+  const older = job.fabric_version === 1 ? list("caveats", [OLDER_FABRIC]) : null;
+  if (job.verdict === "safe") return [older, safeFindings(job), weakenedJobs(job)];
   return [
+    older,
     job.reason && section(job.verdict === "incomplete" ? "Nothing is proved" : "The search stopped short",
       html("p", { class: "reason" }, prose(sentence(job.reason))), job.error && html("pre", {}, job.error)),
     job.violation && violationFindings(job),
@@ -58,7 +70,8 @@ export function findings(job) {
 }
 
 // Pairs for facts().
-export function grounds({ bounds, assumptions, verdict, collision_probability: chance, digest }) {
+export function grounds({ bounds, assumptions, verdict, collision_probability: chance, digest, build,
+                          fabric_version: version }) {
   if (!bounds) return [];
   const settings = (object) => html("div", {}, html("code", {}, assignments(object)));
   const pairs = bounds.queue_pairs.map(({ name, ...rest }) => [name, settings(rest)]);
@@ -68,6 +81,7 @@ export function grounds({ bounds, assumptions, verdict, collision_probability: c
     ["Assumes", prose(sentence(assumptions.join("; ")))],
     ["Collision", verdict === "safe" &&
       `The chance that two states shared a fingerprint is ${chance.toExponential(0)}.`],
+    ["Version", `Fabric ${version}, build ${build}.`],
     ["Digest", digest && html("code", {}, digest)],
   ];
 }

@@ -57,7 +57,7 @@ export function expandSweep(text) {
   let all = [{}];
   for (const word of text.replace(/\s*([=,])\s*/g, "$1").split(/\s+/)) {
     if (word === "" || word === "-D") continue;
-    const [, name, list] = word.match(/^(?:-D)?(\w+)=([^,]+(?:,[^,]+)*)$/) ?? [];
+    const [, name, list] = word.match(/^(?:-D)?([\w.]+)=([^,]+(?:,[^,]+)*)$/) ?? [];
     if (!name) throw new Error(`Write "${word}" as NAME=VALUE, or as NAME=VALUE,VALUE to sweep it.`);
     if (Object.hasOwn(all[0], name)) throw new Error(`${name} is set twice.`);
     const values = list.split(",");

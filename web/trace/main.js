@@ -60,6 +60,8 @@ byId("kind").textContent = `${trace.kind} at depth ${trace.depth}`;
 byId("title").textContent = trace.title;
 byId("summary").append(...trace.summary.map((sentence, index) =>
   html(index === trace.summary.length - 1 ? "b" : "span", {}, prose(`${sentence} `))));
+byId("note").textContent = trace.note;
+byId("note").hidden = !trace.note;
 byId("slider").max = last + 1;
 byId("fault").disabled = !trace.events.some(isTrouble);
 byId("polling").checked = trace.events.length <= kMostEventsWithPolling;

@@ -15,9 +15,11 @@
 #include "cli/variants.h"
 #include "job/threads.h"
 #include "job/variant_job.h"
+#include "language/frontend.h"
 #include "reference/checker/checker.h"
 #include "reference/merged/merged.h"
 #include "report/result.h"
+#include "report/weakenings.h"
 
 namespace ringcheck::cli {
 namespace {
@@ -41,6 +43,7 @@ struct CheckOptions {
   bool literal = false;
   bool retransmit = false;
   bool all_kinds = false;
+  bool assumptions = false;
   bool no_prune = false;
   bool check_pruning = false;
   ShowOptions show;
@@ -135,10 +138,11 @@ ReferenceResult search_reference(const Semantics& semantics, const CheckOptions&
 }
 
 // "bug.trace" becomes "bug.corrupt.trace".
-std::string path_for_kind(const std::string& path, ViolationKind kind) {
-  if (path.empty()) return path;
-  std::filesystem::path named = path;
-  return named.replace_extension(fmt::format("{}{}", name_of(kind), named.extension().string()));
+ShowOptions with_files_for(std::string_view name, const ShowOptions& options) {
+  const auto named = [&](std::filesystem::path path) -> std::string {
+    return path.empty() ? path : path.replace_extension(fmt::format("{}{}", name, path.extension().string()));
+  };
+  return {.full = options.full, .trace_out = named(options.trace_out), .html = named(options.html)};
 }
 
 // The result has shown the first trace.
@@ -147,9 +151,7 @@ void show_other_kinds(const std::vector<Trace>& traces, const ShowOptions& optio
   for (const Trace& trace : traces) {
     kinds.push_back(fmt::format("{} at depth {}", name_of(trace.violation.kind), trace.depth()));
     if (kinds.size() == 1) continue;
-    const ShowOptions own{.full = options.full,
-                          .trace_out = path_for_kind(options.trace_out, trace.violation.kind),
-                          .html = path_for_kind(options.html, trace.violation.kind)};
+    const ShowOptions own = with_files_for(name_of(trace.violation.kind), options);
     if (options.json) {
       save_trace(write_trace(trace), own);
     } else {
@@ -173,17 +175,19 @@ Checked check_on_reference(const Program& program, const CheckOptions& options, 
   return {make_result(program, found, options.engine(), progress.watch.seconds()), found.traces};
 }
 
-ExitStatus show(const Result& result, const CheckOptions& options) {
+nlohmann::json job_of(const Result& result, const CheckOptions& options) {
   nlohmann::json job = nlohmann::json::parse(result.json);
   job["file"] = options.file;
   job["engine"] = options.engine();
-  return show_result(job, result.trace, options.show);
+  return job;
 }
 
-Checked check(const Program& program, const CheckOptions& options) {
+// `last_words` gets the result if an interrupt has to end the process.
+Checked check(const Program& program, const CheckOptions& options,
+              const std::function<ExitStatus(const Result&)>& last_words) {
   SearchProgress progress;
   const InterruptDeadline deadline(
-      [&] { return show(progress.cut_short(program, kInterruptedReason), options); });
+      [&] { return last_words(progress.cut_short(program, kInterruptedReason)); });
   try {
     if (options.engine() != "fast") return check_on_reference(program, options, progress);
     return {check_on_threads(program, options, progress)};
@@ -194,16 +198,58 @@ Checked check(const Program& program, const CheckOptions& options) {
   }
 }
 
+// Shows `safe` with the outcome of each weakening. After an interrupt, the rest are not searched.
+ExitStatus check_assumptions(const Program& program, nlohmann::json safe, const CheckOptions& options) {
+  const std::map<std::string, std::string> weakenings = weakenings_of(program);
+  nlohmann::json& items = safe["weakenings"] = nlohmann::json::array();
+  for (const auto& [name, value] : weakenings) items.push_back(weakening_json(name, value, nullptr));
+  const auto show = [&] {
+    return show_result(safe, "", {.json = options.show.json, .require_covers = options.show.require_covers});
+  };
+  auto item = items.begin();
+  const auto record = [&](const Result& result) { add_outcome(*item, nlohmann::json::parse(result.json)); };
+  for (const auto& [name, value] : weakenings) {
+    if (catch_interrupts()) break;
+    Variant weakened = program.variant;
+    weakened.defines[name] = value;
+    Result result;
+    try {
+      result = check(build_program(weakened), options, [&](const Result& cut_short) {
+                 record(cut_short);
+                 return show();
+               }).result;
+    } catch (const InputError& error) {
+      result = make_result(weakened, Stopped{.reason = error.what()});
+    }
+    record(result);
+    if (!result.trace.empty())
+      save_trace(result.trace, with_files_for(item->at("setting").get<std::string>(), options.show));
+    ++item;
+  }
+  return show();
+}
+
 ExitStatus run_check(const CheckOptions& options) {
   check_outputs(options.show);
-  if (options.all_kinds && (options.show.trace_out == "-" || options.show.html == "-")) {
-    throw InputError("error: --all-kinds writes a file for each kind, so name a file for the trace");
+  if ((options.all_kinds || options.assumptions) &&
+      (options.show.trace_out == "-" || options.show.html == "-")) {
+    throw InputError(fmt::format("error: {} writes a file for each {}, so name a file for the trace",
+                                 options.all_kinds ? "--all-kinds" : "--assumptions",
+                                 options.all_kinds ? "kind" : "setting"));
   }
   limit_memory(options.memory_bytes > 0
                    ? options.memory_bytes
                    : std::max(machine_memory().available_bytes / 5 * 4, kLeastMemoryLimitBytes));
-  const Checked checked = check(load_program(options.file, parse_defines(options.defines)), options);
-  const ExitStatus status = show(checked.result, options);
+  const Program program = load_program(options.file, parse_defines(options.defines));
+  const auto show = [&](const Result& result) {
+    return show_result(job_of(result, options), result.trace, options.show);
+  };
+  const Checked checked = check(program, options, show);
+  if (const nlohmann::json job = job_of(checked.result, options);
+      options.assumptions && job.at("verdict") == "safe") {
+    return check_assumptions(program, job, options);
+  }
+  const ExitStatus status = show(checked.result);
   if (options.all_kinds) show_other_kinds(checked.traces, options.show);
   return status;
 }
@@ -226,6 +272,7 @@ Action define_check(CLI::App& app) {
          "The most disk in $TMPDIR or /var/tmp, for what outgrows the memory (default: most of what is free)")
       ->transform(CLI::AsSizeValue(false).description(""))
       ->type_name("SIZE");
+  add_assumptions_option(app, options->assumptions);
   add_result_options(app, options->show);
   add_trace_options(app, options->show);
   const auto reference_flags = {

@@ -1,8 +1,9 @@
 // `ringcheck nightly`: submits a manifest.
 //
 // It keeps no state of its own. A job's key is a hash of all that the job is and of the night, followed by
-// the id of the job that it replaces, if any. So running it again adds only what is missing or has changed,
-// and a user's last job for each entry is always the one for the text that they submitted last.
+// the id of the job that it replaces, if any. So running it again adds only what is missing, has changed or
+// was searched on an older fabric, and a user's last job for each entry is always the one for the text that
+// they submitted last.
 #include <fmt/chrono.h>
 #include <xxhash.h>
 
@@ -91,7 +92,8 @@ std::vector<json> submit_changes(Client& client, const std::string& user, const 
     const auto old = last.find(entry.at("tags").at(kEntryTag));
     if (old == last.end()) {
       changed.push_back(entry);
-    } else if (!old->second.at("key").get<std::string>().starts_with(key)) {
+    } else if (!old->second.at("key").get<std::string>().starts_with(key) ||
+               old->second.value("fabric_version", kFabricVersion) < kFabricVersion) {
       changed.emplace_back(entry)["key"] = key + "/after-" + old->second.at("job").get<std::string>();
     }
   }
@@ -162,7 +164,7 @@ ExitStatus run_nightly(const NightlyOptions& options) {
       print_output((options.report.json ? json_line(job) : job.at("job").get<std::string>()) + '\n');
     return status(jobs);
   }
-  wait_for(client, jobs, [](const json&) {});
+  wait_for(client, jobs, [&](json& job) { add_weakened_outcomes(client, {&job, 1}, true); });
   for (json& job : jobs) job["tags"].erase(kToFollowTag);  // All have been submitted by now.
   return write_report(
       compare_night(client, {.manifest = manifest.name}, date, {jobs, jobs.size()}, options.report),

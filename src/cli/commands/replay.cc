@@ -9,6 +9,7 @@
 #include "cli/terminal.h"
 #include "cli/variants.h"
 #include "language/frontend.h"
+#include "language/tables/settings.h"
 #include "reference/trace/transplant.h"
 #include "report/result.h"
 #include "report/trace_text.h"
@@ -27,7 +28,8 @@ struct ReplayOptions {
   ShowOptions show;
 };
 
-// The changed variant takes the trace's -D options for the parameters that it still has, and then the user's.
+// The changed variant takes the trace's -D options for the parameters that it still has and for settings, and
+// then the user's.
 Program changed_program(const Trace& trace, const ReplayOptions& options) {
   Defines defines = parse_defines(options.defines);
   if (options.on.empty()) {
@@ -37,6 +39,9 @@ Program changed_program(const Trace& trace, const ReplayOptions& options) {
   for (const auto& [name, value] : load_program(options.on, defines).params) {
     if (const auto old = trace.variant.defines.find(name); old != trace.variant.defines.end())
       defines.insert(*old);
+  }
+  for (const auto& old : trace.variant.defines) {
+    if (old.first.starts_with(kSettingPrefix)) defines.insert(old);
   }
   return load_program(options.on, defines);
 }
@@ -50,6 +55,13 @@ std::string transplant_text(const Program& program, const Narration& old, const 
       style.paint(violates ? TextStyle::kRed : TextStyle::kGreen, kTransplantOutcomes.at(tried.result)),
       printable(variant_label(
           nlohmann::json{{"file", other.variant.files[0].name}, {"params", params_json(other)}})));
+  if (program.variant.fabric != other.variant.fabric) {
+    out += style.paragraph("  ! ",
+                           fmt::format("The trace was found on version {} of the fabric, and is tried on "
+                                       "version {}. That alone may change the answer.",
+                                       program.variant.fabric, other.variant.fabric),
+                           TextStyle::kYellow);
+  }
   out += style.paragraph("  ", tried.explanation);
   if (tried.where.line != 0 && !violates) {
     out += style.paragraph("    ", fmt::format("{}: {}", file_and_line(other.variant, tried.where),
@@ -75,6 +87,7 @@ ExitStatus replay_changed(const Program& program, const Trace& trace, const Repl
         json_line(
             {{"file", other.variant.files[0].name},
              {"params", params_json(other)},
+             {"fabric_version", other.variant.fabric},
              {"outcome", kTransplantOutcomes.at(tried.result)},
              {"event", tried.event < old.events.size() ? json(tried.event + 1) : json()},
              {"events", old.events.size()},

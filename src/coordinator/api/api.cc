@@ -4,10 +4,10 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/build_id.h"
 #include "base/printable.h"
 #include "coordinator/api/fields.h"
 #include "coordinator/api/metrics.h"
-#include "net/build_id.h"
 
 namespace ringcheck {
 std::string_view web_file(std::string_view name);  // The build embeds web/.

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "coordinator/common/refusal.h"
+#include "report/weakenings.h"
 
 namespace ringcheck::coordinator {
 namespace {
@@ -30,6 +31,18 @@ json unfinished_object(const json& status) {
   return object;
 }
 
+json id_or_null(JobId job) { return job == 0 ? json() : json(std::to_string(job)); }
+
+// They have no jobs if the `safe` came after a cancel, or from a scheduler of 0.1.0.
+json weakenings_json(const Job& job) {
+  const std::vector<JobId>& ids = job.ending->weakened;
+  json list = json::array();
+  for (const auto& [name, value] : job.submission.weakenings) {
+    list.push_back(weakening_json(name, value, id_or_null(ids.empty() ? 0 : ids.at(list.size()))));
+  }
+  return list;
+}
+
 void add_record(json& object, const Job& job) {
   const Submission& submission = job.submission;
   object["job"] = std::to_string(submission.job);
@@ -41,10 +54,14 @@ void add_record(json& object, const Job& job) {
   object["night"] = submission.night;
   object["submitted_at"] = api_time(submission.submitted_ms);
   object["finished_at"] = job.ending ? json(api_time(job.ending->finished_ms)) : json();
-  const bool reused = job.ending && job.ending->reused_from != 0;
-  object["reused_from"] = reused ? json(std::to_string(job.ending->reused_from)) : json();
+  object["reused_from"] = id_or_null(job.ending ? job.ending->reused_from : 0);
   object["has_trace"] = job.ending && !job.ending->trace.empty();
-  if (job.ending) object["state"] = "finished";
+  object["weakens"] = id_or_null(submission.weakens);
+  if (!job.ending) return;
+  if (submission.assumptions && job.ending->verdict == "safe") object["weakenings"] = weakenings_json(job);
+  object["state"] = "finished";
+  object["build"] = job.ending->build;
+  object.emplace("fabric_version", kFirstFabric);  // Results of 0.1.0 do not name it.
 }
 
 }  // namespace

@@ -12,6 +12,7 @@
 #include "language/frontend.h"
 #include "net/secrets.h"
 #include "report/result.h"
+#include "report/weakenings.h"
 #include "search/outcome.h"
 
 namespace ringcheck::coordinator {
@@ -42,12 +43,14 @@ std::map<std::string, std::string> read_tags(const json* tags) {
 }
 
 JobStore::NewJob check_job(const json& object, const std::string& user) {
-  const Fields fields(
-      object, {"variant", "error", "file", "key", "max_states", "max_depth", "workers", "reuse", "tags"});
+  const Fields fields(object, {"variant", "error", "file", "key", "max_states", "max_depth", "workers",
+                               "reuse", "assumptions", "tags"});
   if (fields.find("variant") == nullptr) throw Refusal(kBadRequest, "a job needs a `variant`");
   Variant variant = fields.find("variant")->get<Variant>();
   json result;
   json params;
+  const bool assumptions = fields.flag("assumptions").value_or(false);
+  std::map<std::string, std::string> weakenings;
   if (const auto error = fields.text("error", kMaxErrorBytes)) {
     result = json::parse(make_result(variant, Stopped{.reason = "the variant does not compile"}).json);
     result["error"] = *error;
@@ -57,6 +60,7 @@ JobStore::NewJob check_job(const json& object, const std::string& user) {
     require_goal(program);
     check_state_width(program);
     params = params_json(program);
+    if (assumptions) weakenings = weakenings_of(program);
   }
 
   const SearchLimits defaults;
@@ -69,7 +73,9 @@ JobStore::NewJob check_job(const json& object, const std::string& user) {
                  .max_depth = static_cast<uint32_t>(
                      fields.count("max_depth", 1, UINT32_MAX).value_or(defaults.max_depth)),
                  .workers = static_cast<uint32_t>(fields.count("workers", 0, kMaxGroupSize).value_or(0)),
-                 .reuse = fields.flag("reuse").value_or(true)};
+                 .reuse = fields.flag("reuse").value_or(true),
+                 .assumptions = assumptions,
+                 .weakenings = std::move(weakenings)};
   return {std::move(job), std::move(variant), result.is_null() ? "" : json_line(result)};
 }
 

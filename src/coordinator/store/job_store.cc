@@ -5,10 +5,11 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/build_id.h"
 #include "coordinator/common/encoding.h"
 #include "coordinator/common/refusal.h"
 #include "language/frontend.h"
-#include "net/build_id.h"
+#include "report/result.h"
 
 namespace ringcheck::coordinator {
 namespace {
@@ -16,6 +17,51 @@ namespace {
 using nlohmann::json;
 
 constexpr size_t kBlobsScrubbedPerSecond = 12;
+Submission add_job(const JobIndex& index, Submission job, Change& change) {
+  job.job = index.last_id() + change.submissions.size() + 1;
+  return change.submissions.emplace_back(std::move(job));
+}
+
+// A build has one fabric, so no result is reused from another fabric.
+std::optional<SavedResult> reused_ending(const JobIndex& index, const Submission& job) {
+  const SavedResult* known = job.reuse ? index.reusable(job.identity, build_id()) : nullptr;
+  if (known == nullptr) return std::nullopt;
+  SavedResult ending = *known;
+  ending.reused_from = std::exchange(ending.job, job.job);
+  ending.finished_ms = job.submitted_ms;
+  ending.weakened.clear();
+  return ending;
+}
+
+Submission weakened_job(const Submission& safe, const std::string& name, const std::string& value,
+                        int64_t now_ms) {
+  Submission job = safe;
+  job.key = fmt::format("weakened/{}/{}", safe.job, name);
+  job.defines[name] = value;
+  json params = json::parse(safe.params);
+  params[name] = param_json(value);
+  job.params = params.dump();
+  job.identity = content_hash(json{safe.identity, name, value}.dump());
+  job.submitted_ms = now_ms;
+  job.tags.clear();
+  job.assumptions = false;
+  job.weakenings.clear();
+  job.weakens = safe.job;
+  return job;
+}
+
+// A `safe` and the jobs that weaken it are one entry of the log, so no fault can lose or repeat them.
+void add_ending(const JobIndex& index, const Submission& job, SavedResult ending, Change& change) {
+  if (ending.verdict == "safe" && !index.cancelled().contains(job.job)) {
+    for (const auto& [name, value] : job.weakenings) {
+      const Submission added = add_job(index, weakened_job(job, name, value, ending.finished_ms), change);
+      ending.weakened.push_back(added.job);
+      if (const std::optional<SavedResult> known = reused_ending(index, added))
+        change.endings.push_back(*known);
+    }
+  }
+  change.endings.push_back(std::move(ending));
+}
 
 // The jobs of a submission that the log does not hold yet, each finished at once if its result is known.
 Change plan_submission(const JobIndex& index, const std::vector<JobStore::NewJob>& jobs) {
@@ -26,7 +72,8 @@ Change plan_submission(const JobIndex& index, const std::vector<JobStore::NewJob
     const Job* saved = index.find_by_key(job.user, job.key);
     const Submission* earlier =
         saved != nullptr ? &saved->submission : in_request.emplace(job.key, &job).first->second;
-    if (earlier->identity != job.identity || earlier->workers != job.workers || earlier->reuse != job.reuse) {
+    if (earlier->identity != job.identity || earlier->workers != job.workers || earlier->reuse != job.reuse ||
+        earlier->assumptions != job.assumptions) {
       throw Refusal(
           kKeyConflict,
           fmt::format("the key {} belongs to {}, which has another text, parameters or options",
@@ -36,19 +83,15 @@ Change plan_submission(const JobIndex& index, const std::vector<JobStore::NewJob
     }
     if (earlier != &job) continue;
 
-    const JobId id = index.last_id() + change.submissions.size() + 1;
-    change.submissions.emplace_back(job).job = id;
+    const Submission added = add_job(index, job, change);
     if (!jobs[i].result.empty()) {
-      change.endings.push_back({.job = id,
+      change.endings.push_back({.job = added.job,
                                 .verdict = "incomplete",
                                 .result = jobs[i].result,
                                 .build = std::string(build_id()),
                                 .finished_ms = job.submitted_ms});
-    } else if (const SavedResult* known = job.reuse ? index.reusable(job.identity, build_id()) : nullptr) {
-      SavedResult& ending = change.endings.emplace_back(*known);
-      ending.reused_from = known->job;
-      ending.job = id;
-      ending.finished_ms = job.submitted_ms;
+    } else if (const std::optional<SavedResult> known = reused_ending(index, added)) {
+      add_ending(index, added, *known, change);
     }
   }
   return change;
@@ -130,7 +173,11 @@ void JobStore::cancel(const std::vector<JobId>& jobs, const std::string& user,
         throw Refusal(kForbidden, fmt::format("job {} belongs to {}, so {} cannot cancel it", id,
                                               job->submission.user, *owner));
       }
-      if (!job->ending && !index.cancelled().contains(id)) change.cancellations.push_back({id, user});
+      for (const JobId each : job->ending ? job->ending->weakened : std::vector{id}) {
+        if (index.unfinished().contains(each) && !index.cancelled().contains(each)) {
+          change.cancellations.push_back({each, user});
+        }
+      }
     }
     return change;
   });
@@ -169,7 +216,8 @@ void JobStore::save_results(const std::vector<std::pair<JobId, JobResult>>& resu
   log_.append([&](const JobIndex& index) {
     Change change;
     for (const SavedResult& ending : endings) {
-      if (index.unfinished().contains(ending.job)) change.endings.push_back(ending);
+      if (index.unfinished().contains(ending.job))
+        add_ending(index, index.find(ending.job)->submission, ending, change);
     }
     if (!change.empty() && index.tenure().token != token) throw Deposed();
     return change;

@@ -35,7 +35,7 @@ class JobStore {
   // Saves all or none, and gives their ids. Every job has a key.
   std::vector<JobId> submit(std::vector<NewJob> jobs);
 
-  // `owner`, if given, must own them all. The scheduler then ends them.
+  // `owner`, if given, must own them all. The scheduler then ends them, and the jobs that weaken them.
   void cancel(const std::vector<JobId>& jobs, const std::string& user,
               const std::optional<std::string>& owner);
 

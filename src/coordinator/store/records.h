@@ -32,6 +32,9 @@ struct Submission {
   std::string identity;  // A hash of its files, defines and limits.
   int64_t submitted_ms = 0;
   std::string night;
+  bool assumptions = false;  // If it ends `safe`, each of `weakenings` is added to the defines of a new job.
+  std::map<std::string, std::string> weakenings;
+  JobId weakens = 0;  // The job from which this one came in that way.
 };
 
 // How a job ended.
@@ -44,6 +47,7 @@ struct SavedResult {
   std::string build;
   JobId reused_from = 0;
   int64_t finished_ms = 0;
+  std::vector<JobId> weakened;  // The new job for each of the submission's `weakenings`.
 };
 
 struct Cancellation {

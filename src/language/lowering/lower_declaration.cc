@@ -212,7 +212,7 @@ class Declarations {
 }  // namespace
 
 void lower_declarations(ProgramBuilder& builder, const std::vector<Declaration>& declarations) {
-  check_defines(builder.program.variant, declarations);
+  check_defines(builder.program, declarations);
   Declarations lowered(builder);
   for (const Declaration& declaration : declarations) {
     lowered.add(declaration);

@@ -7,6 +7,7 @@
 #include "language/limits.h"
 #include "language/syntax/diagnostics.h"
 #include "language/syntax/lexer.h"
+#include "language/tables/settings.h"
 
 namespace ringcheck::language {
 namespace {
@@ -20,39 +21,59 @@ const Declaration* enum_of(const Scope& globals, const Binding& parameter) {
   return parameter.value->is_bare_name() ? globals.get(parameter.value->name).members : nullptr;
 }
 
-int64_t parse_define(const Name& name, const std::string& text, const Declaration* enumeration) {
+std::vector<std::string> members_of(const Declaration* enumeration) {
+  std::vector<std::string> members;
+  if (enumeration != nullptr) {
+    std::ranges::transform(enumeration->members, std::back_inserter(members), &Name::text);
+  }
+  return members;
+}
+
+void check_setting_define(const std::string& name) {
+  std::vector<std::string> names;
+  const auto add = [&](const auto& row) { names.push_back(fmt::format("{}{}", kSettingPrefix, row.name)); };
+  std::ranges::for_each(kFabricSettings, add);
+  std::ranges::for_each(kQueuePairSettings, add);
+  if (std::ranges::count(names, name) == 0) {
+    refuse({}, "-D names the unknown setting '{}'{}", name.substr(0, limits::kNameBytes),
+           suggestion_or_list(name, names));
+  }
+}
+
+}  // namespace
+
+int64_t parse_define(const Name& name, const std::string& text, std::string_view type,
+                     const std::vector<std::string>& members) {
   if (const std::optional<int64_t> number = parse_integer(text)) {
     return *number;
   }
   const std::string_view shown = std::string_view(text).substr(0, limits::kNameBytes);
-  if (enumeration == nullptr) {
+  if (members.empty()) {
     if (text != "true" && text != "false") {
       refuse(name.where, "-D {}={}: the value must be a 64-bit integer, true or false", name.text, shown);
     }
     return text == "true" ? 1 : 0;
   }
-  std::vector<std::string> members;
-  for (const Name& member : enumeration->members) {
-    if (member.text == text) {
-      return std::ssize(members);
-    }
-    members.push_back(member.text);
+  const auto found = std::ranges::find(members, text);
+  if (found == members.end()) {
+    refuse(name.where, "-D {}={}: '{}' has no such member{}", name.text, shown, type,
+           suggestion_or_list(text, members));
   }
-  refuse(name.where, "-D {}={}: '{}' has no such member{}", name.text, shown, enumeration->name.text,
-         suggestion_or_list(text, members));
+  return found - members.begin();
 }
 
-}  // namespace
-
-void check_defines(const Variant& variant, const std::vector<Declaration>& declarations) {
+void check_defines(Program& program, const std::vector<Declaration>& declarations) {
   std::set<std::string> names;
   for (const Declaration& declaration : declarations) {
     if (declaration.kind == Declaration::kParam) {
       names.insert(declaration.bindings[0].name.text);
     }
   }
-  for (const auto& [name, value] : variant.defines) {
-    if (!names.contains(name)) {
+  for (const auto& [name, value] : program.variant.defines) {
+    if (name.starts_with(kSettingPrefix)) {
+      check_setting_define(name);
+      program.params.emplace_back(name, value.substr(0, limits::kNameBytes));
+    } else if (!names.contains(name)) {
       refuse(
           {}, "-D names the unknown parameter '{}'{}", name.substr(0, limits::kNameBytes),
           names.empty() ? "; this variant has none" : suggestion_or_list(name, {names.begin(), names.end()}));
@@ -74,7 +95,8 @@ void declare_parameter(ProgramBuilder& builder, const Binding& parameter) {
   const auto define = defines.find(name.text);
   int64_t value = builder.constant(*parameter.value, builder.globals);
   if (define != defines.end()) {
-    value = parse_define(name, define->second, enumeration);
+    value = parse_define(name, define->second, enumeration == nullptr ? "" : enumeration->name.text,
+                         members_of(enumeration));
   }
   if (type && (value < type->low || value > type->high)) {
     refuse(name.where, "'{}' is {}, outside its type {}", name.text, value, to_string(*type));

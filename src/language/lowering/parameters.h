@@ -1,4 +1,4 @@
-// Parameters, and the -D values that override them. Both functions throw SourceError.
+// Parameters, and the -D values that override them. These functions throw SourceError.
 #pragma once
 
 #include <vector>
@@ -7,8 +7,12 @@
 
 namespace ringcheck::language {
 
-// Refuses a -D that names no parameter.
-void check_defines(const Variant& variant, const std::vector<Declaration>& declarations);
+// An integer; or one of `members`, as its index; or if there are none, `true` or `false`.
+int64_t parse_define(const Name& name, const std::string& text, std::string_view type,
+                     const std::vector<std::string>& members);
+
+// Refuses a -D that names no parameter or setting. Those that name a setting join `program.params`.
+void check_defines(Program& program, const std::vector<Declaration>& declarations);
 
 void declare_parameter(ProgramBuilder& builder, const Binding& parameter);
 

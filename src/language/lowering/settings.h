@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "language/lowering/parameters.h"
 #include "language/lowering/program_builder.h"
 #include "language/syntax/diagnostics.h"
 #include "language/tables/settings.h"
@@ -33,7 +34,19 @@ int64_t setting_value(ProgramBuilder& builder, const Scope& scope, const Row& ro
   return found - names.begin();
 }
 
-// For each row, the value that a block gives it, if any.
+template <typename Row>
+int64_t defined_value(const Row& row, const std::string& name, const std::string& text) {
+  const std::vector<std::string> choices(row.choices.begin(), std::ranges::find(row.choices, ""));
+  const int64_t value = parse_define({name}, text, row.name, choices);
+  const int64_t low = choices.empty() ? row.low : 0;
+  const int64_t high = choices.empty() ? row.high : std::ssize(choices) - 1;
+  if (value < low || value > high) {
+    refuse({}, "-D {}={}: the value must be from {} to {}", name, value, low, high);
+  }
+  return value;
+}
+
+// For each row, the value that -D or else a block gives it, if any.
 using GivenSettings = std::vector<std::optional<int64_t>>;
 
 // Refuses a setting that is given twice, or is in none of the tables.
@@ -63,6 +76,11 @@ GivenSettings read_settings(ProgramBuilder& builder, const Scope& scope, const s
   for (size_t index = 0; index < rows.size(); ++index) {
     if (const Setting* setting = find_setting(block, rows[index].name)) {
       given[index] = setting_value(builder, scope, rows[index], setting->value);
+    }
+    const auto& defines = builder.program.variant.defines;
+    const auto define = defines.find(fmt::format("{}{}", kSettingPrefix, rows[index].name));
+    if (define != defines.end()) {
+      given[index] = defined_value(rows[index], define->first, define->second);
     }
   }
   return given;

@@ -10,6 +10,16 @@
 
 namespace ringcheck {
 
+// `-D fabric.NAME=VALUE` overrides a setting, wherever the variant gives it.
+inline constexpr std::string_view kSettingPrefix = "fabric.";
+
+// How `--assumptions` weakens a setting, and what a variant must have for that to matter.
+struct Weaker {
+  enum Needs : uint8_t { kLeftAlone, kLoadsOrStores, kFaults, kPosts, kWrites, kNotices, kAtomics };
+  Needs needs = kLeftAlone;
+  std::string_view choice;  // The weakest. A number gains one instead.
+};
+
 // `Owner` is the Program or the QueuePair that holds the value.
 template <typename Owner>
 struct SettingRow {
@@ -30,6 +40,7 @@ struct SettingRow {
   int64_t high = INT64_MAX;
   std::array<std::string_view, 4> choices;  // By value.
   bool reported = true;                     // A verdict rests on it.
+  Weaker weaker;
 };
 
 namespace setting_rows {
@@ -46,9 +57,9 @@ using Pair = SettingRow<QueuePair>;
 
 // clang-format off
 inline constexpr std::array kFabricSettings = {
-    Fabric{.name = "loss", .field = kField<&Program::loss>, .low = 0, .high = limits::kFaults},
-    Fabric{.name = "link_failures", .field = kField<&Program::link_failures>, .low = 0, .high = limits::kFaults},
-    Fabric{.name = "nic_failures", .field = kField<&Program::nic_failures>, .low = 0, .high = limits::kFaults},
+    Fabric{.name = "loss", .field = kField<&Program::loss>, .low = 0, .high = limits::kFaults, .weaker = {Weaker::kFaults}},
+    Fabric{.name = "link_failures", .field = kField<&Program::link_failures>, .low = 0, .high = limits::kFaults, .weaker = {Weaker::kFaults}},
+    Fabric{.name = "nic_failures", .field = kField<&Program::nic_failures>, .low = 0, .high = limits::kFaults, .weaker = {Weaker::kFaults}},
     Fabric{.name = "cpu", .field = kField<&Program::cpu>, .kind = Fabric::kChoice, .choices = {"tso", "sc"}},
     Fabric{.name = "stores", .field = kField<&Program::stores>, .fallback = 2, .low = 1, .high = limits::kStores},
 };
@@ -58,8 +69,8 @@ inline constexpr std::array kQueuePairSettings = {
     Pair{.name = "reliable", .field = kField<&QueuePair::reliable>, .kind = Pair::kFlag},
     Pair{.name = "depth", .field = kField<&QueuePair::depth>, .fallback = 4, .low = 1, .high = limits::kDepth},
     Pair{.name = "when_full", .field = kField<&QueuePair::overflows>, .kind = Pair::kChoice, .choices = {"wait", "overflow"}},
-    Pair{.name = "placement", .field = kField<&QueuePair::placement>, .kind = Pair::kChoice, .choices = {"message", "word", "any"}},
-    Pair{.name = "notice", .field = kField<&QueuePair::early_notice>, .kind = Pair::kChoice, .choices = {"ordered", "early"}},
+    Pair{.name = "placement", .field = kField<&QueuePair::placement>, .kind = Pair::kChoice, .choices = {"message", "word", "any"}, .weaker = {Weaker::kWrites, "any"}},
+    Pair{.name = "notice", .field = kField<&QueuePair::early_notice>, .kind = Pair::kChoice, .choices = {"ordered", "early"}, .weaker = {Weaker::kNotices, "early"}},
     Pair{.name = "signaled", .field = kField<&QueuePair::signaled>, .kind = Pair::kFlag, .fallback = 1, .reported = false},
 };
 // clang-format on

@@ -10,12 +10,14 @@
 #include <string_view>
 #include <vector>
 
+#include "base/build_id.h"
 #include "base/error.h"
 #include "reference/merged/semantics.h"
 
 namespace ringcheck {
 
-inline constexpr int kTraceFormatVersion = 2;  // Version 1 has no `fabric`, and means the first.
+inline constexpr int kTraceFormatVersion =
+    2;  // Version 1 has no `build` or `fabric`, and means the first fabric.
 inline constexpr size_t kMaxTraceBytes = size_t{64} << 20;
 
 struct Trace {
@@ -24,6 +26,7 @@ struct Trace {
   std::vector<std::vector<Step>> groups;  // The literal steps of each step of the search.
   std::vector<Step> closing;              // From the search's last state to the one that has the violation.
   Violation violation;
+  std::string build{build_id()};  // That found it. A file of version 1 does not say, and this is empty.
   // As replay() gives it. Set only by make_trace(), which has replayed the trace; a large hang takes seconds.
   std::optional<std::vector<Step>> continuation;
 

@@ -53,7 +53,9 @@ std::string body_text(const Trace& trace) {
     groups += (groups.empty() ? "\n  " : ",\n  ") + steps_text(group);
   }
   const uint32_t fabric = trace.variant.fabric;
-  return (fabric == kFirstFabric ? "" : fmt::format(" \"fabric\": {},\n", fabric)) +
+  return (fabric == kFirstFabric
+              ? ""
+              : fmt::format(" \"build\": {},\n \"fabric\": {},\n", compact(trace.build), fabric)) +
          fmt::format(
              " \"violation\": {},\n \"depth\": {},\n \"variant\": {},\n \"opening\": {},\n \"steps\": [{}],\n"
              " \"closing\": {}",
@@ -127,6 +129,7 @@ Trace parse_trace(const Json& json) {
       .violation = {violation_named(stated.at("kind").get<std::string>()),
                     stated.at("message").get<std::string>(),
                     {number_at(stated, "file"), number_at(stated, "line"), number_at(stated, "column")}}};
+  trace.build = version == 1 ? "" : json.at("build").get<std::string>();
   trace.variant.fabric = version == 1 ? kFirstFabric : number_at(json, "fabric");
   if (trace.variant.fabric < kFirstFabric || trace.variant.fabric > kFabricVersion) {
     reject(fmt::format("it was found on version {} of the fabric, and this ringcheck knows versions {} to {}",

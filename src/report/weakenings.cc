@@ -1,0 +1,138 @@
+#include "report/weakenings.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "language/tables/settings.h"
+#include "merge/usage.h"
+#include "report/verdict_text.h"
+
+namespace ringcheck {
+namespace {
+
+using nlohmann::json;
+
+bool loads_or_stores(const Thread& thread) {
+  return std::ranges::any_of(
+      thread.code, [](const Instruction& step) { return reads_word(step.code) || writes_word(step.code); });
+}
+
+bool post_feels(const Post& post, Weaker::Needs needs) {
+  return needs == Weaker::kPosts || (needs == Weaker::kWrites && is_write(post.verb)) ||
+         (needs == Weaker::kAtomics && is_atomic(post.verb)) ||
+         (needs == Weaker::kNotices && post.notice != kNone);
+}
+
+bool pair_feels(const Usage& usage, uint32_t pair, Weaker::Needs needs) {
+  const auto feels = [&](const Post* post) { return post_feels(*post, needs); };
+  return std::ranges::any_of(usage.ends[2 * pair].posts, feels) ||
+         std::ranges::any_of(usage.ends[2 * pair + 1].posts, feels);
+}
+
+bool program_feels(const Program& program, Weaker::Needs needs) {
+  if (needs == Weaker::kFaults) return !std::ranges::all_of(program.queue_pairs, &QueuePair::reliable);
+  return needs == Weaker::kLoadsOrStores && std::ranges::any_of(program.threads, loads_or_stores);
+}
+
+template <typename Owner>
+void add_if_weaker(std::map<std::string, std::string>& all, const SettingRow<Owner>& row,
+                   const Owner& owner) {
+  const int64_t value = row.field.get(owner);
+  const bool is_choice = row.kind == row.kChoice;
+  if (is_choice ? row.choices[value] == row.weaker.choice : value == row.high) return;
+  all[fmt::format("{}{}", kSettingPrefix, row.name)] =
+      is_choice ? std::string(row.weaker.choice) : std::to_string(value + 1);
+}
+
+std::string setting_text(const json& weakening) {
+  return fmt::format("`{} = {}`", weakening.at("setting").get<std::string>(),
+                     weakening.at("value").get<std::string>());
+}
+
+bool holds(const json& weakening) { return weakening.value("verdict", json()) == "safe"; }
+
+std::string finding_of(const json& weakening) {
+  const json& job = weakening.at("job");
+  const std::string what =
+      setting_text(weakening) + (job.is_null() ? "" : fmt::format(" (job {})", job.get<std::string>()));
+  const json verdict = weakening.value("verdict", json());
+  if (verdict == "violation") {
+    return fmt::format("It breaks with {}: {} at depth {}.", what, verdict_label(weakening),
+                       weakening.at("violation").at("depth").dump());
+  }
+  const char* undecided = job.is_null() ? "it was not searched" : "that job has not finished";
+  return fmt::format("It is unknown with {}: {}.", what,
+                     verdict.is_null() ? undecided : weakening.at("reason").get<std::string>());
+}
+
+std::string how_it_breaks(const json& weakening) {
+  const std::vector<std::string> summary = weakening.at("violation").at("summary");
+  const json& job = weakening.at("job");
+  const std::string trace =
+      !job.is_null() ? fmt::format("`ringcheck trace {}`", job.get<std::string>())
+                     : fmt::format("`-D {}{}={}`", kSettingPrefix, weakening.at("setting").get<std::string>(),
+                                   weakening.at("value").get<std::string>());
+  return fmt::format("{} {} shows the trace.", fmt::join(summary, " "), trace);
+}
+
+std::string what_holds(const json& weakenings) {
+  if (weakenings.empty()) return "No weaker setting applies to it.";
+  std::vector<std::string> settings;
+  for (const json& weakening : weakenings) {
+    if (holds(weakening)) settings.push_back(setting_text(weakening));
+  }
+  if (settings.empty()) return "";
+  return fmt::format("It stays safe with {}{}.", settings.size() > 1 ? "any one of " : "",
+                     listed(settings, SIZE_MAX));
+}
+
+}  // namespace
+
+std::map<std::string, std::string> weakenings_of(const Program& program) {
+  std::map<std::string, std::string> all;
+  for (const auto& row : kFabricSettings) {
+    if (program_feels(program, row.weaker.needs)) add_if_weaker(all, row, program);
+  }
+  const Usage usage = find_usage(program);
+  for (uint32_t pair = 0; pair < program.queue_pairs.size(); ++pair) {
+    for (const auto& row : kQueuePairSettings) {
+      if (pair_feels(usage, pair, row.weaker.needs)) add_if_weaker(all, row, program.queue_pairs[pair]);
+    }
+  }
+  return all;
+}
+
+json weakening_json(const std::string& name, const std::string& value, const json& job) {
+  return {{"setting", name.substr(kSettingPrefix.size())}, {"value", value}, {"job", job}};
+}
+
+void add_outcome(json& weakening, const json& result) {
+  for (const char* key : {"verdict", "reason", "violation", "states"}) weakening[key] = result.at(key);
+}
+
+std::vector<std::string> weakening_findings(const json& job) {
+  std::vector<std::string> findings;
+  if (!job.contains("weakenings")) return findings;
+  for (const json& weakening : job.at("weakenings")) {
+    if (!holds(weakening)) findings.push_back(finding_of(weakening));
+  }
+  if (std::string rest = what_holds(job.at("weakenings")); !rest.empty()) findings.push_back(std::move(rest));
+  return findings;
+}
+
+std::string weakenings_text(const json& job, const TextStyle& style) {
+  if (!job.contains("weakenings")) return "";
+  std::string out = "\nOn a weaker fabric, one setting at a time:\n";
+  for (const json& weakening : job.at("weakenings")) {
+    if (holds(weakening)) continue;
+    const bool breaks = weakening.value("verdict", json()) == "violation";
+    out += style.paragraph("  ", finding_of(weakening), breaks ? TextStyle::kRed : TextStyle::kYellow);
+    if (breaks) out += style.paragraph("      ", how_it_breaks(weakening));
+  }
+  const std::string rest = what_holds(job.at("weakenings"));
+  return rest.empty() ? out : out + style.paragraph("  ", rest, TextStyle::kGreen);
+}
+
+}  // namespace ringcheck

@@ -1,0 +1,33 @@
+// `--assumptions`: the weaker fabrics on which a safe variant is searched again, and what came of them.
+//
+// A weakening is one more -D option, such as `fabric.cpu=arm`. So the weakened variant is an ordinary
+// variant, with an ordinary job, result and trace. Thread-safe.
+#pragma once
+
+#include <map>
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+#include <vector>
+
+#include "language/program.h"
+#include "report/words.h"
+
+namespace ringcheck {
+
+// The -D options, each to be tried alone. It leaves out a setting that is already at its weakest wherever the
+// program could feel it.
+std::map<std::string, std::string> weakenings_of(const Program& program);
+
+// An item of a result's `weakenings`, as yet without its outcome. `job` is null outside a cluster.
+nlohmann::json weakening_json(const std::string& name, const std::string& value, const nlohmann::json& job);
+
+// Copies into the item what its search has found so far.
+void add_outcome(nlohmann::json& weakening, const nlohmann::json& result);
+
+// A sentence for each of the job's weakenings that breaks it or is unknown, and one for the rest.
+std::vector<std::string> weakening_findings(const nlohmann::json& job);
+
+// The same at length, with how each one breaks it. Empty if the job has no `weakenings`.
+std::string weakenings_text(const nlohmann::json& job, const TextStyle& style);
+
+}  // namespace ringcheck

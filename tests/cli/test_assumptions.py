@@ -1,0 +1,83 @@
+"""`check --assumptions`, and the `-D fabric.NAME=VALUE` that it rests on."""
+import signal
+import subprocess
+
+import pytest
+from cli_support import BINARY, LANES, ROOT, one_line, run, run_json
+
+FLAGGED = ROOT / "tests/cli/flag-behind-data.ring"
+
+
+def verdicts(result):
+    return {f"{item['setting']}={item['value']}": item.get("verdict") for item in result["weakenings"]}
+
+
+def test_a_define_overrides_a_setting_everywhere(tmp_path):
+    trace = tmp_path / "bug.trace"
+    result, = run_json("check", FLAGGED, "-Dfabric.placement=any", "--trace-out", trace, status=1)
+    assert result["params"]["fabric.placement"] == result["bounds"]["queue_pairs"][0]["placement"] == "any"
+    assert "fabric.placement=any" in run("replay", trace, status=1).stdout
+    assert run_json("replay", trace, "--on", FLAGGED, status=1)[0]["outcome"] == "violates"
+
+
+@pytest.mark.parametrize("define, complaint", [
+    ("fabric.placment=any", "did you mean 'fabric.placement'"),
+    ("fabric.placement=all", "no such member"),
+    ("fabric.placement=7", "from 0 to 2"),
+    ("fabric.depth=0", "from 1 to"),
+    ("fabric.loss=some", "integer"),
+])
+def test_a_bad_setting_is_refused(define, complaint):
+    assert complaint in run("check", FLAGGED, "-D", define, status=2).stderr
+
+
+@pytest.mark.parametrize("engine", [[], ["--reference"]])
+def test_each_setting_that_breaks_it_has_a_trace(tmp_path, engine):
+    result, = run_json("check", FLAGGED, "--assumptions", "--trace-out", tmp_path / "bug.trace", *engine,
+                       status=0)
+    assert result["verdict"] == "safe"
+    assert verdicts(result).items() >= {"placement=any": "violation", "nic_failures=1": "violation",
+                                        "loss=1": "safe", "link_failures=1": "safe"}.items()
+    broken = [item for item in result["weakenings"] if item["verdict"] == "violation"]
+    assert len(list(tmp_path.iterdir())) == len(broken)
+    for item in broken:
+        replayed, = run_json("replay", tmp_path / f"bug.{item['setting']}.trace", status=1)
+        assert replayed["violation"]["summary"] == item["violation"]["summary"]
+
+
+def test_the_text():
+    text = one_line(run("check", FLAGGED, "--assumptions", status=0).stdout)
+    assert "It breaks with `placement = any`: violation (assertion)" in text
+    assert "`-D fabric.placement=any` shows the trace." in text
+    assert "It stays safe with any one of" in text
+
+
+def test_what_cannot_apply_is_left_out():
+    assert run_json("check", LANES, "--assumptions", status=0)[0]["weakenings"] == []
+    tried = verdicts(run_json("check", FLAGGED, "--assumptions", "-Dfabric.reliable=true", status=0)[0])
+    assert not {"loss=1", "nic_failures=1", "notice=early", "rnr=fail"} & tried.keys()
+    tried = verdicts(run_json("check", FLAGGED, "--assumptions", "-DCHECKED=false", "-Dfabric.placement=any",
+                              "-Dfabric.loss=1", status=0)[0])
+    assert "placement=any" not in tried and "loss=2" in tried
+
+
+def test_a_variant_that_is_not_safe_is_not_weakened():
+    assert "weakenings" not in run_json("check", LANES, "-DREPEAT=1", "--assumptions", status=1)[0]
+
+
+def test_a_search_that_stops_short_is_unknown():
+    states = run_json("check", FLAGGED, status=0)[0]["states"]
+    text = one_line(run("check", FLAGGED, "--assumptions", "--max-states", states, status=0).stdout)
+    assert "It is unknown with `loss = 1`: " in text
+
+
+def test_an_interrupt_keeps_the_safe(tmp_path):
+    """The first weakening to break it writes a trace, and a later one has no end in sight."""
+    command = [BINARY, "check", FLAGGED, "-DENDLESS=true", "--assumptions", "--workers", "1", "--trace-out",
+               tmp_path / "bug.trace"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as process:
+        assert "Wrote the trace" in process.stderr.readline()
+        process.send_signal(signal.SIGINT)
+        text = one_line(process.stdout.read())
+    assert process.returncode == 0 and text.startswith("safe")
+    assert "It is unknown with `placement = any`" in text
