@@ -73,6 +73,19 @@ had changed too, so the gain is not the scheduler's alone.
 On three workers with six long jobs of the same user, a job of 17.6 s took 18.1 s. Small jobs of 923,521 states took 0.25 to 0.37 s at the 95th
 percentile, client included, also beside `slow-step.ring` and `wide-choice.ring`. After a cancel of everything, the memory was back in 0.5 s and the disk in 0.7 s.
 
+## What 32 real machines showed
+
+A calm wide night with disks of 7 GB found three faults that the model lacked.
+
+- The first job out of its trial took all 14 idle workers, and needed 45 s to give them back. A new job now takes no spare workers for 4 s
+  while others are on trial.
+- The cost of a level came from the search's own rate, which decays towards zero while a group pauses. Jobs resumed with costs of 1e30 s
+  and took every spare worker. The scheduler now times whole levels itself.
+- Six jobs were set aside after 80 s and lost their logs within a minute, since a running job's logs fill such a disk. Worse, five resumed into
+  the gap that an ended job left, were pushed out by older jobs that were still growing, and lost their work again. A long job now also leaves half of
+  what the jobs ahead of it have grown by. Modelled on 7 GiB, that cuts reloads from 21 and 10 to 1 and 0; a third gave 3 and 0, and the whole
+  made some nights 3% longer. The first loss remains, 5 to 27% of the work in the model: nothing tells which jobs will grow before they have.
+
 ## Ending a job only on evidence
 
 0.1.0 ended a job after 13 deaths without a new level. Steady attrition does that to any large group with long levels. I thought of dropping the rule, but a job

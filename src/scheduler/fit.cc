@@ -9,11 +9,26 @@ namespace {
 
 // The more workers are missing, the likelier it is that the job would fit with them.
 constexpr int64_t kPatienceMsPerAbsentWorker = 120'000;
+constexpr int64_t kDeletionMs = 3000;  // For deleted logs to show in a worker's reports.
 
 // Draining a worker that is away says that it will not come back.
 int64_t absent_workers(const State& state) {
   return std::ranges::count_if(
       state.workers, [](const auto& entry) { return entry.second.present == entry.second.draining; });
+}
+
+// Of the jobs that are set aside there, the one that has had the least service loses its logs. False if none.
+bool drop_logs(State& state, WorkerEntry& worker) {
+  JobEntry* least = nullptr;
+  for (const JobId id : worker.holds) {
+    JobEntry* job = state.find(id);
+    if (!job->result && (least == nullptr || job->note.served_ms < least->note.served_ms)) least = job;
+  }
+  if (least == nullptr) return false;
+  state.host.log(fmt::format("job {} loses its logs on {}, whose disk is needed", least->id(), worker.name));
+  state.forget(*least, worker);
+  worker.cleared_ms = state.now_ms;
+  return true;
 }
 
 void take_shortage(State& state, JobEntry& job) {
@@ -27,8 +42,10 @@ void take_shortage(State& state, JobEntry& job) {
   if (size < (fixed > 0 ? std::min(fixed, state.in_service) : state.in_service)) return;
   if (!std::exchange(job.retried_room, true)) {
     state.host.log(fmt::format("job {} is out of room on {} worker(s), and tries once more", job.id(), size));
-    for (const MemberEntry& member : job.members)
-      clear_disk(state, *member.worker, member.worker->disk_limit_bytes / 10);
+    for (const MemberEntry& member : job.members) {
+      while (drop_logs(state, *member.worker)) {
+      }
+    }
   } else if (fixed > 0 && size >= fixed) {
     state.give_up(
         job, fmt::format("It does not fit in the memory of the {} worker(s) that --workers allows.", fixed));
@@ -72,20 +89,10 @@ void check_fit(State& state, JobEntry& job) {
   if (job.too_large_ms && !job.result) await_workers(state, job);
 }
 
-void clear_disk(State& state, WorkerEntry& worker, uint64_t room_bytes) {
-  std::multimap<int64_t, JobEntry*, std::greater<>> oldest_first;
-  for (const JobId id : worker.holds) oldest_first.emplace(state.find(id)->note.served_ms, state.find(id));
-  uint64_t kept_bytes = 0;
-  for (const auto& [served_ms, job] : oldest_first) {
-    const uint64_t bytes = job->holders.at(worker.name).disk_bytes;
-    if (job->result || kept_bytes + bytes <= room_bytes) {
-      kept_bytes += job->result ? 0 : bytes;
-    } else {
-      state.host.log(
-          fmt::format("job {} loses its logs on {}, whose disk is needed", job->id(), worker.name));
-      state.forget(*job, worker);
-    }
-  }
+void check_disk(State& state, WorkerEntry& worker) {
+  const bool full = worker.disk_bytes > worker.disk_limit_bytes / 20 * 17;
+  if (full && worker.resident != nullptr && state.now_ms - worker.cleared_ms > kDeletionMs)
+    drop_logs(state, worker);
 }
 
 }  // namespace ringcheck::fleet

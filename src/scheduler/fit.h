@@ -15,7 +15,7 @@ uint32_t workers_needed(const State& state, const JobEntry& job);
 // Notes what the job needs, and ends it if it is too large.
 void check_fit(State& state, JobEntry& job);
 
-// Deletes logs of jobs that are set aside, the youngest first, until they take at most `room_bytes`.
-void clear_disk(State& state, WorkerEntry& worker, uint64_t room_bytes);
+// If the worker's disk is nearly full and a job runs there, deletes the logs of one that is set aside.
+void check_disk(State& state, WorkerEntry& worker);
 
 }  // namespace ringcheck::fleet

@@ -49,6 +49,7 @@ struct Report {
   uint64_t orders_seen = 0;  // Start, Assign, Stop and Forget, since the Hello.
   std::vector<TaskReport> tasks;
   std::vector<JobId> logs;  // Jobs that it does not run, but of which it holds logs or a result.
+  uint64_t disk_bytes = 0;  // For all jobs together.
 };
 
 struct Hello {

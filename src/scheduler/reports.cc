@@ -10,7 +10,7 @@ namespace ringcheck::fleet {
 namespace {
 
 constexpr size_t kLevelSamples = 128;
-constexpr int64_t kRateLagMs = 3000;
+constexpr int64_t kLeastTimedMs = 1000;
 
 void sample_level(JobEntry& job, const MemberStatus& status) {
   std::vector<LevelSample>& levels = job.levels;
@@ -23,6 +23,21 @@ void sample_level(JobEntry& job, const MemberStatus& status) {
     levels.erase(levels.begin() + static_cast<ptrdiff_t>(densest));
   }
   levels.push_back({status.closed_levels - 1, status.width});
+}
+
+// Only whole levels of one group are timed, so that no move or pause counts.
+void time_levels(const State& state, JobEntry& job) {
+  const LevelMark now{job.term, job.progress.level, state.now_ms};
+  LevelMark& mark = job.level_mark;
+  if (job.progress.phase != MemberPhase::kSearching || mark.term != now.term || now.level < mark.level) {
+    mark = {now.term, now.level, 0};
+  } else if (now.level > mark.level && (mark.at_ms == 0 || now.at_ms - mark.at_ms >= kLeastTimedMs)) {
+    const auto searchers = static_cast<double>(std::ranges::count(job.members, false, &MemberEntry::leaving));
+    const double cost_s =
+        searchers * static_cast<double>(now.at_ms - mark.at_ms) / 1000 / (now.level - mark.level);
+    if (mark.at_ms != 0) job.level_cost_s = (job.level_cost_s + cost_s) / 2;
+    mark = now;
+  }
 }
 
 void take_progress(State& state, JobEntry& job, const MemberStatus& status) {
@@ -42,12 +57,7 @@ void take_progress(State& state, JobEntry& job, const MemberStatus& status) {
   if (!status.finding.empty()) job.finding = status.finding;
   sample_level(job, status);
   if (job.progress_term != job.term || job.changed) return;
-  const auto searchers = static_cast<double>(std::ranges::count(job.members, false, &MemberEntry::leaving));
-  // The rate is a mean over the last seconds, so just after a move it is that of another group.
-  if (status.states_per_second > 0 &&
-      (job.level_cost_s == 0 || state.now_ms - job.assigned_ms > kRateLagMs)) {
-    job.level_cost_s = searchers * static_cast<double>(status.width) / status.states_per_second;
-  }
+  time_levels(state, job);
   for (const MemberId id : status.released) {
     if (const MemberEntry* member = job.member(id); member != nullptr && member->leaving) {
       WorkerEntry& worker = *member->worker;
@@ -145,10 +155,9 @@ void take_report(State& state, WorkerEntry& worker, const Report& report) {
   // It was written before the worker saw an order that changes which members it has.
   if (report.orders_seen < worker.last_stop) return;
   worker.memory_bytes = 0;
-  worker.disk_bytes = 0;
+  worker.disk_bytes = report.disk_bytes;
   for (const TaskReport& task : report.tasks) {
     worker.memory_bytes += task.status.memory_bytes;
-    worker.disk_bytes += task.status.disk_bytes;
     take_task(state, worker, task);
   }
   for (const JobId id : report.logs) {

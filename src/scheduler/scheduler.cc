@@ -88,12 +88,7 @@ struct Scheduler::Parts {
       call_in_holders(state, job);
       state.publish(job);
     }
-    // Jobs that are set aside lose their work only when a running job would otherwise find the disk full.
-    for (auto& [name, worker] : state.workers) {
-      const uint64_t usable_bytes = worker.disk_limit_bytes / 4 * 3;
-      if (worker.disk_bytes > 0)
-        clear_disk(state, worker, usable_bytes - std::min(usable_bytes, worker.disk_bytes));
-    }
+    for (auto& [name, worker] : state.workers) check_disk(state, worker);
   }
 
   State state;

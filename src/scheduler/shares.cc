@@ -15,6 +15,7 @@ namespace {
 // A job falls back in the line when it has been served for each of these.
 constexpr int64_t kVeryShortMs = 20'000;
 constexpr int64_t kShortMs = 80'000;
+constexpr int64_t kNewMs = 4000;
 constexpr double kLeastLevelCostS = 0.001;
 
 bool holds_up_a_drain(const JobEntry& job) {
@@ -52,20 +53,20 @@ std::vector<JobEntry*> line_up(const State& state, const std::vector<JobEntry*>&
   return line;
 }
 
-// The most workers that it can use.
-uint32_t most(const JobEntry& job, uint32_t need) {
-  if (need == 0 || job.spec->workers > 0) return need;
+// The most workers that it can use. While other jobs are still on trial, a new one leaves them their part.
+uint32_t most_useful(const State& state, const JobEntry& job, uint32_t need, bool trials) {
+  if (need == 0 || job.spec->workers > 0 || (trials && state.elapsed_ms(job) < kNewMs)) return need;
   return std::max(need,
                   job.progress.phase == MemberPhase::kTracing ? job.size() : job.progress.useful_members);
 }
 
-// A job that runs makes do with a little less than it needs, rather than stop. One that is set aside waits
-// until it has room to grow, unless workers would be idle.
-uint32_t grant(const JobEntry& job, uint32_t need, uint32_t left, bool idle) {
-  const uint32_t least = job.spec->workers > 0 ? need
-                         : job.members.empty() && !idle
-                             ? need + need / 2
-                             : std::min(need, std::max(need - need / 4, job.note.too_few + 1));
+// A job that runs makes do with a little less than it needs, rather than stop. A long job that is set aside
+// goes on only when it is likely to stay: when `growth` is left for the jobs ahead, and some for itself.
+// There is no `growth` if workers would be idle.
+uint32_t grant(const JobEntry& job, uint32_t need, uint32_t left, std::optional<uint32_t> growth) {
+  uint32_t least =
+      job.spec->workers > 0 ? need : std::min(need, std::max(need - need / 4, job.note.too_few + 1));
+  if (growth && job.members.empty() && job.note.served_ms >= kShortMs) least = need + need / 2 + *growth;
   return least <= left ? std::min(need, left) : 0;
 }
 
@@ -73,8 +74,8 @@ uint32_t grant(const JobEntry& job, uint32_t need, uint32_t left, bool idle) {
 void divide_rest(std::vector<Share>& shares, uint32_t left) {
   std::priority_queue<std::tuple<bool, double, size_t>> claims;
   const auto claim = [&](size_t index) {
-    const auto& [job, need, target] = shares[index];
-    if (target >= most(*job, need)) return;
+    const auto& [job, need, most, target] = shares[index];
+    if (target >= most) return;
     claims.emplace(target == 1, std::sqrt(std::max(job->level_cost_s, kLeastLevelCostS)) / target, index);
   };
   for (size_t index = 0; index < shares.size(); ++index) claim(index);
@@ -91,10 +92,14 @@ void divide_rest(std::vector<Share>& shares, uint32_t left) {
 std::vector<Share> share_out(State& state, const std::vector<JobEntry*>& large) {
   std::vector<Share> shares;
   uint32_t left = state.in_service;
-  uint64_t used = 0;  // How many workers the jobs so far could keep busy.
+  uint32_t grown = 0;  // How many they have beyond one each. A job that has grown is likely to grow more.
+  uint64_t used = 0;   // How many workers the jobs so far could keep busy.
   for (JobEntry* job : line_up(state, large)) {
     const uint32_t need = workers_needed(state, *job);
-    const uint32_t granted = job->too_large_ms ? 0 : grant(*job, need, left, used < state.in_service);
+    const uint32_t granted =
+        job->too_large_ms
+            ? 0
+            : grant(*job, need, left, used < state.in_service ? std::nullopt : std::optional(grown / 2));
     if (job->too_large_ms || state.in_service == 0) {
       job->waiting = fmt::format("more than {} to be in service", counted(state.in_service, "worker"));
     } else if (granted == 0) {
@@ -103,8 +108,10 @@ std::vector<Share> share_out(State& state, const std::vector<JobEntry*>& large) 
       job->waiting = fmt::format("{} that other jobs are leaving", counted(need, "worker"));
     }
     left -= granted;
-    used += most(*job, granted);
-    shares.push_back({job, granted, granted});
+    shares.push_back(
+        {job, granted, most_useful(state, *job, granted, state.jobs.size() > large.size()), granted});
+    used += shares.back().most;
+    if (granted > 1 && job->spec->workers == 0) grown += granted - 1;
   }
   divide_rest(shares, left);
   return shares;

@@ -15,6 +15,7 @@ namespace ringcheck::fleet {
 struct Share {
   JobEntry* job = nullptr;
   uint32_t need = 0;    // 0 if the job must wait. Other jobs give up workers at once to meet it.
+  uint32_t most = 0;    // As many as it can use.
   uint32_t target = 0;  // With its part of the rest.
 };
 

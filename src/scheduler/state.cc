@@ -107,7 +107,7 @@ void State::remove_member(JobEntry& job, WorkerEntry& worker) {
     job.suspending = false;
     notes_changed.insert(job.id());
   }
-  if (worker.present) add_holder(job, worker).disk_bytes = job.member_on(worker)->report.status.disk_bytes;
+  if (worker.present) add_holder(job, worker);
   std::erase_if(job.members, [&](const MemberEntry& member) { return member.worker == &worker; });
   std::erase(worker.guests, &job);
   if (worker.resident == &job) worker.resident = nullptr;
@@ -120,13 +120,10 @@ void State::remove_members(JobEntry& job) {
   while (!job.members.empty()) remove_member(job, *job.members.back().worker);
 }
 
-Holder& State::add_holder(JobEntry& job, WorkerEntry& worker, std::optional<TaskReport> running) {
+void State::add_holder(JobEntry& job, WorkerEntry& worker, std::optional<TaskReport> running) {
   if (job.holders.empty()) job.gathering_ms = now_ms;
+  job.holders[worker.name] = {&worker, std::move(running)};
   urgent |= worker.holds.insert(job.id()).second;
-  Holder& holder = job.holders[worker.name];
-  holder.worker = &worker;
-  holder.running = std::move(running);
-  return holder;
 }
 
 void State::remove_holder(JobEntry& job, WorkerEntry& worker) {

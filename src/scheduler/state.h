@@ -32,6 +32,7 @@ struct WorkerEntry {
   int64_t reported_ms = 0;  // Older than heard_ms while its search is stuck in one step.
   int64_t closed_ms = 0;
   int64_t slow_until_ms = 0;
+  int64_t cleared_ms = 0;  // When it was last told to delete logs to make room.
   uint64_t orders_sent = 0;
   uint64_t last_stop = 0;  // The number of the latest order that started or ended a member.
 
@@ -62,7 +63,6 @@ struct MemberEntry {
 struct Holder {
   WorkerEntry* worker = nullptr;
   std::optional<TaskReport> running;
-  uint64_t disk_bytes = 0;  // 0 if unknown.
 };
 
 // What is saved about a job for the next scheduler.
@@ -84,6 +84,13 @@ struct JobNote {
 struct Exclusion {
   int64_t until_ms = 0;
   uint32_t times = 0;
+};
+
+// When a group was first seen at a level; 0 if it was already there.
+struct LevelMark {
+  uint64_t term = 0;
+  uint32_t level = 0;
+  int64_t at_ms = 0;
 };
 
 struct JobEntry {
@@ -110,6 +117,7 @@ struct JobEntry {
   std::optional<int64_t> too_large_ms;  // Since when it has waited for more workers than are in service.
   uint32_t peak_workers = 0;
   double level_cost_s = 0;  // The time that a level lately took, summed over the members.
+  LevelMark level_mark;
 
   std::string finding;         // As in MemberStatus. It outlasts the group that reported it.
   MemberStatus progress;       // The leader's latest,
@@ -172,7 +180,7 @@ struct State {
   // Ends the member. Its logs stay, so a worker that is present becomes a holder.
   void remove_member(JobEntry& job, WorkerEntry& worker);
   void remove_members(JobEntry& job);
-  Holder& add_holder(JobEntry& job, WorkerEntry& worker, std::optional<TaskReport> running = {});
+  void add_holder(JobEntry& job, WorkerEntry& worker, std::optional<TaskReport> running = {});
   void remove_holder(JobEntry& job, WorkerEntry& worker);
   // Has the holder, or all of them, delete the job's logs.
   void forget(JobEntry& job, WorkerEntry& worker);

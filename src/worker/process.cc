@@ -81,6 +81,7 @@ class Process final : public WorkerHost {
 
   std::vector<JobId> list_logs() override { return logs_.list(); }
   std::unique_ptr<MemberDisk> open_logs(JobId job) override { return logs_.open(job); }
+  uint64_t used_disk_bytes() override { return logs_.quota().used_bytes(); }
   Scratch* scratch() override { return &logs_.scratch(); }
   void delete_logs(JobId job) override { logs_.remove(job); }
 

@@ -144,7 +144,7 @@ void Worker::report_if_due() {
 }
 
 Report Worker::report() const {
-  Report report{.orders_seen = orders_seen_};
+  Report report{.orders_seen = orders_seen_, .disk_bytes = host_.used_disk_bytes()};
   for (const auto& [job, task] : tasks_) report.tasks.push_back(task->report());
   for (const JobId job : logs_) {
     if (!tasks_.contains(job)) report.logs.push_back(job);

@@ -45,6 +45,7 @@ class WorkerHost : public MemberClock {
   virtual std::vector<JobId> list_logs() = 0;
   virtual std::unique_ptr<MemberDisk> open_logs(JobId job) = 0;
   virtual void delete_logs(JobId job) = 0;
+  virtual uint64_t used_disk_bytes() { return 0; }
   // Where all jobs overflow to, if anywhere.
   virtual Scratch* scratch() { return nullptr; }
 

@@ -285,7 +285,6 @@ Report ModelFleet::report_of(size_t index) {
                     .guest = run.guest,
                     .compiled = true};
     if (told.leader && node.logs.contains(id)) told.status = search.status;
-    told.status.disk_bytes = search.status.memory_bytes;
     if (blocked_since_ms_.contains(id)) told.idle_ms = now_ms_ - blocked_since_ms_[id];
     told.outgrown = told.trial && told.status.states >= 2'000'000;
     if (blocked_since_ms_.contains(id) && now_ms_ - blocked_since_ms_[id] >= 5000) {
@@ -299,6 +298,7 @@ Report ModelFleet::report_of(size_t index) {
     report.tasks.push_back(std::move(told));
   }
   for (const JobId id : node.logs) {
+    report.disk_bytes += 2 * searches.at(id).status.memory_bytes;  // With copies.
     if (!node.tasks.contains(id)) report.logs.push_back(id);
   }
   return report;

@@ -69,6 +69,7 @@ struct Night {
   size_t workers = 0;
   double memory = 1;
   double overflow = 1;
+  uint64_t disk_gib = 28;
 };
 
 // The night's first user also submits a small job every 10 s, and every 200 s one of 30 s.
@@ -78,7 +79,7 @@ void run_night(const Night& night, uint32_t seed, double drag) {
   std::vector<ModelJob> jobs = night.name == "wide" ? wide_night(night.memory)
                                                     : full_night(night.name == "worst", night.memory, random);
   if (seed > 1 || night.name != "wide") std::ranges::shuffle(jobs, random);
-  ModelFleet fleet(night.workers);
+  ModelFleet fleet(night.workers, night.disk_gib << 30);
   fleet.drag = drag;
   fleet.overflow = night.overflow;
   for (const ModelJob& job : jobs) fleet.submit(job);
@@ -108,8 +109,8 @@ void run_night(const Night& night, uint32_t seed, double drag) {
     if (id > jobs.size())
       slowest = std::max(slowest, static_cast<double>(search.saved_ms - search.submitted_ms) / 1000);
   }
-  fmt::print("{:9} {:7} {:6.2f} {:8} {:4} {:7.0f} {:6.0f} {:7.1f}% {:6} {:7} {:7.2f} {:7.0f} {:4.1f}%\n",
-             night.name, night.workers, night.memory, night.overflow, seed, seconds,
+  fmt::print("{:9} {:7} {:6.2f} {:8} {:4} {:4} {:7.0f} {:6.0f} {:7.1f}% {:6} {:7} {:7.2f} {:7.0f} {:4.1f}%\n",
+             night.name, night.workers, night.memory, night.overflow, night.disk_gib, seed, seconds,
              floor_s / static_cast<double>(night.workers), 100 * (searched_s / floor_s - 1), moves, reloads,
              slowest_s[0], slowest_s[1], 100 * fleet.scheduler_cpu_s / seconds);
 }
@@ -121,10 +122,11 @@ void run_night(const Night& night, uint32_t seed, double drag) {
 int main(int count, char** arguments) {
   const double drag = count > 1 ? std::stod(arguments[1]) : 0.2;
   const std::vector<ringcheck::fleet::Night> nights = {
-      {"wide", 32, 1, 1},       {"wide", 32, 0.4, 1},       {"wide", 32, 0.4, 3},    {"wide", 8, 0.4, 3},
-      {"ordinary", 32, 0.1, 3}, {"ordinary", 1000, 0.1, 3}, {"worst", 1000, 0.1, 3}, {"worst", 1000, 0.5, 3}};
+      {"wide", 32, 1, 1},         {"wide", 32, 0.4, 1},    {"wide", 32, 0.4, 3},
+      {"wide", 32, 0.7, 1.5, 7},  {"wide", 8, 0.4, 3},     {"ordinary", 32, 0.1, 3},
+      {"ordinary", 1000, 0.1, 3}, {"worst", 1000, 0.1, 3}, {"worst", 1000, 0.5, 3}};
   fmt::print(
-      "night     workers memory overflow seed seconds  floor repeated  moves reloads small_s short_s   "
+      "night     workers memory overflow disk seed seconds  floor repeated  moves reloads small_s short_s   "
       "cpu\n");
   for (const auto& night : nights) {
     if (count > 2 && night.name != arguments[2]) continue;

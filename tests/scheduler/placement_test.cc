@@ -32,6 +32,14 @@ TEST(Placement, ALoneWideJobTakesAllWorkersInFewMoves) {
   EXPECT_EQ(fleet.searches[job].rewinds, 0);
 }
 
+TEST(Placement, TheFirstJobOutOfItsTrialLeavesWorkersForTheOthers) {
+  ModelFleet fleet(16);
+  const JobId quick = fleet.submit({.states = 5e9, .live_share = 0.01});
+  for (int i = 0; i < 7; ++i) fleet.submit({.states = 5e9, .live_share = 0.01, .states_per_second = 1e6});
+  fleet.run_for(20);
+  EXPECT_LE(fleet.searches[quick].peak_members, 3);
+}
+
 TEST(Placement, SmallJobsDoNotWaitForLargeOnes) {
   for (const size_t workers : {1, 2, 4, 40}) {
     ModelFleet fleet(workers);
