@@ -15,7 +15,7 @@ constexpr uint64_t kFrontiersApart = 4;
 // Rare snapshots save far less than a log of every level, so they earn only this part of what that would.
 constexpr double kSnapshotsShare = 0.3;
 // To write and copy a snapshot of one byte of a member's memory.
-constexpr double kSnapshotUsPerByte = 0.002;
+constexpr double kSnapshotUsPerByte = 0.005;
 
 }  // namespace
 
