@@ -9,7 +9,7 @@ requeueing all went (33fa932), and one sorted line of jobs took their place.
 that 0.1.0 measured. "Memory" scales what they hold, and "overflow" is how many times its memory a group can hold with its disks.
 A job of 30 s is submitted every 200 s, by the night's own user.
 
-| night, workers, memory, overflow | 0.1.0's rules (3b15ba0): night, s | repeated | slowest job of 30 s | now: night, s | slowest job of 30 s |
+| night, workers, memory, overflow | 0.1.0's rules (3b15ba0): night, s | repeated | slowest job of 30 s | 33fa932: night, s | slowest job of 30 s |
 |---|---|---|---|---|---|
 | wide, 32, 1, 1 | 1,613, 1,387 | 12%, 4% | 1,603, 1,347 | 1,431, 1,539 | 31, 44 |
 | wide, 32, 0.4, 1 | 1,226, 1,234 | 4% | 349, 361 | 1,136, 1,152 | 31, 37 |
@@ -20,7 +20,7 @@ A job of 30 s is submitted every 200 s, by the night's own user.
 | worst, 1,000, 0.1, 3 | 1,443, 1,423 | 0 | 26 | 1,424, 1,404 | 24 |
 | worst, 1,000, 0.5, 3 | 2,098, 2,053 | 11%, 10% | 719, 845 | 2,071, 2,021 | 57, 34 |
 
-Nothing is repeated now, and small jobs take 0.35 s under both. I expected shorter nights, and they are about the same. A night is
+Nothing is repeated under the new rules, and small jobs take 0.35 s under both. I expected shorter nights, and they are about the same. A night is
 about twice its floor under any rule, because of what a group costs; the order of jobs moves only a few percent. The gain is in
 waiting. On 8 workers it is paid for, by 5%: the visiting jobs now run during the night, and each sets a large one aside. The old
 rules ran with disks of 7 GiB and the new with 28. With 7, the new ones repeated 10 to 20% on 8 workers, since logs had to go.
@@ -84,7 +84,9 @@ A calm wide night with disks of 7 GB found three faults that the model lacked.
 - Six jobs were set aside after 80 s and lost their logs within a minute, since a running job's logs fill such a disk. Worse, five resumed into
   the gap that an ended job left, were pushed out by older jobs that were still growing, and lost their work again. A long job now also leaves half of
   what the jobs ahead of it have grown by. Modelled on 7 GiB, that cuts reloads from 21 and 10 to 1 and 0; a third gave 3 and 0, and the whole
-  made some nights 3% longer. The first loss remains, 5 to 27% of the work in the model: nothing tells which jobs will grow before they have.
+  made some nights 3% longer. With these changes the nights above take from 4% less to 6% more, and the worst night at memory 0.5
+  repeats 6%, since the model now counts copies against the disk.
+  The first loss remains, 5 to 27% of the work in the model: nothing tells which jobs will grow before they have.
 
 ## Ending a job only on evidence
 

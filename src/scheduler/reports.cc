@@ -35,7 +35,7 @@ void time_levels(const State& state, JobEntry& job) {
     const auto searchers = static_cast<double>(std::ranges::count(job.members, false, &MemberEntry::leaving));
     const double cost_s =
         searchers * static_cast<double>(now.at_ms - mark.at_ms) / 1000 / (now.level - mark.level);
-    if (mark.at_ms != 0) job.level_cost_s = (job.level_cost_s + cost_s) / 2;
+    if (mark.at_ms != 0) job.note.level_cost_s = (job.note.level_cost_s + cost_s) / 2;
     mark = now;
   }
 }

@@ -76,7 +76,8 @@ void divide_rest(std::vector<Share>& shares, uint32_t left) {
   const auto claim = [&](size_t index) {
     const auto& [job, need, most, target] = shares[index];
     if (target >= most) return;
-    claims.emplace(target == 1, std::sqrt(std::max(job->level_cost_s, kLeastLevelCostS)) / target, index);
+    claims.emplace(target == 1, std::sqrt(std::max(job->note.level_cost_s, kLeastLevelCostS)) / target,
+                   index);
   };
   for (size_t index = 0; index < shares.size(); ++index) claim(index);
   for (; left > 0 && !claims.empty(); --left) {

@@ -172,7 +172,7 @@ void State::publish(JobEntry& job) {
   notes_changed.insert(job.id());
   host.log(fmt::format("job {}: {} members, {} leaving, at {} states and {:.2f} s a level, led by {}",
                        job.id(), assignment.members.size(), assignment.leaving.size(), job.progress.states,
-                       job.level_cost_s, job.member(job.leader)->worker->name));
+                       job.note.level_cost_s, job.member(job.leader)->worker->name));
 }
 
 void State::end(JobEntry& job, JobResult result) {

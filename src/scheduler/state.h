@@ -76,8 +76,9 @@ struct JobNote {
   uint32_t crashes = 0;                    // Since those two last grew.
   std::map<std::string, WorkerId> deaths;  // The same: the workers whose deaths point to this job.
   uint32_t recoveries = 0;
-  int64_t served_ms = 0;   // The time that it has run, times the workers that it needed.
-  int64_t elapsed_ms = 0;  // Before its present group formed.
+  double level_cost_s = 0;  // The time that a level lately took, summed over the members.
+  int64_t served_ms = 0;    // The time that it has run, times the workers that it needed.
+  int64_t elapsed_ms = 0;   // Before its present group formed.
 };
 
 // A worker is kept out of a job's group for a while after its links to the others failed.
@@ -116,7 +117,6 @@ struct JobEntry {
   bool retried_room = false;  // The same: it ran out of room on all workers, and was given another try.
   std::optional<int64_t> too_large_ms;  // Since when it has waited for more workers than are in service.
   uint32_t peak_workers = 0;
-  double level_cost_s = 0;  // The time that a level lately took, summed over the members.
   LevelMark level_mark;
 
   std::string finding;         // As in MemberStatus. It outlasts the group that reported it.
