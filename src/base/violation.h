@@ -19,11 +19,12 @@ enum class ViolationKind : uint8_t {
   kInvariant,
   kFinal,
   kStuck,
+  kOverrun,
 };
 
-inline constexpr std::array<std::string_view, 11> kViolationNames = {
+inline constexpr std::array<std::string_view, 12> kViolationNames = {
     "duplicate", "skipped", "corrupt",   "assertion", "abort", "range",
-    "overflow",  "endless", "invariant", "final",     "stuck"};
+    "overflow",  "endless", "invariant", "final",     "stuck", "overrun"};
 
 constexpr std::string_view name_of(ViolationKind kind) { return kViolationNames[static_cast<size_t>(kind)]; }
 

@@ -4,6 +4,7 @@
 // inlined. A Program is immutable once built, so any number of threads may read it.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <string>
@@ -104,6 +105,15 @@ struct QueuePair {
   Placement placement = Placement::kMessage;
   bool early_notice = false;
   bool signaled = false;
+  uint64_t completions = 0;  // A bit for each of Program::completion_queues that it names.
+};
+
+// A `completions` declaration. Its ends keep their completions, and it keeps their order.
+struct CompletionQueue {
+  std::string name;
+  uint32_t host = 0;
+  uint32_t size = 0;
+  std::vector<EndId> ends;  // Ascending.
 };
 
 struct Stream {
@@ -122,6 +132,9 @@ struct Variable {
 struct Pick {
   std::vector<uint32_t> ids;
   ExprId index = kNone;
+  // If this is set, `ids` are the ends of that completion queue, and it picks the one whose completion is the
+  // oldest there, or else the first.
+  uint32_t completion_queue = kNone;
 };
 
 // A word, or the start of a span. `index` is kNone for a single word.
@@ -153,6 +166,7 @@ struct Instruction {
   bool in_guard = false;  // Part of an await's condition or a `when` guard, kRetry included.
   uint32_t variable = kNone;
   uint32_t id_variable = kNone;
+  uint32_t which_variable = kNone;
   uint32_t number = 0;
   ExprId index = kNone;
   ExprId value = kNone;
@@ -237,6 +251,7 @@ struct Program {
   uint32_t words = 0;
   std::vector<int64_t> paths;  // The path numbers in use, ascending.
   std::vector<QueuePair> queue_pairs;
+  std::vector<CompletionQueue> completion_queues;
   std::vector<Stream> streams;
   std::vector<Thread> threads;
   std::vector<Expr> exprs;
@@ -248,6 +263,13 @@ struct Program {
   const QueuePair& queue_pair_of(EndId end) const { return queue_pairs[end / 2]; }
   uint32_t host_of(EndId end) const { return queue_pair_of(end).hosts[end % 2]; }
   uint32_t ends() const { return static_cast<uint32_t>(queue_pairs.size() * 2); }
+  // kNone if the end has a completion queue of its own.
+  uint32_t completion_queue_of(EndId end) const {
+    const auto found = std::ranges::find_if(completion_queues, [&](const CompletionQueue& queue) {
+      return std::ranges::binary_search(queue.ends, end);
+    });
+    return found == completion_queues.end() ? kNone : found - completion_queues.begin();
+  }
 };
 
 // Whether the step puts the word that it names in the store buffer, or straight in memory.

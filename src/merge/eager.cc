@@ -19,7 +19,8 @@ bool unseen_on_end(const EndUse& use, const EndUsage& end, uint32_t thread) {
   });
 }
 
-bool unseen(const Program& program, const Usage& usage, uint32_t thread, const Instruction& instruction) {
+bool unseen(const Program& program, const Usage& usage, const std::vector<bool>& can_fail, uint32_t thread,
+            const Instruction& instruction) {
   const Code code = instruction.code;
   // `final` is asked of states in which a service has yet to set the fabric going.
   const bool may_pause = program.threads[thread].is_service && !program.finals.empty();
@@ -32,6 +33,12 @@ bool unseen(const Program& program, const Usage& usage, uint32_t thread, const I
     if (array.fabric_writes || has_other(array.storers, thread)) {
       return false;
     }
+  }
+  // The order of the steps that fill and empty a completion queue decides its order, and whether it overruns.
+  if (uses_completion_queue(program, instruction) &&
+      (code != Code::kPost ||
+       std::ranges::any_of(instruction.pick.ids, [&](EndId end) { return can_fail[end]; }))) {
+    return false;
   }
   return std::ranges::all_of(instruction.pick.ids, [&](uint32_t id) {
     return is_on_stream(code) ? !has_other(usage.deliverers[id], thread)
@@ -51,11 +58,12 @@ bool repeats(const Thread& thread, const std::vector<bool>& eager, Pc start) {
 
 }  // namespace
 
-std::vector<bool> find_eager_steps(const Program& program, const Usage& usage, uint32_t thread_id) {
+std::vector<bool> find_eager_steps(const Program& program, const Usage& usage,
+                                   const std::vector<bool>& can_fail, uint32_t thread_id) {
   const Thread& thread = program.threads[thread_id];
   std::vector<bool> eager(thread.code.size());
   for (Pc pc = 0; pc < eager.size(); ++pc) {
-    eager[pc] = unseen(program, usage, thread_id, thread.code[pc]);
+    eager[pc] = unseen(program, usage, can_fail, thread_id, thread.code[pc]);
   }
   // A loop is best cut where the thread often waits anyway.
   for (const bool only_waiting : {true, false}) {

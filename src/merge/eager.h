@@ -12,6 +12,7 @@
 namespace ringcheck {
 
 // By pc.
-std::vector<bool> find_eager_steps(const Program& program, const Usage& usage, uint32_t thread);
+std::vector<bool> find_eager_steps(const Program& program, const Usage& usage,
+                                   const std::vector<bool>& can_fail, uint32_t thread);
 
 }  // namespace ringcheck

@@ -101,7 +101,8 @@ class SelectorFlow {
     const Pick& pick = instruction.pick;
     const std::optional<int64_t> index = pick.index == kNone ? 0 : value_of(pick.index, valuation);
     for (size_t i = 0; i < pick.ids.size(); ++i) {
-      if (pick.ids[i] == end && (!index || *index == static_cast<int64_t>(i))) {
+      if (pick.ids[i] == end &&
+          (!index || pick.completion_queue != kNone || *index == static_cast<int64_t>(i))) {
         return true;
       }
     }
@@ -136,7 +137,8 @@ class SelectorFlow {
     const Pc only = instruction.code != Code::kBranch || !value ? kNone
                     : *value != 0                               ? instruction.next
                                                                 : instruction.other;
-    const std::set<uint32_t> set = assign({valuation}, instruction.variable, value);
+    const std::set<uint32_t> set =
+        assign(assign({valuation}, instruction.variable, value), instruction.which_variable, std::nullopt);
     for (const uint32_t after : assign(set, instruction.id_variable, std::nullopt)) {
       for_each_target(instruction, [&](Pc target) {
         if (only == kNone || target == only) {

@@ -27,7 +27,7 @@ std::vector<std::vector<bool>> analyse(const Program& program, const Thread& thr
     for (const Pc earlier : before[pc]) {
       const Instruction& instruction = thread.code[earlier];
       const bool sets = (instruction.variable == variable && instruction.index == kNone) ||
-                        instruction.id_variable == variable;
+                        instruction.id_variable == variable || instruction.which_variable == variable;
       if (!sets && !live[earlier][variable]) {
         live[earlier][variable] = true;
         work.emplace_back(earlier, variable);

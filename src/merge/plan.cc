@@ -52,6 +52,9 @@ Direction plan_direction(const Plan& plan, EndId end) {
              !asked(&EndUse::tests, unforced)) {
     direction.timing = Timing::kLazy;
   }
+  if (plan.program.completion_queue_of(end) != kNone) {
+    direction.timing = Timing::kExplicit;
+  }
   direction.lazy_sources =
       has_sources && direction.timing == Timing::kLazy && !a_post([&](const Post* post) {
         return has_source(post->verb) && plan.usage.arrays[post->local.array].fabric_writes;
@@ -83,7 +86,7 @@ Plan::Plan(const Program& checked, const MergeOptions& options)
   }
   for (uint32_t thread = 0; thread < program.threads.size(); ++thread) {
     eager.push_back(options.keep_all_kinds ? std::vector<bool>(program.threads[thread].code.size())
-                                           : find_eager_steps(program, usage, thread));
+                                           : find_eager_steps(program, usage, can_fail, thread));
     end_liveness.push_back(find_end_liveness(program, program.threads[thread], failing_ends[thread]));
   }
 }

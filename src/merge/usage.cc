@@ -141,6 +141,14 @@ std::vector<Pc> next_steps(const Thread& thread, Pc pc, bool in_guard) {
   return steps;
 }
 
+bool uses_completion_queue(const Program& program, const Instruction& instruction) {
+  const Guards completion = of(Condition::kCompletion);
+  return is_on_end(instruction.code) &&
+         (needs(instruction.code, completion) || enables(instruction.code, completion)) &&
+         std::ranges::any_of(instruction.pick.ids,
+                             [&](EndId end) { return program.completion_queue_of(end) != kNone; });
+}
+
 Usage find_usage(const Program& program) {
   Usage usage;
   usage.ends.resize(program.ends());

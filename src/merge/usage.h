@@ -58,6 +58,9 @@ struct Usage {
 
 Usage find_usage(const Program& program);
 
+// Whether the step can add to a shared completion queue, take from one or test one.
+bool uses_completion_queue(const Program& program, const Instruction& instruction);
+
 // The steps that can come next from `pc`, which may be one itself, without a retry. With `in_guard`, only
 // within the guard that `pc` is part of.
 std::vector<Pc> next_steps(const Thread& thread, Pc pc, bool in_guard);

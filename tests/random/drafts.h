@@ -14,6 +14,9 @@ void draft_skeleton(World& world);
 // Traffic both ways on one queue pair that can fail.
 void draft_duplex(World& world);
 
+// One of those, changed to use what outlives or spans a connection, such as a shared completion queue.
+void draft_with_resources(World& world);
+
 // The whole text of a ring that never ends. Whether it can always reach its `progress` is left to chance.
 std::string endless_ring(Dice& dice);
 

@@ -25,6 +25,9 @@ enum class Aim : uint8_t { kSafe, kRareObservation, kOwnViolation };
 using Drafter = void (*)(World& world);
 
 Drafter draw_drafter(Dice& dice, int free_form_percent) {
+  if (dice.chance(25)) {
+    return draft_with_resources;
+  }
   return dice.chance(free_form_percent) ? draft_free_form : dice.chance(60) ? draft_skeleton : draft_duplex;
 }
 
@@ -52,7 +55,7 @@ Wish draw_wish(Dice& dice) {
   wish.aim = dice.chance(48) ? Aim::kSafe : dice.chance(72) ? Aim::kRareObservation : Aim::kOwnViolation;
   wish.draft = draw_drafter(dice, 45);
   wish.max_states = dice.one_of({1'500, 3'000, 3'000, 8'000, 8'000, 20'000, 50'000});
-  if (wish.draft == draft_duplex) {
+  if (wish.draft == draft_duplex || wish.draft == draft_with_resources) {
     wish.max_states = std::max<size_t>(wish.max_states, 8'000);
     return wish;
   }

@@ -102,7 +102,7 @@ std::string World::render(const std::vector<std::string>& endings, const std::st
     threads += render_actor(*this, i, endings[i]);
   }
   threads += properties;
-  std::string links;
+  std::string links = resources;
   for (const auto& [name, declaration] : queue_pairs) {
     links += mentions(threads, name) ? declaration : "";
   }

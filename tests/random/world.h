@@ -52,6 +52,7 @@ struct World {
   std::string cpu;
   std::map<std::string, std::string> queue_pairs;  // Each declaration, by name.
   std::map<std::string, std::string> types;        // Of each word: "a.x".
+  std::string resources;                           // Declarations that come before the queue pairs.
   std::deque<Actor> actors;
   std::vector<std::string> touched;        // Words that something may change: "b.m[1]".
   std::map<std::string, int> notices_due;  // By host and queue pair: "b q[0]".

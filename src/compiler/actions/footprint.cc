@@ -34,6 +34,12 @@ void isolate(uint32_t queue_pair, Footprint& footprint) {
   footprint.cuts.insert(queue_pair);
 }
 
+void add_completion_queue(const Program& program, EndId end, Footprint& footprint) {
+  if (const uint32_t queue = program.completion_queue_of(end); queue != kNone) {
+    footprint.completion_queues.insert(queue);
+  }
+}
+
 void add_thread_step(const Plan& plan, uint32_t thread, Pc pc, Footprint& footprint) {
   const Instruction& at = plan.program.threads[thread].code[pc];
   if (is_undeclared(at.code)) {
@@ -56,6 +62,9 @@ void add_thread_step(const Plan& plan, uint32_t thread, Pc pc, Footprint& footpr
   const bool forces = plan.can_force(at);
   for (const EndId end : at.pick.ids) {
     footprint.ends.insert(end);
+    if (uses_completion_queue(plan.program, at)) {
+      add_completion_queue(plan.program, end, footprint);
+    }
     footprint.reaches.insert(end / 2);
     // How much it forces depends on what else has completed, and on other threads' eager polls and posts.
     if (forces) {
@@ -108,10 +117,14 @@ void add_fabric_step(const Plan& plan, const Layout& layout, const Action& actio
     isolate(end / 2, footprint);
     footprint.watches_faults = true;
   }
+  if ((kSteps[row.step].enables & of(Condition::kCompletion)) != 0) {
+    add_completion_queue(plan.program, end, footprint);
+  }
   footprint.spends_fault = is_fault(action.kind);
   if (kSteps[row.step].actor == StepRow::kAdapter) {
     for (const EndId killed : unreliable_ends_of_adapter(plan.program, end)) {
       isolate(killed / 2, footprint);
+      add_completion_queue(plan.program, killed, footprint);
     }
   }
 }
@@ -156,7 +169,8 @@ bool only_branches_before(const Thread& thread, Pc pc, Pc load) {
 
 // The clashes that have no direction.
 bool disturbs(const Footprint& a, const Footprint& b) {
-  return a.undeclared || overlap(a.forces, b.spoiled_by_forcing) || overlap(a.cuts, b.reaches) ||
+  return a.undeclared || overlap(a.completion_queues, b.completion_queues) ||
+         overlap(a.forces, b.spoiled_by_forcing) || overlap(a.cuts, b.reaches) ||
          (a.spends_fault && b.watches_faults);
 }
 

@@ -19,7 +19,8 @@ struct Footprint {
   Spans writes;
   std::set<EndId> ends;  // Used by a thread.
   std::set<uint32_t> streams;
-  std::set<EndId> forces;  // Lazy directions on which it can accept or acknowledge.
+  std::set<uint32_t> completion_queues;  // Shared ones.
+  std::set<EndId> forces;                // Lazy directions on which it can accept or acknowledge.
   std::set<EndId> spoiled_by_forcing;
   std::set<EndId> adapter;  // Whose atomics exclude this one.
 

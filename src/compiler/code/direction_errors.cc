@@ -44,7 +44,7 @@ void DirectionCode::lose_placement_queue() {
 }
 
 void DirectionCode::forget_dead_completions() const {
-  Value dead = error();
+  Value dead = error() && codegen_.program.completion_queue_of(end_) == kNone;
   for (const ThreadLayout& thread : codegen_.layout.threads) {
     if (const auto needs = thread.needs.find(end_); needs != thread.needs.end()) {
       dead = dead && !needs->second.get(code_);

@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "compiler/actions/footprint.h"
+#include "compiler/code/completion_code.h"
 #include "compiler/code/scan_code.h"
 #include "compiler/code/thread_code.h"
 #include "compiler/code/view_code.h"
@@ -121,6 +122,10 @@ class KernelWriter {
             ? code_.call(threads_[action.actor],
                          entry_to_step(layout_.threads[action.actor].position_of(action.pc), choice()))
             : code_.call(code_.define("", [&] { write_fabric_step(action, choice()); }), choice());
+    if (action.kind != ActionKind::kThread && !layout_.completion_queues.empty()) {
+      leave_unless_taken(result);
+      check_for_overrun(codegen_);
+    }
     code_.leave_if(result == kTaken || (result & kStatusMask), result);
     code_.leave(code_.call(take_eager_steps_, result));
   }

@@ -1,4 +1,5 @@
 // The code for each kind of step that a thread can take.
+#include "compiler/code/completion_code.h"
 #include "compiler/code/thread_code.h"
 #include "compiler/code/thread_writer.h"
 #include "language/limits.h"
@@ -95,6 +96,10 @@ void ThreadWriter::write_poll(Pc pc, EndId end) const {
   const auto [status, id] = direction.take_completion();
   set(thread_.code[pc].variable, status);
   set(thread_.code[pc].id_variable, id);
+  if (const Pick& pick = thread_.code[pc].pick; pick.completion_queue != kNone) {
+    set(thread_.code[pc].which_variable, std::ranges::find(pick.ids, end) - pick.ids.begin());
+    codegen_.layout.completion_queues[pick.completion_queue].remove(code_, 0);
+  }
   wake(direction.wake_senders(id_));
 }
 
@@ -157,10 +162,15 @@ void ThreadWriter::write_choose(const Instruction& at) const {
 // Writes the step once for each end or stream that it can name.
 void ThreadWriter::for_picked(Pc pc, const std::function<void(uint32_t)>& write_one) const {
   const Instruction& at = thread_.code[pc];
-  const Value index = value(at.pick.index);
+  const uint32_t queue = at.pick.completion_queue;
+  const Value index = queue == kNone ? value(at.pick.index)
+                                     : codegen_.layout.completion_queues[queue].get(code_, 0, Part::kValue);
   for (size_t i = 0; i < at.pick.ids.size(); ++i) {
     code_.when(i + 1 == at.pick.ids.size() ? 1 : index == i, [&] {
       write_one(at.pick.ids[i]);
+      if (enables(at.code, of(Condition::kCompletion))) {
+        check_for_overrun(codegen_);
+      }
       code_.jump(arrive_[at.next]);
     });
   }

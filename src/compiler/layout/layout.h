@@ -122,12 +122,14 @@ struct Layout {
   std::vector<ThreadLayout> threads;
   std::vector<DirectionLayout> directions;  // For each end.
   std::vector<StreamLayout> streams;
+  // kValue is an index in the queue's ends. Each has a spare entry, which only an overrun uses.
+  std::vector<Queue> completion_queues;
   Column loss;
   Column link_failures;
   Column nic_failures;
   Column failed_paths;
 
-  // Those of the arrays, the threads, the directions and the streams, then the faults'. Some may be empty.
+  // Those of the arrays, the threads, the directions and the streams, then the rest. Some may be empty.
   std::vector<Component> components;
   size_t thread_component(uint32_t thread) const { return memory.size() + thread; }
   size_t direction_component(EndId end) const { return thread_component(threads.size()) + end; }

@@ -31,8 +31,9 @@ void expect_arguments(const Node& call, size_t least, size_t most) {
   const size_t given = call.children.size();
   if (given < least || given > most) {
     refuse(call.where, "'{}' takes {} argument{}, not {}", call.name.text,
-           least == most ? std::to_string(least) : fmt::format("{} or {}", least, most), most == 1 ? "" : "s",
-           given);
+           least == most ? std::to_string(least)
+                         : fmt::format("{} {} {}", least, most == least + 1 ? "or" : "to", most),
+           most == 1 ? "" : "s", given);
   }
 }
 
@@ -182,31 +183,53 @@ ExprId Lowering::any(const Node& call) {
   return out_.read(chosen, where);
 }
 
-ExprId Lowering::poll_with_id(const Node& call) {
-  const Node& target = call.children[1];
-  Pick pick = end(call.children[0], sets_variable(target));
-  if (target.kind != Node::kReference || resolve(target).kind != Symbol::kVariable) {
-    refuse(target.where, "'poll' needs a variable for the id");
+ExprId Lowering::poll(const Node& call) {
+  Instruction at{.code = Code::kPoll, .where = call.where};
+  expect_arguments(call, 1,
+                   !call.children.empty() && completion_queue_of(call.children[0]) != nullptr ? 3 : 2);
+  at.pick = completions(call.children[0], arguments_set_variable(call));
+  std::vector<std::pair<Place, uint32_t>> results;
+  const uint32_t status = at.variable = out_.temporary();
+  for (size_t i = 1; i < call.children.size(); ++i) {
+    const Node& target = call.children[i];
+    if (target.kind != Node::kReference || resolve(target).kind != Symbol::kVariable) {
+      refuse(target.where, "'poll' needs a variable for the {}", i == 1 ? "id" : "queue pair's number");
+    }
+    Place place = own_place(target);
+    place.index = out_.keep(place.index, call.children.size() > 2);
+    results.emplace_back(place, (i == 1 ? at.id_variable : at.which_variable) = out_.temporary());
   }
-  const Place place = own_place(target);
-  out_.keep(place.index, false);
-  const uint32_t status = out_.temporary();
-  const uint32_t id = out_.temporary();
-  out_.emit({.code = Code::kPoll,
-             .where = call.where,
-             .variable = status,
-             .id_variable = id,
-             .pick = std::move(pick)});
-  store(place, out_.read(id, call.where), target.name, call.where);
+  out_.emit(std::move(at));
+  for (size_t i = 0; i < results.size(); ++i) {
+    store(results[i].first, out_.read(results[i].second, call.where), call.children[i + 1].name, call.where);
+  }
   return out_.read(status, call.where);
 }
 
-ExprId Lowering::step_on_end(Code code, const Node& call) {
-  expect_arguments(call, 1, code == Code::kPoll ? 2 : 1);
-  if (call.children.size() == 2) {
-    return poll_with_id(call);
+const Symbol* Lowering::completion_queue_of(const Node& node) const {
+  const Symbol* symbol = node.is_bare_name() ? scope_->find(node.name.text) : nullptr;
+  return symbol != nullptr && symbol->kind == Symbol::kCompletionQueue ? symbol : nullptr;
+}
+
+Pick Lowering::completions(const Node& node, bool may_change) {
+  const Symbol* queue = completion_queue_of(node);
+  if (queue == nullptr) {
+    return end(node, may_change);
   }
-  const Pick pick = end(call.children[0], false);
+  if (builder_.program.completion_queues[queue->id].host != thread_.host) {
+    refuse(node.where, "'{}' is not on '{}', where '{}' runs", node.name.text,
+           builder_.program.hosts[thread_.host], thread_.name);
+  }
+  return {.completion_queue = queue->id};
+}
+
+ExprId Lowering::step_on_end(Code code, const Node& call) {
+  if (code == Code::kPoll) {
+    return poll(call);
+  }
+  expect_arguments(call, 1, 1);
+  const Pick pick =
+      code == Code::kHasCompletion ? completions(call.children[0], false) : end(call.children[0], false);
   const uint32_t result = kInstructions[code].gives == InstructionRow::kNothing ? kNone : out_.temporary();
   out_.emit({.code = code, .where = call.where, .variable = result, .pick = pick});
   if (code == Code::kBeginSettle) {

@@ -52,6 +52,8 @@ class Declarations {
         return program_.finals.push_back(property(declaration));
       case Declaration::kCover:
         return program_.covers.push_back(property(declaration));
+      case Declaration::kCompletions:
+        return declare_completion_queue(builder_, declaration);
     }
   }
 
@@ -64,6 +66,7 @@ class Declarations {
              "a variant with 'progress' is never done, so this final would never be checked; "
              "use an invariant or an assert");
     }
+    connect_completion_queues(program_);
     std::vector<int64_t>& paths = program_.paths;
     std::ranges::transform(program_.queue_pairs, std::back_inserter(paths), &QueuePair::path_number);
     std::ranges::sort(paths);
@@ -181,6 +184,9 @@ class Declarations {
     check_setting_names(declaration.settings, kQueuePairSettings);
     for_each_pair_.push_back(read_settings(builder_, scope, declaration.settings, kQueuePairSettings));
     apply_settings(kQueuePairSettings, for_each_pair_.back(), for_all_pairs_, program_.old, pair);
+    if (const Setting* setting = find_setting(declaration.settings, "completions")) {
+      check_hosts_of_completion_queues(program_, pair, setting->value.where);
+    }
   }
 
   void fill(const Declaration& declaration, const Scope& scope, Stream& stream) {

@@ -94,7 +94,9 @@ class Lowering {
   ExprId call_value(const Node& call);
   ExprId inline_routine(const Symbol& symbol, const Node& call, bool needs_result);
   ExprId any(const Node& call);
-  ExprId poll_with_id(const Node& call);
+  ExprId poll(const Node& call);
+  const Symbol* completion_queue_of(const Node& node) const;
+  Pick completions(const Node& node, bool may_change);  // An end, or a completion queue.
   ExprId step_on_end(Code code, const Node& call);
   void assertion(const Node& call);
   void deliver(const Node& call);

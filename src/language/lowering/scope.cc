@@ -18,9 +18,9 @@ const Symbol* newer_constant(const std::string& name) {
 }  // namespace
 
 std::string_view describe(Symbol::Kind kind) {
-  constexpr std::array<std::string_view, 10> kNames = {
-      "a constant",   "an enum",      "a host",   "a word",   "a variable",
-      "a queue pair", "a queue pair", "a stream", "a thread", "a routine"};
+  constexpr std::array kNames = {"a constant",        "an enum",      "a host",   "a word",   "a variable",
+                                 "a queue pair",      "a queue pair", "a stream", "a thread", "a routine",
+                                 "a completion queue"};
   return kNames[kind];
 }
 

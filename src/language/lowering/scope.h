@@ -25,6 +25,7 @@ struct Symbol {
     kStream,
     kThread,
     kRoutine,
+    kCompletionQueue,
   };
   Kind kind = kConstant;
   int64_t value = 0;            // Of a constant.

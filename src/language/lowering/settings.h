@@ -9,6 +9,7 @@
 
 #include "language/lowering/parameters.h"
 #include "language/lowering/program_builder.h"
+#include "language/lowering/resources.h"
 #include "language/syntax/diagnostics.h"
 #include "language/tables/settings.h"
 
@@ -16,6 +17,9 @@ namespace ringcheck::language {
 
 template <typename Row>
 int64_t setting_value(ProgramBuilder& builder, const Scope& scope, const Row& row, const Node& node) {
+  if (row.kind == Row::kNames) {
+    return named_resources(builder, scope, node);
+  }
   if (row.kind != Row::kChoice) {
     return builder.bounded(node, scope, fmt::format("'{}'", row.name), row.low, row.high);
   }

@@ -128,6 +128,9 @@ class Inference {
     if (instruction.id_variable != kNone) {
       put(base_ + instruction.id_variable, at_any_end(instruction.pick, ids_at));
     }
+    if (instruction.which_variable != kNone) {
+      put(base_ + instruction.which_variable, Type{0, std::ssize(instruction.pick.ids) - 1});
+    }
     if (instruction.variable != kNone) {
       put(base_ + instruction.variable, result_of(instruction));
     }

@@ -170,7 +170,8 @@ void drop_unused_variables(Program& program, Thread& thread, std::vector<bool>& 
     program.exprs[id].value = moved_to[program.exprs[id].value];
   }
   for (Instruction& instruction : thread.code) {
-    for (uint32_t* variable : {&instruction.variable, &instruction.id_variable}) {
+    for (uint32_t* variable :
+         {&instruction.variable, &instruction.id_variable, &instruction.which_variable}) {
       *variable = *variable == kNone ? kNone : moved_to[*variable];
     }
     if (instruction.code == Code::kAssign && instruction.variable == kNone) {

@@ -8,9 +8,9 @@ namespace {
 
 // In the order of Declaration::Kind.
 const std::vector<std::string>& keywords() {
-  static const std::vector<std::string> kWords = {"import",  "param", "const",     "enum",   "require",
-                                                  "fabric",  "host",  "qp",        "stream", "process",
-                                                  "service", "fn",    "invariant", "final",  "cover"};
+  static const std::vector<std::string> kWords = {
+      "import", "param",   "const",   "enum", "require",   "fabric", "host",  "qp",
+      "stream", "process", "service", "fn",   "invariant", "final",  "cover", "completions"};
   return kWords;
 }
 
@@ -86,6 +86,11 @@ Declaration Parser::declaration() {
       expect(":");
       result.value = expression();
       break;
+    case Declaration::kCompletions:
+      owned_head(result);
+      expect(":");
+      result.value = expression();
+      break;
     case Declaration::kInvariant:
     case Declaration::kFinal:
       result.value = expression();
@@ -147,6 +152,12 @@ void Parser::thread(Declaration& declaration) {
   declaration.end = last_location();
 }
 
+void Parser::owned_head(Declaration& declaration) {
+  declaration.name = name();
+  expect("on");
+  declaration.members.push_back(name());
+}
+
 void Parser::array_head(Declaration& declaration) {
   declaration.name = name();
   if (!accept("[")) {
@@ -166,7 +177,7 @@ std::vector<Setting> Parser::settings() {
   while (!accept("}")) {
     Name key = name();
     expect("=");
-    settings.push_back({std::move(key), expression()});
+    settings.push_back({std::move(key), at("{") ? list() : expression()});
     expect(";");
   }
   return settings;

@@ -58,6 +58,7 @@ class Parser {
   void host(Declaration& declaration);
   void queue_pair(Declaration& declaration);
   void thread(Declaration& declaration);
+  void owned_head(Declaration& declaration);
   void array_head(Declaration& declaration);
   std::vector<Setting> settings();
 

@@ -106,21 +106,22 @@ struct Setting {
 
 struct Declaration {
   enum Kind : uint8_t {
-    kImport,     // name
-    kParam,      // bindings[0]
-    kConst,      // bindings[0]
-    kEnum,       // name, members
-    kRequire,    // value, name (the message)
-    kFabric,     // settings
-    kHost,       // name, bindings
-    kQueuePair,  // name, index, count, members (the two hosts), settings
-    kStream,     // name, index, count, value, unordered
-    kProcess,    // name, index, count, members (the host), body, end
-    kService,    // likewise
-    kRoutine,    // routine
-    kInvariant,  // value
-    kFinal,      // value
-    kCover,      // name, value
+    kImport,       // name
+    kParam,        // bindings[0]
+    kConst,        // bindings[0]
+    kEnum,         // name, members
+    kRequire,      // value, name (the message)
+    kFabric,       // settings
+    kHost,         // name, bindings
+    kQueuePair,    // name, index, count, members (the two hosts), settings
+    kStream,       // name, index, count, value, unordered
+    kProcess,      // name, index, count, members (the host), body, end
+    kService,      // likewise
+    kRoutine,      // routine
+    kInvariant,    // value
+    kFinal,        // value
+    kCover,        // name, value
+    kCompletions,  // name, members (the host), value
   };
   Kind kind = kImport;
   Location where;

@@ -28,7 +28,7 @@ enum class Code : uint8_t {
   kLoad,   // variable = `word`.
   kStore,  // `word` = `value`, which fits.
   kPost,
-  kPoll,  // variable = status, and id_variable = id.
+  kPoll,  // variable = status, id_variable = id, and which_variable = the index of its end in `pick`.
   kRecv,
   kHasCompletion,
   kHasNotice,

@@ -23,7 +23,8 @@ struct Weaker {
 // `Owner` is the Program or the QueuePair that holds the value.
 template <typename Owner>
 struct SettingRow {
-  enum Kind : uint8_t { kNumber, kFlag, kChoice };
+  // kNames names things that hosts own, one for each end at most. Its value has a bit for each.
+  enum Kind : uint8_t { kNumber, kFlag, kChoice, kNames };
   struct Field {
     int64_t (*get)(const Owner&);
     void (*set)(Owner&, int64_t);
@@ -72,6 +73,7 @@ inline constexpr std::array kQueuePairSettings = {
     Pair{.name = "placement", .field = kField<&QueuePair::placement>, .kind = Pair::kChoice, .choices = {"message", "word", "any"}, .weaker = {Weaker::kWrites, "any"}},
     Pair{.name = "notice", .field = kField<&QueuePair::early_notice>, .kind = Pair::kChoice, .choices = {"ordered", "early"}, .weaker = {Weaker::kNotices, "early"}},
     Pair{.name = "signaled", .field = kField<&QueuePair::signaled>, .kind = Pair::kFlag, .fallback = 1, .reported = false},
+    Pair{.name = "completions", .field = kField<&QueuePair::completions>, .kind = Pair::kNames, .reported = false},
 };
 // clang-format on
 

@@ -109,6 +109,7 @@ Outcome Fabric::start(State& state, Observer* observer) const {
            .link_failures = program_.link_failures,
            .nic_failures = program_.nic_failures,
            .failed_paths = std::vector<uint8_t>(program_.paths.size())};
+  state.completion_queues.resize(program_.completion_queues.size());
   for (const uint32_t array : array_of_) {
     state.memory.push_back(program_.arrays[array].initial);
   }
@@ -198,6 +199,7 @@ Outcome Fabric::apply(State& state, Step step, Observer* observer) const {
     case StepKind::kKillAdapter: rules::kill(move, actor); break;
   }
   // clang-format on
+  rules::update_completion_queues(move);
   return std::move(move.outcome);
 }
 
@@ -251,6 +253,9 @@ int64_t Fabric::operand(const State& state, uint32_t thread, ExprId expr) const 
 
 uint32_t Fabric::picked(const State& state, uint32_t thread) const {
   const Pick& pick = instruction(state, thread).pick;
+  if (pick.completion_queue != kNone && !state.completion_queues[pick.completion_queue].empty()) {
+    return state.completion_queues[pick.completion_queue].front();
+  }
   return pick.ids[operand(state, thread, pick.index)];
 }
 

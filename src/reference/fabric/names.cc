@@ -27,6 +27,12 @@ std::string end_name(const Program& program, EndId end) {
   return program.queue_pair_of(end).name + " at " + program.hosts[program.host_of(end)];
 }
 
+const std::string& operand_name(const Fabric& fabric, const State& state, uint32_t thread) {
+  const uint32_t queue = fabric.instruction(state, thread).pick.completion_queue;
+  return queue != kNone ? fabric.program().completion_queues[queue].name
+                        : fabric.program().queue_pair_of(fabric.picked(state, thread)).name;
+}
+
 std::string adapter_name(const Fabric& fabric, uint32_t adapter) {
   const Adapter& found = fabric.adapters()[adapter];
   return fmt::format("{} adapter {}", fabric.program().hosts[found.host], fabric.program().paths[found.path]);

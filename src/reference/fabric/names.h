@@ -17,6 +17,9 @@ std::string word_name(const Fabric& fabric, uint32_t address);
 // "link[0] at tx".
 std::string end_name(const Program& program, EndId end);
 
+// The queue pair or the completion queue that a thread's step on an end names.
+const std::string& operand_name(const Fabric& fabric, const State& state, uint32_t thread);
+
 // "tx adapter 0".
 std::string adapter_name(const Fabric& fabric, uint32_t adapter);
 

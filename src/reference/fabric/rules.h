@@ -76,6 +76,9 @@ void complete(EndState& end, Status status, int64_t id);
 // Item `item` has left the placement queue of `end`: tells the reads and the settles that waited for it.
 void note_departure(State& state, EndId end, uint32_t item);
 
+// Makes the shared completion queues agree with what their ends hold after a step.
+void update_completion_queues(Move& move);
+
 bool can_time_out(const Program& program, const State& state, EndId end, StepKind kind);
 void time_out(Move& move, EndId end, StepKind kind);
 bool can_repair_loss(const Program& program, const State& state, EndId end, StepKind kind);

@@ -119,6 +119,7 @@ struct State {
   uint32_t nic_failures = 0;
   std::vector<uint8_t> failed_paths;  // By index in Program::paths.
   std::vector<StreamState> streams;
+  std::vector<std::vector<EndId>> completion_queues;  // For each completion there, its end.
   bool operator==(const State&) const = default;
 };
 

@@ -22,6 +22,7 @@ class ThreadRun {
 
   void take_step(uint32_t which) {
     const Pc next = run(thread_.code[self_.pc], which);
+    update_completion_queues(move_);
     if (move_.outcome.ok()) {
       self_.pc = next;
       run_locals();
@@ -59,7 +60,10 @@ class ThreadRun {
 
   // Gives the instruction that follows.
   Pc run(const Instruction& at, uint32_t which) {
-    const uint32_t id = at.pick.ids.empty() ? 0 : picked(at);
+    if (at.pick.index != kNone) {
+      value(at.pick.index);  // Tells the observer if it wraps.
+    }
+    const uint32_t id = at.pick.ids.empty() ? 0 : move_.fabric.picked(state_, index_);
     // clang-format off
     switch (at.code) {
       case Code::kAssign: assign(at); break;
@@ -74,7 +78,7 @@ class ThreadRun {
       case Code::kLoad: give(at, load(address(at.word))); break;
       case Code::kStore: store(address(at.word), value(at.value)); break;
       case Code::kPost: post(at, id); break;
-      case Code::kPoll: poll(at, state_.ends[id]); break;
+      case Code::kPoll: poll(at, id); break;
       case Code::kRecv: give(at, take_oldest(state_.ends[id].notices)); break;
       case Code::kHasCompletion: test(at, id, Condition::kCompletion); break;
       case Code::kHasNotice: test(at, id, Condition::kNotice); break;
@@ -171,10 +175,12 @@ class ThreadRun {
     }
   }
 
-  void poll(const Instruction& at, EndState& end) {
+  void poll(const Instruction& at, EndId id) {
+    EndState& end = state_.ends[id];
     const Completion completion = take_oldest(end.completions);
     give(at, static_cast<int64_t>(completion.status));
     set(at.id_variable, completion.id);
+    set(at.which_variable, std::ranges::find(at.pick.ids, id) - at.pick.ids.begin());
   }
 
   void test(const Instruction& at, EndId end, Condition condition) {
@@ -252,9 +258,6 @@ class ThreadRun {
   }
 
   uint32_t address(const WordRef& word) const { return move_.fabric.address(state_, index_, word); }
-  uint32_t picked(const Instruction& at) {
-    return at.pick.ids[at.pick.index == kNone ? 0 : value(at.pick.index)];
-  }
 
   void give(const Instruction& at, int64_t result) {
     if (move_.observer != nullptr) {

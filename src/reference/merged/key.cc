@@ -82,6 +82,9 @@ class KeyWriter {
     }
     put(state_.loss, state_.link_failures, state_.nic_failures);
     put_all(state_.failed_paths);
+    for (const std::vector<EndId>& order : state_.completion_queues) {
+      put_all(order);
+    }
     for (const StreamState& stream : state_.streams) {
       put(stream.delivered);
       put_all(stream.seen);
@@ -118,7 +121,7 @@ class KeyWriter {
 
   void put_completions(EndId id) {
     const EndState& end = state_.ends[id];
-    bool dead = end.error;
+    bool dead = end.error && plan_.program.completion_queue_of(id) == kNone;
     for (uint32_t thread = 0; dead && thread < state_.threads.size(); ++thread) {
       dead = !may_use(thread, id);
     }

@@ -59,7 +59,11 @@ std::string HangMessage::about_thread(const State& rest, uint32_t thread) const 
   }
   const EndId end = fabric_.picked(rest, thread);
   const QueuePair& queue_pair = program.queue_pair_of(end);
-  const std::string on = queue_pair.name + (rest.ends[end].error ? ", which is in error" : "");
+  const std::string on =
+      operand_name(fabric_, rest, thread) +
+      (rest.ends[end].error && fabric_.instruction(rest, thread).pick.completion_queue == kNone
+           ? ", which is in error"
+           : "");
   if (needs(code, of(Condition::kRoom))) {
     return fmt::format("waits at {} for room in the send queue of {} (the bound depth = {} blocks it)", place,
                        on, queue_pair.depth);

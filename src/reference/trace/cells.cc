@@ -146,6 +146,12 @@ std::vector<Cell> Cells::show_rest(const State& state) const {
         {Cell::kStream, program.streams[stream].name, "delivered",
          fmt::format("{} of {}", state.streams[stream].delivered, program.streams[stream].messages)});
   }
+  for (size_t queue = 0; queue < program.completion_queues.size(); ++queue) {
+    const std::vector<EndId>& order = state.completion_queues[queue];
+    cells.push_back(
+        {Cell::kQueue, program.completion_queues[queue].name, "completions of",
+         listed(order.size(), [&](size_t index) { return program.queue_pair_of(order[index]).name; })});
+  }
   const auto add = [&](const char* name, uint32_t left, uint32_t budget) {
     if (budget > 0) {
       cells.push_back({Cell::kBudget, "fabric", name, fmt::format("{} of {} left", left, budget)});

@@ -24,7 +24,7 @@ StepWords words_for_thread(const Fabric& fabric, const State& before, Step step,
             call.substr(values) + (flushed ? ", which is FLUSHED at once" : "")};
   }
   if (is_on_end(at.code)) {
-    const std::string& name = program.queue_pair_of(fabric.picked(before, thread)).name;
+    const std::string& name = operand_name(fabric, before, thread);
     words.action += is_test(at.code) ? fmt::format(" {}({})", row.name, name) : " " + name;
   } else if (is_on_stream(at.code)) {
     words.detail = fmt::format(" {} on {}", fabric.operand(before, thread, at.value),

@@ -1,0 +1,70 @@
+// Adds features to a finished draft, so that they meet all that the other drafts can do.
+#include <algorithm>
+#include <regex>
+
+#include "random/actions.h"
+#include "random/drafts.h"
+
+namespace ringcheck::generator {
+namespace {
+
+void add_setting(World& world, const std::string& pair, const std::string& setting) {
+  std::string& declaration = world.queue_pairs.at(pair);
+  declaration.insert(declaration.rfind('}'), setting + " ");
+}
+
+void rewrite(Actor& actor, const std::string& pattern, const std::string& replacement) {
+  const std::regex expression(pattern);
+  actor.routines = std::regex_replace(actor.routines, expression, replacement);
+  for (std::string& line : actor.lines) {
+    line = std::regex_replace(line, expression, replacement);
+  }
+}
+
+void insert_somewhere(Dice& dice, Actor& actor, const std::string& line) {
+  const int last = static_cast<int>(actor.lines.size()) - (actor.ends ? 0 : 1);
+  actor.lines.insert(actor.lines.begin() + dice.between(0, std::max(last, 0)), line);
+}
+
+Actor& actor_on(World& world, char host) {
+  std::vector<Actor*> found;
+  for (Actor& actor : world.actors) {
+    if (actor.host == host) {
+      found.push_back(&actor);
+    }
+  }
+  return found.empty() || (found.size() == 1 && world.dice.chance(15)) ? world.add_actor(host)
+                                                                       : *world.dice.among(found);
+}
+
+void share_completion_queue(World& world, Actions& actions) {
+  Dice& dice = world.dice;
+  const char host = dice.one_of({'a', 'a', 'a', 'b'});
+  world.resources += fill("completions cq on $1: $2;\n", {{host}, dice.one_of({"1", "2", "2", "3", "6"})});
+  for (const char* pair : {"q", "c", host == 'a' ? "r" : "s"}) {
+    add_setting(world, pair, "completions = cq;");
+  }
+  for (Actor& actor : world.actors) {
+    if (actor.host == host) {
+      rewrite(actor, R"((poll|has_completion)\((q\[[^\]]*\]|\w+))", "$1(cq");
+    }
+  }
+  Actor& actor = actor_on(world, host);
+  actions.of(actor);
+  std::string line = actions.post_on("q[0]", true) + " ";
+  line += dice.chance(70) ? actions.post_on("c", true) + " " : "";
+  insert_somewhere(
+      dice, actor,
+      line + "var wr: 0..3; var from: 0..3; poll(cq, wr, from); " + actions.observe_offset("from"));
+}
+
+}  // namespace
+
+void draft_with_resources(World& world) {
+  Dice& dice = world.dice;
+  dice.one_of({draft_free_form, draft_free_form, draft_duplex})(world);
+  Actions actions(world);
+  share_completion_queue(world, actions);
+}
+
+}  // namespace ringcheck::generator
