@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "merge/buffered_posts.h"
 #include "merge/eager.h"
 
 namespace ringcheck {
@@ -89,6 +90,7 @@ Plan::Plan(const Program& checked, const MergeOptions& options)
                                            : find_eager_steps(program, usage, can_fail, thread));
     end_liveness.push_back(find_end_liveness(program, program.threads[thread], failing_ends[thread]));
   }
+  buffered_posts = find_buffered_posts(*this, options.keep_all_kinds);
 }
 
 Guards Plan::forces(Code code, EndId end) const {

@@ -52,6 +52,9 @@ struct Plan {
   bool can_force(const Instruction& instruction) const;
   bool starts_step(uint32_t thread, Pc pc) const;  // Whether a merged step can start there.
   bool is_lazy(ActionKind kind, EndId end) const;
+  bool is_fenced_post(uint32_t thread, Pc pc) const {
+    return program.threads[thread].code[pc].code == Code::kPost && !buffered_posts[thread].contains(pc);
+  }
 
   // Whether nothing can tell if the result of this atomic was returned, other than by its completion.
   bool result_is_dead(uint32_t remote_array, uint32_t local_array) const;
@@ -59,9 +62,10 @@ struct Plan {
   const Program& program;
   Liveness liveness;
   Usage usage;
-  std::vector<bool> can_fail;            // For each end: it can go into error.
-  std::vector<Direction> directions;     // For each end, as the requester.
-  std::vector<std::vector<bool>> eager;  // By thread and pc.
+  std::vector<bool> can_fail;                // For each end: it can go into error.
+  std::vector<Direction> directions;         // For each end, as the requester.
+  std::vector<std::vector<bool>> eager;      // By thread and pc.
+  std::vector<std::set<Pc>> buffered_posts;  // By thread. Its other posts wait for the store buffer to empty.
   std::vector<EndLiveness>
       end_liveness;  // For each thread, over the ends that it sends on and that can fail.
 };

@@ -126,7 +126,7 @@ json assumptions_json(const Program& program, const std::vector<bool>& reached) 
                    (relaxed.empty() ? "" : fmt::format(" (except on {})", listed(relaxed, 8))));
   }
   list.push_back("no word is torn");
-  list.push_back(program.cpu == Cpu::kTso ? "the CPU orders like x86, and a post drains its store buffer"
+  list.push_back(program.cpu == Cpu::kTso ? "the CPU orders like x86"
                                           : "the CPU is sequentially consistent, which is stronger than x86");
   list.push_back("an atomic runs before later writes");
   list.push_back("`depth` receive buffers stay posted");

@@ -28,7 +28,9 @@ void SituationRecorder::expand(const State& state, Observer* observer, const Tra
   }
   merged::StepBuilder run{plan_, fabric(), nullptr, state};
   run.finish();
-  if (!run.outcome.ok() || has_only_picked_an_arm(run.state)) {
+  // A post that is merged as a fence never waits in a store buffer.
+  const bool post_waits = std::ranges::any_of(run.state.ends, &EndState::buffered);
+  if (!run.outcome.ok() || post_waits || has_only_picked_an_arm(run.state)) {
     return;
   }
   for (uint32_t address = 0; address < state.memory.size(); ++address) {

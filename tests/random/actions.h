@@ -69,6 +69,7 @@ class Actions {
   std::string take_completion(const std::string& pair);
   std::string post();
   std::string post_and_poll();
+  std::string store_and_post();
   std::string poll();
   std::string receive();
   std::string observe_test();

@@ -120,6 +120,14 @@ std::string Actions::take_completion(const std::string& pair) {
 
 std::string Actions::post() { return post_on(queue_pair(), false); }
 
+// What follows can pass both.
+std::string Actions::store_and_post() {
+  return fill("$1 $2 $3", {store(), post(),
+                           dice_.chance(60)   ? load()
+                           : dice_.chance(50) ? observe_test()
+                                              : post()});
+}
+
 std::string Actions::post_and_poll() {
   const std::string pair = queue_pair();
   return fill("$1 $2", {post_on(pair, true), take_completion(pair)});

@@ -116,7 +116,8 @@ TEST(Checker, TheBenchmarkHasAsManyStatesAsAnIndependentCountGave) {
 #ifdef __SANITIZE_ADDRESS__
   GTEST_SKIP() << "Only the count matters here, and the optimised build checks it.";
 #endif
-  const Program program = program_in("bench/failover-ring.ring");
+  Program program = program_in("bench/failover-ring.ring");
+  program.old.post_is_fence = true;  // As in that count.
   EXPECT_EQ(check_reference(JoinedSteps(program)).states, 769'180);
 }
 

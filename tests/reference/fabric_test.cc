@@ -27,7 +27,7 @@ State state_after(const Fabric& fabric, const std::vector<Step>& steps) {
 
 TEST(Fabric, EncodingKeepsEveryField) {
   State state{.memory = {INT64_MIN, -1, 0, 63, 64, INT64_MAX},
-              .threads = {{7, {1, -2}, {{3, 4}}, 5, 6}},
+              .threads = {{7, {1, -2}, {{3, 4}}, {{1, 2, 3, {}}}, 5, 6}},
               .loss = 1,
               .link_failures = 2,
               .nic_failures = 3,

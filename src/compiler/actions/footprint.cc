@@ -216,6 +216,13 @@ Footprint footprint_of(const Plan& plan, const Layout& layout, const Action& act
         add_span(plan, instruction.word, 1, footprint.writes);
       }
     }
+    for (const Pc pc : plan.buffered_posts[action.actor]) {
+      for (const EndId end : plan.program.threads[action.actor].code[pc].pick.ids) {
+        footprint.ends.insert(end);
+        footprint.reaches.insert(end / 2);
+        add_completion_queue(plan.program, end, footprint);
+      }
+    }
   } else {
     add_fabric_step(plan, layout, action, footprint);
   }

@@ -31,6 +31,15 @@ int64_t DirectionCode::wake_receivers() const {
       codegen_.plan.usage.ends[peer_of(end_)].threads(&EndUse::waits_for, kOfArrivals));
 }
 
+Value DirectionCode::buffered_places(uint32_t except_thread) const {
+  Value places = 0;
+  for (uint32_t thread = 0; thread < codegen_.layout.threads.size(); ++thread) {
+    const std::map<EndId, Column>& kept = codegen_.layout.threads[thread].buffered.places;
+    places = places + (thread != except_thread && kept.contains(end_) ? kept.at(end_).get(code_) : 0);
+  }
+  return places;
+}
+
 void DirectionCode::complete(Value id) const {
   state_.completions.push(code_, {{Part::kId, id}, {Part::kPlaces, state_.unsignaled.get(code_) + 1}});
   state_.unsignaled.set(code_, 0);
@@ -87,14 +96,7 @@ void DirectionCode::push_dues(const Post& post, const PostOperands& operands) co
   }
 }
 
-void DirectionCode::post(const Post& post, PostOperands operands) const {
-  const Program& program = codegen_.program;
-  code_.leave_if(queue_pair_.overflows ? !has_room() : 0, status_of(ViolationKind::kOverflow));
-  for (uint32_t word = 0; is_inline(post.verb) && word < post.words; ++word) {
-    const Type& from = program.exprs[post.values[word]].range;
-    operands.values[word] = codegen_.fit(operands.values[word], Range(from.low, from.high),
-                                         program.arrays[post.remote.array].type);
-  }
+void DirectionCode::post(const Post& post, const PostOperands& operands) const {
   state_.places.add(code_, 1);
   const auto join_queue = [&] {
     const Cell replies_due = code_.cell(0);

@@ -26,7 +26,7 @@ class DirectionCode {
   DirectionCode(const Codegen& codegen, EndId end);
 
   // Parts of threads' steps (direction_code.cc).
-  void post(const Post& post, PostOperands operands) const;
+  void post(const Post& post, const PostOperands& operands) const;
   std::pair<Value, Value> take_completion() const;  // Its status and id.
   Value take_notice() const;
   void begin_settle(uint32_t thread) const;
@@ -56,7 +56,8 @@ class DirectionCode {
   Value has_packets() const { return state_.items.size(code_) > placing(); }
   Value has_requests() const { return state_.requests.size(code_) != 0; }
   Value has_completion() const { return state_.completions.size(code_) != 0; }
-  Value has_room() const { return state_.places.get(code_) < queue_pair_.depth; }
+  Value has_room() const { return state_.places.get(code_) + buffered_places() < queue_pair_.depth; }
+  Value buffered_places(uint32_t except_thread = kNone) const;  // Kept for posts in store buffers.
   Value has_notice() const { return state_.notices.size(code_) != 0; }
   Value notices_full() const { return state_.notices.size(code_) >= queue_pair_.depth; }
   Value drained() const { return error() && state_.items.size(code_) == 0; }

@@ -6,6 +6,7 @@
 #include "compiler/actions/footprint.h"
 #include "compiler/code/completion_code.h"
 #include "compiler/code/scan_code.h"
+#include "compiler/code/store_buffer.h"
 #include "compiler/code/thread_code.h"
 #include "compiler/code/view_code.h"
 
@@ -130,16 +131,6 @@ class KernelWriter {
     code_.leave(code_.call(take_eager_steps_, result));
   }
 
-  void commit_store(uint32_t thread) {
-    const ThreadLayout& state = layout_.threads[thread];
-    codegen_.for_word(state.stored, state.stores.get(code_, 0, Part::kAddress),
-                      [&](uint32_t array, Value index) {
-                        layout_.memory[array].set(code_, index, state.stores.get(code_, 0, Part::kValue));
-                      });
-    state.stores.remove(code_, 0);
-    code_.leave(codegen_.wake_thread(thread));
-  }
-
   void time_out(const Action& action, Value acknowledgements) {
     DirectionCode& direction = directions_[action.actor];
     code_.for_range(0, acknowledgements,
@@ -176,7 +167,7 @@ class KernelWriter {
     // clang-format off
     switch (action.kind) {
       case ActionKind::kThread: die("a thread's step is written with its thread");
-      case ActionKind::kCommitStore: return commit_store(action.actor);
+      case ActionKind::kCommitStore: return StoreBuffer(codegen_, action.actor).commit(directions_);
       case ActionKind::kFetch: return direction->fetch(choice);
       case ActionKind::kAccept:
         return leave_if_taken(direction->try_accept(), direction->wake_self() | direction->wake_receivers());

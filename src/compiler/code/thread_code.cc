@@ -14,6 +14,7 @@ ThreadWriter::ThreadWriter(const Codegen& codegen, std::vector<DirectionCode>& d
       id_(thread),
       thread_(codegen.program.threads[thread]),
       state_(codegen.layout.threads[thread]),
+      buffer_(codegen, thread),
       wakes_(code_.cell()),
       retried_(code_.cell()),
       guard_due_(code_.cell()),
@@ -172,6 +173,9 @@ void ThreadWriter::write_instruction(Pc pc) {
   const auto settles = [&](EndId end) {
     return codegen_.layout.directions[peer_of(end)].settles.at(id_).get(code_);
   };
+  if (needs(at.code, of(Condition::kPostsSent))) {
+    wait_if(state_.buffered.posts.size(code_), pc);
+  }
   // clang-format off
   switch (at.code) {
     case Code::kAssign: write_assignment(at); break;
@@ -187,7 +191,7 @@ void ThreadWriter::write_instruction(Pc pc) {
     case Code::kAwait: guard_due_.set(0); break;
     case Code::kRetry: return write_retry(at);
     case Code::kEnd: return code_.jump(rest_[pc]);
-    case Code::kLoad: set(at.variable, load_word(codegen_, id_, at.word.array, value(at.word.index))); break;
+    case Code::kLoad: set(at.variable, buffer_.load(at.word.array, value(at.word.index))); break;
     case Code::kStore: write_store(pc); break;
     case Code::kPost: for_picked(pc, [&](EndId end) { write_post(pc, end); }); break;
     case Code::kPoll: for_picked(pc, [&](EndId end) { write_poll(pc, end); }); break;

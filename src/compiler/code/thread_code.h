@@ -14,9 +14,6 @@ inline Value entry_to_step(int64_t position, Value choice) {
   return (choice << kChoiceShift) + (position * 2 + 1);
 }
 
-// The word as the thread sees it, through its store buffer.
-Value load_word(const Codegen& codegen, uint32_t thread, uint32_t array, Value index);
-
 Function define_thread(const Codegen& codegen, std::vector<DirectionCode>& directions, uint32_t thread);
 
 }  // namespace ringcheck::compiler

@@ -3,6 +3,7 @@
 #include "compiler/code/thread_code.h"
 #include "compiler/code/thread_writer.h"
 #include "language/limits.h"
+#include "language/traverse.h"
 
 namespace ringcheck::compiler {
 
@@ -26,19 +27,6 @@ void ThreadWriter::force(Pc pc, EndId end, const std::function<Value()>& ready) 
   });
 }
 
-Value load_word(const Codegen& codegen, uint32_t thread, uint32_t array, Value index) {
-  Emitter& code = codegen.code;
-  const ThreadLayout& state = codegen.layout.threads[thread];
-  const Cell loaded = code.cell(codegen.layout.memory[array].get(code, index));
-  if (state.stored.has(array)) {
-    code.for_range(0, state.stores.size(code), [&](Value entry) {
-      const Value matches = state.stores.get(code, entry, Part::kAddress) == index + state.stored.base(array);
-      loaded.set(select(matches, state.stores.get(code, entry, Part::kValue), loaded.get()));
-    });
-  }
-  return loaded.get();
-}
-
 void ThreadWriter::write_store(Pc pc) const {
   const Instruction& at = thread_.code[pc];
   if (codegen_.program.cpu == Cpu::kSc) {
@@ -47,8 +35,7 @@ void ThreadWriter::write_store(Pc pc) const {
   const Value full = state_.stores.size(code_) >= codegen_.program.stores;
   code_.reach_if(full, Points::kStoresFull);
   wait_if(full, pc);
-  state_.stores.push(code_, {{Part::kAddress, value(at.word.index) + state_.stored.base(at.word.array)},
-                             {Part::kValue, value(at.value)}});
+  buffer_.store(at.word.array, value(at.word.index), value(at.value));
 }
 
 void ThreadWriter::write_delivery(const Instruction& at, uint32_t stream) const {
@@ -69,7 +56,9 @@ void ThreadWriter::write_delivery(const Instruction& at, uint32_t stream) const 
 
 void ThreadWriter::write_post(Pc pc, EndId end) const {
   const DirectionCode& direction = directions_[end];
-  wait_if(state_.stores.size(code_), pc);
+  wait_if(direction.buffered_places(id_) ||
+              (codegen_.plan.is_fenced_post(id_, pc) ? state_.stores.size(code_) : 0),
+          pc);
   if (!codegen_.program.queue_pair_of(end).overflows) {
     code_.when(!direction.has_room(), [&] {
       code_.reach(codegen_.program.points.full(end / 2, Points::kSendQueue));
@@ -77,14 +66,17 @@ void ThreadWriter::write_post(Pc pc, EndId end) const {
       wait_if(!direction.has_room(), pc);
     });
   }
+  code_.leave_if(codegen_.program.queue_pair_of(end).overflows ? !direction.has_room() : 0,
+                 status_of(ViolationKind::kOverflow));
   const Post& post = thread_.code[pc].post;
-  PostOperands operands{
-      value(post.remote.index), value(post.local.index), {}, value(post.notice), value(post.signaled),
-      value(post.fence),        value(post.id)};
-  for (const ExprId each : post.values) {
-    operands.values.push_back(value(each));
+  OperandValues values;
+  for_each_operand(thread_.code[pc], [&](const ExprId& operand) { values[&operand] = value(operand); });
+  for (uint32_t word = 0; is_inline(post.verb) && word < post.words; ++word) {
+    const Type& from = codegen_.program.exprs[post.values[word]].range;
+    Value& data = values[&post.values[word]];
+    data = codegen_.fit(data, Range(from.low, from.high), codegen_.program.arrays[post.remote.array].type);
   }
-  direction.post(post, std::move(operands));
+  buffer_.post(pc, end, direction, values);
   const bool eager = codegen_.plan.directions[end].timing == Timing::kEager;
   wake((eager ? direction.wake_self() : 0) | direction.wake_senders(id_));
 }

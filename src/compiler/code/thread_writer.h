@@ -1,7 +1,7 @@
 // The inside of define_thread(). Control flow is in thread_code.cc, and the steps are in thread_steps.cc.
 #pragma once
 
-#include "compiler/code/direction_code.h"
+#include "compiler/code/store_buffer.h"
 
 namespace ringcheck::compiler {
 
@@ -44,6 +44,7 @@ class ThreadWriter {
   uint32_t id_;
   const Thread& thread_;
   const ThreadLayout& state_;
+  StoreBuffer buffer_;
 
   Cell wakes_;
   Cell retried_;

@@ -1,6 +1,6 @@
 #include "compiler/code/view_code.h"
 
-#include "compiler/code/thread_code.h"
+#include "compiler/code/store_buffer.h"
 #include "language/traverse.h"
 
 namespace ringcheck::compiler {
@@ -44,8 +44,8 @@ void write_view(const Codegen& codegen, const std::vector<const Action*>& action
                    ? state.arrays.at(variable).get(code, index)
                    : state.scalars[state.scalar_of[variable]].get(code) + thread.variables[variable].type.low;
       };
-      const Value loaded =
-          load_word(codegen, action->actor, load.word.array, codegen.evaluate(load.word.index, at_rest));
+      const Value loaded = StoreBuffer(codegen, action->actor)
+                               .load(load.word.array, codegen.evaluate(load.word.index, at_rest));
       const ExprId use = only_use(codegen.plan, *action);
       const auto with_loaded = [&](uint32_t variable, Value index) {
         return variable == load.variable ? loaded : at_rest(variable, index);

@@ -7,11 +7,15 @@
 #include "base/error.h"
 #include "compiler/compile.h"
 #include "language/frontend.h"
+#include "language/traverse.h"
 
 namespace ringcheck::compiler {
 namespace {
 
 Range range_of(const Type& type) { return {type.low, type.high}; }
+Range range_of_bits(uint32_t bits) {
+  return {0, bits == 0 ? 0 : static_cast<int64_t>(UINT64_MAX >> (64 - bits))};
+}
 void include(Range& range, const Type& type) { range.include(type.low, type.high); }
 
 void place_counter(Column& column, int64_t highest, Packer& packer, size_t component) {
@@ -165,7 +169,38 @@ void lay_out_scalars(const Plan& plan, uint32_t thread, ThreadLayout& layout) {
     }
   }
   for (const uint32_t width : bits) {
-    layout.scalars.emplace_back(Range(0, width == 0 ? 0 : static_cast<int64_t>(UINT64_MAX >> (64 - width))));
+    layout.scalars.emplace_back(range_of_bits(width));
+  }
+}
+
+void lay_out_posts(const Plan& plan, uint32_t thread, PostBufferLayout& layout, Packer& packer,
+                   size_t component) {
+  const Program& program = plan.program;
+  const std::set<Pc>& sites = plan.buffered_posts[thread];
+  std::vector<uint32_t> bits;
+  uint32_t capacity = 0;
+  for (const Pc pc : sites) {
+    const Instruction& at = program.threads[thread].code[pc];
+    size_t slot = 0;
+    for (const auto& [operand, type] : saved_operands(program, at)) {
+      bits.resize(std::max(bits.size(), ++slot));
+      bits[slot - 1] = std::max(bits[slot - 1], range_of(type).bits());
+    }
+    for (const EndId end : at.pick.ids) {
+      if (!layout.places.contains(end)) {
+        place_counter(layout.places[end], program.queue_pair_of(end).depth, packer, component);
+        capacity += program.queue_pair_of(end).depth;
+      }
+    }
+  }
+  if (!sites.empty()) {
+    layout.posts.range(Part::kKind) = Range(0, std::ssize(sites) - 1);
+    layout.posts.range(Part::kAhead) = Range(0, program.stores);
+    layout.posts.lay_out(capacity, packer, component);
+  }
+  layout.operands.resize(bits.size());
+  for (size_t slot = 0; slot < bits.size(); ++slot) {
+    packer.add(layout.operands[slot] = Column(range_of_bits(bits[slot]), capacity), component);
   }
 }
 
@@ -193,6 +228,7 @@ void lay_out_thread(const Plan& plan, uint32_t id, ThreadLayout& layout, Packer&
   }
   layout.stores.range(Part::kAddress) = layout.stored.range();
   layout.stores.lay_out(layout.stored.size() == 0 ? 0 : program.stores, packer, component);
+  lay_out_posts(plan, id, layout.buffered, packer, component);
   for (const auto& [end, needed] : plan.end_liveness[id].needed) {
     place_counter(layout.needs[end], 1, packer, component);
   }
@@ -210,6 +246,18 @@ void AddressSpace::add(const Program& program, uint32_t array) {
 int64_t ThreadLayout::position_of(Pc pc) const {
   const auto found = std::ranges::lower_bound(rests, pc);
   return found != rests.end() && *found == pc ? found - rests.begin() : -1;
+}
+
+std::vector<std::pair<const ExprId*, Type>> saved_operands(const Program& program, const Instruction& post) {
+  std::vector<std::pair<const ExprId*, Type>> operands;
+  for_each_operand(post, [&](const ExprId& operand) {
+    const bool is_data =
+        is_inline(post.post.verb) &&
+        std::ranges::any_of(post.post.values, [&](const ExprId& each) { return &each == &operand; });
+    operands.emplace_back(
+        &operand, is_data ? program.arrays[post.post.remote.array].type : program.exprs[operand].range);
+  });
+  return operands;
 }
 
 Due first_due(const Plan& plan, EndId end, const Post& post) {

@@ -94,6 +94,17 @@ struct DirectionLayout {
   AddressSpace results;
 };
 
+// The posts in one thread's store buffer.
+struct PostBufferLayout {
+  Queue posts;  // kKind is an index in Plan::buffered_posts, and kAhead the stores that it waits for.
+  std::vector<Column>
+      operands;  // Of each post, by their order in saved_operands(), less their lowest values.
+  std::map<EndId, Column> places;  // That they keep in each send queue.
+};
+
+// The operands of a post, and the values that each can have once inline data is fitted to its target.
+std::vector<std::pair<const ExprId*, Type>> saved_operands(const Program& program, const Instruction& post);
+
 struct ThreadLayout {
   std::vector<Pc> rests;  // Where it can rest. `position` is an index in this.
   Column position;
@@ -103,6 +114,7 @@ struct ThreadLayout {
   std::map<uint32_t, Column> arrays;  // By variable.
   Queue stores;
   AddressSpace stored;
+  PostBufferLayout buffered;
   std::map<EndId, Column> needs;  // It may yet use the end's send queue. See merge/end_liveness.h.
 
   int64_t position_of(Pc pc) const;  // -1 if it never rests there.

@@ -99,8 +99,9 @@ constexpr InstructionRow instruction_row(Code code) {
         .enables = of(), .disables = of(), .commutes = kEagerly, .told = "loads"};
     case kStore: return {.name = "store", .waits_for = of(kStoreRoom), .words = {0, Access::kOperand},
         .enables = of(kCommitStore), .disables = of(kStoreRoom, kStoresCommitted), .commutes = kEagerly, .told = "stores"};
-    case kPost: return {.name = "post", .on = kAnEnd, .waits_for = of(kStoresCommitted, kRoom), .words = kNoWords,
-        .enables = kTimeOuts | of(kCompletion, kFetch, kTransmit), .disables = of(kRoom), .commutes = kEagerly, .told = "posts"};
+    case kPost: return {.name = "post", .on = kAnEnd, .waits_for = of(kTurnToPost, kRoom), .words = kNoWords,
+        .enables = kTimeOuts | of(kCompletion, kFetch, kTransmit), .disables = of(kRoom, kPostsSent, kTurnToPost),
+        .commutes = kEagerly, .told = "posts"};
     case kPoll: return {.name = "poll", .on = kCall, .gives = kStatus, .waits_for = of(kCompletion), .words = kNoWords,
         .enables = of(kRoom), .disables = of(kCompletion), .commutes = kEagerly, .told = "polls"};
     case kRecv: return {.name = "recv", .on = kCall, .gives = kPayload, .waits_for = of(kNotice), .words = kNoWords,
@@ -110,9 +111,9 @@ constexpr InstructionRow instruction_row(Code code) {
     case kHasRoom: return test("has_room", kRoom, kUnlessTheyClash);
     case kFailed: return test("failed", kInError, kUnlessTheyClash);
     case kDrained: return test("drained", kIsDrained, kOffItsQueuePair);
-    case kClose: return {.name = "close", .on = kCall, .words = kNoWords,
+    case kClose: return {.name = "close", .on = kCall, .waits_for = of(kPostsSent), .words = kNoWords,
         .enables = kErrorEnables, .disables = kErrorDisables, .commutes = kOffItsQueuePair, .told = "closes"};
-    case kBeginSettle: return {.name = "settle", .on = kCall, .words = kNoWords,
+    case kBeginSettle: return {.name = "settle", .on = kCall, .waits_for = of(kPostsSent), .words = kNoWords,
         .enables = of(), .disables = of(kSettled), .commutes = kOffItsQueuePair, .told = "begins to settle"};
     case kFinishSettle: return {.name = "finish_settle", .on = kAnEnd, .waits_for = of(kSettled), .words = kNoWords,
         .enables = of(), .disables = of(), .commutes = kEagerly, .told = "has settled"};

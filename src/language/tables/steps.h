@@ -7,7 +7,7 @@ namespace ringcheck {
 
 enum class StepKind : uint8_t {
   kThread,       // A step instruction and the local ones after it.
-  kCommitStore,  // The oldest buffered store reaches memory.
+  kCommitStore,  // A buffered store reaches memory, and the posts that waited for it go on.
   kFetch,
   kTransmit,
   kAccept,
@@ -65,7 +65,8 @@ constexpr StepRow step_row(StepKind kind) {
   switch (kind) {
     case kThread: return {.name = "thread", .actor = kAThread, .has_choices = true};
     case kCommitStore: return {.name = "commit_store", .actor = kAThread, .words = {0, Access::kOperand},
-        .enables = of(kStoreRoom, kStoresCommitted), .disables = of(),
+        .enables = kTimeOuts | of(kStoreRoom, kStoresCommitted, kPostsSent, kTurnToPost, kCompletion, kFetch, kTransmit),
+        .disables = of(),
         .told_of_word = "makes visible its store of {word}| = {value}"};
     case kFetch: return {.name = "fetch", .subject = kNextToSend, .has_choices = true,
         .words = {Access::kSource, 0}, .enables = of(kTransmit), .disables = of(),

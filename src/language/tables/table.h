@@ -69,7 +69,8 @@ struct Access {
 };
 inline constexpr Access kNoWords = {0, 0};
 
-// What a thread can wait for or test. All but the first two are about the end that its step names.
+// What a thread can wait for or test. All but those of its store buffer are about the end that its step
+// names.
 enum class Condition : uint8_t {
   kStoreRoom,
   kStoresCommitted,
@@ -78,7 +79,9 @@ enum class Condition : uint8_t {
   kNotice,
   kInError,
   kIsDrained,
-  kSettled,  // All that this thread's `settle` noted has left the placement queue.
+  kSettled,     // All that this thread's `settle` noted has left the placement queue.
+  kPostsSent,   // This thread's store buffer holds no post.
+  kTurnToPost,  // No other thread's store buffer holds a post for this end.
 };
 
 // A set of conditions and of kinds of literal step. To enable one is to make it true or possible, for any
@@ -97,7 +100,7 @@ inline constexpr Guards kOfSendQueue = of(Condition::kRoom, Condition::kCompleti
 inline constexpr Guards kOfArrivals = of(Condition::kNotice, Condition::kSettled);
 // These are one thread's own, so no other thread's step can change them.
 inline constexpr Guards kOfOneThread =
-    of(Condition::kStoreRoom, Condition::kStoresCommitted, Condition::kSettled);
+    of(Condition::kStoreRoom, Condition::kStoresCommitted, Condition::kSettled, Condition::kPostsSent);
 
 // How far a step may be moved past others. Each level claims more than the one before it.
 enum class Commutes : uint8_t {

@@ -104,7 +104,7 @@ void put_number(int64_t number, std::string& bytes) {
 uint32_t packets_of(const Request& request) { return is_write(request.verb) ? request.data.size() : 1; }
 
 uint32_t send_places(const EndState& end) {
-  uint32_t places = end.unsignaled + end.requests.size();
+  uint32_t places = end.unsignaled + end.requests.size() + end.buffered;
   for (const Completion& completion : end.completions) {
     places += completion.places;
   }
@@ -119,6 +119,12 @@ uint32_t placement_places(const EndState& end) {
 [[gnu::flatten]] void encode(const State& state, std::string& bytes) {
   StateWriter writer{bytes};
   transfer(writer, state);
+  bytes.resize(writer.next - bytes.data());
+}
+
+void put_thread(const ThreadState& thread, std::string& bytes) {
+  StateWriter writer{bytes, bytes.data() + bytes.size()};
+  transfer(writer, thread);
   bytes.resize(writer.next - bytes.data());
 }
 

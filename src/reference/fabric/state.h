@@ -85,6 +85,7 @@ struct EndState {
   // As a responder.
   std::vector<Pending> placement;
   std::vector<int64_t> notices;
+  uint32_t buffered = 0;  // Places in the send queue that are kept for posts in a store buffer.
   bool operator==(const EndState&) const = default;
 };
 
@@ -94,10 +95,20 @@ struct BufferedStore {
   bool operator==(const BufferedStore&) const = default;
 };
 
+// A post in a store buffer.
+struct BufferedPost {
+  uint32_t ahead = 0;  // The stores that it waits for; never 0.
+  Pc pc = 0;
+  EndId end = 0;
+  Request request;
+  bool operator==(const BufferedPost&) const = default;
+};
+
 struct ThreadState {
   Pc pc = 0;                       // A step, a kEnd, or a kAwait that can never pass.
   std::vector<int64_t> variables;  // In declared order, an array's elements side by side.
   std::vector<BufferedStore> stores;
+  std::vector<BufferedPost> posts;
   // A `settle` waits for this many items of the placement queue of `settle_end`, which is 0 if none.
   uint32_t settle_ahead = 0;
   EndId settle_end = 0;
@@ -135,6 +146,9 @@ void put_number(int64_t number, std::string& bytes);
 
 // Replaces `bytes` with an encoding of the state. Two states have the same bytes only if they are equal.
 void encode(const State& state, std::string& bytes);
+
+// Appends a self-delimiting encoding of one thread.
+void put_thread(const ThreadState& thread, std::string& bytes);
 
 // The reverse. `bytes` must begin with what encode() gave.
 void decode(std::string_view bytes, State& state);

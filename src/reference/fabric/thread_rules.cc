@@ -11,6 +11,21 @@
 namespace ringcheck::rules {
 namespace {
 
+void join_send_queue(EndState& end, Request request) {
+  if (end.error) {
+    complete(end, Status::kFlushed, request.id);
+  } else {
+    end.requests.push_back(std::move(request));
+  }
+}
+
+bool is_turn_to_post(const Program& program, const State& state, uint32_t thread, EndId end) {
+  const ThreadState& self = state.threads[thread];
+  return program.old.post_is_fence
+             ? self.stores.empty()
+             : state.ends[end].buffered == std::ranges::count(self.posts, end, &BufferedPost::end);
+}
+
 class ThreadRun {
  public:
   ThreadRun(Move& move, uint32_t thread)
@@ -212,11 +227,11 @@ class ThreadRun {
     if (!move_.outcome.ok()) {
       return;
     }
-    if (end.error) {
-      complete(end, Status::kFlushed, request.id);
-    } else {
-      end.requests.push_back(std::move(request));
+    if (self_.stores.empty()) {
+      return join_send_queue(end, std::move(request));
     }
+    self_.posts.push_back({static_cast<uint32_t>(self_.stores.size()), self_.pc, id, std::move(request)});
+    ++end.buffered;
   }
 
   Request make_request(const Instruction& at) {
@@ -297,6 +312,8 @@ bool holds(const Program& program, const State& state, uint32_t thread, EndId en
     case Condition::kInError: return ends[end].error;
     case Condition::kIsDrained: return ends[end].error && ends[end].in_flight.empty() && ends[peer_of(end)].placement.empty();
     case Condition::kSettled: return self.settle_ahead == 0;
+    case Condition::kPostsSent: return self.posts.empty();
+    case Condition::kTurnToPost: return is_turn_to_post(program, state, thread, end);
   }
   // clang-format on
   return false;
@@ -335,8 +352,18 @@ void run_thread(Move& move, uint32_t thread, uint32_t which) { ThreadRun(move, t
 void run_locals(Move& move, uint32_t thread) { ThreadRun(move, thread).run_locals(); }
 
 void commit_store(Move& move, uint32_t thread) {
-  const BufferedStore store = take_oldest(move.state.threads[thread].stores);
+  ThreadState& self = move.state.threads[thread];
+  const BufferedStore store = take_oldest(self.stores);
   move.write(store.address, store.value);
+  for (BufferedPost& post : self.posts) {
+    --post.ahead;
+  }
+  while (!self.posts.empty() && self.posts.front().ahead == 0) {
+    BufferedPost post = take_oldest(self.posts);
+    --move.state.ends[post.end].buffered;
+    join_send_queue(move.state.ends[post.end], std::move(post.request));
+    update_completion_queues(move);
+  }
 }
 
 }  // namespace ringcheck::rules

@@ -67,11 +67,7 @@ class KeyWriter {
       put(plan_.usage.arrays[fabric_.array_of(address)].read ? state_.memory[address] : 0);
     }
     for (const ThreadState& thread : state_.threads) {
-      put(thread.pc, thread.settle_ahead, thread.stores.size());
-      put_all(thread.variables);
-      for (const BufferedStore& store : thread.stores) {
-        put(store.address, store.value);
-      }
+      put_thread(thread, bytes_);
     }
     for (EndId end = 0; end < state_.ends.size(); ++end) {
       put(state_.ends[end].error);

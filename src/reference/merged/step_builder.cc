@@ -21,7 +21,9 @@ bool packets_are_dead(const Plan& plan, const State& state, EndId end) {
 }
 
 bool StepBuilder::take(Step step) {
-  if (!outcome.ok() || !fabric.enabled(state, step)) {
+  const bool waits_as_fence = step.kind == StepKind::kThread && !state.threads[step.actor].stores.empty() &&
+                              plan.is_fenced_post(step.actor, state.threads[step.actor].pc);
+  if (!outcome.ok() || waits_as_fence || !fabric.enabled(state, step)) {
     return false;
   }
   steps.push_back(step);

@@ -98,11 +98,19 @@ std::vector<Cell> Cells::show_thread(uint32_t thread, const State& state) const 
     }
   }
   if (program.cpu != Cpu::kSc) {
+    const auto store_and_posts = [&](size_t index) {
+      std::string text =
+          fmt::format("{} = {}", word_name(fabric_, self.stores[index].address), self.stores[index].value);
+      for (size_t post = 0; post < self.posts.size(); ++post) {
+        if (self.posts[post].ahead == index + 1) {
+          text += fmt::format(", #{} {}", history_.buffered(thread)[post],
+                              name_of(self.posts[post].request.verb));
+        }
+      }
+      return text;
+    };
     cells.push_back(
-        {Cell::kStoreBuffer, declared.name, "store buffer", listed(self.stores.size(), [&](size_t index) {
-           return fmt::format("{} = {}", word_name(fabric_, self.stores[index].address),
-                              self.stores[index].value);
-         })});
+        {Cell::kStoreBuffer, declared.name, "store buffer", listed(self.stores.size(), store_and_posts)});
   }
   return cells;
 }

@@ -37,6 +37,8 @@ void History::follow(const State& before, const State& after, bool ok, uint32_t 
   event.request = concerned(before, step);
   if (step.kind == StepKind::kThread) {
     follow_thread(before, index, event);
+  } else if (step.kind == StepKind::kCommitStore) {
+    send_posts(before, after.threads[step.actor].posts.size(), index, event);
   } else if (step.kind == StepKind::kKillAdapter) {
     follow_kill(index, event);
   } else if (is_of_end(step.kind)) {
@@ -65,7 +67,18 @@ void History::post(const State& before, uint32_t thread, uint32_t index) {
   stories_.push_back(std::move(story));
   progress_.push_back(
       {.packets = is_write(verb) ? size : 1, .to_sample = is_sampled(verb) ? size : 0, .payload = payload});
-  ends_[end].requests.push_back(stories_.size());
+  buffered_[thread].push_back(stories_.size());
+}
+
+// All but the last `left` of the thread's buffered posts join their send queues.
+void History::send_posts(const State& before, size_t left, uint32_t index, Event& event) {
+  for (std::vector<uint32_t>& posts = buffered_[event.step.actor]; posts.size() > left;) {
+    const EndId end = story(posts.front()).end;
+    ends_[end].requests.push_back(take_oldest(posts));
+    if (before.ends[end].error) {
+      fail_all(end, index, event);
+    }
+  }
 }
 
 void History::follow_thread(const State& before, uint32_t index, Event& event) {
@@ -76,12 +89,13 @@ void History::follow_thread(const State& before, uint32_t index, Event& event) {
   const EndId end = fabric_.picked(before, thread);
   if (event.code == Code::kPost) {
     post(before, thread, index);
+    send_posts(before, before.threads[thread].stores.empty() ? 0 : SIZE_MAX, index, event);
   }
   if (event.code == Code::kPoll) {
     take_oldest(ends_[end].completions);
   } else if (event.code == Code::kRecv) {
     take_oldest(ends_[end].notices);
-  } else if (fails_end(event.code) || (event.code == Code::kPost && before.ends[end].error)) {
+  } else if (fails_end(event.code)) {
     fail_all(end, index, event);
   }
 }

@@ -22,7 +22,8 @@ class History {
     bool operator==(const EndNumbers&) const = default;
   };
 
-  explicit History(const Fabric& fabric) : fabric_(fabric), ends_(fabric.program().ends()) {}
+  explicit History(const Fabric& fabric)
+      : fabric_(fabric), ends_(fabric.program().ends()), buffered_(fabric.program().threads.size()) {}
 
   // Follows `event.step`, which is events[index], and fills in the event's fields about requests. A step that
   // ends the run (`ok` is false) is attributed to its request, but changes no queue.
@@ -33,6 +34,7 @@ class History {
 
   const EndNumbers& numbers(EndId end) const { return ends_[end]; }
   const RequestStory& story(uint32_t number) const { return stories_[number - 1]; }
+  const std::vector<uint32_t>& buffered(uint32_t thread) const { return buffered_[thread]; }  // Its posts.
   const std::vector<RequestStory>& stories() const { return stories_; }
 
  private:
@@ -48,6 +50,7 @@ class History {
 
   uint32_t concerned(const State& before, Step step) const;
   void post(const State& before, uint32_t thread, uint32_t index);
+  void send_posts(const State& before, size_t left, uint32_t index, Event& event);
   void follow_thread(const State& before, uint32_t index, Event& event);
   void follow_end(const State& before, const State& after, uint32_t index, Event& event);
   void follow_kill(uint32_t index, Event& event);
@@ -56,6 +59,7 @@ class History {
 
   const Fabric& fabric_;
   std::vector<EndNumbers> ends_;
+  std::vector<std::vector<uint32_t>> buffered_;
   std::vector<RequestStory> stories_;
   std::vector<Progress> progress_;
   std::multimap<std::string, uint32_t> not_repeated_;  // Failed requests, by their host and payload.

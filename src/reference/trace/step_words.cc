@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "reference/fabric/names.h"
 #include "reference/fabric/rules.h"
 
@@ -19,9 +21,12 @@ StepWords words_for_thread(const Fabric& fabric, const State& before, Step step,
   if (at.code == Code::kPost) {
     const std::string call = words_for_post(fabric, before, thread).call;
     const size_t values = std::min(call.find(',', call.find(',') + 1), call.size());
+    const bool buffered = !before.threads[thread].stores.empty();
     const bool flushed = before.ends[fabric.picked(before, thread)].error;
     return {fmt::format("{} {}{}", row.told, label, call.substr(0, values)),
-            call.substr(values) + (flushed ? ", which is FLUSHED at once" : "")};
+            call.substr(values) + (buffered  ? ", which waits in its store buffer"
+                                   : flushed ? ", which is FLUSHED at once"
+                                             : "")};
   }
   if (is_on_end(at.code)) {
     const std::string& name = operand_name(fabric, before, thread);
@@ -73,7 +78,11 @@ Subject subject_of(const State& before, Step step) {
   const StepRow& row = kSteps[step.kind];
   if (step.kind == StepKind::kCommitStore) {
     const BufferedStore& store = before.threads[step.actor].stores.front();
-    return {"", store.address, store.value};
+    const auto posts = std::ranges::count(before.threads[step.actor].posts, 1U, &BufferedPost::ahead);
+    return {"", store.address, store.value,
+            posts == 0   ? ""
+            : posts == 1 ? ", and the post behind it goes on"
+                         : ", and the posts behind it go on"};
   }
   if (row.subject == StepRow::kItem) {
     const Pending& item = before.ends[step.actor].placement[step.which];

@@ -82,7 +82,7 @@ std::string Summary::why_failed(const Narration& narration, uint32_t number) con
   if (step.kind == StepKind::kKillAdapter) {
     return adapter_name(fabric_, step.actor) + " died";
   }
-  if (story.failed == story.posted) {
+  if (story.failed == story.posted || step.kind == StepKind::kCommitStore) {
     return queue_pair + " was already in error";
   }
   return queue_pair + (step.kind == StepKind::kThread ? " was closed" : " timed out");

@@ -35,6 +35,7 @@ class Summary {
     kLostWithAdapter,
     kSourceChanged,
     kAtomicRaced,
+    kPassedPost,
     kReadTooSoon,
     kFailure,
     kSampledLate,
@@ -65,6 +66,7 @@ class Summary {
     std::string how;           // "saw rx.flag = 1".
     Sentence last_load;
     Sentence overrun;
+    std::map<uint32_t, std::pair<uint32_t, Sentence>> past_post;  // By word: a post that its load passed.
   };
 
   void watch_thread(const State& before, const Event& event, uint32_t index, int64_t result);

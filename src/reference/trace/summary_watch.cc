@@ -70,6 +70,11 @@ void Summary::watch_post(const State& before, const Event& event) {
   Facts& facts = facts_.emplace_back();
   if (has_source(post.verb)) {
     facts.source.assign(before.memory.begin() + local, before.memory.begin() + local + post.words);
+    for (const BufferedStore& store : before.threads[thread].stores) {
+      if (store.address - local < post.words) {
+        facts.source[store.address - local] = store.value;
+      }
+    }
   }
   if ((is_write(post.verb) || has_result(post.verb)) && event.failed.empty()) {
     const uint32_t first = is_write(post.verb) ? fabric_.address(before, thread, post.remote) : local;
@@ -96,6 +101,12 @@ void Summary::watch_load(uint32_t address, const Event& event, uint32_t index, i
                                                word.loads > 0 ? " and which had been read before" : "");
   reader.last_load = {index, fmt::format("{} loaded {}, {}.", thread, loaded, origin)};
   reader.overrun = {word.written, word.overran};
+  if (const std::vector<uint32_t>& posts = history_.buffered(event.step.actor); !posts.empty()) {
+    reader.past_post[address] = {posts.front(),
+                                 {index, fmt::format("{} loaded {} while {} and a store before it were still "
+                                                     "in its store buffer: a post is no full fence.",
+                                                     thread, loaded, named(posts.front()))}};
+  }
   ++word.loads;
 }
 
@@ -209,6 +220,13 @@ void Summary::watch_write(const Event& event, uint32_t index, const Event::Write
       landed_on_newer_ = number;
     } else if (is_write(story.verb) && replaces && word.loads == 0) {
       overran = fmt::format("{} {} before anything had read it.", named(number), change);
+    }
+  }
+  for (uint32_t thread = 0; thread < readers_.size(); ++thread) {
+    const auto load = readers_[thread].past_post.find(write.address);
+    if (load != readers_[thread].past_post.end() &&
+        std::ranges::count(history_.buffered(thread), load->second.first) != 0) {
+      found_[Hazard::kPassedPost] = load->second.second;
     }
   }
   if (is_of_end(event.step.kind)) {

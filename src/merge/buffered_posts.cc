@@ -1,0 +1,178 @@
+#include "merge/buffered_posts.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "language/traverse.h"
+#include "merge/plan.h"
+
+namespace ringcheck {
+namespace {
+
+// Some words that a statement can read or write.
+struct Touch {
+  int64_t first = 0;
+  int64_t last = 0;
+  uint32_t thread = kNone;  // In whose order it happens, if any's.
+  bool writes = false;
+  auto operator<=>(const Touch&) const = default;
+};
+
+// Who can touch which words.
+class Sharing {
+ public:
+  explicit Sharing(const Plan& plan) : plan_(plan), program_(plan.program) {
+    for (uint32_t thread = 0; thread < program_.threads.size(); ++thread) {
+      for (const Instruction& at : program_.threads[thread].code) {
+        add_instruction(thread, at);
+      }
+    }
+    for (EndId end = 0; end < program_.ends(); ++end) {
+      add_sources(end);
+    }
+    for (const auto* properties : {&program_.invariants, &program_.covers}) {
+      for (const Property& property : *properties) {
+        for_each_part(program_, property.holds, [&](const Expr& part) {
+          if (part.op == Op::kWord) {
+            touches_.insert(touch({static_cast<uint32_t>(part.value), part.a}, 1));
+          }
+        });
+      }
+    }
+  }
+
+  // Whether it matters when the thread touches these words: another writes them, or reads what it writes.
+  bool conflicts(const WordRef& word, uint32_t words, uint32_t thread, bool writes) const {
+    const Touch own = touch(word, words);
+    return std::ranges::any_of(touches_, [&](const Touch& other) {
+      return other.thread != thread && (writes || other.writes) && other.first <= own.last &&
+             own.first <= other.last;
+    });
+  }
+
+ private:
+  Touch touch(const WordRef& word, uint32_t words, uint32_t thread = kNone, bool writes = false) const {
+    const Array& array = program_.arrays[word.array];
+    const Type index = word.index == kNone ? Type() : program_.exprs[word.index].range;
+    const auto address = [&](int64_t element) {
+      return array.first + std::clamp<int64_t>(element, 0, array.size - 1);
+    };
+    return {address(index.low), address(index.high) + words - 1, thread, writes};
+  }
+
+  void add_instruction(uint32_t thread, const Instruction& at) {
+    const Post& post = at.post;
+    if (is_undeclared(at.code)) {
+      touches_.insert({0, program_.words, kNone, true});
+    } else if (at.word.array != kNone) {
+      touches_.insert(touch(at.word, 1, thread, writes_word(at.code)));
+    } else if (post.remote.array != kNone) {
+      touches_.insert(touch(post.remote, post.words, kNone, has_target(post.verb)));
+      if (has_result(post.verb)) {
+        touches_.insert(touch(post.local, post.words, kNone, true));
+      }
+    }
+  }
+
+  // Sources are read in their poster's own order if nothing else can hold the reads up, or change them.
+  void add_sources(EndId end) {
+    const EndUsage& usage = plan_.usage.ends[end];
+    const ThreadSet posters = usage.posters();
+    const bool own =
+        posters.size() == 1 && !plan_.directions[end].fences &&
+        std::ranges::none_of(usage.posts, [&](const Post* post) {
+          return has_source(post->verb) && conflicts(post->local, post->words, *posters.begin(), false);
+        });
+    for (const Post* post : usage.posts) {
+      if (has_source(post->verb)) {
+        touches_.insert(touch(post->local, post->words, own ? *posters.begin() : kNone));
+      }
+    }
+  }
+
+  const Plan& plan_;
+  const Program& program_;
+  std::set<Touch> touches_;
+};
+
+// Whether the step does the same, and shows nothing less to others, if it is taken later.
+bool can_be_put_off(const Plan& plan, const Sharing& sharing, uint32_t thread, Pc pc) {
+  const Instruction& at = plan.program.threads[thread].code[pc];
+  const InstructionRow& row = kInstructions[at.code];
+  if (row.commutes < Commutes::kUnlessTheyClash || writes_memory(plan.program, at.code) ||
+      uses_completion_queue(plan.program, at) ||
+      (reads_word(at.code) && sharing.conflicts(at.word, 1, thread, false))) {
+    return false;
+  }
+  const bool on_send_queue =
+      needs(at.code, kOfSendQueue) && (!is_test(at.code) || plan.usage.waits[thread][pc]);
+  return std::ranges::all_of(at.pick.ids, [&](uint32_t id) {
+    return is_on_stream(at.code)
+               ? !has_other(plan.usage.deliverers[id], thread)
+               : on_send_queue && is_on_end(at.code) && !has_other(plan.usage.ends[id].senders(), thread);
+  });
+}
+
+// Marks all that follows the marked steps, or all that leads to them, but not across a step that `stops`.
+void spread(const Thread& thread, bool forwards, Guards stops, std::vector<bool>& marked) {
+  std::vector<std::vector<Pc>> neighbours(marked.size());
+  std::vector<Pc> work;
+  for (Pc pc = 0; pc < marked.size(); ++pc) {
+    for_each_target(thread.code[pc],
+                    [&](Pc next) { neighbours[forwards ? pc : next].push_back(forwards ? next : pc); });
+    marked[pc] = marked[pc] && !needs(thread.code[pc].code, stops);
+    if (marked[pc]) {
+      work.push_back(pc);
+    }
+  }
+  for (size_t done = 0; done < work.size(); ++done) {
+    for (const Pc pc : neighbours[work[done]]) {
+      if (!marked[pc] && !needs(thread.code[pc].code, stops)) {
+        marked[pc] = true;
+        work.push_back(pc);
+      }
+    }
+  }
+}
+
+std::set<Pc> find_in_thread(const Plan& plan, const Sharing& sharing, uint32_t id, bool keep_all_kinds) {
+  const Thread& thread = plan.program.threads[id];
+  // On an end in error, a post's completion tells when the stores before it have reached memory.
+  const bool completions_tell =
+      std::ranges::any_of(std::views::iota(0U, plan.program.ends()), [&](EndId end) {
+        const EndUsage& usage = plan.usage.ends[end];
+        return plan.can_fail[end] && usage.posters().contains(id) &&
+               (plan.program.completion_queue_of(end) != kNone ||
+                !usage.threads(&EndUse::two_way, of(Condition::kCompletion)).empty());
+      });
+  std::vector<bool> after_seen_store(thread.code.size());
+  std::vector<bool> before_telling_step(thread.code.size());
+  for (Pc pc = 0; pc < thread.code.size(); ++pc) {
+    const Instruction& at = thread.code[pc];
+    after_seen_store[pc] =
+        buffers_store(plan.program, at.code) && (completions_tell || sharing.conflicts(at.word, 1, id, true));
+    before_telling_step[pc] = keep_all_kinds || !can_be_put_off(plan, sharing, id, pc);
+  }
+  spread(thread, true, of(Condition::kStoresCommitted), after_seen_store);
+  spread(thread, false, of(Condition::kStoresCommitted, Condition::kPostsSent), before_telling_step);
+  std::set<Pc> posts;
+  for (Pc pc = 0; pc < thread.code.size(); ++pc) {
+    if (thread.code[pc].code == Code::kPost && after_seen_store[pc] && before_telling_step[pc]) {
+      posts.insert(pc);
+    }
+  }
+  return posts;
+}
+
+}  // namespace
+
+std::vector<std::set<Pc>> find_buffered_posts(const Plan& plan, bool keep_all_kinds) {
+  const Sharing sharing(plan);
+  std::vector<std::set<Pc>> posts(plan.program.threads.size());
+  for (uint32_t thread = 0; thread < posts.size() && !plan.program.old.post_is_fence; ++thread) {
+    posts[thread] = find_in_thread(plan, sharing, thread, keep_all_kinds);
+  }
+  return posts;
+}
+
+}  // namespace ringcheck

@@ -1,0 +1,21 @@
+// Which posts must be able to wait in the store buffer. Any other waits for the buffer to empty, as if it
+// were a full fence, and needs no room in a state.
+//
+// A fence holds a thread's later steps back until its earlier stores are in memory. That loses no run if the
+// stores can be moved earlier, because nothing else can tell when they reach memory; or if the later steps
+// can be moved later, because nothing else can change or see them. docs/merging.md has the argument.
+#pragma once
+
+#include <set>
+#include <vector>
+
+#include "language/program.h"
+
+namespace ringcheck {
+
+struct Plan;
+
+// For each thread. Of the plan, it reads `usage`, `can_fail` and `directions`.
+std::vector<std::set<Pc>> find_buffered_posts(const Plan& plan, bool keep_all_kinds);
+
+}  // namespace ringcheck
