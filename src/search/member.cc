@@ -6,9 +6,9 @@
 #include <utility>
 
 #include "base/error.h"
-#include "search/follower.h"
-#include "search/leader.h"
-#include "search/sizing.h"
+#include "search/epoch/follower.h"
+#include "search/epoch/leader.h"
+#include "search/plan/sizing.h"
 
 namespace ringcheck {
 
@@ -25,10 +25,17 @@ namespace {
 // Seeds the hash of the identity. Raise it with any change to the messages.
 constexpr uint64_t kProtocolVersion = 1;
 
-search::Context make_context(std::shared_ptr<const Model> model, MemberConfig config,
-                             MemberEnvironment environment) {
+search::MemberSetup make_setup(std::shared_ptr<const Model> model, MemberConfig config,
+                               MemberEnvironment environment) {
   const uint64_t job = search::checksum(config.identity, kProtocolVersion);
-  return {std::move(model), std::move(config), environment, job, {search::Ledger(job)}};
+  return {std::move(model), std::move(config), environment, job};
+}
+
+std::unique_ptr<search::Log> open_log(const search::MemberSetup& setup, search::Knowledge& knowledge) {
+  return setup.has_log()
+             ? std::make_unique<search::Log>(*setup.environment.disk, setup.job, setup.config.disk_bytes,
+                                             knowledge, setup.model->state_words())
+             : nullptr;
 }
 
 std::string finding_in(const search::Knowledge& knowledge) {
@@ -49,14 +56,18 @@ class Member::Parts {
   void receive(MemberId from, const Message& message);
   bool work();
   MemberStatus status() const;
+  std::string take_note();
 
-  search::Context context;
-  search::Follower follower{context};
+  const search::MemberSetup setup;
+  search::Knowledge knowledge{search::Ledger(setup.job)};
+  std::unique_ptr<search::Log> log = open_log(setup, knowledge);
+  search::Statistics statistics;
+  search::Follower follower{setup, knowledge, log.get(), statistics};
   std::optional<SearchOutcome> outcome;
 
  private:
-  bool leads() const { return assignment_.leader == context.config.self; }
-  const search::Run* own_run() const;
+  bool leads() const { return assignment_.leader == setup.config.self; }
+  const search::EpochWork* own_work() const;
   bool wants_epoch() const;
   void begin_epoch();
   bool take_control_messages();
@@ -67,20 +78,16 @@ class Member::Parts {
   std::unique_ptr<search::Leader> leader_;  // Of the newest epoch, if this member began it.
   bool regroup_ = false;                    // The assignment has changed since then.
   bool alarm_ = false;
+  search::MemoryRetries retries_;
   Epoch established_;
   uint64_t effective_term_ = 0;
 };
 
 Member::Parts::Parts(std::shared_ptr<const Model> model, MemberConfig config, MemberEnvironment environment)
-    : context(make_context(std::move(model), std::move(config), environment)) {
-  if (environment.disk != nullptr) {
-    context.log = std::make_unique<search::Log>(*environment.disk, context.job, context.config.disk_bytes,
-                                                context.knowledge, context.model->state_words());
-  }
-  if (const std::optional<ViolationKind> kind = context.model->initial_violation()) {
-    context.knowledge.ledger.record(0, {});
-    context.knowledge.ending = {1, "",
-                                search::Trail{*kind, 0, std::vector<uint64_t>(context.model->state_words())}};
+    : setup(make_setup(std::move(model), std::move(config), environment)) {
+  if (const std::optional<ViolationKind> kind = setup.model->initial_violation()) {
+    knowledge.ledger.record(0, {});
+    knowledge.ending = {1, "", search::Trail{*kind, 0, std::vector<uint64_t>(setup.model->state_words())}};
   }
 }
 
@@ -90,9 +97,9 @@ void Member::Parts::assign(const Assignment& newer) {
   }
   ensure(std::ranges::count(newer.members, newer.leader) == 1, "a leader must be one of the members");
   // Letting released members go changes nothing for those that stay.
-  const search::Run* run = own_run();
-  const bool same = run != nullptr && run->established() && leads() && newer.leader == assignment_.leader &&
-                    newer.suspend == assignment_.suspend &&
+  const search::EpochWork* current = own_work();
+  const bool same = current != nullptr && current->established() && leads() &&
+                    newer.leader == assignment_.leader && newer.suspend == assignment_.suspend &&
                     std::ranges::is_permutation(newer.members, assignment_.members) &&
                     std::ranges::includes(listed_, search::listed_in(newer));
   regroup_ = regroup_ || !same;
@@ -101,9 +108,9 @@ void Member::Parts::assign(const Assignment& newer) {
 }
 
 void Member::Parts::receive(MemberId from, const Message& message) {
-  const search::Framer framer{context.job, context.config.self};
+  const search::Framer framer{setup.job, setup.config.self};
   const std::optional<FrameHeader> header = framer.open(from, *message);
-  if (!header || from == context.config.self) {
+  if (!header || from == setup.config.self) {
     return;
   }
   // In a new epoch, only its leader speaks first, and on this lane.
@@ -121,38 +128,39 @@ void Member::Parts::receive(MemberId from, const Message& message) {
                              .count = epoch.count,
                              .kind = gone ? FrameKind::kGone : FrameKind::kBehind,
                              .lane = header->lane};
-    context.environment.network->send(from, framer.seal(from, answer));
+    setup.environment.network->send(from, framer.seal(from, answer));
   }
 }
 
-// The run of the epoch that this member has begun and planned, or null.
-const search::Run* Member::Parts::own_run() const {
-  const search::Run* run = follower.run();
-  return leader_ && run != nullptr && run->setting().links.get() == follower.links() ? run : nullptr;
+// The work of the epoch that this member has begun and planned, or null.
+const search::EpochWork* Member::Parts::own_work() const {
+  const search::EpochWork* current = follower.epoch_work();
+  return leader_ && current != nullptr && current->epoch().links.get() == follower.links() ? current
+                                                                                           : nullptr;
 }
 
 bool Member::Parts::wants_epoch() const {
   const Links* links = follower.links();
-  if (!leads() || context.knowledge.settled() ||
-      (links != nullptr && links->epoch().term > assignment_.term)) {
+  if (!leads() || knowledge.settled() || (links != nullptr && links->epoch().term > assignment_.term)) {
     return false;
   }
-  const search::Run* run = own_run();
-  if (alarm_ || (run != nullptr && run->setting().paused && !run->suspended())) {
+  const search::EpochWork* current = own_work();
+  if (alarm_ || (current != nullptr && current->end().paused && !current->suspended())) {
     return true;
   }
   // Partitions that are on their way would be lost, so a change that can wait for them does.
   const auto listed = [&](MemberId participant) { return std::ranges::binary_search(listed_, participant); };
-  return regroup_ && (run == nullptr || run->established() ||
-                      !std::ranges::all_of(run->setting().plan.participants, listed));
+  return regroup_ && (current == nullptr || current->established() ||
+                      !std::ranges::all_of(current->epoch().plan.participants, listed));
 }
 
 void Member::Parts::begin_epoch() {
   const Epoch last = follower.links() != nullptr ? follower.links()->epoch() : Epoch{};
   leader_.reset();
-  follower.enter({assignment_.term, last.term == assignment_.term ? last.count + 1 : 0}, context.config.self);
-  leader_ = std::make_unique<search::Leader>(context, *follower.links(), assignment_, established_,
-                                             follower.last_members());
+  follower.enter({assignment_.term, last.term == assignment_.term ? last.count + 1 : 0}, setup.config.self);
+  leader_ =
+      std::make_unique<search::Leader>(setup, knowledge, statistics.progress, retries_, *follower.links(),
+                                       assignment_, established_, follower.last_members());
   regroup_ = alarm_ = false;
 }
 
@@ -165,7 +173,7 @@ bool Member::Parts::take_control_messages() {
     if (control == Control::kInventory && leader_) {
       leader_->take_inventory(link->peer(), reader.rest());
     } else if (control == Control::kPausing && leader_) {
-      leader_->take_standing(link->peer(), reader.rest());
+      leader_->take_pause_notice(link->peer(), reader.rest());
     } else if (control == Control::kAlarm && leader_) {
       alarm_ = true;
     } else {
@@ -178,7 +186,7 @@ bool Member::Parts::take_control_messages() {
 }
 
 bool Member::Parts::work() {
-  const uint64_t now_us = context.now_us();
+  const uint64_t now_us = setup.now_us();
   follower.for_each_links([&](Links& links) { links.tick(now_us); });
   if (wants_epoch()) {
     begin_epoch();
@@ -186,36 +194,36 @@ bool Member::Parts::work() {
   bool worked = leader_ && leader_->work();
   worked = take_control_messages() || worked;
   worked = follower.work() || worked;
-  if (const search::Run* run = follower.run(); run != nullptr && run->established()) {
-    established_ = run->setting().links->epoch();
-    effective_term_ = own_run() != nullptr && !regroup_ ? assignment_.term : established_.term;
+  if (const search::EpochWork* current = follower.epoch_work();
+      current != nullptr && current->established()) {
+    established_ = current->epoch().links->epoch();
+    effective_term_ = own_work() != nullptr && !regroup_ ? assignment_.term : established_.term;
   }
-  if (!outcome && leads() && context.knowledge.settled()) {
-    outcome = context.knowledge.outcome_of(*context.knowledge.ending);
+  if (!outcome && leads() && knowledge.settled()) {
+    outcome = knowledge.outcome_of(*knowledge.ending);
   }
   return worked;
 }
 
 MemberPhase Member::Parts::phase() const {
-  const search::Run* run = follower.run();
+  const search::EpochWork* current = follower.epoch_work();
   if (outcome) {
     return MemberPhase::kFinished;
   }
   if (leader_ && leader_->wanted_members() > 0 && !regroup_) {
     return MemberPhase::kNeedsRoom;
   }
-  if (own_run() != nullptr && !regroup_ && run->suspended()) {
+  if (own_work() != nullptr && !regroup_ && current->suspended()) {
     return MemberPhase::kSuspended;
   }
-  if (context.knowledge.ending) {
+  if (knowledge.ending) {
     return MemberPhase::kTracing;
   }
-  return run != nullptr && run->established() && run->active() ? MemberPhase::kSearching
-                                                               : MemberPhase::kForming;
+  return current != nullptr && current->established() && current->active() ? MemberPhase::kSearching
+                                                                           : MemberPhase::kForming;
 }
 
 MemberStatus Member::Parts::status() const {
-  const search::Knowledge& knowledge = context.knowledge;
   const uint32_t levels = knowledge.ledger.size();
   const bool traces = knowledge.ending && knowledge.ending->trail;
   MemberStatus status{
@@ -224,23 +232,26 @@ MemberStatus Member::Parts::status() const {
       .closed_levels = levels,
       .traced_steps = traces ? static_cast<uint32_t>(knowledge.ending->trail->steps.size()) : 0,
       .finding = finding_in(knowledge),
-      .level = context.vitals.level,
+      .level = statistics.progress.level,
       .states = knowledge.ledger.states_before(levels).count,
       .width = levels > 0 ? knowledge.ledger[levels - 1].states.count : 0,
-      .states_per_second = context.vitals.states_per_second,
-      .memory_bytes = context.memory_bytes(),
-      .disk_bytes = context.log ? context.log->bytes() : 0,
-      .group_memory_bytes = context.vitals.group_memory_bytes,
+      .states_per_second = statistics.progress.states_per_second,
+      .memory_bytes = follower.memory_bytes(),
+      .disk_bytes = log ? log->bytes() : 0,
+      .group_memory_bytes = statistics.progress.memory_bytes,
       .recoveries = knowledge.history.recoveries,
       .failed_checks = knowledge.history.failed_checks,
       .last_trouble = follower.last_trouble(),
-      .large = context.is_large()};
-  const search::Run* run = follower.run();
-  const uint32_t partitions = run != nullptr ? run->setting().plan.layout.partitions : 0;
-  status.needed_members = std::max(search::needed_members(context), leader_ ? leader_->wanted_members() : 0);
-  status.useful_members = std::max(
-      status.needed_members,
-      search::useful_members(context, partitions > 1 ? partitions : search::partitions_for(context, 1)));
+      .large = setup.is_large(knowledge.ledger)};
+  const search::EpochWork* current = follower.epoch_work();
+  const uint32_t partitions = current != nullptr ? current->epoch().plan.layout.partitions : 0;
+  status.needed_members =
+      std::max(search::needed_members(setup, statistics.progress), leader_ ? leader_->wanted_members() : 0);
+  status.useful_members =
+      std::max(status.needed_members,
+               search::useful_members(
+                   setup, knowledge.ledger,
+                   partitions > 1 ? partitions : search::partitions_for(setup, knowledge.ledger, 1)));
   follower.for_each_links([&](const Links& links) { links.add_suspects(status.suspects); });
   std::erase_if(status.suspects, [&](MemberId peer) { return !std::ranges::binary_search(listed_, peer); });
   std::ranges::sort(status.suspects);
@@ -248,10 +259,15 @@ MemberStatus Member::Parts::status() const {
   if (leader_) {
     status.slow = leader_->slow();
   }
-  if (outcome || (own_run() != nullptr && !regroup_ && run->secured())) {
+  if (outcome || (own_work() != nullptr && !regroup_ && current->secured())) {
     status.released = assignment_.leaving;
   }
   return status;
+}
+
+std::string Member::Parts::take_note() {
+  const std::string plan_note = leader_ ? leader_->take_note() : "";
+  return plan_note.empty() ? std::exchange(statistics.note, {}) : plan_note;
 }
 
 Member::Member(std::shared_ptr<const Model> model, MemberConfig config, MemberEnvironment environment)
@@ -269,7 +285,7 @@ void Member::link_reset(MemberId peer) {
 
 bool Member::work() { return parts_->work(); }
 
-std::string Member::take_note() { return std::exchange(parts_->context.note, {}); }
+std::string Member::take_note() { return parts_->take_note(); }
 
 MemberStatus Member::status() const { return parts_->status(); }
 
@@ -277,7 +293,7 @@ const std::optional<SearchOutcome>& Member::outcome() const { return parts_->out
 
 SearchOutcome Member::partial_outcome(std::string reason) const {
   ensure(!reason.empty(), "an incomplete outcome needs a reason");
-  const search::Knowledge& knowledge = parts_->context.knowledge;
+  const search::Knowledge& knowledge = parts_->knowledge;
   if (const std::string finding = finding_in(knowledge); !finding.empty()) {
     reason += "; " + finding;
   }

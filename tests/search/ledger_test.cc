@@ -1,9 +1,9 @@
-#include "search/ledger.h"
+#include "search/common/ledger.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "search/round_report.h"
+#include "search/rounds/round_report.h"
 
 namespace ringcheck {
 namespace {
@@ -50,9 +50,9 @@ TEST(Roll, AReportThatIsMissingOrCountedTwiceShows) {
     }
     return all.members;
   };
-  EXPECT_EQ(merged({2, 0, 3, 1}), search::roll_of(4));
-  EXPECT_NE(merged({0, 1, 2}), search::roll_of(4));
-  EXPECT_NE(merged({0, 0, 3, 3}), search::roll_of(4));
+  EXPECT_EQ(merged({2, 0, 3, 1}), search::marks_below(4));
+  EXPECT_NE(merged({0, 1, 2}), search::marks_below(4));
+  EXPECT_NE(merged({0, 0, 3, 3}), search::marks_below(4));
 }
 
 }  // namespace

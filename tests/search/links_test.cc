@@ -1,4 +1,4 @@
-#include "search/links.h"
+#include "search/links/links.h"
 
 #include <gtest/gtest.h>
 
@@ -6,7 +6,7 @@
 #include <random>
 #include <utility>
 
-#include "search/grid.h"
+#include "search/links/grid.h"
 
 namespace ringcheck::search {
 namespace {

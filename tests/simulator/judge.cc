@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
-#include "search/frame.h"
-#include "search/piece.h"
+#include "search/links/frame.h"
+#include "search/log/piece.h"
 
 namespace ringcheck::simulator {
 namespace {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <bit>
 
-#include "search/wire.h"
+#include "search/common/encoding.h"
 
 namespace ringcheck::simulator {
 

@@ -1,0 +1,104 @@
+// What is known about a job, as opposed to held: the ledger, and how the search ended. Both are facts about
+// the job alone, so every member keeps them, any member's are true, and they need no consensus.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "search/common/encoding.h"
+#include "search/outcome.h"
+
+namespace ringcheck::search {
+
+// One level. It is written once all members have told what they found of it.
+struct Row {
+  Tally states;
+  uint64_t min_progress = 0;
+  bool undecided = false;    // The suspect of some level before this one was undecided.
+  uint64_t transitions = 0;  // Out of the level before. Not in the chain: it varies with arrival order.
+  uint64_t chain = 0;        // A hash of the job's identity and the rows up to this one.
+};
+
+class Ledger {
+ public:
+  explicit Ledger(uint64_t job) : job_(job) {}
+
+  uint32_t size() const { return rows_.size(); }
+  const Row& operator[](uint32_t level) const { return rows_[level]; }
+  std::vector<Row> rows_from(uint32_t level) const;
+
+  // All states of the levels before `level`, which is at most size().
+  Tally states_before(uint32_t level) const { return totals_[level]; }
+  // Visited states with less progress are not met again once `level` is the frontier.
+  uint64_t floor_at(uint32_t level) const { return level == 0 ? 0 : rows_[level - 1].min_progress; }
+
+  // Appends the row if `level` is size(). Otherwise says whether its states are those on record.
+  bool record(uint32_t level, Row row);
+  // Takes rows from a peer or a disk. False at the first that leaves a gap or breaks the chain.
+  bool extend(uint32_t first_level, std::span<const Row> rows);
+
+ private:
+  uint64_t chain_of(uint32_t level, const Row& row) const;
+
+  uint64_t job_;
+  std::vector<Row> rows_;
+  std::vector<Tally> totals_{Tally{}};
+};
+
+// The part of a violation's path that has been walked back so far.
+struct Trail {
+  ViolationKind kind = ViolationKind::kAssertion;
+  uint32_t level = 0;
+  std::vector<uint64_t> state;  // Of that level.
+  std::vector<StepId> steps;    // From there to the violation, last first.
+  // Lowered when no beam finds a hop between waypoints that are further apart.
+  uint32_t most_stride = UINT32_MAX;
+
+  bool exact() const { return most_stride == 1; }
+};
+
+// Made only after the audit has passed, unless it gives a reason.
+struct Ending {
+  uint32_t levels = 0;  // How many the outcome covers.
+  std::string reason;   // Empty unless the search stopped short.
+  std::optional<Trail> trail;
+};
+
+// What has happened to the job, which a new leader inherits. No answer depends on it.
+struct History {
+  uint32_t recoveries = 0;
+  uint32_t failed_checks = 0;
+  uint32_t most_members = 0;
+};
+
+// Adds the points of `from` to `into`.
+void merge_coverage(std::vector<uint8_t>& into, const std::vector<uint8_t>& from);
+
+// What one member knows, less the rows that the receiver has.
+struct News {
+  uint32_t first_level = 0;
+  std::vector<Row> rows;
+  std::vector<uint8_t> coverage;
+  std::optional<Ending> ending;
+  History history;
+};
+
+struct Knowledge {
+  Ledger ledger;
+  std::vector<uint8_t> coverage;
+  std::optional<Ending> ending;
+  History history;
+
+  News news_from(uint32_t level) const;
+  // False if the news contradicts the ledger or is malformed.
+  bool learn(const News& news, size_t state_words);
+
+  // Whether the search has ended, and any trace is complete.
+  bool settled() const { return ending && (!ending->trail || ending->trail->level == 0); }
+  SearchOutcome outcome_of(const Ending& end) const;
+};
+
+}  // namespace ringcheck::search

@@ -1,0 +1,166 @@
+#include "search/epoch/follower.h"
+
+#include <algorithm>
+
+namespace ringcheck::search {
+namespace {
+
+// A speed measured over less time is noise.
+constexpr uint64_t kLeastMeasuredUs = 2'000;
+
+bool takes_back_open_level(Shard& shard) {
+  try {
+    shard.abandon_level();
+    return true;
+  } catch (const ScratchError&) {
+    return false;
+  }
+}
+
+}  // namespace
+
+void Follower::enter(Epoch epoch, MemberId leader) {
+  links_ = std::make_shared<Links>(epoch, Framer{setup_.job, setup_.config.self}, *setup_.environment.network,
+                                   setup_.config.tuning);
+  leader_ = leader;
+  survey_.reset();
+  answered_ = false;
+}
+
+void Follower::obey(MemberId from, Control control, std::string_view bytes) {
+  if (from != leader_) {
+    return;
+  }
+  if (control == Control::kSurvey) {
+    take_survey(decode<Survey>(bytes).value_or(Survey{}));
+  } else if (control == Control::kHalt) {
+    halt();
+  } else if (control == Control::kPlan && answered_) {
+    take_plan(bytes);
+  }
+}
+
+void Follower::take_survey(Survey survey) {
+  if (work_) {
+    const auto listed = [&](MemberId member) { return std::ranges::binary_search(survey.listed, member); };
+    const bool all_entered = work_->established() || work_->epoch().links->epoch() == survey.established;
+    if (all_entered && std::ranges::all_of(last_members_, listed)) {
+      work_->ask_pause();
+      if (work_->active()) {
+        const PauseNotice notice{work_->epoch().links->epoch(), work_->epoch().plan.members};
+        links_->to(leader_, Lane::kControl).send(encode(Control::kPausing, notice));
+      }
+    } else {
+      halt();
+    }
+  }
+  survey_ = std::move(survey);
+}
+
+void Follower::halt() {
+  if (!work_) {
+    return;
+  }
+  const EpochView& epoch = work_->epoch();
+  const std::optional<Trouble>& trouble = work_->end().trouble;
+  note_loads();
+  if (work_->active() || trouble) {
+    last_.halted = epoch.links->epoch();
+  } else if (epoch.searches()) {
+    return;
+  }
+  // After any other trouble, its memory is not to be trusted.
+  const bool sound =
+      !trouble || trouble->kind == TroubleKind::kDeserted || trouble->kind == TroubleKind::kDamagedLog;
+  work_.reset();
+  if (share_ && !(sound && takes_back_open_level(share_->shard))) {
+    share_.reset();
+  }
+}
+
+void Follower::give_up(Trouble trouble) {
+  last_trouble_ = trouble.what;
+  last_.trouble = std::move(trouble);
+  halt();
+  if (!survey_) {
+    links_->to(leader_, Lane::kControl).send(encode(Control::kAlarm));
+  }
+}
+
+void Follower::note_loads() {
+  const EpochView& epoch = work_->epoch();
+  WorkMeter& meter = statistics_.meter;
+  const bool measured = work_->established() && meter.work.size() == epoch.plan.layout.partitions;
+  last_.layout = epoch.plan.layout;
+  last_.loads.clear();
+  uint64_t total_work = 0;
+  for (const uint32_t partition : epoch.owned) {
+    last_.loads.push_back({partition, measured ? meter.work[partition] : 0,
+                           share_ ? share_->shard.memory_bytes(partition) : 0});
+    total_work += last_.loads.back().work;
+  }
+  if (total_work > 0 && meter.busy_us >= kLeastMeasuredUs) {
+    meter.work_per_second = std::max<uint64_t>(total_work * 1'000'000 / meter.busy_us, 1);
+  }
+}
+
+void Follower::send_inventory() {
+  if (work_ && work_->epoch().searches()) {
+    last_.paused = work_->epoch().links->epoch();
+    note_loads();
+  }
+  Inventory inventory = last_;
+  inventory.news = knowledge_.news_from(survey_->known_levels);
+  inventory.known_levels = knowledge_.ledger.size();
+  inventory.group_size = last_members_.size();
+  if (share_ && share_->resumable) {
+    inventory.memory_level = share_->level;
+    inventory.in_memory = share_->partitions;
+  }
+  inventory.budget_bytes = setup_.capacity_bytes();
+  inventory.work_per_second = statistics_.meter.work_per_second;
+  if (log_ != nullptr) {
+    inventory.log_layout = log_->layout();
+    inventory.checkpoints = log_->checkpoints();
+  }
+  links_->to(leader_, Lane::kControl).send(encode(Control::kInventory, inventory));
+  survey_.reset();
+  answered_ = true;
+}
+
+void Follower::take_plan(std::string_view bytes) {
+  Plan plan;
+  News news;
+  Reader reader(bytes);
+  reader(plan, news);
+  work_.reset();
+  last_ = {};
+  answered_ = false;
+  const size_t state_words = setup_.model->state_words();
+  const bool sound = reader.ok() && plan.is_sound(state_words) && knowledge_.learn(news, state_words) &&
+                     std::ranges::count(plan.participants, setup_.config.self) == 1 &&
+                     (plan.level == 0 || plan.level < knowledge_.ledger.size());
+  if (!sound) {
+    share_.reset();
+    last_.halted = links_->epoch();
+    give_up({TroubleKind::kFailedCheck, "the leader's plan or ledger is at odds with this member's"});
+    return;
+  }
+  last_members_.assign(plan.participants.begin(), plan.participants.begin() + plan.members);
+  work_ = std::make_unique<EpochWork>(setup_, links_, std::move(plan), knowledge_, log_, share_, statistics_);
+}
+
+bool Follower::work() {
+  bool worked = work_ && work_->work();
+  if (work_ && work_->end().trouble) {
+    give_up(*work_->end().trouble);
+    worked = true;
+  }
+  if (survey_ && !(work_ && work_->active())) {
+    send_inventory();
+    worked = true;
+  }
+  return worked;
+}
+
+}  // namespace ringcheck::search

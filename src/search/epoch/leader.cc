@@ -1,0 +1,275 @@
+#include "search/epoch/leader.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+#include "search/plan/sizing.h"
+
+namespace ringcheck::search {
+namespace {
+
+// After so many failed checks the logs are no longer used, and after so many the job is given up.
+constexpr uint32_t kChecksToStartAfresh = 2;
+constexpr uint32_t kChecksToGiveUp = 4;
+constexpr double kFullFill = 0.92;
+constexpr uint32_t kTriesPerLevel = 4;
+constexpr double kSlowSpeed = 1.0 / 3;
+
+// Members keep their order, and newcomers take the places of those that have gone, so most keep their
+// neighbours.
+std::vector<MemberId> ordered_like(const std::vector<MemberId>& previous,
+                                   const std::vector<MemberId>& members) {
+  const std::set<MemberId> present(members.begin(), members.end());
+  std::set<MemberId> newcomers = present;
+  for (const MemberId member : previous) {
+    newcomers.erase(member);
+  }
+  std::vector<MemberId> ordered;
+  for (const MemberId member : previous) {
+    if (present.contains(member)) {
+      ordered.push_back(member);
+    } else if (!newcomers.empty()) {
+      ordered.push_back(newcomers.extract(newcomers.begin()).value());
+    }
+  }
+  ordered.insert(ordered.end(), newcomers.begin(), newcomers.end());
+  return ordered;
+}
+
+}  // namespace
+
+std::vector<MemberId> listed_in(const Assignment& assignment) {
+  std::vector<MemberId> listed = assignment.members;
+  listed.insert(listed.end(), assignment.leaving.begin(), assignment.leaving.end());
+  std::ranges::sort(listed);
+  return listed;
+}
+
+Leader::Leader(const MemberSetup& setup, Knowledge& knowledge, const GroupProgress& progress,
+               MemoryRetries& retries, Links& links, const Assignment& assignment, Epoch established,
+               const std::vector<MemberId>& previous)
+    : setup_(setup),
+      knowledge_(knowledge),
+      progress_(progress),
+      retries_(retries),
+      links_(links),
+      established_(established),
+      previous_(previous) {
+  std::vector<MemberId>& participants = survey_.participants = ordered_like(previous, assignment.members);
+  survey_.members = participants.size();
+  survey_.suspend = assignment.suspend;
+  participants.insert(participants.end(), assignment.leaving.begin(), assignment.leaving.end());
+  survey_.inventories.resize(participants.size());
+  for (uint32_t place = 0; place < participants.size(); ++place) {
+    awaited_[participants[place]] = place;
+    links_.to(participants[place], Lane::kControl).await(true);
+  }
+  losses_ = std::ranges::count_if(previous, [&](MemberId member) { return !awaited_.contains(member); });
+  const std::string survey =
+      encode(Control::kSurvey, Survey{listed_in(assignment), established, knowledge_.ledger.size()});
+  for (const MemberId participant : participants) {
+    links_.to(participant, Lane::kControl).send(survey);
+  }
+}
+
+bool Leader::gave_up(const Inventory& inventory) const {
+  return inventory.halted && *inventory.halted >= established_;
+}
+
+void Leader::take_inventory(MemberId from, std::string_view bytes) {
+  std::optional<Inventory> inventory = decode<Inventory>(bytes);
+  const auto place = awaited_.find(from);
+  if (!inventory || place == awaited_.end()) {
+    return;
+  }
+  pausing_.erase(from);
+  if (inventory->paused) {
+    ++paused_[*inventory->paused];
+  }
+  if (!gave_up(*inventory)) {
+    inventory->trouble.reset();
+  }
+  survey_.inventories[place->second] = std::move(*inventory);
+  awaited_.erase(place);
+  links_.to(from, Lane::kControl).await(false);
+  halt_the_stranded();
+}
+
+void Leader::take_pause_notice(MemberId from, std::string_view bytes) {
+  if (awaited_.contains(from)) {
+    pausing_[from] = decode<PauseNotice>(bytes).value_or(PauseNotice{});
+    halt_the_stranded();
+  }
+}
+
+// A group can pause only if every one of its members is pausing, or has paused, in the same epoch.
+void Leader::halt_the_stranded() {
+  if (pausing_.size() < awaited_.size()) {
+    return;
+  }
+  std::map<Epoch, uint32_t> present = paused_;
+  for (const auto& [member, notice] : pausing_) {
+    ++present[notice.epoch];
+  }
+  for (auto it = pausing_.begin(); it != pausing_.end();) {
+    if (present[it->second.epoch] == it->second.group_size) {
+      ++it;
+    } else {
+      links_.to(it->first, Lane::kControl).send(encode(Control::kHalt));
+      it = pausing_.erase(it);
+    }
+  }
+}
+
+const Trouble* Leader::trouble_of_kind(TroubleKind kind) const {
+  for (const Inventory& inventory : survey_.inventories) {
+    if (inventory.trouble && inventory.trouble->kind == kind) {
+      return &*inventory.trouble;
+    }
+  }
+  return nullptr;
+}
+
+// 0 if the present members will do.
+uint32_t Leader::members_to_fit() {
+  double used_bytes = 0;
+  double held_bytes = 0;
+  double budget_bytes = 0;
+  uint32_t too_few = 0;
+  for (uint32_t place = 0; place < survey_.inventories.size(); ++place) {
+    const Inventory& inventory = survey_.inventories[place];
+    budget_bytes += place < survey_.members ? static_cast<double>(inventory.budget_bytes) : 0;
+    for (const PartitionLoad& load : inventory.loads) {
+      held_bytes += static_cast<double>(load.bytes);
+      used_bytes += inventory.memory_level ? static_cast<double>(load.bytes) : 0;
+    }
+    if (inventory.trouble && inventory.trouble->kind == TroubleKind::kOutOfMemory) {
+      too_few = std::max(too_few, inventory.group_size);
+    }
+  }
+  // If one member ran out while the others had room, the plan was at fault. The next one evens out memory
+  // alone, and the same members try again. A level takes a few tries, since an overflow hides the sizes that
+  // the member's partitions would have reached.
+  if (setup_.has_log() && survey_.members == too_few && too_few > 1 &&
+      held_bytes <= kWantedFill * budget_bytes) {
+    if (retries_.members != too_few || progress_.level > retries_.level) {
+      retries_.members = too_few;
+      retries_.level = progress_.level;
+      retries_.tries = 0;
+    }
+    if (++retries_.tries <= kTriesPerLevel) {
+      return 0;
+    }
+  }
+  const bool fits = survey_.members > too_few && used_bytes <= kFullFill * budget_bytes;
+  return fits ? 0 : std::max(survey_.members, too_few) + 1;
+}
+
+bool Leader::is_recovery(const Plan& plan) const {
+  const auto loses_work = [&](const Inventory& inventory) {
+    return gave_up(inventory) || (inventory.memory_level > plan.level && inventory.layout == plan.layout);
+  };
+  return knowledge_.ledger.size() > 0 &&
+         (paused_.empty() || std::ranges::any_of(survey_.inventories, loses_work));
+}
+
+std::string Leader::reason_for(const Plan& plan) const {
+  if (losses_ > 0) {
+    return "a member was lost";
+  }
+  for (const Inventory& inventory : survey_.inventories) {
+    if (inventory.trouble && inventory.trouble->kind != TroubleKind::kDeserted) {
+      return inventory.trouble->what;
+    }
+  }
+  if (previous_.empty()) {
+    return knowledge_.ledger.size() == 0 ? "the job starts" : "it has a new leader";
+  }
+  if (plan.participants != previous_) {
+    return "its group has changed";
+  }
+  if (is_recovery(plan)) {
+    return "the last epoch broke off";
+  }
+  return plan.level == 0 ? "it takes a new layout" : "it evens out time or memory, or has a new assignment";
+}
+
+std::string Leader::note_on(const Plan& plan) const {
+  uint32_t moved = 0;
+  for (uint32_t partition = 0; partition < plan.sources.size(); ++partition) {
+    moved += plan.sources[partition] != plan.owners[partition] ? 1 : 0;
+  }
+  const uint32_t levels = knowledge_.ledger.size();
+  return fmt::format(
+      "begins an epoch on {} member(s) from level {} (last closed: {}), moving {} of {} partitions: {}",
+      plan.members, plan.level, levels == 0 ? "none" : std::to_string(levels - 1), moved,
+      plan.layout.partitions, reason_for(plan));
+}
+
+bool Leader::work() {
+  if (!awaited_.empty() || planned_ || wanted_members_ > 0 || knowledge_.settled()) {
+    return false;
+  }
+  if (!afresh_) {
+    judge_survey();
+  }
+  if (std::optional<Plan> plan =
+          afresh_ ? make_plan(setup_, knowledge_.ledger, survey_, *afresh_, chooser_) : std::nullopt) {
+    send_plan(std::move(*plan));
+  }
+  return true;
+}
+
+void Leader::judge_survey() {
+  // Only now, since this member's own search may have been going on. A member whose ledger is at odds with
+  // the leader's will refuse the plan, as a failed check.
+  for (const Inventory& inventory : survey_.inventories) {
+    knowledge_.learn(inventory.news, setup_.model->state_words());
+  }
+  if (knowledge_.settled()) {
+    return;
+  }
+  History& history = knowledge_.history;
+  const Trouble* failed = trouble_of_kind(TroubleKind::kFailedCheck);
+  const bool failed_check = failed != nullptr;
+  history.failed_checks += failed_check ? 1 : 0;
+  if (const Trouble* refused = trouble_of_kind(TroubleKind::kBadVariant)) {
+    knowledge_.ending = {knowledge_.ledger.size(), refused->what};
+  } else if (failed_check && history.failed_checks >= kChecksToGiveUp) {
+    knowledge_.ending = {
+        knowledge_.ledger.size(),
+        fmt::format("the search failed its own checks {} times: {}", history.failed_checks, failed->what)};
+  }
+  wanted_members_ = failed_check ? 0 : members_to_fit();
+  if (knowledge_.settled() || wanted_members_ > 0) {
+    return;
+  }
+  survey_.by_memory = retries_.members == survey_.members;
+  survey_.distrust_memory = failed_check;
+  afresh_ = (failed_check && history.failed_checks >= kChecksToStartAfresh) ||
+            trouble_of_kind(TroubleKind::kSearchAgain) != nullptr;
+}
+
+void Leader::send_plan(Plan plan) {
+  History& history = knowledge_.history;
+  history.recoveries += is_recovery(plan) ? 1 : 0;
+  plan.lost_holders = is_recovery(plan) || plan.participants.size() > plan.members;
+  history.most_members = std::max(history.most_members, plan.members);
+  const std::string encoded = encode(Control::kPlan, plan);
+  const std::vector<double> speeds = relative_speeds(survey_);
+  for (uint32_t place = 0; place < survey_.participants.size(); ++place) {
+    const News news = knowledge_.news_from(survey_.inventories[place].known_levels);
+    links_.to(survey_.participants[place], Lane::kControl).send(encoded, encode(news));
+    if (place < survey_.members && speeds[place] < kSlowSpeed) {
+      slow_.push_back(survey_.participants[place]);
+    }
+  }
+  note_ = note_on(plan);
+  survey_.inventories.clear();
+  planned_ = true;
+  chooser_.reset();
+}
+
+}  // namespace ringcheck::search

@@ -1,0 +1,276 @@
+#include "search/explore/explorer.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace ringcheck::search {
+namespace {
+
+// As Member::work() asks of its host, with some slack.
+constexpr uint64_t kLongestIdleUs = 25'000;
+
+bool has_new_points(std::span<const uint8_t> reached, const std::vector<uint8_t>& known) {
+  return reached.size() != known.size() || !std::ranges::equal(reached, known, std::less_equal{});
+}
+
+}  // namespace
+
+Explorer::Explorer(const EpochView& epoch, EpochEnd& end, Exchange& exchange, Knowledge& knowledge,
+                   Share& share, Statistics& statistics)
+    : epoch_(epoch),
+      setup_(epoch.setup),
+      end_(end),
+      exchange_(exchange),
+      knowledge_(knowledge),
+      share_(share),
+      shard_(share.shard),
+      meter_(statistics.meter),
+      progress_(statistics.progress),
+      moves_(epoch, knowledge.ledger, statistics.moves, statistics.progress),
+      logging_(epoch, exchange, knowledge, share, statistics.logging, statistics.note),
+      all_members_(marks_below(epoch.plan.members)) {
+  shard_.set_routes(exchange.routes(epoch.plan.owners));
+  meter_.work.assign(share_.layout.partitions, 0);
+  meter_.busy_us = 0;
+  undecided_ = epoch.plan.level > 0 && knowledge_.ledger[epoch.plan.level].undecided;
+  shard_.expander().begin_levels(undecided_);
+  if (epoch.plan.level > 0) {
+    for (const uint32_t partition : share_.partitions) {
+      frontier_ += shard_.frontier_tally(partition);
+    }
+    return;
+  }
+  shard_.seed();
+  if (end_.check_memory(shard_)) {
+    advance(epoch.plan.logging);
+    unprobed_ = 0;
+  }
+}
+
+bool Explorer::work() {
+  const uint64_t start_us = setup_.now_us();
+  const bool measured = !auditing_;
+  bool worked = !logging_.writing() && work_on_round();
+  const bool recorded = share_.recorder.recorded() || ending_;
+  const bool settling = !end_.trouble && exchange_.complete() && shard_.settle();
+  worked = worked || settling;
+  const std::optional<RoundReport> all = !end_.check_memory(shard_) || end_.trouble || !recorded || settling
+                                             ? std::nullopt
+                                             : exchange_.take_result();
+  if (all) {
+    close_round(*all);
+    worked = true;
+  }
+
+  // Time away counts too if there was work to do, or if it is more than an idle host may take: the host was
+  // then moving this member's messages, serving another job, or not running at all.
+  const uint64_t end_us = setup_.now_us();
+  if (measured) {
+    meter_.busy_us += (worked ? end_us - start_us : 0) + (start_us - std::min(start_us, due_us_));
+  }
+  const bool logged = !all && !end_.trouble && logging_.work(!worked, ending_.has_value());
+  due_us_ = setup_.now_us() + (worked || logged ? 0 : kLongestIdleUs);
+  return worked || logged;
+}
+
+bool Explorer::work_on_round() {
+  if (auditing_ && audit_next_partition()) {
+    return true;
+  }
+  const bool expands = !auditing_ && shard_.unexpanded() > 0 && exchange_.has_credit();
+  if (expands) {
+    shard_.expand(setup_.config.tuning.slice_states);
+  }
+  if (!end_.check_memory(shard_)) {
+    return true;
+  }
+  if (!exchange_.finished() && (auditing_ || shard_.unexpanded() == 0)) {
+    exchange_.finish(make_report());
+  }
+  const bool pumped = exchange_.pump(auditing_ ? nullptr : &shard_, expands && !exchange_.finished());
+  end_.check_memory(shard_);
+  end_.check(!exchange_.broken(), "what arrived in a level is not what was sent");
+  return expands || pumped || shard_.make_room();
+}
+
+// Before a verdict every table entry is read. Elsewhere the tables' running totals will do.
+bool Explorer::audit_next_partition() {
+  for (const uint64_t before = visited_.count; audited_ < share_.partitions.size(); ++audited_) {
+    const uint32_t partition = share_.partitions[audited_];
+    if (!ending_) {
+      visited_ += shard_.tally(partition);
+    } else if (visited_.count - before > 16 * uint64_t{setup_.config.tuning.slice_states} ||
+               shard_.audit(partition, audit_cursor_, visited_)) {
+      return true;
+    }
+    audited_marks_ += mark_of(partition);
+    audit_cursor_ = {};
+  }
+  return false;
+}
+
+RoundReport Explorer::make_report() {
+  const uint64_t budget_bytes = setup_.capacity_bytes();
+  RoundReport report{
+      .orders = moves_.orders(logging_.copying_snapshot()),
+      .members = mark_of(epoch_.self),
+      .partitions = audited_marks_,
+      .frontier = frontier_,
+      .min_progress = min_progress_,
+      .unprobed = unprobed_,
+      .visited = visited_,
+      .total_busy_us = meter_.busy_us,
+      .most_busy_us = meter_.busy_us,
+      .total_memory_bytes = share_.stored_bytes(),
+      .total_waypoint_bytes = share_.recorder.waypoints.stored_bytes(),
+      .most_memory_permille = static_cast<uint32_t>(share_.stored_bytes() / (budget_bytes / 1000 + 1))};
+  logging_.add_to(report);
+  if (!auditing_) {
+    LevelSummary summary = shard_.summary();
+    report.expanded = summary.expanded;
+    report.transitions = summary.transitions;
+    report.finding = std::move(summary.least_finding);
+    report.suspect = shard_.expander().suspect();
+    // A level that is expanded again is the last, and the expander may have seen states beyond it.
+    if (const auto reached = shard_.expander().coverage();
+        !masks_cleared_ && has_new_points(reached, knowledge_.coverage)) {
+      report.coverage.assign(reached.begin(), reached.end());
+    }
+  }
+  return report;
+}
+
+void Explorer::close_round(const RoundReport& all) {
+  const Row row{all.frontier, all.min_progress, undecided_, transitions_};
+  if (!end_.check(all.members == all_members_, "a level closed without one report from each member") ||
+      !end_.check(all.unprobed == 0, "a level's successors were not all looked up") ||
+      !end_.check(knowledge_.ledger.record(share_.level, row),
+                  "a level differs from its row in the ledger")) {
+    return;
+  }
+  merge_coverage(knowledge_.coverage, all.coverage);
+  logging_.recorded_row(all);
+  pausing_ = pausing_ || (all.orders & kPause) != 0;
+  if (auditing_) {
+    close_audit(all);
+  } else {
+    close_level(all);
+  }
+  progress_.level = share_.level;
+  moves_.closed_round(all);
+  logging_.closed_round(all);
+  if (!end_.trouble && !ending_) {
+    follow_orders(all);
+  }
+}
+
+void Explorer::close_audit(const RoundReport& all) {
+  if (!end_.check(all.partitions == marks_below(share_.layout.partitions),
+                  "an audit did not count each partition once") ||
+      !end_.check(all.visited == knowledge_.ledger.states_before(share_.level + 1),
+                  "the visited sets differ from the ledger")) {
+    return;
+  }
+  auditing_ = false;
+  audited_ = 0;
+  audited_marks_ = visited_ = {};
+  if (ending_) {
+    if (all.frontier.count == 0) {
+      ending_->reason.clear();  // The limit was passed in the last level.
+    }
+    knowledge_.ending = ending_;
+  } else {
+    end_.paused = pausing_;
+  }
+  share_.resumable = true;
+  arrived_ = ending_ || reaches_trail();
+}
+
+void Explorer::close_level(const RoundReport& all) {
+  if (!end_.check(all.expanded == all.frontier.count, "a level was not expanded in full")) {
+    return;
+  }
+  // Which failing steps are met depends on the skip masks, and so on timing. Without masks, all are.
+  if (const auto finding = all.least_finding(); finding && finding->step != 0 && !masks_cleared_) {
+    shard_.abandon_level();
+    shard_.clear_skip_masks();
+    masks_cleared_ = true;
+    pausing_ = false;
+    return;
+  }
+  ending_ = ending_after(all);
+  if (all.frontier.count > 0) {
+    transitions_ = all.transitions;
+    if (all.suspect && !all.suspect->stuck) {
+      undecided_ = true;
+      shard_.expander().begin_levels(true);
+    }
+    ++share_.level;
+    share_.resumable = false;
+    advance((all.orders & (kLogLevel | kCheckpoint)) != 0);
+    logging_.opened_level();
+  }
+  auditing_ = ending_ || pausing_ || reaches_trail();
+}
+
+void Explorer::advance(bool logged) {
+  const LevelSummary summary = shard_.summary();
+  shard_.advance();
+  frontier_ = summary.found;
+  min_progress_ = summary.min_progress;
+  unprobed_ = summary.transitions;
+  for (const PartitionSummary& part : summary.partitions) {
+    unprobed_ -= part.probes;
+    meter_.work[part.partition] += part.expanded + part.probes;
+  }
+  share_.recorder.begin_level(summary, share_.level, logged);
+  const std::optional<Ending>& known = knowledge_.ending;
+  const uint32_t most_stride = known && known->trail ? known->trail->most_stride : UINT32_MAX;
+  if (!ending_ && share_.level % waypoint_stride(share_.level, most_stride) == 0) {
+    share_.recorder.waypoints.begin_level(share_.level, share_.partitions, known.has_value());
+  }
+}
+
+bool Explorer::reaches_trail() const {
+  const std::optional<Ending>& known = knowledge_.ending;
+  return known && share_.level >= waypoint_before(*known->trail);
+}
+
+std::optional<Ending> Explorer::ending_after(const RoundReport& all) const {
+  const uint32_t level = share_.level;
+  const SearchLimits& limits = setup_.config.limits;
+  if (const auto finding = all.least_finding()) {
+    Trail trail{finding->kind, level, finding->state};
+    if (finding->step != 0) {
+      trail.steps.push_back(finding->step);
+    }
+    return Ending{static_cast<uint32_t>(level + trail.steps.size() + 1), "", trail};
+  }
+  if (all.frontier.count == 0) {
+    return Ending{level};
+  }
+  if (knowledge_.ledger.states_before(level + 1).count > limits.max_states) {
+    return Ending{level + 1, fmt::format("the search passed its limit of {} states", limits.max_states)};
+  }
+  if (level >= limits.max_depth) {
+    return Ending{level + 1, fmt::format("the search reached its limit of depth {}", limits.max_depth)};
+  }
+  return std::nullopt;
+}
+
+void Explorer::follow_orders(const RoundReport& all) {
+  if ((all.orders & kAgeMeter) != 0) {
+    meter_.busy_us /= 2;
+    for (uint64_t& work : meter_.work) {
+      work /= 2;
+    }
+  }
+  logging_.follow_orders(all);
+  if (epoch_.plan.suspending) {
+    auditing_ = true;
+    end_.paused = end_.paused || logging_.secured();
+  }
+}
+
+}  // namespace ringcheck::search

@@ -1,0 +1,107 @@
+#include "search/explore/move_schedule.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace ringcheck::search {
+namespace {
+
+// To take one byte of a member's memory to another member, and to pause at all.
+constexpr double kMoveUsPerByte = 0.003;
+constexpr double kPauseUs = 5'000;
+constexpr double kPauseUsPerMember = 500;
+constexpr double kTolerableWaste = 0.06;
+// Full disks or a slow network make a move cost far more than the figures above. So before a move for speed,
+// a group searches this many times as long as it took to load.
+constexpr uint64_t kLoadsApart = 4;
+constexpr uint32_t kCrowdedPermille = 800;
+constexpr uint32_t kCrowdingStepPermille = 50;
+constexpr uint64_t kRateWindowUs = 250'000;
+
+// The part of the busiest member's time that the average member spends waiting.
+double wasted_share(const RoundReport& all, uint32_t members) {
+  return all.most_busy_us == 0
+             ? 0
+             : 1 - static_cast<double>(all.total_busy_us) / members / static_cast<double>(all.most_busy_us);
+}
+
+bool is_like(double waste, double before) { return waste > 0.7 * before && waste < 1.5 * before; }
+
+}  // namespace
+
+MoveSchedule::MoveSchedule(const EpochView& epoch, const Ledger& ledger, MoveHistory& history,
+                           GroupProgress& progress)
+    : epoch_(epoch),
+      setup_(epoch.setup),
+      tuning_(setup_.config.tuning),
+      ledger_(ledger),
+      history_(history),
+      progress_(progress),
+      started_us_(setup_.now_us()),
+      now_us_(started_us_),
+      aged_us_(started_us_),
+      rate_us_(started_us_) {}
+
+void MoveSchedule::closed_round(const RoundReport& all) {
+  const uint64_t now_us = setup_.now_us();
+  // Some imbalance cannot be mended. Each move that leaves it as it was doubles the wait for the next.
+  if ((all.orders & kPause) != 0 && !std::exchange(paused_, true) && wants_move()) {
+    const double waste = wasted_share(last_, epoch_.plan.members);
+    history_.patience = is_like(waste, history_.last_waste) ? 2 * history_.patience : 2;
+    history_.last_waste = waste;
+  }
+  now_us_ = now_us;
+  last_ = all;
+  if (rounds_++ == 0) {
+    first_memory_permille_ = all.most_memory_permille;
+    started_us_ = aged_us_ = rate_us_ = now_us;
+    load_us_ = now_us - epoch_.planned_us;
+  }
+  aged_us_ = (all.orders & kAgeMeter) != 0 ? now_us : aged_us_;
+
+  progress_.memory_bytes = all.total_memory_bytes;
+  progress_.waypoint_bytes = all.total_waypoint_bytes;
+  rate_states_ += all.expanded;
+  double& rate = progress_.states_per_second;
+  if (const uint64_t passed_us = now_us - rate_us_; passed_us >= kRateWindowUs) {
+    const double latest = static_cast<double>(rate_states_) * 1e6 / static_cast<double>(passed_us);
+    rate = rate == 0 ? latest : (rate + latest) / 2;
+    rate_us_ = now_us;
+    rate_states_ = 0;
+  }
+}
+
+uint32_t MoveSchedule::orders(bool copying_snapshot) const {
+  const Plan& plan = epoch_.plan;
+  if (!epoch_.leads() || plan.suspending) {
+    return 0;
+  }
+  uint32_t orders = 0;
+  if (now_us_ - aged_us_ >= 4 * tuning_.balance_gap_us) {
+    orders |= kAgeMeter;
+  }
+  const bool outgrew_layout = plan.layout.partitions == 1 && setup_.has_log() && setup_.is_large(ledger_);
+  return orders | (outgrew_layout || (!copying_snapshot && wants_move()) ? kPause : 0U);
+}
+
+bool MoveSchedule::wants_move() const {
+  if (rounds_ == 0 || epoch_.plan.members == 1) {
+    return false;
+  }
+  if (last_.most_memory_permille >=
+      std::max(kCrowdedPermille, first_memory_permille_ + kCrowdingStepPermille)) {
+    return true;
+  }
+  // Move once waiting for the busiest member has cost well over what moving its excess would.
+  const double members = epoch_.plan.members;
+  const double waste = wasted_share(last_, epoch_.plan.members);
+  const double excess_bytes = waste * static_cast<double>(last_.total_memory_bytes) / members;
+  const double move_us = kPauseUs + kPauseUsPerMember * members + kMoveUsPerByte * excess_bytes;
+  const auto elapsed_us = static_cast<double>(now_us_ - started_us_);
+  const double patience = is_like(waste, history_.last_waste) ? history_.patience : 1;
+  return waste > kTolerableWaste && now_us_ - started_us_ >= kLoadsApart * load_us_ &&
+         elapsed_us >= patience * (1 - waste) * static_cast<double>(tuning_.balance_gap_us) &&
+         waste * elapsed_us >= patience * 2 * move_us;
+}
+
+}  // namespace ringcheck::search

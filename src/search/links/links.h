@@ -1,0 +1,120 @@
+// Ordered, exactly-once streams of payloads between the members of one epoch, over a network that promises
+// nothing.
+//
+// A sender keeps each frame until the receiver has used it, and has at most a window of them out, which
+// bounds the memory of both. A link that waits too long probes its peer, and sends again what the answer
+// shows to be missing. Time-outs do nothing else, except to name suspects.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "search/assignment.h"
+#include "search/links/frame.h"
+
+namespace ringcheck::search {
+
+class Links;
+
+// Both directions of one lane to one peer, which may be this member itself.
+class Link {
+ public:
+  Link(Links& links, MemberId peer, Lane lane) : links_(links), peer_(peer), lane_(lane) {}
+
+  MemberId peer() const { return peer_; }
+
+  // Queues the payload `head` + `body`, of any size. The caller bounds the queue, by waiting while blocked().
+  void send(std::string_view head, std::string_view body = {});
+  bool blocked() const { return !unsent_.empty(); }
+
+  // The next payload. It stays valid, and keeps its credit from the sender, until pop().
+  std::optional<std::string_view> peek();
+  void pop();
+  size_t waiting_bytes() const { return inbox_bytes_; }
+  size_t window_bytes() const;
+
+  // While a payload is awaited, a silent peer is probed and then suspected.
+  void await(bool awaited) { awaited_ = awaited; }
+
+ private:
+  friend class Links;
+
+  size_t cost_of(const Message& frame) const;
+  void accept(const FrameHeader& header, Message frame);
+  void accept_data(uint64_t sequence, Message frame);
+  void take_credit(uint64_t consumed);
+  void consume_frame();
+  void transmit();
+  FrameHeader stamp(FrameKind kind, uint64_t sequence);
+  void signal(FrameKind kind, uint64_t sequence = 0);
+  void probe();
+  void tick(uint64_t now_us);
+
+  Links& links_;
+  MemberId peer_;
+  Lane lane_;
+
+  std::deque<std::string> unsent_;
+  std::deque<Message> unconsumed_;
+  size_t unconsumed_bytes_ = 0;
+  uint64_t sent_ = 0;
+
+  std::map<uint64_t, Message> early_;  // Frames that overtook another.
+  std::deque<Message> inbox_;
+  size_t inbox_bytes_ = 0;
+  std::string assembled_;  // The fragments so far of the next payload.
+  bool assembly_complete_ = false;
+  uint64_t received_ = 0;
+  uint64_t consumed_ = 0;
+  size_t uncredited_bytes_ = 0;
+
+  bool awaited_ = false;
+  bool moved_ = false;      // Since the last tick, what this link waits for has begun to come.
+  uint64_t quiet_us_ = 0;   // Since it last moved or probed.
+  uint64_t silent_us_ = 0;  // Since the first probe that is still unanswered.
+  bool probing_ = false;
+  uint64_t ticked_us_ = 0;
+};
+
+class Links {
+ public:
+  Links(Epoch epoch, Framer framer, MemberNetwork& network, const SearchTuning& tuning)
+      : epoch_(epoch), framer_(framer), network_(network), tuning_(tuning) {}
+  Links(const Links&) = delete;
+  Links& operator=(const Links&) = delete;
+
+  Epoch epoch() const { return epoch_; }
+
+  // The reference lasts as long as this object.
+  Link& to(MemberId peer, Lane lane);
+  // A link of the lane that has a payload waiting, or null.
+  Link* ready(Lane lane);
+
+  // False, and nothing happens, if the frame belongs to another epoch.
+  bool accept(MemberId from, const FrameHeader& header, const Message& frame);
+  void reset(MemberId peer);
+  void tick(uint64_t now_us);
+  void add_suspects(std::vector<MemberId>& suspects) const;
+  // A peer that is waited for has gone on to a newer epoch, and will do no more in this one.
+  bool deserted() const { return deserted_; }
+
+ private:
+  friend class Link;
+
+  Epoch epoch_;
+  Framer framer_;
+  MemberNetwork& network_;
+  SearchTuning tuning_;
+  std::array<std::map<MemberId, Link>, kLanes> lanes_;
+  std::array<size_t, kLanes> waiting_{};  // Frames in the inboxes of each lane.
+  uint64_t next_tick_us_ = 0;
+  bool deserted_ = false;
+};
+
+}  // namespace ringcheck::search

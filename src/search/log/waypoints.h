@@ -1,0 +1,113 @@
+// The levels that a member keeps whole, so that a trace can be found without searching again.
+//
+// A partition's waypoints are a list of pieces, which its manifests name, so they are copied and moved with
+// it. A piece goes to the log if it can, else to a scratch file, else to memory. No verdict needs them: when
+// room is short the earliest are dropped, and the tracer finds that out by counting.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/scratch.h"
+#include "search/log/log.h"
+#include "shard/shard.h"
+
+namespace ringcheck::search {
+
+// Waypoints take at most one part in so many of a member's disk, or half once a violation is known.
+inline constexpr uint64_t kDisksPerWaypoints = 4;
+inline constexpr uint32_t kLeastStride = 8;  // Unless a walk is exact.
+
+// Every so many levels is a waypoint, at most `most`. Changing this changes traces. A deep search has
+// forgotten most of its states, so waypoints would be most of what it stores, copies and moves.
+inline uint32_t waypoint_stride(uint32_t level, uint32_t most = UINT32_MAX) {
+  return std::min(most, level < 256 ? kLeastStride : level < 512 ? 2 * kLeastStride : 4 * kLeastStride);
+}
+
+// The level from which the trail's next hop starts. The trail must not be complete.
+inline uint32_t waypoint_before(const Trail& trail) {
+  return trail.level - 1 - (trail.level - 1) % waypoint_stride(trail.level - 1, trail.most_stride);
+}
+
+class Waypoints {
+ public:
+  struct Room {
+    Log* log = nullptr;
+    Scratch* scratch = nullptr;
+    uint64_t disk_bytes = 0;    // The member's.
+    uint64_t memory_bytes = 0;  // Likewise. Waypoints take a 16th of it at most.
+    uint64_t buffer_bytes = 0;  // Small levels wait in memory to share a piece, up to so many bytes in all.
+  };
+
+  Waypoints(const Shard& shard, Layout layout, uint64_t stamp, const Room& room)
+      : shard_(shard), layout_(std::move(layout)), stamp_(stamp), room_(room) {}
+
+  // Starts to keep the shard's frontier, which must stay as it is until recorded(). A partition that has been
+  // at this level before is left out, so a rewind need not undo anything here. If `needed`, this level stays
+  // however short the room is.
+  void begin_level(uint32_t level, std::span<const uint32_t> partitions, bool needed);
+  bool recorded() const { return unrecorded_.empty(); }
+  void record_some();
+
+  // The ids of the partition's pieces, in order. With a `level`, only of those that may hold some of it.
+  std::vector<uint64_t> piece_ids(uint32_t partition, std::optional<uint32_t> level = std::nullopt);
+  std::vector<uint64_t> all_piece_ids() const;
+  // Nothing if it is lost or damaged.
+  std::optional<Piece> get(uint32_t partition, uint64_t id);
+  // The runs of encoded states that a piece has of one level.
+  static std::vector<std::string> states_in(const Piece& piece, uint32_t level);
+
+  // Takes the next of a partition's pieces.
+  void add(Piece piece);
+  void add_logged(const PieceLabel& label, uint64_t bytes);
+  void forget(uint32_t partition);
+
+  uint64_t stored_bytes() const { return stored_bytes_; }
+  uint64_t memory_bytes() const { return buffered_bytes_ + held_bytes_; }
+
+ private:
+  // It is in the log unless it has a file or a body.
+  struct Stored {
+    PieceLabel label;  // With the last level of which it has states.
+    uint64_t bytes = 0;
+    std::shared_ptr<ScratchFile> file;
+    uint64_t offset = 0;
+    std::string body;
+  };
+  struct Chain {
+    std::deque<Stored> pieces;
+    std::string buffer;
+    std::optional<uint32_t> last_level;
+  };
+
+  void seal(uint32_t partition, Chain& chain);
+  bool write_to_scratch(std::string_view bytes, Stored& stored);
+  void make_room();
+  void drop_before(Chain& chain, uint32_t level);
+
+  const Shard& shard_;
+  Layout layout_;
+  uint64_t stamp_;
+  Room room_;
+  std::map<uint32_t, Chain> chains_;
+  uint64_t buffered_bytes_ = 0;
+  uint64_t held_bytes_ = 0;    // Of the pieces in memory,
+  uint64_t stored_bytes_ = 0;  // and of the others.
+  std::shared_ptr<ScratchFile> file_;
+  uint64_t file_bytes_ = 0;
+
+  uint32_t level_ = 0;
+  bool needed_ = false;
+  uint64_t most_stored_bytes_ = 0;
+  std::deque<uint32_t> unrecorded_;
+  Shard::Cursor cursor_;  // In the first of them.
+};
+
+}  // namespace ringcheck::search

@@ -1,0 +1,103 @@
+// What a leader and the members say to each other to begin an epoch: a Survey, an Inventory from each, a
+// Plan.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "search/common/ledger.h"
+#include "search/links/frame.h"
+#include "search/log/piece.h"
+
+namespace ringcheck::search {
+
+// The first byte of a payload on Lane::kControl.
+enum class Control : uint8_t {
+  kSurvey,
+  kPausing,  // The inventory will follow once this PauseNotice's group has paused.
+  kHalt,     // It never will: one of the group has given up or moved on.
+  kInventory,
+  kPlan,
+  kAlarm,  // The sender has given up the epoch.
+};
+
+enum class TroubleKind : uint8_t {
+  kDeserted,
+  kDamagedLog,
+  kOutOfMemory,
+  kBadVariant,
+  kSearchAgain,
+  kFailedCheck
+};
+
+struct Trouble {
+  TroubleKind kind = TroubleKind::kFailedCheck;
+  std::string what;
+};
+
+struct Survey {
+  std::vector<MemberId> listed;  // Ascending.
+  Epoch established;             // The last epoch that the leader knows all of its members to have entered.
+  uint32_t known_levels = 0;
+};
+
+// The epoch in which a member is searching or has paused.
+struct PauseNotice {
+  Epoch epoch;
+  uint32_t group_size = 0;
+};
+
+struct PartitionLoad {
+  uint32_t partition = 0;
+  uint64_t work = 0;
+  uint64_t bytes = 0;
+};
+
+struct Inventory {
+  News news;
+  uint32_t known_levels = 0;
+
+  // How the member's last epoch ended: it paused with all the others, or it gave up in the middle of a round.
+  std::optional<Epoch> paused;
+  std::optional<Epoch> halted;
+  std::optional<Trouble> trouble;
+  uint32_t group_size = 0;
+
+  // The partitions that it last owned.
+  std::optional<Layout> layout;
+  std::vector<PartitionLoad> loads;
+  std::optional<uint32_t> memory_level;  // If set, the search can go on from there with those `in_memory`.
+  std::vector<uint32_t> in_memory;
+  uint64_t budget_bytes = 0;
+  uint64_t work_per_second = 0;  // 0 if unknown.
+
+  std::optional<Layout> log_layout;
+  std::vector<Holding> checkpoints;
+};
+
+struct Plan {
+  // The members that search, and then those that only hand over what they hold.
+  std::vector<MemberId> participants;
+  uint32_t members = 0;
+  MemberId leader = 0;
+
+  Layout layout;
+  // The level to go on from. 0 needs no sources.
+  uint32_t level = 0;
+  std::vector<uint32_t> owners;  // For each partition, an index into `participants`.
+  std::vector<uint32_t> sources;
+  std::vector<uint32_t> keepers;  // Of its copies: another member, if there is one.
+
+  bool logging = false;
+  bool suspending = false;  // The epoch only takes a checkpoint.
+  bool distrust_memory = false;
+  bool wipe_logs = false;
+  bool lost_holders = false;  // Logs or copies have gone, or are about to.
+
+  // For a plan that came from a peer.
+  bool is_sound(size_t state_words) const;
+};
+
+}  // namespace ringcheck::search

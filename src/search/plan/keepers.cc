@@ -1,0 +1,52 @@
+#include "search/plan/keepers.h"
+
+#include <algorithm>
+#include <map>
+#include <ranges>
+#include <utility>
+
+namespace ringcheck::search {
+namespace {
+
+constexpr uint32_t kKeepersPerOwner = 8;
+
+}  // namespace
+
+std::vector<uint32_t> choose_keepers(std::span<const uint32_t> owners, uint32_t members,
+                                     std::span<const std::vector<uint32_t>> holders) {
+  std::vector<uint32_t> keepers(owners.begin(), owners.end());
+  if (members < 2) {
+    return keepers;
+  }
+  const uint32_t spread = std::min(kKeepersPerOwner, members - 1);
+  const size_t most_in_all = owners.size() * 5 / 4 / members + 1;
+  const size_t most_per_owner = 2 * owners.size() / members / spread + 1;
+  std::vector<uint32_t> kept(members);
+  std::map<std::pair<uint32_t, uint32_t>, uint32_t> kept_for;  // By keeper and owner.
+  const auto give = [&](uint32_t partition, uint32_t keeper) {
+    keepers[partition] = keeper;
+    ++kept[keeper];
+    ++kept_for[{keeper, owners[partition]}];
+  };
+  for (uint32_t partition = 0; partition < owners.size(); ++partition) {
+    const uint32_t owner = owners[partition];
+    const auto stays = std::ranges::find_if(holders[partition], [&](uint32_t holder) {
+      return holder != owner && kept[holder] < most_in_all && kept_for[{holder, owner}] < most_per_owner;
+    });
+    if (stays != holders[partition].end()) {
+      give(partition, *stays);
+    }
+  }
+  for (uint32_t partition = 0; partition < owners.size(); ++partition) {
+    if (const uint32_t owner = owners[partition]; keepers[partition] == owner) {
+      const uint32_t step = std::ranges::min(std::views::iota(1U, spread + 1), {}, [&](uint32_t ahead) {
+        const uint32_t keeper = (owner + ahead) % members;
+        return kept[keeper] + kept_for[{keeper, owner}] * spread;
+      });
+      give(partition, (owner + step) % members);
+    }
+  }
+  return keepers;
+}
+
+}  // namespace ringcheck::search

@@ -1,0 +1,216 @@
+#include "search/plan/planner.h"
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+
+#include "search/plan/balance.h"
+#include "search/plan/keepers.h"
+#include "search/plan/sizing.h"
+
+namespace ringcheck::search {
+namespace {
+
+// A job's layout is chosen for at least so many members, since it may grow. Most never have more.
+constexpr uint32_t kUsualMembers = 12;
+
+// A level of which every partition has a holder.
+struct Start {
+  Layout layout;
+  uint32_t level = 0;
+  std::vector<std::vector<uint32_t>> holders;  // By partition; one that has it in memory comes first.
+};
+
+std::vector<Layout> layouts_in(const SurveyResult& survey, size_t state_words) {
+  std::vector<Layout> layouts;
+  for (const Inventory& inventory : survey.inventories) {
+    for (const std::optional<Layout>* layout : {&inventory.layout, &inventory.log_layout}) {
+      if (*layout && is_valid(**layout, state_words) &&
+          std::ranges::find(layouts, **layout) == layouts.end()) {
+        layouts.push_back(**layout);
+      }
+    }
+  }
+  return layouts;
+}
+
+// The latest one before `end_level`, or level 0.
+Start latest_start(const SurveyResult& survey, const Layout& layout, uint32_t end_level) {
+  std::map<uint32_t, std::vector<std::pair<uint32_t, uint32_t>>, std::greater<>>
+      offers;  // Partition, holder.
+  for (uint32_t holder = 0; holder < survey.inventories.size() && !survey.distrust_memory; ++holder) {
+    if (const Inventory& inventory = survey.inventories[holder];
+        inventory.memory_level && inventory.layout == layout) {
+      for (const uint32_t partition : inventory.in_memory) {
+        offers[*inventory.memory_level].emplace_back(partition, holder);
+      }
+    }
+  }
+  for (uint32_t holder = 0; holder < survey.inventories.size(); ++holder) {
+    if (const Inventory& inventory = survey.inventories[holder]; inventory.log_layout == layout) {
+      for (const Holding& holding : inventory.checkpoints) {
+        for (const uint32_t partition : holding.partitions) {
+          offers[holding.level].emplace_back(partition, holder);
+        }
+      }
+    }
+  }
+  for (const auto& [level, offered] : offers) {
+    Start start{layout, level, std::vector<std::vector<uint32_t>>(layout.partitions)};
+    for (const auto& [partition, holder] : offered) {
+      if (partition < layout.partitions) {
+        start.holders[partition].push_back(holder);
+      }
+    }
+    const bool whole =
+        std::ranges::none_of(start.holders, [](const auto& holders) { return holders.empty(); });
+    if (whole && level > 0 && level < end_level) {
+      return start;
+    }
+  }
+  return {layout};
+}
+
+std::optional<Start> choose_start(const MemberSetup& setup, const Ledger& ledger, const SurveyResult& survey,
+                                  bool afresh, std::optional<LayoutChooser>& chooser) {
+  const uint32_t end_level = afresh ? 0 : ledger.size();
+  const bool shared = survey.members > 1 || (setup.has_log() && setup.is_large(ledger));
+  std::optional<Start> best;
+  for (const Layout& layout : layouts_in(survey, setup.model->state_words())) {
+    Start start = latest_start(survey, layout, end_level);
+    const bool suits = layout.partitions > 1 || !shared;
+    if (suits && (!best || start.level > best->level)) {
+      best = std::move(start);
+    }
+  }
+  if (best || !shared) {
+    return best.value_or(Start{});
+  }
+  if (!chooser) {
+    const uint32_t members = setup.has_log() ? std::max(survey.members, kUsualMembers) : survey.members;
+    chooser.emplace(*setup.model, members, partitions_for(setup, ledger, survey.members));
+  }
+  const std::optional<Layout> layout = chooser->work();
+  return layout ? std::optional(Start{*layout}) : std::nullopt;
+}
+
+// A partition would rather stay with its last owner, and failing that is given to whoever has most room.
+std::vector<PartitionCost> costs_of(const SurveyResult& survey, const Layout& layout) {
+  std::vector<std::optional<PartitionCost>> known(layout.partitions);
+  PartitionCost mean{0, 0};
+  double measured = 0;
+  for (uint32_t holder = 0; holder < survey.inventories.size(); ++holder) {
+    const Inventory& inventory = survey.inventories[holder];
+    for (const PartitionLoad& load : inventory.loads) {
+      if (inventory.layout == layout && load.partition < known.size() && !known[load.partition]) {
+        const PartitionCost cost{static_cast<double>(survey.by_memory ? load.bytes : load.work),
+                                 static_cast<double>(load.bytes),
+                                 holder < survey.members ? std::optional(holder) : std::nullopt};
+        known[load.partition] = cost;
+        mean = {mean.work + cost.work, mean.bytes + cost.bytes};
+        ++measured;
+      }
+    }
+  }
+  mean = {mean.work / std::max(measured, 1.0), mean.bytes / std::max(measured, 1.0)};
+  std::vector<PartitionCost> costs;
+  for (const std::optional<PartitionCost>& cost : known) {
+    costs.push_back(cost.value_or(mean));
+    costs.back().work += mean.work / 4 + 1;  // One that was idle may not stay so.
+  }
+  return costs;
+}
+
+// For each partition, the members that have a checkpoint of it, the latest first.
+std::vector<std::vector<uint32_t>> latest_holders(const SurveyResult& survey, const Layout& layout) {
+  std::multimap<uint32_t, std::pair<uint32_t, const Holding*>, std::greater<>> by_level;
+  for (uint32_t member = 0; member < survey.members; ++member) {
+    if (const Inventory& inventory = survey.inventories[member]; inventory.log_layout == layout) {
+      for (const Holding& holding : inventory.checkpoints) {
+        by_level.emplace(holding.level, std::pair{member, &holding});
+      }
+    }
+  }
+  std::vector<std::vector<uint32_t>> holders(layout.partitions);
+  for (const auto& [level, held] : by_level) {
+    for (const uint32_t partition : held.second->partitions) {
+      if (partition < holders.size()) {
+        holders[partition].push_back(held.first);
+      }
+    }
+  }
+  return holders;
+}
+
+void place_partitions(const SurveyResult& survey, const Start& start, Plan& plan) {
+  std::vector<PartitionCost> costs = costs_of(survey, start.layout);
+  const std::vector<std::vector<uint32_t>> logged_by = latest_holders(survey, start.layout);
+  for (uint32_t partition = 0; partition < start.holders.size(); ++partition) {
+    // A partition whose owner has gone or is leaving is best left with a log of it.
+    std::vector<uint32_t> heirs = start.holders[partition];
+    std::erase_if(heirs, [&](uint32_t holder) { return holder >= survey.members; });
+    heirs = heirs.empty() ? logged_by[partition] : heirs;
+    if (!costs[partition].member && !heirs.empty()) {
+      costs[partition].member = heirs[partition % heirs.size()];
+    }
+  }
+  const std::vector<double> speeds = relative_speeds(survey);
+  std::vector<Capacity> capacities;
+  capacities.reserve(survey.members);
+  for (uint32_t member = 0; member < survey.members; ++member) {
+    const double budget_bytes = static_cast<double>(survey.inventories[member].budget_bytes) + 1;
+    capacities.push_back({survey.by_memory ? budget_bytes : speeds[member], budget_bytes});
+  }
+  // A partition that moves has no copy for a while, so a group that has just had a loss moves few.
+  const bool recovering =
+      std::ranges::any_of(survey.inventories, [](const auto& it) { return it.halted.has_value(); });
+  plan.owners = balance(capacities, costs, recovering || survey.suspend ? 1.2 : 1.03);
+  plan.keepers = choose_keepers(plan.owners, survey.members, logged_by);
+  for (uint32_t partition = 0; partition < start.holders.size(); ++partition) {
+    const std::vector<uint32_t>& holders = start.holders[partition];
+    const bool at_hand = std::ranges::find(holders, plan.owners[partition]) != holders.end();
+    plan.sources.push_back(at_hand ? plan.owners[partition] : holders.front());
+  }
+}
+
+}  // namespace
+
+std::vector<double> relative_speeds(const SurveyResult& survey) {
+  std::vector<uint64_t> measured;
+  for (const Inventory& inventory : survey.inventories) {
+    if (inventory.work_per_second > 0) {
+      measured.push_back(inventory.work_per_second);
+    }
+  }
+  std::ranges::sort(measured);
+  std::vector<double> speeds(survey.members, 1);
+  for (uint32_t member = 0; member < survey.members; ++member) {
+    if (const uint64_t own = survey.inventories[member].work_per_second; own > 0) {
+      const double speed = static_cast<double>(own) / static_cast<double>(measured[measured.size() / 2]);
+      speeds[member] = std::abs(speed - 1) < 0.04 ? 1 : std::clamp(speed, 0.01, 4.0);
+    }
+  }
+  return speeds;
+}
+
+std::optional<Plan> make_plan(const MemberSetup& setup, const Ledger& ledger, const SurveyResult& survey,
+                              bool afresh, std::optional<LayoutChooser>& chooser) {
+  const std::optional<Start> chosen = choose_start(setup, ledger, survey, afresh, chooser);
+  if (!chosen) {
+    return std::nullopt;
+  }
+  const Start& start = *chosen;
+  Plan plan{.participants = survey.participants,
+            .members = survey.members,
+            .leader = setup.config.self,
+            .layout = start.layout,
+            .logging = setup.has_log() && (start.layout.partitions > 1 || survey.suspend),
+            .suspending = survey.suspend,
+            .distrust_memory = survey.distrust_memory,
+            .wipe_logs = afresh};
+  plan.level = start.level;
+  place_partitions(survey, start, plan);
+  return plan;
+}
+
+}  // namespace ringcheck::search

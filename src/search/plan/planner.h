@@ -1,0 +1,33 @@
+// Makes an epoch's plan from what its participants hold.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "search/common/setup.h"
+#include "search/plan/control.h"
+#include "shard/projection/layout_chooser.h"
+
+namespace ringcheck::search {
+
+// A surveyed group.
+struct SurveyResult {
+  std::vector<MemberId> participants;  // As in Plan.
+  uint32_t members = 0;
+  bool by_memory = false;  // Share the partitions out by their sizes alone, whatever the members' speeds.
+  bool suspend = false;
+  bool distrust_memory = false;
+  std::vector<Inventory> inventories;  // One for each participant.
+};
+
+// Goes on from the latest level of which every partition is in somebody's memory or log, and otherwise, or if
+// `afresh`, from level 0. The ledger must have the rows of the inventories. Nothing while `chooser`,
+// which starts empty, is still choosing a new layout; then call it again.
+std::optional<Plan> make_plan(const MemberSetup& setup, const Ledger& ledger, const SurveyResult& survey,
+                              bool afresh, std::optional<LayoutChooser>& chooser);
+
+// The speed of each member, as a multiple of the median. It is 1 if it is unknown, or within the noise.
+std::vector<double> relative_speeds(const SurveyResult& survey);
+
+}  // namespace ringcheck::search

@@ -1,0 +1,62 @@
+#include "search/plan/sizing.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "search/links/grid.h"
+#include "search/log/waypoints.h"
+
+namespace ringcheck::search {
+namespace {
+
+constexpr double kWantedWaypointFill = 0.75;
+constexpr double kStateUs = 0.3;
+constexpr double kMessageUs = 31;
+constexpr uint32_t kRecentLevels = 8;
+constexpr uint32_t kPartitionsPerMember = 8;
+// Partitions that get fewer of a level's states than this slow a search down.
+constexpr uint32_t kStatesPerPartition = 64;
+
+double recent_width(const Ledger& ledger) {
+  const uint32_t first = ledger.size() - std::min(ledger.size(), kRecentLevels);
+  const Tally recent = ledger.states_before(ledger.size()) - ledger.states_before(first);
+  return static_cast<double>(recent.count) / std::max(ledger.size() - first, 1U);
+}
+
+}  // namespace
+
+uint32_t needed_members(const MemberSetup& setup, const GroupProgress& progress) {
+  // Most of the disk is for logs.
+  const uint64_t overflow_bytes = (setup.capacity_bytes() - setup.config.memory_bytes) / 4;
+  const double room_bytes = kWantedFill * static_cast<double>(setup.config.memory_bytes + overflow_bytes) + 1;
+  const double waypoint_room_bytes =
+      kWantedWaypointFill * static_cast<double>(setup.config.disk_bytes) / kDisksPerWaypoints + 1;
+  return std::ceil(std::max({1.0, static_cast<double>(progress.memory_bytes) / room_bytes,
+                             static_cast<double>(progress.waypoint_bytes) / waypoint_room_bytes}));
+}
+
+uint32_t partitions_for(const MemberSetup& setup, const Ledger& ledger, uint32_t members) {
+  const uint32_t least = setup.config.tuning.partitions;
+  const auto by_width = static_cast<uint32_t>(
+      std::min(recent_width(ledger) / kStatesPerPartition, setup.has_log() ? 4.0 * least : 0));
+  return std::min(std::max({least, by_width, kPartitionsPerMember * members}), kMaxPartitions);
+}
+
+uint32_t useful_members(const MemberSetup& setup, const Ledger& ledger, uint32_t partitions) {
+  if (!setup.is_large(ledger)) {
+    return 1;
+  }
+  const double level_us = kStateUs * recent_width(ledger);
+  const uint32_t most = partitions / 2;
+  const auto pays = [&](uint32_t members) {
+    return Grid(members, setup.config.tuning.direct_members).neighbours() * kMessageUs <=
+           level_us / members / 2;
+  };
+  uint32_t members = 1;
+  while (members < most && pays(members + 1)) {
+    ++members;
+  }
+  return members;
+}
+
+}  // namespace ringcheck::search

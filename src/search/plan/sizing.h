@@ -1,0 +1,24 @@
+// How many members and partitions a job should have.
+#pragma once
+
+#include <cstdint>
+
+#include "search/common/setup.h"
+#include "search/common/statistics.h"
+
+namespace ringcheck::search {
+
+// A group is sized to be this full, so one that runs out of room at less was unevenly loaded.
+inline constexpr double kWantedFill = 0.65;
+
+// Enough to hold the job's live states and its waypoints, with room for them to grow.
+uint32_t needed_members(const MemberSetup& setup, const GroupProgress& progress);
+
+// For a job that takes its layout now. Partitions cannot be split, since a fingerprint does not tell its
+// state's projection, so there are enough for it to grow.
+uint32_t partitions_for(const MemberSetup& setup, const Ledger& ledger, uint32_t members);
+
+// The most for which the messages of a level cost no more than half as much as its states.
+uint32_t useful_members(const MemberSetup& setup, const Ledger& ledger, uint32_t partitions);
+
+}  // namespace ringcheck::search

@@ -1,0 +1,93 @@
+// The rounds of one epoch. In a round the members send each other batches and merge their reports.
+//
+// A member's last message to each neighbour carries its report, and the count and checksum of all that it
+// sent there in the round. A round is closed for a member once it has that message from every neighbour, and
+// what arrived agrees with it. So a barrier costs no messages beyond one for each neighbour, and no round
+// trip. A neighbour can be one round ahead; its messages wait in the link, and hold back its credit.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "search/links/grid.h"
+#include "search/links/links.h"
+#include "search/rounds/round_report.h"
+#include "shard/shard.h"
+
+namespace ringcheck::search {
+
+class Exchange {
+ public:
+  Exchange(Links& links, std::span<const MemberId> members, uint32_t self, uint32_t direct_members,
+           size_t state_words);
+  ~Exchange();
+  Exchange(const Exchange&) = delete;
+  Exchange& operator=(const Exchange&) = delete;
+
+  // For Shard::set_routes(), from the member that owns each partition.
+  std::vector<Route> routes(std::span<const uint32_t> owners) const;
+
+  // Whether more states may be expanded now.
+  bool has_credit() const;
+
+  // Gives this member's report, once it has expanded all that it will in this round.
+  void finish(RoundReport report);
+  bool finished() const { return stage_ != Stage::kExpanding; }
+
+  // Moves batches between the links and the shard, which is null in a round that has none. While `expanding`,
+  // it leaves batches waiting if that holds nobody up: this member's own successors are better met first, and
+  // its report goes out sooner. Returns true if it did anything.
+  bool pump(Shard* shard, bool expanding);
+
+  // Whether take_result() would close the round.
+  bool complete() const;
+  // The merge of all members' reports, once the round is closed. The next round then begins.
+  std::optional<RoundReport> take_result();
+
+  // A peer sent something malformed, or what arrived is not what was sent. No more rounds will close.
+  bool broken() const { return broken_; }
+  uint64_t closed_rounds() const { return round_; }
+
+  // Puts kPause in every later report of this member.
+  void ask_pause() { pause_ = true; }
+
+ private:
+  enum class Stage : uint8_t { kExpanding, kTellingRelays, kRelaying, kHearingColumn };
+
+  // One direction of one link, in the open round.
+  struct Stream {
+    Link* link = nullptr;
+    Tally flow;  // Records, and the sum of their batches' checksums.
+    bool ended = false;
+  };
+  using Streams = std::vector<Stream*>;
+
+  bool hear(const Streams& from, Shard* shard, bool only_when_crowded, RoundReport& reports);
+  bool take(Stream& stream, std::string_view payload, Shard* shard, RoundReport& reports);
+  void send_batches(Shard* shard);
+  void end(const Streams& to, Shard* shard, const RoundReport& report);
+  void send(Stream& stream, const Batch& batch, std::string_view report);
+  static bool all_ended(const Streams& streams);
+
+  Grid grid_;
+  uint32_t self_;
+  size_t state_words_;
+  std::vector<Stream> out_;  // By member.
+  std::vector<Stream> in_;
+  Streams to_relays_;
+  Streams to_column_;
+  Streams from_feeders_;
+  Streams from_column_;
+
+  uint64_t round_ = 0;
+  Stage stage_ = Stage::kExpanding;
+  RoundReport own_;
+  RoundReport row_;     // Of this member and its feeders.
+  RoundReport column_;  // Of everybody else.
+  bool pause_ = false;
+  bool broken_ = false;
+};
+
+}  // namespace ringcheck::search

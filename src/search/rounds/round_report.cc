@@ -1,0 +1,62 @@
+#include "search/rounds/round_report.h"
+
+#include <algorithm>
+
+#include "search/common/ledger.h"
+
+namespace ringcheck::search {
+
+Tally mark_of(uint32_t index) { return {1, checksum(encode(index), 0)}; }
+
+Tally marks_below(uint32_t count) {
+  Tally marks;
+  for (uint32_t index = 0; index < count; ++index) {
+    marks += mark_of(index);
+  }
+  return marks;
+}
+
+std::optional<StateFinding> RoundReport::least_finding() const {
+  std::optional<StateFinding> least = finding;
+  if (suspect && suspect->stuck) {
+    keep_least(least, std::optional(StateFinding{suspect->state, ViolationKind::kStuck}));
+  }
+  return least;
+}
+
+void RoundReport::merge(const RoundReport& other) {
+  orders |= other.orders;
+  members += other.members;
+  partitions += other.partitions;
+  frontier += other.frontier;
+  min_progress = std::min(min_progress, other.min_progress);
+  unprobed += other.unprobed;
+  visited += other.visited;
+  expanded += other.expanded;
+  transitions += other.transitions;
+  keep_least(finding, other.finding);
+  keep_least(suspect, other.suspect);
+  merge_coverage(coverage, other.coverage);
+  for (const auto& [distance, count] : other.distances) {
+    distances[distance] += count;
+  }
+  starts.insert(starts.end(), other.starts.begin(), other.starts.end());
+  keep_least(hop, other.hop);
+  total_busy_us += other.total_busy_us;
+  most_busy_us = std::max(most_busy_us, other.most_busy_us);
+  total_memory_bytes += other.total_memory_bytes;
+  total_waypoint_bytes += other.total_waypoint_bytes;
+  most_memory_permille = std::max(most_memory_permille, other.most_memory_permille);
+  logging_us = std::max(logging_us, other.logging_us);
+  checkpoint_pending = checkpoint_pending || other.checkpoint_pending;
+  checkpoint_failed = checkpoint_failed || other.checkpoint_failed;
+  disk_too_small = disk_too_small || other.disk_too_small;
+}
+
+bool RoundReport::fits(size_t state_words) const {
+  return (!finding || (finding->state.size() == state_words && finding->kind <= ViolationKind::kStuck)) &&
+         (!suspect || suspect->state.size() == state_words) &&
+         (!hop || hop->from.state.size() == state_words) && starts.size() % state_words == 0;
+}
+
+}  // namespace ringcheck::search

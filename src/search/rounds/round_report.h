@@ -1,0 +1,97 @@
+// What a member says at the end of a round. Reports merge in any order, and every member learns the merge of
+// all of them, so all take the same decisions without asking the leader.
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "search/common/encoding.h"
+
+namespace ringcheck::search {
+
+// What one member asks of all, for the end of this round.
+enum Order : uint32_t {
+  kPause = 1,
+  kCheckpoint = 2,   // Of the next level.
+  kLogLevel = 4,     // Log the next level's fingerprints.
+  kHurryCopies = 8,  // In the next round, copies do not wait for a member to be idle.
+  kAgeMeter = 16,
+};
+
+// Stands for a member or a partition in a sum, which then shows whether each was counted exactly once.
+Tally mark_of(uint32_t index);
+// The sum of the marks below `count`.
+Tally marks_below(uint32_t count);
+
+// A state from which a trace may go on to its target.
+struct Candidate {
+  uint32_t distance = 0;  // The bytes in which it differs from the target.
+  std::vector<uint64_t> state;
+
+  auto operator<=>(const Candidate&) const = default;
+};
+
+// A run from such a state to the target.
+struct Hop {
+  Candidate from;
+  std::vector<StepId> steps;  // Last first.
+
+  auto operator<=>(const Hop&) const = default;
+};
+
+struct RoundReport {
+  uint32_t orders = 0;
+  Tally members;     // The marks of those whose reports these are,
+  Tally partitions;  // and in an audit, of the partitions in `visited`.
+
+  // The level as it was when the round began.
+  Tally frontier;
+  uint64_t min_progress = kNoProgress;
+  // In the round that found that level: successors made, less successors looked up. It sums to 0, modulo
+  // 2^64.
+  uint64_t unprobed = 0;
+  Tally visited;  // Only in an audit.
+
+  // The expansion of the level.
+  uint64_t expanded = 0;
+  uint64_t transitions = 0;
+  std::optional<StateFinding> finding;
+  std::optional<Suspect> suspect;
+  std::vector<uint8_t> coverage;  // Empty unless it has something new.
+
+  // In a walk.
+  std::map<uint32_t, uint64_t> distances;  // How many of the nearest states are at each.
+  std::vector<uint64_t> starts;            // States, one after another, in no stated order.
+  std::optional<Hop> hop;
+
+  uint64_t total_busy_us = 0;
+  uint64_t most_busy_us = 0;
+  uint64_t total_memory_bytes = 0;
+  uint64_t total_waypoint_bytes = 0;
+  uint32_t most_memory_permille = 0;
+
+  // The longest that a member has been held up by logs and copies since its last report.
+  uint64_t logging_us = 0;
+  bool checkpoint_pending = false;
+  bool checkpoint_failed = false;
+  bool disk_too_small = false;  // For a snapshot and its share of the copies.
+
+  // `finding`, or the suspect if that is stuck and comes first.
+  std::optional<StateFinding> least_finding() const;
+
+  void merge(const RoundReport& other);
+  // For a report that came from a peer.
+  bool fits(size_t state_words) const;
+};
+
+template <class T>
+void keep_least(std::optional<T>& least, const std::optional<T>& other) {
+  if (other && (!least || *other < *least)) {
+    least = other;
+  }
+}
+
+}  // namespace ringcheck::search

@@ -1,0 +1,74 @@
+#include "search/trace/beam.h"
+
+#include <algorithm>
+
+namespace ringcheck::search {
+namespace {
+
+uint32_t nonzero_bytes(uint64_t word) {
+  constexpr uint64_t kLowSeven = 0x7f7f7f7f7f7f7f7f;
+  const uint64_t tops = (((word & kLowSeven) + kLowSeven) | word) & ~kLowSeven;
+  return (tops >> 7) * 0x0101010101010101 >> 56;
+}
+
+}  // namespace
+
+void Nearest::offer(std::span<const uint64_t> state, Way way) {
+  uint32_t distance = 0;
+  for (size_t word = 0; word < state.size(); ++word) {
+    distance += nonzero_bytes(state[word] ^ target_[word]);
+    if (distance > reach_) {
+      return;
+    }
+  }
+  Way& known = states_.try_emplace({distance, {state.begin(), state.end()}}, way).first->second;
+  known = std::min(known, way);
+  if (states_.size() > most_) {
+    states_.erase(std::prev(states_.end()));
+    reach_ = states_.rbegin()->first.distance;
+  }
+}
+
+bool Beam::work() {
+  if (!unfinished_) {
+    begin_step();
+  }
+  const Expansion part = unfinished_ ? expander_.resume() : expander_.take_steps(records_);
+  unfinished_ = part.unfinished;
+  const size_t words = next_.state_words();
+  for (size_t index = 0; index < part.origins.size(); ++index) {
+    next_.offer(part.records.subspan(index * (words + 1), words),
+                {part.origins[index].record, part.origins[index].step});
+  }
+  return unfinished_ || ways_.size() < length_;
+}
+
+void Beam::begin_step() {
+  records_.clear();
+  ways_.emplace_back();
+  for (const auto& [candidate, way] : next_.states()) {
+    records_.insert(records_.end(), candidate.state.begin(), candidate.state.end());
+    records_.push_back(0);
+    ways_.back().push_back(way);
+  }
+  next_ = next_.emptied();
+  if (ways_.size() == length_) {
+    next_.limit(0);
+  }
+}
+
+std::optional<Hop> Beam::hop() const {
+  if (next_.states().empty()) {
+    return std::nullopt;
+  }
+  Nearest::Way way = next_.states().begin()->second;
+  Hop hop{.steps = {way.second}};
+  for (size_t step = length_ - 1; step > 0; --step) {
+    way = ways_[step][way.first];
+    hop.steps.push_back(way.second);
+  }
+  hop.from = std::next(starts_.states().begin(), way.first)->first;
+  return hop;
+}
+
+}  // namespace ringcheck::search

@@ -1,0 +1,65 @@
+// A beam search on one member, for a hop: a run of a given length from one of some states to a target.
+//
+// At each step it keeps the states that differ from the target in the fewest bytes, and takes all their
+// steps. If it starts from states of one level and the length is what the target's level leaves, the hop is
+// part of a shortest trace. All ties are broken by the states' own words and the steps' ids, so the hop
+// depends on nothing but the arguments.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "compiler/model.h"
+#include "search/rounds/round_report.h"
+
+namespace ringcheck::search {
+
+// The least of the states that it has been offered, in whatever order, each with the least way to it.
+class Nearest {
+ public:
+  using Way = std::pair<uint32_t, StepId>;  // A parent's place among its own Nearest, and its step.
+
+  Nearest(std::vector<uint64_t> target, uint32_t most) : target_(std::move(target)), most_(most) {}
+
+  void offer(std::span<const uint64_t> state, Way way = {});
+  // Refuses states that are farther from now on.
+  void limit(uint32_t distance) { reach_ = distance; }
+
+  const std::map<Candidate, Way>& states() const { return states_; }
+  size_t state_words() const { return target_.size(); }
+  Nearest emptied() const { return {target_, most_}; }
+
+ private:
+  std::vector<uint64_t> target_;
+  uint32_t most_;
+  uint32_t reach_ = UINT32_MAX;
+  std::map<Candidate, Way> states_;
+};
+
+class Beam {
+ public:
+  // The beam is as wide as `starts` may be, and holds three times as many states.
+  Beam(Expander& expander, Nearest starts, uint32_t length)
+      : expander_(expander), starts_(std::move(starts)), next_(starts_), length_(length) {}
+
+  // Works for about a millisecond. Returns false once it has ended.
+  bool work();
+  // Once it has ended.
+  std::optional<Hop> hop() const;
+
+ private:
+  void begin_step();
+
+  Expander& expander_;
+  Nearest starts_;
+  Nearest next_;
+  uint32_t length_;
+  std::vector<std::vector<Nearest::Way>> ways_;  // To the beam's states before each step so far.
+  std::vector<uint64_t> records_;                // The last of those beams.
+  bool unfinished_ = false;                      // The expander has more of their steps.
+};
+
+}  // namespace ringcheck::search

@@ -1,0 +1,193 @@
+#include "search/trace/tracer.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace ringcheck::search {
+namespace {
+
+// A try's beam is so many times wider than the last, up to so many bytes, counting what a state costs to
+// hold. Changing any of these changes traces.
+constexpr uint32_t kWidening = 4;
+constexpr size_t kWidestBytes = size_t{32} << 20;
+constexpr size_t kCandidateBytes = 128;
+
+}  // namespace
+
+Tracer::Tracer(const EpochView& epoch, EpochEnd& end, Exchange& exchange, const Ledger& ledger, Share& share,
+               Trail& trail, GroupProgress& progress)
+    : epoch_(epoch),
+      end_(end),
+      exchange_(exchange),
+      ledger_(ledger),
+      share_(share),
+      trail_(trail),
+      progress_(progress) {
+  begin_hop();
+}
+
+// A try scans the waypoint, so beside a wide one a wider beam costs little.
+void Tracer::begin_hop() {
+  if (trail_.level > 0) {
+    const uint64_t states = ledger_[waypoint_before(trail_)].states.count;
+    begin_try(std::clamp<uint64_t>(states / 512, 16, 256));
+  }
+}
+
+void Tracer::begin_try(uint32_t width) {
+  width_ = width;
+  round_ = Round::kScan;
+  nearest_.emplace(trail_.state, width);
+  opened_partitions_ = 0;
+}
+
+bool Tracer::work() {
+  if (!exchange_.finished()) {
+    for (uint32_t calls = 0; run_beam() || (round_ == Round::kScan && scan()); ++calls) {
+      if (beam_ || calls * 128 >= epoch_.setup.config.tuning.slice_states) {
+        return true;
+      }
+    }
+    exchange_.finish(std::exchange(report_, {}));
+  }
+  const bool pumped = exchange_.pump(nullptr, false);
+  end_.check(!exchange_.broken(), "what arrived in a level is not what was sent");
+  const std::optional<RoundReport> all = exchange_.take_result();
+  if (!all) {
+    return pumped;
+  }
+  end_.paused = (all->orders & kPause) != 0;
+  if (round_ == Round::kScan) {
+    close_scan(*all);
+  } else if (round_ == Round::kGather) {
+    close_gather(*all);
+  } else {
+    close_hop(*all);
+  }
+  return true;
+}
+
+bool Tracer::run_beam() {
+  if (!beam_) {
+    return false;
+  }
+  if (!beam_->work()) {
+    keep_least(report_.hop, beam_->hop());
+    beam_.reset();
+  }
+  return true;
+}
+
+bool Tracer::scan() {
+  if (!reader_ && open_next_run()) {
+    return true;
+  }
+  if (!reader_) {
+    for (const auto& [candidate, way] : nearest_->states()) {
+      ++report_.distances[candidate.distance];
+    }
+    return false;
+  }
+  const std::span<const uint64_t> states = reader_->next().value_or(std::span<const uint64_t>());
+  if (states.empty()) {
+    reader_.reset();
+    runs_.pop_back();
+  } else {
+    scan_states(states);
+  }
+  return true;
+}
+
+bool Tracer::open_next_run() {
+  Waypoints& waypoints = share_.recorder.waypoints;
+  const uint32_t level = waypoint_before(trail_);
+  if (!runs_.empty()) {
+    reader_.emplace(runs_.back(), trail_.state.size(), trail_.state.size());
+  } else if (!piece_ids_.empty()) {
+    const std::optional<Piece> piece =
+        waypoints.get(share_.partitions[opened_partitions_ - 1], piece_ids_.back());
+    runs_ = Waypoints::states_in(piece.value_or(Piece{}), level);
+    piece_ids_.pop_back();
+  } else if (opened_partitions_ < share_.partitions.size()) {
+    piece_ids_ = waypoints.piece_ids(share_.partitions[opened_partitions_++], level);
+  } else {
+    return false;
+  }
+  return true;
+}
+
+// A beam of one step that has room for all its starts finds the least predecessor among them.
+void Tracer::scan_states(std::span<const uint64_t> states) {
+  const size_t words = trail_.state.size();
+  report_.frontier.count += states.size() / words;
+  if (trail_.exact()) {
+    nearest_.emplace(trail_.state, states.size() / words);
+    nearest_->limit(report_.hop ? report_.hop->from.distance : UINT32_MAX);
+  }
+  for (; !states.empty(); states = states.subspan(words)) {
+    nearest_->offer(states.first(words));
+  }
+  if (trail_.exact()) {
+    beam_.emplace(share_.shard.expander(), *nearest_, 1);
+  }
+}
+
+void Tracer::close_scan(const RoundReport& all) {
+  const bool whole = all.frontier.count == ledger_[waypoint_before(trail_)].states.count;
+  if (!end_.check(whole, "the trace needs a level that was not kept", TroubleKind::kSearchAgain)) {
+    return;
+  }
+  if (trail_.exact()) {
+    if (end_.check(all.hop.has_value(), "a state of the trace has no predecessor")) {
+      close_hop(all);
+    }
+    return;
+  }
+  uint64_t nearer = 0;
+  uint32_t reach = 0;
+  for (auto it = all.distances.begin(); it != all.distances.end() && nearer < width_; ++it) {
+    reach = it->first;
+    nearer += it->second;
+  }
+  for (const auto& [candidate, way] : nearest_->states()) {
+    if (candidate.distance <= reach) {
+      report_.starts.insert(report_.starts.end(), candidate.state.begin(), candidate.state.end());
+    }
+  }
+  nearest_.emplace(trail_.state, width_);
+  round_ = Round::kGather;
+}
+
+void Tracer::close_gather(const RoundReport& all) {
+  round_ = Round::kHop;
+  if (!epoch_.leads()) {
+    return;
+  }
+  const size_t words = trail_.state.size();
+  for (size_t at = 0; at < all.starts.size(); at += words) {
+    nearest_->offer(std::span(all.starts).subspan(at, words));
+  }
+  beam_.emplace(share_.shard.expander(), std::move(*nearest_), trail_.level - waypoint_before(trail_));
+}
+
+void Tracer::close_hop(const RoundReport& all) {
+  const auto widest = static_cast<uint32_t>(kWidestBytes / (8 * trail_.state.size() + kCandidateBytes));
+  if (!all.hop) {
+    if (width_ < widest) {
+      begin_try(std::min(kWidening * width_, widest));
+    } else {
+      trail_.most_stride = trail_.level - waypoint_before(trail_) > kLeastStride ? kLeastStride : 1;
+      begin_hop();
+    }
+    return;
+  }
+  const uint32_t level = waypoint_before(trail_);
+  if (end_.check(level + all.hop->steps.size() == trail_.level, "a hop has the wrong length")) {
+    trail_.steps.insert(trail_.steps.end(), all.hop->steps.begin(), all.hop->steps.end());
+    trail_.state = all.hop->from.state;
+    progress_.level = trail_.level = level;
+    begin_hop();
+  }
+}
+
+}  // namespace ringcheck::search
