@@ -86,7 +86,7 @@ def test_a_short_job_passes_a_long_one_which_then_goes_on(cluster):
     assert (short["verdict"], short["states"]) == ("safe", 25 ** 5)
     assert cluster.call(0, f"/jobs/{long['job']}")["verdict"] is None
     [long] = cluster.jobs("wait", long["job"])
-    assert (long["verdict"], long["states"]) == ("safe", 36 ** 5)
+    assert (long["verdict"], long["states"], long["recoveries"]) == ("safe", 36 ** 5, 0)
     log = (cluster.dir / "logs" / "worker-0.log").read_text()
     epochs = [line for line in log.splitlines() if f"job {long['job']} begins" in line]
     assert " from level 0 " not in epochs[-1]

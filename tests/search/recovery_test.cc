@@ -26,13 +26,13 @@ class Recovery : public testing::Test {
   }
 
   // Announces the group as it now is, and checks the answer. Returns the level that the search went on from.
-  uint32_t resume() {
+  uint32_t resume(bool suspended = false) {
     group.assign();
     group.run_until([&] { return group.leader().status().term == group.assignment.term; });
     const uint32_t level = group.leader().status().level;
     const SearchOutcome outcome = group.finish();
     expect_same_answer(outcome, on_one_thread(deep_lanes()));
-    EXPECT_GE(outcome.recoveries, 1);
+    EXPECT_EQ(outcome.recoveries == 0, suspended);
     EXPECT_EQ(group.leader().status().failed_checks, 0);
     return level;
   }
@@ -121,7 +121,7 @@ TEST_F(Recovery, ASuspendedJobGoesOnElsewhereThoughOneDiskIsGone) {
   }
   group.assignment.suspend = false;
   group.add_members(2);
-  EXPECT_EQ(resume(), level);
+  EXPECT_EQ(resume(true), level);
 }
 
 TEST_F(Recovery, ASmallJobCanBeSuspendedToo) {
@@ -134,7 +134,7 @@ TEST_F(Recovery, ASmallJobCanBeSuspendedToo) {
   ASSERT_TRUE(group.run_until([&] { return group.leader().status().phase == MemberPhase::kSuspended; }));
   restart(group.any_member(), &MemoryDisk::cut_power);
   group.assignment.suspend = false;
-  EXPECT_GE(resume(), 20);
+  EXPECT_GE(resume(true), 20);
 }
 
 TEST_F(Recovery, AfterAPowerCutTheSearchGoesOnFromTheLogs) {

@@ -72,6 +72,7 @@ struct History {
   uint32_t recoveries = 0;
   uint32_t failed_checks = 0;
   uint32_t most_members = 0;
+  uint32_t suspensions = 0;  // Odd while the job is suspended.
 };
 
 // Adds the points of `from` to `into`.
