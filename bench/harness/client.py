@@ -26,7 +26,7 @@ class Client:
         self.addresses = [(node["host"], node["api_port"]) for node in cluster["coordinators"]]
         self.current = 0
         self.tls = None
-        if any(host != "127.0.0.1" for host, _ in self.addresses):
+        if "authority" in cluster and any(host != "127.0.0.1" for host, _ in self.addresses):
             self.tls = ssl.create_default_context(cadata=cluster["authority"] + cluster.get("api_ca", ""))
 
     def connection(self, index: int) -> http.client.HTTPConnection:
@@ -65,7 +65,7 @@ class Client:
     def submit(self, user: str, jobs: list[Job]) -> list[str]:
         """The ids of the jobs, which are searched even if the cluster has seen them before."""
         def entry(job: Job) -> Json:
-            file = local.EXAMPLES / f"{job.family}.ring"
+            file = local.family_file(job.family)
             variant = {"files": [{"name": file.name, "text": file.read_text()}],
                        "defines": {name: str(value) for name, value in job.defines.items()}}
             limits = {"max_states": job.max_states, "workers": job.workers}

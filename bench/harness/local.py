@@ -12,6 +12,7 @@ from typing import Any, Mapping, Sequence
 
 BENCH = Path(__file__).resolve().parents[1]
 EXAMPLES = BENCH.parent / "examples"
+FROZEN = BENCH / "wide-night"  # Among them the examples of 0.1.0.
 RINGCHECK = os.environ.get("RINGCHECK", str(BENCH.parent / "build" / "ringcheck"))
 
 Json = dict[str, Any]
@@ -22,6 +23,10 @@ Defines = Mapping[str, int | str]
 class Run:
     seconds: float  # From the start of the process to its exit.
     result: Json
+
+
+def family_file(family: str) -> Path:
+    return (EXAMPLES if family == "lanes" else FROZEN) / f"{family}.ring"
 
 
 def flags(defines: Defines) -> list[str]:

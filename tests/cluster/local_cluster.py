@@ -42,11 +42,12 @@ class LocalCluster:
         self.port = port
         self.file = self.dir / "cluster.json"
         self.children = []
+        self.program = RINGCHECK
 
     def run(self, *arguments, token=None, timeout_s=300):
         """Runs ringcheck as a client of this cluster."""
         environment = {**os.environ, "RINGCHECK_CLUSTER": str(self.file), "RINGCHECK_TOKEN": token or ""}
-        return subprocess.run([RINGCHECK, *map(str, arguments)], env=environment, text=True,
+        return subprocess.run([self.program, *map(str, arguments)], env=environment, text=True,
                               capture_output=True, timeout=timeout_s)
 
     def jobs(self, *arguments, **options):

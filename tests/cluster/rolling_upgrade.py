@@ -1,0 +1,149 @@
+"""Upgrades a cluster of 0.1.0 node by node while users submit, and checks every job that was acknowledged.
+
+It needs that release's binary in RINGCHECK_OLD, so `scripts/test-upgrade` runs it.
+"""
+import functools
+import itertools
+import json
+import os
+import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from first_release import unpack_sources
+from local_cluster import COORDINATORS, RINGCHECK, LocalCluster, eventually
+
+OLD = os.environ["RINGCHECK_OLD"]
+PORT = 29500
+WORKERS = 3
+JOBS_A_STAGE = 30
+VARIANTS = [
+    ("silent-sends.ring",), ("examples/lanes.ring",), ("examples/standby-replay.ring",),
+    ("examples/fetch-add-tail.ring", "-DBUG=BLIND_RETRY"), ("examples/pull-credits.ring", "-DBUG=READ_ONCE"),
+    ("examples/shared-inbox.ring",), ("examples/lanes.ring", "-DLANES=4", "-DSTATES=40")]
+
+
+class Users:
+    """Two submit with each version's command. All that they are told is kept."""
+
+    def __init__(self, cluster, sources):
+        self.cluster, self.sources = cluster, sources
+        self.numbers = itertools.count()
+        self.over = threading.Event()
+        self.acknowledged = []  # The variant and the job.
+        self.answers = {}  # The first that was seen of each finished job.
+
+    def submit(self, program):
+        client = LocalCluster(self.cluster.dir, PORT)
+        client.program = program
+        while not self.over.wait(0.1):
+            number = next(self.numbers)
+            file, *defines = variant = VARIANTS[number % len(VARIANTS)]
+            options = [["--no-reuse"], [], ["--assumptions"] * (program != OLD)][number % 3]
+            command = ["submit", self.sources / file, *defines, *options, "--key", number, "--json"]
+            printed = eventually(lambda: client.run(*command).stdout, 120)
+            self.acknowledged.append((variant, json.loads(printed)))
+
+    def watch(self):
+        for index in itertools.cycle(COORDINATORS):
+            if self.over.wait(0.2):
+                return
+            status, page = self.cluster.api(index, "/api/v1/jobs?state=finished&limit=1000")
+            for job in page["jobs"] if status == 200 else []:
+                self.answers.setdefault(job["job"], job)
+
+    def await_jobs(self):
+        goal = len(self.acknowledged) + JOBS_A_STAGE
+        eventually(lambda: len(self.acknowledged) >= goal, 120)
+
+
+def restart_worker(cluster, number):
+    listing = json.loads(cluster.file.read_text())
+    node = listing["nodes"][len(COORDINATORS) + number]
+    cluster.kill(node["name"])
+    command = [RINGCHECK, "worker", "--cluster", cluster.file, "--dir", node["dir"], "--name", node["name"],
+               "--port", str(PORT + 9 + number), "--memory", "1G"]
+    with open(cluster.dir / "logs" / f"{node['name']}.log", "a") as log:
+        cluster.children.append(subprocess.Popen(command, stdout=log, stderr=log))
+    node["pid"] = cluster.children[-1].pid
+    cluster.write_listing(listing)
+
+
+def upgrade(cluster, users, plan):
+    leader = cluster.await_ready()
+    coordinators = sorted(COORDINATORS, key=lambda index: (index == leader) != (plan == "scheduler first"))
+    early = {"workers first": WORKERS, "crashes": 1}.get(plan, 0)
+    for number in range(early):
+        users.await_jobs()
+        restart_worker(cluster, number)
+    for index in coordinators:
+        users.await_jobs()
+        (cluster.kill if plan == "crashes" else cluster.stop)(index)
+        users.await_jobs()
+        cluster.start_coordinator(index)
+        cluster.await_ready()
+    for number in range(early, WORKERS):
+        users.await_jobs()
+        restart_worker(cluster, number)
+    users.await_jobs()
+
+
+def answer(result):
+    violation = result["violation"] or {}
+    return [result[key] for key in ("verdict", "states", "depth", "digest")], violation.get("kind")
+
+
+def check_jobs(cluster, users):
+    @functools.cache
+    def expected(fabric, file, *defines):
+        command = [OLD if fabric == 1 else RINGCHECK, "check", users.sources / file, *defines, "--json"]
+        return answer(json.loads(subprocess.run(command, capture_output=True).stdout))
+
+    def check(job, variant):
+        assert answer(job) == expected(job["fabric_version"], *variant), job["job"]
+        assert (job["fabric_version"] == 2) == (job["build"] == cluster.call(0, "/cluster")["build"])
+        if job["verdict"] == "violation":
+            assert cluster.run("trace", job["job"], "--trace-out", cluster.dir / "trace").returncode == 0
+            replayed, = cluster.jobs("replay", cluster.dir / "trace")
+            assert replayed["fabric_version"] == job["fabric_version"]
+
+    ids = [job["job"] for _, job in users.acknowledged]
+    jobs = cluster.jobs("wait", *ids)
+    assert len(set(ids)) == len(ids) == sum(not job["weakens"] for job in cluster.jobs("status", "--all"))
+    for (variant, acknowledged), job in zip(users.acknowledged, jobs, strict=True):
+        assert job["key"] == acknowledged["key"]
+        check(job, variant)
+        for item in filter(lambda item: item["job"], job.get("weakenings", [])):
+            weakened = cluster.call(0, f"/jobs/{item['job']}")
+            if weakened["fabric_version"] == 2:
+                check(weakened, (*variant, f"-Dfabric.{item['setting']}={item['value']}"))
+            else:
+                assert weakened["verdict"] == "incomplete"
+    for job_id, first in users.answers.items():
+        assert all(cluster.call(index, f"/jobs/{job_id}").items() >= first.items() for index in COORDINATORS)
+    fabrics = [job["fabric_version"] for job in jobs]
+    assert {1, 2} == set(fabrics)
+    print(f"{len(jobs)} jobs checked: {fabrics.count(1)} on fabric 1, {fabrics.count(2)} on fabric 2")
+
+
+@pytest.mark.parametrize("plan", ["scheduler first", "scheduler last", "workers first", "crashes"])
+def test_rolling_upgrade(tmp_path_factory, plan):
+    cluster = LocalCluster(tmp_path_factory.mktemp("cluster"), PORT)
+    users = Users(cluster, tmp_path_factory.mktemp("sources"))
+    unpack_sources(users.sources)
+    cluster.program = OLD
+    cluster.up("--workers", WORKERS, "--worker-memory", "1G")
+    cluster.program = RINGCHECK
+    try:
+        with ThreadPoolExecutor() as pool:
+            tasks = [pool.submit(users.watch), *(pool.submit(users.submit, one) for one in [OLD, RINGCHECK] * 2)]
+            try:
+                upgrade(cluster, users, plan)
+            finally:
+                users.over.set()
+        for task in tasks:
+            task.result()
+        check_jobs(cluster, users)
+    finally:
+        cluster.down()
