@@ -137,7 +137,8 @@ def test_rolling_upgrade(tmp_path_factory, plan):
     cluster.program = RINGCHECK
     try:
         with ThreadPoolExecutor() as pool:
-            tasks = [pool.submit(users.watch), *(pool.submit(users.submit, one) for one in [OLD, RINGCHECK] * 2)]
+            tasks = [pool.submit(users.submit, program) for program in [OLD, RINGCHECK] * 2]
+            tasks.append(pool.submit(users.watch))
             try:
                 upgrade(cluster, users, plan)
             finally:

@@ -1,4 +1,4 @@
-"""The traces, results and job store that 0.1.0 wrote open whole, and keep the rules that they were found with."""
+"""What 0.1.0 stored opens whole, and keeps the rules that it was found with."""
 import json
 import subprocess
 
@@ -38,7 +38,8 @@ def test_the_traces_have_every_kind_of_violation_and_fault(traces):
 def test_each_trace_replays_to_the_same_violation(traces, tmp_path):
     for trace in traces:
         then = json.loads(trace.with_suffix(".json").read_text())
-        now = json.loads(replay(trace, "--json", "--trace-out", tmp_path / "copy", "--html", tmp_path / "page"))
+        outputs = ["--trace-out", tmp_path / "copy", "--html", tmp_path / "page"]
+        now = json.loads(replay(trace, "--json", *outputs))
         for key in "kind", "depth", "message", "file", "line":
             assert now["violation"][key] == then["violation"][key], trace
         assert (now["fabric_version"], now["build"], now["params"]) == (1, None, then["params"])
@@ -73,8 +74,8 @@ def test_all_that_the_store_held_is_there(cluster, index):
     for job, trace in cluster.said["traces"].items():
         assert cluster.exchange(index, f"/api/v1/jobs/{job}/trace")[1].decode() == trace
         assert OLDER_FABRIC in cluster.exchange(index, f"/api/v1/jobs/{job}/trace.html")[1].decode()
-    statuses = [cluster.api(index, "/api/v1/jobs", token=token)[0] for token in cluster.said["tokens"].values()]
-    assert statuses == [200, 401]
+    for user, status in ("ada", 200), ("bob", 401):
+        assert cluster.api(index, "/api/v1/jobs", token=cluster.said["tokens"][user])[0] == status
 
 
 @pytest.mark.parametrize("key, status", [("safe", 0), ("reused", 0), ("violation", 1), ("stuck", 1),
@@ -85,7 +86,8 @@ def test_a_result_is_shown_with_its_fabric(cluster, key, status):
 
 
 def test_unfinished_jobs_are_searched_on_the_newest_fabric(cluster):
-    running, queued, no_goal = cluster.jobs("wait", *(cluster.ids[key] for key in ("running", "queued", "no goal")))
+    ids = [cluster.ids[key] for key in ("running", "queued", "no goal")]
+    running, queued, no_goal = cluster.jobs("wait", *ids)
     assert {job["fabric_version"] for job in (running, queued, no_goal)} == {2}
     assert (running["verdict"], running["states"]) == ("safe", 80 ** 4)
     assert queued["verdict"] == cluster.jobs("check", cluster.dir / "silent-sends.ring")[0]["verdict"]
