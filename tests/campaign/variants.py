@@ -56,7 +56,8 @@ def parse(variant):
     """Its file, its parameters and its limits."""
     example, *settings = variant.split()
     pairs = [setting.split("=") for setting in settings]
-    return (ROOT / "examples" / f"{example}.ring", {name: value for name, value in pairs if name.isupper()},
+    folder = "examples" if example == "lanes" else "bench/wide-night"  # Those keep their sizes.
+    return (ROOT / folder / f"{example}.ring", {name: value for name, value in pairs if name.isupper()},
             {name: int(value) for name, value in pairs if name.islower()})
 
 

@@ -87,7 +87,10 @@ void hold_against_reference(const Specimen& specimen, const SearchLimits& limits
 
 void prepare(Specimen& specimen, const Recipe& recipe) {
   specimen.name = fmt::format("{} {}", recipe.example, recipe.defines);
-  const std::string file = fmt::format("{}/examples/{}.ring", RINGCHECK_SOURCE_DIR, recipe.example);
+  // The frozen designs keep their sizes when the examples change.
+  const std::string file =
+      fmt::format("{}/{}/{}.ring", RINGCHECK_SOURCE_DIR,
+                  recipe.example == "lanes" ? "examples" : "bench/wide-night", recipe.example);
   specimen.spec = {.variant = load_variant(file, recipe.defines),
                    .max_states = recipe.limits.max_states,
                    .max_depth = recipe.limits.max_depth};
