@@ -35,7 +35,7 @@ struct BenchOptions {
   bool disks = true;
   bool verbose = false;
   double loss_gap_s = 0;
-  double loss_at_s = 0;
+  uint64_t loss_at_states = 0;
   double replace_s = 0.02;
   double slowness = 1;
   double spread = 1;
@@ -58,9 +58,13 @@ class TimedGroup {
       start(0, member == 1 ? options_.slowness : 1 + (options_.spread - 1) * member / options_.members);
     }
     assign();
-    double next_loss_us = options_.loss_at_s > 0 ? options_.loss_at_s * 1e6 : draw_loss_gap_us();
+    double next_loss_us = draw_loss_gap_us();
     while (!nodes_[assignment_.leader]->member->outcome()) {
       Node& node = *nodes_[agenda_.begin()->second];
+      if (losses_ == 0 && node.id == assignment_.leader && options_.loss_at_states > 0 &&
+          node.member->status().states >= options_.loss_at_states) {
+        next_loss_us = node.due_us;
+      }
       if (node.due_us >= next_loss_us) {
         replace_one(next_loss_us);
         next_loss_us += draw_loss_gap_us();
@@ -211,7 +215,7 @@ int bench(int argc, char** argv) {
   app.add_option("--logging-percent", tuning.logging_percent);
   app.add_flag("!--no-disks", options.disks, "Keep no logs");
   app.add_option("--loss-gap-s", options.loss_gap_s, "Mean time between losses of a worker with its disk");
-  app.add_option("--loss-at-s", options.loss_at_s, "When the first loss comes");
+  app.add_option("--loss-at-states", options.loss_at_states, "When the first loss comes");
   app.add_option("--replace-s", options.replace_s);
   app.add_option("--slowness", options.slowness, "Of one member");
   app.add_option("--spread", options.spread, "The others range from 1 to so many times slower");

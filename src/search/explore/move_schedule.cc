@@ -40,7 +40,11 @@ MoveSchedule::MoveSchedule(const EpochView& epoch, const Ledger& ledger, MoveHis
       started_us_(setup_.now_us()),
       now_us_(started_us_),
       aged_us_(started_us_),
-      rate_us_(started_us_) {}
+      rate_us_(started_us_) {
+  if (epoch.plan.lost_holders) {
+    history_ = {};  // The imbalance that a loss leaves can be mended, whatever earlier moves did.
+  }
+}
 
 void MoveSchedule::closed_round(const RoundReport& all) {
   const uint64_t now_us = setup_.now_us();
