@@ -2,6 +2,8 @@
 import ctypes
 import json
 import os
+import re
+import shutil
 import signal
 import socket
 import subprocess
@@ -81,6 +83,22 @@ def test_a_worker_killed_during_a_walk_does_not_change_the_trace(cluster, tmp_pa
     subprocess.run([RINGCHECK, "check", *variant, "--trace-out", tmp_path / "check.trace"],
                    capture_output=True)
     assert (tmp_path / "cluster.trace").read_bytes() == (tmp_path / "check.trace").read_bytes()
+
+
+def test_a_worker_lost_with_its_disk_does_not_restart_the_search(cluster):
+    [job] = cluster.jobs("submit", LANES, "-D", "LANES=5", "-D", "STATES=45", "--workers", 2, "--no-reuse")
+    eventually(lambda: (cluster.call(0, f"/jobs/{job['job']}")["states"] or 0) > 45 ** 5 / 50)
+    drained, victim = [name for name, worker in workers(cluster).items() if job["job"] in worker["jobs"]]
+    # However slow the machine, a drain ends only when a checkpoint has been copied.
+    assert cluster.run("drain", drained, "--wait").returncode == 0
+    cluster.kill(victim)
+    shutil.rmtree(Path(cluster.nodes()[victim]["dir"]) / "logs")
+    assert cluster.run("drain", drained, "--undo").returncode == 0
+    [result] = cluster.jobs("wait", job["job"])
+    assert (result["verdict"], result["states"]) == ("safe", 45 ** 5), result["reason"]
+    logs = "".join(log.read_text() for log in cluster.dir.glob("logs/worker-*.log"))
+    levels = re.findall(rf"job {job['job']} begins .* from level (\d+) .*: a member was lost", logs)
+    assert levels and "0" not in levels
 
 
 def test_a_paused_worker_is_replaced_and_comes_back(cluster):
