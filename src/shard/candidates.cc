@@ -10,8 +10,8 @@ namespace {
 // One call decides those that the call before began to read: at most so many, in so many stretches of disk.
 constexpr size_t kCandidatesPerCall = 4096;
 constexpr size_t kReadsPerCall = 128;
-// Blocks with no more than this between them are read as one.
-constexpr uint64_t kGapBytes = 16 << 10;
+// Blocks that start no further apart than this are read as one.
+constexpr uint64_t kGapBytes = 12 << 10;
 constexpr uint64_t kMostReadBytes = 128 << 10;
 
 }  // namespace

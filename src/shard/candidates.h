@@ -33,11 +33,11 @@ class Candidates {
   void add(const Probe& probe);
 
   bool empty() const { return filling_.entries.empty() && !deciding(); }
-  bool deciding() const { return next_ < sorted_.entries.size(); }
-  // No more should be added until decide() has been called.
-  bool full() const {
-    return filling_.records.size() * sizeof(uint64_t) + filling_.entries.size() * sizeof(Entry) >=
-           batch_bytes_;
+  // Whether decide() should be called before more are added. A batch is decided while the next one fills its
+  // first half, which gives the disk time to read ahead.
+  bool due() const {
+    const size_t bytes = filling_.records.size() * sizeof(uint64_t) + filling_.entries.size() * sizeof(Entry);
+    return deciding() ? 2 * bytes * sorted_.entries.size() > unread_ * batch_bytes_ : bytes >= batch_bytes_;
   }
 
   // Looks up a few, and returns those that are not on disk. They last until the next call, and must go into
@@ -60,6 +60,7 @@ class Candidates {
     std::vector<uint64_t> records;
   };
 
+  bool deciding() const { return next_ < sorted_.entries.size(); }
   void read_ahead();
 
   const PageFile& file_;

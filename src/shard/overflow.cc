@@ -31,12 +31,14 @@ Overflow::Moved Overflow::make_room(std::span<Partition* const> partitions) {
   if (pause_ > 0) {
     --pause_;
   } else if (file_.exists() && arena_.crowded()) {
+    arena_.can_spill = true;
     uint64_t level_bytes = 0;
     for (const Partition* partition : partitions) {
       level_bytes += partition->frontier.spillable_bytes() + partition->found.spillable_bytes();
     }
     if (level_bytes <= arena_.used_bytes() / kLevelsShare && spill_slices(partitions)) return Moved::kSlices;
     if (spill_levels(partitions)) return Moved::kLevels;
+    arena_.can_spill = false;
     pause_ = kPauseCalls;
   }
   return arena_.split_due && split_a_slice(partitions) ? Moved::kSlices : Moved::kNothing;
@@ -88,7 +90,7 @@ bool Overflow::fold_filters(std::span<Partition* const> partitions) const {
   }
   const size_t before = arena_.used_bytes();
   if (bytes <= before / kFiltersShare) return false;
-  std::ranges::stable_sort(slices, {}, [](const Slice* slice) {
+  std::ranges::sort(slices, {}, [](const Slice* slice) {
     return std::ldexp(static_cast<double>(slice->heat + 1), kFoldCostBits * slice->run->folds()) /
            static_cast<double>(slice->run->filter_bytes());
   });
@@ -108,7 +110,7 @@ void Overflow::choose_victims(std::span<Partition* const> partitions) {
       ranked.emplace_back(cost / static_cast<double>(slice.table.bytes()), &slice);
     });
   }
-  std::ranges::stable_sort(ranked, {}, &std::pair<double, Slice*>::first);
+  std::ranges::sort(ranked, {}, &std::pair<double, Slice*>::first);
   for (size_t bytes = 0; victims_.size() < ranked.size() && bytes <= arena_.used_bytes() / kVictimsShare;) {
     victims_.push_back(ranked[victims_.size()].second);
     bytes += victims_.back()->table.bytes();

@@ -21,7 +21,7 @@ class Overflow {
   // What a call has moved.
   enum class Moved : uint8_t { kNothing, kLevels, kSlices };
 
-  Overflow(Arena& arena, PageFile& file) : arena_(arena), file_(file) {}
+  Overflow(Arena& arena, PageFile& file) : arena_(arena), file_(file) { arena.can_spill = file.exists(); }
 
   // Does a few milliseconds of splitting slices or of moving states to disk, if any is due.
   Moved make_room(std::span<Partition* const> partitions);

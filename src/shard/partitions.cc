@@ -55,8 +55,7 @@ void Partitions::clear(uint32_t partition) {
 // Works in rounds, so that one round's buckets are fetched from memory while the next round is hashed.
 bool Partitions::absorb(std::span<const uint64_t> records, Strays strays) {
   make_room();
-  if (candidates_.deciding()) settle();
-  while (candidates_.full()) settle();
+  while (candidates_.due()) settle();
   std::array<std::array<Probe, kRecordsPerRound>, 2> rounds;
   std::array<WordSums, kRecordsPerRound> all_sums;
   std::span<Probe> fetching;

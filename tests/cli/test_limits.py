@@ -48,7 +48,8 @@ def test_a_search_that_outgrows_its_memory_goes_on_with_the_same_answer(tmp_path
 
 @pytest.mark.parametrize("name", ["wide-choice", "wide-state"])
 def test_a_search_that_cannot_fit_fills_its_limits_and_is_incomplete(tmp_path, name):
-    result, memory_bytes, disk_bytes = measured_check(HERE / f"{name}.ring", "--disk", "40M", scratch=tmp_path)
+    variant = HERE / f"{name}.ring"
+    result, memory_bytes, disk_bytes = measured_check(variant, "--disk", "40M", scratch=tmp_path)
     assert result["verdict"] == "incomplete" and "256 MiB of memory and 40 MiB of disk" in result["reason"]
     assert 0.75 * LEAST_BYTES < memory_bytes <= LEAST_BYTES
     assert disk_bytes <= 40 << 20

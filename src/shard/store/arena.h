@@ -50,6 +50,7 @@ class Arena {
   // A table should be split rather than grow past this. One that is about to sets `split_due`.
   const size_t table_bytes;
   bool split_due = false;
+  bool can_spill = false;  // There is a disk, and it was not full when last tried.
 
  private:
   // A segment cut into blocks of one size.

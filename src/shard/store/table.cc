@@ -21,7 +21,8 @@ constexpr Loads kTightestLoads = {90, 81, 4};
 Loads loads_for(const Arena& arena) {
   const double fill = arena.fill();
   if (fill < 0.3) return {66, 33, 1};
-  if (fill < 0.6) return {82, 58, 2};
+  // The tightest tables cost more time than moving their excess to disk does.
+  if (fill < 0.6 || arena.can_spill) return {82, 58, 2};
   return kTightestLoads;
 }
 
