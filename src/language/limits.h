@@ -20,6 +20,7 @@ inline constexpr int64_t kCompletionQueues = 64;
 inline constexpr int64_t kElements = 16'384;  // Words of all hosts; and elements of all `var` arrays.
 inline constexpr int64_t kSpanWords = 64;
 inline constexpr int64_t kDepth = 255;
+inline constexpr int64_t kUnplaced = 256;
 inline constexpr int64_t kStores = 255;
 inline constexpr int64_t kFaults = 255;  // Of each kind.
 inline constexpr int64_t kMessages = 1'000'000'000;

@@ -102,10 +102,16 @@ struct QueuePair {
   bool reliable = false;
   uint32_t depth = 0;
   bool overflows = false;  // when_full = overflow.
+  bool frees_on_ack = false;
+  uint32_t unplaced = 0;
   Placement placement = Placement::kMessage;
   bool early_notice = false;
+  bool ordered_atomics = false;
   bool signaled = false;
   uint64_t completions = 0;  // A bit for each of Program::completion_queues that it names.
+
+  // Whether an unsignaled request keeps its place in the send queue until a later completion is polled.
+  bool holds_places() const { return overflows || !frees_on_ack; }
 };
 
 // A `completions` declaration. Its ends keep their completions, and it keeps their order.
@@ -208,7 +214,7 @@ struct Points {
     kStoresFull,   // The bound `stores` made a store wait.
     kFixed,
   };
-  // The bound `depth` made a step wait or a test fail, at one of these queues.
+  // A queue's bound made a step wait or a test fail: `unplaced` for the placement queue, else `depth`.
   enum Queue : uint32_t { kSendQueue, kPlacementQueue, kNoticeQueue, kQueues };
 
   struct Statement {

@@ -16,7 +16,7 @@ enum class ActionKind : uint8_t {
   kThread,  // Choice: `any`'s value less its lowest; else 2 * arm, plus 1 to force what a test looks for.
   kCommitStore,
   kFetch,   // Choice: which of the next request's unread source words.
-  kAccept,  // Of any packet but an atomic's.
+  kAccept,  // Of any packet but an ordered atomic's.
   kAtomic,
   kPlace,        // Choice: the position in the placement queue.
   kSample,       // Choice: which of the send queue's unsampled words.
@@ -28,6 +28,7 @@ enum class ActionKind : uint8_t {
   kTimeOutByLinkFailure,
   kTimeOutOnFailedPath,
   kKillAdapter,
+  kExecute,  // Choice: which of the atomics that have yet to run.
 };
 
 struct ActionRow {
@@ -66,6 +67,7 @@ constexpr ActionRow action_row(ActionKind kind) {
     case ActionKind::kTimeOutByLinkFailure: return like(StepKind::kTimeOutByLinkFailure, kOffItsQueuePair);
     case ActionKind::kTimeOutOnFailedPath: return like(StepKind::kTimeOutOnFailedPath, kOffItsQueuePair);
     case ActionKind::kKillAdapter: return like(StepKind::kKillAdapter, kOffItsQueuePair);
+    case ActionKind::kExecute: return like(StepKind::kExecute, kOffItsQueuePair);
   }
   return {};
 }

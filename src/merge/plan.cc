@@ -66,6 +66,7 @@ Direction plan_direction(const Plan& plan, EndId end) {
   direction.fences = requester.posts_any(replies) && a_post([&](const Post* post) {
                        return plan.program.exprs[post->fence].range.high != 0;
                      });
+  direction.defers_atomics = !queue_pair.ordered_atomics && requester.posts_any(is_atomic);
   return direction;
 }
 
@@ -94,7 +95,7 @@ Plan::Plan(const Program& checked, const MergeOptions& options)
 }
 
 Guards Plan::forces(Code code, EndId end) const {
-  const Guards lazily = kForceable & ~(program.queue_pair_of(end).overflows ? of(Condition::kRoom) : 0);
+  const Guards lazily = kForceable & ~(program.queue_pair_of(end).holds_places() ? of(Condition::kRoom) : 0);
   return directions[end].timing == Timing::kLazy ? kInstructions[code].needs() & lazily : 0;
 }
 

@@ -31,10 +31,11 @@ enum class Timing : uint8_t {
 struct Direction {
   bool used = false;
   Timing timing = Timing::kExplicit;
-  bool lazy_sources = false;   // Source words are read only when needed, or about to be overwritten.
-  bool eager_notices = false;  // A notice moves to the notice queue as soon as it can.
-  bool drops_packets = false;  // Packets that a responder in error will never accept are dead.
-  bool fences = false;         // A fence can make a request wait.
+  bool lazy_sources = false;    // Source words are read only when needed, or about to be overwritten.
+  bool eager_notices = false;   // A notice moves to the notice queue as soon as it can.
+  bool drops_packets = false;   // Packets that a responder in error will never accept are dead.
+  bool fences = false;          // A fence can make a request wait.
+  bool defers_atomics = false;  // It has atomics, and each runs in a step after its accept.
 };
 
 // A thread that rests at such a step on an end could cut off lazy accepts into that end, or its lazy

@@ -105,8 +105,9 @@ json bounds_json(const Program& program, const std::vector<bool>& reached) {
     queue_pairs.back()["name"] = pair.name;
     for (const auto queue : {Points::kSendQueue, Points::kPlacementQueue, Points::kNoticeQueue}) {
       if (!reached[program.points.full(q, queue)]) continue;
-      waited.push_back({{"bound", "depth"},
-                        {"value", pair.depth},
+      const bool placement = queue == Points::kPlacementQueue;
+      waited.push_back({{"bound", placement ? "unplaced" : "depth"},
+                        {"value", placement ? pair.unplaced : pair.depth},
                         {"queue_pair", pair.name},
                         {"queue", kQueueNames[queue]}});
     }
@@ -128,8 +129,10 @@ json assumptions_json(const Program& program, const std::vector<bool>& reached) 
   list.push_back("no word is torn");
   list.push_back(program.cpu == Cpu::kTso ? "the CPU orders like x86"
                                           : "the CPU is sequentially consistent, which is stronger than x86");
-  list.push_back("an atomic runs before later writes");
-  list.push_back("`depth` receive buffers stay posted");
+  if (std::ranges::any_of(program.queue_pairs, &QueuePair::ordered_atomics)) {
+    list.push_back("with `atomics = ordered`, an atomic runs before later requests");
+  }
+  list.push_back("without a pool, an end starts with `depth` receives, and `recv` posts one again");
   list.push_back("no failed queue pair is reused");
   list.push_back("progress stays possible, though not every schedule need make it");
   if (reached[Points::kDrainedTrue]) list.push_back("`drained` outwaits the lifetime of every packet");

@@ -215,8 +215,9 @@ std::string grounds_text(const json& job, const TextStyle& style) {
     std::vector<std::string> waited;
     for (const json& wait : bounds.at("waited")) {
       const std::string name =
-          wait.contains("queue_pair") ? "`depth` of " + plain(wait.at("queue_pair")) : "`stores`";
-      if (waited.empty() || waited.back() != name) waited.push_back(name);
+          fmt::format("`{}`{}", plain(wait.at("bound")),
+                      wait.contains("queue_pair") ? " of " + plain(wait.at("queue_pair")) : "");
+      if (std::ranges::count(waited, name) == 0) waited.push_back(name);
     }
     out +=
         style.paragraph("Bounds:    ", (waited.empty() ? "none" : listed(waited, 8)) + " made a step wait.");

@@ -132,10 +132,9 @@ void expect_bounds_named(const Program& program, const std::vector<uint64_t>& le
   Program roomier = program;
   roomier.stores += reached[Points::kStoresFull] ? 0 : 1;
   for (uint32_t pair = 0; pair < program.queue_pairs.size(); ++pair) {
-    const bool named =
-        std::ranges::any_of(std::array{Points::kSendQueue, Points::kPlacementQueue, Points::kNoticeQueue},
-                            [&](Points::Queue queue) { return reached[program.points.full(pair, queue)]; });
-    roomier.queue_pairs[pair].depth += named ? 0 : 1;
+    const auto named = [&](Points::Queue queue) { return reached[program.points.full(pair, queue)]; };
+    roomier.queue_pairs[pair].depth += named(Points::kSendQueue) || named(Points::kNoticeQueue) ? 0 : 1;
+    roomier.queue_pairs[pair].unplaced += named(Points::kPlacementQueue) ? 0 : 1;
   }
   const ReferenceOptions options{.max_states = std::reduce(levels.begin(), levels.end())};
   expect(check_reference(*merged_semantics(roomier), options).levels == levels,

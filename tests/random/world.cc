@@ -54,6 +54,9 @@ std::string random_settings(Dice& dice, bool is_array, int reliable_percent, int
   set(reliable_percent, "reliable", {"true", "true", "true", "false"});
   set(80, "depth", {std::to_string(least_depth), "2", "2", "3"});
   set(15, "when_full", {"overflow", "overflow", "wait"});
+  set(100, "frees", {"poll", "ack"});
+  set(40, "unplaced", {"1", "2", "3"});
+  set(100, "atomics", {"any", "any", "ordered"});
   set(55, "placement", {"any", "any", "word", "word", "message"});
   set(30, "notice", {"early", "early", "ordered"});
   return text;

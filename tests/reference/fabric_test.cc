@@ -38,7 +38,7 @@ TEST(Fabric, EncodingKeepsEveryField) {
                         {{Status::kFlushed, 9, 2}},
                         3,
                         {{Verb::kRead, true, true, 1, 2, 3, 4, 5, 0, {{Datum::kHeld, 7}}, 8, 9, 10}, {}},
-                        {{Verb::kSend, false, false, 1, 2, 3, -4}},
+                        {{Verb::kSend, false, 1, 2, 3, -4}},
                         {{Pending::kNotice, false, 1, 2}},
                         {5}});
   std::string bytes = "left over";

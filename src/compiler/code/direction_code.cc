@@ -89,7 +89,7 @@ void DirectionCode::push_dues(const Post& post, const PostOperands& operands) co
     if (kind == Due::kSample) {
       entry.emplace_back(Part::kAddress, operands.remote + (state_.sampled.base(post.remote.array) + word));
     }
-    if (kind == Due::kSample || kind == Due::kResult) {
+    if (has_local(kind)) {
       entry.emplace_back(Part::kLocal, operands.local + (state_.results.base(post.local.array) + word));
     }
     state_.requests.push(code_, entry);
@@ -120,12 +120,12 @@ std::pair<Value, Value> DirectionCode::take_completion() const {
   const Value id = completions.get(code_, 0, Part::kId);
   const Value failed =
       codegen_.plan.can_fail[end_] ? completions.size(code_) == state_.failures.get(code_) : 0;
-  const Value retry_exceeded = state_.retry_exceeded.get(code_);
+  const Value first = state_.first_failure.get(code_);
   state_.places.add(code_, 0 - completions.get(code_, 0, Part::kPlaces));
   state_.failures.add(code_, 0 - failed);
-  state_.retry_exceeded.set(code_, retry_exceeded && !failed);
+  state_.first_failure.set(code_, select(failed, 0, first));
   completions.remove(code_, 0);
-  return {select(failed, 2 - retry_exceeded, 0), id};
+  return {select(failed, select(first == 0, kFlushed, first + (first >= kFlushed)), 0), id};
 }
 
 Value DirectionCode::take_notice() const {

@@ -44,8 +44,11 @@ class DirectionCode {
   void take_eager_steps();
   void come_to_rest();
 
+  // Atomics that keep no order (direction_execute.cc).
+  void execute(Value index);
+
   // Errors (direction_errors.cc).
-  void requester_fails(bool timed_out);
+  void requester_fails(int64_t first_status);
   void responder_fails() const;
   void lose_placement_queue();
   void drop_packets() const;
@@ -60,10 +63,12 @@ class DirectionCode {
   Value buffered_places(uint32_t except_thread = kNone) const;  // Kept for posts in store buffers.
   Value has_notice() const { return state_.notices.size(code_) != 0; }
   Value notices_full() const { return state_.notices.size(code_) >= queue_pair_.depth; }
-  Value drained() const { return error() && state_.items.size(code_) == 0; }
+  Value drained() const { return error() && state_.items.size(code_) == 0 && unexecuted() == 0; }
+  Value unexecuted() const { return state_.unexecuted.size(code_); }
   Value item(Value index, Part part) const { return state_.items.get(code_, index, part); }
   Value item_is(Value index, Item kind) const { return state_.item_kinds.is(item(index, Part::kKind), kind); }
   Value item_is_atomic(Value index) const;
+  Value runs_on_accept(Value index) const { return plan_.defers_atomics ? 0 : item_is_atomic(index); }
   Value source_of(Value index) const { return item(index, Part::kValue) - state_.items.low(Part::kValue); }
   bool lazy() const { return plan_.timing == Timing::kLazy; }
 
@@ -86,8 +91,12 @@ class DirectionCode {
   void push_dues(const Post& post, const PostOperands& operands) const;
   void complete(Value id) const;
   void acknowledge_oldest() const;
+  Value count_placing(Item kind) const;
   void accept();
   void accept_probe(Value at) const;
+  void accept_atomic(Value at) const;
+  Value update_waits() const;
+  Value run_first_item() const;
   void note_accepted() const;
   void fetch_item(Value index) const;
   void fetch_sources();
@@ -95,7 +104,7 @@ class DirectionCode {
   Value first_untransmitted() const;
   void remove_item(Value index);
   void move_notice();
-  void finish_flush(Value index) const;
+  void finish_serving(Value index) const;
   void truncate_items(Value size) const;
   void forget_dead_completions() const;
 
@@ -109,6 +118,6 @@ class DirectionCode {
 };
 
 // Puts an end in error, unless it is, and gives the wake set.
-int64_t fail_end(std::vector<DirectionCode>& directions, EndId end, bool timed_out);
+int64_t fail_end(std::vector<DirectionCode>& directions, EndId end, int64_t first_status);
 
 }  // namespace ringcheck::compiler

@@ -14,8 +14,8 @@ void DirectionCode::truncate_items(Value size) const {
 
 void DirectionCode::drop_packets() const { truncate_items(placing()); }
 
-void DirectionCode::requester_fails(bool timed_out) {
-  call(Routine::kFail, timed_out ? 1 : 0, [&] {
+void DirectionCode::requester_fails(int64_t first_status) {
+  call(Routine::kFail, failure_code(first_status), [&] {
     code_.leave_if(error(), 0);
     fetch_sources();
     truncate_items(first_untransmitted());
@@ -27,12 +27,13 @@ void DirectionCode::requester_fails(bool timed_out) {
     });
     state_.requests.truncate(code_, 0);
     state_.accepted.set(code_, 0);
-    state_.retry_exceeded.set(code_, code_.argument());
+    state_.first_failure.set(code_, code_.argument());
     state_.error.set(code_, 1);
   });
 }
 
 void DirectionCode::responder_fails() const {
+  state_.unexecuted.truncate(code_, 0);
   if (plan_.drops_packets) {
     drop_packets();
   }
@@ -53,16 +54,16 @@ void DirectionCode::forget_dead_completions() const {
   code_.when(dead, [&] {
     state_.completions.truncate(code_, 0);
     for (const Column* count :
-         {&state_.failures, &state_.retry_exceeded, &state_.unsignaled, &state_.places}) {
+         {&state_.failures, &state_.first_failure, &state_.unsignaled, &state_.places}) {
       count->set(code_, 0);
     }
   });
 }
 
-int64_t fail_end(std::vector<DirectionCode>& directions, EndId end, bool timed_out) {
+int64_t fail_end(std::vector<DirectionCode>& directions, EndId end, int64_t first_status) {
   DirectionCode& sending = directions[end];
   const DirectionCode& receiving = directions[peer_of(end)];
-  sending.requester_fails(timed_out);
+  sending.requester_fails(first_status);
   receiving.responder_fails();
   return sending.wake_self() | sending.wake_senders() | receiving.wake_receivers();
 }

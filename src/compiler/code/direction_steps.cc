@@ -62,21 +62,33 @@ void DirectionCode::accept_probe(Value at) const {
   });
 }
 
+Value DirectionCode::count_placing(Item kind) const {
+  const Cell count = code_.cell(0);
+  code_.for_range(0, placing(), [&](Value index) { count.set(count.get() + item_is(index, kind)); });
+  return count.get();
+}
+
 void DirectionCode::accept() {
   const Value at = placing();
   const Value unread = item_is(at, Item::kSource);
   code_.leave_if(!has_packets() || (!plan_.drops_packets && responder_error()) || item(at, Part::kFence) ||
-                     item_is_atomic(at) || (!plan_.lazy_sources && unread),
+                     runs_on_accept(at) || (!plan_.lazy_sources && unread),
                  0);
   code_.when(item_is(at, Item::kProbe), [&] { accept_probe(at); });
+  code_.when(plan_.defers_atomics ? item_is_atomic(at) : 0, [&] { accept_atomic(at); });
   const auto wait_if = [&](Value full, Points::Queue queue) {
     code_.when(full, [&] {
       code_.reach(codegen_.program.points.full(end_ / 2, queue));
       code_.leave(0);
     });
   };
+  const Value immediate =
+      state_.item_kinds.has(Item::kImmediate) ? item_is(at + !item(at, Part::kLast), Item::kImmediate) : 0;
+  code_.when(item_is(at, Item::kNotice) || immediate, [&] {
+    wait_if(state_.notices.size(code_) + count_placing(Item::kNotice) >= queue_pair_.depth,
+            Points::kNoticeQueue);
+  });
   const auto raise_early = [&](Value index) {
-    wait_if(notices_full(), Points::kNoticeQueue);
     state_.notices.push(code_, {{Part::kValue, item(index, Part::kValue)}});
     state_.items.remove(code_, index);
   };
@@ -85,20 +97,21 @@ void DirectionCode::accept() {
     note_accepted();
     code_.leave(1);
   });
-  wait_if((state_.has_long_requests ? state_.placing_requests.get(code_) : at) >= queue_pair_.depth,
-          Points::kPlacementQueue);
+  const Value updates = plan_.defers_atomics ? item_is(0, Item::kUpdate) : 0;  // Execute needs no place.
+  wait_if(
+      (state_.has_long_requests ? state_.placing_requests.get(code_) : at) - updates >= queue_pair_.unplaced,
+      Points::kPlacementQueue);
   const Cell last = code_.cell(item(at, Part::kLast));
-  code_.when(state_.item_kinds.has(Item::kImmediate) ? !last.get() && item_is(at + 1, Item::kImmediate) : 0,
-             [&] {
-               if (queue_pair_.early_notice) {
-                 raise_early(at + 1);
-                 state_.items.set(code_, at, Part::kLast, 1);
-               } else {
-                 state_.items.set(code_, at + 1, Part::kKind, state_.item_kinds.code(Item::kNotice));
-                 state_.placing.add(code_, 1);
-               }
-               last.set(1);
-             });
+  code_.when(immediate, [&] {
+    if (queue_pair_.early_notice) {
+      raise_early(at + 1);
+      state_.items.set(code_, at, Part::kLast, 1);
+    } else {
+      state_.items.set(code_, at + 1, Part::kKind, state_.item_kinds.code(Item::kNotice));
+      state_.placing.add(code_, 1);
+    }
+    last.set(1);
+  });
   code_.when(plan_.lazy_sources && unread, [&] { fetch_item(at); });
   state_.placing.add(code_, 1);
   code_.when(state_.has_long_requests ? last.get() : 1, [&] {
@@ -133,10 +146,8 @@ std::pair<Value, Value> DirectionCode::update_of(Verb verb, Value old) const {
   return {0, 0};
 }
 
-void DirectionCode::run_atomic() {
-  code_.repeat_while([&] { return lazy() && has_packets() && item_is(0, Item::kProbe); },
-                     [&] { code_.leave_if(!try_accept(), kNotEnabled); });
-  Value waits = !has_packets() || !item_is_atomic(0) || item(0, Part::kFence) || responder_error();
+Value DirectionCode::update_waits() const {
+  Value waits = 0;
   const Program& program = codegen_.program;
   for (EndId other = 0; other < program.ends(); ++other) {
     if (same_adapter(program, peer_of(other), peer_of(end_))) {
@@ -144,7 +155,12 @@ void DirectionCode::run_atomic() {
       waits = waits || (neighbour.placing() != 0 && neighbour.item_is(0, Item::kUpdate));
     }
   }
-  code_.leave_if(waits, kNotEnabled);
+  return waits;
+}
+
+// The oldest item is an atomic. It becomes its update, if it has one. Gives the word's old value.
+Value DirectionCode::run_first_item() const {
+  const Program& program = codegen_.program;
   const Value address = item(0, Part::kAddress);
   const Value old = codegen_.load(state_.targets, address);
   Value updates = 0;
@@ -167,6 +183,16 @@ void DirectionCode::run_atomic() {
   code_.when(
       updates, [&] { codegen_.for_word(state_.targets, address, queue_update); },
       [&] { state_.items.remove(code_, 0); });
+  return old;
+}
+
+void DirectionCode::run_atomic() {
+  code_.repeat_while([&] { return lazy() && has_packets() && item_is(0, Item::kProbe); },
+                     [&] { code_.leave_if(!try_accept(), kNotEnabled); });
+  code_.leave_if(
+      !has_packets() || !item_is_atomic(0) || item(0, Part::kFence) || responder_error() || update_waits(),
+      kNotEnabled);
+  const Value old = run_first_item();
   code_.when(!error(), [&] {
     const Value index = state_.accepted.get(code_);
     code_.when(due_is(index, Due::kResult), [&] { state_.requests.set(code_, index, Part::kValue, old); });
@@ -189,6 +215,10 @@ void DirectionCode::remove_item(Value index) {
   for (const auto& [thread, waiting] : state_.settles) {
     waiting.add(code_, 0 - (index < waiting.get(code_)));
   }
+  code_.for_range(0, unexecuted(), [&](Value atomic) {
+    const Value ahead = state_.unexecuted.get(code_, atomic, Part::kAhead);
+    state_.unexecuted.set(code_, atomic, Part::kAhead, ahead - (index < ahead));
+  });
   if (state_.item_kinds.has(Item::kProbe)) {
     code_.for_range(0, state_.accepted.get(code_), [&](Value request) {
       const Value ahead = due(request, Part::kAhead);
@@ -212,10 +242,6 @@ void DirectionCode::place(Value index) {
   const bool wakes_threads = !state_.settles.empty() || state_.item_kinds.has(Item::kNotice);
   const int64_t wakes = wake_on_accept() | (wakes_threads ? wake_receivers() : 0);
   code_.when(index.is(0) && item_is(0, Item::kNotice), [&] {
-    code_.when(notices_full(), [&] {
-      code_.reach(codegen_.program.points.full(end_ / 2, Points::kNoticeQueue));
-      code_.leave(kNoMoreChoices);
-    });
     move_notice();
     code_.leave(wakes);
   });
@@ -236,7 +262,7 @@ void DirectionCode::place(Value index) {
   code_.leave(wakes);
 }
 
-void DirectionCode::finish_flush(Value index) const {
+void DirectionCode::finish_serving(Value index) const {
   state_.requests.set(code_, index, Part::kKind,
                       state_.due_kinds.code(plan_.fences ? Due::kReply : Due::kNothing));
 }
@@ -248,7 +274,7 @@ void DirectionCode::sample(Value choice) {
     code_.repeat_while([&] { return state_.accepted.get(code_) <= index; },
                        [&] { code_.leave_if(lazy() ? !try_accept() : 1, kNoMoreChoices); });
     code_.leave_if(due(index, Part::kAhead), kNoMoreChoices);  // A later request waits for no less.
-    code_.when(due_is(index, Due::kFlush), [&] { finish_flush(index); });
+    code_.when(due_is(index, Due::kFlush), [&] { finish_serving(index); });
     code_.when(due_is(index, Due::kSample), [&] {
       state_.requests.set(code_, index, Part::kValue,
                           codegen_.load(state_.sampled, due(index, Part::kAddress)));
@@ -269,7 +295,7 @@ void DirectionCode::sample(Value choice) {
 void DirectionCode::acknowledge_oldest() const {
   code_.when(
       due(0, Part::kSignaled), [&] { complete(due(0, Part::kId)); },
-      [&] { queue_pair_.overflows ? state_.unsignaled.add(code_, 1) : state_.places.add(code_, -1); });
+      [&] { queue_pair_.holds_places() ? state_.unsignaled.add(code_, 1) : state_.places.add(code_, -1); });
   state_.requests.remove(code_, 0);
   state_.accepted.add(code_, -1);
 }
@@ -334,18 +360,16 @@ void DirectionCode::take_eager_steps() {
     again.set(0);
     if (plan_.timing == Timing::kEager) {
       code_.when(try_accept(), [&] { took(queue_pair_.early_notice ? wake_receivers() : 0); });
-      code_.for_range(
-          0, state_.due_kinds.has(Due::kFlush) ? state_.accepted.get(code_) : 0, [&](Value index) {
-            code_.when(due_is(index, Due::kFlush) && !due(index, Part::kAhead), [&] { finish_flush(index); });
-          });
+      code_.for_range(0, state_.due_kinds.has(Due::kFlush) ? state_.accepted.get(code_) : 0,
+                      [&](Value index) {
+                        code_.when(due_is(index, Due::kFlush) && !due(index, Part::kAhead),
+                                   [&] { finish_serving(index); });
+                      });
       code_.when(try_acknowledge(), [&] { took(wake_senders()); });
     }
     code_.when(moves_notices() && placing() != 0 && item_is(0, Item::kNotice), [&] {
-      code_.reach_if(notices_full(), codegen_.program.points.full(end_ / 2, Points::kNoticeQueue));
-      code_.when(!notices_full(), [&] {
-        move_notice();
-        took(wake_receivers());
-      });
+      move_notice();
+      took(wake_receivers());
     });
   };
   code_.repeat_while([&] { return again.get(); }, take_one_of_each);

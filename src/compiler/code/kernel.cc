@@ -144,7 +144,7 @@ class KernelWriter {
       layout_.failed_paths.set(code_, program_.queue_pair_of(action.actor).path, 1);
       code_.reach(Points::kLinkFailure);
     }
-    code_.leave(fail_end(directions_, action.actor, true) | direction.wake_on_accept());
+    code_.leave(fail_end(directions_, action.actor, kRetryExceeded) | direction.wake_on_accept());
   }
 
   void kill_adapter(EndId first) {
@@ -153,7 +153,7 @@ class KernelWriter {
     code_.reach(Points::kNicFailure);
     int64_t wakes = 0;
     for (const EndId end : unreliable_ends_of_adapter(program_, first)) {
-      wakes |= fail_end(directions_, end, false);
+      wakes |= fail_end(directions_, end, kFlushed);
       directions_[peer_of(end)].lose_placement_queue();
     }
     code_.leave(wakes);
@@ -181,6 +181,7 @@ class KernelWriter {
       case ActionKind::kTimeOut: case ActionKind::kTimeOutByLoss: case ActionKind::kTimeOutByLinkFailure:
       case ActionKind::kTimeOutOnFailedPath: return time_out(action, choice);
       case ActionKind::kKillAdapter: return kill_adapter(action.actor);
+      case ActionKind::kExecute: return direction->execute(choice);
     }
     // clang-format on
   }

@@ -78,7 +78,8 @@ class ScanWriter {
         by_position[action.actor].resize(thread.rests.size());
         by_position[action.actor][thread.position_of(action.pc)] |= uint64_t{1} << index;
       } else if (const StepRow::Subject subject = kSteps[kActions[action.kind].step].subject;
-                 subject == StepRow::kNoRequest || subject == StepRow::kItem) {
+                 subject == StepRow::kNoRequest || subject == StepRow::kItem ||
+                 subject == StepRow::kUnexecuted) {
         bits = bits | (may_be_enabled(action) != 0) << index;
       } else {
         by_end[action.actor].push_back(index);
@@ -108,12 +109,11 @@ class ScanWriter {
     }
     for (EndId end = 0; end < program_.ends(); ++end) {
       const DirectionCode& direction = directions_[end];
-      const Value arrives =
-          direction.placing() != 0 || (direction.has_packets() && !direction.error() &&
-                                       !direction.responder_error() && !direction.item(0, Part::kFence));
+      const Value arrives = direction.has_packets() && !direction.error() && !direction.responder_error() &&
+                            !direction.item(0, Part::kFence);
       const bool only_words = !layout_.directions[end].item_kinds.has(Item::kNotice);
-      busy = busy || (arrives && (only_words || !direction.notices_full()) &&
-                      (direction.placing() != 0 || !direction.item_is(0, Item::kProbe)));
+      busy = busy || direction.placing() != 0 ||
+             (arrives && (only_words || !direction.notices_full()) && !direction.item_is(0, Item::kProbe));
     }
     return busy;
   }
@@ -197,14 +197,16 @@ class ScanWriter {
         return codegen_.plan.directions[end].lazy_sources ? at_risk_[end] : direction.has_packets();
       case ActionKind::kAccept:
         return direction.has_packets() &&
-               (always() || (direction.error() && direction.notices_full()) || can_time_out(peer_of(end)) ||
-                a_thread_rests_at(cuts_off_accepts, peer_of(end)));
+               (always() || can_time_out(peer_of(end)) || a_thread_rests_at(cuts_off_accepts, peer_of(end)));
       case ActionKind::kAtomic:
         return direction.placing() == 0 && direction.has_packets() &&
                (direction.item_is_atomic(0) || direction.item_is(0, Item::kProbe));
       case ActionKind::kPlace:
         return direction.placing() > action.choice ||
-               (direction.lazy() && state.items.size(code_) > action.choice && !direction.item_is_atomic(0));
+               (direction.lazy() && state.items.size(code_) > action.choice && !direction.runs_on_accept(0));
+      case ActionKind::kExecute:
+        return direction.unexecuted() > action.choice ||
+               (direction.lazy() && direction.placing() == 0 && direction.has_packets());
       case ActionKind::kSample:
         return state.requests.size(code_) > action.choice;
       case ActionKind::kAcknowledge:

@@ -201,7 +201,7 @@ void ThreadWriter::write_instruction(Pc pc) {
     case Code::kHasRoom: write_test(pc, &DirectionCode::has_room); break;
     case Code::kFailed: write_test(pc, &DirectionCode::error); break;
     case Code::kDrained: write_test(pc, &DirectionCode::drained); break;
-    case Code::kClose: for_picked(pc, [&](EndId end) { wake(fail_end(directions_, end, false)); }); break;
+    case Code::kClose: for_picked(pc, [&](EndId end) { wake(fail_end(directions_, end, kFlushed)); }); break;
     case Code::kBeginSettle: for_picked(pc, [&](EndId end) { directions_[peer_of(end)].begin_settle(id_); }); break;
     case Code::kFinishSettle: for_picked(pc, [&](EndId end) { wait_if(settles(end), pc); }); break;
     case Code::kDeliver: for_picked(pc, [&](uint32_t stream) { write_delivery(at, stream); }); break;

@@ -62,7 +62,9 @@ void ThreadWriter::write_post(Pc pc, EndId end) const {
   if (!codegen_.program.queue_pair_of(end).overflows) {
     code_.when(!direction.has_room(), [&] {
       code_.reach(codegen_.program.points.full(end / 2, Points::kSendQueue));
-      force(pc, end, [&] { return direction.has_room(); });
+      if (codegen_.plan.forces(Code::kPost, end) != 0) {
+        force(pc, end, [&] { return direction.has_room(); });
+      }
       wait_if(!direction.has_room(), pc);
     });
   }

@@ -68,13 +68,13 @@ uint32_t add_dues(const Plan& plan, EndId end, const Post& post, DirectionLayout
   if (plan.usage.ends[end].ids_read) {
     include(layout.requests.range(Part::kId), program.exprs[post.id].range);
   }
-  if (due == Due::kFlush) {
+  if (due == Due::kFlush || due == Due::kExecuteOnly) {
     layout.due_kinds.add(plan.directions[end].fences ? Due::kReply : Due::kNothing);
   }
   if (due == Due::kSample) {
     layout.sampled.add(program, post.remote.array);
   }
-  if (due == Due::kSample || due == Due::kResult) {
+  if (has_local(due)) {
     layout.due_kinds.add(Due::kResult);
     layout.results.add(program, post.local.array);
     include(layout.requests.range(Part::kValue), program.arrays[post.remote.array].type);
@@ -86,6 +86,12 @@ void lay_out_direction(const Plan& plan, EndId end, DirectionLayout& layout, Pac
                        size_t component) {
   const QueuePair& queue_pair = plan.program.queue_pair_of(end);
   const uint32_t depth = plan.directions[end].used ? queue_pair.depth : 0;
+  // Without writes it holds only notices, which each have a receive, behind at most one update.
+  const EndUsage& usage = plan.usage.ends[end];
+  const bool defers = plan.directions[end].defers_atomics;
+  const uint32_t unplaced =
+      std::min(queue_pair.unplaced + (defers ? 1 : 0),
+               usage.posts_any(is_write) ? UINT32_MAX : depth + (usage.posts_any(is_atomic) ? 1 : 0));
   uint32_t longest = 1;
   uint32_t most_dues = 1;
   for (const Post* post : plan.usage.ends[end].posts) {
@@ -108,29 +114,36 @@ void lay_out_direction(const Plan& plan, EndId end, DirectionLayout& layout, Pac
   layout.items.range(Part::kLast) = Range(longest > 1 ? 0 : 1, 1);
   layout.items.range(Part::kAddress) = layout.targets.range();
   layout.items.range(Part::kFence) = Range(0, plan.directions[end].fences ? depth : 0);
-  layout.items.lay_out(2 * depth * longest, packer, component);
-  counter(layout.placing, depth * longest);
-  counter(layout.placing_requests, longest > 1 ? depth : 0);
+  layout.items.lay_out((depth + unplaced) * longest, packer, component);
+  counter(layout.placing, unplaced * longest);
+  counter(layout.placing_requests, longest > 1 ? unplaced : 0);
+  for (const Part part : {Part::kKind, Part::kAddress, Part::kValue, Part::kExpected}) {
+    layout.unexecuted.range(part) = layout.items.range(part);
+  }
+  layout.unexecuted.range(Part::kAhead) = Range(0, unplaced * longest);
+  layout.unexecuted.lay_out(defers ? depth : 0, packer, component);
   layout.notices.lay_out(layout.item_kinds.has(Item::kNotice) ? depth : 0, packer, component);
   for (const uint32_t thread : plan.usage.ends[peer_of(end)].settlers()) {
-    counter(layout.settles[thread], depth * longest);
+    counter(layout.settles[thread], unplaced * longest);
   }
 
   layout.requests.range(Part::kKind) = layout.due_kinds.range();
   layout.requests.range(Part::kLast) = Range(most_dues > 1 ? 0 : 1, 1);
   layout.requests.range(Part::kAddress) = layout.sampled.range();
   layout.requests.range(Part::kLocal) = layout.results.range();
-  layout.requests.range(Part::kAhead) = Range(0, layout.item_kinds.has(Item::kProbe) ? depth * longest : 0);
+  layout.requests.range(Part::kAhead) =
+      Range(0, layout.item_kinds.has(Item::kProbe) ? unplaced * longest : 0);
   layout.requests.lay_out(depth * most_dues, packer, component);
   counter(layout.accepted, depth * most_dues);
 
+  const bool holds_places = queue_pair.holds_places() && layout.requests.range(Part::kSignaled).low == 0;
   const bool completes = can_fail || layout.requests.range(Part::kSignaled).high != 0;
   layout.completions.range(Part::kId) = layout.requests.range(Part::kId);
-  layout.completions.range(Part::kPlaces) = Range(1, queue_pair.overflows ? queue_pair.depth : 1);
+  layout.completions.range(Part::kPlaces) = Range(1, holds_places ? queue_pair.depth : 1);
   layout.completions.lay_out(completes ? depth : 0, packer, component);
   counter(layout.failures, can_fail ? depth : 0);
-  counter(layout.retry_exceeded, can_fail && depth > 0 ? 1 : 0);
-  counter(layout.unsignaled, queue_pair.overflows ? depth : 0);
+  counter(layout.first_failure, can_fail && depth > 0 ? 1 : 0);
+  counter(layout.unsignaled, holds_places ? depth : 0);
   counter(layout.places, depth);
 }
 
@@ -263,6 +276,9 @@ std::vector<std::pair<const ExprId*, Type>> saved_operands(const Program& progra
 Due first_due(const Plan& plan, EndId end, const Post& post) {
   if (is_sampled(post.verb)) {
     return is_read(post.verb) ? Due::kSample : Due::kFlush;
+  }
+  if (is_atomic(post.verb) && plan.directions[end].defers_atomics) {
+    return plan.result_is_dead(post.remote.array, post.local.array) ? Due::kExecuteOnly : Due::kExecute;
   }
   if (has_result(post.verb) && !plan.result_is_dead(post.remote.array, post.local.array)) {
     return Due::kResult;

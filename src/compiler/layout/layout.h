@@ -58,11 +58,23 @@ constexpr Item atomic_item(Verb verb) {
 // What an unacknowledged request still needs besides being accepted. A read has one of these for each word.
 enum class Due : uint8_t {
   kNothing,
-  kReply,   // Nothing, but a fence may be waiting for its acknowledgement.
-  kFlush,   // To be sampled, once kAhead is 0.
-  kSample,  // Likewise: kAddress, for kLocal.
-  kResult,  // kValue, once accepted, to be returned to kLocal.
+  kReply,        // Nothing, but a fence may be waiting for its acknowledgement.
+  kFlush,        // To be sampled, once kAhead is 0.
+  kSample,       // Likewise: kAddress, for kLocal.
+  kResult,       // kValue, once accepted, to be returned to kLocal.
+  kExecute,      // To run, and then it is a kResult for kLocal.
+  kExecuteOnly,  // To run; its result is dead.
 };
+constexpr bool has_local(Due due) {
+  return due == Due::kSample || due == Due::kResult || due == Due::kExecute;
+}
+
+// What `poll` gives for an error, packed so that FLUSHED is 0.
+inline constexpr int64_t kRetryExceeded = 1;
+inline constexpr int64_t kFlushed = 2;
+constexpr int64_t failure_code(int64_t status) {
+  return status < kFlushed ? status : status == kFlushed ? 0 : status - 1;
+}
 
 // All that an end has posted, up to its peer's notice queue. In both queues kLast marks a request's last
 // entry.
@@ -76,17 +88,18 @@ struct DirectionLayout {
   bool has_long_requests = false;
   KindCodes<Item> item_kinds;
   Queue notices;
+  Queue unexecuted;                    // Accepted atomics: as they were as items, and kAhead.
   std::map<uint32_t, Column> settles;  // For each thread that can settle: how many items it still waits for.
 
   Queue requests;
   Column accepted;  // How many entries of `requests` have been.
   KindCodes<Due> due_kinds;
 
-  Queue completions;  // Those that are OK, then perhaps a RETRY_EXC, then the FLUSHED.
-  Column failures;    // How many are not OK.
-  Column retry_exceeded;
-  Column unsignaled;  // Places held under `overflow` for a later completion.
-  Column places;      // All that are taken in the send queue.
+  Queue completions;     // Those that are OK, then perhaps a RETRY_EXC, then the FLUSHED.
+  Column failures;       // How many are not OK.
+  Column first_failure;  // The status of the first of those, as failure_code() gives it.
+  Column unsignaled;     // Places held for a later completion.
+  Column places;         // All that are taken in the send queue.
 
   AddressSpace targets;  // Of items.
   AddressSpace sources;

@@ -208,6 +208,17 @@ void Queue::push(Emitter& code, const Entry& entry) const {
   size_.add(code, 1);
 }
 
+void Queue::insert(Emitter& code, Value index, const Entry& entry) const {
+  const Value end = size(code);
+  code.for_range(0, end - index, [&](Value moved) {
+    for (const Column& lane : lanes_) {
+      lane.set(code, end - moved, lane.get(code, end - moved - 1));
+    }
+  });
+  replace(code, index, entry);
+  size_.add(code, 1);
+}
+
 void Queue::replace(Emitter& code, Value index, const Entry& entry) const {
   for (size_t lane = 0; lane < lanes_.size(); ++lane) {
     lanes_[lane].set(code, index, pack(lane, entry));

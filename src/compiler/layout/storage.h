@@ -110,6 +110,7 @@ class Queue {
   using Entry = std::vector<std::pair<Part, Value>>;
   // Parts that are left out take their lowest value.
   void push(Emitter& code, const Entry& entry) const;
+  void insert(Emitter& code, Value index, const Entry& entry) const;
   void replace(Emitter& code, Value index, const Entry& entry) const;
   void remove(Emitter& code, Value index) const;
   void truncate(Emitter& code, Value size) const;

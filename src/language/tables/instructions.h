@@ -105,7 +105,7 @@ constexpr InstructionRow instruction_row(Code code) {
     case kPoll: return {.name = "poll", .on = kCall, .gives = kStatus, .waits_for = of(kCompletion), .words = kNoWords,
         .enables = of(kRoom), .disables = of(kCompletion), .commutes = kEagerly, .told = "polls"};
     case kRecv: return {.name = "recv", .on = kCall, .gives = kPayload, .waits_for = of(kNotice), .words = kNoWords,
-        .enables = of(kAccept, kPlace), .disables = of(kNotice), .commutes = kEagerly, .told = "receives on"};
+        .enables = of(kAccept), .disables = of(kNotice), .commutes = kEagerly, .told = "receives on"};
     case kHasCompletion: return test("has_completion", kCompletion, kUnlessTheyClash);
     case kHasNotice: return test("has_notice", kNotice, kUnlessTheyClash);
     case kHasRoom: return test("has_room", kRoom, kUnlessTheyClash);

@@ -56,6 +56,15 @@ inline constexpr auto kField = []<typename Owner, typename Value>(Value Owner::*
 using Fabric = SettingRow<Program>;
 using Pair = SettingRow<QueuePair>;
 
+template <int64_t Value>
+inline constexpr auto kAlways = [](const QueuePair&) { return Value; };
+
+// A full send queue of later writes must not push a write into memory. Under `frees = ack`, only this bound
+// paces a sender of unsignaled writes, so it is kept small.
+constexpr int64_t usual_unplaced(const QueuePair& pair) {
+  return pair.frees_on_ack ? pair.depth : std::max<int64_t>(pair.depth, 4) + 1;
+}
+
 // clang-format off
 inline constexpr std::array kFabricSettings = {
     Fabric{.name = "loss", .field = kField<&Program::loss>, .low = 0, .high = limits::kFaults, .weaker = {Weaker::kFaults}},
@@ -70,8 +79,11 @@ inline constexpr std::array kQueuePairSettings = {
     Pair{.name = "reliable", .field = kField<&QueuePair::reliable>, .kind = Pair::kFlag},
     Pair{.name = "depth", .field = kField<&QueuePair::depth>, .fallback = 4, .low = 1, .high = limits::kDepth},
     Pair{.name = "when_full", .field = kField<&QueuePair::overflows>, .kind = Pair::kChoice, .choices = {"wait", "overflow"}},
+    Pair{.name = "frees", .field = kField<&QueuePair::frees_on_ack>, .kind = Pair::kChoice, .fallback = 1, .first_fallback = kAlways<1>, .choices = {"poll", "ack"}},
+    Pair{.name = "unplaced", .field = kField<&QueuePair::unplaced>, .derived_fallback = usual_unplaced, .low = 1, .high = limits::kUnplaced},
     Pair{.name = "placement", .field = kField<&QueuePair::placement>, .kind = Pair::kChoice, .choices = {"message", "word", "any"}, .weaker = {Weaker::kWrites, "any"}},
     Pair{.name = "notice", .field = kField<&QueuePair::early_notice>, .kind = Pair::kChoice, .choices = {"ordered", "early"}, .weaker = {Weaker::kNotices, "early"}},
+    Pair{.name = "atomics", .field = kField<&QueuePair::ordered_atomics>, .kind = Pair::kChoice, .fallback = 1, .first_fallback = kAlways<1>, .choices = {"any", "ordered"}},
     Pair{.name = "signaled", .field = kField<&QueuePair::signaled>, .kind = Pair::kFlag, .fallback = 1, .reported = false},
     Pair{.name = "completions", .field = kField<&QueuePair::completions>, .kind = Pair::kNames, .reported = false},
 };

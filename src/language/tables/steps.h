@@ -22,13 +22,22 @@ enum class StepKind : uint8_t {
   kLosePacket,  // And retransmit. This and the next need FabricOptions::repaired_losses.
   kLoseAcknowledgement,
   kKillAdapter,
+  kExecute,  // An atomic that was accepted under `atomics = any`.
 };
 
 struct StepRow {
   // What Step::actor numbers. kPeer is an end too, but the step happens at the other end.
   enum Actor : uint8_t { kAThread, kEnd, kPeer, kAdapter };
   // What it works on: one of the actor's requests, packets or items. Step::request is only for kAnyRequest.
-  enum Subject : uint8_t { kNoRequest, kNextToSend, kOldestPacket, kItem, kAnyRequest, kOldestRequest };
+  enum Subject : uint8_t {
+    kNoRequest,
+    kNextToSend,
+    kOldestPacket,
+    kItem,
+    kAnyRequest,
+    kOldestRequest,
+    kUnexecuted
+  };
 
   std::string_view name;  // In trace files.
   Actor actor = kEnd;
@@ -50,7 +59,7 @@ inline constexpr Guards kTimeOuts = of(StepKind::kTimeOut, StepKind::kTimeOutByL
 inline constexpr Guards kErrorEnables = of(Condition::kInError, Condition::kCompletion, Condition::kIsDrained,
                                            StepKind::kVanish, StepKind::kTimeOut);
 inline constexpr Guards kErrorDisables = kTimeOuts | of(StepKind::kFetch, StepKind::kTransmit, StepKind::kAccept,
-    StepKind::kSample, StepKind::kAcknowledge, StepKind::kLosePacket, StepKind::kLoseAcknowledgement);
+    StepKind::kSample, StepKind::kExecute, StepKind::kAcknowledge, StepKind::kLosePacket, StepKind::kLoseAcknowledgement);
 
 constexpr StepRow step_row(StepKind kind) {
   using enum StepKind;
@@ -74,11 +83,11 @@ constexpr StepRow step_row(StepKind kind) {
     case kTransmit: return {.name = "transmit", .subject = kNextToSend, .words = kNoWords,
         .enables = of(kFetch, kAccept, kLosePacket), .disables = of(), .told = "transmits {request} on {qp}"};
     case kAccept: return {.name = "accept", .actor = kPeer, .subject = kOldestPacket, .words = {Access::kUpdated, 0},
-        .enables = of(kNotice, kIsDrained, kPlace, kSample, kAcknowledge, kLoseAcknowledgement),
-        .disables = of(kAccept, kVanish, kLosePacket),
+        .enables = of(kNotice, kIsDrained, kPlace, kSample, kExecute, kAcknowledge, kLoseAcknowledgement),
+        .disables = of(kExecute, kAccept, kVanish, kLosePacket),
         .told = "accepts {request} on {qp}", .told_of_word = "accepts {request} of {word} on {qp}"};
     case kPlace: return {.name = "place", .subject = kItem, .has_choices = true, .words = {0, Access::kTarget},
-        .enables = of(kNotice, kIsDrained, kSettled, kAccept, kSample), .disables = of(),
+        .enables = of(kNotice, kIsDrained, kSettled, kAccept, kSample, kExecute), .disables = of(),
         .told = "raises a notice| of {value} ({request}on {qp})",
         .told_of_word = "places {word}| = {value} ({request}on {qp})"};
     case kSample: return {.name = "sample", .actor = kPeer, .subject = kAnyRequest, .has_choices = true,
@@ -106,8 +115,11 @@ constexpr StepRow step_row(StepKind kind) {
         .words = kNoWords, .enables = of(kSample), .disables = spend_loss | of(kAcknowledge),
         .told = "loses the acknowledgement of {request} on {qp}, and retransmits"};
     case kKillAdapter: return {.name = "kill_adapter", .actor = kAdapter, .is_fault = true, .words = kNoWords,
-        .enables = kErrorEnables | of(kSettled, kAccept, kTimeOutOnFailedPath),
+        .enables = kErrorEnables | of(kSettled, kAccept, kExecute, kTimeOutOnFailedPath),
         .disables = kErrorDisables | of(kPlace, kKillAdapter), .told = "dies"};
+    case kExecute: return {.name = "execute", .actor = kPeer, .subject = kUnexecuted, .has_choices = true,
+        .words = {Access::kUpdated, 0}, .enables = of(kIsDrained, kPlace, kAcknowledge, kLoseAcknowledgement),
+        .disables = of(kAccept, kPlace, kSample, kExecute), .told_of_word = "runs {request} of {word} on {qp}"};
   }
   return {};
 }

@@ -77,8 +77,9 @@ class Scheduler {
 
   // Any step but a fault, if there is one, with no regard to speeds.
   Step pick_fairly(std::span<const Step> steps) {
-    return steps[below(
-        std::max<size_t>(std::ranges::count_if(steps, [](Step step) { return !is_fault(step.kind); }), 1))];
+    std::vector<Step> ordinary;
+    std::ranges::copy_if(steps, std::back_inserter(ordinary), [](Step step) { return !is_fault(step.kind); });
+    return ordinary.empty() ? steps[0] : ordinary[below(ordinary.size())];
   }
 
   // Holds back either the packets of an end that has just timed out, or the placing of them.

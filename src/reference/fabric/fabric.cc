@@ -18,7 +18,7 @@ constexpr uint64_t kMaxChoices = uint64_t{1} << 24;
 
 // An end that has no step of any kind.
 bool idle(const EndState& end) {
-  return end.requests.empty() && end.in_flight.empty() && end.placement.empty();
+  return end.requests.empty() && end.in_flight.empty() && end.placement.empty() && end.unexecuted.empty();
 }
 
 // No Step::which of this kind, actor and request is enabled from here up.
@@ -29,6 +29,9 @@ uint32_t which_limit(const State& state, Step step) {
   const EndState& end = state.ends[step.actor];
   if (kSteps[step.kind].subject == StepRow::kItem) {
     return end.placement.size();
+  }
+  if (kSteps[step.kind].subject == StepRow::kUnexecuted) {
+    return end.unexecuted.size();
   }
   const uint32_t request = rules::request_of(state, step);
   return request < end.requests.size() ? std::max<size_t>(end.requests[request].data.size(), 1) : 0;
@@ -172,6 +175,8 @@ bool Fabric::enabled(const State& state, Step step) const {
       return options_.repaired_losses && rules::can_repair_loss(program_, state, actor, kind);
     case StepKind::kKillAdapter:
       return rules::can_kill(*this, state, actor);
+    case StepKind::kExecute:
+      return rules::can_execute(*this, state, actor, which);
   }
   return false;
 }
@@ -197,6 +202,7 @@ Outcome Fabric::apply(State& state, Step step, Observer* observer) const {
     case StepKind::kLosePacket:
     case StepKind::kLoseAcknowledgement: rules::repair_loss(move, actor, kind); break;
     case StepKind::kKillAdapter: rules::kill(move, actor); break;
+    case StepKind::kExecute: rules::execute(move, actor, which); break;
   }
   // clang-format on
   rules::update_completion_queues(move);

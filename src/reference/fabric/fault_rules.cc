@@ -5,7 +5,9 @@
 
 namespace ringcheck::rules {
 
-void go_into_error(EndState& end, Status first) {
+void go_into_error(Move& move, EndId id, Status first) {
+  move.state.ends[peer_of(id)].unexecuted.clear();
+  EndState& end = move.state.ends[id];
   end.error = true;
   Status status = first;
   for (const Request& request : end.requests) {
@@ -45,7 +47,7 @@ void time_out(Move& move, EndId end, StepKind kind) {
     move.state.failed_paths[move.program.queue_pair_of(end).path] = 1;
     move.reach(Points::kLinkFailure);
   }
-  go_into_error(move.state.ends[end], Status::kRetryExceeded);
+  go_into_error(move, end, Status::kRetryExceeded);
 }
 
 // Lose a packet or an acknowledgement, and retransmit.
@@ -97,7 +99,7 @@ void kill(Move& move, uint32_t adapter) {
   state.failed_paths[move.fabric.adapters()[adapter].path] = 1;
   move.reach(Points::kNicFailure);
   for (const EndId end : move.fabric.adapters()[adapter].unreliable_ends) {
-    go_into_error(state.ends[end], Status::kFlushed);
+    go_into_error(move, end, Status::kFlushed);
     for (std::vector<Pending>& queue = state.ends[end].placement; !queue.empty(); queue.pop_back()) {
       note_departure(state, end, queue.size() - 1);
     }

@@ -135,9 +135,6 @@ void Fabric::observe(const State& state, Observer& observer) const {
   }
   for (EndId end = 0; end < program_.ends(); ++end) {
     observe_accept(state, end, observer);
-    if (rules::place_wait(program_, state, end, 0) == Wait::kForNoticeRoom) {
-      observer.reached(program_.points.full(end / 2, Points::kNoticeQueue));
-    }
   }
 }
 

@@ -17,12 +17,28 @@ bool update_pending(const Fabric& fabric, const State& state, EndId responder) {
   });
 }
 
+// A write holds its place from when its last word is accepted. Execute needs no place.
+uint32_t placement_places(const QueuePair& queue_pair, const EndState& end) {
+  return std::ranges::count_if(end.placement, [&](const Pending& item) {
+    return item.last && (item.kind != Pending::kUpdate || queue_pair.ordered_atomics);
+  });
+}
+
+uint32_t receives_taken(const Program& program, const State& state, EndId end) {
+  if (program.old.receives_are_endless && !program.queue_pair_of(end).early_notice) {
+    return 0;
+  }
+  return state.ends[end].notices.size() +
+         std::ranges::count(state.ends[end].placement, Pending::kNotice, &Pending::kind);
+}
+
 // Gives the word's old value.
 int64_t run_atomic(Move& move, const Packet& packet, EndState& responder) {
   const int64_t old = move.state.memory[packet.address];
   if (const std::optional<int64_t> update = update_of(packet, old)) {
     if (const auto fitted = move.fitted(packet.address, *update, "a " + std::string(name_of(packet.verb)))) {
-      responder.placement.push_back({.kind = Pending::kUpdate, .address = packet.address, .value = *fitted});
+      responder.placement.insert(responder.placement.begin(),
+                                 {.kind = Pending::kUpdate, .address = packet.address, .value = *fitted});
     }
   }
   return old;
@@ -81,7 +97,7 @@ bool can_transmit(const EndState& end) {
 void transmit(EndState& end) {
   Request& request = end.requests[next_to_transmit(end)];
   const uint32_t word = request.transmitted++;
-  Packet packet{.verb = request.verb, .first = word == 0, .last = request.transmitted == packets_of(request)};
+  Packet packet{.verb = request.verb, .last = request.transmitted == packets_of(request)};
   if (is_write(request.verb)) {
     packet.address = request.remote + word;
     packet.value = request.data[word].value;
@@ -118,19 +134,17 @@ Wait accept_wait(const Fabric& fabric, const State& state, EndId requester) {
     return Wait::kForOthers;
   }
   const Packet& packet = state.ends[requester].in_flight.front();
-  if (is_atomic(packet.verb)) {
+  const QueuePair& queue_pair = fabric.program().queue_pair_of(requester);
+  if (is_atomic(packet.verb) && queue_pair.ordered_atomics) {
     const bool clear = responder.placement.empty() && !update_pending(fabric, state, peer_of(requester));
     return clear ? Wait::kNot : Wait::kForOthers;
   }
-  const QueuePair& queue_pair = fabric.program().queue_pair_of(requester);
   const bool joins = is_write(packet.verb) || (is_send(packet.verb) && !queue_pair.early_notice);
-  if (joins && packet.first && placement_places(responder) >= queue_pair.depth) {
-    return Wait::kForPlacementRoom;
-  }
-  if (packet.notice && queue_pair.early_notice && responder.notices.size() >= queue_pair.depth) {
+  if (packet.notice && receives_taken(fabric.program(), state, peer_of(requester)) >= queue_pair.depth) {
     return Wait::kForNoticeRoom;
   }
-  return Wait::kNot;
+  return joins && placement_places(queue_pair, responder) >= queue_pair.unplaced ? Wait::kForPlacementRoom
+                                                                                 : Wait::kNot;
 }
 
 void accept(Move& move, EndId requester) {
@@ -148,7 +162,11 @@ void accept(Move& move, EndId requester) {
   } else if (packet.notice) {
     responder.placement.push_back({.kind = Pending::kNotice, .value = *packet.notice});
   }
-  const int64_t old = is_atomic(packet.verb) ? run_atomic(move, packet, responder) : 0;
+  const bool runs = is_atomic(packet.verb) && move.program.queue_pair_of(requester).ordered_atomics;
+  const int64_t old = runs ? run_atomic(move, packet, responder) : 0;
+  if (is_atomic(packet.verb) && !runs) {
+    sender.unexecuted.push_back({packet, static_cast<uint32_t>(responder.placement.size())});
+  }
 
   if (sender.error) {
     return;  // A late packet: its request is gone, so any result is dropped.
@@ -156,10 +174,40 @@ void accept(Move& move, EndId requester) {
   Request& request = *std::ranges::find_if(
       sender.requests, [](const Request& candidate) { return candidate.accepted < candidate.transmitted; });
   ++request.accepted;
-  if (is_atomic(request.verb)) {
+  if (runs) {
     request.data[0] = {Datum::kHeld, old};
   } else if (is_sampled(request.verb)) {
     request.ahead = responder.placement.size();
+  }
+}
+
+bool can_execute(const Fabric& fabric, const State& state, EndId requester, uint32_t index) {
+  const std::vector<Unexecuted>& atomics = state.ends[requester].unexecuted;
+  return index < atomics.size() && atomics[index].ahead == 0 &&
+         !update_pending(fabric, state, peer_of(requester));
+}
+
+void execute(Move& move, EndId requester, uint32_t index) {
+  EndState& sender = move.state.ends[requester];
+  EndState& responder = move.state.ends[peer_of(requester)];
+  const Packet packet = sender.unexecuted[index].packet;
+  sender.unexecuted.erase(sender.unexecuted.begin() + index);
+  const size_t items = responder.placement.size();
+  const int64_t old = run_atomic(move, packet, responder);
+  const uint32_t updates = responder.placement.size() - items;  // Ahead of all that still waits.
+  uint32_t passed = 0;
+  for (Request& request : sender.requests) {
+    const bool waits = request.accepted > 0 && any_at(request, Datum::kAwaited);
+    if (waits && is_atomic(request.verb) && passed++ == index) {
+      request.data[0] = {Datum::kHeld, old};
+    }
+    request.ahead += waits && is_sampled(request.verb) ? updates : 0;
+  }
+  for (Unexecuted& atomic : sender.unexecuted) {
+    atomic.ahead += updates;
+  }
+  for (ThreadState& thread : move.state.threads) {
+    thread.settle_ahead += thread.settle_end == peer_of(requester) && thread.settle_ahead > 0 ? updates : 0;
   }
 }
 
@@ -179,8 +227,8 @@ Wait place_wait(const Program& program, const State& state, EndId end, uint32_t 
   if (!std::all_of(queue.begin(), queue.begin() + item, can_pass)) {
     return Wait::kForOthers;
   }
-  const bool full =
-      queue[item].kind == Pending::kNotice && state.ends[end].notices.size() >= queue_pair.depth;
+  const bool full = program.old.receives_are_endless && queue[item].kind == Pending::kNotice &&
+                    state.ends[end].notices.size() >= queue_pair.depth;
   return full ? Wait::kForNoticeRoom : Wait::kNot;
 }
 
@@ -207,6 +255,9 @@ void place(Move& move, EndId end, uint32_t item) {
 void note_departure(State& state, EndId end, uint32_t item) {
   for (Request& request : state.ends[peer_of(end)].requests) {
     request.ahead -= item < request.ahead ? 1 : 0;
+  }
+  for (Unexecuted& atomic : state.ends[peer_of(end)].unexecuted) {
+    atomic.ahead -= item < atomic.ahead ? 1 : 0;
   }
   for (ThreadState& thread : state.threads) {
     if (thread.settle_end == end && item < thread.settle_ahead) {
@@ -266,7 +317,7 @@ void acknowledge(Move& move, EndId end, uint32_t word) {
   const Request request = take_oldest(requester.requests);
   if (request.signaled) {
     complete(requester, Status::kOk, request.id);
-  } else if (move.program.queue_pair_of(end).overflows) {
+  } else if (move.program.queue_pair_of(end).holds_places()) {
     ++requester.unsignaled;
   }
 }

@@ -64,6 +64,8 @@ void transmit(EndState& end);
 std::optional<int64_t> update_of(const Packet& packet, int64_t old);
 Wait accept_wait(const Fabric& fabric, const State& state, EndId requester);
 void accept(Move& move, EndId requester);
+bool can_execute(const Fabric& fabric, const State& state, EndId requester, uint32_t index);
+void execute(Move& move, EndId requester, uint32_t index);
 Wait place_wait(const Program& program, const State& state, EndId end, uint32_t item);
 void place(Move& move, EndId end, uint32_t item);
 bool can_sample(const State& state, EndId requester, uint32_t index, uint32_t word);
@@ -85,6 +87,6 @@ bool can_repair_loss(const Program& program, const State& state, EndId end, Step
 void repair_loss(Move& move, EndId end, StepKind kind);
 bool can_kill(const Fabric& fabric, const State& state, uint32_t adapter);
 void kill(Move& move, uint32_t adapter);
-void go_into_error(EndState& end, Status first);
+void go_into_error(Move& move, EndId end, Status first);
 
 }  // namespace ringcheck::rules

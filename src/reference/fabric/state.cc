@@ -111,11 +111,6 @@ uint32_t send_places(const EndState& end) {
   return places;
 }
 
-uint32_t placement_places(const EndState& end) {
-  const bool arriving = !end.placement.empty() && !end.placement.back().last;
-  return std::ranges::count_if(end.placement, &Pending::last) + (arriving ? 1 : 0);
-}
-
 [[gnu::flatten]] void encode(const State& state, std::string& bytes) {
   StateWriter writer{bytes};
   transfer(writer, state);

@@ -47,8 +47,7 @@ struct Request {
 // A packet holds all that its responder needs, because it can outlive its request.
 struct Packet {
   Verb verb = Verb::kWrite;
-  bool first = true;  // Of its request.
-  bool last = true;
+  bool last = true;      // Of its request.
   uint32_t address = 0;  // Of a write's word, or an atomic's; else 0.
   int64_t value = 0;     // A write's word, or Request::operand.
   int64_t expected = 0;
@@ -66,12 +65,19 @@ struct Pending {
   bool operator==(const Pending&) const = default;
 };
 
+// An atomic that was accepted under `atomics = any`, and has yet to run.
+struct Unexecuted {
+  Packet packet;
+  uint32_t ahead = 0;  // It waits for this many items of the placement queue.
+  bool operator==(const Unexecuted&) const = default;
+};
+
 enum class Status : uint8_t { kOk, kRetryExceeded, kFlushed };  // As `poll` gives them.
 
 struct Completion {
   Status status = Status::kOk;
   int64_t id = 0;
-  uint32_t places = 1;  // That polling it frees: its own, and under `overflow`, earlier unsignaled requests'.
+  uint32_t places = 1;  // That polling it frees: its own, and those held by earlier unsignaled requests.
   bool operator==(const Completion&) const = default;
 };
 
@@ -79,13 +85,15 @@ struct EndState {
   bool error = false;
   // As a requester. The send queue is `completions`, then `unsignaled` places, then `requests`.
   std::vector<Completion> completions;
-  uint32_t unsignaled = 0;        // Acknowledged, but held under `overflow` for a later completion.
+  uint32_t unsignaled = 0;        // Acknowledged, but held for a later completion.
   std::vector<Request> requests;  // Empty once the end is in error.
   std::vector<Packet> in_flight;  // From this end to its peer.
   // As a responder.
   std::vector<Pending> placement;
   std::vector<int64_t> notices;
   uint32_t buffered = 0;  // Places in the send queue that are kept for posts in a store buffer.
+  // As a requester again.
+  std::vector<Unexecuted> unexecuted;  // At its peer.
   bool operator==(const EndState&) const = default;
 };
 
@@ -137,9 +145,8 @@ struct State {
 // How many packets carry the request.
 uint32_t packets_of(const Request& request);
 
-// How many places of each bounded queue are taken, to compare with `depth`.
+// How many places of the send queue are taken.
 uint32_t send_places(const EndState& end);
-uint32_t placement_places(const EndState& end);
 
 // Appends a self-delimiting number.
 void put_number(int64_t number, std::string& bytes);

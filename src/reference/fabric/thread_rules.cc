@@ -100,7 +100,7 @@ class ThreadRun {
       case Code::kHasRoom: test(at, id, Condition::kRoom); break;
       case Code::kFailed: test(at, id, Condition::kInError); break;
       case Code::kDrained: test(at, id, Condition::kIsDrained); break;
-      case Code::kClose: go_into_error(state_.ends[id], Status::kFlushed); break;
+      case Code::kClose: go_into_error(move_, id, Status::kFlushed); break;
       case Code::kBeginSettle: begin_settle(id); break;
       case Code::kDeliver: deliver(at, id, value(at.value)); break;
       case Code::kAbort: abort_run(at); break;
@@ -310,7 +310,7 @@ bool holds(const Program& program, const State& state, uint32_t thread, EndId en
     case Condition::kCompletion: return !ends[end].completions.empty();
     case Condition::kNotice: return !ends[end].notices.empty();
     case Condition::kInError: return ends[end].error;
-    case Condition::kIsDrained: return ends[end].error && ends[end].in_flight.empty() && ends[peer_of(end)].placement.empty();
+    case Condition::kIsDrained: return ends[end].error && ends[end].in_flight.empty() && ends[end].unexecuted.empty() && ends[peer_of(end)].placement.empty();
     case Condition::kSettled: return self.settle_ahead == 0;
     case Condition::kPostsSent: return self.posts.empty();
     case Condition::kTurnToPost: return is_turn_to_post(program, state, thread, end);

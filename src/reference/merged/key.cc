@@ -131,10 +131,14 @@ class KeyWriter {
   }
 
   void put_requests(EndId id) {
-    enum Due : uint8_t { kEnd, kNothing, kReply, kFlush, kSample, kResult };
+    enum Due : uint8_t { kEnd, kNothing, kReply, kFlush, kSample, kResult, kExecute };
     put(state_.ends[id].requests.size());
     for (const Request& request : state_.ends[id].requests) {
       put(request.signaled, live_id(id, request.id), request.accepted == packets_of(request));
+      if (is_atomic(request.verb) && plan_.directions[id].defers_atomics &&
+          request.data[0].stage == Datum::kAwaited) {
+        put(kExecute);
+      }
       if (is_plain(plan_, fabric_, id, request)) {
         put(kNothing);
       } else if (is_flush(request.verb) && request.data[0].stage == Datum::kAwaited) {
@@ -171,6 +175,10 @@ class KeyWriter {
         add_packet(packet, items);
       }
       add_untransmitted(end, items);
+    }
+    put(end.unexecuted.size());
+    for (const auto& [atomic, ahead] : end.unexecuted) {
+      put(atomic.verb, atomic.address, atomic.value, atomic.expected, ahead);
     }
     if (!items.empty()) {
       items.back().last = true;  // Nothing more of its request can come.

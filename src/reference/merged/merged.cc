@@ -18,6 +18,7 @@ constexpr std::array kOrderOnAnEnd = {ActionKind::kFetch,
                                       ActionKind::kAcknowledge,
                                       ActionKind::kVanish,
                                       ActionKind::kAtomic,
+                                      ActionKind::kExecute,
                                       ActionKind::kPlace,
                                       ActionKind::kSample,
                                       ActionKind::kReturn,
@@ -42,7 +43,7 @@ class MergedSteps {
     }
     for (EndId end = 0; end < state_.ends.size(); ++end) {
       const EndState& requester = state_.ends[end];
-      if (!requester.requests.empty() || !requester.in_flight.empty() ||
+      if (!requester.requests.empty() || !requester.in_flight.empty() || !requester.unexecuted.empty() ||
           !state_.ends[peer_of(end)].placement.empty()) {
         std::ranges::for_each(kOrderOnAnEnd, [&](ActionKind kind) { list(kind, end); });
       }
@@ -77,6 +78,7 @@ class MergedSteps {
       case ActionKind::kTimeOut: case ActionKind::kTimeOutByLoss: case ActionKind::kTimeOutByLinkFailure:
       case ActionKind::kTimeOutOnFailedPath: return list_time_outs(kind, literal);
       case ActionKind::kKillAdapter: return list_kill(literal);
+      case ActionKind::kExecute: return list_executions(actor);
     }
     // clang-format on
   }
@@ -217,10 +219,8 @@ class MergedSteps {
 
   bool offers_accept(EndId end) const {
     const EndId peer = peer_of(end);
-    const bool notices_block =
-        state_.ends[end].error && state_.ends[peer].notices.size() >= plan_.program.queue_pair_of(end).depth;
     return always_offers(end) ||
-           (lazy(end) && (notices_block || can_time_out(peer) || a_thread_rests_at(cuts_off_accepts, peer)));
+           (lazy(end) && (can_time_out(peer) || a_thread_rests_at(cuts_off_accepts, peer)));
   }
 
   bool offers_acknowledge(EndId end) const {
@@ -247,7 +247,24 @@ class MergedSteps {
     const std::vector<Packet>& in_flight = run.state.ends[end].in_flight;
     while (lazy(end) && !in_flight.empty() && is_sampled(in_flight.front().verb) && run.accept(end)) {
     }
-    return !in_flight.empty() && is_atomic(in_flight.front().verb) && run.take({StepKind::kAccept, end});
+    return !in_flight.empty() && merged::runs_on_accept(plan_, end, in_flight.front()) &&
+           run.take({StepKind::kAccept, end});
+  }
+
+  void list_executions(EndId end) const {
+    if (!plan_.directions[end].defers_atomics) {
+      return;
+    }
+    StepBuilder from = start_;
+    for (uint32_t index = 0;; ++index) {
+      while (lazy(end) && from.state.ends[end].unexecuted.size() <= index && from.accept(end)) {
+      }
+      const Step execute{StepKind::kExecute, end, index};
+      if (!fabric_.enabled(from.state, execute)) {
+        return;
+      }
+      offer(ActionKind::kExecute, end, index, from, [&](StepBuilder& run) { return run.take(execute); });
+    }
   }
 
   void list_placements(EndId end) const {

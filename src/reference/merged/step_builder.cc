@@ -11,9 +11,16 @@ bool is_plain(const Plan& plan, const Fabric& fabric, EndId end, const Request& 
   if (plan.directions[end].fences || is_read(request.verb)) {
     return false;
   }
-  return is_flush(request.verb)
-             ? request.data[0].stage != Datum::kAwaited
-             : plan.result_is_dead(fabric.array_of(request.remote), fabric.array_of(request.local));
+  if ((is_flush(request.verb) || plan.directions[end].defers_atomics) &&
+      request.data[0].stage == Datum::kAwaited) {
+    return false;
+  }
+  return is_flush(request.verb) ||
+         plan.result_is_dead(fabric.array_of(request.remote), fabric.array_of(request.local));
+}
+
+bool runs_on_accept(const Plan& plan, EndId end, const Packet& packet) {
+  return is_atomic(packet.verb) && !plan.directions[end].defers_atomics;
 }
 
 bool packets_are_dead(const Plan& plan, const State& state, EndId end) {
@@ -92,7 +99,7 @@ void StepBuilder::fetch_sources(EndId end) {
 
 bool StepBuilder::accept(EndId end) {
   const std::vector<Packet>& in_flight = state.ends[end].in_flight;
-  if ((in_flight.empty() && !fetch_next(end)) || is_atomic(in_flight.front().verb)) {
+  if ((in_flight.empty() && !fetch_next(end)) || runs_on_accept(plan, end, in_flight.front())) {
     return false;
   }
   // A merged step that a bound stops half way leaves no state that shows it.

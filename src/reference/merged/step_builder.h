@@ -11,6 +11,8 @@ namespace ringcheck::merged {
 // Whether acknowledging the request, once it is accepted, does nothing but complete it.
 bool is_plain(const Plan& plan, const Fabric& fabric, EndId end, const Request& request);
 
+bool runs_on_accept(const Plan& plan, EndId end, const Packet& packet);
+
 // Whether the packets that the end has yet to get accepted are dead.
 bool packets_are_dead(const Plan& plan, const State& state, EndId end);
 
@@ -25,7 +27,7 @@ struct StepBuilder {
   void finish_thread(uint32_t thread);
 
   // These take the least lazy steps that make their last step possible.
-  bool accept(EndId end);       // Any packet but an atomic's.
+  bool accept(EndId end);       // Any packet but one that runs on being accepted.
   bool acknowledge(EndId end);  // A plain request.
   void fetch_sources(EndId end);
 

@@ -92,15 +92,16 @@ Violation HangMessage::violation(const State& rest) const {
     clauses.emplace_back(program.has_progress ? "every thread has ended" : "every process has ended");
   }
   for (EndId end = 0; end < program.ends(); ++end) {
-    for (const auto& [blocked, queue] : std::initializer_list<std::pair<bool, const char*>>{
-             {room_tested_[end] && sending_blocked_[end], "send"},
-             {notices_blocked_[end], "notice"},
-             {placement_blocked_[end], "placement"}}) {
+    const QueuePair& pair = program.queue_pair_of(end);
+    const auto add_if = [&](bool blocked, const char* queue, const char* bound, uint32_t size) {
       if (blocked) {
-        clauses.push_back(fmt::format("the {} queue of {} is full (the bound depth = {} blocks it)", queue,
-                                      end_name(program, end), program.queue_pair_of(end).depth));
+        clauses.push_back(fmt::format("the {} queue of {} is full (the bound {} = {} blocks it)", queue,
+                                      end_name(program, end), bound, size));
       }
-    }
+    };
+    add_if(room_tested_[end] && sending_blocked_[end], "send", "depth", pair.depth);
+    add_if(notices_blocked_[end], "notice", "depth", pair.depth);
+    add_if(placement_blocked_[end], "placement", "unplaced", pair.unplaced);
   }
   for (size_t stream = 0; stream < program.streams.size(); ++stream) {
     if (rest.streams[stream].delivered < program.streams[stream].messages) {

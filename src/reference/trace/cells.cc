@@ -135,6 +135,10 @@ std::vector<Cell> Cells::show_end(EndId id, const State& state) const {
   add("in flight", numbers.in_flight, end.in_flight, [&](const Packet& packet) {
     return is_write(packet.verb) ? assigns(packet.address, packet.value) : std::string(name_of(packet.verb));
   });
+  if (!fabric_.program().queue_pair_of(id).ordered_atomics) {
+    add("accepted, yet to run", numbers.unexecuted, end.unexecuted,
+        [](const Unexecuted& atomic) { return name_of(atomic.packet.verb); });
+  }
   add("completions", numbers.completions, end.completions,
       [](const Completion& completion) { return name_of(completion.status); });
   add("placement queue", numbers.placement, end.placement, [&](const Pending& pending) {

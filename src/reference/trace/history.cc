@@ -26,6 +26,7 @@ uint32_t History::concerned(const State& before, Step step) const {
     case StepRow::kNoRequest: return kNone;
     case StepRow::kOldestPacket: return ends_[step.actor].in_flight.front();
     case StepRow::kItem: return ends_[step.actor].placement[step.which];
+    case StepRow::kUnexecuted: return ends_[step.actor].unexecuted[step.which];
     case StepRow::kNextToSend: case StepRow::kAnyRequest: case StepRow::kOldestRequest: break;
   }
   // clang-format on
@@ -45,7 +46,9 @@ void History::follow(const State& before, const State& after, bool ok, uint32_t 
     event.late = story(event.request).failed != kNone && step.kind != StepKind::kVanish;
     if (ok) {
       follow_end(before, after, index, event);
-    } else if (step.kind == StepKind::kAccept) {  // An atomic whose update does not fit has still run.
+    } else if (step.kind == StepKind::kExecute) {  // An atomic whose update does not fit has still run.
+      ++progress_[event.request - 1].sampled;
+    } else if (step.kind == StepKind::kAccept) {
       ++(event.late ? progress_[event.request - 1].accepted_late : progress_[event.request - 1].accepted);
     }
   }
@@ -65,8 +68,10 @@ void History::post(const State& before, uint32_t thread, uint32_t index) {
   }
   const uint32_t size = at.post.words;
   stories_.push_back(std::move(story));
-  progress_.push_back(
-      {.packets = is_write(verb) ? size : 1, .to_sample = is_sampled(verb) ? size : 0, .payload = payload});
+  const bool deferred = is_atomic(verb) && !fabric_.program().queue_pair_of(end).ordered_atomics;
+  progress_.push_back({.packets = is_write(verb) ? size : 1,
+                       .to_sample = is_sampled(verb) || deferred ? size : 0,
+                       .payload = payload});
   buffered_[thread].push_back(stories_.size());
 }
 
@@ -114,9 +119,19 @@ void History::follow_end(const State& before, const State& after, uint32_t index
       event.packet = progress.accepted + progress.accepted_late;
       ++(event.late ? progress.accepted_late : progress.accepted);
       take_oldest(end.in_flight);
+      end.unexecuted.resize(after.ends[id].unexecuted.size(), number);
       ends_[peer_of(id)].placement.resize(after.ends[peer_of(id)].placement.size(), number);
       ends_[peer_of(id)].notices.resize(after.ends[peer_of(id)].notices.size(), number);
       break;
+    case StepKind::kExecute: {
+      ++progress.sampled;
+      progress.ran_late = event.late;
+      end.unexecuted.erase(end.unexecuted.begin() + event.step.which);
+      std::vector<uint32_t>& placement = ends_[peer_of(id)].placement;
+      placement.insert(placement.begin(), after.ends[peer_of(id)].placement.size() - placement.size(),
+                       number);
+      break;
+    }
     case StepKind::kPlace:
       ++progress.placed;
       end.placement.erase(end.placement.begin() + event.step.which);
@@ -162,6 +177,7 @@ void History::follow_kill(uint32_t index, Event& event) {
 }
 
 void History::fail_all(EndId end, uint32_t index, Event& event) {
+  ends_[peer_of(end)].unexecuted.clear();
   for (const uint32_t number : std::exchange(ends_[end].requests, {})) {
     stories_[number - 1].failed = index;
     ends_[end].completions.push_back(number);
@@ -176,7 +192,8 @@ Fate History::fate_of(uint32_t number, const State& last) const {
   if (story(number).lost_with_adapter) {
     return progress.placed > 0 ? Fate::kRanInPart : Fate::kNeverRan;
   }
-  if (progress.accepted_late > 0) {
+  if (is_atomic(story(number).verb) ? progress.ran_late || progress.accepted_late > progress.to_sample
+                                    : progress.accepted_late > 0) {
     return Fate::kArrivedLate;
   }
   if (progress.accepted == progress.packets && progress.sampled == progress.to_sample) {
@@ -186,7 +203,9 @@ Fate History::fate_of(uint32_t number, const State& last) const {
     return Fate::kRanInPart;
   }
   const bool may_arrive =
-      !last.ends[peer_of(end)].error && std::ranges::count(ends_[end].in_flight, number) > 0;
+      !last.ends[peer_of(end)].error &&
+      std::ranges::count(ends_[end].in_flight, number) + std::ranges::count(ends_[end].unexecuted, number) >
+          0;
   return may_arrive ? Fate::kStillInFlight : Fate::kNeverRan;
 }
 

@@ -19,6 +19,7 @@ class History {
     std::vector<uint32_t> in_flight;
     std::vector<uint32_t> placement;
     std::vector<uint32_t> notices;
+    std::vector<uint32_t> unexecuted;
     bool operator==(const EndNumbers&) const = default;
   };
 
@@ -43,7 +44,8 @@ class History {
     uint32_t accepted = 0;
     uint32_t accepted_late = 0;
     uint32_t to_sample = 0;
-    uint32_t sampled = 0;
+    uint32_t sampled = 0;  // Execute counts as sampling an atomic.
+    bool ran_late = false;
     uint32_t placed = 0;
     std::string payload;
   };

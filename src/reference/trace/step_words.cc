@@ -62,11 +62,10 @@ struct Subject {
   std::string remark;
 };
 
-Subject arriving(const State& before, EndId end) {
-  const Packet& packet = before.ends[end].in_flight.front();
+Subject arriving(const State& before, EndId end, const Packet& packet, bool runs) {
   Subject subject{name_of(packet.verb), has_target(packet.verb) ? packet.address : kNone};
   subject.remark = before.ends[end].error ? ", after its sender's error" : "";
-  if (is_atomic(packet.verb)) {
+  if (is_atomic(packet.verb) && runs) {
     const int64_t old = before.memory[packet.address];
     subject.remark +=
         fmt::format(": it reads {}{}", old, rules::update_of(packet, old) ? "" : ", so the compare fails");
@@ -74,7 +73,7 @@ Subject arriving(const State& before, EndId end) {
   return subject;
 }
 
-Subject subject_of(const State& before, Step step) {
+Subject subject_of(const Program& program, const State& before, Step step) {
   const StepRow& row = kSteps[step.kind];
   if (step.kind == StepKind::kCommitStore) {
     const BufferedStore& store = before.threads[step.actor].stores.front();
@@ -89,7 +88,13 @@ Subject subject_of(const State& before, Step step) {
     return {"", item.kind == Pending::kNotice ? kNone : item.address, item.value};
   }
   if (row.subject == StepRow::kNoRequest || row.subject == StepRow::kOldestPacket) {
-    return step.kind == StepKind::kAccept ? arriving(before, step.actor) : Subject();
+    return step.kind == StepKind::kAccept
+               ? arriving(before, step.actor, before.ends[step.actor].in_flight.front(),
+                          program.queue_pair_of(step.actor).ordered_atomics)
+               : Subject();
+  }
+  if (row.subject == StepRow::kUnexecuted) {
+    return arriving(before, step.actor, before.ends[step.actor].unexecuted[step.which].packet, true);
   }
   const Request& request = before.ends[step.actor].requests[rules::request_of(before, step)];
   const Access words = kVerbs[request.verb].words;
@@ -140,7 +145,7 @@ StepWords words_for(const Fabric& fabric, const State& before, Step step, const 
   if (step.kind == StepKind::kThread) {
     return words_for_thread(fabric, before, step, effects.result, label);
   }
-  const Subject subject = subject_of(before, step);
+  const Subject subject = subject_of(fabric.program(), before, step);
   const QueuePair none;
   const QueuePair& queue_pair = is_of_end(step.kind) ? fabric.program().queue_pair_of(step.actor) : none;
   const std::string word = subject.address == kNone ? "" : word_name(fabric, subject.address);

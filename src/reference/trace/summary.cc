@@ -6,6 +6,7 @@
 
 #include "language/frontend.h"
 #include "reference/fabric/names.h"
+#include "reference/fabric/rules.h"
 
 namespace ringcheck {
 namespace {
@@ -23,7 +24,7 @@ std::string usual_cause_of_hang(const Fabric& fabric, const State& last) {
     if (code == Code::kPost) {
       const EndId end = fabric.picked(last, thread);
       if (!last.ends[end].completions.empty() &&
-          last.ends[end].completions.size() >= program.queue_pair_of(end).depth) {
+          send_places(last.ends[end]) >= program.queue_pair_of(end).depth) {
         return fmt::format("{}'s send queue on {} is full of completions that nothing has polled.", name,
                            program.queue_pair_of(end).name);
       }
@@ -35,6 +36,28 @@ std::string usual_cause_of_hang(const Fabric& fabric, const State& last) {
     }
   }
   return cause;
+}
+
+// The queues that a setting keeps full in this state.
+void add_full_queues(const Fabric& fabric, const State& last, bool stuck, std::vector<std::string>& texts) {
+  const Program& program = fabric.program();
+  for (EndId end = 0; end < program.ends(); ++end) {
+    const QueuePair& pair = program.queue_pair_of(end);
+    const EndState& queue = last.ends[end];
+    if (!pair.frees_on_ack && queue.unsignaled > 0 && queue.completions.empty() &&
+        send_places(queue) >= pair.depth) {
+      texts.push_back(
+          fmt::format("The send queue of {} is full of unsignaled requests: with frees = poll, they keep "
+                      "their places until a later completion is polled.",
+                      end_name(program, end)));
+    }
+    if (stuck && !program.old.receives_are_endless &&
+        rules::accept_wait(fabric, last, peer_of(end)) == rules::Wait::kForNoticeRoom) {
+      texts.push_back(
+          fmt::format("{} has no receive left: it has depth = {} of them, and only `recv` gives one back.",
+                      end_name(program, end), pair.depth));
+    }
+  }
 }
 
 constexpr size_t kMaxHazards = 4;
@@ -142,6 +165,9 @@ std::vector<std::string> Summary::sentences(const Narration& narration, const St
   std::ranges::transform(kept, std::back_inserter(texts), [](const auto& entry) { return entry.second; });
   const std::string_view message = violation.message;
   const std::string stated = fmt::format("{}{}", message, message.ends_with('.') ? "" : ".");
+  if (violation.kind == ViolationKind::kStuck || violation.kind == ViolationKind::kOverflow) {
+    add_full_queues(fabric_, last, violation.kind == ViolationKind::kStuck, texts);
+  }
   if (violation.kind == ViolationKind::kStuck) {
     if (std::string cause = usual_cause_of_hang(fabric_, last); !cause.empty()) {
       texts.push_back(std::move(cause));

@@ -36,6 +36,7 @@ class Summary {
     kSourceChanged,
     kAtomicRaced,
     kPassedPost,
+    kPassedAtomic,
     kReadTooSoon,
     kFailure,
     kSampledLate,
@@ -69,6 +70,8 @@ class Summary {
     std::map<uint32_t, std::pair<uint32_t, Sentence>> past_post;  // By word: a post that its load passed.
   };
 
+  void watch_run(const State& before, const Packet& packet, uint32_t number, uint32_t index);
+  void watch_passing(const Event& event, uint32_t index);
   void watch_thread(const State& before, const Event& event, uint32_t index, int64_t result);
   void watch_post(const State& before, const Event& event);
   void watch_load(uint32_t address, const Event& event, uint32_t index, int64_t value);

@@ -26,11 +26,11 @@ void Summary::watch(const State& before, const Event& event, uint32_t index, con
     watch_sample(before, event, index);
   } else if (step.kind == StepKind::kAccept) {
     const Packet& packet = before.ends[step.actor].in_flight.front();
-    facts_[event.request].ran = std::min(facts_[event.request].ran, index);
-    facts_[event.request].notifies = packet.notice.has_value();
-    if (is_atomic(packet.verb) && rules::update_of(packet, before.memory[packet.address])) {
-      words_[packet.address].awaited[event.request] = std::nullopt;
+    if (!is_atomic(packet.verb) || fabric_.program().queue_pair_of(step.actor).ordered_atomics) {
+      watch_run(before, packet, event.request, index);
     }
+  } else if (step.kind == StepKind::kExecute) {
+    watch_run(before, before.ends[step.actor].unexecuted[step.which].packet, event.request, index);
   } else if (step.kind == StepKind::kKillAdapter && !event.lost.empty()) {
     const uint32_t number = event.lost.front();
     found_[Hazard::kLostWithAdapter] = {
@@ -38,8 +38,32 @@ void Summary::watch(const State& before, const Event& event, uint32_t index, con
                            history_.story(number).fate == Fate::kAcknowledged ? "acknowledged" : "accepted",
                            adapter_name(fabric_, step.actor))};
   }
+  watch_passing(event, index);
   for (const Event::Write& write : event.writes) {
     watch_write(event, index, write);
+  }
+}
+
+void Summary::watch_run(const State& before, const Packet& packet, uint32_t number, uint32_t index) {
+  facts_[number].ran = std::min(facts_[number].ran, index);
+  facts_[number].notifies = packet.notice.has_value();
+  if (is_atomic(packet.verb) && rules::update_of(packet, before.memory[packet.address])) {
+    words_[packet.address].awaited[number] = std::nullopt;
+  }
+}
+
+// A request takes effect while an atomic before it has yet to run.
+void Summary::watch_passing(const Event& event, uint32_t index) {
+  const StepKind kind = event.step.kind;
+  if (kind != StepKind::kExecute && kind != StepKind::kPlace && kind != StepKind::kSample) {
+    return;
+  }
+  const std::vector<uint32_t>& waiting = history_.numbers(history_.story(event.request).end).unexecuted;
+  if (!waiting.empty() && waiting.front() < event.request &&
+      (kind != StepKind::kPlace || !is_atomic(history_.story(event.request).verb))) {
+    found_[Hazard::kPassedAtomic] = {index, fmt::format("{} took effect before {}: with atomics = any, only "
+                                                        "`fence = true` keeps a request behind an atomic.",
+                                                        named(event.request), named(waiting.front()))};
   }
 }
 

@@ -1,0 +1,60 @@
+// Atomics under `atomics = any`. Accepting one sets it aside, so that it holds up nothing. Running it puts
+// its update at the head of the placement queue, which is why it does not matter what was accepted meanwhile.
+#include "compiler/code/direction_code.h"
+
+namespace ringcheck::compiler {
+namespace {
+
+Queue::Entry atomic_at(Emitter& code, const Queue& queue, Value index, Part extra, Value value) {
+  Queue::Entry entry = {{extra, value}};
+  for (const Part part : {Part::kKind, Part::kAddress, Part::kValue, Part::kExpected}) {
+    entry.emplace_back(part, queue.get(code, index, part));
+  }
+  return entry;
+}
+
+}  // namespace
+
+void DirectionCode::accept_atomic(Value at) const {
+  state_.unexecuted.push(code_, atomic_at(code_, state_.items, at, Part::kAhead, at));
+  state_.items.remove(code_, at);
+  note_accepted();
+  code_.leave(1);
+}
+
+void DirectionCode::execute(Value index) {
+  const Queue& atomics = state_.unexecuted;
+  code_.repeat_while([&] { return unexecuted() <= index; },
+                     [&] { code_.leave_if(lazy() ? !try_accept() : 1, kNoMoreChoices); });
+  code_.leave_if(atomics.get(code_, index, Part::kAhead) || update_waits(), kNoMoreChoices);
+  const Value items = placing();
+  state_.items.insert(code_, 0, atomic_at(code_, atomics, index, Part::kLast, 1));
+  atomics.remove(code_, index);
+  const Value old = run_first_item();
+  const Value updates = placing() - items;  // Ahead of all that still waits.
+
+  const Cell passed = code_.cell(0);
+  code_.for_range(0, state_.accepted.get(code_), [&](Value request) {
+    code_.when(due_is(request, Due::kFlush) || due_is(request, Due::kSample), [&] {
+      state_.requests.set(code_, request, Part::kAhead, due(request, Part::kAhead) + updates);
+    });
+    const Value returns = due_is(request, Due::kExecute);
+    const Value waits = returns || due_is(request, Due::kExecuteOnly);
+    const Value chosen = waits && passed.get() == index;
+    passed.set(passed.get() + waits);
+    code_.when(chosen && due_is(request, Due::kExecuteOnly), [&] { finish_serving(request); });
+    code_.when(chosen && returns, [&] {
+      state_.requests.set(code_, request, Part::kValue, old);
+      state_.requests.set(code_, request, Part::kKind, state_.due_kinds.code(Due::kResult));
+    });
+  });
+  code_.for_range(0, unexecuted(), [&](Value other) {
+    atomics.set(code_, other, Part::kAhead, atomics.get(code_, other, Part::kAhead) + updates);
+  });
+  for (const auto& [thread, waiting] : state_.settles) {
+    waiting.add(code_, updates && waiting.get(code_));
+  }
+  code_.leave(wake_on_accept());
+}
+
+}  // namespace ringcheck::compiler
