@@ -164,6 +164,12 @@ TEST(Chaos, NoFaultChangesTheAnswerOfASearchThatOverflows) {
       storm.strike();
       group.run_for(group.random() % 100'000);
     }
+    // The storm can leave a lone member with more partitions than its memory holds even in a calm.
+    group.run_until([&] { return group.leader().status().phase == MemberPhase::kNeedsRoom; });
+    if (!group.leader().outcome() && group.assignment.members.size() == 1) {
+      group.add_members(1);
+      group.assign();
+    }
     expect_same_answer(group.finish(), seed % 2 == 0 ? safe : violation);
     EXPECT_LE(group.leader().status().failed_checks, 1);
   }
