@@ -12,6 +12,10 @@ namespace {
 constexpr uint64_t kGapsPerCalmTime = 32;
 // A checkpoint stores whole states, so it waits until so many times its frontier's have been found.
 constexpr uint64_t kFrontiersApart = 4;
+// If those are large, it also waits this long for each of their bytes, which is 20 times what writing and
+// copying one takes, though not beyond a part of the time since the last loss.
+constexpr double kGapUsPerFrontierByte = 0.12;
+constexpr uint64_t kLongGapsPerCalmTime = 10;
 // Rare snapshots save far less than a log of every level, so they earn only this part of what that would.
 constexpr double kSnapshotsShare = 0.3;
 // To write and copy a snapshot of one byte of a member's memory.
@@ -51,6 +55,7 @@ void CheckpointSchedule::closed_round(const RoundReport& all, uint32_t level) {
   }
   now_us_ = now_us;
   group_memory_bytes_ = all.total_memory_bytes;
+  frontier_bytes_ = all.frontier_bytes;
   failed_ = all.checkpoint_failed;
   disk_too_small_ = all.disk_too_small;
   ++rounds_;
@@ -90,7 +95,10 @@ bool CheckpointSchedule::wants_checkpoint() const {
   const Tally found =
       ledger_.states_before(level) - ledger_.states_before(std::min(account_.checkpoint_level, level));
   const double snapshot_us = kSnapshotUsPerByte * static_cast<double>(group_memory_bytes_) / plan_.members;
-  return level > 0 && now_us_ - account_.checkpoint_us >= gap_us() &&
+  const auto frontier_gap_us =
+      std::min(static_cast<uint64_t>(kGapUsPerFrontierByte * static_cast<double>(frontier_bytes_)),
+               (now_us_ - account_.calm_since_us) / kLongGapsPerCalmTime);
+  return level > 0 && now_us_ - account_.checkpoint_us >= std::max(gap_us(), frontier_gap_us) &&
          found.count >= (kFrontiersApart - 1) * ledger_[level - 1].states.count &&
          (account_.logs_levels ? !failed_ : account_.credit_us >= snapshot_us && !disk_too_small_);
 }

@@ -42,6 +42,7 @@ class CheckpointSchedule {
   // As of the last round.
   uint32_t level_ = 0;
   uint64_t group_memory_bytes_ = 0;
+  uint64_t frontier_bytes_ = 0;
   bool failed_ = false;
   bool disk_too_small_ = false;
 };

@@ -16,6 +16,7 @@ uint64_t Checkpoints::snapshot_bytes() const {
 
 void Checkpoints::begin(bool snapshot) {
   stage_ = Stage::kWriting;
+  frontier_bytes_ = 0;
   level_ = share_.level;
   failed_ = epoch_.log == nullptr;
   if (failed_) {
@@ -69,6 +70,7 @@ size_t Checkpoints::write_next(Log& log) {
   }
   const Piece piece = source_->next().value();
   failed_ = !log.put(piece.label, piece.bytes);
+  frontier_bytes_ += piece.label.kind == PieceKind::kFrontier ? piece.bytes.size() : 0;
   if (piece.label.kind == PieceKind::kManifest) {
     share_.recorder.adopt(written_.emplace_back(source_->manifest()));
     source_.reset();
@@ -79,6 +81,7 @@ size_t Checkpoints::write_next(Log& log) {
 void Checkpoints::add_to(RoundReport& report, bool logs_levels) const {
   Log* log = epoch_.log;
   const bool synced = stage_ == Stage::kSyncing && (log == nullptr || log->synced());
+  report.frontier_bytes = frontier_bytes_;
   report.checkpoint_pending = pending() && !(synced && copier_.done());
   report.checkpoint_failed = pending() && (failed_ || copier_.failed());
   report.disk_too_small = log != nullptr && !logs_levels && disk_too_small();

@@ -66,6 +66,7 @@ class Checkpoints {
   uint32_t level_ = 0;
   std::vector<Manifest> written_;
   std::optional<PieceSource> source_;  // Of the next partition.
+  uint64_t frontier_bytes_ = 0;
   bool failed_ = false;
   bool yielded_ = false;  // In this round.
 };

@@ -48,6 +48,7 @@ void RoundReport::merge(const RoundReport& other) {
   total_waypoint_bytes += other.total_waypoint_bytes;
   most_memory_permille = std::max(most_memory_permille, other.most_memory_permille);
   logging_us = std::max(logging_us, other.logging_us);
+  frontier_bytes = std::max(frontier_bytes, other.frontier_bytes);
   checkpoint_pending = checkpoint_pending || other.checkpoint_pending;
   checkpoint_failed = checkpoint_failed || other.checkpoint_failed;
   disk_too_small = disk_too_small || other.disk_too_small;

@@ -75,6 +75,7 @@ struct RoundReport {
 
   // The longest that a member has been held up by logs and copies since its last report.
   uint64_t logging_us = 0;
+  uint64_t frontier_bytes = 0;  // The most that a member wrote for its last checkpoint.
   bool checkpoint_pending = false;
   bool checkpoint_failed = false;
   bool disk_too_small = false;  // For a snapshot and its share of the copies.
