@@ -13,7 +13,7 @@ namespace compiler {
 NativeModel::NativeModel(Program checked, const CompileOptions& chosen, CodeSource source)
     : program(std::move(checked)),
       options(chosen),
-      plan(program, {}),
+      plan(program, {.lazy_steps = chosen.lazy_steps}),
       layout(plan),
       table(plan, layout),
       source_(std::move(source)),
@@ -53,8 +53,8 @@ void check_state_width(const Program& program) {
   [[maybe_unused]] const compiler::Layout layout(Plan(program, {}));
 }
 
-std::string generate_code(const Program& program, const CompileOptions& /*options*/, CodeEffort effort) {
-  const Plan plan(program, {});
+std::string generate_code(const Program& program, const CompileOptions& options, CodeEffort effort) {
+  const Plan plan(program, {.lazy_steps = options.lazy_steps});
   const compiler::Layout layout(plan);
   return write_kernel(plan, layout, compiler::ActionTable(plan, layout), effort);
 }

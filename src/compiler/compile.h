@@ -21,6 +21,7 @@ enum class Pruning : uint8_t {
 
 struct CompileOptions {
   Pruning pruning = Pruning::kOn;
+  bool lazy_steps = true;  // As in MergeOptions.
 };
 
 // Throws InputError if a state of the program is wider than kMaxStateBytes. Quick: it compiles nothing.

@@ -23,7 +23,7 @@ std::vector<bool> find_failing_ends(const Program& program, const Usage& usage) 
   return can_fail;
 }
 
-Direction plan_direction(const Plan& plan, EndId end) {
+Direction plan_direction(const Plan& plan, EndId end, bool may_be_lazy) {
   const QueuePair& queue_pair = plan.program.queue_pair_of(end);
   const EndUsage& requester = plan.usage.ends[end];
   const EndUsage& responder = plan.usage.ends[peer_of(end)];
@@ -49,8 +49,8 @@ Direction plan_direction(const Plan& plan, EndId end) {
   if (!disturbed && !has_sources && responder.settlers().empty() && !seen(StepKind::kAcknowledge) &&
       !seen(StepKind::kAccept, of(Condition::kIsDrained) | (early_notices ? 0 : of(Condition::kNotice)))) {
     direction.timing = Timing::kEager;
-  } else if (!early_notices && !seen(StepKind::kVanish) && !asked(&EndUse::waits_for, unforced) &&
-             !asked(&EndUse::tests, unforced)) {
+  } else if (may_be_lazy && !early_notices && !seen(StepKind::kVanish) &&
+             !asked(&EndUse::waits_for, unforced) && !asked(&EndUse::tests, unforced)) {
     direction.timing = Timing::kLazy;
   }
   if (plan.program.completion_queue_of(end) != kNone) {
@@ -79,7 +79,7 @@ Plan::Plan(const Program& checked, const MergeOptions& options)
       can_fail(find_failing_ends(checked, usage)) {
   std::vector<std::vector<EndId>> failing_ends(program.threads.size());
   for (EndId end = 0; end < program.ends(); ++end) {
-    directions.push_back(plan_direction(*this, end));
+    directions.push_back(plan_direction(*this, end, options.lazy_steps));
     if (can_fail[end] && directions[end].used) {
       for (const uint32_t thread : usage.ends[end].senders()) {
         failing_ends[thread].push_back(end);

@@ -1,7 +1,6 @@
 #include "compiler/layout/storage.h"
 
 #include <algorithm>
-#include <bit>
 #include <map>
 
 namespace ringcheck::compiler {
@@ -13,10 +12,6 @@ int64_t ones(uint32_t bits) { return bits >= 64 ? -1 : static_cast<int64_t>((uin
 
 void Range::include(int64_t lowest, int64_t highest) {
   *this = empty ? Range(lowest, highest) : Range(std::min(low, lowest), std::max(high, highest));
-}
-
-uint32_t Range::bits() const {
-  return std::bit_width(static_cast<uint64_t>(high) - static_cast<uint64_t>(low));
 }
 
 uint32_t Column::elements_in(uint32_t word) const { return std::min(per_word(), size_ - word * per_word()); }

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <initializer_list>
 #include <vector>
 
@@ -18,7 +19,7 @@ struct Range {
   Range() = default;
   Range(int64_t lowest, int64_t highest) : low(lowest), high(highest), empty(false) {}
   void include(int64_t lowest, int64_t highest);
-  uint32_t bits() const;
+  uint32_t bits() const { return std::bit_width(static_cast<uint64_t>(high) - static_cast<uint64_t>(low)); }
 
   int64_t low = 0;
   int64_t high = 0;
@@ -43,6 +44,15 @@ class Column {
   void remove(Emitter& code, Value index) const;
   void truncate(Emitter& code, Value size) const;
 
+  // These work on a state itself, and write no code.
+  int64_t read(const uint64_t* state, uint32_t index = 0) const {
+    if (total_bits() == 0) {
+      return low_;
+    }
+    const uint32_t word = (index + 1) * bits_ <= 64 ? 0 : index / per_word();
+    const uint64_t from = state[word_ + word] >> (shift_ + (index - word * per_word()) * bits_);
+    return static_cast<int64_t>((from & UINT64_MAX >> (64 - bits_)) + low_);
+  }
   void initialise(std::vector<uint64_t>& state, int64_t value) const;
   // Sets the bits of the elements `first` to `last`.
   void mark(std::vector<uint64_t>& mask, uint32_t first, uint32_t last) const;
@@ -115,6 +125,16 @@ class Queue {
   void remove(Emitter& code, Value index) const;
   void truncate(Emitter& code, Value size) const;
   uint32_t capacity() const { return capacity_; }
+
+  // As in Column.
+  uint64_t size_bits() const { return size_.total_bits(); }
+  uint32_t read_size(const uint64_t* state) const { return size_.read(state); }
+  int64_t read(const uint64_t* state, uint32_t index, Part part) const {
+    const uint32_t bits = range(part).bits();
+    const auto [lane, shift] = places_[static_cast<size_t>(part)];
+    const uint64_t from = bits == 0 ? 0 : lanes_[lane].read(state, index);
+    return static_cast<int64_t>((bits == 0 ? 0 : from >> shift & UINT64_MAX >> (64 - bits)) + low(part));
+  }
 
  private:
   Value pack(size_t lane, const Entry& entry) const;
