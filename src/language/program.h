@@ -108,10 +108,13 @@ struct QueuePair {
   bool early_notice = false;
   bool ordered_atomics = false;
   bool signaled = false;
+  bool reuses = false;       // reuse = same.
   uint64_t completions = 0;  // A bit for each of Program::completion_queues that it names.
 
   // Whether an unsignaled request keeps its place in the send queue until a later completion is polled.
   bool holds_places() const { return overflows || !frees_on_ack; }
+  // How many stale requests an end keeps, with each `imm` as one more. Those of one reset always fit.
+  uint32_t most_stale() const { return 2 * depth; }
 };
 
 // A `completions` declaration. Its ends keep their completions, and it keeps their order.
@@ -277,6 +280,12 @@ struct Program {
     return found == completion_queues.end() ? kNone : found - completion_queues.begin();
   }
 };
+
+inline bool has_step(const Program& program, Code code) {
+  return std::ranges::any_of(program.threads, [&](const Thread& thread) {
+    return std::ranges::count(thread.code, code, &Instruction::code) != 0;
+  });
+}
 
 // Whether the step puts the word that it names in the store buffer, or straight in memory.
 inline bool buffers_store(const Program& program, Code code) {

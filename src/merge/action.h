@@ -28,7 +28,9 @@ enum class ActionKind : uint8_t {
   kTimeOutByLinkFailure,
   kTimeOutOnFailedPath,
   kKillAdapter,
-  kExecute,  // Choice: which of the atomics that have yet to run.
+  kExecute,      // Choice: which of the atomics that have yet to run.
+  kAcceptStale,  // Choice: which stale packet.
+  kLoseStale,
 };
 
 struct ActionRow {
@@ -68,6 +70,8 @@ constexpr ActionRow action_row(ActionKind kind) {
     case ActionKind::kTimeOutOnFailedPath: return like(StepKind::kTimeOutOnFailedPath, kOffItsQueuePair);
     case ActionKind::kKillAdapter: return like(StepKind::kKillAdapter, kOffItsQueuePair);
     case ActionKind::kExecute: return like(StepKind::kExecute, kOffItsQueuePair);
+    case ActionKind::kAcceptStale: return like(StepKind::kAcceptStale, kNever);
+    case ActionKind::kLoseStale: return like(StepKind::kLoseStale, kOffItsQueuePair);
   }
   return {};
 }

@@ -18,7 +18,8 @@ std::vector<bool> find_failing_ends(const Program& program, const Usage& usage) 
   };
   std::vector<bool> can_fail(program.ends());
   for (EndId end = 0; end < program.ends(); ++end) {
-    can_fail[end] = by_itself(end) || (by_itself(peer_of(end)) && !usage.ends[end].posts.empty());
+    can_fail[end] = by_itself(end) || ((by_itself(peer_of(end)) || usage.resets_either_end(end)) &&
+                                       !usage.ends[end].posts.empty());
   }
   return can_fail;
 }
@@ -53,7 +54,8 @@ Direction plan_direction(const Plan& plan, EndId end, bool may_be_lazy) {
              !asked(&EndUse::waits_for, unforced) && !asked(&EndUse::tests, unforced)) {
     direction.timing = Timing::kLazy;
   }
-  if (plan.program.completion_queue_of(end) != kNone) {
+  const bool resets = plan.usage.resets_either_end(end);
+  if (resets || plan.program.completion_queue_of(end) != kNone) {
     direction.timing = Timing::kExplicit;
   }
   direction.lazy_sources =
@@ -62,7 +64,7 @@ Direction plan_direction(const Plan& plan, EndId end, bool may_be_lazy) {
       });
   const bool can_be_lost = plan.program.nic_failures > 0 && !queue_pair.reliable;
   direction.eager_notices = !seen(StepKind::kPlace) && !can_be_lost;
-  direction.drops_packets = !seen(StepKind::kVanish);
+  direction.drops_packets = !resets && !seen(StepKind::kVanish);
   direction.fences = requester.posts_any(replies) && a_post([&](const Post* post) {
                        return plan.program.exprs[post->fence].range.high != 0;
                      });

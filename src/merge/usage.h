@@ -37,6 +37,7 @@ struct EndUsage {
   ThreadSet posters() const { return threads(&EndUse::enables, of(StepKind::kTransmit)); }
   ThreadSet settlers() const { return threads(&EndUse::disables, of(Condition::kSettled)); }
   ThreadSet senders() const;  // The threads that can tell what the send queue holds.
+  bool resets() const { return !threads(&EndUse::disables, of(Condition::kInError)).empty(); }
   bool posts_any(bool (*kind)(Verb)) const;
   bool reads_source(uint32_t array) const;
 };
@@ -54,6 +55,8 @@ struct Usage {
   // By thread and pc: a test that is the first step of its guard, and makes the guard fail if it is false.
   // Such a test only waits, so it can tell that something has happened but never that it has not.
   std::vector<std::vector<bool>> waits;
+
+  bool resets_either_end(EndId end) const { return ends[end].resets() || ends[peer_of(end)].resets(); }
 };
 
 Usage find_usage(const Program& program);

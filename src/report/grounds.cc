@@ -133,7 +133,11 @@ json assumptions_json(const Program& program, const std::vector<bool>& reached) 
     list.push_back("with `atomics = ordered`, an atomic runs before later requests");
   }
   list.push_back("without a pool, an end starts with `depth` receives, and `recv` posts one again");
-  list.push_back("no failed queue pair is reused");
+  if (std::ranges::any_of(program.queue_pairs, &QueuePair::reuses)) {
+    list.push_back("a stale packet does not take the place of a new one");
+  } else if (has_step(program, Code::kReset)) {
+    list.push_back("a reset queue pair gets a new number (`reuse = fresh`)");
+  }
   list.push_back("progress stays possible, though not every schedule need make it");
   if (reached[Points::kDrainedTrue]) list.push_back("`drained` outwaits the lifetime of every packet");
   return list;

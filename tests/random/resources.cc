@@ -58,13 +58,46 @@ void share_completion_queue(World& world, Actions& actions) {
       line + "var wr: 0..3; var from: 0..3; poll(cq, wr, from); " + actions.observe_offset("from"));
 }
 
+void add_resets(World& world, Actions& actions) {
+  Dice& dice = world.dice;
+  if (dice.chance(55)) {
+    add_setting(world, "q", "reuse = same;");
+  }
+  for (const char host : std::string(dice.one_of({"ab", "ab", "ab", "ba", "a", "b", "aab"}))) {
+    Actor& actor = actor_on(world, host);
+    actions.of(actor);
+    std::string line = dice.chance(60) ? actions.post_on("q[0]", false) + " " : "";
+    line += dice.one_of({"reset(q[0]);", "reset(q[0]);", "reset(q[0]);", "reset(q[0]); settle(q[0]);",
+                         "if (failed(q[0])) { reset(q[0]); }", "close(q[0]); reset(q[0]);"});
+    line += dice.chance(40) ? " " + actions.post_on("q[0]", false) : "";
+    line += dice.chance(50) ? " " + actions.load() : "";
+    // What a reset has swept away is mostly not waited for.
+    if (dice.chance(70)) {
+      actor.lines.insert(actor.lines.end() - (actor.ends ? 0 : 1), line);
+    } else {
+      insert_somewhere(dice, actor, line);
+    }
+  }
+  if (dice.chance(8)) {
+    Actor& service = world.add_actor('a', true);
+    service.ends = false;
+    service.lines.push_back(fill("loop { $1 reset(q[0]); }", {actions.of(service).post_on("q[0]", false)}));
+  }
+}
+
 }  // namespace
 
 void draft_with_resources(World& world) {
   Dice& dice = world.dice;
   dice.one_of({draft_free_form, draft_free_form, draft_duplex})(world);
   Actions actions(world);
-  share_completion_queue(world, actions);
+  const int feature = dice.between(0, 2);
+  if (feature > 0 || dice.chance(15)) {
+    add_resets(world, actions);
+  }
+  if (feature == 0 || dice.chance(15)) {
+    share_completion_queue(world, actions);
+  }
 }
 
 }  // namespace ringcheck::generator

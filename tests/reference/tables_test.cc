@@ -26,7 +26,7 @@ std::vector<Guards> open_guards(const Fabric& fabric, const State& state) {
   std::vector<Step> steps;
   fabric.list_all(state, steps);
   for (const Step step : steps) {
-    open[step.actor] |= step.kind == StepKind::kThread ? 0 : of(step.kind);
+    open[step.actor] |= step.kind == StepKind::kThread ? 0 : of(as_named_in_rows(step.kind));
   }
   Guards conditions = 0;
   for (const Code code : kInstructions) {

@@ -60,7 +60,9 @@ Choices choices_on(const Plan& plan, const DirectionLayout& state, EndId end, Ac
     case ActionKind::kSample: return only_if(dues.has(Due::kSample) || (timing != Timing::kEager && dues.has(Due::kFlush)), true);
     case ActionKind::kReturn: return only_if(dues.has(Due::kResult) || dues.has(Due::kReply), has_long(is_read, 2));
     case ActionKind::kVanish: return only_if(timing == Timing::kExplicit && plan.can_fail[end]);
-    case ActionKind::kTimeOut: return only_if(plan.can_fail[peer_of(end)], timing == Timing::kLazy);
+    case ActionKind::kTimeOut: return only_if(plan.can_fail[peer_of(end)] || plan.usage.resets_either_end(end), timing == Timing::kLazy);
+    case ActionKind::kAcceptStale: return only_if(state.stale.capacity() != 0, true);
+    case ActionKind::kLoseStale: return only_if(state.stale.capacity() != 0);
     case ActionKind::kTimeOutByLoss: return fault(program.loss);
     case ActionKind::kTimeOutByLinkFailure: return fault(program.link_failures);
     case ActionKind::kTimeOutOnFailedPath: return fault(program.link_failures + program.nic_failures);

@@ -42,7 +42,8 @@ void add_completion_queue(const Program& program, EndId end, Footprint& footprin
 
 void add_thread_step(const Plan& plan, uint32_t thread, Pc pc, Footprint& footprint) {
   const Instruction& at = plan.program.threads[thread].code[pc];
-  if (is_undeclared(at.code)) {
+  // An `abort` tests every end for an error.
+  if (is_undeclared(at.code) || disables(at.code, of(Condition::kInError))) {
     footprint.undeclared = true;
     return;
   }

@@ -9,6 +9,9 @@ namespace ringcheck::compiler {
 // Notes a new completion of the end, if that has a shared queue.
 void join_completion_queue(const Codegen& codegen, EndId end);
 
+// Takes out all the end's completions.
+void leave_completion_queue(const Codegen& codegen, EndId end);
+
 // Follows each step that can make a completion, and leaves with a violation if one found its queue full.
 void check_for_overrun(const Codegen& codegen);
 

@@ -47,6 +47,16 @@ class DirectionCode {
   // Atomics that keep no order (direction_execute.cc).
   void execute(Value index);
 
+  // Resets (direction_reset.cc).
+  void requester_resets();
+  void responder_resets();
+  void accept_stale(Value index);
+  void lose_stale() const;
+  Value stale() const { return state_.stale.size(code_); }
+  // Whether the responder serves nothing now; and whether the requester can time out without a fault.
+  Value is_refused() const;
+  Value peer_is_gone() const;
+
   // Errors (direction_errors.cc).
   void requester_fails(int64_t first_status);
   void responder_fails() const;
@@ -63,7 +73,9 @@ class DirectionCode {
   Value buffered_places(uint32_t except_thread = kNone) const;  // Kept for posts in store buffers.
   Value has_notice() const { return state_.notices.size(code_) != 0; }
   Value notices_full() const { return state_.notices.size(code_) >= queue_pair_.depth; }
-  Value drained() const { return error() && state_.items.size(code_) == 0 && unexecuted() == 0; }
+  Value drained() const {
+    return error() && state_.items.size(code_) == 0 && unexecuted() == 0 && stale() == 0;
+  }
   Value unexecuted() const { return state_.unexecuted.size(code_); }
   Value item(Value index, Part part) const { return state_.items.get(code_, index, part); }
   Value item_is(Value index, Item kind) const { return state_.item_kinds.is(item(index, Part::kKind), kind); }
@@ -107,6 +119,11 @@ class DirectionCode {
   void finish_serving(Value index) const;
   void truncate_items(Value size) const;
   void forget_dead_completions() const;
+  void clear_completions() const;
+  Value is_disconnected() const;
+  void make_stale() const;
+  void bring_in_stale(Value index) const;
+  Value stale_atomics_before(Value index) const;
 
   const Codegen& codegen_;
   Emitter& code_;
@@ -116,6 +133,9 @@ class DirectionCode {
   const DirectionLayout& state_;
   std::map<Routine, Function> routines_;
 };
+
+// Gives the wake set.
+int64_t reset_end(std::vector<DirectionCode>& directions, EndId end);
 
 // Puts an end in error, unless it is, and gives the wake set.
 int64_t fail_end(std::vector<DirectionCode>& directions, EndId end, int64_t first_status);

@@ -51,13 +51,14 @@ void DirectionCode::forget_dead_completions() const {
       dead = dead && !needs->second.get(code_);
     }
   }
-  code_.when(dead, [&] {
-    state_.completions.truncate(code_, 0);
-    for (const Column* count :
-         {&state_.failures, &state_.first_failure, &state_.unsignaled, &state_.places}) {
-      count->set(code_, 0);
-    }
-  });
+  code_.when(dead, [&] { clear_completions(); });
+}
+
+void DirectionCode::clear_completions() const {
+  state_.completions.truncate(code_, 0);
+  for (const Column* count : {&state_.failures, &state_.first_failure, &state_.unsignaled, &state_.places}) {
+    count->set(code_, 0);
+  }
 }
 
 int64_t fail_end(std::vector<DirectionCode>& directions, EndId end, int64_t first_status) {

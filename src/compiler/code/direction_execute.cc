@@ -28,6 +28,7 @@ void DirectionCode::execute(Value index) {
                      [&] { code_.leave_if(lazy() ? !try_accept() : 1, kNoMoreChoices); });
   code_.leave_if(atomics.get(code_, index, Part::kAhead) || update_waits(), kNoMoreChoices);
   const Value items = placing();
+  const Value live = select(atomics.get(code_, index, Part::kStale), -1, index - stale_atomics_before(index));
   state_.items.insert(code_, 0, atomic_at(code_, atomics, index, Part::kLast, 1));
   atomics.remove(code_, index);
   const Value old = run_first_item();
@@ -40,7 +41,7 @@ void DirectionCode::execute(Value index) {
     });
     const Value returns = due_is(request, Due::kExecute);
     const Value waits = returns || due_is(request, Due::kExecuteOnly);
-    const Value chosen = waits && passed.get() == index;
+    const Value chosen = waits && passed.get() == live;
     passed.set(passed.get() + waits);
     code_.when(chosen && due_is(request, Due::kExecuteOnly), [&] { finish_serving(request); });
     code_.when(chosen && returns, [&] {

@@ -71,7 +71,7 @@ Value DirectionCode::count_placing(Item kind) const {
 void DirectionCode::accept() {
   const Value at = placing();
   const Value unread = item_is(at, Item::kSource);
-  code_.leave_if(!has_packets() || (!plan_.drops_packets && responder_error()) || item(at, Part::kFence) ||
+  code_.leave_if(!has_packets() || (!plan_.drops_packets && is_refused()) || item(at, Part::kFence) ||
                      runs_on_accept(at) || (!plan_.lazy_sources && unread),
                  0);
   code_.when(item_is(at, Item::kProbe), [&] { accept_probe(at); });
@@ -190,7 +190,7 @@ void DirectionCode::run_atomic() {
   code_.repeat_while([&] { return lazy() && has_packets() && item_is(0, Item::kProbe); },
                      [&] { code_.leave_if(!try_accept(), kNotEnabled); });
   code_.leave_if(
-      !has_packets() || !item_is_atomic(0) || item(0, Part::kFence) || responder_error() || update_waits(),
+      !has_packets() || !item_is_atomic(0) || item(0, Part::kFence) || is_refused() || update_waits(),
       kNotEnabled);
   const Value old = run_first_item();
   code_.when(!error(), [&] {
@@ -268,7 +268,7 @@ void DirectionCode::finish_serving(Value index) const {
 }
 
 void DirectionCode::sample(Value choice) {
-  code_.leave_if(responder_error(), kNoMoreChoices);
+  code_.leave_if(is_refused(), kNoMoreChoices);
   const Cell skipped = code_.cell(0);
   const auto sample_at = [&](Value index) {
     code_.repeat_while([&] { return state_.accepted.get(code_) <= index; },

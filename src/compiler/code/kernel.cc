@@ -182,6 +182,8 @@ class KernelWriter {
       case ActionKind::kTimeOutOnFailedPath: return time_out(action, choice);
       case ActionKind::kKillAdapter: return kill_adapter(action.actor);
       case ActionKind::kExecute: return direction->execute(choice);
+      case ActionKind::kAcceptStale: return direction->accept_stale(choice);
+      case ActionKind::kLoseStale: return direction->lose_stale();
     }
     // clang-format on
   }

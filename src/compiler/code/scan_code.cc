@@ -79,7 +79,7 @@ class ScanWriter {
         by_position[action.actor][thread.position_of(action.pc)] |= uint64_t{1} << index;
       } else if (const StepRow::Subject subject = kSteps[kActions[action.kind].step].subject;
                  subject == StepRow::kNoRequest || subject == StepRow::kItem ||
-                 subject == StepRow::kUnexecuted) {
+                 subject == StepRow::kUnexecuted || subject == StepRow::kStalePacket) {
         bits = bits | (may_be_enabled(action) != 0) << index;
       } else {
         by_end[action.actor].push_back(index);
@@ -109,7 +109,7 @@ class ScanWriter {
     }
     for (EndId end = 0; end < program_.ends(); ++end) {
       const DirectionCode& direction = directions_[end];
-      const Value arrives = direction.has_packets() && !direction.error() && !direction.responder_error() &&
+      const Value arrives = direction.has_packets() && !direction.error() && !direction.is_refused() &&
                             !direction.item(0, Part::kFence);
       const bool only_words = !layout_.directions[end].item_kinds.has(Item::kNotice);
       busy = busy || direction.placing() != 0 ||
@@ -163,11 +163,11 @@ class ScanWriter {
   Value may_time_out(const Action& action) const {
     const DirectionCode& direction = directions_[action.actor];
     if (action.kind == ActionKind::kTimeOut) {
-      return direction.has_requests() && direction.responder_error();
+      return direction.has_requests() && direction.peer_is_gone();
     }
     const Value path_failed = layout_.failed_paths.get(code_, program_.queue_pair_of(action.actor).path);
     const Column& budget = action.kind == ActionKind::kTimeOutByLoss ? layout_.loss : layout_.link_failures;
-    return direction.has_requests() && !direction.responder_error() &&
+    return direction.has_requests() && !direction.peer_is_gone() &&
            (action.kind == ActionKind::kTimeOutOnFailedPath ? path_failed
                                                             : !path_failed && budget.get(code_));
   }
@@ -207,6 +207,9 @@ class ScanWriter {
       case ActionKind::kExecute:
         return direction.unexecuted() > action.choice ||
                (direction.lazy() && direction.placing() == 0 && direction.has_packets());
+      case ActionKind::kAcceptStale:
+      case ActionKind::kLoseStale:
+        return direction.stale() > action.choice;
       case ActionKind::kSample:
         return state.requests.size(code_) > action.choice;
       case ActionKind::kAcknowledge:

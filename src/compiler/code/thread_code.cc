@@ -204,6 +204,9 @@ void ThreadWriter::write_instruction(Pc pc) {
     case Code::kClose: for_picked(pc, [&](EndId end) { wake(fail_end(directions_, end, kFlushed)); }); break;
     case Code::kBeginSettle: for_picked(pc, [&](EndId end) { directions_[peer_of(end)].begin_settle(id_); }); break;
     case Code::kFinishSettle: for_picked(pc, [&](EndId end) { wait_if(settles(end), pc); }); break;
+    case Code::kReset:
+      wait_if(state_.stores.size(code_), pc);
+      for_picked(pc, [&](EndId end) { wake(reset_end(directions_, end)); }); break;
     case Code::kDeliver: for_picked(pc, [&](uint32_t stream) { write_delivery(at, stream); }); break;
     case Code::kAbort: return write_abort();
     case Code::kFence: wait_if(state_.stores.size(code_), pc); break;

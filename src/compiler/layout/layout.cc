@@ -114,14 +114,24 @@ void lay_out_direction(const Plan& plan, EndId end, DirectionLayout& layout, Pac
   layout.items.range(Part::kLast) = Range(longest > 1 ? 0 : 1, 1);
   layout.items.range(Part::kAddress) = layout.targets.range();
   layout.items.range(Part::kFence) = Range(0, plan.directions[end].fences ? depth : 0);
-  layout.items.lay_out((depth + unplaced) * longest, packer, component);
+  // A stale request is put among the items to be accepted.
+  const uint32_t stale_requests = !usage.resets() || depth == 0 ? 0
+                                  : queue_pair.reuses           ? queue_pair.most_stale()
+                                                                : depth;
+  layout.stale = layout.items;
+  layout.stale.range(Part::kFence) = Range();
+  layout.stale.lay_out(stale_requests * longest, packer, component);
+  counter(layout.rejoining, usage.resets() ? 1 : 0);
+  counter(layout.severed, defers && queue_pair.reuses && plan.usage.ends[peer_of(end)].resets() ? 1 : 0);
+  layout.items.lay_out((depth + unplaced + (stale_requests > 0 ? 1 : 0)) * longest, packer, component);
   counter(layout.placing, unplaced * longest);
   counter(layout.placing_requests, longest > 1 ? unplaced : 0);
   for (const Part part : {Part::kKind, Part::kAddress, Part::kValue, Part::kExpected}) {
     layout.unexecuted.range(part) = layout.items.range(part);
   }
   layout.unexecuted.range(Part::kAhead) = Range(0, unplaced * longest);
-  layout.unexecuted.lay_out(defers ? depth : 0, packer, component);
+  layout.unexecuted.range(Part::kStale) = Range(0, usage.resets() ? 1 : 0);
+  layout.unexecuted.lay_out(!defers ? 0 : usage.resets() ? 2 * depth : depth, packer, component);
   layout.notices.lay_out(layout.item_kinds.has(Item::kNotice) ? depth : 0, packer, component);
   for (const uint32_t thread : plan.usage.ends[peer_of(end)].settlers()) {
     counter(layout.settles[thread], unplaced * longest);

@@ -79,7 +79,10 @@ constexpr int64_t failure_code(int64_t status) {
 // All that an end has posted, up to its peer's notice queue. In both queues kLast marks a request's last
 // entry.
 struct DirectionLayout {
-  Column error;  // Of the requester.
+  Column error;      // Of the requester.
+  Column rejoining;  // Likewise, as in the reference checker's EndState.
+  Column severed;
+  Queue stale;  // Items that were in flight at a reset.
 
   // The peer's placement queue, which is the first `placing` items, and then all that is yet to be accepted.
   Queue items;

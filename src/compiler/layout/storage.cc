@@ -203,6 +203,14 @@ void Queue::push(Emitter& code, const Entry& entry) const {
   size_.add(code, 1);
 }
 
+Queue::Entry Queue::entry(Emitter& code, Value index) const {
+  Entry parts;
+  for (size_t part = 0; part < kParts; ++part) {
+    parts.emplace_back(static_cast<Part>(part), get(code, index, static_cast<Part>(part)));
+  }
+  return parts;
+}
+
 void Queue::insert(Emitter& code, Value index, const Entry& entry) const {
   const Value end = size(code);
   code.for_range(0, end - index, [&](Value moved) {

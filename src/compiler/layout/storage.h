@@ -101,9 +101,10 @@ enum class Part : uint8_t {
   kId,
   kLocal,
   kAhead,
-  kPlaces
+  kPlaces,
+  kStale
 };
-inline constexpr size_t kParts = 11;
+inline constexpr size_t kParts = static_cast<size_t>(Part::kStale) + 1;
 
 // A bounded queue, oldest first. A part that is given no range takes no bits.
 class Queue {
@@ -120,6 +121,7 @@ class Queue {
   using Entry = std::vector<std::pair<Part, Value>>;
   // Parts that are left out take their lowest value.
   void push(Emitter& code, const Entry& entry) const;
+  Entry entry(Emitter& code, Value index) const;  // All its parts.
   void insert(Emitter& code, Value index, const Entry& entry) const;
   void replace(Emitter& code, Value index, const Entry& entry) const;
   void remove(Emitter& code, Value index) const;

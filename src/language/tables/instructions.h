@@ -38,7 +38,8 @@ enum class Code : uint8_t {
   kClose,
   kBeginSettle,   // Notes what is in the end's placement queue.
   kFinishSettle,  // Waits until that has left it.
-  kDeliver,       // Message `value`.
+  kReset,
+  kDeliver,  // Message `value`.
   kAbort,
   kFence,
   kAny,     // variable = any of `value`..`last`, which is not empty.
@@ -117,6 +118,10 @@ constexpr InstructionRow instruction_row(Code code) {
         .enables = of(), .disables = of(kSettled), .commutes = kOffItsQueuePair, .told = "begins to settle"};
     case kFinishSettle: return {.name = "finish_settle", .on = kAnEnd, .waits_for = of(kSettled), .words = kNoWords,
         .enables = of(), .disables = of(), .commutes = kEagerly, .told = "has settled"};
+    case kReset: return {.name = "reset", .on = kCall, .waits_for = of(kStoresCommitted), .words = kNoWords,
+        .enables = kTimeOuts | of(kRoom, kIsDrained, kSettled, kAccept, kPlace, kSample, kExecute, kVanish, kLosePacket, kLoseAcknowledgement),
+        .disables = kErrorDisables | of(kRoom, kCompletion, kNotice, kInError, kIsDrained, kPlace, kVanish),
+        .commutes = kOffItsQueuePair, .told = "resets"};
     case kDeliver: return {.name = "deliver", .on = kStream, .words = kNoWords,
         .enables = of(), .disables = of(), .commutes = kEagerly, .told = "delivers"};
     case kAbort: return own("abort", kNothing, "aborts");  // No state follows it.

@@ -85,6 +85,7 @@ inline constexpr std::array kQueuePairSettings = {
     Pair{.name = "notice", .field = kField<&QueuePair::early_notice>, .kind = Pair::kChoice, .choices = {"ordered", "early"}, .weaker = {Weaker::kNotices, "early"}},
     Pair{.name = "atomics", .field = kField<&QueuePair::ordered_atomics>, .kind = Pair::kChoice, .fallback = 1, .first_fallback = kAlways<1>, .choices = {"any", "ordered"}},
     Pair{.name = "signaled", .field = kField<&QueuePair::signaled>, .kind = Pair::kFlag, .fallback = 1, .reported = false},
+    Pair{.name = "reuse", .field = kField<&QueuePair::reuses>, .kind = Pair::kChoice, .choices = {"fresh", "same"}, .reported = false},
     Pair{.name = "completions", .field = kField<&QueuePair::completions>, .kind = Pair::kNames, .reported = false},
 };
 // clang-format on

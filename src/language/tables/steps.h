@@ -22,7 +22,9 @@ enum class StepKind : uint8_t {
   kLosePacket,  // And retransmit. This and the next need FabricOptions::repaired_losses.
   kLoseAcknowledgement,
   kKillAdapter,
-  kExecute,  // An atomic that was accepted under `atomics = any`.
+  kExecute,      // An atomic that was accepted under `atomics = any`.
+  kAcceptStale,  // A packet that was in flight when its end was reset.
+  kLoseStale,    // The newest such packet vanishes.
 };
 
 struct StepRow {
@@ -36,7 +38,8 @@ struct StepRow {
     kItem,
     kAnyRequest,
     kOldestRequest,
-    kUnexecuted
+    kUnexecuted,
+    kStalePacket
   };
 
   std::string_view name;  // In trace files.
@@ -118,8 +121,13 @@ constexpr StepRow step_row(StepKind kind) {
         .enables = kErrorEnables | of(kSettled, kAccept, kExecute, kTimeOutOnFailedPath),
         .disables = kErrorDisables | of(kPlace, kKillAdapter), .told = "dies"};
     case kExecute: return {.name = "execute", .actor = kPeer, .subject = kUnexecuted, .has_choices = true,
-        .words = {Access::kUpdated, 0}, .enables = of(kIsDrained, kPlace, kAcknowledge, kLoseAcknowledgement),
+        .words = {Access::kUpdated, 0}, .enables = of(kIsDrained, kAccept, kPlace, kAcknowledge, kLoseAcknowledgement),
         .disables = of(kAccept, kPlace, kSample, kExecute), .told_of_word = "runs {request} of {word} on {qp}"};
+    case kAcceptStale: return {.name = "accept_stale", .actor = kPeer, .subject = kStalePacket, .has_choices = true,
+        .words = {Access::kUpdated, 0}, .told = "accepts the stale {request} on {qp}",
+        .told_of_word = "accepts the stale {request} of {word} on {qp}"};
+    case kLoseStale: return {.name = "lose_stale", .subject = kStalePacket, .words = kNoWords,
+        .enables = of(kIsDrained), .disables = of(kAccept, kVanish), .told = "loses a stale packet of {request} on {qp}"};
   }
   return {};
 }
@@ -132,6 +140,12 @@ constexpr bool is_fault(StepKind kind) { return kSteps[kind].is_fault; }
 constexpr bool is_of_thread(StepKind kind) { return kSteps[kind].actor == StepRow::kAThread; }
 constexpr bool is_of_end(StepKind kind) {
   return !is_of_thread(kind) && kSteps[kind].actor != StepRow::kAdapter;
+}
+// The rows name the steps of a stale packet by those of a packet in flight.
+constexpr StepKind as_named_in_rows(StepKind kind) {
+  return kind == StepKind::kAcceptStale ? StepKind::kAccept
+         : kind == StepKind::kLoseStale ? StepKind::kVanish
+                                        : kind;
 }
 constexpr bool is_time_out(StepKind kind) { return (kTimeOuts & of(kind)) != 0; }
 

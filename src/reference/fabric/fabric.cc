@@ -18,7 +18,8 @@ constexpr uint64_t kMaxChoices = uint64_t{1} << 24;
 
 // An end that has no step of any kind.
 bool idle(const EndState& end) {
-  return end.requests.empty() && end.in_flight.empty() && end.placement.empty() && end.unexecuted.empty();
+  return end.requests.empty() && end.in_flight.empty() && end.placement.empty() && end.unexecuted.empty() &&
+         end.stale.empty();
 }
 
 // No Step::which of this kind, actor and request is enabled from here up.
@@ -32,6 +33,9 @@ uint32_t which_limit(const State& state, Step step) {
   }
   if (kSteps[step.kind].subject == StepRow::kUnexecuted) {
     return end.unexecuted.size();
+  }
+  if (kSteps[step.kind].subject == StepRow::kStalePacket) {
+    return end.stale.size();
   }
   const uint32_t request = rules::request_of(state, step);
   return request < end.requests.size() ? std::max<size_t>(end.requests[request].data.size(), 1) : 0;
@@ -160,7 +164,7 @@ bool Fabric::enabled(const State& state, Step step) const {
     case StepKind::kPlace:
       return rules::place_wait(program_, state, actor, which) == Wait::kNot;
     case StepKind::kSample:
-      return rules::can_sample(state, actor, request, which);
+      return rules::can_sample(program_, state, actor, request, which);
     case StepKind::kAcknowledge:
       return rules::can_acknowledge(state.ends[actor], which);
     case StepKind::kVanish:
@@ -177,6 +181,10 @@ bool Fabric::enabled(const State& state, Step step) const {
       return rules::can_kill(*this, state, actor);
     case StepKind::kExecute:
       return rules::can_execute(*this, state, actor, which);
+    case StepKind::kAcceptStale:
+      return rules::stale_wait(*this, state, actor, which) == Wait::kNot;
+    case StepKind::kLoseStale:
+      return !state.ends[actor].stale.empty();
   }
   return false;
 }
@@ -203,6 +211,8 @@ Outcome Fabric::apply(State& state, Step step, Observer* observer) const {
     case StepKind::kLoseAcknowledgement: rules::repair_loss(move, actor, kind); break;
     case StepKind::kKillAdapter: rules::kill(move, actor); break;
     case StepKind::kExecute: rules::execute(move, actor, which); break;
+    case StepKind::kAcceptStale: rules::accept_stale(move, actor, which); break;
+    case StepKind::kLoseStale: rules::lose_stale(state.ends[actor]); break;
   }
   // clang-format on
   rules::update_completion_queues(move);

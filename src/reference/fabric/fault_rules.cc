@@ -24,7 +24,7 @@ bool can_time_out(const Program& program, const State& state, EndId end, StepKin
   if (state.ends[end].requests.empty()) {
     return false;
   }
-  if (state.ends[peer_of(end)].error) {
+  if (peer_is_gone(state, end)) {
     return kind == StepKind::kTimeOut;
   }
   const QueuePair& queue_pair = program.queue_pair_of(end);
@@ -54,8 +54,7 @@ void time_out(Move& move, EndId end, StepKind kind) {
 
 bool can_repair_loss(const Program& program, const State& state, EndId end, StepKind kind) {
   const EndState& requester = state.ends[end];
-  if (state.loss == 0 || program.queue_pair_of(end).reliable || requester.error ||
-      state.ends[peer_of(end)].error) {
+  if (state.loss == 0 || program.queue_pair_of(end).reliable || requester.error || peer_is_gone(state, end)) {
     return false;
   }
   if (kind == StepKind::kLosePacket) {

@@ -71,6 +71,14 @@ std::optional<Violation> first_broken(const Fabric& fabric, const State& state,
   return std::nullopt;
 }
 
+void observe_wait(const Program& program, EndId end, Wait wait, Observer& observer) {
+  if (wait == Wait::kForSendRoom || wait == Wait::kForPlacementRoom || wait == Wait::kForNoticeRoom) {
+    observer.reached(program.points.full(end / 2, wait == Wait::kForSendRoom     ? Points::kSendQueue
+                                                  : wait == Wait::kForNoticeRoom ? Points::kNoticeQueue
+                                                                                 : Points::kPlacementQueue));
+  }
+}
+
 }  // namespace
 
 Evaluation rules::evaluate_in(const Fabric& fabric, const State& state, uint32_t thread, ExprId expr) {
@@ -109,11 +117,7 @@ std::optional<Violation> Fabric::broken_final(const State& state) const {
 }
 
 void Fabric::observe_accept(const State& state, EndId requester, Observer& observer) const {
-  const Wait wait = rules::accept_wait(*this, state, requester);
-  if (wait == Wait::kForPlacementRoom || wait == Wait::kForNoticeRoom) {
-    observer.reached(program_.points.full(
-        requester / 2, wait == Wait::kForNoticeRoom ? Points::kNoticeQueue : Points::kPlacementQueue));
-  }
+  observe_wait(program_, requester, rules::accept_wait(*this, state, requester), observer);
 }
 
 void Fabric::observe(const State& state, Observer& observer) const {
@@ -135,6 +139,9 @@ void Fabric::observe(const State& state, Observer& observer) const {
   }
   for (EndId end = 0; end < program_.ends(); ++end) {
     observe_accept(state, end, observer);
+    for (uint32_t index = 0; index < state.ends[end].stale.size(); ++index) {
+      observe_wait(program_, end, rules::stale_wait(*this, state, end, index), observer);
+    }
   }
 }
 

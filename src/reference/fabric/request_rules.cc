@@ -130,7 +130,7 @@ std::optional<int64_t> update_of(const Packet& packet, int64_t old) {
 
 Wait accept_wait(const Fabric& fabric, const State& state, EndId requester) {
   const EndState& responder = state.ends[peer_of(requester)];
-  if (state.ends[requester].in_flight.empty() || responder.error) {
+  if (state.ends[requester].in_flight.empty() || is_refused(fabric.program(), state, requester)) {
     return Wait::kForOthers;
   }
   const Packet& packet = state.ends[requester].in_flight.front();
@@ -165,7 +165,8 @@ void accept(Move& move, EndId requester) {
   const bool runs = is_atomic(packet.verb) && move.program.queue_pair_of(requester).ordered_atomics;
   const int64_t old = runs ? run_atomic(move, packet, responder) : 0;
   if (is_atomic(packet.verb) && !runs) {
-    sender.unexecuted.push_back({packet, static_cast<uint32_t>(responder.placement.size())});
+    sender.unexecuted.push_back(
+        {.packet = packet, .ahead = static_cast<uint32_t>(responder.placement.size())});
   }
 
   if (sender.error) {
@@ -191,6 +192,11 @@ void execute(Move& move, EndId requester, uint32_t index) {
   EndState& sender = move.state.ends[requester];
   EndState& responder = move.state.ends[peer_of(requester)];
   const Packet packet = sender.unexecuted[index].packet;
+  const auto is_live = [](const Unexecuted& atomic) { return !atomic.stale; };
+  const int64_t live =
+      sender.unexecuted[index].stale
+          ? -1
+          : std::count_if(sender.unexecuted.begin(), sender.unexecuted.begin() + index, is_live);
   sender.unexecuted.erase(sender.unexecuted.begin() + index);
   const size_t items = responder.placement.size();
   const int64_t old = run_atomic(move, packet, responder);
@@ -198,7 +204,7 @@ void execute(Move& move, EndId requester, uint32_t index) {
   uint32_t passed = 0;
   for (Request& request : sender.requests) {
     const bool waits = request.accepted > 0 && any_at(request, Datum::kAwaited);
-    if (waits && is_atomic(request.verb) && passed++ == index) {
+    if (waits && is_atomic(request.verb) && passed++ == live) {
       request.data[0] = {Datum::kHeld, old};
     }
     request.ahead += waits && is_sampled(request.verb) ? updates : 0;
@@ -269,9 +275,9 @@ void note_departure(State& state, EndId end, uint32_t item) {
 
 // 5. Sample.
 
-bool can_sample(const State& state, EndId requester, uint32_t index, uint32_t word) {
+bool can_sample(const Program& program, const State& state, EndId requester, uint32_t index, uint32_t word) {
   const std::vector<Request>& requests = state.ends[requester].requests;
-  if (index >= requests.size() || state.ends[peer_of(requester)].error) {
+  if (index >= requests.size() || is_refused(program, state, requester)) {
     return false;
   }
   const Request& request = requests[index];

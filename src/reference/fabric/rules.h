@@ -68,7 +68,7 @@ bool can_execute(const Fabric& fabric, const State& state, EndId requester, uint
 void execute(Move& move, EndId requester, uint32_t index);
 Wait place_wait(const Program& program, const State& state, EndId end, uint32_t item);
 void place(Move& move, EndId end, uint32_t item);
-bool can_sample(const State& state, EndId requester, uint32_t index, uint32_t word);
+bool can_sample(const Program& program, const State& state, EndId requester, uint32_t index, uint32_t word);
 void sample(Move& move, EndId requester, uint32_t index, uint32_t word);
 bool ready_to_acknowledge(const EndState& end);
 bool can_acknowledge(const EndState& end, uint32_t word);
@@ -77,6 +77,16 @@ void acknowledge(Move& move, EndId end, uint32_t word);
 void complete(EndState& end, Status status, int64_t id);
 // Item `item` has left the placement queue of `end`: tells the reads and the settles that waited for it.
 void note_departure(State& state, EndId end, uint32_t item);
+
+// Whether the peer serves nothing for this end now; and whether the end can time out without a fault.
+bool is_refused(const Program& program, const State& state, EndId requester);
+bool peer_is_gone(const State& state, EndId requester);
+void reset(Move& move, EndId end);
+// Accepting stale packet `index` takes those from here up to it. kNone if it cannot go first.
+uint32_t first_stale_accepted(const Program& program, const State& state, EndId requester, uint32_t index);
+Wait stale_wait(const Fabric& fabric, const State& state, EndId requester, uint32_t index);
+void accept_stale(Move& move, EndId requester, uint32_t index);
+void lose_stale(EndState& end);
 
 // Makes the shared completion queues agree with what their ends hold after a step.
 void update_completion_queues(Move& move);

@@ -68,6 +68,7 @@ struct Pending {
 // An atomic that was accepted under `atomics = any`, and has yet to run.
 struct Unexecuted {
   Packet packet;
+  bool stale = false;  // Its request has gone with a reset.
   uint32_t ahead = 0;  // It waits for this many items of the placement queue.
   bool operator==(const Unexecuted&) const = default;
 };
@@ -94,6 +95,9 @@ struct EndState {
   uint32_t buffered = 0;  // Places in the send queue that are kept for posts in a store buffer.
   // As a requester again.
   std::vector<Unexecuted> unexecuted;  // At its peer.
+  std::vector<Packet> stale;  // Those that were in flight at a reset. No word among them has a notice.
+  bool rejoining = false;     // It has reset, and its peer has yet to.
+  bool severed = false;       // Its peer has reset, and forgotten an atomic that a request still waits for.
   bool operator==(const EndState&) const = default;
 };
 

@@ -102,6 +102,7 @@ class ThreadRun {
       case Code::kDrained: test(at, id, Condition::kIsDrained); break;
       case Code::kClose: go_into_error(move_, id, Status::kFlushed); break;
       case Code::kBeginSettle: begin_settle(id); break;
+      case Code::kReset: reset(move_, id); break;
       case Code::kDeliver: deliver(at, id, value(at.value)); break;
       case Code::kAbort: abort_run(at); break;
       case Code::kAny: give(at, value(at.value) + which); break;
@@ -310,7 +311,7 @@ bool holds(const Program& program, const State& state, uint32_t thread, EndId en
     case Condition::kCompletion: return !ends[end].completions.empty();
     case Condition::kNotice: return !ends[end].notices.empty();
     case Condition::kInError: return ends[end].error;
-    case Condition::kIsDrained: return ends[end].error && ends[end].in_flight.empty() && ends[end].unexecuted.empty() && ends[peer_of(end)].placement.empty();
+    case Condition::kIsDrained: return ends[end].error && ends[end].in_flight.empty() && ends[end].stale.empty() && ends[end].unexecuted.empty() && ends[peer_of(end)].placement.empty();
     case Condition::kSettled: return self.settle_ahead == 0;
     case Condition::kPostsSent: return self.posts.empty();
     case Condition::kTurnToPost: return is_turn_to_post(program, state, thread, end);

@@ -70,7 +70,8 @@ class KeyWriter {
       put_thread(thread, bytes_);
     }
     for (EndId end = 0; end < state_.ends.size(); ++end) {
-      put(state_.ends[end].error);
+      put(state_.ends[end].error, state_.ends[end].rejoining, state_.ends[end].severed);
+      put_stale(state_.ends[end]);
       put_all(state_.ends[end].notices);
       put_completions(end);
       put_requests(end);
@@ -161,6 +162,15 @@ class KeyWriter {
     }
   }
 
+  void put_stale(const EndState& end) {
+    put(end.stale.size());
+    for (const Packet& packet : end.stale) {
+      std::vector<KeyItem> items;
+      add_packet(packet, items);
+      put(items[0].kind, items[0].last, items[0].address, items[0].value, items[0].expected);
+    }
+  }
+
   void put_items(EndId id) {
     const EndState& end = state_.ends[id];
     const bool dead = packets_are_dead(plan_, state_, id);
@@ -177,8 +187,8 @@ class KeyWriter {
       add_untransmitted(end, items);
     }
     put(end.unexecuted.size());
-    for (const auto& [atomic, ahead] : end.unexecuted) {
-      put(atomic.verb, atomic.address, atomic.value, atomic.expected, ahead);
+    for (const auto& [atomic, stale, ahead] : end.unexecuted) {
+      put(stale, atomic.verb, atomic.address, atomic.value, atomic.expected, ahead);
     }
     if (!items.empty()) {
       items.back().last = true;  // Nothing more of its request can come.

@@ -25,7 +25,9 @@ constexpr std::array kOrderOnAnEnd = {ActionKind::kFetch,
                                       ActionKind::kTimeOut,
                                       ActionKind::kTimeOutByLoss,
                                       ActionKind::kTimeOutByLinkFailure,
-                                      ActionKind::kTimeOutOnFailedPath};
+                                      ActionKind::kTimeOutOnFailedPath,
+                                      ActionKind::kAcceptStale,
+                                      ActionKind::kLoseStale};
 static_assert(std::ranges::all_of(kActions, [](ActionKind kind) {
   return std::ranges::count(kOrderOnAnEnd, kind) == (is_of_end(kActions[kind].step) ? 1 : 0);
 }));
@@ -43,8 +45,8 @@ class MergedSteps {
     }
     for (EndId end = 0; end < state_.ends.size(); ++end) {
       const EndState& requester = state_.ends[end];
-      if (!requester.requests.empty() || !requester.in_flight.empty() || !requester.unexecuted.empty() ||
-          !state_.ends[peer_of(end)].placement.empty()) {
+      if (!requester.requests.empty() || !requester.in_flight.empty() || !requester.stale.empty() ||
+          !requester.unexecuted.empty() || !state_.ends[peer_of(end)].placement.empty()) {
         std::ranges::for_each(kOrderOnAnEnd, [&](ActionKind kind) { list(kind, end); });
       }
     }
@@ -78,6 +80,8 @@ class MergedSteps {
       case ActionKind::kTimeOut: case ActionKind::kTimeOutByLoss: case ActionKind::kTimeOutByLinkFailure:
       case ActionKind::kTimeOutOnFailedPath: return list_time_outs(kind, literal);
       case ActionKind::kKillAdapter: return list_kill(literal);
+      case ActionKind::kAcceptStale: return list_stale(literal);
+      case ActionKind::kLoseStale: return offer_if(fabric_.enabled(state_, literal), take);
       case ActionKind::kExecute: return list_executions(actor);
     }
     // clang-format on
@@ -321,6 +325,13 @@ class MergedSteps {
         return run.take(time_out);
       });
     } while (lazy(end) && from.acknowledge(end));
+  }
+
+  void list_stale(Step accept) const {
+    for (; accept.which < state_.ends[accept.actor].stale.size(); ++accept.which) {
+      offer(ActionKind::kAcceptStale, accept.actor, accept.which,
+            [&](StepBuilder& run) { return run.take(accept); });
+    }
   }
 
   void list_kill(Step kill) const {

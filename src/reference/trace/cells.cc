@@ -22,7 +22,7 @@ std::string listed(size_t size, const Show& show) {
 }  // namespace
 
 Cells::Cells(const Fabric& fabric, const History& history, const State& initial)
-    : fabric_(fabric), history_(history) {
+    : fabric_(fabric), history_(history), resets_(has_step(fabric.program(), Code::kReset)) {
   const Program& program = fabric.program();
   for (uint32_t address = 0; address < program.words; ++address) {
     const Array& array = program.arrays[fabric.array_of(address)];
@@ -119,7 +119,10 @@ std::vector<Cell> Cells::show_end(EndId id, const State& state) const {
   const EndState& end = state.ends[id];
   const History::EndNumbers& numbers = history_.numbers(id);
   const std::string owner = end_name(fabric_.program(), id);
-  std::vector<Cell> cells = {{Cell::kQueue, owner, "state", end.error ? "in error" : ""}};
+  std::vector<Cell> cells = {{Cell::kQueue, owner, "state",
+                              end.error       ? "in error"
+                              : end.rejoining ? "reset, unlike its peer"
+                                              : ""}};
   // A step that ends the run can leave the two of different lengths.
   const auto add = [&](const char* name, const std::vector<uint32_t>& of, const auto& queue,
                        const auto& show) {
@@ -132,9 +135,13 @@ std::vector<Cell> Cells::show_end(EndId id, const State& state) const {
   };
   add("send queue", numbers.requests, end.requests,
       [](const Request& request) { return name_of(request.verb); });
-  add("in flight", numbers.in_flight, end.in_flight, [&](const Packet& packet) {
+  const auto show_packet = [&](const Packet& packet) {
     return is_write(packet.verb) ? assigns(packet.address, packet.value) : std::string(name_of(packet.verb));
-  });
+  };
+  add("in flight", numbers.in_flight, end.in_flight, show_packet);
+  if (resets_) {
+    add("stale", numbers.stale, end.stale, show_packet);
+  }
   if (!fabric_.program().queue_pair_of(id).ordered_atomics) {
     add("accepted, yet to run", numbers.unexecuted, end.unexecuted,
         [](const Unexecuted& atomic) { return name_of(atomic.packet.verb); });

@@ -35,6 +35,7 @@ class Cells {
 
   const Fabric& fabric_;
   const History& history_;
+  bool resets_;
   std::vector<Block> blocks_;
   std::vector<Cell> cells_;
   std::vector<std::string> values_;

@@ -27,6 +27,7 @@ uint32_t History::concerned(const State& before, Step step) const {
     case StepRow::kOldestPacket: return ends_[step.actor].in_flight.front();
     case StepRow::kItem: return ends_[step.actor].placement[step.which];
     case StepRow::kUnexecuted: return ends_[step.actor].unexecuted[step.which];
+    case StepRow::kStalePacket: return step.kind == StepKind::kLoseStale ? ends_[step.actor].stale.back() : ends_[step.actor].stale[step.which];
     case StepRow::kNextToSend: case StepRow::kAnyRequest: case StepRow::kOldestRequest: break;
   }
   // clang-format on
@@ -36,19 +37,21 @@ uint32_t History::concerned(const State& before, Step step) const {
 void History::follow(const State& before, const State& after, bool ok, uint32_t index, Event& event) {
   const Step step = event.step;
   event.request = concerned(before, step);
-  if (step.kind == StepKind::kThread) {
+  if (step.kind == StepKind::kThread && event.code == Code::kReset) {
+    follow_reset(before, after, fabric_.picked(before, step.actor), index, event);
+  } else if (step.kind == StepKind::kThread) {
     follow_thread(before, index, event);
   } else if (step.kind == StepKind::kCommitStore) {
     send_posts(before, after.threads[step.actor].posts.size(), index, event);
   } else if (step.kind == StepKind::kKillAdapter) {
     follow_kill(index, event);
   } else if (is_of_end(step.kind)) {
-    event.late = story(event.request).failed != kNone && step.kind != StepKind::kVanish;
+    event.late = story(event.request).failed != kNone && as_named_in_rows(step.kind) != StepKind::kVanish;
     if (ok) {
       follow_end(before, after, index, event);
     } else if (step.kind == StepKind::kExecute) {  // An atomic whose update does not fit has still run.
       ++progress_[event.request - 1].sampled;
-    } else if (step.kind == StepKind::kAccept) {
+    } else if (as_named_in_rows(step.kind) == StepKind::kAccept) {
       ++(event.late ? progress_[event.request - 1].accepted_late : progress_[event.request - 1].accepted);
     }
   }
@@ -119,9 +122,19 @@ void History::follow_end(const State& before, const State& after, uint32_t index
       event.packet = progress.accepted + progress.accepted_late;
       ++(event.late ? progress.accepted_late : progress.accepted);
       take_oldest(end.in_flight);
-      end.unexecuted.resize(after.ends[id].unexecuted.size(), number);
-      ends_[peer_of(id)].placement.resize(after.ends[peer_of(id)].placement.size(), number);
-      ends_[peer_of(id)].notices.resize(after.ends[peer_of(id)].notices.size(), number);
+      follow_arrival(after, id, number);
+      break;
+    case StepKind::kAcceptStale: {
+      const uint32_t taken = end.stale.size() - after.ends[id].stale.size();
+      progress.accepted_late += taken;
+      end.stale.erase(end.stale.begin() + event.step.which + 1 - taken,
+                      end.stale.begin() + event.step.which + 1);
+      follow_arrival(after, id, number);
+      break;
+    }
+    case StepKind::kLoseStale:
+      event.lost = {number};
+      end.stale.pop_back();
       break;
     case StepKind::kExecute: {
       ++progress.sampled;
@@ -166,6 +179,31 @@ void History::follow_end(const State& before, const State& after, uint32_t index
   }
 }
 
+void History::follow_arrival(const State& after, EndId id, uint32_t number) {
+  ends_[id].unexecuted.resize(after.ends[id].unexecuted.size(), number);
+  ends_[peer_of(id)].placement.resize(after.ends[peer_of(id)].placement.size(), number);
+  ends_[peer_of(id)].notices.resize(after.ends[peer_of(id)].notices.size(), number);
+}
+
+void History::follow_reset(const State& before, const State& after, EndId id, uint32_t index, Event& event) {
+  EndNumbers& end = ends_[id];
+  EndNumbers& peer = ends_[peer_of(id)];
+  fail_all(id, index, event);
+  for (size_t at = 0; at < end.in_flight.size(); ++at) {
+    const Packet& packet = before.ends[id].in_flight[at];
+    end.stale.insert(end.stale.end(), is_write(packet.verb) && packet.notice ? 2 : 1, end.in_flight[at]);
+  }
+  for (size_t item = end.placement.size(); item-- > 0;) {
+    if (before.ends[id].placement[item].kind == Pending::kNotice) {
+      end.placement.erase(end.placement.begin() + item);
+    }
+  }
+  end.in_flight = end.completions = end.notices = {};
+  end.stale.resize(after.ends[id].stale.size());
+  end.unexecuted.resize(after.ends[id].unexecuted.size());
+  peer.stale.resize(after.ends[peer_of(id)].stale.size());
+}
+
 void History::follow_kill(uint32_t index, Event& event) {
   for (const EndId end : fabric_.adapters()[event.step.actor].unreliable_ends) {
     fail_all(end, index, event);
@@ -203,9 +241,10 @@ Fate History::fate_of(uint32_t number, const State& last) const {
     return Fate::kRanInPart;
   }
   const bool may_arrive =
-      !last.ends[peer_of(end)].error &&
-      std::ranges::count(ends_[end].in_flight, number) + std::ranges::count(ends_[end].unexecuted, number) >
-          0;
+      !last.ends[peer_of(end)].error && std::ranges::count(ends_[end].in_flight, number) +
+                                                std::ranges::count(ends_[end].stale, number) +
+                                                std::ranges::count(ends_[end].unexecuted, number) >
+                                            0;
   return may_arrive ? Fate::kStillInFlight : Fate::kNeverRan;
 }
 

@@ -20,6 +20,7 @@ class History {
     std::vector<uint32_t> placement;
     std::vector<uint32_t> notices;
     std::vector<uint32_t> unexecuted;
+    std::vector<uint32_t> stale;
     bool operator==(const EndNumbers&) const = default;
   };
 
@@ -55,6 +56,8 @@ class History {
   void send_posts(const State& before, size_t left, uint32_t index, Event& event);
   void follow_thread(const State& before, uint32_t index, Event& event);
   void follow_end(const State& before, const State& after, uint32_t index, Event& event);
+  void follow_reset(const State& before, const State& after, EndId id, uint32_t index, Event& event);
+  void follow_arrival(const State& after, EndId id, uint32_t number);
   void follow_kill(uint32_t index, Event& event);
   void fail_all(EndId end, uint32_t index, Event& event);
   Fate fate_of(uint32_t number, const State& last) const;

@@ -93,6 +93,13 @@ Subject subject_of(const Program& program, const State& before, Step step) {
                           program.queue_pair_of(step.actor).ordered_atomics)
                : Subject();
   }
+  if (step.kind == StepKind::kLoseStale) {
+    return {name_of(before.ends[step.actor].stale.back().verb)};
+  }
+  if (step.kind == StepKind::kAcceptStale) {
+    return arriving(before, step.actor, before.ends[step.actor].stale[step.which],
+                    program.queue_pair_of(step.actor).ordered_atomics);
+  }
   if (row.subject == StepRow::kUnexecuted) {
     return arriving(before, step.actor, before.ends[step.actor].unexecuted[step.which].packet, true);
   }
@@ -155,6 +162,9 @@ StepWords words_for(const Fabric& fabric, const State& before, Step step, const 
                        fmt::arg("request", request), fmt::arg("qp", queue_pair.name),
                        fmt::arg("path", queue_pair.path_number));
   };
+  if (step.kind == StepKind::kTimeOut && !before.ends[peer_of(step.actor)].error) {
+    return {fill("times out on {qp}"), ", because only one end has been reset"};
+  }
   const std::string_view told = word.empty() ? kSteps[step.kind].told : kSteps[step.kind].told_of_word;
   const size_t bar = told.find('|');
   return {fill(told.substr(0, bar)), (bar == told.npos ? "" : fill(told.substr(bar + 1))) + subject.remark};

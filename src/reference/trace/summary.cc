@@ -108,6 +108,9 @@ std::string Summary::why_failed(const Narration& narration, uint32_t number) con
   if (story.failed == story.posted || step.kind == StepKind::kCommitStore) {
     return queue_pair + " was already in error";
   }
+  if (narration.events[story.failed].code == Code::kReset) {
+    return queue_pair + " was reset, which gives no completion";
+  }
   return queue_pair + (step.kind == StepKind::kThread ? " was closed" : " timed out");
 }
 
@@ -141,7 +144,7 @@ void Summary::explain_failures(const Narration& narration) {
                                                is_atomic(story.verb) ? facts_[number].effect : "")};
     }
   }
-  if (worst != kNone && worst != landed_on_newer_ && !found_.contains(Hazard::kRanTwice)) {
+  if (worst != kNone && worst != landed_on_newer_ && worst != stale_ && !found_.contains(Hazard::kRanTwice)) {
     found_[Hazard::kFailure] = {history_.story(worst).failed, account(worst)};
   }
 }

@@ -30,6 +30,7 @@ class Summary {
  private:
   // When there are too many sentences, the first of these are kept.
   enum class Hazard : uint8_t {
+    kStale,
     kRanTwice,
     kLandedOnNewer,
     kLostWithAdapter,
@@ -71,6 +72,7 @@ class Summary {
   };
 
   void watch_run(const State& before, const Packet& packet, uint32_t number, uint32_t index);
+  void watch_stale(const State& before, const Event& event, uint32_t index);
   void watch_passing(const Event& event, uint32_t index);
   void watch_thread(const State& before, const Event& event, uint32_t index, int64_t result);
   void watch_post(const State& before, const Event& event);
@@ -92,6 +94,7 @@ class Summary {
   std::vector<Reader> readers_;
   std::map<Hazard, Sentence> found_;
   uint32_t landed_on_newer_ = kNone;  // The request that this hazard tells of.
+  uint32_t stale_ = kNone;            // Likewise.
 };
 
 }  // namespace ringcheck

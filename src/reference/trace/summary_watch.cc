@@ -29,6 +29,8 @@ void Summary::watch(const State& before, const Event& event, uint32_t index, con
     if (!is_atomic(packet.verb) || fabric_.program().queue_pair_of(step.actor).ordered_atomics) {
       watch_run(before, packet, event.request, index);
     }
+  } else if (step.kind == StepKind::kAcceptStale) {
+    watch_stale(before, event, index);
   } else if (step.kind == StepKind::kExecute) {
     watch_run(before, before.ends[step.actor].unexecuted[step.which].packet, event.request, index);
   } else if (step.kind == StepKind::kKillAdapter && !event.lost.empty()) {
@@ -50,6 +52,20 @@ void Summary::watch_run(const State& before, const Packet& packet, uint32_t numb
   if (is_atomic(packet.verb) && rules::update_of(packet, before.memory[packet.address])) {
     words_[packet.address].awaited[number] = std::nullopt;
   }
+}
+
+void Summary::watch_stale(const State& before, const Event& event, uint32_t index) {
+  const EndId end = event.step.actor;
+  const Packet& packet = before.ends[end].stale[event.step.which];
+  if (!is_atomic(packet.verb) || fabric_.program().queue_pair_of(end).ordered_atomics) {
+    watch_run(before, packet, event.request, index);
+  }
+  stale_ = event.request;
+  found_[Hazard::kStale] = {
+      index, fmt::format("{} was in flight when {} was reset, and {}.", named(event.request),
+                         end_name(fabric_.program(), end),
+                         before.ends[end].rejoining ? "arrived before the other end was reset too"
+                                                    : "with reuse = same the new connection accepted it")};
 }
 
 // A request takes effect while an atomic before it has yet to run.

@@ -1,0 +1,154 @@
+// What a reset of either end does to a direction, and the stale packets that it leaves.
+//
+// A stale packet has no request, like one of an end in error. So it is put first in flight, and accepted by
+// that code, with the end made to look so for a moment.
+#include "compiler/code/completion_code.h"
+#include "compiler/code/direction_code.h"
+
+namespace ringcheck::compiler {
+
+Value DirectionCode::is_disconnected() const {
+  return state_.rejoining.get(code_) || codegen_.layout.directions[peer_of(end_)].rejoining.get(code_);
+}
+
+Value DirectionCode::is_refused() const {
+  return responder_error() || (queue_pair_.reuses ? state_.severed.get(code_) : is_disconnected());
+}
+
+Value DirectionCode::peer_is_gone() const {
+  return responder_error() || state_.severed.get(code_) || is_disconnected();
+}
+
+Value DirectionCode::stale_atomics_before(Value index) const {
+  if (state_.unexecuted.range(Part::kStale).bits() == 0) {
+    return 0;
+  }
+  const Cell count = code_.cell(0);
+  code_.for_range(0, index, [&](Value each) {
+    count.set(count.get() + state_.unexecuted.get(code_, each, Part::kStale));
+  });
+  return count.get();
+}
+
+void DirectionCode::make_stale() const {
+  const Queue& queue = state_.stale;
+  const Cell requests = code_.cell(0);
+  code_.for_range(0, stale(),
+                  [&](Value index) { requests.set(requests.get() + queue.get(code_, index, Part::kLast)); });
+  code_.for_range(placing(), state_.items.size(code_), [&](Value index) {
+    const Value fits = requests.get() < queue_pair_.most_stale();
+    code_.reach_if(!fits, codegen_.program.points.full(end_ / 2, Points::kSendQueue));
+    code_.when(fits, [&] {
+      const Value at = stale();
+      const Value last =
+          item(index, Part::kLast) || item_is(index + !item(index, Part::kLast), Item::kImmediate);
+      queue.push(code_, state_.items.entry(code_, index));
+      queue.set(code_, at, Part::kLast, last);
+      code_.when(item_is(index, Item::kImmediate),
+                 [&] { queue.set(code_, at, Part::kKind, state_.item_kinds.code(Item::kNotice)); });
+      requests.set(requests.get() + last);
+    });
+  });
+}
+
+void DirectionCode::requester_resets() {
+  if (plan_.used) {
+    truncate_items(first_untransmitted());
+    code_.when(queue_pair_.reuses || !is_disconnected(), [&] { make_stale(); });
+    drop_packets();
+  }
+  code_.when(unexecuted() > queue_pair_.depth, [&] {
+    code_.reach(codegen_.program.points.full(end_ / 2, Points::kSendQueue));
+    state_.unexecuted.truncate(code_, queue_pair_.depth);
+  });
+  code_.for_range(0, unexecuted(),
+                  [&](Value index) { state_.unexecuted.set(code_, index, Part::kStale, 1); });
+  state_.requests.truncate(code_, 0);
+  clear_completions();
+  leave_completion_queue(codegen_, end_);
+  for (const Column* column : {&state_.accepted, &state_.error, &state_.severed}) {
+    column->set(code_, 0);
+  }
+  const Column& peer_rejoining = codegen_.layout.directions[peer_of(end_)].rejoining;
+  state_.rejoining.set(code_, !peer_rejoining.get(code_));
+  peer_rejoining.set(code_, 0);
+}
+
+void DirectionCode::responder_resets() {
+  state_.notices.truncate(code_, 0);
+  const Value items = placing();
+  code_.for_range(0, state_.item_kinds.has(Item::kNotice) ? items : 0, [&](Value from_back) {
+    const Value index = items - 1 - from_back;
+    code_.when(item_is(index, Item::kNotice), [&] { remove_item(index); });
+  });
+  state_.unexecuted.truncate(code_, 0);
+  if (!queue_pair_.reuses) {
+    return state_.stale.truncate(code_, 0);
+  }
+  code_.for_range(0, plan_.defers_atomics ? state_.accepted.get(code_) : 0, [&](Value index) {
+    code_.when(due_is(index, Due::kExecute) || due_is(index, Due::kExecuteOnly),
+               [&] { state_.severed.set(code_, 1); });
+  });
+}
+
+// Moves the stale packet, and any of its write that must come before it, to the head of those in flight.
+void DirectionCode::bring_in_stale(Value index) const {
+  const Queue& queue = state_.stale;
+  const Value first = queue_pair_.reuses ? index : 0;
+  code_.for_range(first, index, [&](Value earlier) {
+    code_.leave_if(queue.get(code_, earlier, Part::kLast), kNoMoreChoices);
+  });
+  code_.when(first > 0 && queue.get(code_, index, Part::kLast),
+             [&] { queue.set(code_, first - 1, Part::kLast, 1); });
+  queue.set(code_, index, Part::kLast, 1);
+  code_.when(state_.has_long_requests && placing() > 0, [&] {
+    state_.placing_requests.add(code_, !item(placing() - 1, Part::kLast));
+    state_.items.set(code_, placing() - 1, Part::kLast, 1);
+  });
+  code_.for_range(0, index + 1 - first, [&](Value moved) {
+    state_.items.insert(code_, placing() + moved, queue.entry(code_, first));
+    queue.remove(code_, first);
+  });
+}
+
+void DirectionCode::accept_stale(Value index) {
+  code_.leave_if(index >= stale() || responder_error(), kNoMoreChoices);
+  const Value in_flight = state_.items.size(code_) - placing();
+  const Value atomics = unexecuted();
+  bring_in_stale(index);
+  code_.when(
+      plan_.defers_atomics && item_is_atomic(placing()) && stale_atomics_before(atomics) >= queue_pair_.depth,
+      [&] {
+        code_.reach(codegen_.program.points.full(end_ / 2, Points::kSendQueue));
+        code_.leave(kNotEnabled);
+      });
+  std::vector<std::pair<const Column*, Value>> real;
+  for (const Column* column : {&state_.error, &state_.rejoining, &state_.severed}) {
+    real.emplace_back(column, column->get(code_));
+    column->set(code_, column == &state_.error ? 1 : 0);
+  }
+  code_.when(runs_on_accept(placing()), [&] {
+    code_.leave_if(placing() != 0 || update_waits(), kNotEnabled);
+    run_first_item();
+  });
+  code_.repeat_while([&] { return state_.items.size(code_) - placing() > in_flight; },
+                     [&] { code_.leave_if(!try_accept(), kNotEnabled); });
+  code_.when(unexecuted() > atomics, [&] { state_.unexecuted.set(code_, atomics, Part::kStale, 1); });
+  Column::set_all(code_, real);
+  code_.leave(wake_self() | wake_receivers());
+}
+
+void DirectionCode::lose_stale() const {
+  state_.stale.truncate(code_, stale() - 1);
+  code_.when(stale() > 0, [&] { state_.stale.set(code_, stale() - 1, Part::kLast, 1); });
+}
+
+int64_t reset_end(std::vector<DirectionCode>& directions, EndId end) {
+  DirectionCode& sending = directions[end];
+  DirectionCode& receiving = directions[peer_of(end)];
+  sending.requester_resets();
+  receiving.responder_resets();
+  return sending.wake_self() | sending.wake_senders() | receiving.wake_self() | receiving.wake_receivers();
+}
+
+}  // namespace ringcheck::compiler

@@ -1,0 +1,166 @@
+// Reset, and the stale packets that it leaves.
+//
+// A stale packet has no request, like one of an end in error. So it is accepted by that rule, with the end
+// made to look so for a moment.
+#include <algorithm>
+#include <utility>
+
+#include "reference/fabric/rules.h"
+
+namespace ringcheck::rules {
+namespace {
+
+bool is_disconnected(const State& state, EndId end) {
+  return state.ends[end].rejoining || state.ends[peer_of(end)].rejoining;
+}
+
+// What has arrived of a request whose rest cannot follow counts as a whole one.
+template <typename Item>
+void close_last_request(std::vector<Item>& queue) {
+  if (!queue.empty()) {
+    queue.back().last = true;
+  }
+}
+
+void reach_bound(const Move& move, EndId end) {
+  move.reach(move.program.points.full(end / 2, Points::kSendQueue));
+}
+
+void make_stale(Move& move, EndId id) {
+  EndState& end = move.state.ends[id];
+  const auto keep = [&](const Packet& packet) {
+    if (std::ranges::count_if(end.stale, &Packet::last) < move.program.queue_pair_of(id).most_stale()) {
+      end.stale.push_back(packet);
+    } else {
+      reach_bound(move, id);
+    }
+  };
+  close_last_request(end.in_flight);
+  for (Packet packet : end.in_flight) {
+    const std::optional<int64_t> imm =
+        is_write(packet.verb) ? std::exchange(packet.notice, {}) : std::nullopt;
+    keep(packet);
+    if (imm) {
+      keep({.verb = Verb::kSend, .notice = imm});
+    }
+  }
+}
+
+void reset_requester(Move& move, EndId id) {
+  const QueuePair& queue_pair = move.program.queue_pair_of(id);
+  EndState& end = move.state.ends[id];
+  if (queue_pair.reuses || !is_disconnected(move.state, id)) {
+    make_stale(move, id);
+  }
+  close_last_request(move.state.ends[peer_of(id)].placement);
+  if (end.unexecuted.size() > queue_pair.depth) {
+    end.unexecuted.resize(queue_pair.depth);
+    reach_bound(move, id);
+  }
+  for (Unexecuted& atomic : end.unexecuted) {
+    atomic.stale = true;
+  }
+  end.in_flight.clear();
+  end.requests.clear();
+  end.completions.clear();
+  end.unsignaled = 0;
+  end.error = end.severed = false;
+}
+
+void reset_responder(Move& move, EndId id) {
+  EndState& end = move.state.ends[id];
+  EndState& peer = move.state.ends[peer_of(id)];
+  end.notices.clear();
+  for (uint32_t item = end.placement.size(); item-- > 0;) {
+    if (end.placement[item].kind == Pending::kNotice) {
+      if (item > 0) {
+        end.placement[item - 1].last = true;
+      }
+      end.placement.erase(end.placement.begin() + item);
+      note_departure(move.state, id, item);
+    }
+  }
+  peer.unexecuted.clear();
+  if (!move.program.queue_pair_of(id).reuses) {
+    return peer.stale.clear();
+  }
+  peer.severed |= std::ranges::any_of(peer.requests, [](const Request& request) {
+    return is_atomic(request.verb) && request.accepted > 0 && request.data[0].stage == Datum::kAwaited;
+  });
+}
+
+Wait take_stale(Move& move, EndId id, uint32_t index) {
+  EndState& end = move.state.ends[id];
+  const uint32_t first = first_stale_accepted(move.program, move.state, id, index);
+  if (first == kNone || move.state.ends[peer_of(id)].error) {
+    return Wait::kForOthers;
+  }
+  if (is_atomic(end.stale[index].verb) &&
+      std::ranges::count_if(end.unexecuted, &Unexecuted::stale) >= move.program.queue_pair_of(id).depth) {
+    return Wait::kForSendRoom;
+  }
+  const EndState real = end;
+  end.in_flight.assign(real.stale.begin() + first, real.stale.begin() + index + 1);
+  end.stale.erase(end.stale.begin() + first, end.stale.begin() + index + 1);
+  if (first > 0 && real.stale[index].last) {
+    end.stale[first - 1].last = true;
+  }
+  close_last_request(end.in_flight);
+  close_last_request(move.state.ends[peer_of(id)].placement);
+  end.error = true;
+  end.rejoining = end.severed = false;
+  Wait wait = Wait::kNot;
+  while (!end.in_flight.empty() && (wait = accept_wait(move.fabric, move.state, id)) == Wait::kNot) {
+    accept(move, id);
+  }
+  if (end.unexecuted.size() > real.unexecuted.size()) {
+    end.unexecuted.back().stale = true;
+  }
+  end.in_flight = real.in_flight;
+  std::tie(end.error, end.rejoining, end.severed) = std::tie(real.error, real.rejoining, real.severed);
+  return wait;
+}
+
+}  // namespace
+
+bool is_refused(const Program& program, const State& state, EndId requester) {
+  return state.ends[peer_of(requester)].error || state.ends[requester].severed ||
+         (!program.queue_pair_of(requester).reuses && is_disconnected(state, requester));
+}
+
+bool peer_is_gone(const State& state, EndId requester) {
+  return state.ends[peer_of(requester)].error || state.ends[requester].severed ||
+         is_disconnected(state, requester);
+}
+
+void reset(Move& move, EndId end) {
+  reset_requester(move, end);
+  reset_responder(move, end);
+  move.state.ends[end].rejoining = !std::exchange(move.state.ends[peer_of(end)].rejoining, false);
+}
+
+uint32_t first_stale_accepted(const Program& program, const State& state, EndId requester, uint32_t index) {
+  const std::vector<Packet>& stale = state.ends[requester].stale;
+  if (index >= stale.size()) {
+    return kNone;
+  }
+  if (program.queue_pair_of(requester).reuses) {
+    return index;
+  }
+  return std::none_of(stale.begin(), stale.begin() + index, std::mem_fn(&Packet::last)) ? 0 : kNone;
+}
+
+Wait stale_wait(const Fabric& fabric, const State& state, EndId requester, uint32_t index) {
+  State trial = state;
+  Move move{fabric, fabric.program(), trial, nullptr};
+  return take_stale(move, requester, index);
+}
+
+void accept_stale(Move& move, EndId requester, uint32_t index) { take_stale(move, requester, index); }
+
+void lose_stale(EndState& end) {
+  end.stale.pop_back();
+  close_last_request(end.stale);
+}
+
+}  // namespace ringcheck::rules

@@ -1,0 +1,13 @@
+// Stale packets do not pile up without end.
+// expect: safe
+
+fabric { }
+
+host tx { mem old: mod 2; }
+host rx { mem x: mod 2; }
+
+qp q: tx <-> rx { depth = 1; reuse = same; atomics = any; }
+
+service sender on tx {
+  loop { fetch_add(q, rx.x, 1, old); reset(q); progress; }
+}
