@@ -9,7 +9,7 @@ host tx { mem head: 0..MESSAGES; }
 host rx { mem slot[SLOTS]: 0..MESSAGES; mem stop[8]: bool; }
 
 qp link: tx <-> rx;
-qp bulk: tx <-> rx { path = 1; reliable = true; depth = SLOTS; signaled = false; }
+qp bulk: tx <-> rx { path = 1; reliable = true; depth = SLOTS; signaled = false; frees = ack; }
 
 stream messages: MESSAGES;
 

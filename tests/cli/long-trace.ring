@@ -22,6 +22,7 @@ service consumer on rx {
   for (n in 1..N) {
     await (tail >= n);
     deliver(messages, slot[(n - 1) % 4]);
-    write(steady, tx.head, n, signaled = false);
+    write(steady, tx.head, n);
+    poll(steady);
   }
 }

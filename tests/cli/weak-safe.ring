@@ -3,7 +3,7 @@ param N = 2;
 fabric { loss = 1; }
 host tx { mem seq: mod 8; }
 host rx { mem slot[4]: 0..N; }
-qp q: tx <-> rx { reliable = true; depth = 1; }
+qp q: tx <-> rx { reliable = true; depth = 1; frees = ack; }
 cover "third slot": rx.slot[2] != 0;
 cover "first slot": rx.slot[0] != 0;
 process p on tx {

@@ -112,8 +112,8 @@ TEST(Fabric, SettleWaitsOnlyForWhatWasThere) {
 
 TEST(Fabric, ThePlacementQueueCountsRequestsNotWords) {
   const std::string wide = "process p on tx { write(q, rx.cell[0], {1, 2}, imm = 1, signaled = false); ";
-  const Program one = two_hosts("", "depth = 1;", wide + "}");
-  const Program two = two_hosts("", "depth = 1;", wide + "write(q, rx.x, 1); }");
+  const Program one = two_hosts("", "depth = 1; frees = ack;", wide + "}");
+  const Program two = two_hosts("", "depth = 1; frees = ack;", wide + "write(q, rx.x, 1); }");
   EXPECT_FALSE(reaches(one, one.points.full(0, Points::kPlacementQueue)));
   EXPECT_TRUE(reaches(two, two.points.full(0, Points::kPlacementQueue)));
   EXPECT_TRUE(reaches(two, two.points.full(0, Points::kSendQueue)));
@@ -121,7 +121,8 @@ TEST(Fabric, ThePlacementQueueCountsRequestsNotWords) {
 
 TEST(Fabric, AFullNoticeQueueHoldsBackWhatIsBehindIt) {
   for (const std::string notice : {"ordered", "early"}) {
-    const Program program = two_hosts("", "depth = 1; notice = " + notice + ";", R"(invariant rx.x == 0;
+    const Program program =
+        two_hosts("", "depth = 1; frees = ack; notice = " + notice + ";", R"(invariant rx.x == 0;
       process p on tx { for (i in 1..2) { send(q, i, signaled = false); } write(q, rx.x, 1); poll(q); })");
     const Violation violation = shortest_trace(program).violation;
     EXPECT_EQ(violation.kind, ViolationKind::kStuck);
@@ -140,7 +141,7 @@ TEST(Fabric, ValuesAreFittedWhereTheyLand) {
   };
   EXPECT_EQ(steps_to_range("write(q, rx.small, 9);"), kThread);
   EXPECT_EQ(steps_to_range("write_from(q, rx.small, big);"), kPlace);
-  EXPECT_EQ(steps_to_range("compare_swap(q, rx.small, 0, 9, big);"), kAccept);
+  EXPECT_EQ(steps_to_range("compare_swap(q, rx.small, 0, 9, big);"), kExecute);
   EXPECT_EQ(steps_to_range("read(q, rx.big, small);"), kAcknowledge);
   EXPECT_EQ(verdict_of(program_of(hosts + "process p on tx { compare_swap(q, rx.small, 7, 9, big); }")),
             "safe");

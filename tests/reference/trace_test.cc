@@ -69,12 +69,12 @@ TEST_F(TraceFile, SaysWhyItIsRefused) {
 
 TEST_F(TraceFile, AStepThatIsNotEnabledDoesNotReplay) {
   trace_.groups[0] = {{kAccept, 0}};
-  EXPECT_THAT(replaying(), testing::HasSubstr("literal step 1 of 27, `accept`, is not enabled"));
+  EXPECT_THAT(replaying(), testing::HasSubstr("literal step 1 of 29, `accept`, is not enabled"));
 }
 
 TEST_F(TraceFile, ItMustEndExactlyAtItsViolation) {
   trace_.closing = {{kThread, 0}};
-  EXPECT_THAT(replaying(), testing::HasSubstr("the run is over after 27"));
+  EXPECT_THAT(replaying(), testing::HasSubstr("the run is over after 29"));
   trace_.closing.clear();
   trace_.groups.pop_back();
   EXPECT_THAT(replaying(), testing::HasSubstr("corrupt, but does not"));
