@@ -86,7 +86,7 @@ struct Array {
 };
 
 // The values of settings are in the order of their rows' choices, in tables/settings.h.
-enum class Cpu : uint8_t { kTso, kSc };
+enum class Cpu : uint8_t { kTso, kSc, kArm };
 enum class Placement : uint8_t { kMessage, kWord, kAny };
 
 // Queue pair q has the ends 2q, on hosts[0], and 2q + 1, on hosts[1].
@@ -214,7 +214,7 @@ struct Points {
     kNicFailure,
     kWrapped,      // A value wrapped on being stored in a `mod` type.
     kDrainedTrue,  // A `drained` test gave true.
-    kStoresFull,   // The bound `stores` made a store wait.
+    kStoresFull,   // The bound `stores` made a store wait, or a thread forget an old value.
     kFixed,
   };
   // A queue's bound made a step wait or a test fail: `unplaced` for the placement queue, else `depth`.
@@ -290,6 +290,10 @@ inline bool has_step(const Program& program, Code code) {
 // Whether the step puts the word that it names in the store buffer, or straight in memory.
 inline bool buffers_store(const Program& program, Code code) {
   return program.cpu != Cpu::kSc && enables(code, of(StepKind::kCommitStore));
+}
+// How many of a buffer's oldest stores can be the next to reach memory, at most.
+inline uint32_t stores_that_can_commit(const Program& program) {
+  return program.cpu == Cpu::kArm ? program.stores : 1;
 }
 inline bool writes_memory(const Program& program, Code code) {
   return writes_word(code) && !buffers_store(program, code);

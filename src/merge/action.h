@@ -6,6 +6,7 @@
 #include <cstdint>
 
 #include "base/step_id.h"
+#include "language/limits.h"
 #include "language/tables/steps.h"
 
 namespace ringcheck {
@@ -13,10 +14,11 @@ namespace ringcheck {
 // The actor is a thread, the requester's end, or the first unreliable end of an adapter. The choice is 0
 // unless a comment says otherwise.
 enum class ActionKind : uint8_t {
-  kThread,  // Choice: `any`'s value less its lowest; else 2 * arm, plus 1 to force what a test looks for.
-  kCommitStore,
-  kFetch,   // Choice: which of the next request's unread source words.
-  kAccept,  // Of any packet but an ordered atomic's.
+  kThread,  // Choice: `any`'s value less its lowest; else 2 * arm, plus 1 to force what a test looks for,
+            // plus kPerAge times the age of the value that a load gives.
+  kCommitStore,  // Choice: the position in the store buffer.
+  kFetch,        // Choice: which of the next request's unread source words.
+  kAccept,       // Of any packet but an ordered atomic's.
   kAtomic,
   kPlace,        // Choice: the position in the placement queue.
   kSample,       // Choice: which of the send queue's unsampled words.
@@ -32,6 +34,10 @@ enum class ActionKind : uint8_t {
   kAcceptStale,  // Choice: which stale packet.
   kLoseStale,
 };
+
+inline constexpr uint32_t kPerAge = 512;
+static_assert(2 * limits::kArms <= kPerAge);
+constexpr uint32_t arm_of(uint32_t choice) { return choice % kPerAge / 2; }
 
 struct ActionRow {
   // With which of its direction's steps it is lazy. It is then offered by itself only where another step

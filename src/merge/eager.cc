@@ -28,11 +28,8 @@ bool unseen(const Program& program, const Usage& usage, const std::vector<bool>&
       (may_pause && enables(code, kFabricSteps)) || writes_memory(program, code)) {
     return false;
   }
-  if (reads_word(code)) {
-    const ArrayUsage& array = usage.arrays[instruction.word.array];
-    if (array.fabric_writes || has_other(array.storers, thread)) {
-      return false;
-    }
+  if (reads_word(code) && usage.arrays[instruction.word.array].changes_under(thread)) {
+    return false;
   }
   // The order of the steps that fill and empty a completion queue decides its order, and whether it overruns.
   if (uses_completion_queue(program, instruction) &&

@@ -77,6 +77,7 @@ Direction plan_direction(const Plan& plan, EndId end, bool may_be_lazy) {
 Plan::Plan(const Program& checked, const MergeOptions& options)
     : program(checked),
       liveness(checked),
+      stale(checked),
       usage(find_usage(checked)),
       can_fail(find_failing_ends(checked, usage)) {
   std::vector<std::vector<EndId>> failing_ends(program.threads.size());
@@ -110,6 +111,14 @@ bool Plan::can_force(const Instruction& instruction) const {
 bool Plan::starts_step(uint32_t thread, Pc pc) const {
   const Instruction& instruction = program.threads[thread].code[pc];
   return is_step(instruction.code) && (!eager[thread][pc] || can_force(instruction));
+}
+
+uint32_t Plan::ages(uint32_t thread, Pc pc, uint32_t arm) const {
+  const Thread& code = program.threads[thread];
+  const auto is_stale = [&](Pc first) { return stale.can_be_stale(thread, code.code[first]); };
+  return !stale.of(thread).empty() && std::ranges::any_of(first_steps(code, pc, arm), is_stale)
+             ? program.stores + 1
+             : 1;
 }
 
 bool Plan::is_lazy(ActionKind kind, EndId end) const {

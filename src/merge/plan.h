@@ -10,6 +10,7 @@
 #include "merge/action.h"
 #include "merge/end_liveness.h"
 #include "merge/liveness.h"
+#include "merge/stale_words.h"
 #include "merge/usage.h"
 
 namespace ringcheck {
@@ -54,6 +55,8 @@ struct Plan {
   bool can_force(const Instruction& instruction) const;
   bool starts_step(uint32_t thread, Pc pc) const;  // Whether a merged step can start there.
   bool is_lazy(ActionKind kind, EndId end) const;
+  // How many ages a thread's step can load, if it rests at `pc` and picks that arm.
+  uint32_t ages(uint32_t thread, Pc pc, uint32_t arm) const;
   bool is_fenced_post(uint32_t thread, Pc pc) const {
     return program.threads[thread].code[pc].code == Code::kPost && !buffered_posts[thread].contains(pc);
   }
@@ -63,6 +66,7 @@ struct Plan {
 
   const Program& program;
   Liveness liveness;
+  StaleWords stale;
   Usage usage;
   std::vector<bool> can_fail;                // For each end: it can go into error.
   std::vector<Direction> directions;         // For each end, as the requester.

@@ -141,6 +141,11 @@ std::vector<Pc> next_steps(const Thread& thread, Pc pc, bool in_guard) {
   return steps;
 }
 
+std::vector<Pc> first_steps(const Thread& thread, Pc pc, uint32_t arm) {
+  const Instruction& at = thread.code[pc];
+  return at.code == Code::kChoose ? next_steps(thread, at.arms[arm], true) : std::vector{pc};
+}
+
 bool uses_completion_queue(const Program& program, const Instruction& instruction) {
   const Guards completion = of(Condition::kCompletion);
   return is_on_end(instruction.code) &&

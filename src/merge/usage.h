@@ -46,6 +46,8 @@ struct ArrayUsage {
   ThreadSet storers;
   bool fabric_writes = false;  // By a placement, a result or an undeclared step.
   bool read = false;           // By a load, the fabric or a property.
+
+  bool changes_under(uint32_t thread) const { return fabric_writes || has_other(storers, thread); }
 };
 
 struct Usage {
@@ -67,5 +69,7 @@ bool uses_completion_queue(const Program& program, const Instruction& instructio
 // The steps that can come next from `pc`, which may be one itself, without a retry. With `in_guard`, only
 // within the guard that `pc` is part of.
 std::vector<Pc> next_steps(const Thread& thread, Pc pc, bool in_guard);
+// The steps that a merged step from `pc` can start with, after any `choose` has picked `arm`.
+std::vector<Pc> first_steps(const Thread& thread, Pc pc, uint32_t arm);
 
 }  // namespace ringcheck

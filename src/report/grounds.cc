@@ -128,7 +128,9 @@ json assumptions_json(const Program& program, const std::vector<bool>& reached) 
   }
   list.push_back("no word is torn");
   list.push_back(program.cpu == Cpu::kTso ? "the CPU orders like x86"
-                                          : "the CPU is sequentially consistent, which is stronger than x86");
+                 : program.cpu == Cpu::kArm
+                     ? "the CPU orders like Arm, but no store passes a load"
+                     : "the CPU is sequentially consistent, which is stronger than x86");
   if (std::ranges::any_of(program.queue_pairs, &QueuePair::ordered_atomics)) {
     list.push_back("with `atomics = ordered`, an atomic runs before later requests");
   }

@@ -41,6 +41,7 @@ void SituationRecorder::expand(const State& state, Observer* observer, const Tra
   }
   for (ThreadState& thread : run.state.threads) {
     thread.settle_ahead = thread.settle_end = 0;
+    thread.old_values.clear();
   }
   std::string bytes;
   encode(run.state, bytes);

@@ -51,7 +51,7 @@ TEST(Errors, InDeclarations) {
            {"fabric { loss = 1; loss = 2; }", "'loss' is set twice"},
            {"fabric { loss = -1; }", "'loss' is -1, but must be at least 0"},
            {"fabric { stores = 0; }", "'stores' is 0, but must be at least 1"},
-           {"fabric { cpu = true ? sc : arm; }", "expected tso or sc"},
+           {"fabric { cpu = true ? sc : power; }", "expected tso, sc or arm"},
            {"proces p on a { }", "did you mean 'process'?"},
            {"const A = B; const B = 1;", "unknown name 'B'"},
            {"const A = 1;\nparam A = 2;", "'A' is already declared on line 1"},

@@ -22,7 +22,7 @@ Actions::Actions(World& world, bool uses_third_host)
       {&Actions::observe_test, 40, 3}, {&Actions::await_test, 20, 2}, {&Actions::close, 30, 2},
       {&Actions::settle, 30, 2}, {&Actions::switch_lane, 25, 2}, {&Actions::choose_value, 15, 1},
       {&Actions::branch, 45, 3}, {&Actions::choice, 35, 2}, {&Actions::repeat, 25, 2}, {&Actions::call, 15, 2},
-      {&Actions::use_array, 10, 2}, {&Actions::store_and_post, 20, 4},
+      {&Actions::use_array, 10, 2}, {&Actions::store_and_post, 20, 4}, {&Actions::half_fence, 25, 3}, {&Actions::cpu_atomic, 15, 3},
       {&Actions::deliver, 20, 2}, {&Actions::stop, 15, 1}}) {
     kinds_.insert(kinds_.end(), dice_.chance(percent) ? weight : 0, kind);
   }
@@ -163,6 +163,20 @@ std::string Actions::store() { return fill("$1 = $2;", {changed_word_of(actor_->
 std::string Actions::add_to_word() { return changed_word_of(actor_->host) + " += 1;"; }
 
 std::string Actions::fence() { return store() + " mfence;"; }
+
+std::string Actions::half_fence() {
+  return dice_.chance(50) ? fill("$1 store_fence; $2", {store(), store()})
+                          : fill("$1 load_fence; $2", {load(), load()});
+}
+
+std::string Actions::cpu_atomic() {
+  const std::string call =
+      dice_.chance(50)
+          ? fill("cpu_fetch_add($1, 1)", {changed_word_of(actor_->host)})
+          : fill("cpu_compare_swap($1, $2, $3)",
+                 {changed_word_of(actor_->host), world_.value(dice_.one_of({0, 0, 1})), value()});
+  return dice_.chance(70) ? observe(call) : call + ";";
+}
 
 std::string Actions::await_word() {
   if (world_.touched.empty()) {

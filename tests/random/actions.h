@@ -53,6 +53,8 @@ class Actions {
   std::string store();
   std::string add_to_word();
   std::string fence();
+  std::string half_fence();
+  std::string cpu_atomic();
   std::string await_word();
   std::string choose_value();
   std::string branch();

@@ -56,6 +56,7 @@ const std::vector<Contrast>& contrasts() {
       {"full queues", {"depth = 1"}, set_on_all_pairs<&QueuePair::depth, 4U>},
       {"store buffers", {"t1 on a", "stores"}, [](Program& program) { program.cpu = Cpu::kSc; }},
       {"buffered posts", {"stores"}, [](Program& program) { program.old.post_is_fence = true; }},
+      {"Arm", {"cpu = arm"}, [](Program& program) { program.cpu = Cpu::kTso; }},
       {"dead adapters", {"nic_failures = 1"}, spare_adapters},
       {"fences", {"fence = true", "read("}, set_all_fences<0>},
       {"passing a read", {"read("}, set_all_fences<1>},

@@ -69,7 +69,8 @@ World::World(Dice& source) : dice(source) {
   for (int faults = dice.one_of({0, 0, 0, 0, 1, 1, 1, 1, 2}); faults > 0; --faults) {
     add_fault();
   }
-  cpu = dice.one_of({" cpu = sc;", " cpu = sc;", " stores = 1;", " stores = 3;", "", ""});
+  cpu = dice.one_of({" cpu = sc;", " cpu = sc;", " stores = 1;", " stores = 3;", "", "", " cpu = arm;",
+                     " cpu = arm; stores = 1;"});
   const auto declare = [&](const std::string& name, std::string_view head, char first, char second,
                            int reliable) {
     if (dice.chance(30)) {

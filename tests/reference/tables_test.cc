@@ -136,6 +136,9 @@ class Audit {
     }
     const bool ok = fabric.enabled(other, step) && fabric.apply(other, step).ok();
     other.memory = after.memory;
+    for (size_t thread = 0; thread < other.threads.size(); ++thread) {
+      other.threads[thread].old_values = after.threads[thread].old_values;  // They go with memory.
+    }
     if (!ok || other != after) {
       omissions.insert(fmt::format("{} reads a word", name_));
     }

@@ -23,10 +23,16 @@ void add_thread_actions(const Plan& plan, const Layout& layout, uint32_t thread,
           })) {
         actions.push_back({ActionKind::kThread, thread, pc, 2 * arm + 1});
       }
+      for (uint32_t age = 1; age < plan.ages(thread, pc, arm); ++age) {
+        actions.push_back({ActionKind::kThread, thread, pc, 2 * arm + age * kPerAge});
+      }
     }
   }
   if (layout.threads[thread].stores.capacity() != 0) {
     actions.push_back({ActionKind::kCommitStore, thread});
+    if (stores_that_can_commit(plan.program) > 1) {
+      actions.push_back({ActionKind::kCommitStore, thread, kNone, 1, true});
+    }
   }
 }
 
@@ -107,12 +113,16 @@ std::vector<Action> list_actions(const Plan& plan, const Layout& layout) {
 }
 
 // A direction's time-outs share a slot. If slots are short, so do a thread's actions for each arm, and lazy
-// steps that are seldom offered get none.
+// steps that are seldom offered get none. Nor do stale loads and stores that pass others, which come and go
+// with other actions.
 void assign_slots(const Plan& plan, std::vector<Action>& actions) {
   const bool short_of_slots = actions.size() > kSlots;
   std::map<std::tuple<ActionKind, uint32_t, uint32_t, Pc>, uint32_t> slots;
   for (Action& action : actions) {
-    if (short_of_slots && plan.is_lazy(action.kind, action.actor)) {
+    const bool reorders = action.kind == ActionKind::kThread
+                              ? action.choice >= kPerAge
+                              : action.kind == ActionKind::kCommitStore && action.choice > 0;
+    if (reorders || (short_of_slots && plan.is_lazy(action.kind, action.actor))) {
       continue;
     }
     const std::tuple key(is_time_out(action.kind) ? ActionKind::kTimeOut : action.kind, action.actor,

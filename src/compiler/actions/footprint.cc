@@ -156,6 +156,24 @@ void follow_eager_steps(const Plan& plan, const Action& action, std::set<uint32_
   }
 }
 
+// What a thread remembers of a write depends on where it rests, so on any action that can move it.
+void add_old_values(const Plan& plan, const Action& action, Footprint& footprint) {
+  for (uint32_t thread = 0; thread < plan.program.threads.size(); ++thread) {
+    const std::vector<Instruction>& code = plan.program.threads[thread].code;
+    bool moves = is_of_thread(action.kind) && action.actor == thread;
+    for (Pc pc = 0; !plan.stale.of(thread).empty() && pc < code.size(); ++pc) {
+      moves = moves || (plan.eager[thread][pc] && is_on_end(code[pc].code) &&
+                        std::ranges::any_of(code[pc].pick.ids,
+                                            [&](EndId end) { return footprint.reaches.contains(end / 2); }));
+    }
+    for (const auto& [id, use] : plan.stale.of(thread)) {
+      if (const Array& array = plan.program.arrays[id]; moves) {
+        footprint.remembers.emplace(array.first, array.first + array.size - 1);
+      }
+    }
+  }
+}
+
 // Whether a guard reaches its load with no assignment, so that the thread's variables there are those of its
 // rest.
 bool only_branches_before(const Thread& thread, Pc pc, Pc load) {
@@ -170,27 +188,26 @@ bool only_branches_before(const Thread& thread, Pc pc, Pc load) {
 
 // The clashes that have no direction.
 bool disturbs(const Footprint& a, const Footprint& b) {
-  return a.undeclared || overlap(a.completion_queues, b.completion_queues) ||
-         overlap(a.forces, b.spoiled_by_forcing) || overlap(a.cuts, b.reaches) ||
-         (a.spends_fault && b.watches_faults);
+  return a.undeclared || overlap(a.remembers, b.writes) ||
+         overlap(a.completion_queues, b.completion_queues) || overlap(a.forces, b.spoiled_by_forcing) ||
+         overlap(a.cuts, b.reaches) || (a.spends_fault && b.watches_faults);
 }
 
 }  // namespace
 
 std::vector<Pc> first_steps(const Thread& thread, const Action& action) {
-  const Instruction& at = thread.code[action.pc];
-  return at.code == Code::kChoose ? next_steps(thread, at.arms[action.choice / 2], true)
-                                  : std::vector{action.pc};
+  return first_steps(thread, action.pc, arm_of(action.choice));
 }
 
 Pc viewed_load(const Plan& plan, const Action& action) {
   const Thread& thread = plan.program.threads[action.actor];
   const std::vector<Pc> steps = first_steps(thread, action);
-  if (steps.size() != 1 || thread.code[steps[0]].code != Code::kLoad) {
+  if (steps.size() != 1 || thread.code[steps[0]].code != Code::kLoad ||
+      !plan.stale.of(action.actor).empty()) {
     return kNone;
   }
   const Instruction& at = thread.code[action.pc];
-  return at.code != Code::kChoose || only_branches_before(thread, at.arms[action.choice / 2], steps[0])
+  return at.code != Code::kChoose || only_branches_before(thread, at.arms[arm_of(action.choice)], steps[0])
              ? steps[0]
              : kNone;
 }
@@ -228,6 +245,7 @@ Footprint footprint_of(const Plan& plan, const Layout& layout, const Action& act
     add_fabric_step(plan, layout, action, footprint);
   }
   follow_eager_steps(plan, action, footprint.reaches);
+  add_old_values(plan, action, footprint);
   return footprint;
 }
 

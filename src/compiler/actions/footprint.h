@@ -17,6 +17,7 @@ struct Footprint {
   bool undeclared = false;  // Its row does not say, so it commutes with nothing.
   Spans reads;
   Spans writes;
+  Spans remembers;       // Words of which a thread that it can move keeps old values.
   std::set<EndId> ends;  // Used by a thread.
   std::set<uint32_t> streams;
   std::set<uint32_t> completion_queues;  // Shared ones.

@@ -1,5 +1,6 @@
 // The fabric's steps on one direction, from reading a source to returning a result.
 #include "compiler/code/direction_code.h"
+#include "compiler/code/memory_code.h"
 
 namespace ringcheck::compiler {
 
@@ -256,7 +257,7 @@ void DirectionCode::place(Value index) {
     const Value value = item(index, Part::kValue);
     const Value fitted = unfitted.empty ? value : codegen_.fit(value, unfitted, target.type);
     code_.reach_if(memory.get(code_, word) != target.initial, codegen_.program.points.overwritten(array));
-    memory.set(code_, word, fitted);
+    write_word(codegen_, array, word, fitted);
   });
   remove_item(index);
   code_.leave(wakes);
@@ -326,8 +327,8 @@ void DirectionCode::return_result(Value choice) {
   code_.when(due_is(choice, Due::kResult), [&] {
     codegen_.for_word(state_.results, due(choice, Part::kLocal), [&](uint32_t array, Value word) {
       const Value result = due(choice, Part::kValue);
-      codegen_.layout.memory[array].set(
-          code_, word,
+      write_word(
+          codegen_, array, word,
           codegen_.fit(result, state_.requests.range(Part::kValue), codegen_.program.arrays[array].type));
     });
   });

@@ -167,7 +167,7 @@ class KernelWriter {
     // clang-format off
     switch (action.kind) {
       case ActionKind::kThread: die("a thread's step is written with its thread");
-      case ActionKind::kCommitStore: return StoreBuffer(codegen_, action.actor).commit(directions_);
+      case ActionKind::kCommitStore: return StoreBuffer(codegen_, action.actor).commit(choice, directions_);
       case ActionKind::kFetch: return direction->fetch(choice);
       case ActionKind::kAccept:
         return leave_if_taken(direction->try_accept(), direction->wake_self() | direction->wake_receivers());

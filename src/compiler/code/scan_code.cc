@@ -144,18 +144,21 @@ class ScanWriter {
                                [&](uint32_t array) { return state.sources.has(array); })) {
         continue;
       }
-      code_.when(thread.stores.size(code_) && direction.has_packets(), [&] {
-        codegen_.for_word(thread.stored, thread.stores.get(code_, 0, Part::kAddress),
-                          [&](uint32_t array, Value word) {
-                            if (state.sources.has(array)) {
-                              code_.for_range(direction.placing(), state.items.size(code_), [&](Value index) {
-                                at_risk.set(at_risk.get() ||
-                                            (direction.item_is(index, Item::kSource) &&
-                                             direction.source_of(index) == word + state.sources.base(array)));
-                              });
-                            }
-                          });
-      });
+      for (uint32_t store = 0; store < stores_that_can_commit(program_); ++store) {
+        code_.when(thread.stores.size(code_) > store && direction.has_packets(), [&] {
+          codegen_.for_word(
+              thread.stored, thread.stores.get(code_, store, Part::kAddress),
+              [&](uint32_t array, Value word) {
+                if (state.sources.has(array)) {
+                  code_.for_range(direction.placing(), state.items.size(code_), [&](Value index) {
+                    at_risk.set(at_risk.get() ||
+                                (direction.item_is(index, Item::kSource) &&
+                                 direction.source_of(index) == word + state.sources.base(array)));
+                  });
+                }
+              });
+        });
+      }
     }
     return at_risk.get();
   }
@@ -184,7 +187,7 @@ class ScanWriter {
   // A lazy step is offered by itself only where a step of another kind could cut it off.
   Value may_be_enabled(const Action& action) const {
     if (action.kind == ActionKind::kCommitStore) {
-      return layout_.threads[action.actor].stores.size(code_);
+      return layout_.threads[action.actor].stores.size(code_) > action.choice;
     }
     const EndId end = action.actor;
     const DirectionCode& direction = directions_[end];

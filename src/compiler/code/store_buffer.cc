@@ -1,5 +1,7 @@
 #include "compiler/code/store_buffer.h"
 
+#include "compiler/code/memory_code.h"
+
 namespace ringcheck::compiler {
 namespace {
 
@@ -39,11 +41,29 @@ void StoreBuffer::store(uint32_t array, Value index, Value value) const {
   state_.stores.push(code_, {{Part::kAddress, index + state_.stored.base(array)}, {Part::kValue, value}});
 }
 
+Value StoreBuffer::holds(uint32_t array, Value index) const {
+  const Cell found = code_.cell(0);
+  if (!state_.stored.has(array)) {
+    return 0;
+  }
+  code_.for_range(0, state_.stores.size(code_), [&](Value entry) {
+    found.set(found.get() ||
+              state_.stores.get(code_, entry, Part::kAddress) == index + state_.stored.base(array));
+  });
+  return found.get();
+}
+
+void StoreBuffer::fence() const {
+  const Value size = codegen_.program.cpu == Cpu::kArm ? state_.stores.size(code_) : 0;
+  code_.when(size, [&] { state_.stores.set(code_, size - 1, Part::kFence, 1); });
+}
+
 void StoreBuffer::post(Pc pc, EndId end, const DirectionCode& direction, const OperandValues& values) const {
   const Instruction& at = codegen_.program.threads[thread_].code[pc];
   const PostBufferLayout& buffered = state_.buffered;
   const Value ahead = sites_.contains(pc) ? state_.stores.size(code_) : 0;
   const auto join_buffer = [&] {
+    fence();
     size_t slot = 0;
     for (const auto& [operand, type] : saved_operands(codegen_.program, at)) {
       buffered.operands[slot++].fill(code_, buffered.posts.size(code_), values.at(operand) - type.low);
@@ -85,13 +105,22 @@ int64_t StoreBuffer::send_oldest_post(const std::vector<DirectionCode>& directio
   return wakes;
 }
 
-void StoreBuffer::commit(const std::vector<DirectionCode>& directions) const {
+void StoreBuffer::commit(Value store, const std::vector<DirectionCode>& directions) const {
   const Queue& stores = state_.stores;
   const Queue& posts = state_.buffered.posts;
-  codegen_.for_word(state_.stored, stores.get(code_, 0, Part::kAddress), [&](uint32_t array, Value index) {
-    codegen_.layout.memory[array].set(code_, index, stores.get(code_, 0, Part::kValue));
+  code_.leave_if(store.is(0) ? 0 : store >= stores.size(code_), kNoMoreChoices);
+  const Value address = stores.get(code_, store, Part::kAddress);
+  if (!store.is(0)) {
+    code_.for_range(0, store, [&](Value older) {
+      code_.leave_if(stores.get(code_, older, Part::kFence), kNoMoreChoices);
+      code_.leave_if(stores.get(code_, older, Part::kAddress) == address, kNotEnabled);
+    });
+    stores.set(code_, store - 1, Part::kFence, stores.get(code_, store, Part::kFence));
+  }
+  codegen_.for_word(state_.stored, address, [&](uint32_t array, Value index) {
+    write_word(codegen_, array, index, stores.get(code_, store, Part::kValue), thread_);
   });
-  stores.remove(code_, 0);
+  stores.remove(code_, store);
   const Cell wakes = code_.cell(codegen_.wake_thread(thread_));
   if (!sites_.empty()) {
     code_.for_range(0, posts.size(code_), [&](Value index) {

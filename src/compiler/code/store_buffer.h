@@ -15,12 +15,14 @@ class StoreBuffer {
   // The word as the thread sees it.
   Value load(uint32_t array, Value index) const;
   void store(uint32_t array, Value index, Value value) const;
+  Value holds(uint32_t array, Value index) const;
+  void fence() const;  // No later store may pass those that it holds.
 
   // The post at `pc` joins the send queue, or else the buffer if that holds a store.
   void post(Pc pc, EndId end, const DirectionCode& direction, const OperandValues& values) const;
 
-  // A step: the oldest store reaches memory, and the posts that waited for it join their send queues.
-  void commit(const std::vector<DirectionCode>& directions) const;
+  // A step: that store reaches memory, and the posts that waited for it join their send queues.
+  void commit(Value store, const std::vector<DirectionCode>& directions) const;
 
  private:
   int64_t send_oldest_post(const std::vector<DirectionCode>& directions) const;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "compiler/code/memory_code.h"
 #include "compiler/code/thread_writer.h"
 #include "language/rounds.h"
 
@@ -19,6 +20,7 @@ ThreadWriter::ThreadWriter(const Codegen& codegen, std::vector<DirectionCode>& d
       retried_(code_.cell()),
       guard_due_(code_.cell()),
       chosen_(code_.cell()),
+      caught_up_(code_.cell()),
       all_rounds_(code_.cell()),
       entry_(code_.argument() & ((int64_t{1} << kChoiceShift) - 1)),
       choice_(code_.argument() >> kChoiceShift) {
@@ -107,7 +109,7 @@ void ThreadWriter::write_rest(Pc pc) {
   const int64_t position = state_.position_of(pc);
   if (thread_.code[pc].in_guard || thread_.code[pc].code == Code::kChoose) {
     // A guard that fails at its first step leaves the thread as it was.
-    code_.leave_if(retried_.get() && entry_ == entry_to_step(position, 0), kNotEnabled);
+    code_.leave_if(retried_.get() && !caught_up_.get() && entry_ == entry_to_step(position, 0), kNotEnabled);
   }
   std::vector<Value> stored(state_.scalars.size());
   for (uint32_t variable = 0; variable < scalars_.size(); ++variable) {
@@ -138,7 +140,16 @@ void ThreadWriter::write_rest(Pc pc) {
       array.truncate(code_, 0);
     }
   }
+  forget_old_values(pc);
   code_.leave(wakes);
+}
+
+void ThreadWriter::forget_old_values(Pc pc) const {
+  for (const auto& [array, use] : codegen_.plan.stale.of(id_)) {
+    if (!use.keeps[pc]) {
+      OldValues(codegen_, id_, array).forget_all();
+    }
+  }
 }
 
 void ThreadWriter::write_assignment(const Instruction& at) const {
@@ -176,6 +187,9 @@ void ThreadWriter::write_instruction(Pc pc) {
   if (needs(at.code, of(Condition::kPostsSent))) {
     wait_if(state_.buffered.posts.size(code_), pc);
   }
+  if (kInstructions[at.code].orders_loads) {
+    forget_old_values(pc);
+  }
   // clang-format off
   switch (at.code) {
     case Code::kAssign: write_assignment(at); break;
@@ -191,7 +205,7 @@ void ThreadWriter::write_instruction(Pc pc) {
     case Code::kAwait: guard_due_.set(0); break;
     case Code::kRetry: return write_retry(at);
     case Code::kEnd: return code_.jump(rest_[pc]);
-    case Code::kLoad: set(at.variable, buffer_.load(at.word.array, value(at.word.index))); break;
+    case Code::kLoad: write_load(at); break;
     case Code::kStore: write_store(pc); break;
     case Code::kPost: for_picked(pc, [&](EndId end) { write_post(pc, end); }); break;
     case Code::kPoll: for_picked(pc, [&](EndId end) { write_poll(pc, end); }); break;
@@ -210,6 +224,9 @@ void ThreadWriter::write_instruction(Pc pc) {
     case Code::kDeliver: for_picked(pc, [&](uint32_t stream) { write_delivery(at, stream); }); break;
     case Code::kAbort: return write_abort();
     case Code::kFence: wait_if(state_.stores.size(code_), pc); break;
+    case Code::kLoadFence: break;
+    case Code::kStoreFence: buffer_.fence(); break;
+    case Code::kCpuFetchAdd: case Code::kCpuCompareSwap: write_cpu_atomic(pc); break;
     case Code::kAny: write_any(at); break;
     case Code::kChoose: return write_choose(at);
   }

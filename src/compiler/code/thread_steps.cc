@@ -1,9 +1,11 @@
 // The code for each kind of step that a thread can take.
 #include "compiler/code/completion_code.h"
+#include "compiler/code/memory_code.h"
 #include "compiler/code/thread_code.h"
 #include "compiler/code/thread_writer.h"
 #include "language/limits.h"
 #include "language/traverse.h"
+#include "merge/action.h"
 
 namespace ringcheck::compiler {
 
@@ -25,6 +27,41 @@ void ThreadWriter::force(Pc pc, EndId end, const std::function<Value()>& ready) 
                          wake(direction.wake_on_accept() | direction.wake_senders(id_));
                        });
   });
+}
+
+void ThreadWriter::write_load(const Instruction& at) const {
+  const uint32_t array = at.word.array;
+  const Value index = value(at.word.index);
+  Value loaded = buffer_.load(array, index);
+  if (codegen_.plan.stale.can_be_stale(id_, at)) {  // So it is not eager, and starts the merged step.
+    const OldValues old(codegen_, id_, array);
+    const Value age = choice_ / kPerAge;
+    code_.leave_if(age > select(buffer_.holds(array, index), 0, old.count(index)), kNotEnabled);
+    caught_up_.set(age < old.count(index));
+    loaded = old.at_age(index, age, loaded);
+    old.forget_older(index, age);
+  }
+  set(at.variable, loaded);
+}
+
+void ThreadWriter::write_cpu_atomic(Pc pc) const {
+  const Instruction& at = thread_.code[pc];
+  wait_if(state_.stores.size(code_), pc);
+  const uint32_t array = at.word.array;
+  const Value index = value(at.word.index);
+  const Value old = codegen_.layout.memory[array].get(code_, index);
+  const Value operand = value(at.value);
+  const bool adds = at.code == Code::kCpuFetchAdd;
+  const auto write = [&] {
+    const Value fitted = codegen_.fit(adds ? old + operand : operand, Range(INT64_MIN, INT64_MAX),
+                                      codegen_.program.arrays[array].type);
+    write_word(codegen_, array, index, fitted, id_);
+  };
+  if (state_.old_values.contains(array)) {
+    OldValues(codegen_, id_, array).forget_older(index, 0);
+  }
+  code_.when(adds ? 1 : old == value(at.last), write);
+  set(at.variable, old);
 }
 
 void ThreadWriter::write_store(Pc pc) const {
@@ -150,7 +187,7 @@ void ThreadWriter::write_choose(const Instruction& at) const {
     arms.emplace_back(arm, arrive_[at.arms[arm]]);
   }
   guard_due_.set(1);
-  code_.dispatch(choice_ >> 1, arms, arrive_[at.arms[0]]);
+  code_.dispatch(choice_ % kPerAge / 2, arms, arrive_[at.arms[0]]);
 }
 
 // Writes the step once for each end or stream that it can name.

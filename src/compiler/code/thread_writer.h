@@ -20,6 +20,7 @@ class ThreadWriter {
   void write_arrival(Pc pc);
   void write_rest(Pc pc);
   void write_instruction(Pc pc);
+  void forget_old_values(Pc pc) const;
   void write_round(const Instruction& at) const;
   void write_retry(const Instruction& at) const;
   void write_assignment(const Instruction& at) const;
@@ -28,6 +29,8 @@ class ThreadWriter {
   void wait_if(Value blocked, Pc pc) const;
   void force(Pc pc, EndId end, const std::function<Value()>& ready) const;
 
+  void write_load(const Instruction& at) const;
+  void write_cpu_atomic(Pc pc) const;
   void write_store(Pc pc) const;
   void write_delivery(const Instruction& at, uint32_t stream) const;
   void write_post(Pc pc, EndId end) const;
@@ -50,6 +53,7 @@ class ThreadWriter {
   Cell retried_;
   Cell guard_due_;  // An arm has been picked, and the first step of its guard belongs to this merged step.
   Cell chosen_;     // At an eager step: it starts the merged step, so it may force and must not wait.
+  Cell caught_up_;  // A load has forgotten old values, so even a guard that fails has changed something.
   Cell all_rounds_;
   Value entry_;
   Value choice_;

@@ -227,6 +227,20 @@ void lay_out_posts(const Plan& plan, uint32_t thread, PostBufferLayout& layout, 
   }
 }
 
+void lay_out_old_values(const Plan& plan, uint32_t thread, ThreadLayout& layout, Packer& packer,
+                        size_t component) {
+  for (const auto& [id, use] : plan.stale.of(thread)) {
+    const Array& array = plan.program.arrays[id];
+    const bool remembers = std::ranges::any_of(layout.rests, [&](Pc pc) { return use.remembers[pc]; });
+    OldValuesLayout& old = layout.old_values[id];
+    old.values.assign(remembers ? plan.program.stores : 0, Column(range_of(array.type), array.size));
+    packer.add(old.counts = Column(Range(0, std::ssize(old.values)), array.size), component);
+    for (Column& column : old.values) {
+      packer.add(column, component);
+    }
+  }
+}
+
 void lay_out_thread(const Plan& plan, uint32_t id, ThreadLayout& layout, Packer& packer, size_t component) {
   const Program& program = plan.program;
   const Thread& thread = program.threads[id];
@@ -250,8 +264,10 @@ void lay_out_thread(const Plan& plan, uint32_t id, ThreadLayout& layout, Packer&
     }
   }
   layout.stores.range(Part::kAddress) = layout.stored.range();
+  layout.stores.range(Part::kFence) = Range(0, program.cpu == Cpu::kArm ? 1 : 0);
   layout.stores.lay_out(layout.stored.size() == 0 ? 0 : program.stores, packer, component);
   lay_out_posts(plan, id, layout.buffered, packer, component);
+  lay_out_old_values(plan, id, layout, packer, component);
   for (const auto& [end, needed] : plan.end_liveness[id].needed) {
     place_counter(layout.needs[end], 1, packer, component);
   }

@@ -121,6 +121,12 @@ struct PostBufferLayout {
 // The operands of a post, and the values that each can have once inline data is fitted to its target.
 std::vector<std::pair<const ExprId*, Type>> saved_operands(const Program& program, const Instruction& post);
 
+// The old values of one array that one thread can still load.
+struct OldValuesLayout {
+  Column counts;               // For each word.
+  std::vector<Column> values;  // By age, from 1.
+};
+
 struct ThreadLayout {
   std::vector<Pc> rests;  // Where it can rest. `position` is an index in this.
   Column position;
@@ -131,6 +137,7 @@ struct ThreadLayout {
   Queue stores;
   AddressSpace stored;
   PostBufferLayout buffered;
+  std::map<uint32_t, OldValuesLayout> old_values;  // By array.
   std::map<EndId, Column> needs;  // It may yet use the end's send queue. See merge/end_liveness.h.
 
   int64_t position_of(Pc pc) const;  // -1 if it never rests there.

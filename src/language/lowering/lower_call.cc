@@ -13,13 +13,18 @@ std::optional<Code> call_on_end(std::string_view name) {
   return code && kInstructions[*code].on == InstructionRow::kCall ? code : std::nullopt;
 }
 
+bool names_cpu_atomic(std::string_view name) {
+  const std::optional<Code> code = kInstructions.find(name);
+  return code && is_cpu_atomic(*code);
+}
+
 std::vector<std::string> builtin_names() {
   std::vector<std::string> names;
   for (const Verb verb : kVerbs) {
     names.emplace_back(name_of(verb));
   }
   for (const Code code : kInstructions) {
-    if (kInstructions[code].on == InstructionRow::kCall) {
+    if (kInstructions[code].on == InstructionRow::kCall || is_cpu_atomic(code)) {
       names.emplace_back(kInstructions[code].name);
     }
   }
@@ -83,6 +88,8 @@ void Lowering::call_statement(const Node& call) {
     inline_routine(*routine, call, false);
   } else if (const std::optional<Code> code = call_on_end(name); code && !is_test(*code)) {
     step_on_end(*code, call);
+  } else if (names_cpu_atomic(name)) {
+    cpu_atomic(call);
   } else if (name == "assert") {
     assertion(call);
   } else if (name == "deliver") {
@@ -105,6 +112,9 @@ ExprId Lowering::call_value(const Node& call) {
   if (name == "any" || routine_of(call) != nullptr) {
     refuse(call.where, "a call of '{}' cannot be part of an expression; assign its value to a variable first",
            name);
+  }
+  if (names_cpu_atomic(name)) {
+    return cpu_atomic(call);
   }
   const std::optional<Code> code = call_on_end(name);
   if (!code || kInstructions[*code].gives == InstructionRow::kNothing) {
@@ -236,6 +246,23 @@ ExprId Lowering::step_on_end(Code code, const Node& call) {
     out_.emit({.code = Code::kFinishSettle, .where = call.where, .pick = pick});
   }
   return result == kNone ? kNone : out_.read(result, call.where);
+}
+
+ExprId Lowering::cpu_atomic(const Node& call) {
+  const Code code = *kInstructions.find(call.name.text);
+  const size_t arguments = code == Code::kCpuCompareSwap ? 3 : 2;
+  expect_arguments(call, arguments, arguments);
+  if (out_.in_guard) {
+    refuse(call.where, "'{}' changes its word, so it cannot stand in a guard", call.name.text);
+  }
+  const bool may_change = arguments_set_variable(call);
+  Instruction atomic{
+      .code = code, .where = call.where, .word = span(call.children[0], thread_.host, 1, may_change)};
+  atomic.last = arguments == 3 ? out_.keep(value(call.children[1]), may_change) : kNone;
+  atomic.value = out_.keep(value(call.children.back()), may_change);
+  const uint32_t old = atomic.variable = out_.temporary();
+  out_.emit(std::move(atomic));
+  return out_.read(old, call.where);
 }
 
 void Lowering::assertion(const Node& call) {

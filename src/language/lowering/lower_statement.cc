@@ -67,6 +67,12 @@ void Lowering::statement(const Statement& statement) {
     case Statement::kFence:
       out_.emit({.code = Code::kFence, .where = statement.where});
       return;
+    case Statement::kLoadFence:
+      out_.emit({.code = Code::kLoadFence, .where = statement.where});
+      return;
+    case Statement::kStoreFence:
+      out_.emit({.code = Code::kStoreFence, .where = statement.where});
+      return;
     case Statement::kProgress:
       builder_.program.has_progress = true;
       out_.emit({.code = Code::kProgress, .where = statement.where});

@@ -98,6 +98,7 @@ class Lowering {
   const Symbol* completion_queue_of(const Node& node) const;
   Pick completions(const Node& node, bool may_change);  // An end, or a completion queue.
   ExprId step_on_end(Code code, const Node& call);
+  ExprId cpu_atomic(const Node& call);
   void assertion(const Node& call);
   void deliver(const Node& call);
   Pick end(const Node& node, bool may_change);

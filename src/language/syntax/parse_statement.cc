@@ -97,6 +97,10 @@ void Parser::simple_statement(Statement& statement) {
     statement.kind = Statement::kAbort;
   } else if (accept("mfence")) {
     statement.kind = Statement::kFence;
+  } else if (at(";", 1) && accept("load_fence")) {
+    statement.kind = Statement::kLoadFence;
+  } else if (at(";", 1) && accept("store_fence")) {
+    statement.kind = Statement::kStoreFence;
   } else if (at(";", 1) && accept("progress")) {
     statement.kind = Statement::kProgress;
   } else {
@@ -110,8 +114,9 @@ void Parser::assignment_or_call(Statement& statement) {
   }
   const std::string first = peek().text;
   const auto hint = [&] {
-    return suggestion(first, {"var", "const", "if", "while", "loop", "for", "await", "choose", "return",
-                              "break", "continue", "abort", "mfence", "progress"});
+    return suggestion(first,
+                      {"var", "const", "if", "while", "loop", "for", "await", "choose", "return", "break",
+                       "continue", "abort", "mfence", "load_fence", "store_fence", "progress"});
   };
   if (at("(", 1)) {
     statement.kind = Statement::kCall;

@@ -88,6 +88,8 @@ struct Statement {
     kContinue,
     kAbort,
     kFence,
+    kLoadFence,
+    kStoreFence,
     kProgress,
   };
   Kind kind = kCall;

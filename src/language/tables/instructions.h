@@ -42,8 +42,12 @@ enum class Code : uint8_t {
   kDeliver,  // Message `value`.
   kAbort,
   kFence,
-  kAny,     // variable = any of `value`..`last`, which is not empty.
-  kChoose,  // To any one of `arms`, each the start of a guard.
+  kLoadFence,
+  kStoreFence,
+  kCpuFetchAdd,     // variable = `word`, and `word` += `value`.
+  kCpuCompareSwap,  // variable = `word`, and if that is `last`, `word` = `value`.
+  kAny,             // variable = any of `value`..`last`, which is not empty.
+  kChoose,          // To any one of `arms`, each the start of a guard.
 };
 
 struct InstructionRow {
@@ -60,7 +64,8 @@ struct InstructionRow {
   Guards enables = kAllGuards;
   Guards disables = kAllGuards;
   Commutes commutes = Commutes::kNever;
-  std::string_view told;  // How a trace tells it, before the word or the queue pair that it names.
+  std::string_view told;      // How a trace tells it, before the word or the queue pair that it names.
+  bool orders_loads = false;  // Under `cpu = arm`, no later load gives a value from before it.
 
   constexpr Guards needs() const { return waits_for | tests; }
 };
@@ -81,6 +86,10 @@ constexpr InstructionRow instruction_row(Code code) {
   const auto test = [](std::string_view name, Condition condition, Commutes commutes) {
     return InstructionRow{.name = name, .on = kCall, .gives = kTruth, .tests = of(condition), .words = kNoWords,
                           .enables = of(), .disables = of(), .commutes = commutes, .told = "tests"};
+  };
+  const auto cpu_atomic = [](std::string_view name, std::string_view told) {
+    return InstructionRow{.name = name, .gives = kWord, .waits_for = of(kStoresCommitted), .words = {Access::kOperand, Access::kOperand},
+                          .enables = of(), .disables = of(), .commutes = kUnlessTheyClash, .told = told};
   };
   switch (code) {
     case kAssign: return own("assign", kValue);
@@ -104,9 +113,9 @@ constexpr InstructionRow instruction_row(Code code) {
         .enables = kTimeOuts | of(kCompletion, kFetch, kTransmit), .disables = of(kRoom, kPostsSent, kTurnToPost),
         .commutes = kEagerly, .told = "posts"};
     case kPoll: return {.name = "poll", .on = kCall, .gives = kStatus, .waits_for = of(kCompletion), .words = kNoWords,
-        .enables = of(kRoom), .disables = of(kCompletion), .commutes = kEagerly, .told = "polls"};
+        .enables = of(kRoom), .disables = of(kCompletion), .commutes = kEagerly, .told = "polls", .orders_loads = true};
     case kRecv: return {.name = "recv", .on = kCall, .gives = kPayload, .waits_for = of(kNotice), .words = kNoWords,
-        .enables = of(kAccept), .disables = of(kNotice), .commutes = kEagerly, .told = "receives on"};
+        .enables = of(kAccept), .disables = of(kNotice), .commutes = kEagerly, .told = "receives on", .orders_loads = true};
     case kHasCompletion: return test("has_completion", kCompletion, kUnlessTheyClash);
     case kHasNotice: return test("has_notice", kNotice, kUnlessTheyClash);
     case kHasRoom: return test("has_room", kRoom, kUnlessTheyClash);
@@ -117,7 +126,7 @@ constexpr InstructionRow instruction_row(Code code) {
     case kBeginSettle: return {.name = "settle", .on = kCall, .waits_for = of(kPostsSent), .words = kNoWords,
         .enables = of(), .disables = of(kSettled), .commutes = kOffItsQueuePair, .told = "begins to settle"};
     case kFinishSettle: return {.name = "finish_settle", .on = kAnEnd, .waits_for = of(kSettled), .words = kNoWords,
-        .enables = of(), .disables = of(), .commutes = kEagerly, .told = "has settled"};
+        .enables = of(), .disables = of(), .commutes = kEagerly, .told = "has settled", .orders_loads = true};
     case kReset: return {.name = "reset", .on = kCall, .waits_for = of(kStoresCommitted), .words = kNoWords,
         .enables = kTimeOuts | of(kRoom, kIsDrained, kSettled, kAccept, kPlace, kSample, kExecute, kVanish, kLosePacket, kLoseAcknowledgement),
         .disables = kErrorDisables | of(kRoom, kCompletion, kNotice, kInError, kIsDrained, kPlace, kVanish),
@@ -126,7 +135,13 @@ constexpr InstructionRow instruction_row(Code code) {
         .enables = of(), .disables = of(), .commutes = kEagerly, .told = "delivers"};
     case kAbort: return own("abort", kNothing, "aborts");  // No state follows it.
     case kFence: return {.name = "mfence", .waits_for = of(kStoresCommitted), .words = kNoWords,
-        .enables = of(), .disables = of(), .commutes = kEagerly, .told = "passes an mfence"};
+        .enables = of(), .disables = of(), .commutes = kEagerly, .told = "passes an mfence", .orders_loads = true};
+    case kLoadFence: return {.name = "load_fence", .words = kNoWords,
+        .enables = of(), .disables = of(), .commutes = kEagerly, .told = "passes a load_fence", .orders_loads = true};
+    case kStoreFence: return {.name = "store_fence", .words = kNoWords,
+        .enables = of(), .disables = of(), .commutes = kEagerly, .told = "passes a store_fence"};
+    case kCpuFetchAdd: return cpu_atomic("cpu_fetch_add", "runs a cpu_fetch_add, which finds");
+    case kCpuCompareSwap: return cpu_atomic("cpu_compare_swap", "runs a cpu_compare_swap, which finds");
     case kAny: return own("any", kChoice, "picks any value");
     case kChoose: return own("choose", kNothing, "tries a guard");
   }
@@ -148,6 +163,10 @@ constexpr bool is_on_stream(Code code) { return kInstructions[code].on == Instru
 constexpr bool is_undeclared(Code code) { return kInstructions[code].commutes == Commutes::kNever; }
 constexpr bool reads_word(Code code) { return (kInstructions[code].words.reads & Access::kOperand) != 0; }
 constexpr bool writes_word(Code code) { return (kInstructions[code].words.writes & Access::kOperand) != 0; }
+constexpr bool is_cpu_atomic(Code code) {
+  return !is_undeclared(code) && reads_word(code) && writes_word(code);
+}
+constexpr bool is_fence(Code code) { return code >= Code::kFence && code <= Code::kStoreFence; }
 constexpr bool needs(Code code, Guards any_of) { return (kInstructions[code].needs() & any_of) != 0; }
 constexpr bool enables(Code code, Guards any_of) { return (kInstructions[code].enables & any_of) != 0; }
 constexpr bool disables(Code code, Guards any_of) { return (kInstructions[code].disables & any_of) != 0; }

@@ -70,7 +70,7 @@ inline constexpr std::array kFabricSettings = {
     Fabric{.name = "loss", .field = kField<&Program::loss>, .low = 0, .high = limits::kFaults, .weaker = {Weaker::kFaults}},
     Fabric{.name = "link_failures", .field = kField<&Program::link_failures>, .low = 0, .high = limits::kFaults, .weaker = {Weaker::kFaults}},
     Fabric{.name = "nic_failures", .field = kField<&Program::nic_failures>, .low = 0, .high = limits::kFaults, .weaker = {Weaker::kFaults}},
-    Fabric{.name = "cpu", .field = kField<&Program::cpu>, .kind = Fabric::kChoice, .choices = {"tso", "sc"}},
+    Fabric{.name = "cpu", .field = kField<&Program::cpu>, .kind = Fabric::kChoice, .choices = {"tso", "sc", "arm"}, .weaker = {Weaker::kLoadsOrStores, "arm"}},
     Fabric{.name = "stores", .field = kField<&Program::stores>, .fallback = 2, .low = 1, .high = limits::kStores},
 };
 

@@ -45,7 +45,8 @@ struct StepRow {
   std::string_view name;  // In trace files.
   Actor actor = kEnd;
   Subject subject = kNoRequest;
-  bool has_choices = false;  // Step::which is an arm, `any`'s value less its lowest, an item or a word.
+  bool has_choices =
+      false;  // Step::which is an arm, `any`'s value less its lowest, an age, a store, an item or a word.
   bool is_fault = false;
   Access words;
   Guards enables = kAllGuards;
@@ -76,7 +77,7 @@ constexpr StepRow step_row(StepKind kind) {
   };
   switch (kind) {
     case kThread: return {.name = "thread", .actor = kAThread, .has_choices = true};
-    case kCommitStore: return {.name = "commit_store", .actor = kAThread, .words = {0, Access::kOperand},
+    case kCommitStore: return {.name = "commit_store", .actor = kAThread, .has_choices = true, .words = {0, Access::kOperand},
         .enables = kTimeOuts | of(kStoreRoom, kStoresCommitted, kPostsSent, kTurnToPost, kCompletion, kFetch, kTransmit),
         .disables = of(),
         .told_of_word = "makes visible its store of {word}| = {value}"};

@@ -27,6 +27,9 @@ uint32_t which_limit(const State& state, Step step) {
   if (!kSteps[step.kind].has_choices) {
     return 1;
   }
+  if (step.kind == StepKind::kCommitStore) {
+    return state.threads[step.actor].stores.size();
+  }
   const EndState& end = state.ends[step.actor];
   if (kSteps[step.kind].subject == StepRow::kItem) {
     return end.placement.size();
@@ -51,9 +54,12 @@ void Move::reach(uint32_t point) const {
   }
 }
 
-void Move::write(uint32_t address, int64_t value) const {
+void Move::write(uint32_t address, int64_t value, uint32_t writer) const {
   if (observer != nullptr) {
     observer->wrote(address, value);
+  }
+  if (program.cpu == Cpu::kArm) {
+    remember_old_value(*this, address, value, writer);
   }
   state.memory[address] = value;
 }
@@ -83,7 +89,7 @@ std::optional<int64_t> Move::fitted(uint32_t address, int64_t value, std::string
 }  // namespace rules
 
 Fabric::Fabric(const Program& program, FabricOptions options)
-    : program_(program), options_(options), liveness_(program), array_of_(program.words) {
+    : program_(program), options_(options), liveness_(program), stale_(program), array_of_(program.words) {
   for (EndId end = 0; end < program.ends(); ++end) {
     const uint32_t host = program.host_of(end);
     const uint32_t path = program.queue_pair_of(end).path;
@@ -154,7 +160,7 @@ bool Fabric::enabled(const State& state, Step step) const {
       return rules::thread_wait(*this, state, actor) == Wait::kNot &&
              which <= rules::last_choice(*this, state, actor);
     case StepKind::kCommitStore:
-      return !state.threads[actor].stores.empty();
+      return rules::can_commit(program_, state.threads[actor], which);
     case StepKind::kFetch:
       return rules::can_fetch(program_, state, actor, which);
     case StepKind::kTransmit:
@@ -195,7 +201,7 @@ Outcome Fabric::apply(State& state, Step step, Observer* observer) const {
   // clang-format off
   switch (kind) {
     case StepKind::kThread: rules::run_thread(move, actor, which); break;
-    case StepKind::kCommitStore: rules::commit_store(move, actor); break;
+    case StepKind::kCommitStore: rules::commit_store(move, actor, which); break;
     case StepKind::kFetch: rules::fetch(move, actor, which); break;
     case StepKind::kTransmit: rules::transmit(state.ends[actor]); break;
     case StepKind::kAccept: rules::accept(move, actor); break;

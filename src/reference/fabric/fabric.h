@@ -11,6 +11,7 @@
 
 #include "language/program.h"
 #include "merge/liveness.h"
+#include "merge/stale_words.h"
 #include "reference/fabric/state.h"
 #include "reference/fabric/step.h"
 
@@ -64,6 +65,7 @@ class Fabric {
   const Program& program() const { return program_; }
   const FabricOptions& options() const { return options_; }
   const Liveness& liveness() const { return liveness_; }
+  const StaleWords& stale() const { return stale_; }
   uint32_t actors(StepKind kind) const;
   const std::vector<Adapter>& adapters() const { return adapters_; }  // In the order of their first ends.
   uint32_t adapter_of(EndId end) const { return adapter_of_[end]; }
@@ -75,6 +77,7 @@ class Fabric {
   const Program& program_;
   FabricOptions options_;
   Liveness liveness_;
+  StaleWords stale_;
   std::vector<Adapter> adapters_;
   std::vector<uint32_t> adapter_of_;
   std::vector<uint32_t> array_of_;

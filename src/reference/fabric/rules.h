@@ -10,7 +10,7 @@ namespace ringcheck::rules {
 // One step in the taking.
 struct Move {
   void reach(uint32_t point) const;
-  void write(uint32_t address, int64_t value) const;
+  void write(uint32_t address, int64_t value, uint32_t writer = kNone) const;  // By that thread, if any.
   void violate(ViolationKind kind, std::string message, Location where = {});
   // What the word at `address` would hold. If the value does not fit, that is a range violation by `source`.
   std::optional<int64_t> fitted(uint32_t address, int64_t value, std::string_view source,
@@ -50,7 +50,15 @@ Wait thread_wait(const Fabric& fabric, const State& state, uint32_t thread);
 uint64_t last_choice(const Fabric& fabric, const State& state, uint32_t thread);
 void run_thread(Move& move, uint32_t thread, uint32_t which);
 void run_locals(Move& move, uint32_t thread);
-void commit_store(Move& move, uint32_t thread);
+bool can_commit(const Program& program, const ThreadState& thread, uint32_t store);
+void commit_store(Move& move, uint32_t thread, uint32_t store);
+
+// Loads under `arm`, in stale_rules.cc. The value in memory has the age 0, the one before it 1, and so on.
+uint32_t greatest_age(const ThreadState& thread, uint32_t address);
+// Gives the value of that age, and forgets all older ones.
+int64_t load_at_age(State& state, uint32_t thread, uint32_t address, uint32_t age);
+void remember_old_value(const Move& move, uint32_t address, int64_t new_value, uint32_t writer);
+void forget_dead_old_values(const Move& move, uint32_t thread);
 
 // The index of the request that is next to be transmitted and past its fence, or kNone.
 uint32_t next_to_transmit(const EndState& end);

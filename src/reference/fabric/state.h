@@ -104,7 +104,15 @@ struct EndState {
 struct BufferedStore {
   uint32_t address = 0;
   int64_t value = 0;
+  bool fenced = false;  // Under `arm`: a post or a `store_fence` follows it, so no later store can pass.
   bool operator==(const BufferedStore&) const = default;
+};
+
+// Under `arm`: a value that a word has lost, but that a thread's load can still give.
+struct OldValue {
+  uint32_t address = 0;
+  int64_t value = 0;
+  bool operator==(const OldValue&) const = default;
 };
 
 // A post in a store buffer.
@@ -124,6 +132,7 @@ struct ThreadState {
   // A `settle` waits for this many items of the placement queue of `settle_end`, which is 0 if none.
   uint32_t settle_ahead = 0;
   EndId settle_end = 0;
+  std::vector<OldValue> old_values;  // By address, and then the newest first.
   bool operator==(const ThreadState&) const = default;
 };
 

@@ -60,6 +60,7 @@ class ThreadRun {
       self_.pc = next;
     }
     move_.outcome.retried = retries > 0;
+    forget_dead_old_values(move_, index_);
     if (thread_.code[self_.pc].code == Code::kEnd && !thread_.is_service) {
       come_nearer_to_done();
     }
@@ -90,7 +91,7 @@ class ThreadRun {
       case Code::kProgress: move_.reach(Points::kProgress); move_.outcome.progress = true; break;
       case Code::kEnterLoop: rounds_[at.number] = 0; break;
       case Code::kRound: count_round(at); break;
-      case Code::kLoad: give(at, load(address(at.word))); break;
+      case Code::kLoad: give(at, load(address(at.word), which)); break;
       case Code::kStore: store(address(at.word), value(at.value)); break;
       case Code::kPost: post(at, id); break;
       case Code::kPoll: poll(at, id); break;
@@ -105,10 +106,12 @@ class ThreadRun {
       case Code::kReset: reset(move_, id); break;
       case Code::kDeliver: deliver(at, id, value(at.value)); break;
       case Code::kAbort: abort_run(at); break;
+      case Code::kStoreFence: fence_stores(); break;
+      case Code::kCpuFetchAdd: case Code::kCpuCompareSwap: run_cpu_atomic(at); break;
       case Code::kAny: give(at, value(at.value) + which); break;
       case Code::kChoose: return at.arms[which];
       case Code::kJump: case Code::kAwait: case Code::kRetry: case Code::kEnd:
-      case Code::kFence: case Code::kFinishSettle: break;  // These only lead on, or wait.
+      case Code::kFence: case Code::kLoadFence: case Code::kFinishSettle: break;  // These only lead on, or wait.
     }
     // clang-format on
     return at.next;
@@ -145,10 +148,11 @@ class ThreadRun {
     }
   }
 
-  int64_t load(uint32_t address) const {
+  int64_t load(uint32_t address, uint32_t age) const {
+    const int64_t in_memory = load_at_age(state_, index_, address, age);
     const auto newest = std::find_if(self_.stores.rbegin(), self_.stores.rend(),
                                      [&](const BufferedStore& store) { return store.address == address; });
-    return newest == self_.stores.rend() ? state_.memory[address] : newest->value;
+    return newest == self_.stores.rend() ? in_memory : newest->value;
   }
 
   void store(uint32_t address, int64_t stored) {
@@ -157,6 +161,26 @@ class ThreadRun {
     } else {
       move_.write(address, stored);
     }
+  }
+
+  void fence_stores() {
+    if (move_.program.cpu == Cpu::kArm && !self_.stores.empty()) {
+      self_.stores.back().fenced = true;
+    }
+  }
+
+  void run_cpu_atomic(const Instruction& at) {
+    const uint32_t word = address(at.word);
+    const int64_t old = load(word, 0);
+    const int64_t operand = value(at.value);
+    if (at.code == Code::kCpuFetchAdd || old == value(at.last)) {
+      const int64_t update = at.code == Code::kCpuFetchAdd ? *apply(Op::kAdd, old, operand) : operand;
+      if (const auto fitted =
+              move_.fitted(word, update, fmt::format("a {}", kInstructions[at.code].name), at.where)) {
+        move_.write(word, *fitted, index_);
+      }
+    }
+    give(at, old);
   }
 
   void deliver(const Instruction& at, uint32_t index, int64_t message) {
@@ -231,6 +255,7 @@ class ThreadRun {
     if (self_.stores.empty()) {
       return join_send_queue(end, std::move(request));
     }
+    fence_stores();
     self_.posts.push_back({static_cast<uint32_t>(self_.stores.size()), self_.pc, id, std::move(request)});
     ++end.buffered;
   }
@@ -345,6 +370,9 @@ uint64_t last_choice(const Fabric& fabric, const State& state, uint32_t thread) 
     return static_cast<uint64_t>(fabric.operand(state, thread, at.last)) -
            static_cast<uint64_t>(fabric.operand(state, thread, at.value));
   }
+  if (fabric.stale().can_be_stale(thread, at)) {
+    return greatest_age(state.threads[thread], fabric.address(state, thread, at.word));
+  }
   return at.code == Code::kChoose ? at.arms.size() - 1 : 0;
 }
 
@@ -352,10 +380,21 @@ void run_thread(Move& move, uint32_t thread, uint32_t which) { ThreadRun(move, t
 
 void run_locals(Move& move, uint32_t thread) { ThreadRun(move, thread).run_locals(); }
 
-void commit_store(Move& move, uint32_t thread) {
+bool can_commit(const Program& program, const ThreadState& thread, uint32_t store) {
+  const auto can_pass = [&](const BufferedStore& older) {
+    return program.cpu == Cpu::kArm && !older.fenced && older.address != thread.stores[store].address;
+  };
+  return store < thread.stores.size() &&
+         std::all_of(thread.stores.begin(), thread.stores.begin() + store, can_pass);
+}
+
+void commit_store(Move& move, uint32_t thread, uint32_t store) {
   ThreadState& self = move.state.threads[thread];
-  const BufferedStore store = take_oldest(self.stores);
-  move.write(store.address, store.value);
+  move.write(self.stores[store].address, self.stores[store].value, thread);
+  if (store > 0) {
+    self.stores[store - 1].fenced = self.stores[store].fenced;
+  }
+  self.stores.erase(self.stores.begin() + store);
   for (BufferedPost& post : self.posts) {
     --post.ahead;
   }

@@ -67,7 +67,7 @@ class MergedSteps {
     // clang-format off
     switch (kind) {
       case ActionKind::kThread: return list_thread(actor);
-      case ActionKind::kCommitStore: return offer_if(fabric_.enabled(state_, literal), take);
+      case ActionKind::kCommitStore: return list_commits(actor);
       case ActionKind::kFetch: return list_fetches(actor);
       case ActionKind::kAccept: return offer_if(offers_accept(actor), [&](StepBuilder& run) { return run.accept(actor); });
       case ActionKind::kAtomic: return offer_if(!state_.ends[actor].in_flight.empty(), [&](StepBuilder& run) { return run_atomic(run, actor); });
@@ -129,7 +129,9 @@ class MergedSteps {
     return lacked && !lacks();
   }
 
-  bool take_thread_step(StepBuilder& run, uint32_t thread, uint32_t arm, bool forced) const {
+  bool take_thread_step(StepBuilder& run, uint32_t thread, uint32_t choice) const {
+    const uint32_t arm = arm_of(choice);
+    const bool forced = choice % 2 != 0;
     const Pc origin = run.state.threads[thread].pc;
     const Thread& code = plan_.program.threads[thread];
     bool step_due = true;
@@ -150,11 +152,14 @@ class MergedSteps {
       if (fails_end(code.code[pc].code)) {
         run.fetch_sources(fabric_.picked(run.state, thread));
       }
-      if (!run.take({StepKind::kThread, thread})) {
+      const uint32_t age = plan_.stale.can_be_stale(thread, code.code[pc]) ? choice / kPerAge : 0;
+      if (!run.take({StepKind::kThread, thread, age})) {
         return false;
       }
     }
-    if ((forced && !step_due) || (run.outcome.retried && run.state.threads[thread].pc == origin)) {
+    const ThreadState& self = run.state.threads[thread];
+    if ((forced && !step_due) ||
+        (run.outcome.retried && self.pc == origin && self.old_values == state_.threads[thread].old_values)) {
       return false;
     }
     run.finish_thread(thread);
@@ -176,8 +181,21 @@ class MergedSteps {
     } else if (is_step(at.code)) {
       const uint32_t choices = at.code == Code::kChoose ? 2 * at.arms.size() : is_test(at.code) ? 2 : 1;
       for (uint32_t choice = 0; choice < choices; ++choice) {
-        offer(ActionKind::kThread, thread, choice,
-              [&](StepBuilder& run) { return take_thread_step(run, thread, choice / 2, choice % 2 != 0); });
+        const uint32_t ages =
+            choice % 2 == 0 ? plan_.ages(thread, state_.threads[thread].pc, arm_of(choice)) : 1;
+        for (uint32_t aged = choice; aged < ages * kPerAge; aged += kPerAge) {
+          offer(ActionKind::kThread, thread, aged,
+                [&](StepBuilder& run) { return take_thread_step(run, thread, aged); });
+        }
+      }
+    }
+  }
+
+  void list_commits(uint32_t thread) const {
+    for (Step step{StepKind::kCommitStore, thread}; step.which < state_.threads[thread].stores.size();
+         ++step.which) {
+      if (fabric_.enabled(state_, step)) {
+        offer(ActionKind::kCommitStore, thread, step.which, [&](StepBuilder& run) { return run.take(step); });
       }
     }
   }
@@ -205,10 +223,13 @@ class MergedSteps {
         return true;
       }
       for (const Request& request : state_.ends[end].requests) {
-        const uint32_t word = stores.empty() ? kNone : stores.front().address - request.local;
-        if (has_source(request.verb) && word < request.data.size() &&
-            request.data[word].stage == Datum::kAwaited) {
-          return true;
+        for (size_t store = 0; store < std::min<size_t>(stores.size(), stores_that_can_commit(plan_.program));
+             ++store) {
+          const uint32_t word = stores[store].address - request.local;
+          if (has_source(request.verb) && word < request.data.size() &&
+              request.data[word].stage == Datum::kAwaited) {
+            return true;
+          }
         }
       }
     }

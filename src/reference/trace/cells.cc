@@ -101,6 +101,7 @@ std::vector<Cell> Cells::show_thread(uint32_t thread, const State& state) const 
     const auto store_and_posts = [&](size_t index) {
       std::string text =
           fmt::format("{} = {}", word_name(fabric_, self.stores[index].address), self.stores[index].value);
+      text += self.stores[index].fenced ? ", fence" : "";
       for (size_t post = 0; post < self.posts.size(); ++post) {
         if (self.posts[post].ahead == index + 1) {
           text += fmt::format(", #{} {}", history_.buffered(thread)[post],
@@ -111,6 +112,13 @@ std::vector<Cell> Cells::show_thread(uint32_t thread, const State& state) const 
     };
     cells.push_back(
         {Cell::kStoreBuffer, declared.name, "store buffer", listed(self.stores.size(), store_and_posts)});
+  }
+  if (!fabric_.stale().of(thread).empty()) {
+    cells.push_back(
+        {Cell::kStoreBuffer, declared.name, "old values", listed(self.old_values.size(), [&](size_t index) {
+           return fmt::format("{} = {}", word_name(fabric_, self.old_values[index].address),
+                              self.old_values[index].value);
+         })});
   }
   return cells;
 }

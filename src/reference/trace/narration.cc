@@ -117,8 +117,8 @@ class Narrator {
     }
     std::vector<Location>& stores = buffered_stores_[thread];
     if (event.step.kind == StepKind::kCommitStore) {
-      event.where = stores.front();
-      stores.erase(stores.begin());
+      event.where = stores[event.step.which];
+      stores.erase(stores.begin() + event.step.which);
       return;
     }
     event.where = at.where;

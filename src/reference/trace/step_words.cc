@@ -51,6 +51,9 @@ StepWords words_for_thread(const Fabric& fabric, const State& before, Step step,
     case InstructionRow::kTruth: words.detail = result != 0 ? ": true" : ": false"; break;
   }
   // clang-format on
+  if (at.code == Code::kLoad && step.which > 0) {
+    words.detail += ", an old value";
+  }
   return words;
 }
 
@@ -76,12 +79,13 @@ Subject arriving(const State& before, EndId end, const Packet& packet, bool runs
 Subject subject_of(const Program& program, const State& before, Step step) {
   const StepRow& row = kSteps[step.kind];
   if (step.kind == StepKind::kCommitStore) {
-    const BufferedStore& store = before.threads[step.actor].stores.front();
+    const BufferedStore& store = before.threads[step.actor].stores[step.which];
     const auto posts = std::ranges::count(before.threads[step.actor].posts, 1U, &BufferedPost::ahead);
     return {"", store.address, store.value,
-            posts == 0   ? ""
-            : posts == 1 ? ", and the post behind it goes on"
-                         : ", and the posts behind it go on"};
+            step.which > 0 ? ", ahead of an older store"
+            : posts == 0   ? ""
+            : posts == 1   ? ", and the post behind it goes on"
+                           : ", and the posts behind it go on"};
   }
   if (row.subject == StepRow::kItem) {
     const Pending& item = before.ends[step.actor].placement[step.which];

@@ -36,6 +36,8 @@ class Summary {
     kLostWithAdapter,
     kSourceChanged,
     kAtomicRaced,
+    kStaleLoad,
+    kStorePassed,
     kPassedPost,
     kPassedAtomic,
     kReadTooSoon,

@@ -20,6 +20,14 @@ void Summary::watch(const State& before, const Event& event, uint32_t index, con
   const Step step = event.step;
   if (step.kind == StepKind::kThread) {
     watch_thread(before, event, index, effects.result);
+  } else if (step.kind == StepKind::kCommitStore && step.which > 0) {
+    const std::vector<BufferedStore>& stores = before.threads[step.actor].stores;
+    found_[Hazard::kStorePassed] = {
+        index,
+        fmt::format("{}'s store of {} became visible before its earlier store of {}: with cpu = arm, a "
+                    "store_fence must stand between them.",
+                    fabric_.program().threads[step.actor].name,
+                    word_name(fabric_, stores[step.which].address), word_name(fabric_, stores[0].address))};
   } else if (step.kind == StepKind::kFetch) {
     watch_fetch(before, event, index);
   } else if (step.kind == StepKind::kSample) {
@@ -93,6 +101,15 @@ void Summary::watch_thread(const State& before, const Event& event, uint32_t ind
     readers_[thread].how = "received the notice";
   } else if (at.code == Code::kLoad) {
     const uint32_t address = fabric_.address(before, thread, at.word);
+    if (event.step.which > 0) {
+      found_[Hazard::kStaleLoad] = {
+          index, fmt::format("{} loaded {} = {}, though it already held {}: with cpu = arm, a load can run "
+                             "early unless a load_fence stands before it.",
+                             fabric_.program().threads[thread].name, word_name(fabric_, address), result,
+                             before.memory[address])};
+      readers_[thread].last_load = readers_[thread].overrun = {};
+      return;
+    }
     if (!at.in_guard) {
       watch_early_read(before, thread, address, index,
                        fmt::format("loaded {} = {}", word_name(fabric_, address), result));

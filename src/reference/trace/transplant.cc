@@ -59,7 +59,7 @@ ToldStep perform(const Fabric& fabric, const State& before, Step step, State& af
   told.optional = step.kind == StepKind::kTransmit || step.kind == StepKind::kCommitStore;
   if (step.kind == StepKind::kThread) {
     const Instruction& at = fabric.instruction(before, step.actor);
-    told.optional = at.in_guard || at.code == Code::kChoose || at.code == Code::kFence;
+    told.optional = at.in_guard || at.code == Code::kChoose || is_fence(at.code);
     told.where = at.where;
     if (at.code == Code::kPost || at.code == Code::kStore || at.code == Code::kDeliver) {
       const std::string line = source_line(fabric.program().variant, at.where);

@@ -1,0 +1,62 @@
+#include "merge/stale_words.h"
+
+#include "language/traverse.h"
+#include "merge/usage.h"
+
+namespace ringcheck {
+namespace {
+
+// By pc: a load of the array can follow that instruction, with nothing between that orders loads.
+std::vector<bool> load_follows(const Thread& thread, uint32_t array, bool across_retries) {
+  std::vector<std::vector<Pc>> before(thread.code.size());
+  std::vector<Pc> work;
+  for (Pc pc = 0; pc < thread.code.size(); ++pc) {
+    const Instruction& at = thread.code[pc];
+    if (!kInstructions[at.code].orders_loads && (across_retries || at.code != Code::kRetry)) {
+      for_each_target(at, [&](Pc next) { before[next].push_back(pc); });
+    }
+    if (at.code == Code::kLoad && at.word.array == array) {
+      work.push_back(pc);
+    }
+  }
+  std::vector<bool> follows(thread.code.size());
+  for (size_t done = 0; done < work.size(); ++done) {
+    for (const Pc pc : before[work[done]]) {
+      if (!follows[pc]) {
+        follows[pc] = true;
+        work.push_back(pc);
+      }
+    }
+  }
+  return follows;
+}
+
+}  // namespace
+
+StaleWords::StaleWords(const Program& program) : uses_(program.threads.size()) {
+  if (program.cpu != Cpu::kArm) {
+    return;
+  }
+  const Usage usage = find_usage(program);
+  for (uint32_t id = 0; id < uses_.size(); ++id) {
+    const Thread& thread = program.threads[id];
+    for (Pc pc = 0; pc < thread.code.size(); ++pc) {
+      const uint32_t array = thread.code[pc].word.array;
+      if (thread.code[pc].code != Code::kLoad || !usage.arrays[array].changes_under(id)) {
+        continue;
+      }
+      if (!uses_[id].contains(array)) {
+        uses_[id][array] = {load_follows(thread, array, true), load_follows(thread, array, false)};
+      }
+      uses_[id][array].keeps[pc] = true;
+    }
+  }
+}
+
+uint32_t fixed_load(const Program& program, const Instruction& at) {
+  const Type index = at.word.index == kNone ? Type() : program.exprs[at.word.index].range;
+  return at.code == Code::kLoad && index.low == index.high ? program.arrays[at.word.array].first + index.low
+                                                           : kNone;
+}
+
+}  // namespace ringcheck
