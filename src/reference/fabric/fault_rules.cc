@@ -74,6 +74,12 @@ void repair_loss(Move& move, EndId end, StepKind kind) {
   if (kind == StepKind::kLoseAcknowledgement) {
     if (Request& oldest = requester.requests.front(); is_read(oldest.verb)) {
       std::ranges::fill(oldest.data, Datum{});
+      // As any read that has yet to be sampled, it waits for an update that Execute has made meanwhile.
+      const std::vector<Pending>& queue = move.state.ends[peer_of(end)].placement;
+      oldest.ahead = !move.program.queue_pair_of(end).ordered_atomics && !queue.empty() &&
+                             queue.front().kind == Pending::kUpdate
+                         ? 1
+                         : 0;
     }
     return;
   }
