@@ -52,3 +52,12 @@ already needed a beam of 16,384 at 7.9e6 states.
 
 A run that defeats the distance, such as one of 260,000 that are scrambled at the last step, costs a second search, and more if the disk
 holds few levels. A search one state wide pays about as much for its walk as for itself, though both take under 0.1 s at depth 20,000.
+
+## Deep searches
+
+On 32 small machines credit-ring's bug at depth 974 searched six times. Its states take 176 bytes, so waypoints took 22 a state, and a crowded
+log dropped all but the last few, although they were the smaller part of it. Each repeat gained only those hops. They no longer give way to the log.
+
+They were also most of what that job copied and moved, so the stride is now 16 from level 256 and 32 from level 512 (8bf7a0a). I chose depth over
+the size of a state because nccl has large states and needs the short stride. At strides of up to 32, two deep credit-ring bugs needed beams of
+at most 256 and 80. A hop that fails at a long stride falls back to 8 before the walk turns exact, at the cost of a search.
