@@ -121,6 +121,18 @@ def test_a_safe_says_what_it_did_not_cover(page, cluster):
     page.expect("h1", ["There is no job 999999."])
 
 
+def test_a_safe_leads_to_the_jobs_that_weaken_it(page, cluster):
+    job, = finish(cluster, "cy", job_of(ROOT / "tests/cli/flag-behind-data.ring", assumptions=True))
+    weakened = {item["setting"]: item["job"] for item in cluster.call(0, f"/jobs/{job}")["weakenings"]}
+    page.sign_in().go(f"job/{job}")
+    page.expect("#findings", f"placement = anyviolation (assertion) job {weakened['placement']}")
+    page.expect("#job", "Fabric 2, build ")
+    page.screenshot("weakenings")
+    page.follow(weakened["placement"])
+    page.expect(".heading", "fabric.placement=any")
+    page.expect("#job", f"Job {job}, which is safe.")
+
+
 def test_a_trace_runs_in_a_sandbox_and_can_be_saved(page, cluster, tmp_path):
     job, = finish(cluster, "cy", job_of(ROOT / "examples/fetch-add-tail.ring", {"BUG": "BLIND_RETRY"}))
     page.sign_in().go(f"job/{job}")

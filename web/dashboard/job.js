@@ -72,12 +72,13 @@ export function jobView({ id, refresh }) {
   async function load() {
     // In this order, a finished job never comes with the levels of a running one.
     const job = await get(`jobs/${id}`);
-    const [progress, variant] = await Promise.all([
-      get(`jobs/${id}/progress`), source.firstChild ? null : get(`jobs/${id}/variant`)]);
-    return { job, progress, variant };
+    const [progress, variant, ...weakened] = await Promise.all([
+      get(`jobs/${id}/progress`), source.firstChild ? null : get(`jobs/${id}/variant`),
+      ...(job.weakenings ?? []).filter((item) => item.job).map((item) => get(`jobs/${item.job}`))]);
+    return { job, progress, variant, weakened };
   }
 
-  function show({ job, progress, variant }, cluster) {
+  function show({ job, progress, variant, weakened }, cluster) {
     if (progress.state === "running") {
       rates = rates.filter(([seconds]) => seconds < progress.seconds);
       if (rates.length >= MOST_RATES) rates = rates.filter((_, index) => index % 2 === 0);
@@ -85,11 +86,12 @@ export function jobView({ id, refresh }) {
     }
     const finished = job.state === "finished";
     const waiting = html("p", { class: "reason" }, `It waits for ${job.waiting ?? "the scheduler"}.`);
-    patch(body, heading(job, cluster), html("div", { id: "findings" }, finished ? findings(job) : []),
+    patch(body, heading(job, cluster),
+      html("div", { id: "findings" }, finished ? findings(job, weakened) : []),
       job.state === "queued" ? waiting : section("Search", figures(job, progress), charts(progress, rates)),
       section("Details", facts([...grounds(job), ...record(job)])));
     if (variant) patch(source, section("Source", variant.files.map(sourceFile)));
-    return finished;
+    return finished && weakened.every(({ state }) => state === "finished");
   }
 
   return { root, title: `Job ${id}`, load, show };

@@ -1,6 +1,6 @@
 // A finished job's result: what happened, what a `safe` did and did not cover, and what it rests on.
 import { html, prose } from "../trace/dom.js";
-import { facts, jobLink, section } from "./parts.js";
+import { facts, jobLink, section, verdictBadge } from "./parts.js";
 import { linkTo } from "./route.js";
 import { assignments, commas, counted, sentence } from "./words.js";
 
@@ -51,16 +51,17 @@ function violationFindings(job) {
       : null);
 }
 
-function weakenedJobs({ weakenings }) {
-  const item = ({ setting, value, job }) => html("li", {}, html("code", {}, `${setting} = ${value}`),
-    job ? [": job ", jobLink(job)] : ": not searched");
+// `jobs` are those that the weakenings name.
+function weakenedJobs({ weakenings }, jobs) {
+  const row = ({ setting, value, job: id }) => [`${setting} = ${value}`,
+    id ? [verdictBadge(jobs.find(({ job }) => job === id)), " job ", jobLink(id)] : "Not searched."];
   return weakenings && section("On a weaker fabric, one setting at a time",
-    weakenings.length > 0 ? html("ul", {}, weakenings.map(item)) : html("p", {}, "None applies."));
+    weakenings.length > 0 ? facts(weakenings.map(row)) : html("p", {}, "None applies."));
 }
 
-export function findings(job) {
+export function findings(job, weakened) {
   const older = job.fabric_version === 1 ? list("caveats", [OLDER_FABRIC]) : null;
-  if (job.verdict === "safe") return [older, safeFindings(job), weakenedJobs(job)];
+  if (job.verdict === "safe") return [older, safeFindings(job), weakenedJobs(job, weakened)];
   return [
     older,
     job.reason && section(job.verdict === "incomplete" ? "Nothing is proved" : "The search stopped short",

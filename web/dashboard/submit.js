@@ -25,6 +25,7 @@ const form = html("form", { id: "submit" }, html("h1", {}, "Submit"), html("div"
       field("Most depth", count("max_depth", "no limit")), field("Workers", count("workers", "as needed")),
       userField),
     html("label", {}, input("reuse", { type: "checkbox", checked: "" }), " Reuse an identical job's result"),
+    html("label", {}, input("assumptions", { type: "checkbox" }), " If it is safe, try weaker fabrics"),
     plan, html("p", {}, send), outcome)));
 
 // The request whose fate may be unknown. Sent again, it has the same keys, so it makes no second job.
@@ -54,7 +55,8 @@ function request() {
   const { elements } = form;
   const limits = Object.fromEntries(["max_states", "max_depth", "workers"]
     .filter((name) => elements[name].value).map((name) => [name, elements[name].valueAsNumber]));
-  const jobs = variants().map((variant) => ({ variant, reuse: elements.reuse.checked, ...limits }));
+  const flags = { reuse: elements.reuse.checked, assumptions: elements.assumptions.checked };
+  const jobs = variants().map((variant) => ({ variant, ...flags, ...limits }));
   const user = elements.user.value.trim() || undefined;
   const text = JSON.stringify([user, jobs]);
   if (text !== pending.text) pending = { text, key: crypto.getRandomValues(new Uint32Array(4)).join("-") };
