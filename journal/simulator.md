@@ -52,3 +52,37 @@ such check. `--answers-only` keeps the weaker test, to tell which is which.
 
 One planted bug met no check at all. When a level closes on the first peer's word, a member can see an empty level 0 and answer with 0
 states: the audit's sums travel through the same barrier. That barrier has only tests behind it.
+
+## The first seed that caught each planted bug
+
+These are from 0.1.0, and move as the sources change.
+
+| bug, for `simulate_nights` | seed | with `--answers-only` |
+|---|---|---|
+| `level-closed-early` | 6 | 6: `incomplete`, as the search fails its own checks four times |
+| `relay-closes-early` | 9 | 9: the same |
+| `batch-dropped` | 21 | 26: the same |
+| `batch-dropped-unguarded` | | 21: a state is missed |
+| `stale-epoch-accepted` | 9 | 34: `incomplete` |
+| `stale-count-accepted` | 9 | 13: `incomplete` |
+| `open-level-kept` | 65 | 65: an `ensure` stops the worker |
+| `short-log-accepted` | 17 | Masked by the audit: it can survive 4,800 seeds. |
+| `short-log-unguarded` | | 548: a wrong count |
+| `damaged-log-accepted` | 16 | Masked by the checks of pieces and manifests. |
+| `last-frame-not-resent` | 8 | Masked by the scheduler, which restarts the group. |
+| `unknown-write-believed` | 9 | 9: a job never ends |
+| `result-not-repeated` | 2 | 2: the same |
+| `leavers-not-recalled` | 191 | 191: the same |
+
+An `-unguarded` bug also removes the check that would have caught it, to show that the comparison of answers can fail too.
+
+| bug, for `compare_variants` | seed | seen as |
+|---|---|---|
+| `shared-post-eager` | 2 | Merged steps reach fewer situations than literal ones. |
+| `shared-load-eager` | 27 | The same. |
+| `no-accept-before-close` | 5 | The same. |
+| `no-accept-before-time-out` | 6 | The two engines' levels differ. |
+| `source-not-read` | 8 | The same. |
+| `time-out-forces-nothing` | 1 | The same. |
+| `write-commutes-with-load` | 1 | Two actions fail the check of commutation. |
+| `writes-commute` | 19 | The same. |

@@ -1,5 +1,5 @@
-// The merged steps, or actions. docs/merging.md says what each stands for. Both engines use these names, so
-// that a path found by one can be followed on the other.
+// The merged steps, or actions. docs/design/merging.md says what each stands for. Both engines use these
+// names, so that a path found by one can be followed on the other.
 #pragma once
 
 #include <algorithm>

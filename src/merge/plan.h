@@ -1,4 +1,4 @@
-// Which steps of a program merge, and which of its values are dead. docs/merging.md argues each rule.
+// Which steps of a program merge, and which of its values are dead. docs/design/merging.md argues each rule.
 //
 // The plan only decides. Each engine carries the decisions out in its own way. A plan is immutable once made,
 // and points into its program.

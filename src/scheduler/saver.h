@@ -1,5 +1,5 @@
 // Writes results, notes and the roster to the store, again and again until each is known to be saved, and
-// reads back what an earlier scheduler wrote. docs/scheduler.md has the formats.
+// reads back what an earlier scheduler wrote. docs/design/scheduler.md has the formats.
 #pragma once
 
 #include <memory>

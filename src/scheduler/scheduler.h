@@ -1,4 +1,5 @@
-// Hands out groups of workers to jobs, mends them, and saves results. docs/scheduler.md gives the rules.
+// Hands out groups of workers to jobs, mends them, and saves results. docs/design/scheduler.md gives the
+// rules.
 //
 // A deterministic state machine with no threads, sockets or clock of its own. It never decides what a search
 // finds, so a wrong decision here costs only time. Not thread-safe.

@@ -1,5 +1,5 @@
 // One worker's part in one job: a deterministic state machine with no threads, sockets or files of its own.
-// docs/search.md describes the protocol.
+// docs/design/search.md describes the protocol.
 //
 // The host makes a Member when it first gets an assignment for the job, and then loops: deliver what has
 // arrived, and call work(). It destroys the member once the result is saved, or the worker has left the

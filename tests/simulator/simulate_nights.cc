@@ -1,4 +1,4 @@
-// Runs a range of the simulator's seeds. See docs/simulator.md.
+// Runs a range of the simulator's seeds. See docs/design/developing.md.
 #include <algorithm>
 #include <thread>
 

@@ -3,7 +3,8 @@
 // Pruning: a successor made by action a need not try an action b that is lower in a fixed order, was enabled
 // in the parent, and commutes with a. No state is lost or found late: if the highest action that enters a
 // state from the level before were skipped, swapping it with the action before would enter that state by a
-// higher one. docs/merging.md says why only the first step of a merged step decides what it commutes with.
+// higher one. docs/design/merging.md says why only the first step of a merged step decides what it commutes
+// with.
 #pragma once
 
 #include <set>

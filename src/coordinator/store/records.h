@@ -1,4 +1,4 @@
-// What the job log holds. docs/coordinators.md gives the stored form.
+// What the job log holds. docs/design/coordinators.md gives the stored form.
 #pragma once
 
 #include <cstdint>

@@ -1,5 +1,6 @@
-// The merged steps of docs/merging.md, each made of the literal steps that it stands for. The fast engine
-// must find the same number of states in every level, and the literal steps must give the same verdict.
+// The merged steps of docs/design/merging.md, each made of the literal steps that it stands for. The fast
+// engine must find the same number of states in every level, and the literal steps must give the same
+// verdict.
 #pragma once
 
 #include <memory>

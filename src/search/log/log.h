@@ -1,5 +1,5 @@
 // One member's folder for one job: the pieces of its own partitions and of those that it keeps copies of, and
-// the ledger. docs/search.md gives the format.
+// the ledger. docs/design/search.md gives the format.
 //
 // A piece is a function of the job and its layout, so an old one is as true as a new one. What is short or
 // damaged fails its checksum, and is forgotten. Failures to write only leave the log without a piece.

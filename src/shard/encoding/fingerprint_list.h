@@ -1,6 +1,6 @@
 // Fingerprints as bytes: a tally of retired states, then runs that each share one value of progress.
-// docs/visited-set.md has the format. The readers take what they read from the front of `bytes`, and return
-// nothing if it is malformed.
+// docs/design/visited-set.md has the format. The readers take what they read from the front of `bytes`, and
+// return nothing if it is malformed.
 #pragma once
 
 #include <array>
