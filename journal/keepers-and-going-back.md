@@ -50,7 +50,7 @@ searching again is credited to the log. One account replaced the three copy poli
   to one kill. Hence 16% for the log, and only 5% for snapshots, which buy far less.
 - **Snapshots were priced too low,** at 2 ns a byte of memory. A job took two late ones that sent two thirds of what the log would have.
 - **A full disk was worse than no log.** To make room for a new checkpoint, a member dropped the last sound one, and the new one did not fit
-  either. With a kill every 6 s a job of 20 s went back to level 0 nine times and never ended. Now the old one goes only if a snapshot
+  either. With a kill every 6 s a job of 20 s went back to level 0 eight times and never ended. Now the old one goes only if a snapshot
   will fit in the room that other jobs leave.
 - **Going back in place gained nothing that I could measure.** Against survivors that load everything from their own logs, five pairs took
   5.15 and 5.40, 5.39 and 5.07, 4.51 and 4.47, 5.03 and 4.59, 3.14 and 3.17 s. The bench's disks are memory, though, and a test shows that
@@ -80,7 +80,7 @@ So a job takes 256 to 1,024 by its width, and never starts again for more.
 
 ## The stall of 100 s after a growth
 
-It was not reproduced, in two tries on 0.1.0 at a third of the size. What is now measured accounts for much of it. The fourth member had to take
+It was not reproduced, in two tries with smaller jobs on 0.1.0. What is now measured accounts for much of it. The fourth member had to take
 a quarter of 7 GB alone while all waited, which at 65 MB/s is about 25 s. That build then priced the next move at a fifth of its real cost, and
 a newcomer on unoptimised code looks slow, so a move back and forth again would make it 75 s. That part is inference. Moves for speed now wait four times as
 long as the last load took, and a partition that goes back is not sent again. A large growth still stops the search for its bytes over 65 MB/s.
