@@ -7,22 +7,24 @@ import tempfile
 from pathlib import Path
 
 from .clients import Cluster
+from .evidence import Evidence
 from .faults import KINDS
 from .figures import summary
+from .gauges import Gauges
 from .history import History, read_history
 from .load import Load
 from .machines import Isolated, Loopback, enter_namespaces
 from .moments import Moments
 from .nemesis import Nemesis
-from .promises import Evidence, breaches
+from .promises import breaches
 from .testbed import Testbed
-from .variants import SMALL, find_answers, large_variants
+from .variants import find_answers, variants_to_answer
 
 BREACHES_SHOWN = 10
 
 
 def answers(options):
-    found = find_answers(SMALL + large_variants(options.scale), options.answers, options.threads)
+    found = find_answers(variants_to_answer(options), options.answers, options.threads)
     for variant, answer in found.items():
         print(f"{answer['states']:>16,} states  depth {answer['depth']:<5} {answer['verdict']:<11}{variant}")
     return 0
@@ -58,7 +60,7 @@ def run(options):
     print(f"The history and the logs go to {folder}", flush=True)
     options.answers = options.answers or folder / "answers.json"
     options.histories = [folder / "history.jsonl"]
-    moments = Moments(find_answers(SMALL + large_variants(options.scale), options.answers, options.threads))
+    moments = Moments(find_answers(variants_to_answer(options), options.answers, options.threads))
     history = History(options.histories[0])
     history.listeners.append(moments.listen)
     kinds = [kind for kind in KINDS
@@ -66,14 +68,16 @@ def run(options):
     if not kinds:
         sys.exit(f"no kind of fault matches {options.kinds}")
     machines = Loopback() if options.loopback else Isolated()
-    with Testbed(folder, machines, history, options.workers, options.port) as testbed:
+    with Testbed(folder, machines, history, options) as testbed:
         nemesis, clients = Nemesis(testbed, moments, kinds, options), Load(testbed.cluster, history, options)
         signal.signal(signal.SIGTERM, lambda *_: setattr(nemesis, "halted", True))
         nemesis.await_coordinators()
         clients.start()
+        clients.observers.append(clients.spawn(Gauges(testbed).watch, clients.ended))
         for thread in [clients.spawn(nemesis.deal) for _ in range(options.at_once)]:
             thread.join()
         clients.finish()
+        testbed.record_leftovers()
     return check(options)
 
 
@@ -83,6 +87,8 @@ def add_faults(parser):
     parser.add_argument("--gap-s", type=float, default=1, help="from a repair to the next fault")
     parser.add_argument("--kinds", default="", metavar="REGEX", help="keeps the kinds of fault that match")
     parser.add_argument("--workers", type=int, default=6)
+    parser.add_argument("--memory-mib", type=int, default=300, help="of each worker")
+    parser.add_argument("--disk-mib", type=int, default=500, help="of each worker")
     parser.add_argument("--dir", help="a new folder for the history and the logs")
     parser.add_argument("--loopback", action="store_true", help="no namespaces, so no cuts or full disks")
     parser.add_argument("--port", type=int, default=29500, help="the first of 9, and one for each worker")
@@ -90,6 +96,7 @@ def add_faults(parser):
 
 def add_scale(parser):
     parser.add_argument("--scale", type=float, default=1, help="1 gives large jobs of up to 1e7 states")
+    parser.add_argument("--wide-users", type=int, default=1, help="each has one wide job at a time")
 
 
 def add_answers(parser, required=False):
@@ -101,8 +108,10 @@ def add_answers(parser, required=False):
 def add_load(parser):
     add_scale(parser)
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--large-users", type=int, default=3, help="each has one large job at a time")
+    parser.add_argument("--large-users", type=int, default=2, help="each has one large job at a time")
     parser.add_argument("--small-users", type=int, default=2)
+    parser.add_argument("--hogs", type=int, default=1, help="each submits endless jobs, and cancels them")
+    parser.add_argument("--prompt-s", type=float, default=2, help="the time for a cancel or SIGTERM to act")
     parser.add_argument("--largest-group", type=int, default=4, help="of the jobs that fix their group")
     parser.add_argument("--settle-s", type=float, default=300, help="the time for the last jobs to end")
 

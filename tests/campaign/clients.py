@@ -1,7 +1,8 @@
-"""Two clients with the same methods, one for the HTTP API and one for the commands.
+"""Two clients, one for the HTTP API and one for the commands.
 
 Each method makes one call, adds it to the history and returns its record. The record's `outcome` is `ok`,
-`not_found`, `conflict`, `forbidden`, `refused` (nothing was saved), `unknown` (it may be) or `error`.
+`not_found`, `conflict`, `unauthorized`, `forbidden`, `refused` (nothing was saved), `unknown` (it may be)
+or `error`.
 """
 import functools
 import http.client
@@ -16,8 +17,8 @@ from . import RINGCHECK
 from .history import now, sha256
 from .variants import api_entry, command_arguments
 
-OUTCOMES = {200: "ok", 403: "forbidden", 404: "not_found", 409: "conflict", 429: "refused", 503: "refused",
-            507: "refused", 504: "unknown"}
+OUTCOMES = {200: "ok", 401: "unauthorized", 403: "forbidden", 404: "not_found", 409: "conflict",
+            429: "refused", 503: "refused", 507: "refused", 504: "unknown"}
 CONNECT_TIMEOUT_S = 1
 ANSWER_TIMEOUT_S = 8
 COMMAND_TIMEOUT_S = 30
@@ -36,7 +37,7 @@ class Cluster:
         credentials = self.path.parent / json.loads(self.path.read_text())["credentials"]
         self.token = os.environ.get("RINGCHECK_TOKEN") or (credentials / "token").read_text().strip()
 
-    def exchange(self, index, route, body=None, timeout_s=ANSWER_TIMEOUT_S):
+    def exchange(self, index, route, body=None, timeout_s=ANSWER_TIMEOUT_S, token=None):
         """The outcome of one request, its status and the bytes of its answer."""
         listing = json.loads(self.path.read_text())
         address = listing["coordinators"][index]
@@ -49,7 +50,8 @@ class Cluster:
             outcome = "unknown"
             connection.sock.settimeout(timeout_s)
             connection.request("GET" if body is None else "POST", f"/api/v1{route}",
-                               body and json.dumps(body).encode(), {"Authorization": f"Bearer {self.token}"})
+                               body and json.dumps(body).encode(),
+                               {"Authorization": f"Bearer {token or self.token}"})
             response = connection.getresponse()
             return OUTCOMES.get(response.status, "error"), response.status, response.read()
         except (OSError, http.client.HTTPException) as error:
@@ -64,18 +66,22 @@ class Cluster:
 
 
 class ApiClient:
-    def __init__(self, cluster, history, user, choose_coordinator):
-        self.cluster, self.history, self.user = cluster, history, user
+    def __init__(self, cluster, history, user, choose_coordinator, token=None):
+        self.cluster, self.history, self.user, self.token = cluster, history, user, token
         self.choose_coordinator = choose_coordinator
         self.last_trace = b""
 
     def call(self, op, request, route, body=None):
         index, sent = self.choose_coordinator(), now()
-        outcome, status, data = self.cluster.exchange(index, route, body)
+        outcome, status, data = self.cluster.exchange(index, route, body, token=self.token)
         if outcome != "ok":
             answer = {"message": data.decode(errors="replace")}
         elif op == "trace":
             self.last_trace, answer = data, {"sha256": sha256(data)}
+        elif op == "workers":
+            answer = {"states": {worker["name"]: worker["state"] for worker in json.loads(data)["workers"]}}
+        elif op in ("access", "drain", "revoke"):
+            answer = {}
         else:
             answer = json.loads(data)
             answer = answer if "jobs" in answer else {"jobs": [answer]}
@@ -83,7 +89,7 @@ class ApiClient:
                                 outcome=outcome, status=status, **answer)
 
     def submit(self, entries):
-        jobs = [{**api_entry(entry["variant"]), "key": entry["key"], "reuse": False,
+        jobs = [{**api_entry(entry["variant"]), "key": entry["key"], "reuse": entry["reuse"],
                  **({"workers": entry["workers"]} if entry["workers"] else {})} for entry in entries]
         return self.call("submit", {"entries": entries}, "/jobs", {"user": self.user, "jobs": jobs})
 
@@ -102,6 +108,21 @@ class ApiClient:
     def list(self, limit, before=None):
         query = f"limit={limit}" + (f"&before={before}" if before else "")
         return self.call("list", {"before": before}, f"/jobs?{query}")
+
+    def workers(self):
+        return self.call("workers", {}, "/workers")
+
+    def drain(self, worker, draining):
+        return self.call("drain", {"worker": worker, "draining": draining}, "/drain",
+                         {"workers": [worker], "draining": draining})
+
+    def revoke(self, holder):
+        return self.call("revoke", {"holder": holder}, "/revoke", {"user": holder})
+
+    def access(self, writing=False):
+        """Tries the token."""
+        request = ("/jobs", {"jobs": [api_entry("credit-ring")]}) if writing else ("/jobs?limit=1",)
+        return self.call("access", {"writing": writing}, *request)
 
 
 def command_outcome(op, status, message):
@@ -132,6 +153,9 @@ class CommandClient:
             answer = {"message": message}
         elif op == "trace":
             self.last_trace, answer = output, {"sha256": sha256(output)}
+        elif op in ("nightly", "report"):
+            rows = map(json.loads, output.splitlines())
+            answer = {"rows": [{key: row.get(key) for key in ("job", "user", "outcome")} for row in rows]}
         else:
             answer = {"jobs": [json.loads(line) for line in output.splitlines()]}
         return self.history.add("call", op=op, via="command", user=self.user, sent=sent, **request,
@@ -140,7 +164,8 @@ class CommandClient:
     def submit(self, entries):
         [entry] = entries
         return self.call("submit", {"entries": entries}, *command_arguments(entry["variant"]), "--json",
-                         "--no-reuse", "--user", self.user, "--key", entry["key"],
+                         "--user", self.user, "--key", entry["key"],
+                         *([] if entry["reuse"] else ["--no-reuse"]),
                          *([f"--workers={entry['workers']}"] if entry["workers"] else []))
 
     def status(self, job):
@@ -154,6 +179,14 @@ class CommandClient:
 
     def trace(self, job):
         return self.call("trace", {"ids": [job]}, job, "--trace-out", "-")
+
+    def nightly(self, manifest, night, verdict):
+        """`verdict` is the right one for the manifest's only file."""
+        return self.call("nightly", {"night": night, "verdict": verdict}, manifest, "--night", night, "--json",
+                         "--user", self.user)
+
+    def report(self, manifest, night):
+        return self.call("report", {"night": night}, manifest, "--night", night, "--json")
 
 
 def replay(history, trace):

@@ -51,13 +51,15 @@ def truncate(folder, dice):
     return ", ".join(done)
 
 
+def flip_in_file(path, length, dice):
+    places = [dice.randrange(length) for _ in range(dice.choice((1, 3, 30)))]
+    with open(path, "r+b") as file:
+        for place in places:
+            byte = os.pread(file.fileno(), 1, place)[0]
+            os.pwrite(file.fileno(), bytes([byte ^ 1 << dice.randrange(8)]), place)
+    return f"flipped at {places}"
+
+
 def flip_bits(folder, dice):
-    done = []
-    for path, length in some_files(folder, dice):
-        places = [dice.randrange(length) for _ in range(dice.choice((1, 3, 30)))]
-        with open(path, "r+b") as file:
-            for place in places:
-                byte = os.pread(file.fileno(), 1, place)[0]
-                os.pwrite(file.fileno(), bytes([byte ^ 1 << dice.randrange(8)]), place)
-        done.append(f"{path.relative_to(folder)} flipped at {places}")
-    return ", ".join(done)
+    return ", ".join(f"{path.relative_to(folder)} {flip_in_file(path, length, dice)}"
+                     for path, length in some_files(folder, dice))

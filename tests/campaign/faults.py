@@ -12,8 +12,9 @@ import time
 from typing import Callable
 
 from . import damage
+from .gauges import overflow_files
 from .history import now
-from .testbed import kill, send
+from .testbed import Node, kill, send, wait_until
 
 
 def a_member(strike):
@@ -37,6 +38,16 @@ def the_members_with_logs(strike):
 def a_member_with_logs(strike):
     members = the_members_with_logs(strike)
     return members and [strike.dice.choice(members)]
+
+
+def a_worker_that(condition, strike):
+    """Any member, if no such worker turns up soon."""
+    found = wait_until(lambda: list(filter(condition, strike.testbed.workers)), 5)
+    return [strike.dice.choice(found)] if found else a_member(strike)
+
+
+an_overflowing_worker = functools.partial(a_worker_that, overflow_files)
+a_worker_with_a_child = functools.partial(a_worker_that, Node.children)
 
 
 def a_coordinator(strike):
@@ -117,7 +128,7 @@ def slow_down(strike):
         time.sleep(0.03)
 
 
-def kill_etcd(strike):
+def kill_children(strike):
     strike.begin()
     send(strike.nodes[0].children(), signal.SIGKILL)
 
@@ -168,6 +179,14 @@ def rot(strike):
     strike.begin()
     with stopped(pids_of(strike.nodes)):
         strike.note(strike.nodes[0], damage.flip_bits(strike.nodes[0].data, strike.dice))
+
+
+def rot_overflow(strike):
+    [node] = strike.nodes
+    strike.begin()
+    with stopped(node.pids()):
+        for path in overflow_files(node):
+            strike.note(node, f"overflow {damage.flip_in_file(path, path.stat().st_size, strike.dice)}")
 
 
 def rot_and_restart(strike):
@@ -320,9 +339,11 @@ KINDS = [
     Kind("kill: worker", a_member, crash, 5),
     Kind("kill: group leader", the_group_leader, crash, 4),
     Kind("kill: whole group", the_group, crash, 2),
+    Kind("kill: overflowing worker", an_overflowing_worker, crash),
+    Kind("kill: worker's child", a_worker_with_a_child, kill_children),
     Kind("kill: coordinator", a_coordinator, crash),
     Kind("kill: scheduler", the_scheduler, crash),
-    Kind("kill: etcd", a_coordinator_with_etcd, kill_etcd),
+    Kind("kill: etcd", a_coordinator_with_etcd, kill_children),
     Kind("kill: two coordinators", two_coordinators, crash),
     Kind("kill: scheduler and worker", scheduler_and_member, crash),
     Kind("kill: several nodes", some_nodes, crash),
@@ -346,6 +367,8 @@ KINDS = [
     Kind("wrong etcd: coordinator", a_coordinator, return_without_etcd),
     Kind("restart: coordinator, with another dead", two_coordinators, restart_beside_a_dead_one),
     Kind("full disk: worker", a_member_with_logs, fill_disk, 2, needs_isolation=True),
+    Kind("full disk: overflowing worker", an_overflowing_worker, fill_disk, 2, needs_isolation=True),
+    Kind("bit-flipped overflow: worker", an_overflowing_worker, rot_overflow, 2),
     Kind("full disk: coordinator", a_coordinator, fill_disk, needs_isolation=True),
     *network_kinds("worker", a_member),
     *network_kinds("scheduler", the_scheduler),

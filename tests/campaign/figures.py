@@ -38,15 +38,9 @@ def rises(evidence):
     return times
 
 
-def spans(evidence):
-    """Each recorded fault with the time at which it was repaired."""
-    ends = {repair["fault"]: repair["time"] for repair in evidence.records["repair"]}
-    return [(fault, ends.get(fault["number"], math.inf)) for fault in evidence.records["fault"]]
-
-
 def recovery_times(evidence):
     """Lists of seconds, by the kind of loss and by what they are measured from."""
-    times, advanced, faults = defaultdict(list), rises(evidence), spans(evidence)
+    times, advanced, faults = defaultdict(list), rises(evidence), evidence.faults()
     for loss in losses(evidence.records["view"]):
         job, kind = evidence.results.get(loss["job"]), CAUSES.get(loss["cause"])
         seen = advanced[loss["job"]]
@@ -84,6 +78,13 @@ def summary(evidence):
     yield (f"States: {sum(job['states'] for job in results):,}. "
            f"Jobs on a group: {sum(job['workers'] > 1 for job in results):,}. "
            f"Jobs that recovered: {sum(job['recoveries'] > 0 for job in results):,}.")
+    yield (f"Jobs that reused a result: {sum(job['reused_from'] is not None for job in results):,}. "
+           f"Times that a worker began to overflow: {len(evidence.records['overflow']):,}.")
+    for resource in ("memory", "disk"):
+        peaks = [peak for peak in evidence.records["peak"] if peak["resource"] == resource]
+        if peaks:
+            share = max(peak["bytes"] / peak["limit_bytes"] for peak in peaks)
+            yield f"The most {resource} that a worker used: {share:.1%} of its limit."
     yield "Seconds until a job that lost a worker was seen to search again:"
     for (kind, start), seconds in sorted(recovery_times(evidence).items()):
         seconds.sort()

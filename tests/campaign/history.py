@@ -4,7 +4,7 @@ import json
 import threading
 import time
 
-FORMAT = 1
+FORMAT = 2
 WALL_OFFSET_S = time.time() - time.monotonic()
 
 

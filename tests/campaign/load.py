@@ -1,6 +1,6 @@
 """The load: users who submit jobs and follow them, readers who ask again, and a watcher of progress.
 
-It needs only a cluster.json with an administrator's token, and knows nothing of the faults.
+It needs only a cluster.json with its credentials, and knows nothing of the faults.
 """
 import itertools
 import random
@@ -12,7 +12,8 @@ import traceback
 from . import COORDINATORS
 from .clients import ApiClient, CommandClient, replay
 from .history import FORMAT, now
-from .variants import SMALL, build_version, large_variants
+from .roles import Hog, NightlyUsers, Operator, TokenHolder
+from .variants import SMALL, WIDE, build_version, large_variants
 
 WATCH_PERIOD_S = 0.1
 
@@ -35,6 +36,7 @@ class User:
     def entry(self):
         fixed = self.dice.random() < (0.6 if self.large else 0.1)
         return {"key": next(self.keys), "variant": next(self.variants),
+                "reuse": self.dice.random() < (0.05 if self.large else 0.3),
                 "workers": self.dice.randint(2, self.load.options.largest_group) if fixed else None}
 
     def run(self):
@@ -90,10 +92,13 @@ class Load:
     def start(self):
         options = self.options
         self.history.add("start", format=FORMAT, run=self.run_id, version=build_version(), seed=options.seed,
-                         scale=options.scale)
+                         scale=options.scale, prompt_s=options.prompt_s)
         large = large_variants(options.scale)
         users = [User(self, f"large-{n}", large, True) for n in range(options.large_users)]
         users += [User(self, f"small-{n}", SMALL, False) for n in range(options.small_users)]
+        users += [User(self, f"wide-{n}", WIDE, True) for n in range(options.wide_users)]
+        users += [Hog(self, f"hog-{n}") for n in range(options.hogs)]
+        users += [Operator(self, "operator"), TokenHolder(self, "tokens"), NightlyUsers(self, "nightly")]
         self.users = [self.spawn(user.run) for user in users]
         self.observers = [self.spawn(self.read_again, index) for index in COORDINATORS]
         self.observers.append(self.spawn(self.watch))
@@ -131,7 +136,7 @@ class Load:
         """Records the scheduler's view whenever it changes: for the figures, and to aim faults."""
         index, last = 0, None
         while not self.ended.wait(WATCH_PERIOD_S):
-            listing = self.cluster.get(index, "/jobs?state=unfinished")
+            sent, listing = now(), self.cluster.get(index, "/jobs?state=unfinished")
             fleet = listing and self.cluster.get(index, "/workers")
             if not fleet:
                 index = (index + 1) % len(COORDINATORS)
@@ -141,7 +146,7 @@ class Load:
                     "busy": {worker["name"]: worker["jobs"] for worker in fleet["workers"] if worker["jobs"]}}
             if view != last:
                 losses = [loss for loss in fleet["recoveries"] if loss["age_s"] < 5]
-                self.history.add("view", **view, losses=losses)
+                self.history.add("view", sent=sent, **view, losses=losses)
             last = view
 
     def finish(self):

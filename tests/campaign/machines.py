@@ -4,6 +4,7 @@ import os
 import shutil
 import subprocess
 import sys
+import threading
 
 UNSHARE = "unshare --map-root-user --net --mount --pid --fork --kill-child --mount-proc".split()
 INSIDE = "RINGCHECK_CAMPAIGN_INSIDE"
@@ -33,6 +34,10 @@ class Loopback:
         folder.mkdir()
         return "127.0.0.1", []
 
+    def used_bytes(self, folder):
+        """Only a file system of the node's own could tell."""
+        return 0
+
 
 class Isolated:
     """Each node has a network namespace on one bridge, and a file system in memory."""
@@ -41,6 +46,7 @@ class Isolated:
         assert INSIDE in os.environ
         self.hosts = {"clients": "192.0.2.1"}
         self.prefixes = {"clients": []}
+        self.filled, self.lock = set(), threading.Lock()
         run("ip", "link", "add", "name", "hub", "up", "type", "bridge")
         run("ip", "address", "add", "192.0.2.1/24", "dev", "hub")
 
@@ -59,6 +65,13 @@ class Isolated:
         self.hosts[name], self.prefixes[name] = host, prefix
         return host, prefix
 
+    def used_bytes(self, folder):
+        """The least that its files can hold, with or without names. It is 0 while a filler is among them."""
+        with self.lock:
+            disk = os.statvfs(folder)
+            blocks = disk.f_blocks - disk.f_bfree - (disk.f_files - disk.f_ffree)
+            return 0 if folder in self.filled else max(0, blocks) * disk.f_frsize
+
     @contextlib.contextmanager
     def filtered(self, table, pairs, rule):
         """Applies an nftables rule to the packets from the first to the second node of each pair."""
@@ -76,6 +89,8 @@ class Isolated:
     def full_disk(self, folder):
         """Keeps a node's file system full, unless the node itself deletes something."""
         filler = folder / "filler"
+        with self.lock:
+            self.filled.add(folder)
         for spare_bytes in (1 << 20, 1 << 24, 1 << 28):  # The node is writing meanwhile.
             size = f"remount,size={shutil.disk_usage(folder).used + spare_bytes}"
             if subprocess.run(["mount", "-o", size, folder], capture_output=True).returncode == 0:
@@ -85,4 +100,6 @@ class Isolated:
                 pass
         yield
         filler.unlink()
+        with self.lock:
+            self.filled.remove(folder)
         run("mount", "-o", f"remount,size={DISK_SIZE}", folder)

@@ -4,7 +4,7 @@ import dataclasses
 import threading
 
 MOMENTS = ("acknowledgement", "violation reported", "last levels", "before a violation", "trace walk",
-           "recovery", "change of group")
+           "recovery", "change of group", "overflow")
 
 
 @dataclasses.dataclass(frozen=True)
@@ -32,7 +32,7 @@ class Moments:
 
     def listen(self, record):
         with self.changed:
-            finder = {"call": self.in_call, "view": self.in_view}.get(record["type"])
+            finder = {"call": self.in_call, "view": self.in_view, "overflow": self.in_overflow}.get(record["type"])
             for aim in finder(record) if finder else ():
                 self.latest[aim.moment] = aim
                 self.changed.notify_all()
@@ -47,6 +47,10 @@ class Moments:
             if job["verdict"] == "violation" and job["job"] not in self.reported:
                 self.reported.add(job["job"])
                 yield Aim("violation reported", job["job"], coordinator)
+
+    def in_overflow(self, record):
+        oldest = sorted((job for job, group in self.groups.items() if record["node"] in group), key=int)[:1]
+        yield from (Aim("overflow", job) for job in oldest)
 
     def in_view(self, view):
         groups = collections.defaultdict(set)

@@ -1,72 +1,15 @@
-"""Holds a history against the promises of docs/promises.md. Each check yields a sentence for each breach.
-
-A call is *after* an event if it was sent after the answer that showed the event had arrived. Calls that
-overlap prove nothing about each other.
-"""
+"""Holds a history against the promises of docs/promises.md. Each check yields a sentence for each breach."""
 import bisect
+import math
 from collections import defaultdict
 
 from . import COORDINATORS
-from .variants import EXACT_KEYS
+from .evidence import describe, is_after
+from .variants import ENDLESS, EXACT_KEYS
 
 EXIT_STATUS = {None: 0, "safe": 0, "violation": 1, "incomplete": 3}
-
-
-class Evidence:
-    """A history, indexed. It leaves out jobs that this load did not submit."""
-
-    def __init__(self, records):
-        self.records = defaultdict(list)
-        for record in records:
-            self.records[record["type"]].append(record)
-        runs = tuple(start["run"] for start in self.records["start"])
-        self.calls = self.records["call"]
-        self.submits = [call for call in self.calls if call["op"] == "submit"]
-        self.sightings = [(call, job) for call in self.calls for job in call.get("jobs", ())
-                          if job["key"].startswith(runs)]
-        self.variants = {}  # By user and key: what was first submitted under it.
-        for call in self.submits:
-            for entry in call["entries"]:
-                self.variants.setdefault((call["user"], entry["key"]), entry["variant"])
-        self.known_at, self.finished_at, self.jobs, self.results = {}, {}, {}, {}
-        for call, job in self.sightings:
-            self.known_at.setdefault(job["job"], call["time"])
-            self.jobs.setdefault(job["job"], job)
-            if job["state"] == "finished":
-                self.finished_at.setdefault(job["job"], call["time"])
-                if "levels" not in self.results.get(job["job"], ()):
-                    self.results[job["job"]] = job
-        self.cancels = defaultdict(list)  # By job: its owner's cancels that may have been saved.
-        for call in self.calls:
-            if call["op"] == "cancel" and call["outcome"] in ("ok", "unknown"):
-                if call["user"] == self.jobs[call["ids"][0]]["user"]:
-                    self.cancels[call["ids"][0]].append(call)
-
-    def variant(self, job):
-        return self.variants.get((job["user"], job["key"]))
-
-    def was_cancelled(self, job):
-        return (job["verdict"] == "incomplete" and "cancel" in job["reason"]
-                and any(call["sent"] < self.finished_at[job["job"]] for call in self.cancels[job["job"]]))
-
-    def searched(self):
-        """The results that are not of a cancel, each with its variant."""
-        return [(job, self.variant(job)) for job in self.results.values()
-                if self.variant(job) and not self.was_cancelled(job)]
-
-    def last_calls(self, index):
-        """The calls that read everything back from one coordinator."""
-        settled = max((record["time"] for record in self.records["settled"]), default=float("inf"))
-        return [call for call in self.calls if call["sent"] > settled and call["via"] == index]
-
-
-def is_after(call, times, job_id):
-    return call["sent"] > times.get(job_id, float("inf"))
-
-
-def describe(call):
-    via = "the command" if call["via"] == "command" else f"coordinator {call['via']}"
-    return f"{call['op']} through {via} at {call['time']:.3f}"
+LATE_REQUEST_S = 60  # How long after its sender gave up a request may still be carried out.
+RECOVERY_S = 20  # How long after a fault the coordinators may still fail a request.
 
 
 def history_is_whole(evidence, answers):
@@ -80,7 +23,7 @@ def history_is_whole(evidence, answers):
 
 def answers_are_documented(evidence, answers):
     for call in evidence.calls:
-        if call["outcome"] == "error":
+        if call["outcome"] == "error" or (call["outcome"] == "unauthorized" and call["op"] != "access"):
             yield f"{describe(call)} gave status {call['status']}: {call['message']}"
         elif call["outcome"] == "ok" and call["via"] == "command" and call["op"] in ("status", "wait"):
             if call["status"] != EXIT_STATUS[call["jobs"][0]["verdict"]]:
@@ -127,30 +70,31 @@ def all_or_none_are_saved(evidence, answers):
 
 
 def one_key_one_job(evidence, answers):
-    ids, keys = defaultdict(set), defaultdict(set)
+    ids = defaultdict(set)
     for _, job in evidence.sightings:
         ids[job["user"], job["key"]].add(job["job"])
-        keys[job["job"]].add((job["user"], job["key"]))
     yield from (f"the key {key} has jobs {sorted(found)}" for key, found in ids.items() if len(found) > 1)
-    yield from (f"job {job_id} has keys {sorted(found)}" for job_id, found in keys.items() if len(found) > 1)
     for call in evidence.submits:
         sent = [(call["user"], entry["key"]) for entry in call["entries"]]
-        differs = any(evidence.variants[key] != entry["variant"] for key, entry in zip(sent, call["entries"]))
+        differs = any(evidence.entries[key] != entry for key, entry in zip(sent, call["entries"]))
         if call["outcome"] == ("ok" if differs else "conflict"):
             yield f"{describe(call)} was `{call['outcome']}` for {'other' if differs else 'the same'} content"
         elif call["outcome"] == "ok" and sent != [(job["user"], job["key"]) for job in call["jobs"]]:
             yield f"{describe(call)} was answered with other jobs than it sent"
 
 
+def ids_are_never_used_again(evidence, answers):
+    """Other clients' jobs count too."""
+    submissions = defaultdict(set)
+    for job in (job for call in evidence.calls for job in call.get("jobs", ())):
+        submissions[job["job"]].add((job["user"], job["key"], job["submitted_at"]))
+    yield from (f"job {job} stands for {sorted(found)}" for job, found in submissions.items() if len(found) > 1)
+
+
 def ids_rise(evidence, answers):
-    first_sent = {}
-    for call in evidence.submits:
-        for entry in call["entries"]:
-            first_sent.setdefault((call["user"], entry["key"]), call["sent"])
     earliest = float("inf")  # When a job with a greater id was first known.
     for job_id in sorted(evidence.jobs, key=int, reverse=True):
-        job = evidence.jobs[job_id]
-        if first_sent.get((job["user"], job["key"]), 0) > earliest:
+        if evidence.sent_at(evidence.jobs[job_id]) > earliest:
             yield f"job {job_id} was submitted after a job with a greater id was known"
         earliest = min(earliest, evidence.known_at[job_id])
 
@@ -209,6 +153,56 @@ def no_avoidable_incomplete(evidence, answers):
             yield f"job {job['job']} ({variant}) is incomplete: {job['reason']}"
 
 
+def violations_are_reported(evidence, answers):
+    """A job has met its violation once it has closed that level. Only a cancel may then cost the trace."""
+    for job in evidence.results.values():
+        right = answers.get(evidence.variant(job), {}).get("violation")
+        if not right or job["verdict"] == "violation":
+            continue
+        told = right["kind"] in (job["reason"] or "")
+        if not evidence.was_cancelled(job) or (job["depth"] > right["depth"] and not told):
+            yield f"job {job['job']} ({evidence.variant(job)}) hides its violation: {job['reason']}"
+
+
+def endless_jobs_get_no_verdict(evidence, answers):
+    for job in evidence.results.values():
+        if evidence.variant(job) in ENDLESS and job["verdict"] != "incomplete":
+            yield f"job {job['job']} ({evidence.variant(job)}) is {job['verdict']}"
+
+
+def reuse_is_as_asked(evidence, answers):
+    """That a reused result is right is for results_are_exact to say."""
+    decided_at = {}
+    for job, variant in evidence.searched():
+        if job["verdict"] != "incomplete":
+            decided_at[variant] = min(decided_at.get(variant, math.inf), evidence.finished_at[job["job"]])
+    for job in evidence.results.values():
+        variant, allowed = evidence.variant(job), evidence.entry(job).get("reuse")
+        if job["reused_from"] is None:
+            if allowed and evidence.sent_at(job) > decided_at.get(variant, math.inf):
+                yield f"job {job['job']} ({variant}) was searched, though its result was known"
+        elif not allowed or job["verdict"] == "incomplete":
+            yield f"job {job['job']} ({variant}) should not have taken the result of {job['reused_from']}"
+        elif (source := evidence.jobs.get(job["reused_from"])) and evidence.variant(source) != variant:
+            yield f"job {job['job']} ({variant}) took the result of {evidence.variant(source)}"
+
+
+def reports_show_the_last_submission(evidence, answers):
+    last = defaultdict(dict)  # By night and user: the job and its right verdict. One client makes all calls.
+    for call in evidence.calls:
+        if call["op"] == "nightly" and call["outcome"] == "ok":
+            last[call["night"]][call["user"]] = call["rows"][0]["job"], call["verdict"]
+        elif call["op"] == "report" and call["outcome"] == "ok":
+            right = last[call["night"]]
+            shown = {row["user"]: (row["job"], row["outcome"].split()[0]) for row in call["rows"]}
+            outcomes = {outcome for _, outcome in shown.values()}
+            status = 1 if "violation" in outcomes else 0 if outcomes == {"safe"} else 3
+            if shown.keys() != right.keys() or call["status"] != status or any(
+                    shown[user] not in ((job, verdict), (job, "queued"), (job, "running"))
+                    for user, (job, verdict) in right.items()):
+                yield f"{describe(call)} showed {shown} with status {call['status']}, not {right}"
+
+
 def traces_are_kept_and_exact(evidence, answers):
     hashes = defaultdict(set)
     for call in evidence.calls:
@@ -240,8 +234,8 @@ def traces_replay(evidence, answers):
 
 
 def collisions_are_unlikely(evidence, answers):
-    for job, _ in evidence.searched():
-        if job["digest"] is None:
+    for job in evidence.results.values():
+        if job["states"] < 2:
             continue
         a_pair = 2.0 ** -(job["fingerprint_bits"] or 0)
         if (job["collision_probability"] or 0) < 0.99 * a_pair * job["states"] * (job["states"] - 1) / 2:
@@ -258,6 +252,82 @@ def only_owners_cancel(evidence, answers):
                 yield f"{describe(call)} by {call['user']} was `{call['outcome']}` for job {call['ids'][0]}"
 
 
+def cancels_act_promptly(evidence, answers):
+    """A cancel needs the coordinators, but no worker."""
+    for job_id, calls in evidence.cancels.items():
+        for call in (call for call in calls if call["outcome"] == "ok"):
+            due = call["sent"] + evidence.prompt_s
+            late = evidence.results.get(job_id, {}).get("finished_at", math.inf) > due
+            busy = any(job_id in jobs for view in evidence.records["view"] if view["sent"] > due
+                       for jobs in view["busy"].values())
+            if (late or busy) and evidence.coordinators_were_well(call["sent"] - 5, due):
+                yield f"job {job_id} went on for over {evidence.prompt_s} s after the {describe(call)}"
+
+
+def nodes_stop_promptly(evidence, answers):
+    for stop in evidence.records["stop"]:
+        if (seconds := stop["time"] - stop["sent"]) > evidence.prompt_s:
+            yield f"{stop['node']} took {seconds:.1f} s to obey the SIGTERM at {stop['sent']:.3f}"
+
+
+def tokens_work_only_while_valid(evidence, answers):
+    tokens = {token["user"]: token for token in evidence.records["token"]}
+    revoking = {call["holder"]: call["sent"] for call in reversed(evidence.calls_of("revoke", "ok", "unknown"))}
+    revoked = {call["holder"]: call["time"] for call in reversed(evidence.calls_of("revoke", "ok"))}
+    for call in evidence.calls_of("access", "ok", "unauthorized", "forbidden"):
+        user, token = call["user"], tokens[call["user"]]
+        lifetime_s = token["lifetime_s"] or math.inf
+        allowed = set()
+        if call["sent"] < min(token["time"] + lifetime_s, revoked.get(user, math.inf)):
+            allowed.add("forbidden" if call["writing"] and token["read_only"] else "ok")
+        if call["time"] > min(token["sent"] + lifetime_s, revoking.get(user, math.inf)):
+            allowed.add("unauthorized")
+        if call["outcome"] not in allowed:
+            yield f"{describe(call)} with the token of {user} was `{call['outcome']}`"
+
+
+def drains_last(evidence, answers):
+    """So does the undoing of one. One client makes all these calls."""
+    ordered, doubtful_until = {}, {}
+    for call in evidence.calls:
+        if call["op"] == "drain" and call["outcome"] in ("ok", "unknown"):
+            if call["outcome"] == "ok":
+                ordered[call["worker"]] = call["draining"]
+            else:
+                doubtful_until[call["worker"], call["draining"]] = call["time"] + LATE_REQUEST_S
+                ordered.pop(call["worker"], None)
+        elif call["op"] == "workers" and call["outcome"] == "ok":
+            for worker, draining in ordered.items():
+                state = call["states"].get(worker)
+                if state == "other build" or call["sent"] < doubtful_until.get((worker, not draining), 0):
+                    continue
+                if (state in ("draining", "drained")) != draining:
+                    yield f"{describe(call)} showed {worker} as {state}"
+
+
+def limits_are_kept(evidence, answers):
+    highest = {(peak["node"], peak["resource"]): peak for peak in evidence.records["peak"]}
+    for (node, resource), peak in highest.items():
+        if peak["bytes"] > peak["limit_bytes"]:
+            yield f"{node} at {peak['time']:.3f} used {peak['bytes']:,} of {peak['limit_bytes']:,} in {resource}"
+
+
+def nothing_is_left_behind(evidence, answers):
+    for record in evidence.records["leftovers"]:
+        if record["things"]:
+            yield f"with every job ended, {record['node']} still has {', '.join(record['things'][:10])}"
+
+
+def service_returns(evidence, answers):
+    """Only a history with a record of the faults can tell."""
+    excused = [(fault["time"], end + RECOVERY_S) for fault, end in evidence.faults()
+               if any(name.startswith("coordinator") for name in fault["nodes"])]
+    for call in evidence.calls if evidence.records["fault"] else ():
+        if call["outcome"] in ("refused", "unknown") and call["via"] != "command":
+            if not any(since < call["time"] and call["sent"] < until for since, until in excused):
+                yield f"{describe(call)} failed long after any fault of a coordinator: {call['message']}"
+
+
 def other_builds_get_no_work(evidence, answers):
     names = {fault["alias"] for fault in evidence.records["fault"] if "alias" in fault}
     for name in sorted(names & {name for view in evidence.records["view"] for name in view["busy"]}):
@@ -270,10 +340,13 @@ def nodes_stay_sound(evidence, answers):
 
 
 CHECKS = (history_is_whole, answers_are_documented, no_job_is_lost, every_job_ends, no_job_without_majority,
-          refused_is_not_saved, all_or_none_are_saved, one_key_one_job, ids_rise, results_never_change,
-          no_stale_answer, results_are_exact, caveats_never_vary, no_avoidable_incomplete,
-          traces_are_kept_and_exact, traces_replay, collisions_are_unlikely, only_owners_cancel,
-          other_builds_get_no_work, nodes_stay_sound)
+          refused_is_not_saved, all_or_none_are_saved, one_key_one_job, ids_are_never_used_again, ids_rise,
+          results_never_change, no_stale_answer, results_are_exact, caveats_never_vary,
+          no_avoidable_incomplete, violations_are_reported, endless_jobs_get_no_verdict, reuse_is_as_asked,
+          reports_show_the_last_submission, traces_are_kept_and_exact, traces_replay, collisions_are_unlikely,
+          only_owners_cancel, cancels_act_promptly, nodes_stop_promptly, tokens_work_only_while_valid,
+          drains_last, limits_are_kept, nothing_is_left_behind, service_returns, other_builds_get_no_work,
+          nodes_stay_sound)
 
 
 def breaches(evidence, answers):

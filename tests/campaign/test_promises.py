@@ -4,31 +4,42 @@ import itertools
 
 import pytest
 
+from .evidence import Evidence
 from .figures import recovery_times
-from .history import History, read_history
-from .promises import CHECKS, Evidence, breaches
-from .variants import lanes_answer
+from .history import FORMAT, History, read_history
+from .promises import CHECKS, breaches
+from .variants import ENDLESS, lanes_answer
 
 SAFE, BROKEN = "lanes LANES=2 STATES=3", "lanes LANES=3 STATES=4 REPEAT=1"
 VIOLATION = {"kind": "duplicate", "depth": 3, "message": "again"}
 ANSWERS = {SAFE: {**lanes_answer(SAFE), "digest": "aa", "violation": None},
            BROKEN: {**lanes_answer(BROKEN), "digest": "bb", "violation": VIOLATION, "trace_sha256": "cc"}}
-ENTRIES = {key: {"key": f"run/{key}", "variant": BROKEN if key == "2" else SAFE} for key in "12345"}
+ENTRIES = {key: {"key": f"run/{key}", "variant": BROKEN if key == "2" else SAFE, "reuse": key == "6"}
+           for key in "123456"}
 
 
 def queued(job):
-    return {"job": job, "user": "ada", "key": f"run/{job}", "state": "queued", "verdict": None}
+    return {"job": job, "user": "ada", "key": f"run/{job}", "state": "queued", "verdict": None,
+            "submitted_at": 15, "reused_from": None}
 
 
 def finished(job):
     answer = {key: value for key, value in ANSWERS[ENTRIES[job]["variant"]].items() if key != "trace_sha256"}
     cancelled = {"verdict": "incomplete", "reason": "It was cancelled.", "digest": None} if job == "3" else {}
     return {**queued(job), **answer, "state": "finished", "reason": None, "fingerprint_bits": 96,
-            "collision_probability": 1e-26, "finished_at": 95, **cancelled}
+            "collision_probability": 1e-26, "finished_at": 95, "reused_from": "1" if job == "6" else None,
+            **cancelled}
+
+
+def row(job, user, outcome):
+    return {"job": job, "user": user, "outcome": outcome}
 
 
 def sound_history():
-    """Records by label. Job 1 is safe, 2 has a violation, 3 is cancelled; 4 and 5 were never saved."""
+    """Records by label. Job 1 is safe, 2 has a violation, 3 is cancelled, and 6 reuses 1.
+
+    4 and 5 were never saved. The nth record has the time 10 n, and a call is sent 5 s before its answer.
+    """
     clock = itertools.count(10, 10)
 
     def record(record_type, **fields):
@@ -42,7 +53,7 @@ def sound_history():
         return [ENTRIES[key] for key in keys]
 
     history = {
-        "start": record("start", run="run", format=1),
+        "start": record("start", run="run", format=FORMAT, prompt_s=2),
         "submit": call("submit", entries=entries("12"), jobs=[queued("1"), queued("2")]),
         "again": call("submit", entries=entries("12"), jobs=[queued("1"), queued("2")]),
         "conflict": call("submit", "conflict", entries=[{**ENTRIES["1"], "variant": BROKEN}]),
@@ -55,13 +66,36 @@ def sound_history():
         "wait": call("wait", via="command", ids=["1"], jobs=[finished("1")]),
         "status": call("status", via=1, ids=["1"], jobs=[finished("1")]),
         "replay": record("replay", sha256="cc", violation=VIOLATION),
-        "other build": record("fault", alias="alien"),
-        "view": record("view", busy={"worker-0": ["2"]}),
+        "other build": record("fault", number=1, nodes=["worker-0"], alias="alien"),
+        "view": record("view", sent=149, busy={"worker-0": ["2"]}),
+        "reuse": call("submit", entries=entries("6"), jobs=[finished("6")]),
+        "token": record("token", user="eve", sent=169, lifetime_s=None, read_only=True),
+        "read": call("access", user="eve", writing=False),
+        "write": call("access", "forbidden", user="eve", writing=True),
+        "revoke": call("revoke", holder="eve"),
+        "revoked": call("access", "unauthorized", user="eve", writing=False),
+        "drain": call("drain", worker="worker-0", draining=True),
+        "drained": call("workers", states={"worker-0": "drained"}),
+        "undo": call("drain", worker="worker-0", draining=False),
+        "undone": call("workers", states={"worker-0": "idle"}),
+        "buggy": call("nightly", night="n", verdict="violation", rows=[row("7", "ada", None)]),
+        "mended": call("nightly", night="n", verdict="safe", rows=[row("8", "ada", None)]),
+        "buggy again": call("nightly", night="n", verdict="violation", rows=[row("9", "ada", None)]),
+        "another's": call("nightly", user="bob", night="n", verdict="safe", rows=[row("10", "bob", None)]),
+        "report": {**call("report", night="n"), "status": 1,
+                   "rows": [row("9", "ada", "violation (invariant)"), row("10", "bob", "safe")]},
+        "peak": record("peak", node="worker-0", resource="memory", bytes=9, limit_bytes=9),
+        "stop": record("stop", node="worker-0", sent=319),
+        "leftovers": record("leftovers", node="worker-0", things=[]),
+        "outage": {"type": "fault", "time": 40, "number": 2, "nodes": ["coordinator-1"]},
+        "repair": {"type": "repair", "time": 90, "fault": 2},
         "settled": record("settled"),
     }
     for index in range(3):
         history[f"last list {index}"] = call("list", via=index, before=None, next=None,
-                                             jobs=list(map(finished, "321")))
+                                             jobs=list(map(finished, "6321")))
+        history[f"read {index}"] = {**history["status"], "user": "reader", "via": index, "ids": ["2"],
+                                    "jobs": [queued("2")], "sent": 94, "time": 94.1}
         history[f"last trace {index}"] = call("trace", via=index, ids=["2"], sha256="cc")
     return copy.deepcopy({**history, "end": record("end")})
 
@@ -91,6 +125,17 @@ def change_result(job_id, **fields):
     return doctor
 
 
+def change_entry(key, **fields):
+    def doctor(history):
+        for entry in (entry for record in history.values() for entry in record.get("entries", ())):
+            entry.update(fields if entry["key"] == f"run/{key}" else {})
+    return doctor
+
+
+def both(*doctors):
+    return lambda history: [doctor(history) for doctor in doctors]
+
+
 def add_job(job_id, key, **fields):
     """Saves the submission that seemed lost, and shows its job in every last list."""
     def doctor(history):
@@ -104,13 +149,16 @@ DOCTORINGS = [
     (add("bug", message=""), "history_is_whole"),
     (change("refused", outcome="error"), "answers_are_documented"),
     (change("wait", status=1), "answers_are_documented"),
-    (change("last list 2", jobs=[finished("3"), finished("2")]), "no_job_is_lost no_stale_answer"),
+    (change("last list 2", jobs=list(map(finished, "632"))), "no_job_is_lost no_stale_answer"),
     (remove("last list 1"), "no_job_is_lost"),
     (change_result("2", state="running", verdict=None), "every_job_ends traces_replay"),
     (add("no_majority", since=12), "no_job_without_majority"),
     (change("lost answer", outcome="refused"), "refused_is_not_saved"),
     (change("lost answer", entries=[ENTRIES["3"], ENTRIES["5"]]), "all_or_none_are_saved"),
-    (change("again", jobs=[queued("1"), {**queued("2"), "job": "3"}]), "one_key_one_job"),
+    (change("again", jobs=[queued("1"), {**queued("2"), "job": "3"}]),
+     "one_key_one_job ids_are_never_used_again"),
+    (change("list", jobs=[*map(queued, "321"), {**queued("1"), "key": "nightly/"}]),
+     "ids_are_never_used_again"),
     (change("again", jobs=[queued("2"), queued("1")]), "one_key_one_job"),
     (change("again", outcome="conflict"), "one_key_one_job"),
     (change("conflict", outcome="ok", jobs=[queued("1")]), "one_key_one_job"),
@@ -122,10 +170,23 @@ DOCTORINGS = [
     (change_result("1", states=8), "results_are_exact"),
     (change_result("1", digest="ab"), "results_are_exact"),
     (change_result("1", levels=[1, 2, 2, 3, 1]), "results_are_exact"),
-    (change_result("2", verdict="safe"), "results_are_exact"),
+    (change_result("2", verdict="safe"), "results_are_exact violations_are_reported"),
     (add_job("5", "5", caveats=["No fault fired."]), "caveats_never_vary"),
-    (change_result("2", verdict="incomplete", reason="It lost a worker."), "no_avoidable_incomplete"),
-    (change_result("2", verdict="incomplete", reason="It was cancelled."), "no_avoidable_incomplete"),
+    (change_result("2", verdict="incomplete", reason="It lost a worker."),
+     "no_avoidable_incomplete violations_are_reported"),
+    (change_result("6", verdict="incomplete", reason="It was cancelled."),
+     "no_avoidable_incomplete reuse_is_as_asked"),
+    (both(change_entry("3", variant=BROKEN), change_result("3", depth=4)), "violations_are_reported"),
+    (both(change_entry("3", variant=ENDLESS[0]), change_result("3", verdict="safe")),
+     "endless_jobs_get_no_verdict"),
+    (change_entry("6", reuse=False), "reuse_is_as_asked"),
+    (change_result("6", reused_from=None), "reuse_is_as_asked"),
+    (change_result("6", reused_from="2"), "reuse_is_as_asked"),
+    (change("report", status=0, rows=[row("8", "ada", "safe"), row("10", "bob", "safe")]),
+     "reports_show_the_last_submission"),
+    (change("report", status=0, rows=[row("10", "bob", "safe")]), "reports_show_the_last_submission"),
+    (change("report", status=0), "reports_show_the_last_submission"),
+    (change("buggy again", verdict="safe"), "reports_show_the_last_submission"),
     (change("cancel", outcome="refused", jobs=[]), "no_avoidable_incomplete"),
     (change("last trace 1", sha256="cd"), "traces_are_kept_and_exact traces_replay"),
     (remove("last trace 2"), "traces_are_kept_and_exact"),
@@ -134,7 +195,22 @@ DOCTORINGS = [
     (change("replay", violation={**VIOLATION, "depth": 4}), "traces_replay"),
     (change_result("1", collision_probability=1e-30), "collisions_are_unlikely"),
     (change_result("1", fingerprint_bits=64, collision_probability=1e-10), "collisions_are_unlikely"),
+    (change_result("3", collision_probability=0), "collisions_are_unlikely"),
     (change("stranger", outcome="ok"), "only_owners_cancel"),
+    (change_result("3", finished_at=98), "cancels_act_promptly"),
+    (change("view", busy={"worker-0": ["3"]}), "cancels_act_promptly"),
+    (change("stop", sent=317), "nodes_stop_promptly"),
+    (change("revoked", outcome="ok"), "tokens_work_only_while_valid"),
+    (change("token", lifetime_s=2), "tokens_work_only_while_valid"),
+    (change("read", outcome="unauthorized"), "tokens_work_only_while_valid"),
+    (change("write", outcome="ok"), "tokens_work_only_while_valid"),
+    (change("drained", outcome="unauthorized"), "answers_are_documented"),
+    (change("drained", states={"worker-0": "busy"}), "drains_last"),
+    (change("undone", states={"worker-0": "drained"}), "drains_last"),
+    (change("peak", bytes=10), "limits_are_kept"),
+    (change("peak", resource="disk", bytes=10), "limits_are_kept"),
+    (change("leftovers", things=["logs/1/ledger"]), "nothing_is_left_behind"),
+    (change("undone", outcome="refused"), "service_returns"),
     (change("view", busy={"alien": ["2"]}), "other_builds_get_no_work"),
     (add("trouble", node="worker-0", message=""), "nodes_stay_sound"),
 ]
@@ -160,6 +236,12 @@ def test_overlapping_calls_may_disagree():
     history = sound_history()
     history["status"].update(jobs=[queued("1")], sent=history["wait"]["time"] - 1)
     history["list"].update(jobs=[queued("3")], sent=history["submit"]["time"] - 1)
+    assert broken(history.values()) == set()
+
+
+def test_a_cancel_may_wait_for_the_coordinators():
+    history = sound_history()
+    both(change_result("3", finished_at=98), change("read 1", outcome="refused", time=80, sent=79))(history)
     assert broken(history.values()) == set()
 
 

@@ -10,6 +10,7 @@ from pathlib import Path
 
 from . import COORDINATORS, RINGCHECK
 from .clients import Cluster
+from .gauges import leftovers
 from .history import now
 from .variants import build_version
 
@@ -83,16 +84,22 @@ class Node:
 def kill(nodes, number=signal.SIGKILL):
     living = [node for node in nodes if not node.has_died()]
     children = [pid for node in living for pid in node.children()]
+    sent = now()
     send([node.process.pid for node in living], number)
-    for node in living:
+    for node in sorted(living, key=lambda node: node.index is not None):  # Workers are the sooner gone.
         node.process.wait(60)
+        if number == signal.SIGTERM:
+            node.history.add("stop", node=node.name, sent=sent)
     if not wait_until(lambda: all(thread_states(pid) <= set("ZX") for pid in children), 30):
-        raise RuntimeError("an etcd outlived its coordinator")
+        raise RuntimeError("a child outlived its node")
 
 
 class Testbed:
-    def __init__(self, folder, machines, history, workers, port):
+    def __init__(self, folder, machines, history, options):
         self.folder, self.machines, self.history = folder, machines, history
+        workers, port = options.workers, options.port
+        self.limits = {"memory": options.memory_mib << 20, "disk": options.disk_mib << 20}
+        limits = [word for resource, size in self.limits.items() for word in (f"--{resource}", size)]
         (folder / "logs").mkdir()
         self.coordinators = [Node(self, f"coordinator-{index}", index) for index in COORDINATORS]
         self.workers = [Node(self, f"worker-{number}") for number in range(workers)]
@@ -104,7 +111,7 @@ class Testbed:
         self.cluster = Cluster(folder / "cluster.json")
         for place, node in enumerate(self.nodes):
             role = (["coordinator", "--index", node.index] if node in self.coordinators
-                    else ["worker", "--port", port + 6 + place, "--memory", "1G"])
+                    else ["worker", "--port", port + 6 + place, *limits])
             node.arguments = [*role, "--cluster", self.cluster.path, "--dir", node.folder,
                               "--listen", node.host]
         self.other_build = self.make_other_build()
@@ -132,6 +139,11 @@ class Testbed:
         pattern = re.compile(rf"^(\S+ \S+) .* job {job}: .* led by (\S+)$", re.MULTILINE)
         lines = [line for node in self.coordinators for line in pattern.findall(node.log.read_text())]
         return max(lines)[1] if lines else None
+
+    def record_leftovers(self):
+        wait_until(lambda: not any(map(leftovers, self.workers)), 30)
+        for node in self.workers:
+            self.history.add("leftovers", node=node.name, things=leftovers(node))
 
     def __enter__(self):
         for node in self.nodes:

@@ -24,7 +24,28 @@ SMALL = (
     "fetch-add-tail BUG=BLIND_RETRY",
     "standby-replay BUG=NO_CLOSE",
     "striped-flush BUG=NO_FLUSH",
+    "hang-behind-heartbeats",
+    "bug-beside-a-long-counter",
 )
+
+# No cluster of the campaign's size can finish these. Their steps take hours, or their levels all memory.
+ENDLESS = ("slow-step", "wide-choice", "wide-state")
+
+# The wide night in small: 4 to 13 million states, in levels of up to half a million. On one thread they take
+# 200 to 430 MiB, so they overflow a small worker. The traces are 55 to 374 steps deep.
+WIDE = (
+    "credit-ring SLOTS=24 WINDOW=12 WORDS=4 MESSAGES=60 BUG=ONE_TOO_MANY",
+    "cursor-rewind SLOTS=7 WINDOW=3 MESSAGES=16 BUG=OLD_LINK_OPEN",
+    "nccl-port-failover DELAY=EVERYTHING LATE_CTS=0 SLOTS=3 WINDOW=2 MESSAGES=5",
+    "nccl-port-failover DELAY=EVERYTHING SLOTS=3 WINDOW=2 MESSAGES=5",
+    "rendezvous SLOTS=8 WINDOW=4 MESSAGES=16 BUG=RELEASE_ON_POST",
+    "standby-replay SLOTS=6 WORDS=3 WINDOW=4 MESSAGES=14 BUG=NO_CLOSE",
+    "rsocket-credits BYTES=12 HALF=2 RQ=4 SQ=4",
+    "shared-inbox CLIENTS=3 SLOTS=3 MESSAGES=2",
+)
+
+# The wide night's files keep their sizes, unlike the examples of the same names.
+FOLDERS = ("bench/wide-night", "tests/cli", "examples")
 
 
 def large_variants(scale):
@@ -52,12 +73,16 @@ def large_variants(scale):
     )
 
 
+def variants_to_answer(options):
+    return SMALL + large_variants(options.scale) + (WIDE if options.wide_users else ())
+
+
 def parse(variant):
     """Its file, its parameters and its limits."""
     example, *settings = variant.split()
     pairs = [setting.split("=") for setting in settings]
-    folder = "examples" if example == "lanes" else "bench/wide-night"  # Those keep their sizes.
-    return (ROOT / folder / f"{example}.ring", {name: value for name, value in pairs if name.isupper()},
+    file = next(filter(Path.exists, (ROOT / folder / f"{example}.ring" for folder in FOLDERS)))
+    return (file, {name: value for name, value in pairs if name.isupper()},
             {name: int(value) for name, value in pairs if name.islower()})
 
 

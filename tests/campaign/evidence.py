@@ -1,0 +1,88 @@
+"""A history, indexed for the checks.
+
+A call is *after* an event if it was sent after the answer that showed the event had arrived. Calls that
+overlap prove nothing about each other.
+"""
+from collections import defaultdict
+
+from .variants import ENDLESS
+
+
+class Evidence:
+    """A history, indexed. It leaves out jobs that this load did not submit under keys of its own."""
+
+    def __init__(self, records):
+        self.records = defaultdict(list)
+        for record in records:
+            self.records[record["type"]].append(record)
+        runs = tuple(start["run"] for start in self.records["start"])
+        self.calls = self.records["call"]
+        self.submits = [call for call in self.calls if call["op"] == "submit"]
+        self.sightings = [(call, job) for call in self.calls for job in call.get("jobs", ())
+                          if job["key"].startswith(runs)]
+        self.prompt_s = max((start["prompt_s"] for start in self.records["start"]), default=0)
+        self.entries, self.first_sent = {}, {}  # By user and key: what was first submitted under it, and when.
+        for call in self.submits:
+            for entry in call["entries"]:
+                self.entries.setdefault((call["user"], entry["key"]), entry)
+                self.first_sent.setdefault((call["user"], entry["key"]), call["sent"])
+        self.known_at, self.finished_at, self.jobs, self.results = {}, {}, {}, {}
+        for call, job in self.sightings:
+            self.known_at.setdefault(job["job"], call["time"])
+            self.jobs.setdefault(job["job"], job)
+            if job["state"] == "finished":
+                self.finished_at.setdefault(job["job"], call["time"])
+                if "levels" not in self.results.get(job["job"], ()):
+                    self.results[job["job"]] = job
+        self.cancels = defaultdict(list)  # By job: its owner's cancels that may have been saved.
+        for call in self.calls:
+            if call["op"] == "cancel" and call["outcome"] in ("ok", "unknown"):
+                if call["user"] == self.jobs[call["ids"][0]]["user"]:
+                    self.cancels[call["ids"][0]].append(call)
+
+    def calls_of(self, op, *outcomes):
+        return [call for call in self.calls if call["op"] == op and call["outcome"] in outcomes]
+
+    def entry(self, job):
+        return self.entries.get((job["user"], job["key"]), {})
+
+    def variant(self, job):
+        return self.entry(job).get("variant")
+
+    def sent_at(self, job):
+        return self.first_sent.get((job["user"], job["key"]), 0)
+
+    def faults(self):
+        """Each recorded fault with the time at which it was repaired."""
+        ends = {repair["fault"]: repair["time"] for repair in self.records["repair"]}
+        return [(fault, ends.get(fault["number"], float("inf"))) for fault in self.records["fault"]]
+
+    def coordinators_were_well(self, since, until):
+        """Whether all three answered their readers at once, all that time."""
+        reads = [call for call in self.calls
+                 if call["user"] == "reader" and call["time"] > since and call["sent"] < until]
+        return (len({call["via"] for call in reads}) == 3
+                and all(call["outcome"] == "ok" and call["time"] - call["sent"] < 0.5 for call in reads))
+
+    def was_cancelled(self, job):
+        return (job["verdict"] == "incomplete" and "cancel" in job["reason"]
+                and any(call["sent"] < self.finished_at[job["job"]] for call in self.cancels[job["job"]]))
+
+    def searched(self):
+        """The results that are not of a cancel or an endless variant, each with its variant."""
+        return [(job, self.variant(job)) for job in self.results.values()
+                if self.variant(job) not in (None, *ENDLESS) and not self.was_cancelled(job)]
+
+    def last_calls(self, index):
+        """The calls that read everything back from one coordinator."""
+        settled = max((record["time"] for record in self.records["settled"]), default=float("inf"))
+        return [call for call in self.calls if call["sent"] > settled and call["via"] == index]
+
+
+def is_after(call, times, job_id):
+    return call["sent"] > times.get(job_id, float("inf"))
+
+
+def describe(call):
+    via = "the command" if call["via"] == "command" else f"coordinator {call['via']}"
+    return f"{call['op']} through {via} at {call['time']:.3f}"
