@@ -182,8 +182,8 @@ class CommandClient:
 
     def nightly(self, manifest, night, verdict):
         """`verdict` is the right one for the manifest's only file."""
-        return self.call("nightly", {"night": night, "verdict": verdict}, manifest, "--night", night, "--json",
-                         "--user", self.user)
+        return self.call("nightly", {"night": night, "verdict": verdict}, manifest, "--night", night,
+                         "--json", "--user", self.user)
 
     def report(self, manifest, night):
         return self.call("report", {"night": night}, manifest, "--night", night, "--json")

@@ -21,7 +21,7 @@ class Evidence:
         self.sightings = [(call, job) for call in self.calls for job in call.get("jobs", ())
                           if job["key"].startswith(runs)]
         self.prompt_s = max((start["prompt_s"] for start in self.records["start"]), default=0)
-        self.entries, self.first_sent = {}, {}  # By user and key: what was first submitted under it, and when.
+        self.entries, self.first_sent = {}, {}  # By user and key: what was first sent under it, and when.
         for call in self.submits:
             for entry in call["entries"]:
                 self.entries.setdefault((call["user"], entry["key"]), entry)

@@ -5,7 +5,6 @@ often stands still while lost levels are repeated, and is seen only after a repo
 are upper bounds.
 """
 import bisect
-import math
 from collections import Counter, defaultdict
 
 TARGETS_S = {"crash": 5, "silence": 15}

@@ -13,7 +13,7 @@ def status_bytes(pid, *keys):
 
 
 def own_bytes(child):
-    """What a child does not share with its parent. Until it has its own command, it shows the parent's memory."""
+    """What a child does not share. Until it has its own command line, it shows its parent's memory."""
     with contextlib.suppress(OSError):
         if b"--child" in Path(f"/proc/{child}/cmdline").read_bytes():
             return status_bytes(child, "RssAnon")

@@ -32,7 +32,8 @@ class Moments:
 
     def listen(self, record):
         with self.changed:
-            finder = {"call": self.in_call, "view": self.in_view, "overflow": self.in_overflow}.get(record["type"])
+            finders = {"call": self.in_call, "view": self.in_view, "overflow": self.in_overflow}
+            finder = finders.get(record["type"])
             for aim in finder(record) if finder else ():
                 self.latest[aim.moment] = aim
                 self.changed.notify_all()

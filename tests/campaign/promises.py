@@ -88,7 +88,7 @@ def ids_are_never_used_again(evidence, answers):
     submissions = defaultdict(set)
     for job in (job for call in evidence.calls for job in call.get("jobs", ())):
         submissions[job["job"]].add((job["user"], job["key"], job["submitted_at"]))
-    yield from (f"job {job} stands for {sorted(found)}" for job, found in submissions.items() if len(found) > 1)
+    yield from (f"job {job} is each of {sorted(seen)}" for job, seen in submissions.items() if len(seen) > 1)
 
 
 def ids_rise(evidence, answers):
@@ -272,8 +272,9 @@ def nodes_stop_promptly(evidence, answers):
 
 def tokens_work_only_while_valid(evidence, answers):
     tokens = {token["user"]: token for token in evidence.records["token"]}
-    revoking = {call["holder"]: call["sent"] for call in reversed(evidence.calls_of("revoke", "ok", "unknown"))}
-    revoked = {call["holder"]: call["time"] for call in reversed(evidence.calls_of("revoke", "ok"))}
+    revocations = evidence.calls_of("revoke", "ok", "unknown")[::-1]  # The first of each counts.
+    revoking = {call["holder"]: call["sent"] for call in revocations}
+    revoked = {call["holder"]: call["time"] for call in revocations if call["outcome"] == "ok"}
     for call in evidence.calls_of("access", "ok", "unauthorized", "forbidden"):
         user, token = call["user"], tokens[call["user"]]
         lifetime_s = token["lifetime_s"] or math.inf
@@ -309,7 +310,7 @@ def limits_are_kept(evidence, answers):
     highest = {(peak["node"], peak["resource"]): peak for peak in evidence.records["peak"]}
     for (node, resource), peak in highest.items():
         if peak["bytes"] > peak["limit_bytes"]:
-            yield f"{node} at {peak['time']:.3f} used {peak['bytes']:,} of {peak['limit_bytes']:,} in {resource}"
+            yield f"{node} at {peak['time']:.3f}: {resource} of {peak['bytes']:,}, over {peak['limit_bytes']:,}"
 
 
 def nothing_is_left_behind(evidence, answers):

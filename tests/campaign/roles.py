@@ -1,4 +1,4 @@
-"""The clients that do something other than submit a job and wait for it. Each runs until the load is ending."""
+"""The clients that do more than submit a job and wait for it. Each runs until the load is ending."""
 import itertools
 import json
 import random
@@ -23,7 +23,8 @@ class Role:
         self.api = self.client(name)
 
     def client(self, user, token=None):
-        return ApiClient(self.load.cluster, self.load.history, user, lambda: self.dice.choice(COORDINATORS), token)
+        load = self.load
+        return ApiClient(load.cluster, load.history, user, lambda: self.dice.choice(COORDINATORS), token)
 
     def run(self):
         for number in itertools.count():
@@ -80,7 +81,7 @@ class TokenHolder(Role):
     def act(self, number):
         user, read_only = f"{self.load.run_id}-{number}", self.dice.random() < 0.3
         lifetime_s = self.dice.choice((None, None, 2))
-        flags = [*(["--read-only"] if read_only else []), *([f"--expires={lifetime_s}s"] if lifetime_s else [])]
+        flags = (["--read-only"] if read_only else []) + ([f"--expires={lifetime_s}s"] if lifetime_s else [])
         sent = now()
         token = subprocess.run([RINGCHECK, "token", user, "--cluster", self.load.cluster.path, *flags],
                                capture_output=True, text=True, check=True).stdout.strip()

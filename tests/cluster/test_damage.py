@@ -119,6 +119,21 @@ def test_a_flipped_bit_in_the_database(shared, aim, last):
     shared.check_until_healed(1)
 
 
+@pytest.mark.parametrize("false_number", [2, 7, 401])
+def test_an_entry_under_a_false_key_loses_no_job(start_cluster, false_number):
+    """Entry 3 hides the one before it, takes the place after the last, or lands far past the end."""
+    witness = Witness(start_cluster(0, port_offset=20))
+    for _ in range(5):
+        witness.add_history("submission", 1)
+    time.sleep(0.3)
+    witness.cluster.kill(1)
+    path = database(witness.cluster, 1)
+    assert newest_key(path.read_bytes()) == b"log/%012d" % 6
+    path.write_bytes(path.read_bytes().replace(b"log/%012d" % 3, b"log/%012d" % false_number))
+    witness.cluster.start_coordinator(1)
+    witness.check_until_healed(1)
+
+
 def test_a_damaged_member_and_a_sound_one_give_no_wrong_answer_without_the_third(shared):
     cluster = shared.cluster
     cluster.kill(0)

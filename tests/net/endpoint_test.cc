@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "base/error.h"
+#include "net/link.h"
 #include "net/loop.h"
 #include "net/test_cluster.h"
 
@@ -58,6 +59,46 @@ class Links : public testing::Test {
     return !dialer.peers.empty() || !listener.peers.empty();
   }
 
+  // Opens a link through a relay, and sends two frames. The relay passes on what `harm` makes of the bytes of
+  // the first, a few at a time. Returns the frames that arrived.
+  std::vector<Bytes> relayed(const std::function<void(std::string&)>& harm) {
+    Node listener(loop, {.tls = tls});
+    Node dialer(loop, {.tls = tls});
+    tcp::acceptor relay(loop.io(), {asio::ip::address_v4::loopback(), 0});
+    const LinkId link = dialer.endpoint.dial({"127.0.0.1", relay.local_endpoint().port()});
+    tcp::socket near(loop.io());
+    relay.async_accept(near, [](auto) {});
+    run_until([&] { return near.is_open(); });
+    tcp::socket far(loop.io());
+    far.connect({asio::ip::address_v4::loopback(), listener.endpoint.listen({"127.0.0.1", 0})});
+    far.set_option(tcp::no_delay(true));
+    run_until([&] {
+      pass(take(near), far);
+      pass(take(far), near);
+      return !listener.peers.empty() && !dialer.peers.empty();
+    });
+    for (const uint8_t number : {1, 2}) {
+      std::string bytes;
+      dialer.endpoint.send(link, {number});
+      run_until([&] { return !(bytes = take(near)).empty(); });
+      if (number == 1) harm(bytes);
+      for (size_t at = 0; at < bytes.size(); at += 3, loop.turn(0)) pass(bytes.substr(at, 3), far);
+    }
+    far.close();
+    run_until([&] { return !listener.closes.empty(); });
+    return listener.frames;
+  }
+
+  static std::string take(tcp::socket& from) {
+    std::string bytes(from.available(), 0);
+    asio::read(from, asio::buffer(bytes));
+    return bytes;
+  }
+
+  static void pass(const std::string& bytes, tcp::socket& to) {
+    ::send(to.native_handle(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+  }
+
   TestCluster cluster;
   Tls tls = tls_among_workers(cluster);
   Loop loop;
@@ -78,6 +119,19 @@ TEST_F(Links, CarryFramesOfAllSizesInOrder) {
   EXPECT_EQ(client.endpoint.queued_bytes(link), 0);
   EXPECT_EQ(server.peers.at(0).build, "new");
   EXPECT_EQ(client.peers.at(0).node, 1);
+}
+
+TEST_F(Links, AFrameThatIsDamagedRepeatedOrDroppedOnItsWayEndsTheLink) {
+  size_t size = 0;
+  EXPECT_THAT(relayed([&](std::string& bytes) { size = bytes.size(); }), ElementsAre(Bytes{1}, Bytes{2}));
+  EXPECT_THAT(relayed([](std::string& bytes) { bytes += bytes; }), ElementsAre(Bytes{1}));
+  EXPECT_THAT(relayed([](std::string& bytes) { bytes.clear(); }), ElementsAre());
+  for (size_t bit = 0; bit < 8 * size; ++bit) {
+    const auto flip = [&](std::string& bytes) {
+      bytes[bit / 8] = static_cast<char>(bytes[bit / 8] ^ 1 << bit % 8);
+    };
+    EXPECT_THAT(relayed(flip), ElementsAre()) << bit;
+  }
 }
 
 TEST_F(Links, AnotherSecretGetsNothingThrough) {

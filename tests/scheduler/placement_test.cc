@@ -105,6 +105,17 @@ TEST(Placement, ALightUserRunsAtOnceAndGroupsStaySmall) {
   }
 }
 
+TEST(Placement, UsersGetEqualPartsOfScarceWorkersWhateverTheirNumberOfJobs) {
+  ModelFleet fleet(6);
+  for (int i = 0; i < 12; ++i) {
+    fleet.submit({.states = 2e10, .user = i < 9 ? "ada" : "bob", .live_share = 0.001});
+  }
+  fleet.run_for(600);
+  std::map<std::string, size_t> workers;
+  for (const auto& [id, search] : fleet.searches) workers[search.job.user] += fleet.group_of(id).size();
+  EXPECT_THAT(workers, ElementsAre(std::pair("ada", 3), std::pair("bob", 3)));
+}
+
 TEST(Placement, AShortJobPassesTheSameUsersLongOnesAndNoWorkIsLost) {
   for (const size_t workers : {1, 2, 8}) {
     for (const double seconds : {13, 60}) {

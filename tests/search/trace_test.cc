@@ -91,6 +91,21 @@ TEST(Tracing, ALossKeepsTheStepsWalkedAndDoesNotRepeatTheSearch) {
   expect_same_answer(group.finish(), on_one_thread(far_violation()));
 }
 
+TEST(Tracing, ALeaderThatDiesBeforeItTellsOfAHopCostsOnlyThatHop) {
+  TestGroup group(lanes_model(far_violation()), small_config());
+  group.add_members(3);
+  group.assign();
+  for (const uint32_t steps : {16, 40, 64}) {
+    ASSERT_TRUE(group.run_until([&] { return group.leader().status().traced_steps >= steps; }));
+    ASSERT_FALSE(group.leader().outcome());
+    const uint32_t walked = group.leader().status().traced_steps;
+    replace_leader(group);
+    group.run_until([&] { return group.leader().status().term == group.assignment.term; });
+    EXPECT_GE(group.leader().status().traced_steps, walked - 8);
+  }
+  expect_same_answer(group.finish(), on_one_thread(far_violation()));
+}
+
 TEST(Tracing, TheWalkGoesOnWhenEveryWaypointIsLost) {
   TestGroup group(lanes_model(far_violation()), small_config());
   group.add_members(3);

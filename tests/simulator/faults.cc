@@ -111,7 +111,10 @@ void Storm::rotting_disk(const Target& target) {
     take_down(cluster_.machines[member_of(target.job)], false, spread(dice_, kMs, kSecond));
 }
 
-void Storm::full_disk(const Target& target) { target.machine.disk.fill(duration_us()); }
+void Storm::full_disk(const Target& target) {
+  cluster_.judge.note_full_disk();
+  target.machine.disk.fill(duration_us());
+}
 
 void Storm::pause(const Target& target) {
   const bool search_only = dice_.chance(40);

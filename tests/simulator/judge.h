@@ -51,6 +51,7 @@ class Judge {
   // What may excuse an `incomplete`, or a rewind for a damaged log.
   void note_cancel(JobId job) { cancelled_.insert(job); }
   void note_disk_fault() { disk_faults_ = true; }
+  void note_full_disk() { full_disks_ = true; }
 
   bool all_saved() const { return saved_.size() == scenario_.jobs.size(); }
   std::string unsaved() const;
@@ -68,6 +69,7 @@ class Judge {
   std::set<JobId> saved_;
   std::set<JobId> cancelled_;
   bool disk_faults_ = false;
+  bool full_disks_ = false;
 };
 
 inline constexpr const char* kCancelReason = "Its owner cancelled it.";

@@ -19,6 +19,7 @@ Machine::Machine(Cluster& cluster, Node node)
     : node(node),
       name(std::to_string(node)),
       disk(cluster.world, cluster.scenario.sync_us),
+      overflow(cluster.scenario.worker.disk_bytes),
       cluster_(cluster),
       world_(cluster.world),
       thread_(cluster.world) {}
@@ -153,6 +154,8 @@ void Machine::send(const fleet::Peer& peer, const fleet::Envelope& envelope, Mes
 std::unique_ptr<MemberDisk> Machine::open_logs(JobId job) {
   return disk.open(job, [this, job] { cluster_.judge.see_sync(node, job); });
 }
+
+Scratch* Machine::scratch() { return cluster_.scenario.overflows ? &overflow : nullptr; }
 
 void Machine::offload(JobId /*job*/, Action task, Action then) {
   thread_.after(uint64_t{slowness} * spread(world_.dice, kMs, 200 * kMs),

@@ -7,6 +7,7 @@
 
 #include "simulator/disk.h"
 #include "simulator/network.h"
+#include "support/memory_scratch.h"
 #include "worker/worker.h"
 
 namespace ringcheck::simulator {
@@ -19,7 +20,9 @@ class Machine final : fleet::WorkerHost {
 
   bool up() const { return worker_.has_value(); }
   // Runs nothing and holds no logs.
-  bool clean() const { return !up() || (worker_->idle() && disk.list().empty()); }
+  bool clean() const {
+    return !up() || (worker_->idle() && disk.list().empty() && overflow.quota.used_bytes() == 0);
+  }
 
   // Does nothing if it is up. `crashed_in` is as in fleet::Hello.
   void boot(std::vector<JobId> crashed_in = {});
@@ -36,6 +39,7 @@ class Machine final : fleet::WorkerHost {
   const Node node;
   const std::string name;
   Disk disk;
+  MemoryScratch overflow;
   uint32_t slowness = 1;
 
  private:
@@ -57,6 +61,7 @@ class Machine final : fleet::WorkerHost {
   void send(const fleet::Peer& peer, const fleet::Envelope& envelope, Message message) override;
   std::vector<JobId> list_logs() override { return disk.list(); }
   std::unique_ptr<MemberDisk> open_logs(JobId job) override;
+  Scratch* scratch() override;
   void delete_logs(JobId job) override { disk.remove(job); }
   void offload(JobId job, Action task, Action then) override;
   fleet::Compiled compile(const JobSpec& job, std::stop_token stop) override;

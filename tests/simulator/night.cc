@@ -54,6 +54,9 @@ void run_to_the_end(Cluster& cluster) {
     }
   });
   while (!ended && world.record.failure.empty()) world.step();
+  for (const Machine& machine : cluster.machines) {
+    if (machine.overflow.written_bytes > 0) world.count("workers that overflowed");
+  }
 }
 
 void add(Summary& summary, uint64_t seed, const Record& record) {

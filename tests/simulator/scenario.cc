@@ -66,6 +66,7 @@ void draw_room(Scenario& scenario, Dice& dice) {
                                      ? std::max(share_of(dice.between(250, 400)), kLeastTightBytes)
                                      : share_of(dice.between(70, 300));
   scenario.worker.disk_bytes = dice.chance(20) ? spread(dice, 4'000, 128'000) : 1 << 30;
+  scenario.overflows = dice.chance(50);
 }
 
 void draw_storm(Scenario& scenario, Dice& dice) {

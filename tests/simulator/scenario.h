@@ -43,6 +43,7 @@ struct Scenario {
   fleet::WorkerConfig worker;  // All but its names.
   fleet::SchedulerOptions scheduler;
   Memory memory = Memory::kRoomy;
+  bool overflows = false;        // Workers may move states to disk.
   std::vector<Submission> jobs;  // Their ids count from 1.
 
   int step_us = 0;  // A busy call of Worker::work().

@@ -23,6 +23,7 @@ TEST(Simulator, HundredsOfNightsKeepEveryPromiseAndMeetEveryPath) {
                            "members evicted",
                            "damaged logs found",
                            "epochs out of memory",
+                           "workers that overflowed",
                            "writes of unknown fate",
                            "ambush: a recovery",
                            "ambush: a move",
