@@ -310,7 +310,7 @@ def limits_are_kept(evidence, answers):
     highest = {(peak["node"], peak["resource"]): peak for peak in evidence.records["peak"]}
     for (node, resource), peak in highest.items():
         if peak["bytes"] > peak["limit_bytes"]:
-            yield f"{node} at {peak['time']:.3f}: {resource} of {peak['bytes']:,}, over {peak['limit_bytes']:,}"
+            yield f"{node} at {peak['time']:.3f}: {resource} {peak['bytes']:,}, over {peak['limit_bytes']:,}"
 
 
 def nothing_is_left_behind(evidence, answers):
