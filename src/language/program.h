@@ -107,6 +107,7 @@ struct QueuePair {
   Placement placement = Placement::kMessage;
   bool early_notice = false;
   bool ordered_atomics = false;
+  bool any_arrival = false;
   bool signaled = false;
   bool reuses = false;       // reuse = same.
   uint64_t completions = 0;  // A bit for each of Program::completion_queues that it names.

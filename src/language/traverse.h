@@ -53,6 +53,20 @@ void walk(const Thread& thread, Pc start, GoesOn goes_on) {
   }
 }
 
+// Under `arrival = any`, how many of this end's words its peer's placement queue holds: `unplaced` of its
+// longest writes. Otherwise 0, as it is for an end that posts no write.
+inline uint32_t unordered_places(const Program& program, EndId end) {
+  uint32_t longest = 0;
+  for (const Thread& thread : program.threads) {
+    for (const Instruction& at : thread.code) {
+      if (at.code == Code::kPost && is_write(at.post.verb) && std::ranges::count(at.pick.ids, end) != 0) {
+        longest = std::max(longest, at.post.words);
+      }
+    }
+  }
+  return program.queue_pair_of(end).any_arrival ? longest * program.queue_pair_of(end).unplaced : 0;
+}
+
 // The expression itself, if there is one, then the parts of its operands.
 template <typename Visit>
 void for_each_part(const Program& program, ExprId id, const Visit& visit) {

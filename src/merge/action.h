@@ -20,8 +20,9 @@ enum class ActionKind : uint8_t {
   kFetch,        // Choice: which of the next request's unread source words.
   kAccept,       // Of any packet but an ordered atomic's.
   kAtomic,
-  kPlace,        // Choice: the position in the placement queue.
-  kSample,       // Choice: which of the send queue's unsampled words.
+  kPlace,   // Choice: the position in the placement queue. Where words overtake, from 1 up it counts only
+            // words, and goes on to those in flight.
+  kSample,  // Choice: which of the send queue's unsampled words.
   kAcknowledge,  // Of a request whose acknowledgement does nothing else.
   kReturn,       // Of any other. Choice: which of the words not yet returned.
   kVanish,
@@ -33,6 +34,8 @@ enum class ActionKind : uint8_t {
   kExecute,      // Choice: which of the atomics that have yet to run.
   kAcceptStale,  // Choice: which stale packet.
   kLoseStale,
+  kOvertake,  // Choice: which of the words that have yet to be accepted.
+  kAnswer,
 };
 
 inline constexpr uint32_t kPerAge = 512;
@@ -78,6 +81,8 @@ constexpr ActionRow action_row(ActionKind kind) {
     case ActionKind::kExecute: return like(StepKind::kExecute, kOffItsQueuePair);
     case ActionKind::kAcceptStale: return like(StepKind::kAcceptStale, kNever);
     case ActionKind::kLoseStale: return like(StepKind::kLoseStale, kOffItsQueuePair);
+    case ActionKind::kOvertake: return like(StepKind::kOvertake, kOffItsQueuePair, ActionRow::kWithTiming);
+    case ActionKind::kAnswer: return like(StepKind::kAnswer, kOffItsQueuePair);
   }
   return {};
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "language/traverse.h"
 #include "merge/buffered_posts.h"
 #include "merge/eager.h"
 
@@ -47,7 +48,9 @@ Direction plan_direction(const Plan& plan, EndId end, bool may_be_lazy) {
 
   Direction direction;
   direction.used = !requester.posts.empty();
-  if (!disturbed && !has_sources && responder.settlers().empty() && !seen(StepKind::kAcknowledge) &&
+  direction.word_places = unordered_places(plan.program, end);
+  if (!disturbed && !has_sources && direction.word_places == 0 && responder.settlers().empty() &&
+      !seen(StepKind::kAcknowledge) &&
       !seen(StepKind::kAccept, of(Condition::kIsDrained) | (early_notices ? 0 : of(Condition::kNotice)))) {
     direction.timing = Timing::kEager;
   } else if (may_be_lazy && !early_notices && !seen(StepKind::kVanish) &&

@@ -7,6 +7,7 @@ template <Placement kFrom, Placement kTo>
 void change_placement(Program& program) {
   for (QueuePair& pair : program.queue_pairs) {
     pair.placement = pair.placement == kFrom ? kTo : pair.placement;
+    pair.any_arrival = pair.any_arrival && pair.placement == Placement::kAny;
   }
 }
 
@@ -52,6 +53,10 @@ const std::vector<Contrast>& contrasts() {
       {"unordered atomics",
        {"atomics = any", "fetch_add("},
        set_on_all_pairs<&QueuePair::ordered_atomics, true>},
+      {"overtaking", {"arrival = any", "write"}, set_on_all_pairs<&QueuePair::any_arrival, false>},
+      {"results behind a fence",
+       {"fence = true", "read("},
+       [](Program& program) { program.old.fence_shows_results = true; }},
       {"separate paths", {"q[1]", "path = i"}, set_on_all_pairs<&QueuePair::path, 0U>},
       {"full queues", {"depth = 1"}, set_on_all_pairs<&QueuePair::depth, 4U>},
       {"store buffers", {"t1 on a", "stores"}, [](Program& program) { program.cpu = Cpu::kSc; }},

@@ -57,7 +57,12 @@ std::string random_settings(Dice& dice, bool is_array, int reliable_percent, int
   set(100, "frees", {"poll", "ack"});
   set(40, "unplaced", {"1", "2", "3"});
   set(100, "atomics", {"any", "any", "ordered"});
-  set(55, "placement", {"any", "any", "word", "word", "message"});
+  if (dice.chance(25)) {
+    text += " placement = any; arrival = any;";
+  } else {
+    set(45, "placement", {"any", "word", "word", "message"});
+    text += " arrival = ordered;";
+  }
   set(30, "notice", {"early", "early", "ordered"});
   return text;
 }

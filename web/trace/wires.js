@@ -23,12 +23,13 @@ export function findWires(trace) {
 
   trace.events.forEach((event, index) => {
     const number = event.request;
-    if (event.kind === "accept") event.route = routes.get(number);
+    const arrives = event.kind === "accept" || event.kind === "overtake";
+    if (arrives) event.route = routes.get(number);
     if (event.kind === "transmit") {
       event.route = [event.lane, event.to];
       routes.set(number, event.route);
       flying.set(number, [...(flying.get(number) ?? []), index]);
-    } else if (event.kind === "accept" && flying.get(number)?.length) {
+    } else if (arrives && flying.get(number)?.length) {
       land(number, flying.get(number).shift(), index, event.late ? "late" : "packet", null);
     } else if (event.kind === "acknowledge") {
       const [near, far] = routes.get(number);

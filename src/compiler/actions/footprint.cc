@@ -114,7 +114,9 @@ void add_fabric_step(const Plan& plan, const Layout& layout, const Action& actio
       footprint.adapter.insert(other);
     }
   }
-  if (plan.is_lazy(action.kind, end) || row.commutes == Commutes::kOffItsQueuePair) {
+  // Where words overtake, what another action forces can take the place that a word needs.
+  const bool overtakes = lazy && direction.word_places != 0 && action.kind == ActionKind::kPlace;
+  if (overtakes || plan.is_lazy(action.kind, end) || row.commutes == Commutes::kOffItsQueuePair) {
     isolate(end / 2, footprint);
     footprint.watches_faults = true;
   }

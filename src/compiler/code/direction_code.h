@@ -41,6 +41,7 @@ class DirectionCode {
   void place(Value index);
   void sample(Value choice);
   void return_result(Value choice);
+  void answer();
   void take_eager_steps();
   void come_to_rest();
 
@@ -56,6 +57,10 @@ class DirectionCode {
   // Whether the responder serves nothing now; and whether the requester can time out without a fault.
   Value is_refused() const;
   Value peer_is_gone() const;
+
+  // Words that arrive in any order (direction_arrival.cc).
+  Value try_overtake(Value word);
+  void place_unordered(Value choice);
 
   // Errors (direction_errors.cc).
   void requester_fails(int64_t first_status);
@@ -76,6 +81,7 @@ class DirectionCode {
   Value drained() const {
     return error() && state_.items.size(code_) == 0 && unexecuted() == 0 && stale() == 0;
   }
+  Value answered() const { return state_.answered.get(code_); }
   Value unexecuted() const { return state_.unexecuted.size(code_); }
   Value item(Value index, Part part) const { return state_.items.get(code_, index, part); }
   Value item_is(Value index, Item kind) const { return state_.item_kinds.is(item(index, Part::kKind), kind); }
@@ -92,7 +98,15 @@ class DirectionCode {
   int64_t wake_on_accept() const { return !lazy() || moves_notices() ? wake_self() | wake_receivers() : 0; }
 
  private:
-  enum class Routine : uint8_t { kAccept, kAcknowledge, kRemoveItem, kFetchSources, kFail };
+  enum class Routine : uint8_t {
+    kAccept,
+    kAcknowledge,
+    kRemoveItem,
+    kFetchSources,
+    kFail,
+    kOvertake,
+    kDropMarks
+  };
   // Calls a function of this direction, which is written at its first use.
   Value call(Routine routine, Value argument, const Emitter::Body& body);
 
@@ -106,6 +120,10 @@ class DirectionCode {
   Value count_placing(Item kind) const;
   void accept();
   void accept_probe(Value at) const;
+  void overtake(Value index) const;
+  void drop_marks();
+  void forget_marks() const;
+  void place_item(Value index);
   void accept_atomic(Value at) const;
   Value update_waits() const;
   Value run_first_item() const;

@@ -19,6 +19,8 @@ void DirectionCode::requester_fails(int64_t first_status) {
     code_.leave_if(error(), 0);
     fetch_sources();
     truncate_items(first_untransmitted());
+    forget_marks();
+    state_.answered.set(code_, 0);
     code_.for_range(0, state_.requests.size(code_), [&](Value index) {
       code_.when(due(index, Part::kLast), [&] {
         complete(due(index, Part::kId));

@@ -54,6 +54,7 @@ void DirectionCode::make_stale() const {
 void DirectionCode::requester_resets() {
   if (plan_.used) {
     truncate_items(first_untransmitted());
+    forget_marks();
     code_.when(queue_pair_.reuses || !is_disconnected(), [&] { make_stale(); });
     drop_packets();
   }
@@ -66,7 +67,7 @@ void DirectionCode::requester_resets() {
   state_.requests.truncate(code_, 0);
   clear_completions();
   leave_completion_queue(codegen_, end_);
-  for (const Column* column : {&state_.accepted, &state_.error, &state_.severed}) {
+  for (const Column* column : {&state_.accepted, &state_.answered, &state_.error, &state_.severed}) {
     column->set(code_, 0);
   }
   const Column& peer_rejoining = codegen_.layout.directions[peer_of(end_)].rejoining;

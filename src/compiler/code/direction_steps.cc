@@ -12,6 +12,7 @@ void DirectionCode::fetch_item(Value index) const {
 void DirectionCode::fetch_sources() {
   if (plan_.lazy_sources) {
     call(Routine::kFetchSources, 0, [&] {
+      code_.leave_if(answered(), 0);
       code_.for_range(placing(), state_.items.size(code_), [&](Value index) {
         code_.leave_if(item(index, Part::kFence), 0);
         code_.when(item_is(index, Item::kSource), [&] { fetch_item(index); });
@@ -34,7 +35,7 @@ Value DirectionCode::first_untransmitted() const {
 }
 
 void DirectionCode::fetch(Value choice) {
-  code_.leave_if(queue_pair_.placement == Placement::kWord ? choice : 0, kNoMoreChoices);
+  code_.leave_if(answered() || (queue_pair_.placement == Placement::kWord ? choice : 0), kNoMoreChoices);
   const Cell skipped = code_.cell(0);
   code_.for_range(first_untransmitted(), state_.items.size(code_), [&](Value index) {
     code_.leave_if(item(index, Part::kFence), kNoMoreChoices);
@@ -73,7 +74,7 @@ void DirectionCode::accept() {
   const Value at = placing();
   const Value unread = item_is(at, Item::kSource);
   code_.leave_if(!has_packets() || (!plan_.drops_packets && is_refused()) || item(at, Part::kFence) ||
-                     runs_on_accept(at) || (!plan_.lazy_sources && unread),
+                     runs_on_accept(at) || ((!plan_.lazy_sources || answered()) && unread),
                  0);
   code_.when(item_is(at, Item::kProbe), [&] { accept_probe(at); });
   code_.when(plan_.defers_atomics ? item_is_atomic(at) : 0, [&] { accept_atomic(at); });
@@ -99,9 +100,11 @@ void DirectionCode::accept() {
     code_.leave(1);
   });
   const Value updates = plan_.defers_atomics ? item_is(0, Item::kUpdate) : 0;  // Execute needs no place.
-  wait_if(
-      (state_.has_long_requests ? state_.placing_requests.get(code_) : at) - updates >= queue_pair_.unplaced,
-      Points::kPlacementQueue);
+  const Value requests = state_.has_long_requests ? state_.placing_requests.get(code_) : at;
+  wait_if(plan_.word_places == 0
+              ? requests - updates >= queue_pair_.unplaced
+              : !item_is(at, Item::kNotice) && count_placing(Item::kWord) >= plan_.word_places,
+          Points::kPlacementQueue);
   const Cell last = code_.cell(item(at, Part::kLast));
   code_.when(immediate, [&] {
     if (queue_pair_.early_notice) {
@@ -114,6 +117,7 @@ void DirectionCode::accept() {
     last.set(1);
   });
   code_.when(plan_.lazy_sources && unread, [&] { fetch_item(at); });
+  code_.when(plan_.word_places, [&] { state_.items.set(code_, at, Part::kLast, 1); });
   state_.placing.add(code_, 1);
   code_.when(state_.has_long_requests ? last.get() : 1, [&] {
     state_.placing_requests.add(code_, 1);
@@ -123,7 +127,9 @@ void DirectionCode::accept() {
 }
 
 Value DirectionCode::try_accept() {
-  return call(Routine::kAccept, 0, [&] { accept(); });
+  const Value taken = call(Routine::kAccept, 0, [&] { accept(); });
+  drop_marks();
+  return taken;
 }
 
 Value DirectionCode::item_is_atomic(Value index) const {
@@ -199,6 +205,7 @@ void DirectionCode::run_atomic() {
     code_.when(due_is(index, Due::kResult), [&] { state_.requests.set(code_, index, Part::kValue, old); });
   });
   note_accepted();
+  drop_marks();
   code_.leave(wake_on_accept());
 }
 
@@ -240,6 +247,10 @@ void DirectionCode::place(Value index) {
     const Value ordered = queue_pair_.placement == Placement::kAny ? 0 : item(earlier, Part::kLast);
     code_.leave_if(ordered || !item_is(earlier, Item::kWord) || !item_is(index, Item::kWord), kNoMoreChoices);
   });
+  place_item(index);
+}
+
+void DirectionCode::place_item(Value index) {
   const bool wakes_threads = !state_.settles.empty() || state_.item_kinds.has(Item::kNotice);
   const int64_t wakes = wake_on_accept() | (wakes_threads ? wake_receivers() : 0);
   code_.when(index.is(0) && item_is(0, Item::kNotice), [&] {
@@ -336,6 +347,7 @@ void DirectionCode::return_result(Value choice) {
       words.get() == 1,
       [&] {
         acknowledge_oldest();
+        state_.answered.add(code_, 0 - (answered() != 0));
         code_.for_range(0, plan_.fences ? state_.items.size(code_) : 0, [&](Value index) {
           const Value fenced_by = item(index, Part::kFence);
           state_.items.set(code_, index, Part::kFence, fenced_by - (fenced_by != 0));
@@ -347,6 +359,28 @@ void DirectionCode::return_result(Value choice) {
         state_.accepted.add(code_, -1);
       });
   code_.leave(wake_on_accept() | wake_senders());
+}
+
+void DirectionCode::answer() {
+  fetch_sources();
+  const Value held = first_untransmitted();
+  code_.leave_if(held == state_.items.size(code_), kNotEnabled);
+  code_.leave_if(item_is(held, Item::kSource), kNotEnabled);
+  const Value replies = item(held, Part::kFence);
+  const Cell seen = code_.cell(0);
+  code_.for_range(0, state_.requests.size(code_), [&](Value index) {
+    code_.when(seen.get() < replies && !due_is(index, Due::kNothing), [&] {
+      const Value served = due_is(index, Due::kResult) || due_is(index, Due::kReply);
+      code_.leave_if(!served || index >= state_.accepted.get(code_), kNotEnabled);
+      seen.set(seen.get() + due(index, Part::kLast));
+    });
+  });
+  state_.answered.set(code_, replies);
+  code_.for_range(held, state_.items.size(code_), [&](Value index) {
+    code_.when(item(index, Part::kFence) == replies,
+               [&] { state_.items.set(code_, index, Part::kFence, 0); });
+  });
+  code_.leave(wake_on_accept());
 }
 
 void DirectionCode::take_eager_steps() {

@@ -172,7 +172,7 @@ class KernelWriter {
       case ActionKind::kAccept:
         return leave_if_taken(direction->try_accept(), direction->wake_self() | direction->wake_receivers());
       case ActionKind::kAtomic: return direction->run_atomic();
-      case ActionKind::kPlace: return direction->place(choice);
+      case ActionKind::kPlace: return codegen_.plan.directions[action.actor].word_places == 0 ? direction->place(choice) : direction->place_unordered(choice);
       case ActionKind::kSample: return direction->sample(choice);
       case ActionKind::kAcknowledge:
         return leave_if_taken(direction->try_acknowledge(), direction->wake_on_accept() | direction->wake_senders());
@@ -184,6 +184,8 @@ class KernelWriter {
       case ActionKind::kExecute: return direction->execute(choice);
       case ActionKind::kAcceptStale: return direction->accept_stale(choice);
       case ActionKind::kLoseStale: return direction->lose_stale();
+      case ActionKind::kOvertake: return code_.leave(select(direction->try_overtake(choice), direction->wake_self(), kNoMoreChoices));
+      case ActionKind::kAnswer: return direction->answer();
     }
     // clang-format on
   }

@@ -165,12 +165,13 @@ class ScanWriter {
 
   Value may_time_out(const Action& action) const {
     const DirectionCode& direction = directions_[action.actor];
+    const Value waits = direction.has_requests() && !direction.answered();
     if (action.kind == ActionKind::kTimeOut) {
-      return direction.has_requests() && direction.peer_is_gone();
+      return waits && direction.peer_is_gone();
     }
     const Value path_failed = layout_.failed_paths.get(code_, program_.queue_pair_of(action.actor).path);
     const Column& budget = action.kind == ActionKind::kTimeOutByLoss ? layout_.loss : layout_.link_failures;
-    return direction.has_requests() && !direction.peer_is_gone() &&
+    return waits && !direction.peer_is_gone() &&
            (action.kind == ActionKind::kTimeOutOnFailedPath ? path_failed
                                                             : !path_failed && budget.get(code_));
   }
@@ -199,12 +200,18 @@ class ScanWriter {
       case ActionKind::kFetch:
         return codegen_.plan.directions[end].lazy_sources ? at_risk_[end] : direction.has_packets();
       case ActionKind::kAccept:
+      case ActionKind::kOvertake:
         return direction.has_packets() &&
                (always() || can_time_out(peer_of(end)) || a_thread_rests_at(cuts_off_accepts, peer_of(end)));
       case ActionKind::kAtomic:
         return direction.placing() == 0 && direction.has_packets() &&
                (direction.item_is_atomic(0) || direction.item_is(0, Item::kProbe));
+      case ActionKind::kAnswer:
+        return direction.has_packets() && state.accepted.get(code_) != 0;
       case ActionKind::kPlace:
+        if (codegen_.plan.directions[end].word_places != 0) {
+          return direction.placing() > action.choice || (direction.lazy() && direction.has_packets());
+        }
         return direction.placing() > action.choice ||
                (direction.lazy() && state.items.size(code_) > action.choice && !direction.runs_on_accept(0));
       case ActionKind::kExecute:

@@ -104,6 +104,14 @@ void lay_out_direction(const Plan& plan, EndId end, DirectionLayout& layout, Pac
   const bool can_fail = plan.can_fail[end];
   counter(layout.error, can_fail ? 1 : 0);
 
+  const uint32_t word_places = plan.directions[end].word_places;
+  if (word_places != 0) {
+    layout.item_kinds.add(Item::kArrived);
+  }
+  const uint32_t placeable = word_places == 0
+                                 ? unplaced * longest
+                                 : word_places + (layout.item_kinds.has(Item::kNotice) ? depth : 0) +
+                                       (usage.posts_any(is_atomic) ? 1 : 0);
   layout.has_long_requests = longest > 1;
   Range& values = layout.items.range(Part::kValue);
   if (layout.sources.size() > static_cast<int64_t>(uint64_t{1} << std::min(values.bits(), 62U))) {
@@ -123,28 +131,28 @@ void lay_out_direction(const Plan& plan, EndId end, DirectionLayout& layout, Pac
   layout.stale.lay_out(stale_requests * longest, packer, component);
   counter(layout.rejoining, usage.resets() ? 1 : 0);
   counter(layout.severed, defers && queue_pair.reuses && plan.usage.ends[peer_of(end)].resets() ? 1 : 0);
-  layout.items.lay_out((depth + unplaced + (stale_requests > 0 ? 1 : 0)) * longest, packer, component);
-  counter(layout.placing, unplaced * longest);
-  counter(layout.placing_requests, longest > 1 ? unplaced : 0);
+  layout.items.lay_out((depth + (stale_requests > 0 ? 1 : 0)) * longest + placeable, packer, component);
+  counter(layout.placing, placeable);
+  counter(layout.placing_requests, longest > 1 && word_places == 0 ? unplaced : 0);
   for (const Part part : {Part::kKind, Part::kAddress, Part::kValue, Part::kExpected}) {
     layout.unexecuted.range(part) = layout.items.range(part);
   }
-  layout.unexecuted.range(Part::kAhead) = Range(0, unplaced * longest);
+  layout.unexecuted.range(Part::kAhead) = Range(0, placeable);
   layout.unexecuted.range(Part::kStale) = Range(0, usage.resets() ? 1 : 0);
   layout.unexecuted.lay_out(!defers ? 0 : usage.resets() ? 2 * depth : depth, packer, component);
   layout.notices.lay_out(layout.item_kinds.has(Item::kNotice) ? depth : 0, packer, component);
   for (const uint32_t thread : plan.usage.ends[peer_of(end)].settlers()) {
-    counter(layout.settles[thread], unplaced * longest);
+    counter(layout.settles[thread], placeable);
   }
 
   layout.requests.range(Part::kKind) = layout.due_kinds.range();
   layout.requests.range(Part::kLast) = Range(most_dues > 1 ? 0 : 1, 1);
   layout.requests.range(Part::kAddress) = layout.sampled.range();
   layout.requests.range(Part::kLocal) = layout.results.range();
-  layout.requests.range(Part::kAhead) =
-      Range(0, layout.item_kinds.has(Item::kProbe) ? unplaced * longest : 0);
+  layout.requests.range(Part::kAhead) = Range(0, layout.item_kinds.has(Item::kProbe) ? placeable : 0);
   layout.requests.lay_out(depth * most_dues, packer, component);
   counter(layout.accepted, depth * most_dues);
+  counter(layout.answered, plan.directions[end].fences ? depth : 0);
 
   const bool holds_places = queue_pair.holds_places() && layout.requests.range(Part::kSignaled).low == 0;
   const bool completes = can_fail || layout.requests.range(Part::kSignaled).high != 0;

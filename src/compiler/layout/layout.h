@@ -49,6 +49,7 @@ enum class Item : uint8_t {
   kNotice,     // kValue.
   kImmediate,  // A notice that is accepted together with the word before it.
   kProbe,      // A read or a flush.
+  kArrived,    // The last word of a request, which has overtaken.
   kAtomic,     // And up, one for each verb: kAddress, kValue, kExpected.
 };
 constexpr Item atomic_item(Verb verb) {
@@ -96,6 +97,7 @@ struct DirectionLayout {
 
   Queue requests;
   Column accepted;  // How many entries of `requests` have been.
+  Column answered;  // How many replies no longer hold up a fence.
   KindCodes<Due> due_kinds;
 
   Queue completions;     // Those that are OK, then perhaps a RETRY_EXC, then the FLUSHED.

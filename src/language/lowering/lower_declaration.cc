@@ -67,6 +67,13 @@ class Declarations {
              "use an invariant or an assert");
     }
     connect_completion_queues(program_);
+    for (const QueuePair& pair : program_.queue_pairs) {
+      if (pair.any_arrival && pair.placement != Placement::kAny) {
+        refuse(globals_.find(pair.name.substr(0, pair.name.find('[')))->where,
+               "'{}' has arrival = any, which places words as they come, so it needs placement = any",
+               pair.name);
+      }
+    }
     std::vector<int64_t>& paths = program_.paths;
     std::ranges::transform(program_.queue_pairs, std::back_inserter(paths), &QueuePair::path_number);
     std::ranges::sort(paths);

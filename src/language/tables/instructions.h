@@ -110,7 +110,7 @@ constexpr InstructionRow instruction_row(Code code) {
     case kStore: return {.name = "store", .waits_for = of(kStoreRoom), .words = {0, Access::kOperand},
         .enables = of(kCommitStore), .disables = of(kStoreRoom, kStoresCommitted), .commutes = kEagerly, .told = "stores"};
     case kPost: return {.name = "post", .on = kAnEnd, .waits_for = of(kTurnToPost, kRoom), .words = kNoWords,
-        .enables = kTimeOuts | of(kCompletion, kFetch, kTransmit), .disables = of(kRoom, kPostsSent, kTurnToPost),
+        .enables = kTimeOuts | of(kCompletion, kFetch, kTransmit, kAnswer), .disables = of(kRoom, kPostsSent, kTurnToPost),
         .commutes = kEagerly, .told = "posts"};
     case kPoll: return {.name = "poll", .on = kCall, .gives = kStatus, .waits_for = of(kCompletion), .words = kNoWords,
         .enables = of(kRoom), .disables = of(kCompletion), .commutes = kEagerly, .told = "polls", .orders_loads = true};
@@ -128,7 +128,7 @@ constexpr InstructionRow instruction_row(Code code) {
     case kFinishSettle: return {.name = "finish_settle", .on = kAnEnd, .waits_for = of(kSettled), .words = kNoWords,
         .enables = of(), .disables = of(), .commutes = kEagerly, .told = "has settled", .orders_loads = true};
     case kReset: return {.name = "reset", .on = kCall, .waits_for = of(kStoresCommitted), .words = kNoWords,
-        .enables = kTimeOuts | of(kRoom, kIsDrained, kSettled, kAccept, kPlace, kSample, kExecute, kVanish, kLosePacket, kLoseAcknowledgement),
+        .enables = kTimeOuts | of(kRoom, kIsDrained, kSettled, kAccept, kOvertake, kPlace, kSample, kExecute, kVanish, kLosePacket, kLoseAcknowledgement),
         .disables = kErrorDisables | of(kRoom, kCompletion, kNotice, kInError, kIsDrained, kPlace, kVanish),
         .commutes = kOffItsQueuePair, .told = "resets"};
     case kDeliver: return {.name = "deliver", .on = kStream, .words = kNoWords,

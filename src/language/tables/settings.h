@@ -65,6 +65,8 @@ constexpr int64_t usual_unplaced(const QueuePair& pair) {
   return pair.frees_on_ack ? pair.depth : std::max<int64_t>(pair.depth, 4) + 1;
 }
 
+constexpr int64_t usual_arrival(const QueuePair& pair) { return pair.placement == Placement::kAny ? 1 : 0; }
+
 // clang-format off
 inline constexpr std::array kFabricSettings = {
     Fabric{.name = "loss", .field = kField<&Program::loss>, .low = 0, .high = limits::kFaults, .weaker = {Weaker::kFaults}},
@@ -83,6 +85,7 @@ inline constexpr std::array kQueuePairSettings = {
     Pair{.name = "unplaced", .field = kField<&QueuePair::unplaced>, .derived_fallback = usual_unplaced, .low = 1, .high = limits::kUnplaced},
     Pair{.name = "placement", .field = kField<&QueuePair::placement>, .kind = Pair::kChoice, .choices = {"message", "word", "any"}, .weaker = {Weaker::kWrites, "any"}},
     Pair{.name = "notice", .field = kField<&QueuePair::early_notice>, .kind = Pair::kChoice, .choices = {"ordered", "early"}, .weaker = {Weaker::kNotices, "early"}},
+    Pair{.name = "arrival", .field = kField<&QueuePair::any_arrival>, .kind = Pair::kChoice, .derived_fallback = usual_arrival, .first_fallback = kAlways<0>, .choices = {"ordered", "any"}},
     Pair{.name = "atomics", .field = kField<&QueuePair::ordered_atomics>, .kind = Pair::kChoice, .first_fallback = kAlways<1>, .choices = {"any", "ordered"}, .weaker = {Weaker::kAtomics, "any"}},
     Pair{.name = "signaled", .field = kField<&QueuePair::signaled>, .kind = Pair::kFlag, .fallback = 1, .reported = false},
     Pair{.name = "reuse", .field = kField<&QueuePair::reuses>, .kind = Pair::kChoice, .choices = {"fresh", "same"}, .reported = false},

@@ -25,6 +25,8 @@ enum class StepKind : uint8_t {
   kExecute,      // An atomic that was accepted under `atomics = any`.
   kAcceptStale,  // A packet that was in flight when its end was reset.
   kLoseStale,    // The newest such packet vanishes.
+  kOvertake,     // Under `arrival = any`, accepts the word of any write packet in flight.
+  kAnswer,       // The replies that a fence waits for have come, but their results are not yet in memory.
 };
 
 struct StepRow {
@@ -39,7 +41,8 @@ struct StepRow {
     kAnyRequest,
     kOldestRequest,
     kUnexecuted,
-    kStalePacket
+    kStalePacket,
+    kAnyPacket
   };
 
   std::string_view name;  // In trace files.
@@ -63,7 +66,8 @@ inline constexpr Guards kTimeOuts = of(StepKind::kTimeOut, StepKind::kTimeOutByL
 inline constexpr Guards kErrorEnables = of(Condition::kInError, Condition::kCompletion, Condition::kIsDrained,
                                            StepKind::kVanish, StepKind::kTimeOut);
 inline constexpr Guards kErrorDisables = kTimeOuts | of(StepKind::kFetch, StepKind::kTransmit, StepKind::kAccept,
-    StepKind::kSample, StepKind::kExecute, StepKind::kAcknowledge, StepKind::kLosePacket, StepKind::kLoseAcknowledgement);
+    StepKind::kSample, StepKind::kExecute, StepKind::kOvertake, StepKind::kAnswer,
+    StepKind::kAcknowledge, StepKind::kLosePacket, StepKind::kLoseAcknowledgement);
 
 constexpr StepRow step_row(StepKind kind) {
   using enum StepKind;
@@ -85,25 +89,25 @@ constexpr StepRow step_row(StepKind kind) {
         .words = {Access::kSource, 0}, .enables = of(kTransmit), .disables = of(),
         .told_of_word = "reads the source {word}| = {value} ({request} on {qp})"};
     case kTransmit: return {.name = "transmit", .subject = kNextToSend, .words = kNoWords,
-        .enables = of(kFetch, kAccept, kLosePacket), .disables = of(), .told = "transmits {request} on {qp}"};
+        .enables = of(kFetch, kAccept, kOvertake, kAnswer, kLosePacket), .disables = of(), .told = "transmits {request} on {qp}"};
     case kAccept: return {.name = "accept", .actor = kPeer, .subject = kOldestPacket, .words = {Access::kUpdated, 0},
-        .enables = of(kNotice, kIsDrained, kPlace, kSample, kExecute, kAcknowledge, kLoseAcknowledgement),
-        .disables = of(kExecute, kAccept, kVanish, kLosePacket),
+        .enables = of(kNotice, kIsDrained, kPlace, kSample, kExecute, kAnswer, kAcknowledge, kLosePacket, kLoseAcknowledgement),
+        .disables = of(kExecute, kOvertake, kAccept, kVanish, kLosePacket),
         .told = "accepts {request} on {qp}", .told_of_word = "accepts {request} of {word} on {qp}"};
     case kPlace: return {.name = "place", .subject = kItem, .has_choices = true, .words = {0, Access::kTarget},
-        .enables = of(kNotice, kIsDrained, kSettled, kAccept, kSample, kExecute), .disables = of(),
+        .enables = of(kNotice, kIsDrained, kSettled, kAccept, kOvertake, kSample, kExecute), .disables = of(),
         .told = "raises a notice| of {value} ({request}on {qp})",
         .told_of_word = "places {word}| = {value} ({request}on {qp})"};
     case kSample: return {.name = "sample", .actor = kPeer, .subject = kAnyRequest, .has_choices = true,
-        .words = {Access::kSampled, 0}, .enables = of(kAcknowledge, kLoseAcknowledgement), .disables = of(),
+        .words = {Access::kSampled, 0}, .enables = of(kAnswer, kAcknowledge, kLoseAcknowledgement), .disables = of(),
         .told = "finds all before {request} on {qp} visible",
         .told_of_word = "samples {word}| = {value} ({request} on {qp})"};
     case kAcknowledge: return {.name = "acknowledge", .subject = kOldestRequest, .has_choices = true,
-        .words = {0, Access::kResult}, .enables = of(kCompletion, kRoom, kFetch, kTransmit, kLoseAcknowledgement),
-        .disables = kTimeOuts | of(kLoseAcknowledgement), .told = "gets the acknowledgement of {request} on {qp}",
+        .words = {0, Access::kResult}, .enables = kTimeOuts | of(kCompletion, kRoom, kFetch, kTransmit, kLosePacket, kLoseAcknowledgement),
+        .disables = kTimeOuts | of(kAnswer, kLoseAcknowledgement), .told = "gets the acknowledgement of {request} on {qp}",
         .told_of_word = "gets the result of {request} on {qp}: {word}| = {value}"};
     case kVanish: return {.name = "vanish", .subject = kOldestPacket, .words = kNoWords,
-        .enables = of(kIsDrained), .disables = of(kAccept), .told = "loses all that is still in flight on {qp}"};
+        .enables = of(kIsDrained), .disables = of(kAccept, kOvertake), .told = "loses all that is still in flight on {qp}"};
     case kTimeOut:
       return time_out("time_out", false, of(), "times out on {qp}|, because the other end is in error");
     case kTimeOutByLoss:
@@ -113,22 +117,28 @@ constexpr StepRow step_row(StepKind kind) {
     case kTimeOutOnFailedPath:
       return time_out("time_out_on_failed_path", true, of(), "times out on {qp}|, because path {path} has failed");
     case kLosePacket: return {.name = "lose_packet", .subject = kOldestPacket, .is_fault = true, .words = kNoWords,
-        .enables = of(kFetch, kTransmit), .disables = spend_loss | of(kFetch, kTransmit, kAccept),
+        .enables = of(kFetch, kTransmit), .disables = spend_loss | of(kFetch, kTransmit, kAccept, kOvertake, kAnswer),
         .told = "loses a packet on {qp}, and retransmits"};
     case kLoseAcknowledgement: return {.name = "lose_acknowledgement", .subject = kOldestRequest, .is_fault = true,
-        .words = kNoWords, .enables = of(kSample), .disables = spend_loss | of(kAcknowledge),
+        .words = kNoWords, .enables = of(kSample), .disables = spend_loss | of(kAnswer, kAcknowledge),
         .told = "loses the acknowledgement of {request} on {qp}, and retransmits"};
     case kKillAdapter: return {.name = "kill_adapter", .actor = kAdapter, .is_fault = true, .words = kNoWords,
         .enables = kErrorEnables | of(kSettled, kAccept, kExecute, kTimeOutOnFailedPath),
         .disables = kErrorDisables | of(kPlace, kKillAdapter), .told = "dies"};
     case kExecute: return {.name = "execute", .actor = kPeer, .subject = kUnexecuted, .has_choices = true,
-        .words = {Access::kUpdated, 0}, .enables = of(kIsDrained, kAccept, kPlace, kAcknowledge, kLoseAcknowledgement),
+        .words = {Access::kUpdated, 0}, .enables = of(kIsDrained, kAccept, kPlace, kAnswer, kAcknowledge, kLoseAcknowledgement),
         .disables = of(kAccept, kPlace, kSample, kExecute), .told_of_word = "runs {request} of {word} on {qp}"};
     case kAcceptStale: return {.name = "accept_stale", .actor = kPeer, .subject = kStalePacket, .has_choices = true,
         .words = {Access::kUpdated, 0}, .told = "accepts the stale {request} on {qp}",
         .told_of_word = "accepts the stale {request} of {word} on {qp}"};
     case kLoseStale: return {.name = "lose_stale", .subject = kStalePacket, .words = kNoWords,
         .enables = of(kIsDrained), .disables = of(kAccept, kVanish), .told = "loses a stale packet of {request} on {qp}"};
+    case kOvertake: return {.name = "overtake", .actor = kPeer, .subject = kAnyPacket, .has_choices = true, .words = kNoWords,
+        .enables = of(kAccept, kPlace, kAcknowledge, kLosePacket, kLoseAcknowledgement), .disables = of(kAccept, kVanish, kLosePacket),
+        .told_of_word = "accepts {request} of {word} on {qp}"};
+    case kAnswer: return {.name = "answer", .subject = kOldestRequest, .words = kNoWords, .enables = of(kTransmit),
+        .disables = kTimeOuts | of(kLosePacket, kLoseAcknowledgement),
+        .told = "lifts a fence on {qp}|: the replies have come, but are not yet in memory"};
   }
   return {};
 }

@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "language/frontend.h"
+#include "language/traverse.h"
 #include "reference/fabric/names.h"
 #include "reference/fabric/rules.h"
 
@@ -39,6 +40,9 @@ uint32_t which_limit(const State& state, Step step) {
   }
   if (kSteps[step.kind].subject == StepRow::kStalePacket) {
     return end.stale.size();
+  }
+  if (kSteps[step.kind].subject == StepRow::kAnyPacket) {
+    return end.in_flight.size();
   }
   const uint32_t request = rules::request_of(state, step);
   return request < end.requests.size() ? std::max<size_t>(end.requests[request].data.size(), 1) : 0;
@@ -104,6 +108,7 @@ Fabric::Fabric(const Program& program, FabricOptions options)
       adapter->unreliable_ends.push_back(end);
     }
     adapter_of_.push_back(adapter - adapters_.begin());
+    word_places_.push_back(unordered_places(program, end));
   }
   for (uint32_t array = 0; array < program.arrays.size(); ++array) {
     std::fill_n(array_of_.begin() + program.arrays[array].first, program.arrays[array].size, array);
@@ -191,6 +196,10 @@ bool Fabric::enabled(const State& state, Step step) const {
       return rules::stale_wait(*this, state, actor, which) == Wait::kNot;
     case StepKind::kLoseStale:
       return !state.ends[actor].stale.empty();
+    case StepKind::kOvertake:
+      return rules::overtake_wait(*this, state, actor, which) == Wait::kNot;
+    case StepKind::kAnswer:
+      return !program_.old.fence_shows_results && rules::answerable(state.ends[actor]) != 0;
   }
   return false;
 }
@@ -219,6 +228,8 @@ Outcome Fabric::apply(State& state, Step step, Observer* observer) const {
     case StepKind::kExecute: rules::execute(move, actor, which); break;
     case StepKind::kAcceptStale: rules::accept_stale(move, actor, which); break;
     case StepKind::kLoseStale: rules::lose_stale(state.ends[actor]); break;
+    case StepKind::kOvertake: rules::overtake(move, actor, which); break;
+    case StepKind::kAnswer: state.ends[actor].answered = rules::answerable(state.ends[actor]); break;
   }
   // clang-format on
   rules::update_completion_queues(move);

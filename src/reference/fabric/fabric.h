@@ -69,6 +69,7 @@ class Fabric {
   uint32_t actors(StepKind kind) const;
   const std::vector<Adapter>& adapters() const { return adapters_; }  // In the order of their first ends.
   uint32_t adapter_of(EndId end) const { return adapter_of_[end]; }
+  uint32_t word_places(EndId end) const { return word_places_[end]; }  // See unordered_places().
   uint32_t array_of(uint32_t address) const { return array_of_[address]; }
   // Where a variable starts in ThreadState::variables.
   uint32_t offset_of(uint32_t thread, uint32_t variable) const { return offsets_[thread][variable]; }
@@ -80,6 +81,7 @@ class Fabric {
   StaleWords stale_;
   std::vector<Adapter> adapters_;
   std::vector<uint32_t> adapter_of_;
+  std::vector<uint32_t> word_places_;
   std::vector<uint32_t> array_of_;
   std::vector<std::vector<uint32_t>> offsets_;
 };

@@ -9,6 +9,7 @@ void go_into_error(Move& move, EndId id, Status first) {
   move.state.ends[peer_of(id)].unexecuted.clear();
   EndState& end = move.state.ends[id];
   end.error = true;
+  end.answered = 0;
   Status status = first;
   for (const Request& request : end.requests) {
     complete(end, status, request.id);
@@ -21,7 +22,7 @@ void go_into_error(Move& move, EndId id, Status first) {
 // there: they would reach the same state with less budget.
 
 bool can_time_out(const Program& program, const State& state, EndId end, StepKind kind) {
-  if (state.ends[end].requests.empty()) {
+  if (state.ends[end].requests.empty() || state.ends[end].answered != 0) {
     return false;
   }
   if (peer_is_gone(state, end)) {
@@ -54,11 +55,12 @@ void time_out(Move& move, EndId end, StepKind kind) {
 
 bool can_repair_loss(const Program& program, const State& state, EndId end, StepKind kind) {
   const EndState& requester = state.ends[end];
-  if (state.loss == 0 || program.queue_pair_of(end).reliable || requester.error || peer_is_gone(state, end)) {
+  if (state.loss == 0 || program.queue_pair_of(end).reliable || requester.error || requester.answered != 0 ||
+      peer_is_gone(state, end)) {
     return false;
   }
   if (kind == StepKind::kLosePacket) {
-    return !requester.in_flight.empty();
+    return !requester.in_flight.empty() && std::ranges::none_of(requester.in_flight, &Packet::arrived);
   }
   if (!ready_to_acknowledge(requester)) {
     return false;

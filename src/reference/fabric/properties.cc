@@ -118,6 +118,10 @@ std::optional<Violation> Fabric::broken_final(const State& state) const {
 
 void Fabric::observe_accept(const State& state, EndId requester, Observer& observer) const {
   observe_wait(program_, requester, rules::accept_wait(*this, state, requester), observer);
+  for (uint32_t index = 0; word_places(requester) != 0 && index < state.ends[requester].in_flight.size();
+       ++index) {
+    observe_wait(program_, requester, rules::overtake_wait(*this, state, requester, index), observer);
+  }
 }
 
 void Fabric::observe(const State& state, Observer& observer) const {

@@ -32,6 +32,28 @@ uint32_t receives_taken(const Program& program, const State& state, EndId end) {
          std::ranges::count(state.ends[end].placement, Pending::kNotice, &Pending::kind);
 }
 
+Wait word_wait(const Fabric& fabric, const State& state, EndId requester) {
+  const auto words =
+      std::ranges::count(state.ends[peer_of(requester)].placement, Pending::kWord, &Pending::kind);
+  return words < fabric.word_places(requester) ? Wait::kNot : Wait::kForPlacementRoom;
+}
+
+// The request of the oldest packet in flight.
+Request& arriving_request(EndState& sender) {
+  return *std::ranges::find_if(
+      sender.requests, [](const Request& candidate) { return candidate.accepted < candidate.transmitted; });
+}
+
+// A packet that overtook counts as accepted once all before it are.
+void drop_marks(EndState& sender) {
+  while (!sender.in_flight.empty() && sender.in_flight.front().is_mark()) {
+    take_oldest(sender.in_flight);
+    if (!sender.error) {
+      ++arriving_request(sender).accepted;
+    }
+  }
+}
+
 // Gives the word's old value.
 int64_t run_atomic(Move& move, const Packet& packet, EndState& responder) {
   const int64_t old = move.state.memory[packet.address];
@@ -49,15 +71,30 @@ int64_t run_atomic(Move& move, const Packet& packet, EndState& responder) {
 // 2. Transmit.
 
 uint32_t next_to_transmit(const EndState& end) {
-  bool reply_due = false;  // An earlier read, atomic or flush is not acknowledged.
+  uint32_t replies_due = 0;  // Earlier reads, atomics and flushes.
   for (uint32_t index = 0; index < end.requests.size(); ++index) {
     const Request& request = end.requests[index];
     if (request.transmitted < packets_of(request)) {
-      return request.fence && reply_due ? kNone : index;
+      return request.fence && replies_due > end.answered ? kNone : index;
     }
-    reply_due = reply_due || replies(request.verb);
+    replies_due += replies(request.verb) ? 1 : 0;
   }
   return kNone;
+}
+
+uint32_t answerable(const EndState& end) {
+  uint32_t replies_due = 0;
+  for (const Request& request : end.requests) {
+    if (request.transmitted < packets_of(request)) {
+      // A source could not be fetched until the results are in memory.
+      return request.fence && !has_source(request.verb) && replies_due > end.answered ? replies_due : 0;
+    }
+    if (replies(request.verb) && any_at(request, Datum::kAwaited)) {
+      break;
+    }
+    replies_due += replies(request.verb) ? 1 : 0;
+  }
+  return 0;
 }
 
 uint32_t request_of(const State& state, Step step) {
@@ -67,7 +104,7 @@ uint32_t request_of(const State& state, Step step) {
 
 bool can_fetch(const Program& program, const State& state, EndId end, uint32_t word) {
   const uint32_t index = next_to_transmit(state.ends[end]);
-  if (index == kNone) {
+  if (index == kNone || state.ends[end].answered != 0) {
     return false;
   }
   const Request& request = state.ends[end].requests[index];
@@ -143,6 +180,9 @@ Wait accept_wait(const Fabric& fabric, const State& state, EndId requester) {
   if (packet.notice && receives_taken(fabric.program(), state, peer_of(requester)) >= queue_pair.depth) {
     return Wait::kForNoticeRoom;
   }
+  if (fabric.word_places(requester) != 0) {
+    return is_write(packet.verb) ? word_wait(fabric, state, requester) : Wait::kNot;
+  }
   return joins && placement_places(queue_pair, responder) >= queue_pair.unplaced ? Wait::kForPlacementRoom
                                                                                  : Wait::kNot;
 }
@@ -154,7 +194,7 @@ void accept(Move& move, EndId requester) {
   const bool early = move.program.queue_pair_of(requester).early_notice;
 
   if (is_write(packet.verb)) {
-    const bool last = packet.last && (!packet.notice || early);
+    const bool last = (packet.last && (!packet.notice || early)) || move.fabric.word_places(requester) != 0;
     responder.placement.push_back({Pending::kWord, last, packet.address, packet.value});
   }
   if (packet.notice && early) {
@@ -169,17 +209,38 @@ void accept(Move& move, EndId requester) {
         {.packet = packet, .ahead = static_cast<uint32_t>(responder.placement.size())});
   }
 
-  if (sender.error) {
-    return;  // A late packet: its request is gone, so any result is dropped.
+  // A late packet's request is gone, so any result is dropped.
+  if (!sender.error) {
+    Request& request = arriving_request(sender);
+    ++request.accepted;
+    if (runs) {
+      request.data[0] = {Datum::kHeld, old};
+    } else if (is_sampled(request.verb)) {
+      request.ahead = responder.placement.size();
+    }
   }
-  Request& request = *std::ranges::find_if(
-      sender.requests, [](const Request& candidate) { return candidate.accepted < candidate.transmitted; });
-  ++request.accepted;
-  if (runs) {
-    request.data[0] = {Datum::kHeld, old};
-  } else if (is_sampled(request.verb)) {
-    request.ahead = responder.placement.size();
+  drop_marks(sender);
+}
+
+Wait overtake_wait(const Fabric& fabric, const State& state, EndId requester, uint32_t index) {
+  const std::vector<Packet>& packets = state.ends[requester].in_flight;
+  if (fabric.word_places(requester) == 0 || index >= packets.size() ||
+      is_refused(fabric.program(), state, requester) || !is_write(packets[index].verb) ||
+      packets[index].arrived) {
+    return Wait::kForOthers;
   }
+  return word_wait(fabric, state, requester);
+}
+
+void overtake(Move& move, EndId requester, uint32_t index) {
+  Packet& packet = move.state.ends[requester].in_flight[index];
+  move.state.ends[peer_of(requester)].placement.push_back(
+      {Pending::kWord, true, packet.address, packet.value});
+  packet = {.verb = packet.notice ? Verb::kSend : packet.verb,
+            .last = packet.last,
+            .notice = packet.notice,
+            .arrived = true};
+  drop_marks(move.state.ends[requester]);
 }
 
 bool can_execute(const Fabric& fabric, const State& state, EndId requester, uint32_t index) {
@@ -226,7 +287,8 @@ Wait place_wait(const Program& program, const State& state, EndId end, uint32_t 
     return Wait::kForOthers;
   }
   const auto can_pass = [&](const Pending& earlier) {
-    return queue[item].kind == Pending::kWord && earlier.kind == Pending::kWord &&
+    return queue[item].kind == Pending::kWord &&
+           (earlier.kind == Pending::kWord || (earlier.kind == Pending::kNotice && queue_pair.any_arrival)) &&
            (queue_pair.placement == Placement::kAny ||
             (queue_pair.placement == Placement::kMessage && !earlier.last));
   };
@@ -321,6 +383,7 @@ void acknowledge(Move& move, EndId end, uint32_t word) {
     }
   }
   const Request request = take_oldest(requester.requests);
+  requester.answered -= requester.answered > 0 && replies(request.verb) ? 1 : 0;
   if (request.signaled) {
     complete(requester, Status::kOk, request.id);
   } else if (move.program.queue_pair_of(end).holds_places()) {

@@ -35,8 +35,11 @@ void make_stale(Move& move, EndId id) {
       reach_bound(move, id);
     }
   };
+  std::erase_if(end.in_flight, std::mem_fn(&Packet::is_mark));
   close_last_request(end.in_flight);
   for (Packet packet : end.in_flight) {
+    packet.arrived = false;
+    packet.last = packet.last || move.fabric.word_places(id) != 0;
     const std::optional<int64_t> imm =
         is_write(packet.verb) ? std::exchange(packet.notice, {}) : std::nullopt;
     keep(packet);
@@ -63,7 +66,7 @@ void reset_requester(Move& move, EndId id) {
   end.in_flight.clear();
   end.requests.clear();
   end.completions.clear();
-  end.unsignaled = 0;
+  end.unsignaled = end.answered = 0;
   end.error = end.severed = false;
 }
 

@@ -66,12 +66,16 @@ uint32_t next_to_transmit(const EndState& end);
 uint32_t request_of(const State& state, Step step);
 bool can_fetch(const Program& program, const State& state, EndId end, uint32_t word);
 void fetch(Move& move, EndId end, uint32_t word);
+// How many replies the next request's fence waits for, if all of them can have come; else 0.
+uint32_t answerable(const EndState& end);
 bool can_transmit(const EndState& end);
 void transmit(EndState& end);
 // What an atomic makes of a word that holds `old`; nothing if it leaves the word alone.
 std::optional<int64_t> update_of(const Packet& packet, int64_t old);
 Wait accept_wait(const Fabric& fabric, const State& state, EndId requester);
 void accept(Move& move, EndId requester);
+Wait overtake_wait(const Fabric& fabric, const State& state, EndId requester, uint32_t index);
+void overtake(Move& move, EndId requester, uint32_t index);
 bool can_execute(const Fabric& fabric, const State& state, EndId requester, uint32_t index);
 void execute(Move& move, EndId requester, uint32_t index);
 Wait place_wait(const Program& program, const State& state, EndId end, uint32_t item);

@@ -52,6 +52,9 @@ struct Packet {
   int64_t value = 0;     // A write's word, or Request::operand.
   int64_t expected = 0;
   std::optional<int64_t> notice;
+  // Its word has overtaken. What is left is its notice, as of a `send`, or else only a mark.
+  bool arrived = false;
+  bool is_mark() const { return arrived && !notice; }
   bool operator==(const Packet&) const = default;
 };
 
@@ -98,6 +101,7 @@ struct EndState {
   std::vector<Packet> stale;  // Those that were in flight at a reset. No word among them has a notice.
   bool rejoining = false;     // It has reset, and its peer has yet to.
   bool severed = false;       // Its peer has reset, and forgotten an atomic that a request still waits for.
+  uint32_t answered = 0;      // So many of its oldest reads, atomics and flushes no longer hold up a fence.
   bool operator==(const EndState&) const = default;
 };
 

@@ -9,7 +9,7 @@ namespace {
 
 // A packet, or an item of a placement queue, reduced to what can still matter.
 struct KeyItem {
-  enum Kind : uint8_t { kWord, kUpdate, kNotice, kImmediate, kSource, kProbe, kAtomic };  // And up.
+  enum Kind : uint8_t { kWord, kUpdate, kNotice, kImmediate, kSource, kProbe, kArrived, kAtomic };  // And up.
   Kind kind = kWord;
   bool last = true;
   uint32_t address = 0;
@@ -51,7 +51,7 @@ void add_untransmitted(const EndState& end, std::vector<KeyItem>& items) {
         items[at].kind = KeyItem::kSource;
         items[at].value = request.local + word;
       }
-      items[at].fenced_by = word == 0 && request.fence ? replies_due : 0;
+      items[at].fenced_by = word == 0 && request.fence && replies_due > end.answered ? replies_due : 0;
     }
     replies_due += replies(request.verb) ? 1 : 0;
   }
@@ -133,7 +133,7 @@ class KeyWriter {
 
   void put_requests(EndId id) {
     enum Due : uint8_t { kEnd, kNothing, kReply, kFlush, kSample, kResult, kExecute };
-    put(state_.ends[id].requests.size());
+    put(state_.ends[id].requests.size(), state_.ends[id].answered);
     for (const Request& request : state_.ends[id].requests) {
       put(request.signaled, live_id(id, request.id), request.accepted == packets_of(request));
       if (is_atomic(request.verb) && plan_.directions[id].defers_atomics &&
@@ -181,8 +181,15 @@ class KeyWriter {
     }
     put(items.size());
     if (!dead) {
-      for (const Packet& packet : end.in_flight) {
-        add_packet(packet, items);
+      // Marks and the ends of requests serve only to acknowledge, where words can overtake.
+      const bool loose = end.error && plan_.directions[id].word_places != 0;
+      for (Packet packet : end.in_flight) {
+        packet.last = packet.last || loose;
+        if (!packet.is_mark()) {
+          add_packet(packet, items);
+        } else if (packet.last && !loose) {
+          items.push_back({KeyItem::kArrived});
+        }
       }
       add_untransmitted(end, items);
     }

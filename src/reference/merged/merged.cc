@@ -19,6 +19,8 @@ constexpr std::array kOrderOnAnEnd = {ActionKind::kFetch,
                                       ActionKind::kVanish,
                                       ActionKind::kAtomic,
                                       ActionKind::kExecute,
+                                      ActionKind::kOvertake,
+                                      ActionKind::kAnswer,
                                       ActionKind::kPlace,
                                       ActionKind::kSample,
                                       ActionKind::kReturn,
@@ -71,7 +73,7 @@ class MergedSteps {
       case ActionKind::kFetch: return list_fetches(actor);
       case ActionKind::kAccept: return offer_if(offers_accept(actor), [&](StepBuilder& run) { return run.accept(actor); });
       case ActionKind::kAtomic: return offer_if(!state_.ends[actor].in_flight.empty(), [&](StepBuilder& run) { return run_atomic(run, actor); });
-      case ActionKind::kPlace: return list_placements(actor);
+      case ActionKind::kPlace: return plan_.directions[actor].word_places == 0 ? list_placements(actor) : list_unordered_placements(actor);
       case ActionKind::kSample: return list_samples(actor);
       case ActionKind::kAcknowledge:
         return offer_if(offers_acknowledge(actor), [&](StepBuilder& run) { return run.acknowledge(actor); });
@@ -83,6 +85,9 @@ class MergedSteps {
       case ActionKind::kAcceptStale: return list_stale(literal);
       case ActionKind::kLoseStale: return offer_if(fabric_.enabled(state_, literal), take);
       case ActionKind::kExecute: return list_executions(actor);
+      case ActionKind::kOvertake: return list_overtakes(actor);
+      case ActionKind::kAnswer: return offer_if(plan_.directions[actor].fences && !merged::packets_are_dead(plan_, state_, actor),
+          [&](StepBuilder& run) { run.fetch_sources(actor); return run.take(literal); });
     }
     // clang-format on
   }
@@ -303,6 +308,49 @@ class MergedSteps {
         return;
       }
       offer(ActionKind::kPlace, end, item, from, [&](StepBuilder& run) { return run.take(place); });
+    }
+  }
+
+  void list_overtakes(EndId end) const {
+    for (uint32_t word = 0; plan_.directions[end].word_places != 0 && offers_accept(end); ++word) {
+      StepBuilder from = start_;
+      if (!from.overtake(end, word)) {
+        return;
+      }
+      offer(ActionKind::kOvertake, end, word, from, [](StepBuilder&) { return true; });
+    }
+  }
+
+  // Choice 0 is the oldest item. The rest count the words behind it, and then those in flight.
+  // A word in flight is placed without the packets before it, so only a notice needs those accepted.
+  void list_unordered_placements(EndId end) const {
+    const auto place = [&](uint32_t choice, const StepBuilder& from, uint32_t item) {
+      offer(ActionKind::kPlace, end, choice, from,
+            [&](StepBuilder& run) { return run.take({StepKind::kPlace, peer_of(end), item}); });
+    };
+    const uint32_t items = state_.ends[peer_of(end)].placement.size();
+    uint32_t choice = 1;
+    for (uint32_t item = 0; item < items; ++item) {
+      if (fabric_.enabled(state_, {StepKind::kPlace, peer_of(end), item})) {
+        place(item == 0 ? 0 : choice++, start_, item);
+      }
+    }
+    if (!lazy(end)) {
+      return;
+    }
+    StepBuilder from = start_;
+    const std::vector<Pending>& queue = from.state.ends[peer_of(end)].placement;
+    while (queue.empty() && from.accept(end)) {
+    }
+    if (items == 0 && !queue.empty() && queue.front().kind == Pending::kNotice) {
+      place(0, from, 0);
+    }
+    for (uint32_t word = 0;; ++word) {
+      StepBuilder overtaken = start_;
+      if (!overtaken.overtake(end, word)) {
+        return;
+      }
+      place(choice + word, overtaken, items);
     }
   }
 

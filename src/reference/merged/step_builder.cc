@@ -109,6 +109,21 @@ bool StepBuilder::accept(EndId end) {
   return take({StepKind::kAccept, end});
 }
 
+bool StepBuilder::overtake(EndId end, uint32_t word) {
+  const std::vector<Packet>& in_flight = state.ends[end].in_flight;
+  for (uint32_t index = 0; index < in_flight.size() || fetch_next(end); ++index) {
+    if (is_write(in_flight[index].verb) && !in_flight[index].arrived && word-- == 0) {
+      if (observer != nullptr) {
+        fabric.observe_accept(state, end, *observer);
+      }
+      // The oldest packet is told as it would be without overtaking.
+      return take(index == 0 && !in_flight[0].notice ? Step{StepKind::kAccept, end}
+                                                     : Step{StepKind::kOvertake, end, index});
+    }
+  }
+  return false;
+}
+
 bool StepBuilder::acknowledge(EndId end) {
   const std::vector<Request>& requests = state.ends[end].requests;
   if (requests.empty() || !is_plain(plan, fabric, end, requests.front())) {

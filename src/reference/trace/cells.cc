@@ -144,7 +144,9 @@ std::vector<Cell> Cells::show_end(EndId id, const State& state) const {
   add("send queue", numbers.requests, end.requests,
       [](const Request& request) { return name_of(request.verb); });
   const auto show_packet = [&](const Packet& packet) {
-    return is_write(packet.verb) ? assigns(packet.address, packet.value) : std::string(name_of(packet.verb));
+    return packet.is_mark()        ? "(has arrived)"
+           : is_write(packet.verb) ? assigns(packet.address, packet.value)
+                                   : std::string(name_of(packet.verb));
   };
   add("in flight", numbers.in_flight, end.in_flight, show_packet);
   if (resets_) {

@@ -25,6 +25,7 @@ uint32_t History::concerned(const State& before, Step step) const {
   switch (kSteps[step.kind].subject) {
     case StepRow::kNoRequest: return kNone;
     case StepRow::kOldestPacket: return ends_[step.actor].in_flight.front();
+    case StepRow::kAnyPacket: return ends_[step.actor].in_flight[step.which];
     case StepRow::kItem: return ends_[step.actor].placement[step.which];
     case StepRow::kUnexecuted: return ends_[step.actor].unexecuted[step.which];
     case StepRow::kStalePacket: return step.kind == StepKind::kLoseStale ? ends_[step.actor].stale.back() : ends_[step.actor].stale[step.which];
@@ -119,9 +120,12 @@ void History::follow_end(const State& before, const State& after, uint32_t index
       end.in_flight.push_back(number);
       break;
     case StepKind::kAccept:
+    case StepKind::kOvertake:
       event.packet = progress.accepted + progress.accepted_late;
-      ++(event.late ? progress.accepted_late : progress.accepted);
-      take_oldest(end.in_flight);
+      if (event.step.kind == StepKind::kAccept || !before.ends[id].in_flight[event.step.which].notice) {
+        ++(event.late ? progress.accepted_late : progress.accepted);
+      }
+      end.in_flight.erase(end.in_flight.begin(), end.in_flight.end() - std::ssize(after.ends[id].in_flight));
       follow_arrival(after, id, number);
       break;
     case StepKind::kAcceptStale: {
@@ -161,7 +165,13 @@ void History::follow_end(const State& before, const State& after, uint32_t index
       break;
     case StepKind::kVanish:
     case StepKind::kLosePacket:
-      std::ranges::unique_copy(std::exchange(end.in_flight, {}), std::back_inserter(event.lost));
+      for (size_t at = 0; at < end.in_flight.size(); ++at) {
+        if (!before.ends[id].in_flight[at].is_mark() &&
+            std::ranges::count(event.lost, end.in_flight[at]) == 0) {
+          event.lost.push_back(end.in_flight[at]);
+        }
+      }
+      end.in_flight.clear();
       break;
     case StepKind::kLoseAcknowledgement:
       progress.sampled = is_read(story(number).verb) ? 0 : progress.sampled;
@@ -173,6 +183,7 @@ void History::follow_end(const State& before, const State& after, uint32_t index
       return fail_all(id, index, event);
     case StepKind::kThread:
     case StepKind::kCommitStore:
+    case StepKind::kAnswer:
     case StepKind::kFetch:
     case StepKind::kKillAdapter:
       break;
@@ -191,7 +202,11 @@ void History::follow_reset(const State& before, const State& after, EndId id, ui
   fail_all(id, index, event);
   for (size_t at = 0; at < end.in_flight.size(); ++at) {
     const Packet& packet = before.ends[id].in_flight[at];
-    end.stale.insert(end.stale.end(), is_write(packet.verb) && packet.notice ? 2 : 1, end.in_flight[at]);
+    end.stale.insert(end.stale.end(),
+                     packet.is_mark()                         ? 0
+                     : is_write(packet.verb) && packet.notice ? 2
+                                                              : 1,
+                     end.in_flight[at]);
   }
   for (size_t item = end.placement.size(); item-- > 0;) {
     if (before.ends[id].placement[item].kind == Pending::kNotice) {
@@ -237,7 +252,7 @@ Fate History::fate_of(uint32_t number, const State& last) const {
   if (progress.accepted == progress.packets && progress.sampled == progress.to_sample) {
     return Fate::kAcknowledgementLost;
   }
-  if (progress.to_sample > 0 ? progress.sampled > 0 : progress.accepted > 0) {
+  if (progress.to_sample > 0 ? progress.sampled > 0 : progress.accepted + progress.placed > 0) {
     return Fate::kRanInPart;
   }
   const bool may_arrive =

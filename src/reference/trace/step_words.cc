@@ -104,6 +104,11 @@ Subject subject_of(const Program& program, const State& before, Step step) {
     return arriving(before, step.actor, before.ends[step.actor].stale[step.which],
                     program.queue_pair_of(step.actor).ordered_atomics);
   }
+  if (row.subject == StepRow::kAnyPacket) {
+    Subject subject = arriving(before, step.actor, before.ends[step.actor].in_flight[step.which], false);
+    subject.remark += step.which == 0 ? ", ahead of its notice" : ", ahead of earlier packets";
+    return subject;
+  }
   if (row.subject == StepRow::kUnexecuted) {
     return arriving(before, step.actor, before.ends[step.actor].unexecuted[step.which].packet, true);
   }

@@ -40,6 +40,8 @@ class Summary {
     kStorePassed,
     kPassedPost,
     kPassedAtomic,
+    kOvertook,
+    kFenceLifted,
     kReadTooSoon,
     kFailure,
     kSampledLate,

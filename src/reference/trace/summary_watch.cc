@@ -39,6 +39,21 @@ void Summary::watch(const State& before, const Event& event, uint32_t index, con
     }
   } else if (step.kind == StepKind::kAcceptStale) {
     watch_stale(before, event, index);
+  } else if (step.kind == StepKind::kOvertake) {
+    facts_[event.request].ran = std::min(facts_[event.request].ran, index);
+    if (step.which != 0) {
+      const uint32_t passed = history_.numbers(step.actor).in_flight.front();
+      found_[Hazard::kOvertook] = {
+          index,
+          fmt::format("A word of {} arrived before {}: with arrival = any, a write does not wait for earlier "
+                      "packets.",
+                      named(event.request), passed == event.request ? "an earlier one" : named(passed))};
+    }
+  } else if (step.kind == StepKind::kAnswer) {
+    found_[Hazard::kFenceLifted] = {index,
+                                    fmt::format("A fence on {} let its request go before the earlier results "
+                                                "were in memory: only a completion shows that they are.",
+                                                fabric_.program().queue_pair_of(step.actor).name)};
   } else if (step.kind == StepKind::kExecute) {
     watch_run(before, before.ends[step.actor].unexecuted[step.which].packet, event.request, index);
   } else if (step.kind == StepKind::kKillAdapter && !event.lost.empty()) {

@@ -85,7 +85,9 @@ using Groups = std::vector<std::vector<Step>>;
 std::optional<Groups> with_arrivals_first(const Groups& groups, size_t group, size_t index) {
   const EndId end = groups[group][index].actor;
   const auto arrives = [end](Step step) {
-    return (step.kind == StepKind::kAccept || step.kind == StepKind::kExecute) && step.actor == end;
+    return (step.kind == StepKind::kAccept || step.kind == StepKind::kExecute ||
+            step.kind == StepKind::kOvertake) &&
+           step.actor == end;
   };
   const auto lands = [end](Step step) { return step.kind == StepKind::kPlace && step.actor == peer_of(end); };
   Groups before(groups.begin(), groups.begin() + group);

@@ -1,0 +1,100 @@
+// Writes under `arrival = any`. A word that overtakes moves to the end of the placement queue. If it was its
+// request's last, it leaves a mark, so that requests still count as accepted in their order.
+#include "compiler/code/direction_code.h"
+
+namespace ringcheck::compiler {
+
+void DirectionCode::drop_marks() {
+  if (plan_.word_places != 0) {
+    call(Routine::kDropMarks, 0, [&] {
+      code_.repeat_while([&] { return has_packets() && item_is(placing(), Item::kArrived); },
+                         [&] {
+                           state_.items.remove(code_, placing());
+                           note_accepted();
+                         });
+    });
+  }
+}
+
+// An end in error acknowledges nothing, so it needs neither marks nor the ends of requests.
+void DirectionCode::forget_marks() const {
+  if (plan_.word_places == 0) {
+    return;
+  }
+  const Value size = state_.items.size(code_);
+  code_.for_range(placing(), size, [&](Value index) {
+    const Value immediate = item_is(index + !item(index, Part::kLast), Item::kImmediate);
+    code_.when(!immediate, [&] { state_.items.set(code_, index, Part::kLast, 1); });
+  });
+  code_.for_range(0, size - placing(), [&](Value from_end) {
+    const Value index = size - 1 - from_end;
+    code_.when(item_is(index, Item::kArrived), [&] { state_.items.remove(code_, index); });
+  });
+}
+
+void DirectionCode::overtake(Value index) const {
+  const Queue& items = state_.items;
+  const Queue::Entry word = {{Part::kKind, state_.item_kinds.code(Item::kWord)},
+                             {Part::kLast, 1},
+                             {Part::kAddress, item(index, Part::kAddress)},
+                             {Part::kValue, item(index, Part::kValue)}};
+  const Value last = item(index, Part::kLast);
+  code_.when(item_is(index + !last, Item::kImmediate),
+             [&] { items.set(code_, index + 1, Part::kKind, state_.item_kinds.code(Item::kNotice)); });
+  code_.when(
+      last && !error(),
+      [&] {
+        items.replace(code_, index,
+                      {{Part::kKind, state_.item_kinds.code(Item::kArrived)}, {Part::kLast, 1}});
+      },
+      [&] { items.remove(code_, index); });
+  items.insert(code_, placing(), word);
+  state_.placing.add(code_, 1);
+}
+
+Value DirectionCode::try_overtake(Value word) {
+  const Value taken = call(Routine::kOvertake, word, [&] {
+    code_.leave_if(is_refused(), 0);
+    const Cell passed = code_.cell(0);
+    code_.for_range(placing(), state_.items.size(code_), [&](Value index) {
+      const Value unread = item_is(index, Item::kSource);
+      code_.leave_if(item(index, Part::kFence) || (unread && (!plan_.lazy_sources || answered())), 0);
+      code_.when(unread, [&] { fetch_item(index); });
+      const Value is_word = item_is(index, Item::kWord);
+      code_.when(is_word && passed.get() == code_.argument(), [&] {
+        const Value full = count_placing(Item::kWord) >= plan_.word_places;
+        code_.reach_if(full, codegen_.program.points.full(end_ / 2, Points::kPlacementQueue));
+        code_.leave_if(full, 0);
+        overtake(index);
+        code_.leave(1);
+      });
+      passed.set(passed.get() + is_word);
+    });
+  });
+  drop_marks();
+  return taken;
+}
+
+void DirectionCode::place_unordered(Value choice) {
+  if (choice.is(0)) {
+    code_.when(placing() == 0, [&] {
+      code_.leave_if(!lazy() || !state_.item_kinds.has(Item::kNotice), kNotEnabled);
+      code_.repeat_while([&] { return placing() == 0; }, [&] { code_.leave_if(!try_accept(), kNotEnabled); });
+      code_.leave_if(!item_is(0, Item::kNotice), kNotEnabled);
+    });
+    return place_item(0);
+  }
+  code_.leave_if(item_is(0, Item::kUpdate), kNoMoreChoices);
+  const Cell words = code_.cell(0);
+  const Cell chosen = code_.cell(placing());
+  code_.for_range(1, placing(), [&](Value index) {
+    const Value is_word = item_is(index, Item::kWord);
+    words.set(words.get() + is_word);
+    chosen.set(select(is_word && words.get() == choice, index, chosen.get()));
+  });
+  code_.when(words.get() < choice,
+             [&] { code_.leave_if(lazy() ? !try_overtake(choice - words.get() - 1) : 1, kNoMoreChoices); });
+  place_item(chosen.get());
+}
+
+}  // namespace ringcheck::compiler
