@@ -13,6 +13,11 @@ inline LanesOptions safe_lanes() {
   return {.lanes = 4, .length = 8, .progress_lanes = 2, .back_edges = true};
 }
 
+// Too wide for 640 KiB.
+inline LanesOptions overflowing_lanes() {
+  return {.lanes = 5, .length = 10, .progress_lanes = 1, .back_edges = true, .padding_words = 3};
+}
+
 // 8,000 states in 58 levels.
 inline LanesOptions deep_lanes() { return {.lanes = 3, .length = 20, .progress_lanes = 3}; }
 

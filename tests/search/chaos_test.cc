@@ -139,8 +139,7 @@ TEST(Chaos, NoFaultChangesTheAnswer) {
 }
 
 TEST(Chaos, NoFaultChangesTheAnswerOfASearchThatOverflows) {
-  LanesOptions lanes = {
-      .lanes = 5, .length = 10, .progress_lanes = 1, .back_edges = true, .padding_words = 3};
+  const LanesOptions lanes = overflowing_lanes();
   const SearchOutcome safe = on_one_thread(lanes);
   LanesOptions violating = lanes;
   violating.violation_at = {8, 7, 8, 7, 8};
@@ -171,7 +170,7 @@ TEST(Chaos, NoFaultChangesTheAnswerOfASearchThatOverflows) {
       group.assign();
     }
     expect_same_answer(group.finish(), seed % 2 == 0 ? safe : violation);
-    EXPECT_LE(group.leader().status().failed_checks, 1);
+    EXPECT_EQ(group.leader().status().failed_checks, 0);
   }
 }
 

@@ -89,6 +89,37 @@ TEST(Checks, ASearchThatKeepsFailingThemIsIncomplete) {
   EXPECT_THAT(outcome.reason, HasSubstr("failed its own checks 4 times"));
 }
 
+// A group that overflows, and whose disk damages what it reads whenever `rots` says so.
+SearchOutcome search_on_rotting_disk(const std::function<bool(const MemberStatus&)>& rots) {
+  TestGroup group(lanes_model(overflowing_lanes()), small_config());
+  group.scratch = std::make_unique<MemoryScratch>();
+  group.config.memory_bytes = 640 << 10;
+  group.config.tuning.slice_states = 256;
+  group.config.tuning.batch_bytes = 2'000;
+  group.add_members(2);
+  group.assign();
+  group.run_until([&] {
+    if (rots(group.leader().status())) {
+      group.scratch->damaged_read = group.scratch->reads + 1;
+    }
+    return false;
+  });
+  return group.finish();
+}
+
+TEST(Checks, OverflowThatIsDamagedNowAndThenCostsOnlyRewinds) {
+  const SearchOutcome outcome = search_on_rotting_disk(
+      [](const MemberStatus& status) { return status.closed_levels > 16 + 2 * status.recoveries; });
+  expect_same_answer(outcome, on_one_thread(overflowing_lanes()));
+  EXPECT_GE(outcome.recoveries, 6);
+}
+
+TEST(Checks, ADiskThatDamagesAllOverflowEndsTheSearch) {
+  const SearchOutcome outcome = search_on_rotting_disk([](const MemberStatus&) { return true; });
+  EXPECT_EQ(outcome.verdict, Verdict::kIncomplete);
+  EXPECT_THAT(outcome.reason, HasSubstr("the disk has damaged states"));
+}
+
 TEST(Checks, ABatchThatIsRefusedMemoryBeginsAgain) {
   int calls = 0;
   const auto starve = [&](Expansion&) {

@@ -51,7 +51,7 @@ bool EpochWork::work() {
     const Refusable refusable(Refusable::kLargeBytes);
     return advance();
   } catch (const ScratchError& error) {
-    end_.check(false, error.what());
+    end_.check(false, error.what(), TroubleKind::kDamagedOverflow);
   } catch (const InputError& error) {
     end_.check(false, error.what(), TroubleKind::kBadVariant);
   } catch (const std::bad_alloc&) {

@@ -7,6 +7,9 @@ namespace {
 
 // A speed measured over less time is noise.
 constexpr uint64_t kLeastMeasuredUs = 2'000;
+// Damage to the overflow is a fault like any other. Only if it keeps the search from its next level this
+// often does it count as a failed check, which bounds the tries.
+constexpr uint32_t kDamagesPerLevel = 3;
 
 bool takes_back_open_level(Shard& shard) {
   try {
@@ -79,6 +82,10 @@ void Follower::halt() {
 }
 
 void Follower::give_up(Trouble trouble) {
+  if (trouble.kind == TroubleKind::kDamagedOverflow &&
+      ++damages_[knowledge_.ledger.size()] > kDamagesPerLevel) {
+    trouble.kind = TroubleKind::kFailedCheck;
+  }
   last_trouble_ = trouble.what;
   last_.trouble = std::move(trouble);
   halt();

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string_view>
@@ -68,6 +69,7 @@ class Follower {
   Inventory last_;  // The fields that tell of the last epoch.
   std::vector<MemberId> last_members_;
   std::string last_trouble_;
+  std::map<uint32_t, uint32_t> damages_;  // Of its overflow, by the number of levels that had closed.
 };
 
 }  // namespace ringcheck::search

@@ -26,6 +26,7 @@ enum class Control : uint8_t {
 enum class TroubleKind : uint8_t {
   kDeserted,
   kDamagedLog,
+  kDamagedOverflow,
   kOutOfMemory,
   kBadVariant,
   kSearchAgain,
