@@ -47,6 +47,9 @@ bool write_whole(int file, std::string_view bytes) {
   return (std::ofstream(path_of(file)) << bytes << std::flush).good();
 }
 
+// A request names its sender, so that a child can tell if its parent has died before it could ask to follow.
+std::string heading(pid_t parent) { return fmt::format("{}\n", parent); }
+
 // Killed when this is destroyed. It has a process group of its own, so Ctrl-C is left to the parent.
 class Child {
  public:
@@ -79,10 +82,13 @@ class Child {
   bool succeeded() const { return status_ == 0; }
   void signal(int number) const { kill(pid_, number); }
 
-  // What it does not share with its parent. For a moment after the spawn the kernel still shows the parent's
-  // memory, so the child first moves the offset of its input to say that it has its own.
+  // The child says so by moving the offset of its input. Until then the kernel may show the parent's memory
+  // as the child's, and the child would outlive the parent if it were stopped.
+  bool started() const { return lseek(input_.file, 0, SEEK_CUR) != 0; }
+
+  // What it does not share with its parent.
   uint64_t memory_bytes() const {
-    if (lseek(input_.file, 0, SEEK_CUR) == 0) return 0;
+    if (!started()) return 0;
     uint64_t size = 0;
     uint64_t resident = 0;
     uint64_t shared = 0;
@@ -106,7 +112,7 @@ void watch(Child& child, std::string_view what, const ChildControl& control) {
       throw ChildFailed(
           fmt::format("{} needs more than the {} MiB of memory that it may use", what, bytes >> 20));
     }
-    if (claims.size() * kClaimBytes >= bytes + kClaimBytes) {
+    if (claims.size() * kClaimBytes >= bytes + kClaimBytes || !child.started()) {
       if (std::exchange(stopped_at, {})) child.signal(SIGCONT);
       std::this_thread::sleep_for(kPollTime);
     } else if (!claims.emplace_back(kClaimBytes, 2)) {
@@ -124,7 +130,7 @@ std::string call_child(std::string_view what, std::string_view request, const Ch
   for (int tries = 0; tries < kTries; ++tries) {
     const Buffer input;
     const Buffer output;
-    if (!write_whole(input.file, request)) continue;
+    if (!write_whole(input.file, heading(getpid()).append(request))) continue;
     Child child(input, output);
     watch(child, what, control);
     if (child.succeeded()) return read_whole(output.file);
@@ -135,8 +141,11 @@ std::string call_child(std::string_view what, std::string_view request, const Ch
 
 void serve_as_child(const std::function<std::string(std::string_view)>& reply_to) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
-  lseek(STDIN_FILENO, 0, SEEK_END);  // See Child::memory_bytes().
-  std::_Exit(write_whole(STDOUT_FILENO, reply_to(read_whole(STDIN_FILENO))) ? 0 : 1);
+  const std::string expected = heading(getppid());
+  const std::string input = read_whole(STDIN_FILENO);
+  if (!input.starts_with(expected)) std::_Exit(1);
+  lseek(STDIN_FILENO, 0, SEEK_END);  // See Child::started().
+  std::_Exit(write_whole(STDOUT_FILENO, reply_to(std::string_view(input).substr(expected.size()))) ? 0 : 1);
 }
 
 }  // namespace ringcheck

@@ -1,11 +1,13 @@
 """No job holds up another or outlasts its cancel, whatever it does, and every node stops when told to."""
+import contextlib
 import os
 import signal
+import subprocess
 import time
 from pathlib import Path
 
 import pytest
-from local_cluster import ROOT, eventually, is_alive
+from local_cluster import RINGCHECK, ROOT, eventually, is_alive
 
 PORT = 25900
 LANES = ROOT / "examples" / "lanes.ring"
@@ -77,6 +79,18 @@ def test_a_variant_that_takes_too_much_memory_to_compile_is_incomplete(cluster, 
         assert job["verdict"] == "incomplete"
         assert "compiling the variant needs more than" in job["reason"]
     assert is_alive(pid)
+
+
+def test_a_child_that_is_still_starting_dies_with_its_parent(tmp_path):
+    with subprocess.Popen([RINGCHECK, "check", long_program(tmp_path, BRANCH)]) as parent:
+        while not (offspring := children(parent.pid)):
+            assert parent.poll() is None
+        parent.kill()
+    try:
+        eventually(lambda: not is_alive(int(offspring[0])), SOON_S)
+    finally:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(int(offspring[0]), signal.SIGKILL)
 
 
 def test_a_short_job_passes_a_long_one_which_then_goes_on(cluster):
