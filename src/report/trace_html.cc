@@ -29,6 +29,10 @@ bool takes_from_target(const Event& event) {
   return reads_memory(event.step.kind);
 }
 
+bool is_arrival(StepKind kind) {
+  return as_named_in_rows(kind) == StepKind::kAccept || kind == StepKind::kOvertake;
+}
+
 json page_event(const Event& event) {
   json updates = json::array();
   for (const auto& [cell, value] : event.updates) updates.push_back({cell, value});
@@ -43,7 +47,8 @@ json page_event(const Event& event) {
           {"to", index_or_null(event.to_lane)},
           {"where", page_place(event.where)},
           {"request", index_or_null(event.request)},
-          {"packet", event.packet},
+          {"arrives", is_arrival(event.step.kind)},
+          {"passed", event.passed},
           {"failed", event.failed},
           {"lost", event.lost},
           {"text", event.text},

@@ -25,7 +25,10 @@ bool post_feels(const Post& post, Weaker::Needs needs) {
          (needs == Weaker::kNotices && post.notice != kNone);
 }
 
-bool pair_feels(const Usage& usage, uint32_t pair, Weaker::Needs needs) {
+bool pair_feels(const Program& program, const Usage& usage, uint32_t pair, Weaker::Needs needs) {
+  if (needs == Weaker::kRelaxedWrites && program.queue_pairs[pair].placement == Placement::kAny) {
+    needs = Weaker::kWrites;
+  }
   const auto feels = [&](const Post* post) { return post_feels(*post, needs); };
   return std::ranges::any_of(usage.ends[2 * pair].posts, feels) ||
          std::ranges::any_of(usage.ends[2 * pair + 1].posts, feels);
@@ -98,7 +101,8 @@ std::map<std::string, std::string> weakenings_of(const Program& program) {
   const Usage usage = find_usage(program);
   for (uint32_t pair = 0; pair < program.queue_pairs.size(); ++pair) {
     for (const auto& row : kQueuePairSettings) {
-      if (pair_feels(usage, pair, row.weaker.needs)) add_if_weaker(all, row, program.queue_pairs[pair]);
+      if (pair_feels(program, usage, pair, row.weaker.needs))
+        add_if_weaker(all, row, program.queue_pairs[pair]);
     }
   }
   return all;

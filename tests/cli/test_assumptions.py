@@ -37,6 +37,7 @@ def test_each_setting_that_breaks_it_has_a_trace(tmp_path, engine):
                        status=0)
     assert result["verdict"] == "safe"
     assert verdicts(result).items() >= {"placement=any": "violation", "nic_failures=1": "violation",
+                                        "cpu=arm": "violation",
                                         "loss=1": "safe", "link_failures=1": "safe"}.items()
     broken = [item for item in result["weakenings"] if item["verdict"] == "violation"]
     assert len(list(tmp_path.iterdir())) == len(broken)
@@ -59,6 +60,24 @@ def test_what_cannot_apply_is_left_out():
     tried = verdicts(run_json("check", FLAGGED, "--assumptions", "-DCHECKED=false", "-Dfabric.placement=any",
                               "-Dfabric.loss=1", status=0)[0])
     assert "placement=any" not in tried and "loss=2" in tried
+
+
+def test_the_upgrade_line_is_an_assumption_too():
+    def tried(example, *defines):
+        command = ["check", ROOT / f"bench/wide-night/{example}.ring", *defines, "--assumptions"]
+        return verdicts(run_json(*command, status=0)[0])
+
+    assert tried("credit-ring")["frees=poll"] == "violation"
+    assert tried("shared-inbox")["atomics=any"] == "safe"
+    assert "arrival=any" not in tried("credit-ring")
+
+
+def test_arrival_is_weakened_only_where_placement_is_relaxed(tmp_path):
+    two_pairs = FLAGGED.read_text().replace("placement = word; }", "placement = any; arrival = ordered; }"
+                                            "\nqp other: tx <-> rx;")
+    (tmp_path / "a.ring").write_text(two_pairs)
+    result, = run_json("check", tmp_path / "a.ring", "-DCHECKED=false", "--assumptions", status=0)
+    assert verdicts(result)["arrival=any"] == "safe"
 
 
 def test_a_variant_that_is_not_safe_is_not_weakened():

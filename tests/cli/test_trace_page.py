@@ -73,10 +73,23 @@ def test_a_long_trace_draws_only_what_is_near(page):
     assert len(page.all(".wire.late")) == 1 and len(page.all("#diagram .event")) < 400
 
 
-def test_every_event_of_every_field_bug_can_be_shown(page):
+def test_a_stale_packet_is_drawn_to_its_arrival(page):
+    page.open(LITMUS / "stale-write-passes-new-write.ring")
+    assert len(page.all(".wire.late")) == 1 and page.all(".wire.flying") == []
+
+
+def test_the_places_that_unsignaled_requests_hold(page):
+    page.open(LITMUS / "unsignaled-writes-fill-the-queue.ring")
+    page.press(Keys.END)
+    assert "4, by unsignaled requests" in page.texts("#state .value")
+
+
+def test_every_event_of_every_known_violation_can_be_shown(page):
     step_through = """for (const next = document.getElementById("next"); !next.disabled;) next.click();
                       return document.getElementById("diagram").outerHTML;"""
-    for variant in [*ROOT.glob("tests/field-bugs/*.ring"), *LITMUS.glob("adapter-death-loses-*")]:
+    for variant in [*ROOT.glob("tests/field-bugs/*.ring"), *LITMUS.glob("*.ring")]:
+        if "// expect: violation" not in variant.read_text():
+            continue
         page.open(variant)
         drawing = page.browser.execute_script(step_through)
         assert "NaN" not in drawing and "undefined" not in drawing and page.all("#event .alarm"), variant

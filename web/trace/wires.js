@@ -23,14 +23,14 @@ export function findWires(trace) {
 
   trace.events.forEach((event, index) => {
     const number = event.request;
-    const arrives = event.kind === "accept" || event.kind === "overtake";
-    if (arrives) event.route = routes.get(number);
+    if (event.arrives) event.route = routes.get(number);
     if (event.kind === "transmit") {
       event.route = [event.lane, event.to];
       routes.set(number, event.route);
       flying.set(number, [...(flying.get(number) ?? []), index]);
-    } else if (arrives && flying.get(number)?.length) {
-      land(number, flying.get(number).shift(), index, event.late ? "late" : "packet", null);
+    } else if (event.arrives && flying.get(number)?.length) {
+      const [departure] = flying.get(number).splice(event.passed, 1);
+      land(number, departure, index, event.late ? "late" : "packet", null);
     } else if (event.kind === "acknowledge") {
       const [near, far] = routes.get(number);
       wires.push({style: "acknowledgement", arrives: true, from: {event: index, lane: far},

@@ -67,8 +67,12 @@ class Declarations {
              "use an invariant or an assert");
     }
     connect_completion_queues(program_);
-    for (const QueuePair& pair : program_.queue_pairs) {
+    for (QueuePair& pair : program_.queue_pairs) {
       if (pair.any_arrival && pair.placement != Placement::kAny) {
+        pair.any_arrival = false;
+        if (program_.variant.defines.contains("fabric.arrival")) {
+          continue;  // It is meant for those that can have it.
+        }
         refuse(globals_.find(pair.name.substr(0, pair.name.find('[')))->where,
                "'{}' has arrival = any, which places words as they come, so it needs placement = any",
                pair.name);

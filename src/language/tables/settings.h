@@ -15,7 +15,16 @@ inline constexpr std::string_view kSettingPrefix = "fabric.";
 
 // How `--assumptions` weakens a setting, and what a variant must have for that to matter.
 struct Weaker {
-  enum Needs : uint8_t { kLeftAlone, kLoadsOrStores, kFaults, kPosts, kWrites, kNotices, kAtomics };
+  enum Needs : uint8_t {
+    kLeftAlone,
+    kLoadsOrStores,
+    kFaults,
+    kPosts,
+    kWrites,
+    kRelaxedWrites,
+    kNotices,
+    kAtomics
+  };
   Needs needs = kLeftAlone;
   std::string_view choice;  // The weakest. A number gains one instead.
 };
@@ -85,7 +94,7 @@ inline constexpr std::array kQueuePairSettings = {
     Pair{.name = "unplaced", .field = kField<&QueuePair::unplaced>, .derived_fallback = usual_unplaced, .low = 1, .high = limits::kUnplaced},
     Pair{.name = "placement", .field = kField<&QueuePair::placement>, .kind = Pair::kChoice, .choices = {"message", "word", "any"}, .weaker = {Weaker::kWrites, "any"}},
     Pair{.name = "notice", .field = kField<&QueuePair::early_notice>, .kind = Pair::kChoice, .choices = {"ordered", "early"}, .weaker = {Weaker::kNotices, "early"}},
-    Pair{.name = "arrival", .field = kField<&QueuePair::any_arrival>, .kind = Pair::kChoice, .derived_fallback = usual_arrival, .first_fallback = kAlways<0>, .choices = {"ordered", "any"}},
+    Pair{.name = "arrival", .field = kField<&QueuePair::any_arrival>, .kind = Pair::kChoice, .derived_fallback = usual_arrival, .first_fallback = kAlways<0>, .choices = {"ordered", "any"}, .weaker = {Weaker::kRelaxedWrites, "any"}},
     Pair{.name = "atomics", .field = kField<&QueuePair::ordered_atomics>, .kind = Pair::kChoice, .first_fallback = kAlways<1>, .choices = {"any", "ordered"}, .weaker = {Weaker::kAtomics, "any"}},
     Pair{.name = "signaled", .field = kField<&QueuePair::signaled>, .kind = Pair::kFlag, .fallback = 1, .reported = false},
     Pair{.name = "reuse", .field = kField<&QueuePair::reuses>, .kind = Pair::kChoice, .choices = {"fresh", "same"}, .reported = false},

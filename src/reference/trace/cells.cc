@@ -143,6 +143,12 @@ std::vector<Cell> Cells::show_end(EndId id, const State& state) const {
   };
   add("send queue", numbers.requests, end.requests,
       [](const Request& request) { return name_of(request.verb); });
+  uint32_t held = end.unsignaled;
+  for (const Completion& completion : end.completions) {
+    held += completion.places - 1;
+  }
+  cells.push_back({Cell::kQueue, owner, "places still held",
+                   held == 0 ? "" : fmt::format("{}, by unsignaled requests", held)});
   const auto show_packet = [&](const Packet& packet) {
     return packet.is_mark()        ? "(has arrived)"
            : is_write(packet.verb) ? assigns(packet.address, packet.value)

@@ -116,12 +116,13 @@ void History::follow_end(const State& before, const State& after, uint32_t index
   Progress& progress = progress_[number - 1];
   switch (event.step.kind) {
     case StepKind::kTransmit:
-      event.packet = before.ends[id].requests[rules::next_to_transmit(before.ends[id])].transmitted;
       end.in_flight.push_back(number);
       break;
     case StepKind::kAccept:
     case StepKind::kOvertake:
-      event.packet = progress.accepted + progress.accepted_late;
+      for (uint32_t ahead = 0; ahead < event.step.which; ++ahead) {
+        event.passed += end.in_flight[ahead] == number && !before.ends[id].in_flight[ahead].arrived ? 1 : 0;
+      }
       if (event.step.kind == StepKind::kAccept || !before.ends[id].in_flight[event.step.which].notice) {
         ++(event.late ? progress.accepted_late : progress.accepted);
       }

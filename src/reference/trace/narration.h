@@ -68,7 +68,7 @@ struct Event {
   Location where;             // The statement; for the fabric's steps, the post. Line 0 if there is none.
   uint32_t queue_pair = kNone;
   uint32_t request = kNone;      // The number of the request that it concerns.
-  uint32_t packet = 0;           // Which of that request's packets, for kTransmit and kAccept.
+  uint32_t passed = 0;           // For kOvertake, how many packets of its own request it passes.
   std::vector<uint32_t> failed;  // The numbers of the requests that it turns into error completions.
   std::vector<uint32_t> lost;    // Those whose packets vanish, or whose words die with an adapter.
   std::string text;              // With the lane as its subject: "posts #2 fetch_add(link[0], rx.tail, 1)".
