@@ -12,6 +12,7 @@
 #include "merge/usage.h"
 #include "reference/checker/simulate.h"
 
+#include "report/weakenings.h"
 #include "report/words.h"
 
 namespace ringcheck {
@@ -131,10 +132,19 @@ json assumptions_json(const Program& program, const std::vector<bool>& reached) 
                  : program.cpu == Cpu::kArm
                      ? "the CPU orders like Arm, but no store passes a load"
                      : "the CPU is sequentially consistent, which is stronger than x86");
-  if (std::ranges::any_of(program.queue_pairs, &QueuePair::ordered_atomics)) {
-    list.push_back("with `atomics = ordered`, an atomic runs before later requests");
+  const std::map<std::string, std::string> weakenings = weakenings_of(program);
+  for (const auto& row : kQueuePairSettings) {
+    const bool is_felt = weakenings.contains(fmt::format("{}{}", kSettingPrefix, row.name));
+    if (is_felt && !row.weaker.assumed.empty()) list.push_back(row.weaker.assumed);
   }
-  list.push_back("without a pool, an end starts with `depth` receives, and `recv` posts one again");
+  if (program.old.post_is_fence) list.push_back("a post drains the store buffer");
+  if (has_step(program, Code::kRecv) && !program.old.receives_are_endless) {
+    list.push_back("without a pool, an end starts with `depth` receives, and `recv` posts one again");
+  }
+  if (any_instruction(
+          program, [](const auto& step) { return step.code == Code::kPost && is_flush(step.post.verb); })) {
+    list.push_back("a flush covers all earlier writes of its queue pair");
+  }
   if (std::ranges::any_of(program.queue_pairs, &QueuePair::reuses)) {
     list.push_back("a stale packet does not take the place of a new one");
   } else if (has_step(program, Code::kReset)) {

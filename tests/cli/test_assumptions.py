@@ -72,6 +72,17 @@ def test_the_upgrade_line_is_an_assumption_too():
     assert "arrival=any" not in tried("credit-ring")
 
 
+def test_a_result_assumes_only_what_the_variant_can_feel():
+    def assumed(file):
+        return "; ".join(run_json("check", ROOT / file, status=0)[0]["assumptions"])
+
+    assert "frees = ack" in assumed("bench/wide-night/shared-inbox.ring")
+    assert "atomics = ordered" in assumed("bench/wide-night/shared-inbox.ring")
+    assert "atomics" not in assumed("bench/wide-night/credit-ring.ring")
+    assert "notice = ordered" in assumed("examples/cursor-rewind.ring")
+    assert "frees" not in assumed("examples/cursor-rewind.ring")
+
+
 def test_arrival_is_weakened_only_where_placement_is_relaxed(tmp_path):
     two_pairs = FLAGGED.read_text().replace("placement = word; }", "placement = any; arrival = ordered; }"
                                             "\nqp other: tx <-> rx;")

@@ -26,7 +26,8 @@ struct Weaker {
     kAtomics
   };
   Needs needs = kLeftAlone;
-  std::string_view choice;  // The weakest. A number gains one instead.
+  std::string_view choice;   // The weakest. A number gains one instead.
+  std::string_view assumed;  // What a result says that it assumes, if the setting is stronger.
 };
 
 // `Owner` is the Program or the QueuePair that holds the value.
@@ -90,12 +91,16 @@ inline constexpr std::array kQueuePairSettings = {
     Pair{.name = "reliable", .field = kField<&QueuePair::reliable>, .kind = Pair::kFlag},
     Pair{.name = "depth", .field = kField<&QueuePair::depth>, .fallback = 4, .low = 1, .high = limits::kDepth},
     Pair{.name = "when_full", .field = kField<&QueuePair::overflows>, .kind = Pair::kChoice, .choices = {"wait", "overflow"}},
-    Pair{.name = "frees", .field = kField<&QueuePair::frees_on_ack>, .kind = Pair::kChoice, .first_fallback = kAlways<1>, .choices = {"poll", "ack"}, .weaker = {Weaker::kPosts, "poll"}},
+    Pair{.name = "frees", .field = kField<&QueuePair::frees_on_ack>, .kind = Pair::kChoice, .first_fallback = kAlways<1>, .choices = {"poll", "ack"}, .weaker = {Weaker::kPosts, "poll",
+         "with `frees = ack`, an unsignaled request frees its place when it is acknowledged"}},
     Pair{.name = "unplaced", .field = kField<&QueuePair::unplaced>, .derived_fallback = usual_unplaced, .low = 1, .high = limits::kUnplaced},
     Pair{.name = "placement", .field = kField<&QueuePair::placement>, .kind = Pair::kChoice, .choices = {"message", "word", "any"}, .weaker = {Weaker::kWrites, "any"}},
-    Pair{.name = "notice", .field = kField<&QueuePair::early_notice>, .kind = Pair::kChoice, .choices = {"ordered", "early"}, .weaker = {Weaker::kNotices, "early"}},
-    Pair{.name = "arrival", .field = kField<&QueuePair::any_arrival>, .kind = Pair::kChoice, .derived_fallback = usual_arrival, .first_fallback = kAlways<0>, .choices = {"ordered", "any"}, .weaker = {Weaker::kRelaxedWrites, "any"}},
-    Pair{.name = "atomics", .field = kField<&QueuePair::ordered_atomics>, .kind = Pair::kChoice, .first_fallback = kAlways<1>, .choices = {"any", "ordered"}, .weaker = {Weaker::kAtomics, "any"}},
+    Pair{.name = "notice", .field = kField<&QueuePair::early_notice>, .kind = Pair::kChoice, .choices = {"ordered", "early"}, .weaker = {Weaker::kNotices, "early",
+         "with `notice = ordered`, a notice comes after the data before it"}},
+    Pair{.name = "arrival", .field = kField<&QueuePair::any_arrival>, .kind = Pair::kChoice, .derived_fallback = usual_arrival, .first_fallback = kAlways<0>, .choices = {"ordered", "any"}, .weaker = {Weaker::kRelaxedWrites, "any",
+         "with `arrival = ordered`, a failure leaves no hole among the writes"}},
+    Pair{.name = "atomics", .field = kField<&QueuePair::ordered_atomics>, .kind = Pair::kChoice, .first_fallback = kAlways<1>, .choices = {"any", "ordered"}, .weaker = {Weaker::kAtomics, "any",
+         "with `atomics = ordered`, an atomic runs before later requests"}},
     Pair{.name = "signaled", .field = kField<&QueuePair::signaled>, .kind = Pair::kFlag, .fallback = 1, .reported = false},
     Pair{.name = "reuse", .field = kField<&QueuePair::reuses>, .kind = Pair::kChoice, .choices = {"fresh", "same"}, .reported = false},
     Pair{.name = "completions", .field = kField<&QueuePair::completions>, .kind = Pair::kNames, .reported = false},
