@@ -20,11 +20,12 @@ enum class ViolationKind : uint8_t {
   kFinal,
   kStuck,
   kOverrun,
+  kOwnership,
 };
 
-inline constexpr std::array<std::string_view, 12> kViolationNames = {
-    "duplicate", "skipped", "corrupt",   "assertion", "abort", "range",
-    "overflow",  "endless", "invariant", "final",     "stuck", "overrun"};
+inline constexpr std::array<std::string_view, 13> kViolationNames = {
+    "duplicate", "skipped",   "corrupt", "assertion", "abort",   "range",    "overflow",
+    "endless",   "invariant", "final",   "stuck",     "overrun", "ownership"};
 
 constexpr std::string_view name_of(ViolationKind kind) { return kViolationNames[static_cast<size_t>(kind)]; }
 

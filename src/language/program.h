@@ -113,6 +113,9 @@ struct QueuePair {
   uint64_t completions = 0;  // A bit for each of Program::completion_queues that it names.
 
   // Whether an unsignaled request keeps its place in the send queue until a later completion is polled.
+  // Under `ownership`, for each end: a thread can store to words that its requests lend to the adapter.
+  bool lends[2] = {false, false};
+
   bool holds_places() const { return overflows || !frees_on_ack; }
   // How many stale requests an end keeps, with each `imm` as one more. Those of one reset always fit.
   uint32_t most_stale() const { return 2 * depth; }
@@ -251,6 +254,7 @@ struct Program {
   uint32_t nic_failures = 0;
   Cpu cpu = Cpu::kTso;
   uint32_t stores = 0;
+  bool ownership = false;
 
   // Some thread has a `progress` statement, even one that constants switch off. Then no state is done, and
   // neither a delivery nor the end of a process is progress.
@@ -272,6 +276,7 @@ struct Program {
 
   const QueuePair& queue_pair_of(EndId end) const { return queue_pairs[end / 2]; }
   uint32_t host_of(EndId end) const { return queue_pair_of(end).hosts[end % 2]; }
+  bool lends(EndId end) const { return queue_pair_of(end).lends[end % 2]; }
   uint32_t ends() const { return static_cast<uint32_t>(queue_pairs.size() * 2); }
   // kNone if the end has a completion queue of its own.
   uint32_t completion_queue_of(EndId end) const {

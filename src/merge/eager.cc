@@ -25,7 +25,8 @@ bool unseen(const Program& program, const Usage& usage, const std::vector<bool>&
   // `final` is asked of states in which a service has yet to set the fabric going.
   const bool may_pause = program.threads[thread].is_service && !program.finals.empty();
   if (kInstructions[code].commutes != Commutes::kEagerly || instruction.in_guard ||
-      (may_pause && enables(code, kFabricSteps)) || writes_memory(program, code)) {
+      (may_pause && enables(code, kFabricSteps)) || writes_memory(program, code) ||
+      !contested_loans(program, usage, instruction).empty()) {
     return false;
   }
   if (reads_word(code) && usage.arrays[instruction.word.array].changes_under(thread)) {

@@ -146,6 +146,37 @@ std::vector<Pc> first_steps(const Thread& thread, Pc pc, uint32_t arm) {
   return at.code == Code::kChoose ? next_steps(thread, at.arms[arm], true) : std::vector{pc};
 }
 
+bool EndUsage::lends_array(uint32_t array) const {
+  return std::ranges::any_of(posts, [&](const Post* post) { return post->local.array == array; });
+}
+
+std::vector<EndId> contested_loans(const Program& program, const Usage& usage,
+                                   const Instruction& instruction) {
+  std::vector<EndId> ends;
+  for (EndId id = 0; program.ownership && id < program.ends(); ++id) {
+    const EndUsage& end = usage.ends[id];
+    const bool concerns =
+        is_on_end(instruction.code)
+            ? needs(instruction.code, kOfSendQueue) && std::ranges::count(instruction.pick.ids, id) != 0
+            : instruction.word.array != kNone && writes_word(instruction.code) &&
+                  end.lends_array(instruction.word.array);
+    if (!program.lends(id) || !concerns) {
+      continue;
+    }
+    ThreadSet threads = end.threads(&EndUse::disables, kOfSendQueue);
+    for (const Post* post : end.posts) {
+      if (post->local.array != kNone) {
+        threads.insert(usage.arrays[post->local.array].storers.begin(),
+                       usage.arrays[post->local.array].storers.end());
+      }
+    }
+    if (threads.size() > 1) {
+      ends.push_back(id);
+    }
+  }
+  return ends;
+}
+
 bool uses_completion_queue(const Program& program, const Instruction& instruction) {
   const Guards completion = of(Condition::kCompletion);
   return is_on_end(instruction.code) &&

@@ -40,6 +40,7 @@ struct EndUsage {
   bool resets() const { return !threads(&EndUse::disables, of(Condition::kInError)).empty(); }
   bool posts_any(bool (*kind)(Verb)) const;
   bool reads_source(uint32_t array) const;
+  bool lends_array(uint32_t array) const;
 };
 
 struct ArrayUsage {
@@ -62,6 +63,10 @@ struct Usage {
 };
 
 Usage find_usage(const Program& program);
+
+// The ends on which it matters to `ownership` whether this step comes before or after another thread's.
+std::vector<EndId> contested_loans(const Program& program, const Usage& usage,
+                                   const Instruction& instruction);
 
 // Whether the step can add to a shared completion queue, take from one or test one.
 bool uses_completion_queue(const Program& program, const Instruction& instruction);

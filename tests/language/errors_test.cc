@@ -52,6 +52,11 @@ TEST(Errors, InDeclarations) {
            {"fabric { loss = -1; }", "'loss' is -1, but must be at least 0"},
            {"fabric { stores = 0; }", "'stores' is 0, but must be at least 1"},
            {"fabric { cpu = true ? sc : power; }", "expected tso, sc or arm"},
+           {"fabric { ownership = true; frees = ack; } host h { mem w: bool; } host a { mem x: bool; } qp r: "
+            "h <-> a; process p on h "
+            "{ w = 1; "
+            "write_from(r, a.x, w, signaled = false); }",
+            "'ownership' needs frees = poll on 'r'"},
            {"proces p on a { }", "did you mean 'process'?"},
            {"const A = B; const B = 1;", "unknown name 'B'"},
            {"const A = 1;\nparam A = 2;", "'A' is already declared on line 1"},

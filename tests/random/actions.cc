@@ -22,7 +22,7 @@ Actions::Actions(World& world, bool uses_third_host)
       {&Actions::observe_test, 40, 3}, {&Actions::await_test, 20, 2}, {&Actions::close, 30, 2},
       {&Actions::settle, 30, 2}, {&Actions::switch_lane, 25, 2}, {&Actions::choose_value, 15, 1},
       {&Actions::branch, 45, 3}, {&Actions::choice, 35, 2}, {&Actions::repeat, 25, 2}, {&Actions::call, 15, 2},
-      {&Actions::use_array, 10, 2}, {&Actions::store_and_post, 20, 4}, {&Actions::half_fence, 25, 3}, {&Actions::cpu_atomic, 15, 3},
+      {&Actions::use_array, 10, 2}, {&Actions::store_and_post, 20, 4}, {&Actions::half_fence, 25, 3}, {&Actions::cpu_atomic, 15, 3}, {&Actions::refill, world.ownership ? 90 : 5, 5},
       {&Actions::deliver, 20, 2}, {&Actions::stop, 15, 1}}) {
     kinds_.insert(kinds_.end(), dice_.chance(percent) ? weight : 0, kind);
   }

@@ -72,6 +72,7 @@ class Actions {
   std::string post();
   std::string post_and_poll();
   std::string store_and_post();
+  std::string refill();
   std::string poll();
   std::string receive();
   std::string observe_test();

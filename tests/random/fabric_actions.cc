@@ -128,6 +128,17 @@ std::string Actions::store_and_post() {
                                               : post()});
 }
 
+// Stores to a word that this thread or another may have lent.
+std::string Actions::refill() {
+  const std::string pair = queue_pair();
+  const std::string word = changed_word_of(actor_->host);
+  ++actor_->unpolled[pair];
+  return fill(
+      "$1($2, $3, $4); $5 $6 = $7;",
+      {dice_.one_of({"read", "write_from"}), pair, changed_word_of(peer(pair)), word,
+       dice_.chance(80) ? poll() : "", dice_.chance(70) ? word : changed_word_of(actor_->host), value()});
+}
+
 std::string Actions::post_and_poll() {
   const std::string pair = queue_pair();
   return fill("$1 $2", {post_on(pair, true), take_completion(pair)});

@@ -76,6 +76,7 @@ World::World(Dice& source) : dice(source) {
   }
   cpu = dice.one_of({" cpu = sc;", " cpu = sc;", " stores = 1;", " stores = 3;", "", "", " cpu = arm;",
                      " cpu = arm; stores = 1;"});
+  ownership = dice.chance(15);
   const auto declare = [&](const std::string& name, std::string_view head, char first, char second,
                            int reliable) {
     if (dice.chance(30)) {
@@ -115,9 +116,9 @@ std::string World::render(const std::vector<std::string>& endings, const std::st
   for (const auto& [name, declaration] : queue_pairs) {
     links += mentions(threads, name) ? declaration : "";
   }
-  std::string text =
-      fmt::format("param LANES = {};\nfabric {{ loss = {}; link_failures = {}; nic_failures = {};{} }}\n",
-                  lanes, loss, link_failures, nic_failures, cpu);
+  std::string text = fmt::format(
+      "param LANES = {};\nfabric {{ loss = {}; link_failures = {}; nic_failures = {};{} }}\n", lanes, loss,
+      link_failures, nic_failures, cpu + (ownership && !mentions(links, "ack") ? " ownership = true;" : ""));
   for (const std::string host : {"a", "b", "d"}) {
     if (!mentions(links + threads, host)) {
       continue;

@@ -50,6 +50,7 @@ struct World {
   int messages = 0;  // Of the stream `out`.
   bool unordered = false;
   std::string cpu;
+  bool ownership = false;
   std::map<std::string, std::string> queue_pairs;  // Each declaration, by name.
   std::map<std::string, std::string> types;        // Of each word: "a.x".
   std::string resources;                           // Declarations that come before the queue pairs.

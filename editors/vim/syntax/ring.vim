@@ -15,7 +15,7 @@ syntax keyword ringConstant true false OK RETRY_EXC FLUSHED
 syntax match ringStatement '\v(^|[;{}])\s*\zs(progress|load_fence|store_fence)\ze\s*;'
 syntax match ringCall '\v<(write|write_from|read|fetch_add|compare_swap|cpu_fetch_add|cpu_compare_swap|flush|send|poll|recv|close|reset|settle)\ze\s*\('
 syntax match ringCall '\v<(has_completion|has_notice|has_room|failed|drained|deliver|assert|any|min|max)\ze\s*\('
-syntax match ringSetting '\v<(loss|link_failures|nic_failures|cpu|stores|path|reliable|depth)\ze\s*\=\=@!'
+syntax match ringSetting '\v<(loss|link_failures|nic_failures|cpu|stores|ownership|path|reliable|depth)\ze\s*\=\=@!'
 syntax match ringSetting '\v<(when_full|placement|notice|signaled|fence|id|imm|words)\ze\s*\=\=@!'
 syntax match ringSetting '\v<(frees|unplaced|atomics|arrival|receives|rnr)\ze\s*\=\=@!'
 syntax match ringConstant '\v<(poll|ack|fail)\ze\s*;'

@@ -53,6 +53,10 @@ void add_thread_step(const Plan& plan, uint32_t thread, Pc pc, Footprint& footpr
   if (writes_memory(plan.program, at.code)) {
     add_span(plan, at.word, 1, footprint.writes);
   }
+  for (const EndId end : contested_loans(plan.program, plan.usage, at)) {
+    footprint.ends.insert(end);
+    footprint.reaches.insert(end / 2);
+  }
   if (is_on_stream(at.code)) {
     footprint.streams.insert(at.pick.ids.begin(), at.pick.ids.end());
     return;

@@ -62,6 +62,11 @@ class DirectionCode {
   Value try_overtake(Value word);
   void place_unordered(Value choice);
 
+  // Ownership (direction_loans.cc). These write nothing unless the end lends.
+  void lend(const Post& post, Value local) const;
+  void end_loans() const;  // Of the requests whose places have been freed.
+  void check_store(uint32_t array, Value index) const;
+
   // Errors (direction_errors.cc).
   void requester_fails(int64_t first_status);
   void responder_fails() const;

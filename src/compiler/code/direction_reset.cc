@@ -66,6 +66,7 @@ void DirectionCode::requester_resets() {
                   [&](Value index) { state_.unexecuted.set(code_, index, Part::kStale, 1); });
   state_.requests.truncate(code_, 0);
   clear_completions();
+  end_loans();
   leave_completion_queue(codegen_, end_);
   for (const Column* column : {&state_.accepted, &state_.answered, &state_.error, &state_.severed}) {
     column->set(code_, 0);

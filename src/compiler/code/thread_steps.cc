@@ -44,9 +44,18 @@ void ThreadWriter::write_load(const Instruction& at) const {
   set(at.variable, loaded);
 }
 
+void ThreadWriter::check_ownership(const Instruction& at) const {
+  for (EndId end = 0; end < directions_.size(); ++end) {
+    if (codegen_.program.lends(end)) {
+      directions_[end].check_store(at.word.array, value(at.word.index));
+    }
+  }
+}
+
 void ThreadWriter::write_cpu_atomic(Pc pc) const {
   const Instruction& at = thread_.code[pc];
   wait_if(state_.stores.size(code_), pc);
+  check_ownership(at);
   const uint32_t array = at.word.array;
   const Value index = value(at.word.index);
   const Value old = codegen_.layout.memory[array].get(code_, index);
@@ -67,11 +76,13 @@ void ThreadWriter::write_cpu_atomic(Pc pc) const {
 void ThreadWriter::write_store(Pc pc) const {
   const Instruction& at = thread_.code[pc];
   if (codegen_.program.cpu == Cpu::kSc) {
+    check_ownership(at);
     return codegen_.layout.memory[at.word.array].set(code_, value(at.word.index), value(at.value));
   }
   const Value full = state_.stores.size(code_) >= codegen_.program.stores;
   code_.reach_if(full, Points::kStoresFull);
   wait_if(full, pc);
+  check_ownership(at);
   buffer_.store(at.word.array, value(at.word.index), value(at.value));
 }
 
@@ -115,6 +126,7 @@ void ThreadWriter::write_post(Pc pc, EndId end) const {
     Value& data = values[&post.values[word]];
     data = codegen_.fit(data, Range(from.low, from.high), codegen_.program.arrays[post.remote.array].type);
   }
+  direction.lend(post, value(post.local.index));
   buffer_.post(pc, end, direction, values);
   const bool eager = codegen_.plan.directions[end].timing == Timing::kEager;
   wake((eager ? direction.wake_self() : 0) | direction.wake_senders(id_));
@@ -125,6 +137,7 @@ void ThreadWriter::write_poll(Pc pc, EndId end) const {
   force(pc, end, [&] { return direction.has_completion(); });
   wait_if(!direction.has_completion(), pc);
   const auto [status, id] = direction.take_completion();
+  direction.end_loans();
   set(thread_.code[pc].variable, status);
   set(thread_.code[pc].id_variable, id);
   if (const Pick& pick = thread_.code[pc].pick; pick.completion_queue != kNone) {

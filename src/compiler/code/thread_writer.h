@@ -29,6 +29,7 @@ class ThreadWriter {
   void wait_if(Value blocked, Pc pc) const;
   void force(Pc pc, EndId end, const std::function<Value()>& ready) const;
 
+  void check_ownership(const Instruction& at) const;
   void write_load(const Instruction& at) const;
   void write_cpu_atomic(Pc pc) const;
   void write_store(Pc pc) const;

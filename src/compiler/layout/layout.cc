@@ -82,6 +82,18 @@ uint32_t add_dues(const Plan& plan, EndId end, const Post& post, DirectionLayout
   return due == Due::kSample ? post.words : 1;
 }
 
+void lay_out_loans(const Plan& plan, EndId end, DirectionLayout& layout, Packer& packer, size_t component) {
+  layout.loans.range(Part::kPlaces) = Range(0, 0);
+  for (const Post* post : plan.usage.ends[end].posts) {
+    if (post->local.array != kNone) {
+      layout.lent.add(plan.program, post->local.array);
+      layout.loans.range(Part::kPlaces).include(0, post->words);
+    }
+  }
+  layout.loans.range(Part::kLocal) = layout.lent.range();
+  layout.loans.lay_out(plan.program.queue_pair_of(end).depth, packer, component);
+}
+
 void lay_out_direction(const Plan& plan, EndId end, DirectionLayout& layout, Packer& packer,
                        size_t component) {
   const QueuePair& queue_pair = plan.program.queue_pair_of(end);
@@ -163,6 +175,9 @@ void lay_out_direction(const Plan& plan, EndId end, DirectionLayout& layout, Pac
   counter(layout.first_failure, can_fail && depth > 0 ? 1 : 0);
   counter(layout.unsignaled, holds_places ? depth : 0);
   counter(layout.places, depth);
+  if (plan.program.lends(end)) {
+    lay_out_loans(plan, end, layout, packer, component);
+  }
 }
 
 bool can_rest(const Plan& plan, uint32_t thread, Pc pc) {

@@ -110,6 +110,9 @@ struct DirectionLayout {
   AddressSpace sources;
   AddressSpace sampled;  // Of reads.
   AddressSpace results;
+
+  Queue loans;  // One for each place, if the end lends: kPlaces words from kLocal.
+  AddressSpace lent;
 };
 
 // The posts in one thread's store buffer.

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <set>
 
 #include "language/evaluate.h"
 #include "language/limits.h"
@@ -10,6 +11,35 @@
 
 namespace ringcheck::language {
 namespace {
+
+// Loans are counted by the places of the send queue, so a request must keep its place until it is polled.
+void find_lending_ends(Program& program) {
+  std::set<uint32_t> stored;
+  std::vector<const Instruction*> posts;
+  for (const Thread& thread : program.threads) {
+    for (const Instruction& at : thread.code) {
+      if (at.code == Code::kPost) {
+        posts.push_back(&at);
+      } else if (at.word.array != kNone && writes_word(at.code)) {
+        stored.insert(at.word.array);
+      }
+    }
+  }
+  for (const Instruction* at : posts) {
+    for (const EndId end : at->pick.ids) {
+      program.queue_pairs[end / 2].lends[end % 2] |= stored.contains(at->post.local.array);
+    }
+  }
+  for (const Instruction* at : posts) {
+    for (const EndId end : at->pick.ids) {
+      const QueuePair& pair = program.queue_pair_of(end);
+      if (program.lends(end) && !pair.holds_places() && program.exprs[at->post.signaled].range.low == 0) {
+        refuse(at->where, "this post can be unsignaled, so 'ownership' needs frees = poll on '{}'",
+               pair.name);
+      }
+    }
+  }
+}
 
 class Declarations {
  public:
@@ -77,6 +107,10 @@ class Declarations {
                "'{}' has arrival = any, which places words as they come, so it needs placement = any",
                pair.name);
       }
+    }
+
+    if (program_.ownership) {
+      find_lending_ends(program_);
     }
     std::vector<int64_t>& paths = program_.paths;
     std::ranges::transform(program_.queue_pairs, std::back_inserter(paths), &QueuePair::path_number);

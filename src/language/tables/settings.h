@@ -84,6 +84,7 @@ inline constexpr std::array kFabricSettings = {
     Fabric{.name = "nic_failures", .field = kField<&Program::nic_failures>, .low = 0, .high = limits::kFaults, .weaker = {Weaker::kFaults}},
     Fabric{.name = "cpu", .field = kField<&Program::cpu>, .kind = Fabric::kChoice, .choices = {"tso", "sc", "arm"}, .weaker = {Weaker::kLoadsOrStores, "arm"}},
     Fabric{.name = "stores", .field = kField<&Program::stores>, .fallback = 2, .low = 1, .high = limits::kStores},
+    Fabric{.name = "ownership", .field = kField<&Program::ownership>, .kind = Fabric::kFlag, .reported = false},
 };
 
 inline constexpr std::array kQueuePairSettings = {

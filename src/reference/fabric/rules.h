@@ -53,6 +53,11 @@ void run_locals(Move& move, uint32_t thread);
 bool can_commit(const Program& program, const ThreadState& thread, uint32_t store);
 void commit_store(Move& move, uint32_t thread, uint32_t store);
 
+// A violation if the thread's next step stores to a word that is lent.
+void check_ownership(Move& move, uint32_t thread);
+// Ends the loans of the requests whose places have been freed.
+void end_loans(Move& move);
+
 // Loads under `arm`, in stale_rules.cc. The value in memory has the age 0, the one before it 1, and so on.
 uint32_t greatest_age(const ThreadState& thread, uint32_t address);
 // Gives the value of that age, and forgets all older ones.

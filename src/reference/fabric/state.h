@@ -85,6 +85,13 @@ struct Completion {
   bool operator==(const Completion&) const = default;
 };
 
+// Under `ownership`: the local words of one request, which no thread may store to.
+struct Loan {
+  uint32_t first = 0;
+  uint32_t words = 0;
+  bool operator==(const Loan&) const = default;
+};
+
 struct EndState {
   bool error = false;
   // As a requester. The send queue is `completions`, then `unsignaled` places, then `requests`.
@@ -102,6 +109,7 @@ struct EndState {
   bool rejoining = false;     // It has reset, and its peer has yet to.
   bool severed = false;       // Its peer has reset, and forgotten an atomic that a request still waits for.
   uint32_t answered = 0;      // So many of its oldest reads, atomics and flushes no longer hold up a fence.
+  std::vector<Loan> loans;    // One for each place that is taken in the send queue, if the end lends.
   bool operator==(const EndState&) const = default;
 };
 

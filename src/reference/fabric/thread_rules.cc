@@ -36,8 +36,10 @@ class ThreadRun {
         self_(move.state.threads[thread]) {}
 
   void take_step(uint32_t which) {
+    check_ownership(move_, index_);
     const Pc next = run(thread_.code[self_.pc], which);
     update_completion_queues(move_);
+    end_loans(move_);
     if (move_.outcome.ok()) {
       self_.pc = next;
       run_locals();
@@ -251,6 +253,9 @@ class ThreadRun {
     Request request = make_request(at);
     if (!move_.outcome.ok()) {
       return;
+    }
+    if (move_.program.lends(id)) {
+      end.loans.push_back({request.local, at.post.local.array == kNone ? 0 : at.post.words});
     }
     if (self_.stores.empty()) {
       return join_send_queue(end, std::move(request));

@@ -73,6 +73,10 @@ class KeyWriter {
       put(state_.ends[end].error, state_.ends[end].rejoining, state_.ends[end].severed);
       put_stale(state_.ends[end]);
       put_all(state_.ends[end].notices);
+      put(state_.ends[end].loans.size());
+      for (const Loan& loan : state_.ends[end].loans) {
+        put(loan.first, loan.words);
+      }
       put_completions(end);
       put_requests(end);
       put_items(end);

@@ -169,6 +169,15 @@ std::vector<Cell> Cells::show_end(EndId id, const State& state) const {
                                             : assigns(pending.address, pending.value);
   });
   add("notices", numbers.notices, end.notices, [](int64_t value) { return fmt::format("notice {}", value); });
+  if (fabric_.program().lends(id)) {
+    cells.push_back({Cell::kQueue, owner, "lent words", listed(end.loans.size(), [&](size_t index) {
+                       const auto [first, words] = end.loans[index];
+                       return words == 0
+                                  ? "-"
+                                  : word_name(fabric_, first) +
+                                        (words > 1 ? " to " + word_name(fabric_, first + words - 1) : "");
+                     })});
+  }
   return cells;
 }
 
