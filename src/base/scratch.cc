@@ -11,7 +11,8 @@ namespace {
 
 class UnlinkedFile final : public ScratchFile {
  public:
-  UnlinkedFile(const std::filesystem::path& folder, DiskQuota& quota) : quota_(quota) {
+  UnlinkedFile(const std::filesystem::path& folder, DiskQuota& quota, Scratch& scratch)
+      : quota_(quota), scratch_(scratch) {
     std::string name = folder / "ringcheck-scratch-XXXXXX";
     file_ = mkostemp(name.data(), O_CLOEXEC);
     if (file_ >= 0) unlink(name.c_str());
@@ -27,7 +28,10 @@ class UnlinkedFile final : public ScratchFile {
       if (!quota_.take(end - size_bytes_)) return false;
       size_bytes_ = end;
     }
-    return pwrite(file_, bytes.data(), bytes.size(), static_cast<off_t>(offset)) == std::ssize(bytes);
+    if (pwrite(file_, bytes.data(), bytes.size(), static_cast<off_t>(offset)) == std::ssize(bytes))
+      return true;
+    ++scratch_.failed_writes;
+    return false;
   }
 
   bool read(uint64_t offset, std::span<char> bytes) override {
@@ -40,6 +44,7 @@ class UnlinkedFile final : public ScratchFile {
 
  private:
   DiskQuota& quota_;
+  Scratch& scratch_;
   int file_ = -1;
   uint64_t size_bytes_ = 0;
 };
@@ -48,7 +53,9 @@ class FolderScratch final : public Scratch {
  public:
   FolderScratch(std::filesystem::path folder, DiskQuota& quota) : folder_(std::move(folder)), quota_(quota) {}
 
-  std::unique_ptr<ScratchFile> create() override { return std::make_unique<UnlinkedFile>(folder_, quota_); }
+  std::unique_ptr<ScratchFile> create() override {
+    return std::make_unique<UnlinkedFile>(folder_, quota_, *this);
+  }
   uint64_t capacity_bytes() const override { return quota_.limit_bytes(); }
 
  private:

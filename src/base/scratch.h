@@ -29,6 +29,9 @@ class Scratch {
   virtual std::unique_ptr<ScratchFile> create() = 0;
   // What all the files together may hold, at best.
   virtual uint64_t capacity_bytes() const = 0;
+
+  // Writes that the disk refused though they were within that.
+  std::atomic<uint64_t> failed_writes = 0;
 };
 
 // A limit on disk that all of a process's files share. Thread-safe.

@@ -31,6 +31,14 @@ bool drop_logs(State& state, WorkerEntry& worker) {
   return true;
 }
 
+// A disk that something else has filled says nothing of the job's size, so it is waited for like a worker.
+bool awaits_disk(const State& state, JobEntry& job) {
+  if (std::ranges::none_of(job.members, [](const auto& member) { return member.worker->disk_failing; }))
+    return false;
+  job.disk_failed_ms = job.disk_failed_ms.value_or(state.now_ms);
+  return state.now_ms - *job.disk_failed_ms < kPatienceMsPerAbsentWorker;
+}
+
 void take_shortage(State& state, JobEntry& job) {
   const auto size = static_cast<uint32_t>(std::ranges::count(job.members, false, &MemberEntry::leaving));
   const uint32_t fixed = job.spec->workers;
@@ -40,7 +48,7 @@ void take_shortage(State& state, JobEntry& job) {
   }
   job.note.too_few = std::max(job.note.too_few, size);
   if (size < (fixed > 0 ? std::min(fixed, state.in_service) : state.in_service)) return;
-  if (!std::exchange(job.retried_room, true)) {
+  if (awaits_disk(state, job) || !std::exchange(job.retried_room, true)) {
     state.host.log(fmt::format("job {} is out of room on {} worker(s), and tries once more", job.id(), size));
     for (const MemberEntry& member : job.members) {
       while (drop_logs(state, *member.worker)) {

@@ -48,8 +48,9 @@ struct TaskReport {
 struct Report {
   uint64_t orders_seen = 0;  // Start, Assign, Stop and Forget, since the Hello.
   std::vector<TaskReport> tasks;
-  std::vector<JobId> logs;  // Jobs that it does not run, but of which it holds logs or a result.
-  uint64_t disk_bytes = 0;  // For all jobs together.
+  std::vector<JobId> logs;    // Jobs that it does not run, but of which it holds logs or a result.
+  uint64_t disk_bytes = 0;    // For all jobs together.
+  bool disk_failing = false;  // It has lately refused overflow that was within the worker's limit.
 };
 
 struct Hello {

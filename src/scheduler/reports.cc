@@ -49,6 +49,7 @@ void take_progress(State& state, JobEntry& job, const MemberStatus& status) {
     note.crashes = 0;
     note.deaths.clear();
     job.retried_room = false;
+    job.disk_failed_ms.reset();
     job.evictions = 0;
     if (status.term == job.term && !job.changed) state.forget_holders(job);
   }
@@ -156,6 +157,7 @@ void take_report(State& state, WorkerEntry& worker, const Report& report) {
   if (report.orders_seen < worker.last_stop) return;
   worker.memory_bytes = 0;
   worker.disk_bytes = report.disk_bytes;
+  worker.disk_failing = report.disk_failing;
   for (const TaskReport& task : report.tasks) {
     worker.memory_bytes += task.status.memory_bytes;
     take_task(state, worker, task);

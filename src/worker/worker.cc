@@ -14,6 +14,8 @@ constexpr uint64_t kLeaderReportUs = 250'000;
 constexpr uint64_t kReportUs = 1'000'000;
 // A wiped cluster counts its tokens from the start again, so an old one is not refused for ever.
 constexpr uint64_t kFenceUs = 15'000'000;
+// Long enough for the scheduler to hear of a shortage that followed from a failed write.
+constexpr uint64_t kDiskFailingUs = 10'000'000;
 
 // Whether the scheduler would act on the difference.
 bool is_news(const TaskReport& now, const TaskReport& before) {
@@ -124,6 +126,8 @@ bool Worker::work() {
   if (host_.now_us() - checked_us_ >= kReviewUs) {
     checked_us_ = host_.now_us();
     for (const auto& [job, task] : tasks_) task->review();
+    if (Scratch* scratch = host_.scratch(); scratch != nullptr && scratch->failed_writes.exchange(0) > 0)
+      disk_failing_until_us_ = checked_us_ + kDiskFailingUs;
     report_if_due();
   }
   return more;
@@ -134,7 +138,7 @@ void Worker::report_if_due() {
   Report now = report();
   const bool leads = std::ranges::any_of(now.tasks, &TaskReport::leader);
   const bool same = std::ranges::equal(now.tasks, reported_.tasks, std::not_fn(is_news));
-  if (same && now.orders_seen == reported_.orders_seen &&
+  if (same && now.orders_seen == reported_.orders_seen && now.disk_failing == reported_.disk_failing &&
       checked_us_ < reported_us_ + (leads ? kLeaderReportUs : kReportUs)) {
     return;
   }
@@ -144,7 +148,9 @@ void Worker::report_if_due() {
 }
 
 Report Worker::report() const {
-  Report report{.orders_seen = orders_seen_, .disk_bytes = host_.used_disk_bytes()};
+  Report report{.orders_seen = orders_seen_,
+                .disk_bytes = host_.used_disk_bytes(),
+                .disk_failing = checked_us_ < disk_failing_until_us_};
   for (const auto& [job, task] : tasks_) report.tasks.push_back(task->report());
   for (const JobId job : logs_) {
     if (!tasks_.contains(job)) report.logs.push_back(job);

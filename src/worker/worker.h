@@ -118,6 +118,7 @@ class Worker {
   uint64_t detached_us_ = 0;
   uint64_t orders_seen_ = 0;
   uint64_t checked_us_ = 0;
+  uint64_t disk_failing_until_us_ = 0;
   uint64_t reported_us_ = 0;
   Report reported_;
   uint64_t turn_ = 0;  // Of the task that worked last.

@@ -3,6 +3,7 @@ import ctypes
 import json
 import os
 import re
+import resource
 import shutil
 import signal
 import socket
@@ -51,7 +52,9 @@ def finish(cluster, job):
 
 def start_worker(cluster, program, *flags, file=None):
     command = [program, "worker", "--cluster", file or cluster.file, "--port", "0", *flags]
-    cluster.children.append(subprocess.Popen(command, stderr=subprocess.PIPE, text=True))
+    # Like Python, it ignores SIGXFSZ.
+    cluster.children.append(subprocess.Popen(command, stderr=subprocess.PIPE, text=True,
+                                             restore_signals=False))
     return cluster.children[-1]
 
 
@@ -197,6 +200,24 @@ def test_a_job_too_big_for_the_workers_is_incomplete(start_cluster, tmp_path):
     assert job["verdict"] == "incomplete"
     assert "does not fit in the memory" in job["reason"] and "of the 2 registered" in job["reason"]
     assert all(peak_bytes(worker.pid) <= 256 << 20 for worker in pair)
+
+
+def test_a_disk_that_refuses_overflow_for_a_while_ends_no_job(start_cluster, tmp_path):
+    """The limit on the size of a file stands in for a disk that something else has filled."""
+    small = start_cluster(0, port_offset=20)
+    worker = start_worker(small, RINGCHECK, "--dir", tmp_path, "--memory", "256M")
+    resource.prlimit(worker.pid, resource.RLIMIT_FSIZE, (4 << 20, resource.RLIM_INFINITY))
+    [job] = small.jobs("submit", ROOT / "bench/wide-night/standby-replay.ring", "-DSLOTS=6", "-DWORDS=3",
+                       "-DWINDOW=4", "-DMESSAGES=14", "-DBUG=NO_CLOSE")
+
+    def tries():
+        return sum(log.read_text().count("is out of room") for log in small.dir.glob("logs/coordinator-*"))
+
+    eventually(lambda: tries() >= 3 or small.call(0, f"/jobs/{job['job']}")["verdict"], 300)
+    resource.prlimit(worker.pid, resource.RLIMIT_FSIZE, (resource.RLIM_INFINITY,) * 2)
+    [result] = small.jobs("wait", job["job"])
+    assert result["verdict"] == "violation", result["reason"]
+    assert tries() >= 3
 
 
 def test_a_worker_of_another_build_gets_no_work(cluster, tmp_path):

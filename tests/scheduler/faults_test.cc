@@ -264,6 +264,19 @@ TEST(Fit, RunningOutOfRoomOnceDoesNotEndAJob) {
   EXPECT_EQ(fleet.searches[job].result, "safe");
 }
 
+TEST(Fit, ADiskThatIsFullEndsAJobOnlyIfItStaysSo) {
+  for (const int full_s : {100, 140}) {
+    ModelFleet fleet(3);
+    const JobId job = fleet.submit({.states = 5e8, .workers = 3, .levels = 1});
+    fleet.run_for(5);
+    fleet.nodes[0].disk_failing = true;
+    fleet.run_until([&] { return !(fleet.searches[job].job.lopsided = true); }, full_s);
+    fleet.searches[job].job.lopsided = fleet.nodes[0].disk_failing = false;
+    ASSERT_TRUE(fleet.finish(200));
+    EXPECT_THAT(*fleet.searches[job].result, testing::HasSubstr(full_s < 120 ? "safe" : "does not fit"));
+  }
+}
+
 void inject_fault(ModelFleet& fleet, std::mt19937& random) {
   const size_t node = random() % fleet.nodes.size();
   switch (random() % 8) {

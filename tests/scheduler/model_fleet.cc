@@ -271,7 +271,7 @@ void ModelFleet::advance(JobId id, const Group& group, size_t leader) {
 
 Report ModelFleet::report_of(size_t index) {
   const Node& node = nodes[index];
-  Report report{.orders_seen = node.orders_seen};
+  Report report{.orders_seen = node.orders_seen, .disk_failing = node.disk_failing};
   for (const auto& [id, run] : node.tasks) {
     const Search& search = searches.at(id);
     const Group& group = *run.group;

@@ -41,6 +41,7 @@ class ModelFleet final : private SchedulerHost, private SchedulerStore {
     LinkId link = 0;
     bool alive = true;
     bool audible = true;  // To the scheduler, both ways.
+    bool disk_failing = false;
     uint64_t orders_seen = 0;
     int64_t reported_ms = 0;
     std::map<JobId, Task> tasks;
