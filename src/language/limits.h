@@ -17,6 +17,7 @@ inline constexpr int64_t kThreads = 256;
 inline constexpr int64_t kQueuePairs = 256;
 inline constexpr int64_t kStreams = 256;
 inline constexpr int64_t kCompletionQueues = 64;
+inline constexpr int64_t kRegions = 64;
 inline constexpr int64_t kElements = 16'384;  // Words of all hosts; and elements of all `var` arrays.
 inline constexpr int64_t kSpanWords = 64;
 inline constexpr int64_t kDepth = 255;

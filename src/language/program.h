@@ -83,6 +83,7 @@ struct Array {
   std::vector<uint32_t> shape;  // The dimensions as declared; empty for a single word.
   Type type;
   int64_t initial = 0;
+  uint32_t region = kNone;
 };
 
 // The values of settings are in the order of their rows' choices, in tables/settings.h.
@@ -117,7 +118,7 @@ struct QueuePair {
   bool lends[2] = {false, false};
 
   bool holds_places() const { return overflows || !frees_on_ack; }
-  // How many stale requests an end keeps, with each `imm` as one more. Those of one reset always fit.
+  // A reset adds to older stale requests only up to this many, with each `imm` as one more.
   uint32_t most_stale() const { return 2 * depth; }
 };
 
@@ -127,6 +128,14 @@ struct CompletionQueue {
   uint32_t host = 0;
   uint32_t size = 0;
   std::vector<EndId> ends;  // Ascending.
+};
+
+// Arrays that share a key. As in a real key, only the lowest 8 bits can change.
+struct Region {
+  static constexpr int64_t kKeys = 256;
+  std::string name;
+  uint32_t host = 0;
+  bool revocable = false;  // Some statement revokes it.
 };
 
 struct Stream {
@@ -166,6 +175,8 @@ struct Post {
   ExprId signaled = kNone;     // These three are always set; the first two give 0 or 1.
   ExprId fence = kNone;
   ExprId id = kNone;
+  ExprId key = kNone;       // Below Region::kKeys. Set if `remote` lies in a region.
+  uint32_t region = kNone;  // That one; or the one that a `send` revokes.
 };
 
 using Pc = uint32_t;  // Index in Thread::code.
@@ -266,6 +277,7 @@ struct Program {
   std::vector<int64_t> paths;  // The path numbers in use, ascending.
   std::vector<QueuePair> queue_pairs;
   std::vector<CompletionQueue> completion_queues;
+  std::vector<Region> regions;
   std::vector<Stream> streams;
   std::vector<Thread> threads;
   std::vector<Expr> exprs;

@@ -13,7 +13,7 @@ void for_each_operand(AnInstruction& instruction, Visit visit) {
   auto& post = instruction.post;
   for (auto* operand : {&instruction.pick.index, &instruction.word.index, &instruction.index,
                         &instruction.value, &instruction.last, &post.remote.index, &post.local.index,
-                        &post.notice, &post.signaled, &post.fence, &post.id}) {
+                        &post.notice, &post.signaled, &post.fence, &post.id, &post.key}) {
     if (*operand != kNone) {
       visit(*operand);
     }

@@ -36,6 +36,8 @@ enum class ActionKind : uint8_t {
   kLoseStale,
   kOvertake,  // Choice: which of the words that have yet to be accepted.
   kAnswer,
+  kDeny,  // Choice: as its literal step.
+  kGetDenial,
 };
 
 inline constexpr uint32_t kPerAge = 512;
@@ -83,6 +85,8 @@ constexpr ActionRow action_row(ActionKind kind) {
     case ActionKind::kLoseStale: return like(StepKind::kLoseStale, kOffItsQueuePair);
     case ActionKind::kOvertake: return like(StepKind::kOvertake, kOffItsQueuePair, ActionRow::kWithTiming);
     case ActionKind::kAnswer: return like(StepKind::kAnswer, kOffItsQueuePair);
+    case ActionKind::kDeny: return like(StepKind::kDeny, kNever);
+    case ActionKind::kGetDenial: return like(StepKind::kGetDenial, kOffItsQueuePair);
   }
   return {};
 }

@@ -15,6 +15,7 @@ std::vector<bool> find_failing_ends(const Program& program, const Usage& usage) 
   const auto by_itself = [&](EndId end) {
     const bool times_out = program.loss + program.link_failures > 0 && !usage.ends[end].posts.empty();
     return !usage.ends[end].threads(&EndUse::enables, of(Condition::kInError)).empty() ||
+           usage.ends[peer_of(end)].posts_keys() ||
            (!program.queue_pair_of(end).reliable && (program.nic_failures > 0 || times_out));
   };
   std::vector<bool> can_fail(program.ends());
@@ -58,7 +59,8 @@ Direction plan_direction(const Plan& plan, EndId end, bool may_be_lazy) {
     direction.timing = Timing::kLazy;
   }
   const bool resets = plan.usage.resets_either_end(end);
-  if (resets || plan.program.completion_queue_of(end) != kNone) {
+  if (resets || requester.posts_keys() || responder.posts_keys() || requester.posts_revocations() ||
+      plan.program.completion_queue_of(end) != kNone) {
     direction.timing = Timing::kExplicit;
   }
   direction.lazy_sources =

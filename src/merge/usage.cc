@@ -122,6 +122,15 @@ ThreadSet EndUsage::senders() const {
 
 bool EndUsage::posts_any(bool (*kind)(Verb)) const { return std::ranges::any_of(posts, kind, &Post::verb); }
 
+bool EndUsage::posts_keys() const {
+  return std::ranges::any_of(posts, [](const Post* post) { return post->key != kNone; });
+}
+
+bool EndUsage::posts_revocations() const {
+  return std::ranges::any_of(posts,
+                             [](const Post* post) { return is_send(post->verb) && post->region != kNone; });
+}
+
 bool EndUsage::reads_source(uint32_t array) const {
   return std::ranges::any_of(
       posts, [&](const Post* post) { return has_source(post->verb) && post->local.array == array; });

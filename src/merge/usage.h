@@ -38,6 +38,8 @@ struct EndUsage {
   ThreadSet settlers() const { return threads(&EndUse::disables, of(Condition::kSettled)); }
   ThreadSet senders() const;  // The threads that can tell what the send queue holds.
   bool resets() const { return !threads(&EndUse::disables, of(Condition::kInError)).empty(); }
+  bool posts_keys() const;
+  bool posts_revocations() const;
   bool posts_any(bool (*kind)(Verb)) const;
   bool reads_source(uint32_t array) const;
   bool lends_array(uint32_t array) const;

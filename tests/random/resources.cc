@@ -85,14 +85,46 @@ void add_resets(World& world, Actions& actions) {
   }
 }
 
+void add_region(World& world, Actions& actions) {
+  Dice& dice = world.dice;
+  const auto post = [&] {
+    return fill(
+        dice.one_of({"write($1, b.x, $2$3);", "write($1, b.x, $2$3);", "write($1, b.m[0], {$2, $2}$3);",
+                     "write($1, b.x, $2, imm = $2$3);", "read($1, b.x, a.y$3);",
+                     "read($1, b.m[0], a.m[0], words = 2$3);", "fetch_add($1, b.x, 1, a.y$3);"}),
+        {dice.one_of({"q[0]", "q[0]", "c"}), world.value(dice.between(1, 2)),
+         dice.one_of({"", "", "", ", key = 1", ", key = r0 & 1"})});
+  };
+  Actor& sender = actor_on(world, 'a');
+  actions.of(sender);
+  const std::string first = post();
+  std::string line = first + (dice.chance(40) ? " " + post() : "");
+  const bool by_send = dice.chance(30);
+  line += by_send ? fill(" send($1, $2, revoke = g);", {dice.one_of({"q[0]", "c"}), world.value(1)}) : "";
+  line += dice.chance(60)
+              ? " " + actions.observe_offset(first.find("q[0]") == std::string::npos ? "min(poll(c), 3)"
+                                                                                     : "min(poll(q[0]), 3)")
+              : "";
+  insert_somewhere(dice, sender, line);
+  Actor& owner = actor_on(world, 'b');
+  actions.of(owner);
+  line = actions.observe("b.m[0]") + (by_send && dice.chance(70) ? " " : " revoke(g); ");
+  insert_somewhere(dice, owner, line + actions.observe("b.x"));
+  world.touched.emplace_back("b.x");
+  world.resources += dice.one_of({"region g on b { x, m }\n", "region h on b { m }\nregion g on b { x }\n"});
+}
+
 }  // namespace
 
 void draft_with_resources(World& world) {
   Dice& dice = world.dice;
   dice.one_of({draft_free_form, draft_free_form, draft_duplex})(world);
   Actions actions(world);
-  const int feature = dice.between(0, 2);
-  if (feature > 0 || dice.chance(15)) {
+  const int feature = dice.between(0, 4);
+  if (feature > 2 || dice.chance(15)) {
+    add_region(world, actions);
+  }
+  if (feature == 1 || feature == 2 || dice.chance(15)) {
     add_resets(world, actions);
   }
   if (feature == 0 || dice.chance(15)) {

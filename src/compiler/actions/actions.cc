@@ -71,6 +71,8 @@ Choices choices_on(const Plan& plan, const DirectionLayout& state, EndId end, Ac
     case ActionKind::kTimeOut: return only_if(plan.can_fail[peer_of(end)] || plan.usage.resets_either_end(end), timing == Timing::kLazy);
     case ActionKind::kAcceptStale: return only_if(state.stale.capacity() != 0, true);
     case ActionKind::kLoseStale: return only_if(state.stale.capacity() != 0);
+    case ActionKind::kDeny: return only_if(plan.usage.ends[end].posts_keys(), state.stale.capacity() != 0);
+    case ActionKind::kGetDenial: return only_if(plan.usage.ends[end].posts_keys());
     case ActionKind::kTimeOutByLoss: return fault(program.loss);
     case ActionKind::kTimeOutByLinkFailure: return fault(program.link_failures);
     case ActionKind::kTimeOutOnFailedPath: return fault(program.link_failures + program.nic_failures);

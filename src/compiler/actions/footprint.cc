@@ -42,8 +42,8 @@ void add_completion_queue(const Program& program, EndId end, Footprint& footprin
 
 void add_thread_step(const Plan& plan, uint32_t thread, Pc pc, Footprint& footprint) {
   const Instruction& at = plan.program.threads[thread].code[pc];
-  // An `abort` tests every end for an error.
-  if (is_undeclared(at.code) || disables(at.code, of(Condition::kInError))) {
+  // Any queue pair can use a key, and an `abort` tests every end for an error.
+  if (is_undeclared(at.code) || is_on_region(at.code) || disables(at.code, of(Condition::kInError))) {
     footprint.undeclared = true;
     return;
   }
@@ -127,6 +127,7 @@ void add_fabric_step(const Plan& plan, const Layout& layout, const Action& actio
   if ((kSteps[row.step].enables & of(Condition::kCompletion)) != 0) {
     add_completion_queue(plan.program, end, footprint);
   }
+  footprint.undeclared |= row.step == StepKind::kAccept && plan.usage.ends[end].posts_revocations();
   footprint.spends_fault = is_fault(action.kind);
   if (kSteps[row.step].actor == StepRow::kAdapter) {
     for (const EndId killed : unreliable_ends_of_adapter(plan.program, end)) {

@@ -15,6 +15,7 @@ enum Status : uint8_t {
   kTaken,
   kNotEnabled,
   kNoMoreChoices,  // Nor is any later choice enabled.
+  kTryNextChoice,  // Not enabled, but a later choice may be.
   kAborted,
   kOutOfRounds,  // For this and the next, the bits above the status are the line to blame.
   kTooManyValues,

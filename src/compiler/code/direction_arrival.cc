@@ -60,7 +60,7 @@ Value DirectionCode::try_overtake(Value word) {
       const Value unread = item_is(index, Item::kSource);
       code_.leave_if(item(index, Part::kFence) || (unread && (!plan_.lazy_sources || answered())), 0);
       code_.when(unread, [&] { fetch_item(index); });
-      const Value is_word = item_is(index, Item::kWord);
+      const Value is_word = item_is(index, Item::kWord) && !has_wrong_key(state_.items, index);
       code_.when(is_word && passed.get() == code_.argument(), [&] {
         const Value full = count_placing(Item::kWord) >= plan_.word_places;
         code_.reach_if(full, codegen_.program.points.full(end_ / 2, Points::kPlacementQueue));

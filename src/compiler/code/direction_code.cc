@@ -51,6 +51,9 @@ void DirectionCode::push_items(const Post& post, const PostOperands& operands, V
     entry.insert(entry.end(), {{Part::kKind, state_.item_kinds.code(kind)},
                                {Part::kLast, last ? 1 : 0},
                                {Part::kFence, std::exchange(fenced_by, 0)}});
+    if (kind != Item::kImmediate) {
+      add_grant(post, operands, entry);
+    }
     state_.items.push(code_, entry);
   };
   const auto target = [&](uint32_t word) {
@@ -88,6 +91,7 @@ void DirectionCode::push_dues(const Post& post, const PostOperands& operands) co
                           {Part::kId, operands.id}};
     if (kind == Due::kSample) {
       entry.emplace_back(Part::kAddress, operands.remote + (state_.sampled.base(post.remote.array) + word));
+      add_grant(post, operands, entry);
     }
     if (has_local(kind)) {
       entry.emplace_back(Part::kLocal, operands.local + (state_.results.base(post.local.array) + word));

@@ -19,6 +19,7 @@ struct PostOperands {
   Value signaled;
   Value fence;
   Value id;
+  Value key;
 };
 
 class DirectionCode {
@@ -66,6 +67,12 @@ class DirectionCode {
   void lend(const Post& post, Value local) const;
   void end_loans() const;  // Of the requests whose places have been freed.
   void check_store(uint32_t array, Value index) const;
+
+  // Regions (direction_regions.cc).
+  void deny(Value choice) const;  // Leaves unless it can. The caller then puts the responder in error.
+  Value denied() const { return state_.denied.get(code_); }
+  Value denial_is_next() const;
+  Value has_unplaced_words(uint32_t region) const;
 
   // Errors (direction_errors.cc).
   void requester_fails(int64_t first_status);
@@ -144,7 +151,13 @@ class DirectionCode {
   void forget_dead_completions() const;
   void clear_completions() const;
   Value is_disconnected() const;
+  Value has_wrong_key(const Queue& queue, Value index) const;
+  Value item_has_wrong_key(const Queue& queue, Value index) const;
+  void use_grant(Value index) const;
+  static void add_grant(const Post& post, const PostOperands& operands, Queue::Entry& entry);
+  void clear_grant(const Queue& queue, Value index) const;
   void make_stale() const;
+  Value may_arrive_alone(Value stale_index) const;
   void bring_in_stale(Value index) const;
   Value stale_atomics_before(Value index) const;
 
@@ -159,6 +172,8 @@ class DirectionCode {
 
 // Gives the wake set.
 int64_t reset_end(std::vector<DirectionCode>& directions, EndId end);
+
+void change_key(const Codegen& codegen, uint32_t region);
 
 // Puts an end in error, unless it is, and gives the wake set.
 int64_t fail_end(std::vector<DirectionCode>& directions, EndId end, int64_t first_status);

@@ -31,6 +31,7 @@ void DirectionCode::requester_fails(int64_t first_status) {
     state_.accepted.set(code_, 0);
     state_.first_failure.set(code_, code_.argument());
     state_.error.set(code_, 1);
+    state_.denied.set(code_, 0);
   });
 }
 

@@ -12,11 +12,12 @@ Value DirectionCode::is_disconnected() const {
 }
 
 Value DirectionCode::is_refused() const {
-  return responder_error() || (queue_pair_.reuses ? state_.severed.get(code_) : is_disconnected());
+  return responder_error() || denied() ||
+         (queue_pair_.reuses ? state_.severed.get(code_) : is_disconnected());
 }
 
 Value DirectionCode::peer_is_gone() const {
-  return responder_error() || state_.severed.get(code_) || is_disconnected();
+  return !denied() && (responder_error() || state_.severed.get(code_) || is_disconnected());
 }
 
 Value DirectionCode::stale_atomics_before(Value index) const {
@@ -32,11 +33,12 @@ Value DirectionCode::stale_atomics_before(Value index) const {
 
 void DirectionCode::make_stale() const {
   const Queue& queue = state_.stale;
+  const Value all_fit = stale() == 0;
   const Cell requests = code_.cell(0);
   code_.for_range(0, stale(),
                   [&](Value index) { requests.set(requests.get() + queue.get(code_, index, Part::kLast)); });
   code_.for_range(placing(), state_.items.size(code_), [&](Value index) {
-    const Value fits = requests.get() < queue_pair_.most_stale();
+    const Value fits = all_fit || requests.get() < queue_pair_.most_stale();
     code_.reach_if(!fits, codegen_.program.points.full(end_ / 2, Points::kSendQueue));
     code_.when(fits, [&] {
       const Value at = stale();
@@ -68,7 +70,8 @@ void DirectionCode::requester_resets() {
   clear_completions();
   end_loans();
   leave_completion_queue(codegen_, end_);
-  for (const Column* column : {&state_.accepted, &state_.answered, &state_.error, &state_.severed}) {
+  for (const Column* column :
+       {&state_.accepted, &state_.answered, &state_.error, &state_.severed, &state_.denied}) {
     column->set(code_, 0);
   }
   const Column& peer_rejoining = codegen_.layout.directions[peer_of(end_)].rejoining;
@@ -93,12 +96,17 @@ void DirectionCode::responder_resets() {
   });
 }
 
+Value DirectionCode::may_arrive_alone(Value stale_index) const {
+  const Value is_word = state_.item_kinds.is(state_.stale.get(code_, stale_index, Part::kKind), Item::kWord);
+  return queue_pair_.reuses || stale_index == 0 || (plan_.word_places != 0 && is_word);
+}
+
 // Moves the stale packet, and any of its write that must come before it, to the head of those in flight.
 void DirectionCode::bring_in_stale(Value index) const {
   const Queue& queue = state_.stale;
-  const Value first = queue_pair_.reuses ? index : 0;
+  const Value first = select(may_arrive_alone(index), index, 0);
   code_.for_range(first, index, [&](Value earlier) {
-    code_.leave_if(queue.get(code_, earlier, Part::kLast), kNoMoreChoices);
+    code_.leave_if(queue.get(code_, earlier, Part::kLast), kTryNextChoice);
   });
   code_.when(first > 0 && queue.get(code_, index, Part::kLast),
              [&] { queue.set(code_, first - 1, Part::kLast, 1); });
@@ -122,19 +130,19 @@ void DirectionCode::accept_stale(Value index) {
       plan_.defers_atomics && item_is_atomic(placing()) && stale_atomics_before(atomics) >= queue_pair_.depth,
       [&] {
         code_.reach(codegen_.program.points.full(end_ / 2, Points::kSendQueue));
-        code_.leave(kNotEnabled);
+        code_.leave(kTryNextChoice);
       });
   std::vector<std::pair<const Column*, Value>> real;
-  for (const Column* column : {&state_.error, &state_.rejoining, &state_.severed}) {
+  for (const Column* column : {&state_.error, &state_.rejoining, &state_.severed, &state_.denied}) {
     real.emplace_back(column, column->get(code_));
     column->set(code_, column == &state_.error ? 1 : 0);
   }
   code_.when(runs_on_accept(placing()), [&] {
-    code_.leave_if(placing() != 0 || update_waits(), kNotEnabled);
+    code_.leave_if(placing() != 0 || update_waits() || item_has_wrong_key(state_.items, 0), kTryNextChoice);
     run_first_item();
   });
   code_.repeat_while([&] { return state_.items.size(code_) - placing() > in_flight; },
-                     [&] { code_.leave_if(!try_accept(), kNotEnabled); });
+                     [&] { code_.leave_if(!try_accept(), kTryNextChoice); });
   code_.when(unexecuted() > atomics, [&] { state_.unexecuted.set(code_, atomics, Part::kStale, 1); });
   Column::set_all(code_, real);
   code_.leave(wake_self() | wake_receivers());

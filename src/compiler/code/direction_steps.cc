@@ -76,6 +76,8 @@ void DirectionCode::accept() {
   code_.leave_if(!has_packets() || (!plan_.drops_packets && is_refused()) || item(at, Part::kFence) ||
                      runs_on_accept(at) || ((!plan_.lazy_sources || answered()) && unread),
                  0);
+  code_.leave_if(item_has_wrong_key(state_.items, at), 0);
+  use_grant(at);
   code_.when(item_is(at, Item::kProbe), [&] { accept_probe(at); });
   code_.when(plan_.defers_atomics ? item_is_atomic(at) : 0, [&] { accept_atomic(at); });
   const auto wait_if = [&](Value full, Points::Queue queue) {
@@ -196,9 +198,9 @@ Value DirectionCode::run_first_item() const {
 void DirectionCode::run_atomic() {
   code_.repeat_while([&] { return lazy() && has_packets() && item_is(0, Item::kProbe); },
                      [&] { code_.leave_if(!try_accept(), kNotEnabled); });
-  code_.leave_if(
-      !has_packets() || !item_is_atomic(0) || item(0, Part::kFence) || is_refused() || update_waits(),
-      kNotEnabled);
+  code_.leave_if(!has_packets() || !item_is_atomic(0) || item(0, Part::kFence) || is_refused() ||
+                     update_waits() || item_has_wrong_key(state_.items, 0),
+                 kNotEnabled);
   const Value old = run_first_item();
   code_.when(!error(), [&] {
     const Value index = state_.accepted.get(code_);
@@ -286,6 +288,8 @@ void DirectionCode::sample(Value choice) {
     code_.repeat_while([&] { return state_.accepted.get(code_) <= index; },
                        [&] { code_.leave_if(lazy() ? !try_accept() : 1, kNoMoreChoices); });
     code_.leave_if(due(index, Part::kAhead), kNoMoreChoices);  // A later request waits for no less.
+    code_.leave_if(has_wrong_key(state_.requests, index), kTryNextChoice);
+    clear_grant(state_.requests, index);
     code_.when(due_is(index, Due::kFlush), [&] { finish_serving(index); });
     code_.when(due_is(index, Due::kSample), [&] {
       state_.requests.set(code_, index, Part::kValue,

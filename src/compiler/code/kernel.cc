@@ -186,6 +186,10 @@ class KernelWriter {
       case ActionKind::kLoseStale: return direction->lose_stale();
       case ActionKind::kOvertake: return code_.leave(select(direction->try_overtake(choice), direction->wake_self(), kNoMoreChoices));
       case ActionKind::kAnswer: return direction->answer();
+      case ActionKind::kDeny: direction->deny(choice); return code_.leave(fail_end(directions_, peer_of(action.actor), kFlushed));
+      case ActionKind::kGetDenial:
+        code_.leave_if(!direction->denial_is_next(), kNotEnabled);
+        return code_.leave(fail_end(directions_, action.actor, kAccess));
     }
     // clang-format on
   }

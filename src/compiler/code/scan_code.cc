@@ -79,7 +79,8 @@ class ScanWriter {
         by_position[action.actor][thread.position_of(action.pc)] |= uint64_t{1} << index;
       } else if (const StepRow::Subject subject = kSteps[kActions[action.kind].step].subject;
                  subject == StepRow::kNoRequest || subject == StepRow::kItem ||
-                 subject == StepRow::kUnexecuted || subject == StepRow::kStalePacket) {
+                 subject == StepRow::kUnexecuted || subject == StepRow::kStalePacket ||
+                 subject == StepRow::kWrongKey) {
         bits = bits | (may_be_enabled(action) != 0) << index;
       } else {
         by_end[action.actor].push_back(index);
@@ -220,6 +221,10 @@ class ScanWriter {
       case ActionKind::kAcceptStale:
       case ActionKind::kLoseStale:
         return direction.stale() > action.choice;
+      case ActionKind::kDeny:
+        return action.choice == 0 ? direction.has_requests() || direction.has_packets() : direction.stale();
+      case ActionKind::kGetDenial:
+        return direction.denied();
       case ActionKind::kSample:
         return state.requests.size(code_) > action.choice;
       case ActionKind::kAcknowledge:

@@ -7,9 +7,9 @@ namespace {
 
 PostOperands operands_of(const Post& post, const OperandValues& values) {
   const auto value = [&](const ExprId& operand) { return operand == kNone ? 0 : values.at(&operand); };
-  PostOperands operands{
-      value(post.remote.index), value(post.local.index), {}, value(post.notice), value(post.signaled),
-      value(post.fence),        value(post.id)};
+  PostOperands operands{value(post.remote.index), value(post.local.index), {},
+                        value(post.notice),       value(post.signaled),    value(post.fence),
+                        value(post.id),           value(post.key)};
   for (const ExprId& each : post.values) {
     operands.values.push_back(value(each));
   }

@@ -221,6 +221,9 @@ void ThreadWriter::write_instruction(Pc pc) {
     case Code::kReset:
       wait_if(state_.stores.size(code_), pc);
       for_picked(pc, [&](EndId end) { wake(reset_end(directions_, end)); }); break;
+    case Code::kBeginRevoke: wait_if(state_.stores.size(code_), pc); change_key(codegen_, at.number); break;
+    case Code::kFinishRevoke:
+      for (const DirectionCode& direction : directions_) { wait_if(direction.has_unplaced_words(at.number), pc); } break;
     case Code::kDeliver: for_picked(pc, [&](uint32_t stream) { write_delivery(at, stream); }); break;
     case Code::kAbort: return write_abort();
     case Code::kFence: wait_if(state_.stores.size(code_), pc); break;

@@ -28,7 +28,9 @@ inline ViolationKind violation_of(int64_t status) {
   return static_cast<ViolationKind>((status & kStatusMask) - kFirstViolation);
 }
 
-inline bool is_enabled(int64_t status) { return status != kNotEnabled && status != kNoMoreChoices; }
+inline bool is_enabled(int64_t status) {
+  return status != kNotEnabled && status != kNoMoreChoices && status != kTryNextChoice;
+}
 
 class Stepper {
  public:
@@ -75,7 +77,7 @@ class Stepper {
 
   // Whether the choice after one that gave `status` must be tried too.
   bool has_next_choice(uint32_t action, int64_t status) const {
-    return table_.actions[action].more_choices && is_enabled(status) &&
+    return table_.actions[action].more_choices && (is_enabled(status) || status == kTryNextChoice) &&
            (status & kStatusMask) != kTooManyValues;
   }
 

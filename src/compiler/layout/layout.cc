@@ -23,6 +23,15 @@ void place_counter(Column& column, int64_t highest, Packer& packer, size_t compo
   packer.add(column, component);
 }
 
+void add_grant(const Program& program, const Post& post, Queue& queue) {
+  if (post.region != kNone) {
+    queue.range(Part::kRegion).include(0, post.region + 1);
+  }
+  if (post.key != kNone) {
+    include(queue.range(Part::kKey), program.exprs[post.key].range);
+  }
+}
+
 // Widens the items of a direction for one post, and gives how many items the post makes.
 uint32_t add_items(const Program& program, const Post& post, DirectionLayout& layout) {
   Range& values = layout.items.range(Part::kValue);
@@ -31,6 +40,7 @@ uint32_t add_items(const Program& program, const Post& post, DirectionLayout& la
     layout.targets.add(program, post.remote.array);
     include(values, program.arrays[post.remote.array].type);
   };
+  add_grant(program, post, layout.items);
   uint32_t items = 1;
   if (is_write(post.verb)) {
     target(Item::kWord);
@@ -73,6 +83,7 @@ uint32_t add_dues(const Plan& plan, EndId end, const Post& post, DirectionLayout
   }
   if (due == Due::kSample) {
     layout.sampled.add(program, post.remote.array);
+    add_grant(program, post, layout.requests);
   }
   if (has_local(due)) {
     layout.due_kinds.add(Due::kResult);
@@ -172,7 +183,8 @@ void lay_out_direction(const Plan& plan, EndId end, DirectionLayout& layout, Pac
   layout.completions.range(Part::kPlaces) = Range(1, holds_places ? queue_pair.depth : 1);
   layout.completions.lay_out(completes ? depth : 0, packer, component);
   counter(layout.failures, can_fail ? depth : 0);
-  counter(layout.first_failure, can_fail && depth > 0 ? 1 : 0);
+  counter(layout.first_failure, usage.posts_keys() ? failure_code(kAccess) : can_fail && depth > 0 ? 1 : 0);
+  counter(layout.denied, usage.posts_keys() ? 1 : 0);
   counter(layout.unsignaled, holds_places ? depth : 0);
   counter(layout.places, depth);
   if (plan.program.lends(end)) {
@@ -372,6 +384,11 @@ Layout::Layout(const Plan& plan)
     const CompletionQueue& queue = program.completion_queues[index];
     completion_queues[index].range(Part::kValue) = Range(0, std::max<int64_t>(std::ssize(queue.ends) - 1, 0));
     completion_queues[index].lay_out(queue.size + 1, packer, component(queue.name));
+  }
+  keys.resize(program.regions.size());
+  for (size_t index = 0; index < keys.size(); ++index) {
+    const Region& region = program.regions[index];
+    place_counter(keys[index], region.revocable ? Region::kKeys - 1 : 0, packer, component(region.name));
   }
   const size_t faults = component("faults");
   place_counter(loss, program.loss, packer, faults);

@@ -73,6 +73,7 @@ constexpr bool has_local(Due due) {
 // What `poll` gives for an error, packed so that FLUSHED is 0.
 inline constexpr int64_t kRetryExceeded = 1;
 inline constexpr int64_t kFlushed = 2;
+inline constexpr int64_t kAccess = 4;
 constexpr int64_t failure_code(int64_t status) {
   return status < kFlushed ? status : status == kFlushed ? 0 : status - 1;
 }
@@ -83,6 +84,7 @@ struct DirectionLayout {
   Column error;      // Of the requester.
   Column rejoining;  // Likewise, as in the reference checker's EndState.
   Column severed;
+  Column denied;
   Queue stale;  // Items that were in flight at a reset.
 
   // The peer's placement queue, which is the first `placing` items, and then all that is yet to be accepted.
@@ -164,6 +166,7 @@ struct Layout {
   std::vector<StreamLayout> streams;
   // kValue is an index in the queue's ends. Each has a spare entry, which only an overrun uses.
   std::vector<Queue> completion_queues;
+  std::vector<Column> keys;  // Of each region.
   Column loss;
   Column link_failures;
   Column nic_failures;

@@ -102,6 +102,8 @@ enum class Part : uint8_t {
   kLocal,
   kAhead,
   kPlaces,
+  kRegion,  // Plus 1, so that none is 0.
+  kKey,
   kStale
 };
 inline constexpr size_t kParts = static_cast<size_t>(Part::kStale) + 1;

@@ -2,6 +2,7 @@
 
 #include "language/limits.h"
 #include "language/lowering/lowering.h"
+#include "language/lowering/resources.h"
 #include "language/syntax/diagnostics.h"
 
 namespace ringcheck::language {
@@ -28,7 +29,7 @@ std::vector<std::string> builtin_names() {
       names.emplace_back(kInstructions[code].name);
     }
   }
-  names.insert(names.end(), {"deliver", "assert", "cover", "any", "min", "max"});
+  names.insert(names.end(), {"revoke", "deliver", "assert", "cover", "any", "min", "max"});
   return names;
 }
 
@@ -94,6 +95,11 @@ void Lowering::call_statement(const Node& call) {
     assertion(call);
   } else if (name == "deliver") {
     deliver(call);
+  } else if (name == "revoke") {
+    expect_arguments(call, 1, 1);
+    const uint32_t region = revoked_region(builder_, *scope_, call.children[0], thread_.host);
+    out_.emit({.code = Code::kBeginRevoke, .where = call.where, .number = region});
+    out_.emit({.code = Code::kFinishRevoke, .where = call.where, .number = region});
   } else if (name == "cover") {
     expect_arguments(call, 1, 1);
     out_.emit({.code = Code::kReach,

@@ -84,6 +84,8 @@ class Declarations {
         return program_.covers.push_back(property(declaration));
       case Declaration::kCompletions:
         return declare_completion_queue(builder_, declaration);
+      case Declaration::kRegion:
+        return declare_region(builder_, declaration);
     }
   }
 

@@ -5,6 +5,7 @@
 
 #include "language/limits.h"
 #include "language/lowering/lowering.h"
+#include "language/lowering/resources.h"
 #include "language/syntax/diagnostics.h"
 
 namespace ringcheck::language {
@@ -25,6 +26,12 @@ std::vector<std::string> options_of(Verb verb) {
   }
   if (is_read(verb) || has_source(verb)) {
     names.emplace_back("words");
+  }
+  if (kVerbs[verb].takes("remote")) {
+    names.emplace_back("key");
+  }
+  if (is_send(verb)) {
+    names.emplace_back("revoke");
   }
   return names;
 }
@@ -88,7 +95,9 @@ bool Lowering::post(const Node& call) {
       post.notice = out_.keep(value(argument), may_change);
     }
   }
-  options(call, next, post, may_change);
+  post.region = post.remote.array == kNone ? kNone : builder_.program.arrays[post.remote.array].region;
+  post.key = post.region == kNone ? kNone : out_.constant(0, call.where);
+  options(call, next, builder_.program.host_of(peer_of(pick.ids[0])), post, may_change);
   post.signaled =
       post.signaled != kNone ? post.signaled : default_signaled(pick, 0, pick.ids.size(), call.where);
   post.fence = post.fence != kNone ? post.fence : out_.constant(0, call.where);
@@ -168,15 +177,27 @@ std::vector<ExprId> Lowering::inline_values(const Node& node, bool may_change) {
   return values;
 }
 
-void Lowering::options(const Node& call, size_t first, Post& post, bool may_change) {
+void Lowering::options(const Node& call, size_t first, uint32_t peer, Post& post, bool may_change) {
   for (size_t i = first; i < call.children.size(); ++i) {
     const Node& option = call.children[i];
     const std::string& name = option.name.text;
     if (name == "words") {
       continue;
     }
+    if (name == "revoke") {
+      post.region = revoked_region(builder_, *scope_, option.children[0], peer);
+      continue;
+    }
     const ExprId given = value(option.children[0]);
-    if (name == "id" || name == "imm") {
+    if (name == "key") {
+      if (post.region == kNone) {
+        refuse(option.where, "'{}' is in no region, so it has no key",
+               builder_.program.arrays[post.remote.array].name);
+      }
+      post.key = out_.keep(
+          out_.operation(Op::kBitAnd, option.where, given, out_.constant(Region::kKeys - 1, option.where)),
+          may_change);
+    } else if (name == "id" || name == "imm") {
       (name == "id" ? post.id : post.notice) = out_.keep(given, may_change);
     } else {
       (name == "fence" ? post.fence : post.signaled) = out_.keep(out_.truth(given, option.where), may_change);

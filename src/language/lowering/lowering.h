@@ -109,7 +109,7 @@ class Lowering {
   uint32_t span_words(const Node& call, Verb verb);
   WordRef span(const Node& node, uint32_t host, uint32_t words, bool may_change);
   std::vector<ExprId> inline_values(const Node& node, bool may_change);
-  void options(const Node& call, size_t first, Post& post, bool may_change);
+  void options(const Node& call, size_t first, uint32_t peer, Post& post, bool may_change);
   ExprId default_signaled(const Pick& pick, size_t first, size_t count, Location where);
 
   ProgramBuilder& builder_;

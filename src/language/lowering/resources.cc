@@ -44,6 +44,41 @@ void declare_completion_queue(ProgramBuilder& builder, const Declaration& declar
   queues.push_back({declaration.name.text, host, size});
 }
 
+void declare_region(ProgramBuilder& builder, const Declaration& declaration) {
+  Program& program = builder.program;
+  if (std::ssize(program.regions) >= limits::kRegions) {
+    refuse(declaration.name.where, "the variant has more than the limit of {} regions", limits::kRegions);
+  }
+  if (!program.threads.empty()) {
+    refuse(declaration.where, "a region must come before every process and service");
+  }
+  const auto id = static_cast<uint32_t>(program.regions.size());
+  builder.globals.declare(declaration.name, {.kind = Symbol::kRegion, .id = id});
+  const uint32_t host = builder.globals.get(declaration.members[0], Symbol::kHost).id;
+  program.regions.push_back({declaration.name.text, host});
+  for (const Name& word : std::span(declaration.members).subspan(1)) {
+    Array& array = program.arrays[builder.words[host].get(word, Symbol::kWord).id];
+    if (array.region != kNone) {
+      refuse(word.where, "'{}' is already in the region '{}'", word.text, program.regions[array.region].name);
+    }
+    array.region = id;
+  }
+}
+
+uint32_t revoked_region(ProgramBuilder& builder, const Scope& scope, const Node& node, uint32_t host) {
+  if (!node.is_bare_name()) {
+    refuse(node.where, "expected the name of a region");
+  }
+  const uint32_t id = scope.get(node.name, Symbol::kRegion).id;
+  Region& region = builder.program.regions[id];
+  if (region.host != host) {
+    refuse(node.where, "this can revoke only a region of '{}', but '{}' is on '{}'",
+           builder.program.hosts[host], region.name, builder.program.hosts[region.host]);
+  }
+  region.revocable = true;
+  return id;
+}
+
 int64_t named_resources(ProgramBuilder& builder, const Scope& scope, const Node& node) {
   if (node.kind == Node::kOperator && node.op == Op::kCond) {
     const int64_t first = named_resources(builder, scope, node.children[1]);

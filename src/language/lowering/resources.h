@@ -7,6 +7,11 @@ namespace ringcheck::language {
 
 void declare_completion_queue(ProgramBuilder& builder, const Declaration& declaration);
 
+void declare_region(ProgramBuilder& builder, const Declaration& declaration);
+
+// The region that a statement revokes, which must be on this host.
+uint32_t revoked_region(ProgramBuilder& builder, const Scope& scope, const Node& node, uint32_t host);
+
 // The value of a setting such as `completions = c` or `completions = {c, d}`.
 int64_t named_resources(ProgramBuilder& builder, const Scope& scope, const Node& node);
 

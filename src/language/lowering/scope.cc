@@ -10,7 +10,8 @@ namespace {
 // The constants that are newer than the first release. They lie outside every scope, so a variant's own name
 // wins.
 const Symbol* newer_constant(const std::string& name) {
-  static const std::map<std::string, Symbol> kConstants = {{"RNR_EXC", {.value = 3}}};
+  static const std::map<std::string, Symbol> kConstants = {{"RNR_EXC", {.value = 3}},
+                                                           {"ACCESS", {.value = 4}}};
   const auto found = kConstants.find(name);
   return found == kConstants.end() ? nullptr : &found->second;
 }
@@ -18,9 +19,9 @@ const Symbol* newer_constant(const std::string& name) {
 }  // namespace
 
 std::string_view describe(Symbol::Kind kind) {
-  constexpr std::array kNames = {"a constant",        "an enum",      "a host",   "a word",   "a variable",
-                                 "a queue pair",      "a queue pair", "a stream", "a thread", "a routine",
-                                 "a completion queue"};
+  constexpr std::array kNames = {"a constant",         "an enum",      "a host",   "a word",   "a variable",
+                                 "a queue pair",       "a queue pair", "a stream", "a thread", "a routine",
+                                 "a completion queue", "a region"};
   return kNames[kind];
 }
 

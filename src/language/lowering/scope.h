@@ -26,6 +26,7 @@ struct Symbol {
     kThread,
     kRoutine,
     kCompletionQueue,
+    kRegion,
   };
   Kind kind = kConstant;
   int64_t value = 0;            // Of a constant.

@@ -153,7 +153,7 @@ class Inference {
       case InstructionRow::kWord:
         return program_.arrays[instruction.word.array].type;
       case InstructionRow::kStatus:
-        return Type{0, 2};
+        return Type{0, program_.regions.empty() ? 2 : 4};
       case InstructionRow::kPayload:
         return at_any_end(instruction.pick, notices_at);
       case InstructionRow::kChoice: {

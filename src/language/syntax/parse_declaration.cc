@@ -9,8 +9,8 @@ namespace {
 // In the order of Declaration::Kind.
 const std::vector<std::string>& keywords() {
   static const std::vector<std::string> kWords = {
-      "import", "param",   "const",   "enum", "require",   "fabric", "host",  "qp",
-      "stream", "process", "service", "fn",   "invariant", "final",  "cover", "completions"};
+      "import",  "param",   "const", "enum",      "require", "fabric", "host",        "qp",    "stream",
+      "process", "service", "fn",    "invariant", "final",   "cover",  "completions", "region"};
   return kWords;
 }
 
@@ -44,7 +44,12 @@ Declaration Parser::declaration() {
                      .where = keyword.where};
   switch (result.kind) {
     case Declaration::kEnum:
-      enumeration(result);
+      result.name = name();
+      members(result);
+      return result;
+    case Declaration::kRegion:
+      owned_head(result);
+      members(result);
       return result;
     case Declaration::kFabric:
       result.settings = settings();
@@ -110,8 +115,7 @@ void Parser::parameter(Declaration& declaration) {
   declaration.bindings.push_back(std::move(binding));
 }
 
-void Parser::enumeration(Declaration& declaration) {
-  declaration.name = name();
+void Parser::members(Declaration& declaration) {
   expect("{");
   do {
     declaration.members.push_back(name());

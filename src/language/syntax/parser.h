@@ -54,7 +54,7 @@ class Parser {
   // Declarations.
   Declaration declaration();
   void parameter(Declaration& declaration);
-  void enumeration(Declaration& declaration);
+  void members(Declaration& declaration);
   void host(Declaration& declaration);
   void queue_pair(Declaration& declaration);
   void thread(Declaration& declaration);

@@ -124,6 +124,7 @@ struct Declaration {
     kFinal,        // value
     kCover,        // name, value
     kCompletions,  // name, members (the host), value
+    kRegion,       // name, members (the host, then the words)
   };
   Kind kind = kImport;
   Location where;

@@ -39,7 +39,9 @@ enum class Code : uint8_t {
   kBeginSettle,   // Notes what is in the end's placement queue.
   kFinishSettle,  // Waits until that has left it.
   kReset,
-  kDeliver,  // Message `value`.
+  kBeginRevoke,   // Changes the key of region `number`.
+  kFinishRevoke,  // Waits for its accepted words.
+  kDeliver,       // Message `value`.
   kAbort,
   kFence,
   kLoadFence,
@@ -128,9 +130,13 @@ constexpr InstructionRow instruction_row(Code code) {
     case kFinishSettle: return {.name = "finish_settle", .on = kAnEnd, .waits_for = of(kSettled), .words = kNoWords,
         .enables = of(), .disables = of(), .commutes = kEagerly, .told = "has settled", .orders_loads = true};
     case kReset: return {.name = "reset", .on = kCall, .waits_for = of(kStoresCommitted), .words = kNoWords,
-        .enables = kTimeOuts | of(kRoom, kIsDrained, kSettled, kAccept, kOvertake, kPlace, kSample, kExecute, kVanish, kLosePacket, kLoseAcknowledgement),
+        .enables = kTimeOuts | of(kRoom, kIsDrained, kSettled, kRevoked, kAccept, kOvertake, kPlace, kSample, kExecute, kVanish, kLosePacket, kLoseAcknowledgement),
         .disables = kErrorDisables | of(kRoom, kCompletion, kNotice, kInError, kIsDrained, kPlace, kVanish),
         .commutes = kOffItsQueuePair, .told = "resets"};
+    case kBeginRevoke: return {.name = "revoke", .waits_for = of(kStoresCommitted), .words = kNoWords,
+        .enables = of(kAccept, kOvertake, kSample), .disables = of(kRevoked, kAccept, kOvertake, kSample), .commutes = kOffItsQueuePair, .told = "revokes the key of"};
+    case kFinishRevoke: return {.name = "finish_revoke", .waits_for = of(kRevoked), .words = kNoWords,
+        .enables = of(), .disables = of(), .commutes = kOffItsQueuePair, .told = "has revoked", .orders_loads = true};
     case kDeliver: return {.name = "deliver", .on = kStream, .words = kNoWords,
         .enables = of(), .disables = of(), .commutes = kEagerly, .told = "delivers"};
     case kAbort: return own("abort", kNothing, "aborts");  // No state follows it.
@@ -160,6 +166,7 @@ constexpr bool is_step(Code code) { return code >= Code::kLoad; }
 constexpr bool is_test(Code code) { return kInstructions[code].tests != 0; }
 constexpr bool is_on_end(Code code) { return kInstructions[code].on >= InstructionRow::kAnEnd; }
 constexpr bool is_on_stream(Code code) { return kInstructions[code].on == InstructionRow::kStream; }
+constexpr bool is_on_region(Code code) { return code == Code::kBeginRevoke || code == Code::kFinishRevoke; }
 constexpr bool is_undeclared(Code code) { return kInstructions[code].commutes == Commutes::kNever; }
 constexpr bool reads_word(Code code) { return (kInstructions[code].words.reads & Access::kOperand) != 0; }
 constexpr bool writes_word(Code code) { return (kInstructions[code].words.writes & Access::kOperand) != 0; }

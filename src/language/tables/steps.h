@@ -27,6 +27,8 @@ enum class StepKind : uint8_t {
   kLoseStale,    // The newest such packet vanishes.
   kOvertake,     // Under `arrival = any`, accepts the word of any write packet in flight.
   kAnswer,       // The replies that a fence waits for have come, but their results are not yet in memory.
+  kDeny,         // The responder meets a wrong key. Step::which is 1 if a stale packet has it.
+  kGetDenial,    // The requester learns of that.
 };
 
 struct StepRow {
@@ -42,7 +44,8 @@ struct StepRow {
     kOldestRequest,
     kUnexecuted,
     kStalePacket,
-    kAnyPacket
+    kAnyPacket,
+    kWrongKey
   };
 
   std::string_view name;  // In trace files.
@@ -63,7 +66,7 @@ struct StepRow {
 inline constexpr Guards kTimeOuts = of(StepKind::kTimeOut, StepKind::kTimeOutByLoss,
                                        StepKind::kTimeOutByLinkFailure, StepKind::kTimeOutOnFailedPath);
 // What any step that puts an end in error enables and disables.
-inline constexpr Guards kErrorEnables = of(Condition::kInError, Condition::kCompletion, Condition::kIsDrained,
+inline constexpr Guards kErrorEnables = of(Condition::kRevoked, Condition::kInError, Condition::kCompletion, Condition::kIsDrained,
                                            StepKind::kVanish, StepKind::kTimeOut);
 inline constexpr Guards kErrorDisables = kTimeOuts | of(StepKind::kFetch, StepKind::kTransmit, StepKind::kAccept,
     StepKind::kSample, StepKind::kExecute, StepKind::kOvertake, StepKind::kAnswer,
@@ -82,7 +85,7 @@ constexpr StepRow step_row(StepKind kind) {
   switch (kind) {
     case kThread: return {.name = "thread", .actor = kAThread, .has_choices = true};
     case kCommitStore: return {.name = "commit_store", .actor = kAThread, .has_choices = true, .words = {0, Access::kOperand},
-        .enables = kTimeOuts | of(kStoreRoom, kStoresCommitted, kPostsSent, kTurnToPost, kCompletion, kFetch, kTransmit),
+        .enables = kTimeOuts | of(kStoreRoom, kStoresCommitted, kPostsSent, kTurnToPost, kCompletion, kAnswer, kFetch, kTransmit),
         .disables = of(),
         .told_of_word = "makes visible its store of {word}| = {value}"};
     case kFetch: return {.name = "fetch", .subject = kNextToSend, .has_choices = true,
@@ -91,15 +94,15 @@ constexpr StepRow step_row(StepKind kind) {
     case kTransmit: return {.name = "transmit", .subject = kNextToSend, .words = kNoWords,
         .enables = of(kFetch, kAccept, kOvertake, kAnswer, kLosePacket), .disables = of(), .told = "transmits {request} on {qp}"};
     case kAccept: return {.name = "accept", .actor = kPeer, .subject = kOldestPacket, .words = {Access::kUpdated, 0},
-        .enables = of(kNotice, kIsDrained, kPlace, kSample, kExecute, kAnswer, kAcknowledge, kLosePacket, kLoseAcknowledgement),
-        .disables = of(kExecute, kOvertake, kAccept, kVanish, kLosePacket),
+        .enables = of(kNotice, kIsDrained, kPlace, kAccept, kOvertake, kSample, kExecute, kAnswer, kAcknowledge, kLosePacket, kLoseAcknowledgement),
+        .disables = of(kExecute, kOvertake, kAccept, kRevoked, kSample, kVanish, kLosePacket),
         .told = "accepts {request} on {qp}", .told_of_word = "accepts {request} of {word} on {qp}"};
     case kPlace: return {.name = "place", .subject = kItem, .has_choices = true, .words = {0, Access::kTarget},
-        .enables = of(kNotice, kIsDrained, kSettled, kAccept, kOvertake, kSample, kExecute), .disables = of(),
+        .enables = of(kNotice, kIsDrained, kSettled, kRevoked, kAccept, kOvertake, kSample, kExecute), .disables = of(),
         .told = "raises a notice| of {value} ({request}on {qp})",
         .told_of_word = "places {word}| = {value} ({request}on {qp})"};
     case kSample: return {.name = "sample", .actor = kPeer, .subject = kAnyRequest, .has_choices = true,
-        .words = {Access::kSampled, 0}, .enables = of(kAnswer, kAcknowledge, kLoseAcknowledgement), .disables = of(),
+        .words = {Access::kSampled, 0}, .enables = of(kAccept, kAnswer, kAcknowledge, kLoseAcknowledgement), .disables = of(),
         .told = "finds all before {request} on {qp} visible",
         .told_of_word = "samples {word}| = {value} ({request} on {qp})"};
     case kAcknowledge: return {.name = "acknowledge", .subject = kOldestRequest, .has_choices = true,
@@ -126,7 +129,7 @@ constexpr StepRow step_row(StepKind kind) {
         .enables = kErrorEnables | of(kSettled, kAccept, kExecute, kTimeOutOnFailedPath),
         .disables = kErrorDisables | of(kPlace, kKillAdapter), .told = "dies"};
     case kExecute: return {.name = "execute", .actor = kPeer, .subject = kUnexecuted, .has_choices = true,
-        .words = {Access::kUpdated, 0}, .enables = of(kIsDrained, kAccept, kPlace, kAnswer, kAcknowledge, kLoseAcknowledgement),
+        .words = {Access::kUpdated, 0}, .enables = of(kIsDrained, kAccept, kPlace, kRevoked, kAnswer, kAcknowledge, kLoseAcknowledgement),
         .disables = of(kAccept, kPlace, kSample, kExecute), .told_of_word = "runs {request} of {word} on {qp}"};
     case kAcceptStale: return {.name = "accept_stale", .actor = kPeer, .subject = kStalePacket, .has_choices = true,
         .words = {Access::kUpdated, 0}, .told = "accepts the stale {request} on {qp}",
@@ -134,11 +137,14 @@ constexpr StepRow step_row(StepKind kind) {
     case kLoseStale: return {.name = "lose_stale", .subject = kStalePacket, .words = kNoWords,
         .enables = of(kIsDrained), .disables = of(kAccept, kVanish), .told = "loses a stale packet of {request} on {qp}"};
     case kOvertake: return {.name = "overtake", .actor = kPeer, .subject = kAnyPacket, .has_choices = true, .words = kNoWords,
-        .enables = of(kAccept, kPlace, kAcknowledge, kLosePacket, kLoseAcknowledgement), .disables = of(kAccept, kVanish, kLosePacket),
+        .enables = of(kAccept, kPlace, kAcknowledge, kLosePacket, kLoseAcknowledgement), .disables = of(kRevoked, kAccept, kVanish, kLosePacket),
         .told_of_word = "accepts {request} of {word} on {qp}"};
     case kAnswer: return {.name = "answer", .subject = kOldestRequest, .words = kNoWords, .enables = of(kTransmit),
         .disables = kTimeOuts | of(kLosePacket, kLoseAcknowledgement),
         .told = "lifts a fence on {qp}|: the replies have come, but are not yet in memory"};
+    case kDeny: return {.name = "deny", .actor = kPeer, .subject = kWrongKey, .has_choices = true, .words = kNoWords,
+        .told = "denies {request} on {qp}|, which has a wrong key, and goes into error"};
+    case kGetDenial: return time_out("get_denial", false, of(), "gets ACCESS for {request} on {qp}");
   }
   return {};
 }
@@ -152,11 +158,13 @@ constexpr bool is_of_thread(StepKind kind) { return kSteps[kind].actor == StepRo
 constexpr bool is_of_end(StepKind kind) {
   return !is_of_thread(kind) && kSteps[kind].actor != StepRow::kAdapter;
 }
-// The rows name the steps of a stale packet by those of a packet in flight.
+// In what they enable and disable, the rows name some rare steps by the usual one that they resemble.
 constexpr StepKind as_named_in_rows(StepKind kind) {
-  return kind == StepKind::kAcceptStale ? StepKind::kAccept
-         : kind == StepKind::kLoseStale ? StepKind::kVanish
-                                        : kind;
+  using enum StepKind;
+  return kind == kAcceptStale || kind == kDeny ? kAccept
+         : kind == kLoseStale                  ? kVanish
+         : kind == kGetDenial                  ? kTimeOut
+                                               : kind;
 }
 constexpr bool is_time_out(StepKind kind) { return (kTimeOuts & of(kind)) != 0; }
 

@@ -82,6 +82,7 @@ enum class Condition : uint8_t {
   kSettled,     // All that this thread's `settle` noted has left the placement queue.
   kPostsSent,   // This thread's store buffer holds no post.
   kTurnToPost,  // No other thread's store buffer holds a post for this end.
+  kRevoked,     // No word of the region that this thread revokes is accepted but not yet visible.
 };
 
 // A set of conditions and of kinds of literal step. To enable one is to make it true or possible, for any
@@ -100,7 +101,8 @@ inline constexpr Guards kOfSendQueue = of(Condition::kRoom, Condition::kCompleti
 inline constexpr Guards kOfArrivals = of(Condition::kNotice, Condition::kSettled);
 // These are one thread's own, so no other thread's step can change them.
 inline constexpr Guards kOfOneThread =
-    of(Condition::kStoreRoom, Condition::kStoresCommitted, Condition::kSettled, Condition::kPostsSent);
+    of(Condition::kRevoked, Condition::kStoreRoom, Condition::kStoresCommitted, Condition::kSettled,
+       Condition::kPostsSent);
 
 // How far a step may be moved past others. Each level claims more than the one before it.
 enum class Commutes : uint8_t {

@@ -44,6 +44,9 @@ uint32_t which_limit(const State& state, Step step) {
   if (kSteps[step.kind].subject == StepRow::kAnyPacket) {
     return end.in_flight.size();
   }
+  if (kSteps[step.kind].subject == StepRow::kWrongKey) {
+    return 2;
+  }
   const uint32_t request = rules::request_of(state, step);
   return request < end.requests.size() ? std::max<size_t>(end.requests[request].data.size(), 1) : 0;
 }
@@ -127,6 +130,7 @@ Outcome Fabric::start(State& state, Observer* observer) const {
            .link_failures = program_.link_failures,
            .nic_failures = program_.nic_failures,
            .failed_paths = std::vector<uint8_t>(program_.paths.size())};
+  state.keys.resize(program_.regions.size());
   state.completion_queues.resize(program_.completion_queues.size());
   for (const uint32_t array : array_of_) {
     state.memory.push_back(program_.arrays[array].initial);
@@ -200,6 +204,10 @@ bool Fabric::enabled(const State& state, Step step) const {
       return rules::overtake_wait(*this, state, actor, which) == Wait::kNot;
     case StepKind::kAnswer:
       return !program_.old.fence_shows_results && rules::answerable(state.ends[actor]) != 0;
+    case StepKind::kDeny:
+      return rules::denied_by(program_, state, step).queue != rules::Denied::kNothing;
+    case StepKind::kGetDenial:
+      return rules::can_get_denial(state.ends[actor]);
   }
   return false;
 }
@@ -230,6 +238,8 @@ Outcome Fabric::apply(State& state, Step step, Observer* observer) const {
     case StepKind::kLoseStale: rules::lose_stale(state.ends[actor]); break;
     case StepKind::kOvertake: rules::overtake(move, actor, which); break;
     case StepKind::kAnswer: state.ends[actor].answered = rules::answerable(state.ends[actor]); break;
+    case StepKind::kDeny: rules::deny(move, step); break;
+    case StepKind::kGetDenial: rules::go_into_error(move, actor, Status::kAccess); break;
   }
   // clang-format on
   rules::update_completion_queues(move);

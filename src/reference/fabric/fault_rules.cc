@@ -10,6 +10,7 @@ void go_into_error(Move& move, EndId id, Status first) {
   EndState& end = move.state.ends[id];
   end.error = true;
   end.answered = 0;
+  end.denied = false;
   Status status = first;
   for (const Request& request : end.requests) {
     complete(end, status, request.id);
@@ -55,8 +56,8 @@ void time_out(Move& move, EndId end, StepKind kind) {
 
 bool can_repair_loss(const Program& program, const State& state, EndId end, StepKind kind) {
   const EndState& requester = state.ends[end];
-  if (state.loss == 0 || program.queue_pair_of(end).reliable || requester.error || requester.answered != 0 ||
-      peer_is_gone(state, end)) {
+  if (state.loss == 0 || program.queue_pair_of(end).reliable || requester.error || requester.denied ||
+      requester.answered != 0 || peer_is_gone(state, end)) {
     return false;
   }
   if (kind == StepKind::kLosePacket) {

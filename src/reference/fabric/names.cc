@@ -52,7 +52,7 @@ std::string statement_at(const Variant& variant, Location where) {
 }
 
 std::string_view name_of(Status status) {
-  constexpr std::array kNames = {"OK", "RETRY_EXC", "FLUSHED"};
+  constexpr std::array kNames = {"OK", "RETRY_EXC", "FLUSHED", "RNR_EXC", "ACCESS"};
   return kNames[static_cast<size_t>(status)];
 }
 

@@ -149,6 +149,7 @@ void transmit(EndState& end) {
   if (packet.last) {
     packet.notice = request.notice;
   }
+  packet.grant = request.grant;
   end.in_flight.push_back(packet);
 }
 
@@ -171,6 +172,9 @@ Wait accept_wait(const Fabric& fabric, const State& state, EndId requester) {
     return Wait::kForOthers;
   }
   const Packet& packet = state.ends[requester].in_flight.front();
+  if (has_wrong_key(state, packet.verb, packet.grant)) {
+    return Wait::kForOthers;
+  }
   const QueuePair& queue_pair = fabric.program().queue_pair_of(requester);
   if (is_atomic(packet.verb) && queue_pair.ordered_atomics) {
     const bool clear = responder.placement.empty() && !update_pending(fabric, state, peer_of(requester));
@@ -202,6 +206,9 @@ void accept(Move& move, EndId requester) {
   } else if (packet.notice) {
     responder.placement.push_back({.kind = Pending::kNotice, .value = *packet.notice});
   }
+  if (is_send(packet.verb) && packet.grant.region != kNone) {
+    change_key(move.state, packet.grant.region);
+  }
   const bool runs = is_atomic(packet.verb) && move.program.queue_pair_of(requester).ordered_atomics;
   const int64_t old = runs ? run_atomic(move, packet, responder) : 0;
   if (is_atomic(packet.verb) && !runs) {
@@ -226,7 +233,7 @@ Wait overtake_wait(const Fabric& fabric, const State& state, EndId requester, ui
   const std::vector<Packet>& packets = state.ends[requester].in_flight;
   if (fabric.word_places(requester) == 0 || index >= packets.size() ||
       is_refused(fabric.program(), state, requester) || !is_write(packets[index].verb) ||
-      packets[index].arrived) {
+      packets[index].arrived || has_wrong_key(state, packets[index].verb, packets[index].grant)) {
     return Wait::kForOthers;
   }
   return word_wait(fabric, state, requester);
@@ -343,7 +350,8 @@ bool can_sample(const Program& program, const State& state, EndId requester, uin
     return false;
   }
   const Request& request = requests[index];
-  return is_sampled(request.verb) && request.accepted == 1 && request.ahead == 0 &&
+  return is_sampled(request.verb) && request.accepted == 1 &&
+         !has_wrong_key(state, request.verb, request.grant) && request.ahead == 0 &&
          word < request.data.size() && request.data[word].stage == Datum::kAwaited;
 }
 

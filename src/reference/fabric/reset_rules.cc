@@ -28,8 +28,10 @@ void reach_bound(const Move& move, EndId end) {
 
 void make_stale(Move& move, EndId id) {
   EndState& end = move.state.ends[id];
+  const bool all_fit = end.stale.empty();
   const auto keep = [&](const Packet& packet) {
-    if (std::ranges::count_if(end.stale, &Packet::last) < move.program.queue_pair_of(id).most_stale()) {
+    if (all_fit ||
+        std::ranges::count_if(end.stale, &Packet::last) < move.program.queue_pair_of(id).most_stale()) {
       end.stale.push_back(packet);
     } else {
       reach_bound(move, id);
@@ -67,7 +69,7 @@ void reset_requester(Move& move, EndId id) {
   end.requests.clear();
   end.completions.clear();
   end.unsignaled = end.answered = 0;
-  end.error = end.severed = false;
+  end.error = end.severed = end.denied = false;
 }
 
 void reset_responder(Move& move, EndId id) {
@@ -111,7 +113,7 @@ Wait take_stale(Move& move, EndId id, uint32_t index) {
   close_last_request(end.in_flight);
   close_last_request(move.state.ends[peer_of(id)].placement);
   end.error = true;
-  end.rejoining = end.severed = false;
+  end.rejoining = end.severed = end.denied = false;
   Wait wait = Wait::kNot;
   while (!end.in_flight.empty() && (wait = accept_wait(move.fabric, move.state, id)) == Wait::kNot) {
     accept(move, id);
@@ -120,7 +122,8 @@ Wait take_stale(Move& move, EndId id, uint32_t index) {
     end.unexecuted.back().stale = true;
   }
   end.in_flight = real.in_flight;
-  std::tie(end.error, end.rejoining, end.severed) = std::tie(real.error, real.rejoining, real.severed);
+  std::tie(end.error, end.rejoining, end.severed, end.denied) =
+      std::tie(real.error, real.rejoining, real.severed, real.denied);
   return wait;
 }
 
@@ -128,12 +131,14 @@ Wait take_stale(Move& move, EndId id, uint32_t index) {
 
 bool is_refused(const Program& program, const State& state, EndId requester) {
   return state.ends[peer_of(requester)].error || state.ends[requester].severed ||
+         state.ends[requester].denied ||
          (!program.queue_pair_of(requester).reuses && is_disconnected(state, requester));
 }
 
 bool peer_is_gone(const State& state, EndId requester) {
-  return state.ends[peer_of(requester)].error || state.ends[requester].severed ||
-         is_disconnected(state, requester);
+  const EndState& end = state.ends[requester];
+  return !end.denied &&
+         (state.ends[peer_of(requester)].error || end.severed || is_disconnected(state, requester));
 }
 
 void reset(Move& move, EndId end) {
@@ -147,7 +152,8 @@ uint32_t first_stale_accepted(const Program& program, const State& state, EndId 
   if (index >= stale.size()) {
     return kNone;
   }
-  if (program.queue_pair_of(requester).reuses) {
+  const QueuePair& queue_pair = program.queue_pair_of(requester);
+  if (queue_pair.reuses || (queue_pair.any_arrival && is_write(stale[index].verb))) {
     return index;
   }
   return std::none_of(stale.begin(), stale.begin() + index, std::mem_fn(&Packet::last)) ? 0 : kNone;

@@ -105,6 +105,21 @@ Wait stale_wait(const Fabric& fabric, const State& state, EndId requester, uint3
 void accept_stale(Move& move, EndId requester, uint32_t index);
 void lose_stale(EndState& end);
 
+bool has_wrong_key(const State& state, Verb verb, Grant grant);
+void change_key(State& state, uint32_t region);
+bool has_unplaced_words(const Program& program, const State& state, uint32_t region);
+// What a kDeny would deny: an index in the end's `requests`, `in_flight` or `stale`.
+struct Denied {
+  enum Queue : uint8_t { kNothing, kRequests, kInFlight, kStale };
+  Queue queue = kNothing;
+  uint32_t index = 0;
+  Verb verb = Verb::kWrite;
+  Grant grant;
+};
+Denied denied_by(const Program& program, const State& state, Step deny);
+void deny(Move& move, Step step);
+bool can_get_denial(const EndState& end);
+
 // Makes the shared completion queues agree with what their ends hold after a step.
 void update_completion_queues(Move& move);
 

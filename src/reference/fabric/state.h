@@ -26,6 +26,13 @@ struct Datum {
   bool operator==(const Datum&) const = default;
 };
 
+// The region that a request reaches and the key that it shows. For a `send`, the region that it revokes.
+struct Grant {
+  uint32_t region = kNone;
+  int64_t key = 0;
+  bool operator==(const Grant&) const = default;
+};
+
 // A request that is not yet acknowledged.
 struct Request {
   Verb verb = Verb::kWrite;
@@ -41,6 +48,7 @@ struct Request {
   uint32_t transmitted = 0;  // Packets in flight or accepted.
   uint32_t accepted = 0;
   uint32_t ahead = 0;  // An accepted read or flush waits for this many items of the peer's placement queue.
+  Grant grant;
   bool operator==(const Request&) const = default;
 };
 
@@ -55,6 +63,7 @@ struct Packet {
   // Its word has overtaken. What is left is its notice, as of a `send`, or else only a mark.
   bool arrived = false;
   bool is_mark() const { return arrived && !notice; }
+  Grant grant;
   bool operator==(const Packet&) const = default;
 };
 
@@ -76,7 +85,13 @@ struct Unexecuted {
   bool operator==(const Unexecuted&) const = default;
 };
 
-enum class Status : uint8_t { kOk, kRetryExceeded, kFlushed };  // As `poll` gives them.
+enum class Status : uint8_t {
+  kOk,
+  kRetryExceeded,
+  kFlushed,
+  kRnrExceeded,
+  kAccess
+};  // As `poll` gives them.
 
 struct Completion {
   Status status = Status::kOk;
@@ -110,6 +125,7 @@ struct EndState {
   bool severed = false;       // Its peer has reset, and forgotten an atomic that a request still waits for.
   uint32_t answered = 0;      // So many of its oldest reads, atomics and flushes no longer hold up a fence.
   std::vector<Loan> loans;    // One for each place that is taken in the send queue, if the end lends.
+  bool denied = false;        // Its peer has denied the oldest request that is not wholly served.
   bool operator==(const EndState&) const = default;
 };
 
@@ -164,6 +180,7 @@ struct State {
   std::vector<uint8_t> failed_paths;  // By index in Program::paths.
   std::vector<StreamState> streams;
   std::vector<std::vector<EndId>> completion_queues;  // For each completion there, its end.
+  std::vector<int64_t> keys;                          // Of each region.
   bool operator==(const State&) const = default;
 };
 

@@ -106,6 +106,7 @@ class ThreadRun {
       case Code::kClose: go_into_error(move_, id, Status::kFlushed); break;
       case Code::kBeginSettle: begin_settle(id); break;
       case Code::kReset: reset(move_, id); break;
+      case Code::kBeginRevoke: change_key(state_, at.number); break;
       case Code::kDeliver: deliver(at, id, value(at.value)); break;
       case Code::kAbort: abort_run(at); break;
       case Code::kStoreFence: fence_stores(); break;
@@ -113,7 +114,7 @@ class ThreadRun {
       case Code::kAny: give(at, value(at.value) + which); break;
       case Code::kChoose: return at.arms[which];
       case Code::kJump: case Code::kAwait: case Code::kRetry: case Code::kEnd:
-      case Code::kFence: case Code::kLoadFence: case Code::kFinishSettle: break;  // These only lead on, or wait.
+      case Code::kFence: case Code::kLoadFence: case Code::kFinishSettle: case Code::kFinishRevoke: break;  // These only lead on, or wait.
     }
     // clang-format on
     return at.next;
@@ -273,6 +274,7 @@ class ThreadRun {
                     .id = value(post.id),
                     .remote = address(post.remote),
                     .local = address(post.local)};
+    request.grant = {post.region, post.key == kNone ? 0 : value(post.key)};
     if (post.notice != kNone) {
       request.notice = value(post.notice);
     }
@@ -342,6 +344,10 @@ bool holds(const Program& program, const State& state, uint32_t thread, EndId en
     case Condition::kNotice: return !ends[end].notices.empty();
     case Condition::kInError: return ends[end].error;
     case Condition::kIsDrained: return ends[end].error && ends[end].in_flight.empty() && ends[end].stale.empty() && ends[end].unexecuted.empty() && ends[peer_of(end)].placement.empty();
+    case Condition::kRevoked: {
+      const Instruction& at = program.threads[thread].code[self.pc];
+      return at.code != Code::kFinishRevoke || !has_unplaced_words(program, state, at.number);
+    }
     case Condition::kSettled: return self.settle_ahead == 0;
     case Condition::kPostsSent: return self.posts.empty();
     case Condition::kTurnToPost: return is_turn_to_post(program, state, thread, end);

@@ -16,9 +16,11 @@ struct KeyItem {
   int64_t value = 0;
   int64_t expected = 0;
   uint32_t fenced_by = 0;
+  Grant grant;
 };
 
 void add_packet(const Packet& packet, std::vector<KeyItem>& items) {
+  const size_t first = items.size();
   if (is_write(packet.verb)) {
     items.push_back({KeyItem::kWord, packet.last && !packet.notice, packet.address, packet.value});
   } else if (is_atomic(packet.verb)) {
@@ -32,6 +34,7 @@ void add_packet(const Packet& packet, std::vector<KeyItem>& items) {
     items.push_back(
         {is_write(packet.verb) ? KeyItem::kImmediate : KeyItem::kNotice, true, 0, *packet.notice});
   }
+  items[first].grant = packet.grant;
 }
 
 void add_untransmitted(const EndState& end, std::vector<KeyItem>& items) {
@@ -45,7 +48,8 @@ void add_untransmitted(const EndState& end, std::vector<KeyItem>& items) {
                   .address = request.remote + word,
                   .value = is_write(request.verb) ? request.data[word].value : request.operand,
                   .expected = request.expected,
-                  .notice = last ? request.notice : std::nullopt},
+                  .notice = last ? request.notice : std::nullopt,
+                  .grant = request.grant},
                  items);
       if (has_source(request.verb) && request.data[word].stage == Datum::kAwaited) {
         items[at].kind = KeyItem::kSource;
@@ -70,7 +74,8 @@ class KeyWriter {
       put_thread(thread, bytes_);
     }
     for (EndId end = 0; end < state_.ends.size(); ++end) {
-      put(state_.ends[end].error, state_.ends[end].rejoining, state_.ends[end].severed);
+      put(state_.ends[end].error, state_.ends[end].rejoining, state_.ends[end].severed,
+          state_.ends[end].denied);
       put_stale(state_.ends[end]);
       put_all(state_.ends[end].notices);
       put(state_.ends[end].loans.size());
@@ -83,6 +88,7 @@ class KeyWriter {
     }
     put(state_.loss, state_.link_failures, state_.nic_failures);
     put_all(state_.failed_paths);
+    put_all(state_.keys);
     for (const std::vector<EndId>& order : state_.completion_queues) {
       put_all(order);
     }
@@ -156,7 +162,7 @@ class KeyWriter {
         for (uint32_t word = 0; word < request.data.size(); ++word) {
           const Datum& datum = request.data[word];
           if (is_read(request.verb) && datum.stage == Datum::kAwaited) {
-            put(kSample, request.remote + word, request.local + word, request.ahead);
+            put(kSample, request.remote + word, request.local + word, request.ahead, request.grant.key);
           } else if (datum.stage != Datum::kPassed) {
             put(kResult, request.local + word, datum.value);
           }
@@ -171,7 +177,8 @@ class KeyWriter {
     for (const Packet& packet : end.stale) {
       std::vector<KeyItem> items;
       add_packet(packet, items);
-      put(items[0].kind, items[0].last, items[0].address, items[0].value, items[0].expected);
+      put(items[0].kind, items[0].last, items[0].address, items[0].value, items[0].expected,
+          packet.grant.region + 1, packet.grant.key);
     }
   }
 
@@ -206,7 +213,8 @@ class KeyWriter {
     }
     put(items.size());
     for (const KeyItem& item : items) {
-      put(item.kind, item.last, item.address, item.value, item.expected, item.fenced_by);
+      put(item.kind, item.last, item.address, item.value, item.expected, item.fenced_by,
+          item.grant.region + 1, item.grant.key);
     }
   }
 

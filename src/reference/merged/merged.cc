@@ -29,7 +29,9 @@ constexpr std::array kOrderOnAnEnd = {ActionKind::kFetch,
                                       ActionKind::kTimeOutByLinkFailure,
                                       ActionKind::kTimeOutOnFailedPath,
                                       ActionKind::kAcceptStale,
-                                      ActionKind::kLoseStale};
+                                      ActionKind::kLoseStale,
+                                      ActionKind::kDeny,
+                                      ActionKind::kGetDenial};
 static_assert(std::ranges::all_of(kActions, [](ActionKind kind) {
   return std::ranges::count(kOrderOnAnEnd, kind) == (is_of_end(kActions[kind].step) ? 1 : 0);
 }));
@@ -82,8 +84,9 @@ class MergedSteps {
       case ActionKind::kTimeOut: case ActionKind::kTimeOutByLoss: case ActionKind::kTimeOutByLinkFailure:
       case ActionKind::kTimeOutOnFailedPath: return list_time_outs(kind, literal);
       case ActionKind::kKillAdapter: return list_kill(literal);
-      case ActionKind::kAcceptStale: return list_stale(literal);
-      case ActionKind::kLoseStale: return offer_if(fabric_.enabled(state_, literal), take);
+      case ActionKind::kAcceptStale: return list_choices(kind, literal, state_.ends[actor].stale.size());
+      case ActionKind::kDeny: return list_choices(kind, literal, plan_.program.regions.empty() ? 0 : 2);
+      case ActionKind::kLoseStale: case ActionKind::kGetDenial: return offer_if(fabric_.enabled(state_, literal), take);
       case ActionKind::kExecute: return list_executions(actor);
       case ActionKind::kOvertake: return list_overtakes(actor);
       case ActionKind::kAnswer: return offer_if(plan_.directions[actor].fences && !merged::packets_are_dead(plan_, state_, actor),
@@ -396,10 +399,10 @@ class MergedSteps {
     } while (lazy(end) && from.acknowledge(end));
   }
 
-  void list_stale(Step accept) const {
-    for (; accept.which < state_.ends[accept.actor].stale.size(); ++accept.which) {
-      offer(ActionKind::kAcceptStale, accept.actor, accept.which,
-            [&](StepBuilder& run) { return run.take(accept); });
+  // The action's choice is its literal step's.
+  void list_choices(ActionKind kind, Step step, uint32_t choices) const {
+    for (; step.which < choices; ++step.which) {
+      offer(kind, step.actor, step.which, [&](StepBuilder& run) { return run.take(step); });
     }
   }
 

@@ -112,7 +112,8 @@ bool StepBuilder::accept(EndId end) {
 bool StepBuilder::overtake(EndId end, uint32_t word) {
   const std::vector<Packet>& in_flight = state.ends[end].in_flight;
   for (uint32_t index = 0; index < in_flight.size() || fetch_next(end); ++index) {
-    if (is_write(in_flight[index].verb) && !in_flight[index].arrived && word-- == 0) {
+    if (is_write(in_flight[index].verb) && !in_flight[index].arrived &&
+        !rules::has_wrong_key(state, in_flight[index].verb, in_flight[index].grant) && word-- == 0) {
       if (observer != nullptr) {
         fabric.observe_accept(state, end, *observer);
       }

@@ -196,6 +196,9 @@ std::vector<Cell> Cells::show_rest(const State& state) const {
         {Cell::kQueue, program.completion_queues[queue].name, "completions of",
          listed(order.size(), [&](size_t index) { return program.queue_pair_of(order[index]).name; })});
   }
+  for (size_t region = 0; region < program.regions.size(); ++region) {
+    cells.push_back({Cell::kQueue, program.regions[region].name, "key", std::to_string(state.keys[region])});
+  }
   const auto add = [&](const char* name, uint32_t left, uint32_t budget) {
     if (budget > 0) {
       cells.push_back({Cell::kBudget, "fabric", name, fmt::format("{} of {} left", left, budget)});

@@ -29,6 +29,11 @@ uint32_t History::concerned(const State& before, Step step) const {
     case StepRow::kItem: return ends_[step.actor].placement[step.which];
     case StepRow::kUnexecuted: return ends_[step.actor].unexecuted[step.which];
     case StepRow::kStalePacket: return step.kind == StepKind::kLoseStale ? ends_[step.actor].stale.back() : ends_[step.actor].stale[step.which];
+    case StepRow::kWrongKey: {
+      const rules::Denied denied = rules::denied_by(fabric_.program(), before, step);
+      const EndNumbers& end = ends_[step.actor];
+      return (denied.queue == denied.kRequests ? end.requests : denied.queue == denied.kStale ? end.stale : end.in_flight)[denied.index];
+    }
     case StepRow::kNextToSend: case StepRow::kAnyRequest: case StepRow::kOldestRequest: break;
   }
   // clang-format on
@@ -52,7 +57,7 @@ void History::follow(const State& before, const State& after, bool ok, uint32_t 
       follow_end(before, after, index, event);
     } else if (step.kind == StepKind::kExecute) {  // An atomic whose update does not fit has still run.
       ++progress_[event.request - 1].sampled;
-    } else if (as_named_in_rows(step.kind) == StepKind::kAccept) {
+    } else if (step.kind == StepKind::kAccept || step.kind == StepKind::kAcceptStale) {
       ++(event.late ? progress_[event.request - 1].accepted_late : progress_[event.request - 1].accepted);
     }
   }
@@ -177,6 +182,9 @@ void History::follow_end(const State& before, const State& after, uint32_t index
     case StepKind::kLoseAcknowledgement:
       progress.sampled = is_read(story(number).verb) ? 0 : progress.sampled;
       break;
+    case StepKind::kDeny:
+      return fail_all(peer_of(id), index, event);
+    case StepKind::kGetDenial:
     case StepKind::kTimeOut:
     case StepKind::kTimeOutByLoss:
     case StepKind::kTimeOutByLinkFailure:

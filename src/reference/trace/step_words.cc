@@ -31,6 +31,8 @@ StepWords words_for_thread(const Fabric& fabric, const State& before, Step step,
   if (is_on_end(at.code)) {
     const std::string& name = operand_name(fabric, before, thread);
     words.action += is_test(at.code) ? fmt::format(" {}({})", row.name, name) : " " + name;
+  } else if (is_on_region(at.code)) {
+    words.action += " " + program.regions[at.number].name;
   } else if (is_on_stream(at.code)) {
     words.detail = fmt::format(" {} on {}", fabric.operand(before, thread, at.value),
                                program.streams[fabric.picked(before, thread)].name);
@@ -97,6 +99,9 @@ Subject subject_of(const Program& program, const State& before, Step step) {
                           program.queue_pair_of(step.actor).ordered_atomics)
                : Subject();
   }
+  if (step.kind == StepKind::kDeny) {
+    return {name_of(rules::denied_by(program, before, step).verb)};
+  }
   if (step.kind == StepKind::kLoseStale) {
     return {name_of(before.ends[step.actor].stale.back().verb)};
   }
@@ -151,8 +156,13 @@ PostWords words_for_post(const Fabric& fabric, const State& state, uint32_t thre
     arguments +=
         fmt::format(", {}{}", is_send(post.verb) ? "" : "imm = ", fabric.operand(state, thread, post.notice));
   }
+  std::string grant;
+  if (post.region != kNone) {
+    grant = post.key == kNone ? ", revoke = " + fabric.program().regions[post.region].name
+                              : fmt::format(", key = {}", fabric.operand(state, thread, post.key));
+  }
   const std::string& queue_pair = fabric.program().queue_pair_of(fabric.picked(state, thread)).name;
-  return {fmt::format("{}({}{})", name_of(post.verb), queue_pair, arguments),
+  return {fmt::format("{}({}{}{})", name_of(post.verb), queue_pair, arguments, grant),
           fmt::format("{}{}", name_of(post.verb), arguments)};
 }
 

@@ -105,6 +105,9 @@ std::string Summary::why_failed(const Narration& narration, uint32_t number) con
   if (step.kind == StepKind::kKillAdapter) {
     return adapter_name(fabric_, step.actor) + " died";
   }
+  if (step.kind == StepKind::kDeny || step.kind == StepKind::kGetDenial) {
+    return queue_pair + " went into error over a wrong key";
+  }
   if (story.failed == story.posted || step.kind == StepKind::kCommitStore) {
     return queue_pair + " was already in error";
   }
@@ -144,7 +147,7 @@ void Summary::explain_failures(const Narration& narration) {
                                                is_atomic(story.verb) ? facts_[number].effect : "")};
     }
   }
-  if (worst != kNone && worst != landed_on_newer_ && worst != stale_ && !found_.contains(Hazard::kRanTwice)) {
+  if (worst != kNone && worst != landed_on_newer_ && worst != told_ && !found_.contains(Hazard::kRanTwice)) {
     found_[Hazard::kFailure] = {history_.story(worst).failed, account(worst)};
   }
 }

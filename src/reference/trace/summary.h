@@ -31,6 +31,7 @@ class Summary {
   // When there are too many sentences, the first of these are kept.
   enum class Hazard : uint8_t {
     kStale,
+    kDenied,
     kRanTwice,
     kLandedOnNewer,
     kLostWithAdapter,
@@ -98,7 +99,7 @@ class Summary {
   std::vector<Reader> readers_;
   std::map<Hazard, Sentence> found_;
   uint32_t landed_on_newer_ = kNone;  // The request that this hazard tells of.
-  uint32_t stale_ = kNone;            // Likewise.
+  uint32_t told_ = kNone;             // Likewise, for a stale or denied one.
 };
 
 }  // namespace ringcheck

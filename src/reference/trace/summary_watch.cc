@@ -37,6 +37,13 @@ void Summary::watch(const State& before, const Event& event, uint32_t index, con
     if (!is_atomic(packet.verb) || fabric_.program().queue_pair_of(step.actor).ordered_atomics) {
       watch_run(before, packet, event.request, index);
     }
+  } else if (step.kind == StepKind::kDeny) {
+    const uint32_t region = rules::denied_by(fabric_.program(), before, step).grant.region;
+    told_ = event.request;
+    found_[Hazard::kDenied] = {
+        index, fmt::format("{} was denied, because the key of region {} is {}. That put {} in error.",
+                           named(event.request), fabric_.program().regions[region].name, before.keys[region],
+                           end_name(fabric_.program(), peer_of(step.actor)))};
   } else if (step.kind == StepKind::kAcceptStale) {
     watch_stale(before, event, index);
   } else if (step.kind == StepKind::kOvertake) {
@@ -83,7 +90,7 @@ void Summary::watch_stale(const State& before, const Event& event, uint32_t inde
   if (!is_atomic(packet.verb) || fabric_.program().queue_pair_of(end).ordered_atomics) {
     watch_run(before, packet, event.request, index);
   }
-  stale_ = event.request;
+  told_ = event.request;
   found_[Hazard::kStale] = {
       index, fmt::format("{} was in flight when {} was reset, and {}.", named(event.request),
                          end_name(fabric_.program(), end),

@@ -1,0 +1,104 @@
+// Regions and their keys. An item or a read's word carries its region and key until it is served.
+#include "compiler/code/direction_code.h"
+
+namespace ringcheck::compiler {
+
+void change_key(const Codegen& codegen, uint32_t region) {
+  const Column& key = codegen.layout.keys[region];
+  key.set(codegen.code, (key.get(codegen.code) + 1) % Region::kKeys);
+}
+
+void DirectionCode::add_grant(const Post& post, const PostOperands& operands, Queue::Entry& entry) {
+  if (post.region != kNone) {
+    entry.emplace_back(Part::kRegion, post.region + 1);
+  }
+  if (post.key != kNone) {
+    entry.emplace_back(Part::kKey, operands.key);
+  }
+}
+
+void DirectionCode::clear_grant(const Queue& queue, Value index) const {
+  queue.set(code_, index, Part::kRegion, 0);
+  queue.set(code_, index, Part::kKey, queue.low(Part::kKey));
+}
+
+Value DirectionCode::has_wrong_key(const Queue& queue, Value index) const {
+  Value wrong = 0;
+  for (int64_t region = 0; region < queue.range(Part::kRegion).high; ++region) {
+    wrong = wrong || (queue.get(code_, index, Part::kRegion) == region + 1 &&
+                      queue.get(code_, index, Part::kKey) != codegen_.layout.keys[region].get(code_));
+  }
+  return wrong;
+}
+
+Value DirectionCode::item_has_wrong_key(const Queue& queue, Value index) const {
+  const Value wrong = has_wrong_key(queue, index);
+  return wrong.is(0) ? 0
+                     : wrong && !state_.item_kinds.is(queue.get(code_, index, Part::kKind), Item::kNotice);
+}
+
+// The item is being accepted.
+void DirectionCode::use_grant(Value index) const {
+  for (int64_t region = 0; region < state_.items.range(Part::kRegion).high; ++region) {
+    code_.when(item_is(index, Item::kNotice) && item(index, Part::kRegion) == region + 1,
+               [&] { change_key(codegen_, region); });
+  }
+  clear_grant(state_.items, index);
+}
+
+void DirectionCode::deny(Value choice) const {
+  const Cell found = code_.cell(0);
+  const auto in_stale_packets = [&] {
+    code_.leave_if(choice > 1 || responder_error(), kNoMoreChoices);
+    code_.for_range(0, stale(), [&](Value index) {
+      found.set(found.get() || (may_arrive_alone(index) && item_has_wrong_key(state_.stale, index)));
+    });
+  };
+  // The responder serves all that it has accepted before it denies what comes next.
+  const auto in_next_to_serve = [&] {
+    code_.leave_if(is_refused(), kNotEnabled);
+    code_.for_range(0, state_.accepted.get(code_), [&](Value index) {
+      code_.when(!found.get() && !due_is(index, Due::kNothing) && !due_is(index, Due::kReply) &&
+                     !due_is(index, Due::kResult),
+                 [&] {
+                   code_.leave_if(!has_wrong_key(state_.requests, index), kNotEnabled);
+                   found.set(1);
+                 });
+    });
+    code_.when(first_untransmitted() > placing(),
+               [&] { found.set(found.get() || item_has_wrong_key(state_.items, placing())); });
+    state_.denied.set(code_, !error());
+  };
+  code_.when(choice, in_stale_packets, in_next_to_serve);
+  code_.leave_if(!found.get(), kNotEnabled);
+}
+
+Value DirectionCode::denial_is_next() const {
+  const Cell unserved = code_.cell(state_.accepted.get(code_) == 0);
+  const Cell oldest = code_.cell(1);
+  code_.for_range(0, state_.accepted.get(code_), [&](Value index) {
+    unserved.set(unserved.get() || (oldest.get() && due_is(index, Due::kSample)));
+    oldest.set(oldest.get() && !due(index, Part::kLast));
+  });
+  return unserved.get();
+}
+
+Value DirectionCode::has_unplaced_words(uint32_t region) const {
+  const Cell found = code_.cell(0);
+  for (const uint32_t array : state_.targets.arrays()) {
+    const Array& target = codegen_.program.arrays[array];
+    const auto inside = [&](const Queue& queue, Value index) {
+      return below(queue.get(code_, index, Part::kAddress) - state_.targets.base(array), target.size);
+    };
+    if (target.region == region) {
+      code_.for_range(0, placing(), [&](Value index) {
+        found.set(found.get() || (!item_is(index, Item::kNotice) && inside(state_.items, index)));
+      });
+      code_.for_range(0, unexecuted(),
+                      [&](Value index) { found.set(found.get() || inside(state_.unexecuted, index)); });
+    }
+  }
+  return found.get();
+}
+
+}  // namespace ringcheck::compiler

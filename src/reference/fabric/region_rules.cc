@@ -1,0 +1,71 @@
+// Regions and their keys.
+#include <algorithm>
+
+#include "reference/fabric/rules.h"
+
+namespace ringcheck::rules {
+namespace {
+
+bool is_awaited(const Request& request) {
+  return replies(request.verb) && std::ranges::count(request.data, Datum::kAwaited, &Datum::stage) != 0;
+}
+
+// The responder serves all that it has accepted before it denies what comes next.
+Denied next_to_serve(const EndState& end) {
+  for (uint32_t index = 0; index < end.requests.size(); ++index) {
+    if (const Request& request = end.requests[index]; request.accepted > 0 && is_awaited(request)) {
+      return is_read(request.verb) ? Denied{Denied::kRequests, index, request.verb, request.grant} : Denied{};
+    }
+  }
+  return end.in_flight.empty() ? Denied{}
+                               : Denied{Denied::kInFlight, 0, end.in_flight[0].verb, end.in_flight[0].grant};
+}
+
+}  // namespace
+
+bool has_wrong_key(const State& state, Verb verb, Grant grant) {
+  return grant.region != kNone && !is_send(verb) && state.keys[grant.region] != grant.key;
+}
+
+void change_key(State& state, uint32_t region) {
+  state.keys[region] = (state.keys[region] + 1) % Region::kKeys;
+}
+
+bool has_unplaced_words(const Program& program, const State& state, uint32_t region) {
+  const auto inside = [&](uint32_t address) {
+    return std::prev(std::ranges::upper_bound(program.arrays, address, {}, &Array::first))->region == region;
+  };
+  return std::ranges::any_of(state.ends, [&](const EndState& end) {
+    return std::ranges::any_of(
+               end.placement,
+               [&](const Pending& item) { return item.kind != Pending::kNotice && inside(item.address); }) ||
+           std::ranges::any_of(end.unexecuted,
+                               [&](const Unexecuted& atomic) { return inside(atomic.packet.address); });
+  });
+}
+
+Denied denied_by(const Program& program, const State& state, Step deny) {
+  const EndState& end = state.ends[deny.actor];
+  if (deny.which == 0 && !is_refused(program, state, deny.actor)) {
+    const Denied next = next_to_serve(end);
+    return has_wrong_key(state, next.verb, next.grant) ? next : Denied{};
+  }
+  for (uint32_t index = 0; deny.which == 1 && index < end.stale.size(); ++index) {
+    const Packet& packet = end.stale[index];
+    if (!state.ends[peer_of(deny.actor)].error && has_wrong_key(state, packet.verb, packet.grant) &&
+        first_stale_accepted(program, state, deny.actor, index) == index) {
+      return {Denied::kStale, index, packet.verb, packet.grant};
+    }
+  }
+  return {};
+}
+
+void deny(Move& move, Step step) {
+  EndState& requester = move.state.ends[step.actor];
+  requester.denied |= step.which == 0 && !requester.error;
+  go_into_error(move, peer_of(step.actor), Status::kFlushed);
+}
+
+bool can_get_denial(const EndState& end) { return end.denied && !ready_to_acknowledge(end); }
+
+}  // namespace ringcheck::rules
