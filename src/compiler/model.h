@@ -67,6 +67,10 @@ class Expander {
   // For walking back a trace.
   virtual Expansion take_steps(std::span<const uint64_t> records) = 0;
 
+  // Like expand(), but takes no steps. For the rest of a level in which a step passed a limit of the
+  // language, and so threw InputError.
+  virtual Expansion check_states(std::span<const uint64_t> records) { return expand(records); }
+
   // Goes on with an unfinished batch.
   virtual Expansion resume() = 0;
 

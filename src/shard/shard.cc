@@ -89,16 +89,19 @@ void Shard::Impl::expand_frontier(size_t max_states) {
 std::optional<Expansion> Shard::Impl::expand_batch() {
   try {
     const Refusable refusable;
-    const Expansion expansion =
-        batch_state_ == BatchState::kUnfinished ? expander->resume() : expander->expand(batch_);
+    const Expansion expansion = batch_state_ == BatchState::kUnfinished ? expander->resume()
+                                : level.given_up                        ? expander->check_states(batch_)
+                                                                        : expander->expand(batch_);
     batch_state_ = expansion.unfinished ? BatchState::kUnfinished : BatchState::kNone;
     refusals_ = expansion.unfinished ? refusals_ : 0;
     return expansion;
   } catch (const std::bad_alloc&) {
     if (!partitions.file.exists() || ++refusals_ == kMostRefusals) throw;
-    batch_state_ = BatchState::kRefused;
-    return std::nullopt;
+  } catch (const InputError& error) {
+    if (std::exchange(level.given_up, error.what())) throw;
   }
+  batch_state_ = BatchState::kRefused;
+  return std::nullopt;
 }
 
 void Shard::Impl::count_frontier() {

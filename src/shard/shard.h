@@ -79,7 +79,9 @@ struct LevelSummary {
   uint64_t transitions = 0;
   uint64_t work = 0;                          // As in Expansion.
   std::optional<StateFinding> least_finding;  // Among the states expanded.
-  std::vector<PartitionSummary> partitions;   // Ascending; only those with any load.
+  // Why a step could not be finished. From then on the shard only checks states, so `found` is not whole.
+  std::optional<std::string> given_up;
+  std::vector<PartitionSummary> partitions;  // Ascending; only those with any load.
 };
 
 struct ShardOptions {

@@ -98,3 +98,25 @@ def test_a_violation_beyond_an_undecided_search_is_reported(engine):
     result = run_json("check", file, *engine, status=1)[0]
     assert (result["verdict"], result["reason"]) == ("violation", None)
     assert (result["violation"]["kind"], result["violation"]["minimal"]) == ("corrupt", False)
+
+
+BROKEN_BEFORE_A_LONG_STEP = """fabric { } host h { mem x: 0..3; mem go: bool; }
+process p on h { x = 1; await (go); }
+process q on h {
+  var v: mod 9;
+  await (x == 1);
+  x = 3;
+  mfence;
+  x = 0;
+  mfence;
+  for (i in 1..90000) { for (j in 1..90000) { v = v * 2 + j; } }
+  x = v % 4;
+}
+invariant h.x != 3;
+"""
+
+
+@ENGINES
+def test_a_step_past_a_limit_hides_no_violation_of_a_state(tmp_path, engine):
+    violation = check(tmp_path, BROKEN_BEFORE_A_LONG_STEP, *engine, status=1)["violation"]
+    assert violation["kind"] == "invariant" and violation["minimal"]

@@ -30,6 +30,9 @@ class NativeExpander final : public Expander {
 
   Expansion expand(std::span<const uint64_t> records) override { return begin(records, false); }
   Expansion take_steps(std::span<const uint64_t> records) override { return begin(records, true); }
+  Expansion check_states(std::span<const uint64_t> records) override {
+    return begin(records, false, order_.actions.size());
+  }
 
   Expansion resume() override {
     stepper_.kernel = &model_.kernel();
@@ -62,10 +65,10 @@ class NativeExpander final : public Expander {
     return step_id(actions_[action].kind, actions_[action].actor, choice);
   }
 
-  Expansion begin(std::span<const uint64_t> records, bool plain) {
+  Expansion begin(std::span<const uint64_t> records, bool plain, uint32_t first_action = 0) {
     records_ = records.data();
     plain_ = plain;
-    next_ = {};
+    next_ = {.action = first_action};
     parents_.resize(records.size() / stride_);
     blocks_ = (parents_.size() + kBlock - 1) / kBlock;
     candidates_.assign(blocks_ * stepper_.candidates.size(), {});

@@ -131,6 +131,7 @@ RoundReport Explorer::make_report() {
     report.expanded = summary.expanded;
     report.transitions = summary.transitions;
     report.finding = std::move(summary.least_finding);
+    report.given_up = std::move(summary.given_up);
     report.suspect = shard_.expander().suspect();
     // A level that is expanded again is the last, and the expander may have seen states beyond it.
     if (const auto reached = shard_.expander().coverage();
@@ -191,8 +192,14 @@ void Explorer::close_level(const RoundReport& all) {
   if (!end_.check(all.expanded == all.frontier.count, "a level was not expanded in full")) {
     return;
   }
+  // After a step was given up, every state was still checked, but not every step.
+  const std::optional<StateFinding> finding = all.least_finding();
+  if (all.given_up &&
+      !end_.check(finding && finding->step == 0, all.given_up->c_str(), TroubleKind::kBadVariant)) {
+    return;
+  }
   // Which failing steps are met depends on the skip masks, and so on timing. Without masks, all are.
-  if (const auto finding = all.least_finding(); finding && finding->step != 0 && !masks_cleared_) {
+  if (finding && finding->step != 0 && !masks_cleared_) {
     shard_.abandon_level();
     shard_.clear_skip_masks();
     masks_cleared_ = true;

@@ -36,6 +36,7 @@ void RoundReport::merge(const RoundReport& other) {
   transitions += other.transitions;
   keep_least(finding, other.finding);
   keep_least(suspect, other.suspect);
+  keep_least(given_up, other.given_up);
   merge_coverage(coverage, other.coverage);
   for (const auto& [distance, count] : other.distances) {
     distances[distance] += count;

@@ -129,8 +129,8 @@ std::vector<SearchedLevel> search_some_levels(const Model& model, const OnWork& 
       const LevelSummary level = shard.summary();
       work += level.work - counted;
       on_work(level.work - std::exchange(counted, level.work));
-      if (level.least_finding || level.transitions * model.state_words() > kMostLevelWords ||
-          work > kMostWork)
+      if (level.least_finding || level.given_up ||
+          level.transitions * model.state_words() > kMostLevelWords || work > kMostWork)
         return levels;
     }
     shard.advance();
