@@ -9,10 +9,7 @@
 #include "language/frontend.h"
 
 namespace ringcheck::cli {
-namespace {
 
-// The last dated night before `date`, or before now if that is a label. Empty if there is none. A labelled
-// run is somebody's trial of a commit, and so is never what another run is compared with.
 std::string night_before(Client& client, const NightScope& scope, const std::string& date) {
   const nlohmann::json summary = client.get(fmt::format("/summary?by_tag={}{}", kRunTag, scope.filters()));
   std::string before;
@@ -26,8 +23,6 @@ std::string night_before(Client& client, const NightScope& scope, const std::str
   }
   return before;
 }
-
-}  // namespace
 
 std::string NightScope::filters() const { return filters(""); }
 

@@ -36,6 +36,10 @@ void check_report_outputs(const ReportOptions& options);
 // The night of the newest job in scope. It is empty if there is no such job.
 std::string newest_night(Client& client, const NightScope& scope);
 
+// The last dated night before `date`, or the last of all if that is a label. Empty if there is none. A
+// labelled run is somebody's trial of a commit, and so is never what another run is compared with.
+std::string night_before(Client& client, const NightScope& scope, const std::string& date);
+
 // Judges `tonight` against the night before theirs.
 Night compare_night(Client& client, const NightScope& scope, const std::string& date, const JobList& tonight,
                     const ReportOptions& options);

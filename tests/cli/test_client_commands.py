@@ -177,6 +177,11 @@ def test_a_labelled_run_is_no_baseline_and_hides_nothing(cluster, tmp_path):
     assert night("2027-01-01", 0)["job_before"] is None
     night("77aa001", 0)
     assert len(run_json("report", "--user=lab", cluster, status=1)) == 4
+    for newest in ("77aa001", "2026-12-31"):
+        night(newest, 0)
+        rows = run_json("report", manifest, cluster, status=1)
+        assert [row["standing"] for row in rows] == ["unexpected", "as_expected"]
+        run("report", manifest, "--night", newest, cluster, status=0)
 
 
 COUNTER = """fabric { } host h { mem x: 0..9; }

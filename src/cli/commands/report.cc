@@ -2,11 +2,13 @@
 #include <fmt/core.h>
 
 #include <nlohmann/json.hpp>
+#include <utility>
 
 #include "base/error.h"
 #include "cli/manifest.h"
 #include "cli/nights.h"
 #include "cli/options.h"
+#include "cli/terminal.h"
 
 namespace ringcheck::cli {
 namespace {
@@ -30,12 +32,22 @@ ExitStatus run_report(const ReportCommandOptions& options) {
   if (!scope.manifest.empty() && is_path) scope.manifest = read_manifest(scope.manifest).name;
   if (scope.manifest.empty() && !options.all) scope.most_jobs = kMostJobsWithoutManifest;
   Client client(options.client);
-  const std::string date = options.night == "latest" ? newest_night(client, scope) : options.night;
-  const JobList tonight = date.empty() ? JobList() : list_jobs(client, scope.filters(date), scope.most_jobs);
+  std::string date = options.night == "latest" ? newest_night(client, scope) : options.night;
+  JobList tonight = date.empty() ? JobList() : list_jobs(client, scope.filters(date), scope.most_jobs);
   if (tonight.jobs.empty()) {
     throw InputError(fmt::format(
         "There are no jobs{}{}{} to report on.", scope.manifest.empty() ? "" : " of " + scope.manifest,
         scope.user.empty() ? "" : " by " + scope.user, date.empty() ? "" : " in the night of " + date));
+  }
+  // A labelled run, or another run of an earlier date, must not hide the manifest's latest night.
+  if (options.night == "latest" && !scope.manifest.empty()) {
+    if (const std::string latest = night_before(client, scope, ""); !latest.empty() && latest != date) {
+      print_note(fmt::format("This includes the run {}, which was submitted later. --night shows one alone.",
+                             std::exchange(date, latest)));
+      const JobList night = list_jobs(client, scope.filters(date), scope.most_jobs);
+      tonight.jobs.insert(tonight.jobs.begin(), night.jobs.begin(), night.jobs.end());
+      tonight.total += night.total;
+    }
   }
   return write_report(compare_night(client, scope, date, tonight, options.report), options.report);
 }
