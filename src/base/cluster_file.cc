@@ -7,6 +7,7 @@
 #include <cstring>
 #include <fstream>
 #include <nlohmann/json.hpp>
+#include <sstream>
 
 #include "base/error.h"
 
@@ -67,8 +68,8 @@ std::string ClusterFile::coordinator_key() const {
 }
 
 std::string ClusterFile::token() const {
-  const char* token = std::getenv("RINGCHECK_TOKEN");
-  if (token != nullptr && *token != '\0') return token;
+  const char* given = std::getenv("RINGCHECK_TOKEN");
+  if (std::string token; given != nullptr && std::istringstream(given) >> token) return token;
   return read_secret(credentials / "token", "set RINGCHECK_TOKEN to a token from `ringcheck token USER`");
 }
 

@@ -135,6 +135,7 @@ def test_data_needs_a_valid_token(cluster):
         for path in ("/api/v1/jobs", "/api/v1/cluster", "/api/v1/jobs/1/variant", "/metrics"):
             assert cluster.api(0, path, token=token)[0] == 401
     assert cluster.call(0, "/cluster", token=token_of(cluster, "eve"))["user"] == "eve"
+    assert cluster.run("status", token=token_of(cluster, "eve") + "\r\n").returncode == 0
 
 
 def test_a_read_only_token_changes_nothing(cluster):
