@@ -4,11 +4,10 @@
 #include <set>
 #include <utility>
 
+#include "search/plan/sizing.h"
+
 namespace ringcheck::search {
 namespace {
-
-// Memory matters only for a member that is fuller than this, or than the average.
-constexpr double kRoomyFill = 0.65;
 
 // A member's strain is its time or its memory as a multiple of the fair share, whichever is worse.
 class Balancer {
@@ -24,7 +23,8 @@ class Balancer {
       total = {total.work + partition.work, total.bytes + partition.bytes};
     }
     fair_time_ = total.work / all.speed;
-    fair_fill_ = std::max(kRoomyFill, total.bytes / all.budget_bytes);
+    // Memory matters only for a member that is fuller than wanted, and than the average.
+    fair_fill_ = std::max(kWantedFill, total.bytes / all.budget_bytes);
     typical_ = {total.work / static_cast<double>(partitions.size()),
                 total.bytes / static_cast<double>(partitions.size())};
     for (uint32_t member = 0; member < members.size(); ++member) {
