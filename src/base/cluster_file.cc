@@ -46,7 +46,7 @@ ClusterFile parse_cluster_file(const nlohmann::json& json) {
                       .authority = json.value("authority", ""),
                       .api_ca = json.value("api_ca", "")};
   for (const nlohmann::json& one : json.at("coordinators")) {
-    if (one.at("host") == "") throw InputError("a host must not be empty");
+    if (one.at("host").get<std::string>().empty()) throw InputError("a host must not be empty");
     cluster.coordinators.push_back({one.at("host"), coordinator_port(one, "api_port"),
                                     coordinator_port(one, "worker_port"),
                                     coordinator_port(one, "peer_port")});
