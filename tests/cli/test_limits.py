@@ -27,9 +27,9 @@ def scratch_bytes(pid, folder):
         return 0
 
 
-def measured_check(*arguments, scratch):
+def measured_check(*arguments, scratch, workers=2):
     """The result, the peak of resident memory, and the most disk that was seen in use."""
-    process = start("check", *arguments, "--memory", LEAST_BYTES, "--workers", 2, scratch=scratch)
+    process = start("check", *arguments, "--memory", LEAST_BYTES, "--workers", workers, scratch=scratch)
     disk_bytes = 0
     while (ended := os.wait4(process.pid, os.WNOHANG))[0] == 0:
         disk_bytes = max(disk_bytes, scratch_bytes(process.pid, scratch))
@@ -44,6 +44,11 @@ def test_a_search_that_outgrows_its_memory_goes_on_with_the_same_answer(tmp_path
     result, memory_bytes, disk_bytes = measured_check(*variant, scratch=tmp_path)
     assert [result[key] for key in ANSWER] == [roomy[key] for key in ANSWER]
     assert memory_bytes <= LEAST_BYTES and disk_bytes > 50 << 20
+
+
+def test_a_trace_gets_room_from_a_search_that_filled_the_memory(tmp_path):
+    result, memory_bytes, _ = measured_check(HERE / "scrambled-states.ring", scratch=tmp_path, workers=3)
+    assert result["verdict"] == "violation" and memory_bytes <= LEAST_BYTES
 
 
 @pytest.mark.parametrize("name", ["wide-choice", "wide-state"])

@@ -42,6 +42,10 @@ void Tracer::begin_try(uint32_t width) {
 }
 
 bool Tracer::work() {
+  // The search may have left the memory full. The walk reads no table, so they go to disk as a beam grows.
+  if (share_.shard.make_room()) {
+    return true;
+  }
   if (!exchange_.finished()) {
     for (uint32_t calls = 0; run_beam() || (round_ == Round::kScan && scan()); ++calls) {
       if (beam_ || calls * 128 >= epoch_.setup.config.tuning.slice_states) {
