@@ -84,6 +84,7 @@ struct Array {
   Type type;
   int64_t initial = 0;
   uint32_t region = kNone;
+  bool device = false;  // What adapters write here goes through their device queues.
 };
 
 // The values of settings are in the order of their rows' choices, in tables/settings.h.
@@ -118,6 +119,7 @@ struct QueuePair {
   bool lends[2] = {false, false};
 
   bool holds_places() const { return overflows || !frees_on_ack; }
+  bool is_loopback() const { return hosts[0] == hosts[1]; }
   // A reset adds to older stale requests only up to this many, with each `imm` as one more.
   uint32_t most_stale() const { return 2 * depth; }
 };
@@ -177,6 +179,7 @@ struct Post {
   ExprId id = kNone;
   ExprId key = kNone;       // Below Region::kKeys. Set if `remote` lies in a region.
   uint32_t region = kNone;  // That one; or the one that a `send` revokes.
+  bool strict = false;
 };
 
 using Pc = uint32_t;  // Index in Thread::code.
@@ -229,7 +232,8 @@ struct Points {
     kNicFailure,
     kWrapped,      // A value wrapped on being stored in a `mod` type.
     kDrainedTrue,  // A `drained` test gave true.
-    kStoresFull,   // The bound `stores` made a store wait, or a thread forget an old value.
+    kStoresFull,   // The bound `stores` made a store wait, a thread forget an old value, or a device queue
+                   // drain.
     kFixed,
   };
   // A queue's bound made a step wait or a test fail: `unplaced` for the placement queue, else `depth`.
@@ -309,6 +313,16 @@ inline bool has_step(const Program& program, Code code) {
 inline bool buffers_store(const Program& program, Code code) {
   return program.cpu != Cpu::kSc && enables(code, of(StepKind::kCommitStore));
 }
+// The size of the device queue of each of the host's adapters.
+inline uint32_t device_queue_size(const Program& program, uint32_t host) {
+  constexpr uint32_t kMostWords = 32;
+  uint32_t words = 0;
+  for (const Array& array : program.arrays) {
+    words += array.device && array.host == host ? array.size : 0;
+  }
+  return std::min(words, kMostWords) + program.stores;
+}
+
 // How many of a buffer's oldest stores can be the next to reach memory, at most.
 inline uint32_t stores_that_can_commit(const Program& program) {
   return program.cpu == Cpu::kArm ? program.stores : 1;

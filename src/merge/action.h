@@ -38,6 +38,7 @@ enum class ActionKind : uint8_t {
   kAnswer,
   kDeny,  // Choice: as its literal step.
   kGetDenial,
+  kDrain,  // The actor is the adapter's first end. Choice: the position in its device queue.
 };
 
 inline constexpr uint32_t kPerAge = 512;
@@ -87,6 +88,7 @@ constexpr ActionRow action_row(ActionKind kind) {
     case ActionKind::kAnswer: return like(StepKind::kAnswer, kOffItsQueuePair);
     case ActionKind::kDeny: return like(StepKind::kDeny, kNever);
     case ActionKind::kGetDenial: return like(StepKind::kGetDenial, kOffItsQueuePair);
+    case ActionKind::kDrain: return like(StepKind::kDrain, kUnlessTheyClash);
   }
   return {};
 }

@@ -63,6 +63,16 @@ Direction plan_direction(const Plan& plan, EndId end, bool may_be_lazy) {
       plan.program.completion_queue_of(end) != kNone) {
     direction.timing = Timing::kExplicit;
   }
+  const auto is_device = [&](const WordRef& word) {
+    return word.array != kNone && plan.program.arrays[word.array].device;
+  };
+  direction.uses_device =
+      a_post([&](const Post* post) { return is_device(post->remote) || is_device(post->local); });
+  direction.reads_device =
+      a_post([&](const Post* post) { return is_read(post->verb) && is_device(post->remote); });
+  if (direction.reads_device) {
+    direction.timing = Timing::kExplicit;  // What a read waits for depends on when it is accepted.
+  }
   direction.lazy_sources =
       has_sources && direction.timing == Timing::kLazy && !a_post([&](const Post* post) {
         return has_source(post->verb) && plan.usage.arrays[post->local.array].fabric_writes;
@@ -135,7 +145,8 @@ bool Plan::is_lazy(ActionKind kind, EndId end) const {
 bool Plan::result_is_dead(uint32_t remote_array, uint32_t local_array) const {
   const Type& from = program.arrays[remote_array].type;
   const Type& to = program.arrays[local_array].type;
-  return !usage.arrays[local_array].read && to.low <= from.low && from.high <= to.high;
+  return !usage.arrays[local_array].read && !program.arrays[local_array].device && to.low <= from.low &&
+         from.high <= to.high;
 }
 
 }  // namespace ringcheck

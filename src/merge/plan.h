@@ -37,6 +37,8 @@ struct Direction {
   bool eager_notices = false;   // A notice moves to the notice queue as soon as it can.
   bool drops_packets = false;   // Packets that a responder in error will never accept are dead.
   bool fences = false;          // A fence can make a request wait.
+  bool uses_device = false;     // A request names a word of device memory.
+  bool reads_device = false;    // A read does, as its remote word.
   uint32_t word_places = 0;     // If words can overtake packets, how many the placement queue holds; else 0.
   bool defers_atomics = false;  // It has atomics, and each runs in a step after its accept.
 };

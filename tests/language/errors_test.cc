@@ -77,7 +77,7 @@ TEST(Errors, InDeclarations) {
            {"host h { mem w: 0..1 = 2; }", "2 does not fit 'w'"},
            {"host h { mem w[0]: bool; }", "the size of 'w' is 0"},
            {"host h { mem w[1][1][1]: bool; }", "at most 2 dimensions"},
-           {hosts + "qp q: a <-> a;", "two different hosts"},
+           {hosts + "process p on a { var v: bool device; }", "expected ';'"},
            {hosts + "qp q: a <-> c;", "unknown host 'c'"},
            {hosts + "qp q: a <-> b { depth = 0; }", "'depth' is 0"},
            {hosts + "qp q: a <-> b { placement = anny; }", "did you mean 'any'?"},

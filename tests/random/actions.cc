@@ -22,7 +22,8 @@ Actions::Actions(World& world, bool uses_third_host)
       {&Actions::observe_test, 40, 3}, {&Actions::await_test, 20, 2}, {&Actions::close, 30, 2},
       {&Actions::settle, 30, 2}, {&Actions::switch_lane, 25, 2}, {&Actions::choose_value, 15, 1},
       {&Actions::branch, 45, 3}, {&Actions::choice, 35, 2}, {&Actions::repeat, 25, 2}, {&Actions::call, 15, 2},
-      {&Actions::use_array, 10, 2}, {&Actions::store_and_post, 20, 4}, {&Actions::half_fence, 25, 3}, {&Actions::cpu_atomic, 15, 3}, {&Actions::refill, world.ownership ? 90 : 5, 5},
+      {&Actions::use_array, 10, 2}, {&Actions::store_and_post, 20, 4}, {&Actions::half_fence, 25, 3}, {&Actions::cpu_atomic, 15, 3}, {&Actions::read_back, world.has_devices ? 80 : 2, 4},
+      {&Actions::refill, world.ownership ? 90 : 5, 5},
       {&Actions::deliver, 20, 2}, {&Actions::stop, 15, 1}}) {
     kinds_.insert(kinds_.end(), dice_.chance(percent) ? weight : 0, kind);
   }
@@ -39,6 +40,9 @@ Actions::Actions(World& world, bool uses_third_host)
     pairs_.emplace_back(dice_.one_of({"q[1]", "q[lane]"}));
   } else if (dice_.chance(30)) {
     pairs_.emplace_back("c");
+  }
+  if (dice_.chance(8)) {
+    pairs_.emplace_back("self");
   }
   if (uses_third_host) {
     pairs_.insert(pairs_.end(), {"r", "s", "r", "s"});

@@ -73,6 +73,7 @@ class Actions {
   std::string post_and_poll();
   std::string store_and_post();
   std::string refill();
+  std::string read_back();
   std::string poll();
   std::string receive();
   std::string observe_test();

@@ -6,7 +6,9 @@
 namespace ringcheck::generator {
 namespace {
 
-std::string_view hosts_of(const std::string& pair) { return pair == "r" ? "ad" : pair == "s" ? "db" : "ab"; }
+std::string_view hosts_of(const std::string& pair) {
+  return pair == "r" ? "ad" : pair == "s" ? "db" : pair == "self" ? "bb" : "ab";
+}
 
 std::string end_name(char host, const std::string& pair) { return fmt::format("{} {}", host, pair); }
 
@@ -45,7 +47,10 @@ std::string Actions::request(const std::string& pair) {
   const int verb = dice_.among(verbs_);
   const int words = verb % 2 == 0 ? 1 : world_.slots == 3 && dice_.chance(20) ? 3 : 2;
   const std::string length = words == 1 ? "" : fmt::format(", words = {}", words);
-  const auto imm = [&] { return dice_.chance(option_percent_) ? ", imm = " + notify(pair) : ""; };
+  const auto imm = [&] {
+    const std::string strict = dice_.maybe(world_.has_devices ? 30 : 2, ", strict = true");
+    return strict + (dice_.chance(option_percent_) ? ", imm = " + notify(pair) : "");
+  };
   switch (verb) {
     case 0:
     case 10:
@@ -137,6 +142,16 @@ std::string Actions::refill() {
       "$1($2, $3, $4); $5 $6 = $7;",
       {dice_.one_of({"read", "write_from"}), pair, changed_word_of(peer(pair)), word,
        dice_.chance(80) ? poll() : "", dice_.chance(70) ? word : changed_word_of(actor_->host), value()});
+}
+
+// A read that may push earlier words into device memory.
+std::string Actions::read_back() {
+  const std::string pair = actor_->host == 'b' && dice_.chance(70) ? "self" : queue_pair();
+  const std::string push = dice_.chance(35) ? fill("write($1, $2, $3, strict = true, signaled = false);",
+                                                   {pair, changed_word_of(peer(pair)), value()})
+                                            : "";
+  return fill("$1 read($2, $3, $4); poll($2); $5",
+              {push, pair, word_of(peer(pair)), changed_word_of(actor_->host), load()});
 }
 
 std::string Actions::post_and_poll() {

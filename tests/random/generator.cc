@@ -47,7 +47,7 @@ Wish draw_wish(Dice& dice) {
       "write_from(", "read(", "fetch_add(", "compare_swap(", "flush(", "recv(", "imm =", "fence =", "words =",
       " for j ", "var id", "signaled = r", "close(", "close(", "settle(", "settle(", "drained(", "drained(",
       "failed(", "failed(", "has_room(", "has_notice(", "has_completion(", "q[lane]", "loop {", "loop {", "while (",
-      "for (", "choose", "await (", "any(", "abort;", "deliver(", "mfence", "cpu = arm", "load_fence", "store_fence", "cpu_", "ownership", "ownership", "+= 1", "fn f", "v[", "host d",
+      "for (", "choose", "await (", "any(", "abort;", "deliver(", "mfence", "cpu = arm", "load_fence", "store_fence", "cpu_", "device", "device", "strict", "self", "ownership", "ownership", "+= 1", "fn f", "v[", "host d",
       "= overflow", "= early", "= any;", "= word;", "depth = 1", "loss = 1", "loss = 2", "link_failures = 1",
       "nic_failures = 1", "nic_failures = 1", "send(c, b.x", "var taken"};
   // clang-format on

@@ -89,13 +89,16 @@ World::World(Dice& source) : dice(source) {
   declare("c", "c", 'a', 'b', 85);
   declare("r", "r", 'a', 'd', 50);
   declare("s", "s", 'd', 'b', 50);
+  declare("self", "self", 'b', 'b', 50);
+  has_devices = dice.chance(15);
   for (const char host : {'a', 'b', 'd'}) {
     for (const char word : {'x', 'y', 'm'}) {
       std::string type = fmt::format("{}..{}", low, low + 3);
       if (low == 0 && dice.chance(30)) {
         type = fmt::format("mod {}", dice.between(2, 4));
       }
-      types[fmt::format("{}.{}", host, word)] = type + dice.maybe(8, " = " + value(1));
+      types[fmt::format("{}.{}", host, word)] = type + dice.maybe(has_devices ? 60 : 0, " device");
+      types[fmt::format("{}.{}", host, word)] += dice.maybe(8, " = " + value(1));
     }
   }
 }

@@ -2,8 +2,9 @@
 //
 // All drafts share one vocabulary, so that random actions can be spliced into any protocol. The hosts are a,
 // b and d. Each has the words x and y and the array m. The queue pairs q[0], q[1] and c join a and b, r joins
-// a and d, and s joins d and b. A thread keeps what it observes in r0, r1 and r2. Words and these registers
-// hold the four values from `low` up. What a draft does not mention is not declared.
+// a and d, s joins d and b, and self joins b to itself. A thread keeps what it observes in r0, r1 and r2.
+// Words and these registers hold the four values from `low` up. What a draft does not mention is not
+// declared.
 #pragma once
 
 #include <deque>
@@ -51,6 +52,7 @@ struct World {
   bool unordered = false;
   std::string cpu;
   bool ownership = false;
+  bool has_devices = false;
   std::map<std::string, std::string> queue_pairs;  // Each declaration, by name.
   std::map<std::string, std::string> types;        // Of each word: "a.x".
   std::string resources;                           // Declarations that come before the queue pairs.

@@ -50,6 +50,11 @@ bool names_array(const Fabric& fabric, const Usage& usage, const State& state, S
     return (kInstructions[at.code].words.*column & Access::kOperand) != 0 && at.word.array == array;
   }
   const int roles = kSteps[step.kind].words.*column;
+  if (step.kind == StepKind::kDrain ||
+      (fabric.program().arrays[array].device && column == &Access::writes && is_of_end(step.kind))) {
+    return roles != 0 &&
+           fabric.program().arrays[array].device;  // A full device queue drains its oldest word.
+  }
   if (!is_of_end(step.kind)) {
     return (roles & Access::kOperand) != 0 && usage.arrays[array].storers.contains(step.actor);
   }

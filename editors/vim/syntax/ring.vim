@@ -9,6 +9,7 @@ syntax keyword ringConditional if else choose when await
 syntax keyword ringRepeat while loop for in
 syntax keyword ringStatement break continue return abort mfence cover
 syntax keyword ringType bool mod
+syntax match ringType '\v\S\s+\zsdevice\ze\s*[;=]'
 syntax keyword ringConstant true false OK RETRY_EXC FLUSHED ACCESS
 
 " These words are free for use as names, so they are matched only where they have their meaning.
@@ -16,7 +17,7 @@ syntax match ringStatement '\v(^|[;{}])\s*\zs(progress|load_fence|store_fence)\z
 syntax match ringCall '\v<(write|write_from|read|fetch_add|compare_swap|cpu_fetch_add|cpu_compare_swap|flush|send|poll|recv|close|reset|revoke|settle)\ze\s*\('
 syntax match ringCall '\v<(has_completion|has_notice|has_room|failed|drained|deliver|assert|any|min|max)\ze\s*\('
 syntax match ringSetting '\v<(loss|link_failures|nic_failures|cpu|stores|ownership|path|reliable|depth)\ze\s*\=\=@!'
-syntax match ringSetting '\v<(when_full|placement|notice|signaled|fence|id|imm|words)\ze\s*\=\=@!'
+syntax match ringSetting '\v<(when_full|placement|notice|signaled|fence|id|imm|strict|words)\ze\s*\=\=@!'
 syntax match ringSetting '\v<(frees|unplaced|atomics|arrival|receives|rnr)\ze\s*\=\=@!'
 syntax match ringConstant '\v<(poll|ack|fail)\ze\s*;'
 syntax match ringConstant '\v<(tso|sc|arm|wait|overflow|message|word|any|ordered|early|fresh|same)\ze\s*;'

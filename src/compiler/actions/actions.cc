@@ -57,7 +57,7 @@ Choices choices_on(const Plan& plan, const DirectionLayout& state, EndId end, Ac
   const KindCodes<Due>& dues = state.due_kinds;
   // clang-format off
   switch (kind) {
-    case ActionKind::kThread: case ActionKind::kCommitStore: case ActionKind::kKillAdapter: break;
+    case ActionKind::kThread: case ActionKind::kCommitStore: case ActionKind::kKillAdapter: case ActionKind::kDrain: break;
     case ActionKind::kFetch: return only_if(state.item_kinds.has(Item::kSource), !in_order && has_long(has_source, 2));
     case ActionKind::kAccept: case ActionKind::kAcknowledge: return only_if(timing != Timing::kEager);
     case ActionKind::kAtomic: return only_if(state.item_kinds.has(Item::kUpdate) && queue_pair.ordered_atomics);
@@ -106,6 +106,10 @@ std::vector<Action> list_actions(const Plan& plan, const Layout& layout) {
         add_direction_actions(plan, layout, end, actions);
       }
     }
+  }
+  for (const auto& [end, device] : layout.devices) {
+    actions.push_back({ActionKind::kDrain, end});
+    actions.push_back({ActionKind::kDrain, end, kNone, 1, true});
   }
   for (EndId end = 0; program.nic_failures > 0 && end < program.ends(); ++end) {
     const std::vector<EndId> ends = unreliable_ends_of_adapter(program, end);

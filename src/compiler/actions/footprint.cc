@@ -91,6 +91,16 @@ void add_words(const Plan& plan, const Post& post, int roles, Spans& spans) {
   }
 }
 
+// Whatever joins a full device queue pushes out its oldest word.
+void add_device_queues(const Plan& plan, const Layout& layout, Footprint& footprint) {
+  footprint.uses_device = true;
+  for (const auto& [end, device] : layout.devices) {
+    for (const uint32_t array : device.words.arrays()) {
+      add_span(plan, {array}, plan.program.arrays[array].size, footprint.writes);
+    }
+  }
+}
+
 void add_fabric_step(const Plan& plan, const Layout& layout, const Action& action, Footprint& footprint) {
   const ActionRow& row = kActions[action.kind];
   const EndId end = action.actor;
@@ -101,6 +111,10 @@ void add_fabric_step(const Plan& plan, const Layout& layout, const Action& actio
     add_words(plan, *post, row.words.writes & kVerbs[post->verb].words.writes, footprint.writes);
   }
   footprint.reaches.insert(end / 2);
+  if (direction.uses_device && row.words.writes != 0) {
+    add_device_queues(plan, layout, footprint);
+  }
+  footprint.uses_device = direction.uses_device;
   if (action.more_choices) {
     footprint.watches.insert(end / 2);
   }
@@ -195,7 +209,7 @@ bool only_branches_before(const Thread& thread, Pc pc, Pc load) {
 
 // The clashes that have no direction.
 bool disturbs(const Footprint& a, const Footprint& b) {
-  return a.undeclared || overlap(a.remembers, b.writes) ||
+  return a.undeclared || (a.uses_device && b.uses_device) || overlap(a.remembers, b.writes) ||
          overlap(a.completion_queues, b.completion_queues) || overlap(a.forces, b.spoiled_by_forcing) ||
          overlap(a.cuts, b.reaches) || (a.spends_fault && b.watches_faults);
 }
@@ -248,6 +262,8 @@ Footprint footprint_of(const Plan& plan, const Layout& layout, const Action& act
         add_completion_queue(plan.program, end, footprint);
       }
     }
+  } else if (action.kind == ActionKind::kDrain) {
+    add_device_queues(plan, layout, footprint);
   } else {
     add_fabric_step(plan, layout, action, footprint);
   }

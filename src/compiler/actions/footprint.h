@@ -30,6 +30,7 @@ struct Footprint {
   std::set<uint32_t> watches;  // Any change to these can change what it does.
   std::set<uint32_t> cuts;     // It can change what any step on these does.
   bool spends_fault = false;
+  bool uses_device = false;  // It can change a device queue, or depends on one.
   bool watches_faults = false;
 };
 

@@ -49,11 +49,4 @@ void Codegen::for_word(const AddressSpace& space, Value address,
   }
 }
 
-Value Codegen::load(const AddressSpace& space, Value address) const {
-  const Cell loaded = code.cell();
-  for_word(space, address,
-           [&](uint32_t array, Value index) { loaded.set(layout.memory[array].get(code, index)); });
-  return loaded.get();
-}
-
 }  // namespace ringcheck::compiler

@@ -41,7 +41,6 @@ class Codegen {
   // Runs `body` for the array and index that an address stands for.
   void for_word(const AddressSpace& space, Value address,
                 const std::function<void(uint32_t, Value)>& body) const;
-  Value load(const AddressSpace& space, Value address) const;
 
   // What a word of type `to` holds once given a value from `from`. Leaves with a range violation if it does
   // not fit.

@@ -37,7 +37,8 @@ void DirectionCode::overtake(Value index) const {
   const Queue::Entry word = {{Part::kKind, state_.item_kinds.code(Item::kWord)},
                              {Part::kLast, 1},
                              {Part::kAddress, item(index, Part::kAddress)},
-                             {Part::kValue, item(index, Part::kValue)}};
+                             {Part::kValue, item(index, Part::kValue)},
+                             {Part::kStrict, item(index, Part::kStrict)}};
   const Value last = item(index, Part::kLast);
   code_.when(item_is(index + !last, Item::kImmediate),
              [&] { items.set(code_, index + 1, Part::kKind, state_.item_kinds.code(Item::kNotice)); });

@@ -48,9 +48,11 @@ void DirectionCode::complete(Value id) const {
 
 void DirectionCode::push_items(const Post& post, const PostOperands& operands, Value fenced_by) const {
   const auto push = [&](Item kind, bool last, Queue::Entry entry) {
-    entry.insert(entry.end(), {{Part::kKind, state_.item_kinds.code(kind)},
-                               {Part::kLast, last ? 1 : 0},
-                               {Part::kFence, std::exchange(fenced_by, 0)}});
+    entry.insert(entry.end(),
+                 {{Part::kKind, state_.item_kinds.code(kind)},
+                  {Part::kLast, last ? 1 : 0},
+                  {Part::kStrict, post.strict && (kind == Item::kWord || kind == Item::kSource) ? 1 : 0},
+                  {Part::kFence, std::exchange(fenced_by, 0)}});
     if (kind != Item::kImmediate) {
       add_grant(post, operands, entry);
     }

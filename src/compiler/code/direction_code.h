@@ -6,7 +6,7 @@
 
 #include <map>
 
-#include "compiler/code/codegen.h"
+#include "compiler/code/adapter_memory.h"
 
 namespace ringcheck::compiler {
 
@@ -122,6 +122,8 @@ class DirectionCode {
   // Calls a function of this direction, which is written at its first use.
   Value call(Routine routine, Value argument, const Emitter::Body& body);
 
+  AdapterMemory local_memory() const { return {codegen_, end_}; }
+  AdapterMemory remote_memory() const { return {codegen_, peer_of(end_)}; }
   bool moves_notices() const { return plan_.eager_notices && state_.item_kinds.has(Item::kNotice); }
   Value due(Value index, Part part) const { return state_.requests.get(code_, index, part); }
   Value due_is(Value index, Due kind) const { return state_.due_kinds.is(due(index, Part::kKind), kind); }

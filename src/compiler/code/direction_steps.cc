@@ -1,11 +1,10 @@
 // The fabric's steps on one direction, from reading a source to returning a result.
 #include "compiler/code/direction_code.h"
-#include "compiler/code/memory_code.h"
 
 namespace ringcheck::compiler {
 
 void DirectionCode::fetch_item(Value index) const {
-  state_.items.set(code_, index, Part::kValue, codegen_.load(state_.sources, source_of(index)));
+  state_.items.set(code_, index, Part::kValue, local_memory().read(state_.sources, source_of(index)));
   state_.items.set(code_, index, Part::kKind, state_.item_kinds.code(Item::kWord));
 }
 
@@ -59,6 +58,7 @@ void DirectionCode::accept_probe(Value at) const {
   code_.leave_if(error(), 1);
   code_.for_range(state_.accepted.get(code_), state_.requests.size(code_), [&](Value index) {
     state_.requests.set(code_, index, Part::kAhead, at);
+    remote_memory().note_queue(index);
     state_.accepted.add(code_, 1);
     code_.leave_if(due(index, Part::kLast), 1);
   });
@@ -171,7 +171,7 @@ Value DirectionCode::update_waits() const {
 Value DirectionCode::run_first_item() const {
   const Program& program = codegen_.program;
   const Value address = item(0, Part::kAddress);
-  const Value old = codegen_.load(state_.targets, address);
+  const Value old = remote_memory().read(state_.targets, address);
   Value updates = 0;
   Value update = 0;
   for (const Verb verb : kVerbs) {
@@ -270,7 +270,11 @@ void DirectionCode::place_item(Value index) {
     const Value value = item(index, Part::kValue);
     const Value fitted = unfitted.empty ? value : codegen_.fit(value, unfitted, target.type);
     code_.reach_if(memory.get(code_, word) != target.initial, codegen_.program.points.overwritten(array));
-    write_word(codegen_, array, word, fitted);
+    remote_memory().write(array, word, fitted, item(index, Part::kStrict));
+    code_.for_range(
+        0, target.device && plan_.reads_device ? state_.accepted.get(code_) : 0, [&](Value request) {
+          code_.when(index < due(request, Part::kAhead), [&] { remote_memory().note_queue(request); });
+        });
   });
   remove_item(index);
   code_.leave(wakes);
@@ -290,10 +294,11 @@ void DirectionCode::sample(Value choice) {
     code_.leave_if(due(index, Part::kAhead), kNoMoreChoices);  // A later request waits for no less.
     code_.leave_if(has_wrong_key(state_.requests, index), kTryNextChoice);
     clear_grant(state_.requests, index);
+    code_.leave_if(due(index, Part::kDeviceAhead), kNotEnabled);
     code_.when(due_is(index, Due::kFlush), [&] { finish_serving(index); });
     code_.when(due_is(index, Due::kSample), [&] {
       state_.requests.set(code_, index, Part::kValue,
-                          codegen_.load(state_.sampled, due(index, Part::kAddress)));
+                          remote_memory().read(state_.sampled, due(index, Part::kAddress)));
       state_.requests.set(code_, index, Part::kAddress, 0);
       state_.requests.set(code_, index, Part::kKind, state_.due_kinds.code(Due::kResult));
     });
@@ -342,9 +347,9 @@ void DirectionCode::return_result(Value choice) {
   code_.when(due_is(choice, Due::kResult), [&] {
     codegen_.for_word(state_.results, due(choice, Part::kLocal), [&](uint32_t array, Value word) {
       const Value result = due(choice, Part::kValue);
-      write_word(
-          codegen_, array, word,
-          codegen_.fit(result, state_.requests.range(Part::kValue), codegen_.program.arrays[array].type));
+      local_memory().write(
+          array, word,
+          codegen_.fit(result, state_.requests.range(Part::kValue), codegen_.program.arrays[array].type), 0);
     });
   });
   code_.when(

@@ -180,6 +180,7 @@ class KernelWriter {
       case ActionKind::kVanish: return direction->drop_packets();
       case ActionKind::kTimeOut: case ActionKind::kTimeOutByLoss: case ActionKind::kTimeOutByLinkFailure:
       case ActionKind::kTimeOutOnFailedPath: return time_out(action, choice);
+      case ActionKind::kDrain: return AdapterMemory(codegen_, action.actor).drain(choice);
       case ActionKind::kKillAdapter: return kill_adapter(action.actor);
       case ActionKind::kExecute: return direction->execute(choice);
       case ActionKind::kAcceptStale: return direction->accept_stale(choice);

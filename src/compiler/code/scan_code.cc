@@ -108,6 +108,9 @@ class ScanWriter {
     for (const ThreadLayout& thread : layout_.threads) {
       busy = busy || thread.stores.size(code_);
     }
+    for (const auto& [end, device] : layout_.devices) {
+      busy = busy || device.queue.size(code_);
+    }
     for (EndId end = 0; end < program_.ends(); ++end) {
       const DirectionCode& direction = directions_[end];
       const Value arrives = direction.has_packets() && !direction.error() && !direction.is_refused() &&
@@ -233,6 +236,8 @@ class ScanWriter {
         return state.accepted.get(code_) > action.choice;
       case ActionKind::kVanish:
         return direction.error() && direction.has_packets();
+      case ActionKind::kDrain:
+        return layout_.devices.at(end).queue.size(code_) > action.choice;
       case ActionKind::kKillAdapter:
         return layout_.nic_failures.get(code_);
       case ActionKind::kTimeOut:

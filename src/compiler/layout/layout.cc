@@ -44,6 +44,7 @@ uint32_t add_items(const Program& program, const Post& post, DirectionLayout& la
   uint32_t items = 1;
   if (is_write(post.verb)) {
     target(Item::kWord);
+    layout.items.range(Part::kStrict).include(0, post.strict ? 1 : 0);
     items = post.words + (post.notice == kNone ? 0 : 1);
   }
   if (has_source(post.verb)) {
@@ -173,6 +174,10 @@ void lay_out_direction(const Plan& plan, EndId end, DirectionLayout& layout, Pac
   layout.requests.range(Part::kAddress) = layout.sampled.range();
   layout.requests.range(Part::kLocal) = layout.results.range();
   layout.requests.range(Part::kAhead) = Range(0, layout.item_kinds.has(Item::kProbe) ? placeable : 0);
+  layout.requests.range(Part::kDeviceAhead) =
+      Range(0, plan.directions[end].reads_device
+                   ? device_queue_size(plan.program, plan.program.host_of(peer_of(end)))
+                   : 0);
   layout.requests.lay_out(depth * most_dues, packer, component);
   counter(layout.accepted, depth * most_dues);
   counter(layout.answered, plan.directions[end].fences ? depth : 0);
@@ -189,6 +194,29 @@ void lay_out_direction(const Plan& plan, EndId end, DirectionLayout& layout, Pac
   counter(layout.places, depth);
   if (plan.program.lends(end)) {
     lay_out_loans(plan, end, layout, packer, component);
+  }
+}
+
+void lay_out_devices(const Plan& plan, Layout& layout, Packer& packer) {
+  const Program& program = plan.program;
+  const auto add = [&](EndId end, bool writes, uint32_t array) {
+    if (writes && program.arrays[array].device) {
+      DeviceLayout& device = layout.devices[first_end_of_adapter(program, end)];
+      device.words.add(program, array);
+      include(device.queue.range(Part::kValue), program.arrays[array].type);
+    }
+  };
+  for (EndId end = 0; end < program.ends(); ++end) {
+    for (const Post* post : plan.usage.ends[end].posts) {
+      add(peer_of(end), has_target(post->verb), post->remote.array);
+      add(end, has_result(post->verb), post->local.array);
+    }
+  }
+  for (auto& [end, device] : layout.devices) {
+    device.queue.range(Part::kAddress) = device.words.range();
+    device.queue.range(Part::kStrict) = Range(0, 1);
+    device.queue.lay_out(device_queue_size(program, program.host_of(end)), packer,
+                         layout.direction_component(end));
   }
 }
 
@@ -374,6 +402,7 @@ Layout::Layout(const Plan& plan)
         plan, end, directions[end], packer,
         component(program.queue_pair_of(end).name + " from " + program.hosts[program.host_of(end)]));
   }
+  lay_out_devices(plan, *this, packer);
   for (size_t index = 0; index < streams.size(); ++index) {
     const Stream& stream = program.streams[index];
     place_counter(streams[index].delivered, stream.messages, packer, component(stream.name));

@@ -150,6 +150,12 @@ struct ThreadLayout {
   int64_t position_of(Pc pc) const;  // -1 if it never rests there.
 };
 
+// One adapter's device queue: kAddress, kValue, and kStrict if a read waits for the word.
+struct DeviceLayout {
+  Queue queue;
+  AddressSpace words;
+};
+
 struct StreamLayout {
   Column delivered;
   Column seen;
@@ -164,6 +170,7 @@ struct Layout {
   std::vector<ThreadLayout> threads;
   std::vector<DirectionLayout> directions;  // For each end.
   std::vector<StreamLayout> streams;
+  std::map<EndId, DeviceLayout> devices;  // By the first end of each adapter that writes device memory.
   // kValue is an index in the queue's ends. Each has a spare entry, which only an overrun uses.
   std::vector<Queue> completion_queues;
   std::vector<Column> keys;  // Of each region.
@@ -185,6 +192,14 @@ struct Layout {
 inline bool same_adapter(const Program& program, EndId a, EndId b) {
   return program.host_of(a) == program.host_of(b) &&
          program.queue_pair_of(a).path == program.queue_pair_of(b).path;
+}
+
+inline EndId first_end_of_adapter(const Program& program, EndId end) {
+  EndId first = 0;
+  while (!same_adapter(program, first, end)) {
+    ++first;
+  }
+  return first;
 }
 
 // What a request of this post is due at first.

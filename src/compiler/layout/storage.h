@@ -104,6 +104,8 @@ enum class Part : uint8_t {
   kPlaces,
   kRegion,  // Plus 1, so that none is 0.
   kKey,
+  kStrict,
+  kDeviceAhead,
   kStale
 };
 inline constexpr size_t kParts = static_cast<size_t>(Part::kStale) + 1;

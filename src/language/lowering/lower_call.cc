@@ -244,8 +244,17 @@ ExprId Lowering::step_on_end(Code code, const Node& call) {
     return poll(call);
   }
   expect_arguments(call, 1, 1);
-  const Pick pick =
+  Pick pick =
       code == Code::kHasCompletion ? completions(call.children[0], false) : end(call.children[0], false);
+  // On a loopback queue pair, threads post at the first end, so all arrives at the second.
+  const bool loops_back =
+      pick.completion_queue == kNone && builder_.program.queue_pair_of(pick.ids[0]).is_loopback();
+  if (loops_back && code == Code::kReset) {
+    out_.emit({.code = code, .where = call.where, .pick = pick});
+  }
+  if (loops_back && (needs(code, kOfArrivals) || code == Code::kBeginSettle || code == Code::kReset)) {
+    std::ranges::transform(pick.ids, pick.ids.begin(), peer_of);
+  }
   const uint32_t result = kInstructions[code].gives == InstructionRow::kNothing ? kNone : out_.temporary();
   out_.emit({.code = code, .where = call.where, .variable = result, .pick = pick});
   if (code == Code::kBeginSettle) {

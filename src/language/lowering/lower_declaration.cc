@@ -193,6 +193,7 @@ class Declarations {
              to_string(array.type));
     }
     array.initial = *initial;
+    array.device = binding.device;
     return array;
   }
 
@@ -225,9 +226,6 @@ class Declarations {
   void fill(const Declaration& declaration, const Scope& scope, QueuePair& pair) {
     pair.hosts[0] = globals_.get(declaration.members[0], Symbol::kHost).id;
     pair.hosts[1] = globals_.get(declaration.members[1], Symbol::kHost).id;
-    if (pair.hosts[0] == pair.hosts[1]) {
-      refuse(declaration.members[1].where, "a queue pair joins two different hosts");
-    }
     check_setting_names(declaration.settings, kQueuePairSettings);
     for_each_pair_.push_back(read_settings(builder_, scope, declaration.settings, kQueuePairSettings));
     apply_settings(kQueuePairSettings, for_each_pair_.back(), for_all_pairs_, program_.old, pair);

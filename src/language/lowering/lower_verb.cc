@@ -22,7 +22,7 @@ std::vector<std::string_view> operands_of(Verb verb) {
 std::vector<std::string> options_of(Verb verb) {
   std::vector<std::string> names = {"signaled", "fence", "id"};
   if (is_write(verb)) {
-    names.emplace_back("imm");
+    names.insert(names.end(), {"imm", "strict"});
   }
   if (is_read(verb) || has_source(verb)) {
     names.emplace_back("words");
@@ -186,6 +186,10 @@ void Lowering::options(const Node& call, size_t first, uint32_t peer, Post& post
     }
     if (name == "revoke") {
       post.region = revoked_region(builder_, *scope_, option.children[0], peer);
+      continue;
+    }
+    if (name == "strict") {
+      post.strict = builder_.constant(option.children[0], *scope_) != 0;
       continue;
     }
     const ExprId given = value(option.children[0]);

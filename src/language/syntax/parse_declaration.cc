@@ -130,7 +130,7 @@ void Parser::host(Declaration& declaration) {
     if (!accept("mem")) {
       expected("'mem' or '}'");
     }
-    declaration.bindings.push_back(storage());
+    declaration.bindings.push_back(storage(true));
     expect(";");
   }
 }

@@ -139,7 +139,7 @@ void Parser::assignment_or_call(Statement& statement) {
   statement.operands.push_back(expression());
 }
 
-Binding Parser::storage() {
+Binding Parser::storage(bool is_word) {
   Binding binding{.name = name()};
   while (accept("[")) {
     if (binding.shape.size() == 2) {
@@ -153,8 +153,10 @@ Binding Parser::storage() {
   }
   expect(":");
   binding.type = type();
+  binding.device = is_word && accept("device");
   if (accept("=")) {
     binding.value = expression();
+    binding.device = binding.device || (is_word && accept("device"));
   }
   return binding;
 }

@@ -47,7 +47,7 @@ class Parser {
   bool compound_statement(Statement& statement);
   void simple_statement(Statement& statement);
   void assignment_or_call(Statement& statement);
-  Binding storage();
+  Binding storage(bool is_word = false);
   Binding constant();
   std::unique_ptr<Routine> routine();
 

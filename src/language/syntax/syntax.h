@@ -53,6 +53,7 @@ struct Binding {
   std::vector<Node> shape;
   std::optional<TypeSyntax> type;
   std::optional<Node> value;
+  bool device = false;
 };
 
 struct Statement;

@@ -29,6 +29,7 @@ enum class StepKind : uint8_t {
   kAnswer,       // The replies that a fence waits for have come, but their results are not yet in memory.
   kDeny,         // The responder meets a wrong key. Step::which is 1 if a stale packet has it.
   kGetDenial,    // The requester learns of that.
+  kDrain,        // One word leaves an adapter's device queue.
 };
 
 struct StepRow {
@@ -98,7 +99,7 @@ constexpr StepRow step_row(StepKind kind) {
         .disables = of(kExecute, kOvertake, kAccept, kRevoked, kSample, kVanish, kLosePacket),
         .told = "accepts {request} on {qp}", .told_of_word = "accepts {request} of {word} on {qp}"};
     case kPlace: return {.name = "place", .subject = kItem, .has_choices = true, .words = {0, Access::kTarget},
-        .enables = of(kNotice, kIsDrained, kSettled, kRevoked, kAccept, kOvertake, kSample, kExecute), .disables = of(),
+        .enables = of(kDrain, kNotice, kIsDrained, kSettled, kRevoked, kAccept, kOvertake, kSample, kExecute), .disables = of(kSample),
         .told = "raises a notice| of {value} ({request}on {qp})",
         .told_of_word = "places {word}| = {value} ({request}on {qp})"};
     case kSample: return {.name = "sample", .actor = kPeer, .subject = kAnyRequest, .has_choices = true,
@@ -106,7 +107,7 @@ constexpr StepRow step_row(StepKind kind) {
         .told = "finds all before {request} on {qp} visible",
         .told_of_word = "samples {word}| = {value} ({request} on {qp})"};
     case kAcknowledge: return {.name = "acknowledge", .subject = kOldestRequest, .has_choices = true,
-        .words = {0, Access::kResult}, .enables = kTimeOuts | of(kCompletion, kRoom, kFetch, kTransmit, kLosePacket, kLoseAcknowledgement),
+        .words = {0, Access::kResult}, .enables = kTimeOuts | of(kDrain, kSample, kCompletion, kRoom, kFetch, kTransmit, kLosePacket, kLoseAcknowledgement),
         .disables = kTimeOuts | of(kAnswer, kLoseAcknowledgement), .told = "gets the acknowledgement of {request} on {qp}",
         .told_of_word = "gets the result of {request} on {qp}: {word}| = {value}"};
     case kVanish: return {.name = "vanish", .subject = kOldestPacket, .words = kNoWords,
@@ -145,6 +146,8 @@ constexpr StepRow step_row(StepKind kind) {
     case kDeny: return {.name = "deny", .actor = kPeer, .subject = kWrongKey, .has_choices = true, .words = kNoWords,
         .told = "denies {request} on {qp}|, which has a wrong key, and goes into error"};
     case kGetDenial: return time_out("get_denial", false, of(), "gets ACCESS for {request} on {qp}");
+    case kDrain: return {.name = "drain", .actor = kAdapter, .has_choices = true, .words = {0, Access::kTarget | Access::kResult},
+        .enables = of(kSample), .disables = of(), .told_of_word = "makes {word}| = {value} visible in device memory"};
   }
   return {};
 }

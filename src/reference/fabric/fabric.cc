@@ -28,6 +28,9 @@ uint32_t which_limit(const State& state, Step step) {
   if (!kSteps[step.kind].has_choices) {
     return 1;
   }
+  if (step.kind == StepKind::kDrain) {
+    return state.device_queues.empty() ? 0 : state.device_queues[step.actor].size();
+  }
   if (step.kind == StepKind::kCommitStore) {
     return state.threads[step.actor].stores.size();
   }
@@ -132,6 +135,7 @@ Outcome Fabric::start(State& state, Observer* observer) const {
            .failed_paths = std::vector<uint8_t>(program_.paths.size())};
   state.keys.resize(program_.regions.size());
   state.completion_queues.resize(program_.completion_queues.size());
+  state.device_queues.resize(std::ranges::any_of(program_.arrays, &Array::device) ? adapters_.size() : 0);
   for (const uint32_t array : array_of_) {
     state.memory.push_back(program_.arrays[array].initial);
   }
@@ -192,6 +196,8 @@ bool Fabric::enabled(const State& state, Step step) const {
     case StepKind::kLosePacket:
     case StepKind::kLoseAcknowledgement:
       return options_.repaired_losses && rules::can_repair_loss(program_, state, actor, kind);
+    case StepKind::kDrain:
+      return rules::can_drain(state, actor, which);
     case StepKind::kKillAdapter:
       return rules::can_kill(*this, state, actor);
     case StepKind::kExecute:
@@ -232,6 +238,7 @@ Outcome Fabric::apply(State& state, Step step, Observer* observer) const {
     case StepKind::kTimeOutOnFailedPath: rules::time_out(move, actor, kind); break;
     case StepKind::kLosePacket:
     case StepKind::kLoseAcknowledgement: rules::repair_loss(move, actor, kind); break;
+    case StepKind::kDrain: rules::drain(move, actor, which); break;
     case StepKind::kKillAdapter: rules::kill(move, actor); break;
     case StepKind::kExecute: rules::execute(move, actor, which); break;
     case StepKind::kAcceptStale: rules::accept_stale(move, actor, which); break;

@@ -24,7 +24,8 @@ std::string word_name(const Fabric& fabric, uint32_t address) {
 }
 
 std::string end_name(const Program& program, EndId end) {
-  return program.queue_pair_of(end).name + " at " + program.hosts[program.host_of(end)];
+  return program.queue_pair_of(end).name + " at " + program.hosts[program.host_of(end)] +
+         (program.queue_pair_of(end).is_loopback() && end % 2 == 1 ? ", as responder" : "");
 }
 
 const std::string& operand_name(const Fabric& fabric, const State& state, uint32_t thread) {

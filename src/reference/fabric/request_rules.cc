@@ -55,8 +55,9 @@ void drop_marks(EndState& sender) {
 }
 
 // Gives the word's old value.
-int64_t run_atomic(Move& move, const Packet& packet, EndState& responder) {
-  const int64_t old = move.state.memory[packet.address];
+int64_t run_atomic(Move& move, const Packet& packet, EndId end) {
+  EndState& responder = move.state.ends[end];
+  const int64_t old = adapter_reads(move.fabric, move.state, end, packet.address);
   if (const std::optional<int64_t> update = update_of(packet, old)) {
     if (const auto fitted = move.fitted(packet.address, *update, "a " + std::string(name_of(packet.verb)))) {
       responder.placement.insert(responder.placement.begin(),
@@ -119,7 +120,7 @@ bool can_fetch(const Program& program, const State& state, EndId end, uint32_t w
 void fetch(Move& move, EndId end, uint32_t word) {
   EndState& requester = move.state.ends[end];
   Request& request = requester.requests[next_to_transmit(requester)];
-  request.data[word] = {Datum::kHeld, move.state.memory[request.local + word]};
+  request.data[word] = {Datum::kHeld, adapter_reads(move.fabric, move.state, end, request.local + word)};
 }
 
 bool can_transmit(const EndState& end) {
@@ -138,6 +139,7 @@ void transmit(EndState& end) {
   if (is_write(request.verb)) {
     packet.address = request.remote + word;
     packet.value = request.data[word].value;
+    packet.strict = request.strict;
   } else if (is_atomic(request.verb)) {
     packet.address = request.remote;
     packet.value = request.operand;
@@ -199,7 +201,7 @@ void accept(Move& move, EndId requester) {
 
   if (is_write(packet.verb)) {
     const bool last = (packet.last && (!packet.notice || early)) || move.fabric.word_places(requester) != 0;
-    responder.placement.push_back({Pending::kWord, last, packet.address, packet.value});
+    responder.placement.push_back({Pending::kWord, last, packet.address, packet.value, packet.strict});
   }
   if (packet.notice && early) {
     responder.notices.push_back(*packet.notice);
@@ -210,7 +212,7 @@ void accept(Move& move, EndId requester) {
     change_key(move.state, packet.grant.region);
   }
   const bool runs = is_atomic(packet.verb) && move.program.queue_pair_of(requester).ordered_atomics;
-  const int64_t old = runs ? run_atomic(move, packet, responder) : 0;
+  const int64_t old = runs ? run_atomic(move, packet, peer_of(requester)) : 0;
   if (is_atomic(packet.verb) && !runs) {
     sender.unexecuted.push_back(
         {.packet = packet, .ahead = static_cast<uint32_t>(responder.placement.size())});
@@ -224,6 +226,7 @@ void accept(Move& move, EndId requester) {
       request.data[0] = {Datum::kHeld, old};
     } else if (is_sampled(request.verb)) {
       request.ahead = responder.placement.size();
+      note_device_queue(move, peer_of(requester), request);
     }
   }
   drop_marks(sender);
@@ -242,7 +245,7 @@ Wait overtake_wait(const Fabric& fabric, const State& state, EndId requester, ui
 void overtake(Move& move, EndId requester, uint32_t index) {
   Packet& packet = move.state.ends[requester].in_flight[index];
   move.state.ends[peer_of(requester)].placement.push_back(
-      {Pending::kWord, true, packet.address, packet.value});
+      {Pending::kWord, true, packet.address, packet.value, packet.strict});
   packet = {.verb = packet.notice ? Verb::kSend : packet.verb,
             .last = packet.last,
             .notice = packet.notice,
@@ -267,7 +270,7 @@ void execute(Move& move, EndId requester, uint32_t index) {
           : std::count_if(sender.unexecuted.begin(), sender.unexecuted.begin() + index, is_live);
   sender.unexecuted.erase(sender.unexecuted.begin() + index);
   const size_t items = responder.placement.size();
-  const int64_t old = run_atomic(move, packet, responder);
+  const int64_t old = run_atomic(move, packet, peer_of(requester));
   const uint32_t updates = responder.placement.size() - items;  // Ahead of all that still waits.
   uint32_t passed = 0;
   for (Request& request : sender.requests) {
@@ -314,8 +317,6 @@ void place(Move& move, EndId end, uint32_t item) {
   if (pending.last && item > 0) {
     responder.placement[item - 1].last = true;
   }
-  note_departure(move.state, end, item);
-
   if (pending.kind == Pending::kNotice) {
     responder.notices.push_back(pending.value);
   } else if (const auto fitted = move.fitted(pending.address, pending.value, "a write_from")) {
@@ -323,8 +324,14 @@ void place(Move& move, EndId end, uint32_t item) {
     if (move.state.memory[pending.address] != move.program.arrays[array].initial) {
       move.reach(move.program.points.overwritten(array));
     }
-    move.write(pending.address, *fitted);
+    adapter_writes(move, end, pending.address, *fitted, pending.strict);
+    for (Request& request : move.state.ends[peer_of(end)].requests) {
+      if (move.program.arrays[array].device && item < request.ahead) {
+        note_device_queue(move, end, request);
+      }
+    }
   }
+  note_departure(move.state, end, item);
 }
 
 void note_departure(State& state, EndId end, uint32_t item) {
@@ -352,12 +359,16 @@ bool can_sample(const Program& program, const State& state, EndId requester, uin
   const Request& request = requests[index];
   return is_sampled(request.verb) && request.accepted == 1 &&
          !has_wrong_key(state, request.verb, request.grant) && request.ahead == 0 &&
-         word < request.data.size() && request.data[word].stage == Datum::kAwaited;
+         request.device_ahead == 0 && word < request.data.size() &&
+         request.data[word].stage == Datum::kAwaited;
 }
 
 void sample(Move& move, EndId requester, uint32_t index, uint32_t word) {
   Request& request = move.state.ends[requester].requests[index];
-  request.data[word] = {Datum::kHeld, is_read(request.verb) ? move.state.memory[request.remote + word] : 0};
+  request.data[word] = {
+      Datum::kHeld, is_read(request.verb)
+                        ? adapter_reads(move.fabric, move.state, peer_of(requester), request.remote + word)
+                        : 0};
 }
 
 // 6. Acknowledge.
@@ -384,7 +395,7 @@ void acknowledge(Move& move, EndId end, uint32_t word) {
     if (!fitted) {
       return;
     }
-    move.write(request.local + word, *fitted);
+    adapter_writes(move, end, request.local + word, *fitted, false);
     request.data[word] = {Datum::kPassed, 0};
     if (any_at(request, Datum::kHeld)) {
       return;

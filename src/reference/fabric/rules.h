@@ -53,6 +53,14 @@ void run_locals(Move& move, uint32_t thread);
 bool can_commit(const Program& program, const ThreadState& thread, uint32_t store);
 void commit_store(Move& move, uint32_t thread, uint32_t store);
 
+// Memory as the adapter of `end` reads and writes it, in device_rules.cc.
+int64_t adapter_reads(const Fabric& fabric, const State& state, EndId end, uint32_t address);
+void adapter_writes(Move& move, EndId end, uint32_t address, int64_t value, bool strict);
+// If the request is a read of device memory, makes it wait for what the responder's device queue holds now.
+void note_device_queue(Move& move, EndId responder, Request& request);
+bool can_drain(const State& state, uint32_t adapter, uint32_t index);
+void drain(Move& move, uint32_t adapter, uint32_t index);
+
 // A violation if the thread's next step stores to a word that is lent.
 void check_ownership(Move& move, uint32_t thread);
 // Ends the loans of the requests whose places have been freed.

@@ -49,6 +49,8 @@ struct Request {
   uint32_t accepted = 0;
   uint32_t ahead = 0;  // An accepted read or flush waits for this many items of the peer's placement queue.
   Grant grant;
+  bool strict = false;
+  uint32_t device_ahead = 0;  // A read of device memory waits for this much of the peer's device queue.
   bool operator==(const Request&) const = default;
 };
 
@@ -64,6 +66,7 @@ struct Packet {
   bool arrived = false;
   bool is_mark() const { return arrived && !notice; }
   Grant grant;
+  bool strict = false;
   bool operator==(const Packet&) const = default;
 };
 
@@ -74,6 +77,7 @@ struct Pending {
   bool last = true;  // No more of its request is behind it in the queue, or has yet to be accepted.
   uint32_t address = 0;
   int64_t value = 0;
+  bool strict = false;
   bool operator==(const Pending&) const = default;
 };
 
@@ -170,6 +174,14 @@ struct StreamState {
   bool operator==(const StreamState&) const = default;
 };
 
+// A word that an adapter has written to device memory, but that no load sees yet.
+struct DeviceWord {
+  uint32_t address = 0;
+  int64_t value = 0;
+  bool relaxed = false;  // No read waits for it.
+  bool operator==(const DeviceWord&) const = default;
+};
+
 struct State {
   std::vector<int64_t> memory;  // By address.
   std::vector<ThreadState> threads;
@@ -179,8 +191,9 @@ struct State {
   uint32_t nic_failures = 0;
   std::vector<uint8_t> failed_paths;  // By index in Program::paths.
   std::vector<StreamState> streams;
-  std::vector<std::vector<EndId>> completion_queues;  // For each completion there, its end.
-  std::vector<int64_t> keys;                          // Of each region.
+  std::vector<std::vector<EndId>> completion_queues;   // For each completion there, its end.
+  std::vector<int64_t> keys;                           // Of each region.
+  std::vector<std::vector<DeviceWord>> device_queues;  // For each adapter, if the variant has device memory.
   bool operator==(const State&) const = default;
 };
 

@@ -273,7 +273,8 @@ class ThreadRun {
                     .fence = value(post.fence) != 0,
                     .id = value(post.id),
                     .remote = address(post.remote),
-                    .local = address(post.local)};
+                    .local = address(post.local),
+                    .strict = post.strict};
     request.grant = {post.region, post.key == kNone ? 0 : value(post.key)};
     if (post.notice != kNone) {
       request.notice = value(post.notice);

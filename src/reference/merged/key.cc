@@ -17,12 +17,14 @@ struct KeyItem {
   int64_t expected = 0;
   uint32_t fenced_by = 0;
   Grant grant;
+  bool strict = false;
 };
 
 void add_packet(const Packet& packet, std::vector<KeyItem>& items) {
   const size_t first = items.size();
   if (is_write(packet.verb)) {
     items.push_back({KeyItem::kWord, packet.last && !packet.notice, packet.address, packet.value});
+    items.back().strict = packet.strict;
   } else if (is_atomic(packet.verb)) {
     const auto kind = static_cast<KeyItem::Kind>(
         KeyItem::kAtomic + std::count_if(kVerbs.begin(), std::ranges::find(kVerbs, packet.verb), is_atomic));
@@ -49,7 +51,8 @@ void add_untransmitted(const EndState& end, std::vector<KeyItem>& items) {
                   .value = is_write(request.verb) ? request.data[word].value : request.operand,
                   .expected = request.expected,
                   .notice = last ? request.notice : std::nullopt,
-                  .grant = request.grant},
+                  .grant = request.grant,
+                  .strict = request.strict},
                  items);
       if (has_source(request.verb) && request.data[word].stage == Datum::kAwaited) {
         items[at].kind = KeyItem::kSource;
@@ -91,6 +94,12 @@ class KeyWriter {
     put_all(state_.keys);
     for (const std::vector<EndId>& order : state_.completion_queues) {
       put_all(order);
+    }
+    for (const std::vector<DeviceWord>& queue : state_.device_queues) {
+      put(queue.size());
+      for (const DeviceWord& word : queue) {
+        put(word.address, word.value, word.relaxed);
+      }
     }
     for (const StreamState& stream : state_.streams) {
       put(stream.delivered);
@@ -162,7 +171,8 @@ class KeyWriter {
         for (uint32_t word = 0; word < request.data.size(); ++word) {
           const Datum& datum = request.data[word];
           if (is_read(request.verb) && datum.stage == Datum::kAwaited) {
-            put(kSample, request.remote + word, request.local + word, request.ahead, request.grant.key);
+            put(kSample, request.remote + word, request.local + word, request.ahead, request.grant.key,
+                request.device_ahead);
           } else if (datum.stage != Datum::kPassed) {
             put(kResult, request.local + word, datum.value);
           }
@@ -178,7 +188,7 @@ class KeyWriter {
       std::vector<KeyItem> items;
       add_packet(packet, items);
       put(items[0].kind, items[0].last, items[0].address, items[0].value, items[0].expected,
-          packet.grant.region + 1, packet.grant.key);
+          packet.grant.region + 1, packet.grant.key, packet.strict);
     }
   }
 
@@ -189,6 +199,7 @@ class KeyWriter {
     for (const Pending& pending : state_.ends[peer_of(id)].placement) {
       items.push_back(
           {static_cast<KeyItem::Kind>(pending.kind), pending.last, pending.address, pending.value});
+      items.back().strict = pending.strict;
     }
     put(items.size());
     if (!dead) {
@@ -214,7 +225,7 @@ class KeyWriter {
     put(items.size());
     for (const KeyItem& item : items) {
       put(item.kind, item.last, item.address, item.value, item.expected, item.fenced_by,
-          item.grant.region + 1, item.grant.key);
+          item.grant.region + 1, item.grant.key, item.strict);
     }
   }
 

@@ -56,6 +56,7 @@ class MergedSteps {
     }
     for (uint32_t adapter = 0; adapter < fabric_.adapters().size(); ++adapter) {
       list(ActionKind::kKillAdapter, adapter);
+      list(ActionKind::kDrain, adapter);
     }
   }
 
@@ -83,6 +84,7 @@ class MergedSteps {
       case ActionKind::kVanish: return offer_if(plan_.directions[actor].timing == Timing::kExplicit, take);
       case ActionKind::kTimeOut: case ActionKind::kTimeOutByLoss: case ActionKind::kTimeOutByLinkFailure:
       case ActionKind::kTimeOutOnFailedPath: return list_time_outs(kind, literal);
+      case ActionKind::kDrain: return list_drains(actor);
       case ActionKind::kKillAdapter: return list_kill(literal);
       case ActionKind::kAcceptStale: return list_choices(kind, literal, state_.ends[actor].stale.size());
       case ActionKind::kDeny: return list_choices(kind, literal, plan_.program.regions.empty() ? 0 : 2);
@@ -403,6 +405,15 @@ class MergedSteps {
   void list_choices(ActionKind kind, Step step, uint32_t choices) const {
     for (; step.which < choices; ++step.which) {
       offer(kind, step.actor, step.which, [&](StepBuilder& run) { return run.take(step); });
+    }
+  }
+
+  void list_drains(uint32_t adapter) const {
+    std::vector<Step> steps;
+    fabric_.list(state_, StepKind::kDrain, adapter, steps);
+    for (const Step step : steps) {
+      offer(ActionKind::kDrain, fabric_.adapters()[adapter].ends.front(), step.which,
+            [&](StepBuilder& run) { return run.take(step); });
     }
   }
 

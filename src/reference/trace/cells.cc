@@ -204,6 +204,14 @@ std::vector<Cell> Cells::show_rest(const State& state) const {
       cells.push_back({Cell::kBudget, "fabric", name, fmt::format("{} of {} left", left, budget)});
     }
   };
+  for (uint32_t adapter = 0; adapter < state.device_queues.size(); ++adapter) {
+    const std::vector<DeviceWord>& queue = state.device_queues[adapter];
+    cells.push_back({Cell::kQueue, adapter_name(fabric_, adapter), "device queue",
+                     listed(queue.size(), [&](size_t index) {
+                       return fmt::format("#{} {} = {}", history_.device_queue(adapter)[index],
+                                          word_name(fabric_, queue[index].address), queue[index].value);
+                     })});
+  }
   add("loss", state.loss, program.loss);
   add("link_failures", state.link_failures, program.link_failures);
   add("nic_failures", state.nic_failures, program.nic_failures);

@@ -43,6 +43,7 @@ uint32_t History::concerned(const State& before, Step step) const {
 void History::follow(const State& before, const State& after, bool ok, uint32_t index, Event& event) {
   const Step step = event.step;
   event.request = concerned(before, step);
+  follow_device_queues(before, after, event);
   if (step.kind == StepKind::kThread && event.code == Code::kReset) {
     follow_reset(before, after, fabric_.picked(before, step.actor), index, event);
   } else if (step.kind == StepKind::kThread) {
@@ -195,6 +196,7 @@ void History::follow_end(const State& before, const State& after, uint32_t index
     case StepKind::kAnswer:
     case StepKind::kFetch:
     case StepKind::kKillAdapter:
+    case StepKind::kDrain:
       break;
   }
 }
@@ -226,6 +228,22 @@ void History::follow_reset(const State& before, const State& after, EndId id, ui
   end.stale.resize(after.ends[id].stale.size());
   end.unexecuted.resize(after.ends[id].unexecuted.size());
   peer.stale.resize(after.ends[peer_of(id)].stale.size());
+}
+
+void History::follow_device_queues(const State& before, const State& after, Event& event) {
+  for (uint32_t adapter = 0; adapter < after.device_queues.size(); ++adapter) {
+    std::vector<uint32_t>& numbers = device_queues_[adapter];
+    if (before.device_queues[adapter] == after.device_queues[adapter]) {
+      continue;
+    }
+    if (event.step.kind == StepKind::kDrain) {
+      event.request = numbers[event.step.which];
+      numbers.erase(numbers.begin() + event.step.which);
+    } else {
+      numbers.push_back(event.request);
+      numbers.erase(numbers.begin(), numbers.end() - std::ssize(after.device_queues[adapter]));
+    }
+  }
 }
 
 void History::follow_kill(uint32_t index, Event& event) {

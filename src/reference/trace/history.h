@@ -25,7 +25,10 @@ class History {
   };
 
   explicit History(const Fabric& fabric)
-      : fabric_(fabric), ends_(fabric.program().ends()), buffered_(fabric.program().threads.size()) {}
+      : fabric_(fabric),
+        ends_(fabric.program().ends()),
+        buffered_(fabric.program().threads.size()),
+        device_queues_(fabric.adapters().size()) {}
 
   // Follows `event.step`, which is events[index], and fills in the event's fields about requests. A step that
   // ends the run (`ok` is false) is attributed to its request, but changes no queue.
@@ -37,6 +40,7 @@ class History {
   const EndNumbers& numbers(EndId end) const { return ends_[end]; }
   const RequestStory& story(uint32_t number) const { return stories_[number - 1]; }
   const std::vector<uint32_t>& buffered(uint32_t thread) const { return buffered_[thread]; }  // Its posts.
+  const std::vector<uint32_t>& device_queue(uint32_t adapter) const { return device_queues_[adapter]; }
   const std::vector<RequestStory>& stories() const { return stories_; }
 
  private:
@@ -58,6 +62,7 @@ class History {
   void follow_end(const State& before, const State& after, uint32_t index, Event& event);
   void follow_reset(const State& before, const State& after, EndId id, uint32_t index, Event& event);
   void follow_arrival(const State& after, EndId id, uint32_t number);
+  void follow_device_queues(const State& before, const State& after, Event& event);
   void follow_kill(uint32_t index, Event& event);
   void fail_all(EndId end, uint32_t index, Event& event);
   Fate fate_of(uint32_t number, const State& last) const;
@@ -65,6 +70,7 @@ class History {
   const Fabric& fabric_;
   std::vector<EndNumbers> ends_;
   std::vector<std::vector<uint32_t>> buffered_;
+  std::vector<std::vector<uint32_t>> device_queues_;
   std::vector<RequestStory> stories_;
   std::vector<Progress> progress_;
   std::multimap<std::string, uint32_t> not_repeated_;  // Failed requests, by their host and payload.

@@ -93,6 +93,10 @@ class Narrator {
     const Step step = event.step;
     if (kSteps[step.kind].actor == StepRow::kAdapter) {
       event.lane = program_.threads.size() + step.actor;
+      if (step.kind == StepKind::kDrain) {
+        event.where = history_.story(event.request).where;
+        event.to_lane = memory_lane(fabric_.adapters()[step.actor].host);
+      }
     } else if (is_of_thread(step.kind)) {
       locate_thread(event);
     } else {

@@ -78,7 +78,7 @@ Subject arriving(const State& before, EndId end, const Packet& packet, bool runs
   return subject;
 }
 
-Subject subject_of(const Program& program, const State& before, Step step) {
+Subject subject_of(const Fabric& fabric, const State& before, Step step) {
   const StepRow& row = kSteps[step.kind];
   if (step.kind == StepKind::kCommitStore) {
     const BufferedStore& store = before.threads[step.actor].stores[step.which];
@@ -89,6 +89,10 @@ Subject subject_of(const Program& program, const State& before, Step step) {
             : posts == 1   ? ", and the post behind it goes on"
                            : ", and the posts behind it go on"};
   }
+  if (step.kind == StepKind::kDrain) {
+    const DeviceWord& word = before.device_queues[step.actor][step.which];
+    return {"", word.address, word.value};
+  }
   if (row.subject == StepRow::kItem) {
     const Pending& item = before.ends[step.actor].placement[step.which];
     return {"", item.kind == Pending::kNotice ? kNone : item.address, item.value};
@@ -96,7 +100,7 @@ Subject subject_of(const Program& program, const State& before, Step step) {
   if (row.subject == StepRow::kNoRequest || row.subject == StepRow::kOldestPacket) {
     return step.kind == StepKind::kAccept
                ? arriving(before, step.actor, before.ends[step.actor].in_flight.front(),
-                          program.queue_pair_of(step.actor).ordered_atomics)
+                          fabric.program().queue_pair_of(step.actor).ordered_atomics)
                : Subject();
   }
   if (step.kind == StepKind::kDeny) {
@@ -107,7 +111,7 @@ Subject subject_of(const Program& program, const State& before, Step step) {
   }
   if (step.kind == StepKind::kAcceptStale) {
     return arriving(before, step.actor, before.ends[step.actor].stale[step.which],
-                    program.queue_pair_of(step.actor).ordered_atomics);
+                    fabric.program().queue_pair_of(step.actor).ordered_atomics);
   }
   if (row.subject == StepRow::kAnyPacket) {
     Subject subject = arriving(before, step.actor, before.ends[step.actor].in_flight[step.which], false);
@@ -122,7 +126,9 @@ Subject subject_of(const Program& program, const State& before, Step step) {
   Subject subject{name_of(request.verb)};
   if (const int roles = (row.words.reads & words.reads) | (row.words.writes & words.writes); roles != 0) {
     subject.address = ((roles & Access::kLocal) != 0 ? request.local : request.remote) + step.which;
-    subject.value = reads_memory(step.kind) ? before.memory[subject.address] : request.data[step.which].value;
+    subject.value = reads_memory(step.kind)
+                        ? rules::adapter_reads(fabric, before, scene_of(step), subject.address)
+                        : request.data[step.which].value;
   }
   if (step.kind == StepKind::kTransmit && packets_of(request) > 1) {
     subject.remark = fmt::format(", packet {} of {}", request.transmitted + 1, packets_of(request));
@@ -161,6 +167,7 @@ PostWords words_for_post(const Fabric& fabric, const State& state, uint32_t thre
     grant = post.key == kNone ? ", revoke = " + fabric.program().regions[post.region].name
                               : fmt::format(", key = {}", fabric.operand(state, thread, post.key));
   }
+  arguments += post.strict ? ", strict = true" : "";
   const std::string& queue_pair = fabric.program().queue_pair_of(fabric.picked(state, thread)).name;
   return {fmt::format("{}({}{}{})", name_of(post.verb), queue_pair, arguments, grant),
           fmt::format("{}{}", name_of(post.verb), arguments)};
@@ -171,7 +178,11 @@ StepWords words_for(const Fabric& fabric, const State& before, Step step, const 
   if (step.kind == StepKind::kThread) {
     return words_for_thread(fabric, before, step, effects.result, label);
   }
-  const Subject subject = subject_of(fabric.program(), before, step);
+  Subject subject = subject_of(fabric, before, step);
+  if ((step.kind == StepKind::kPlace || step.kind == StepKind::kAcknowledge) && subject.address != kNone &&
+      fabric.program().arrays[fabric.array_of(subject.address)].device) {
+    subject.remark += ", into its device queue";
+  }
   const QueuePair none;
   const QueuePair& queue_pair = is_of_end(step.kind) ? fabric.program().queue_pair_of(step.actor) : none;
   const std::string word = subject.address == kNone ? "" : word_name(fabric, subject.address);

@@ -37,6 +37,7 @@ class Summary {
     kLostWithAdapter,
     kSourceChanged,
     kAtomicRaced,
+    kInDeviceQueue,
     kStaleLoad,
     kStorePassed,
     kPassedPost,
@@ -84,6 +85,7 @@ class Summary {
   void watch_load(uint32_t address, const Event& event, uint32_t index, int64_t value);
   void watch_early_read(const State& before, uint32_t reading, uint32_t address, uint32_t index,
                         const std::string& read);
+  void watch_device_queues(const State& before, uint32_t thread, uint32_t address, uint32_t index);
   void watch_sample(const State& before, const Event& event, uint32_t index);
   void watch_fetch(const State& before, const Event& event, uint32_t index);
   void watch_write(const Event& event, uint32_t index, const Event::Write& write);

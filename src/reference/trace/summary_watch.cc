@@ -133,6 +133,7 @@ void Summary::watch_thread(const State& before, const Event& event, uint32_t ind
       return;
     }
     if (!at.in_guard) {
+      watch_device_queues(before, thread, address, index);
       watch_early_read(before, thread, address, index,
                        fmt::format("loaded {} = {}", word_name(fabric_, address), result));
     }
@@ -189,6 +190,23 @@ void Summary::watch_load(uint32_t address, const Event& event, uint32_t index, i
   ++word.loads;
 }
 
+void Summary::watch_device_queues(const State& before, uint32_t thread, uint32_t address, uint32_t index) {
+  for (uint32_t adapter = 0; adapter < before.device_queues.size(); ++adapter) {
+    const std::vector<DeviceWord>& queue = before.device_queues[adapter];
+    const auto word = std::ranges::find(queue, address, &DeviceWord::address);
+    if (word != queue.end() && word->value != before.memory[address]) {
+      const uint32_t number = history_.device_queue(adapter)[word - queue.begin()];
+      words_[address].awaited.erase(number);
+      found_[Hazard::kInDeviceQueue] = {
+          index, fmt::format("{} loaded {} = {} while the word of {} was still in the device queue of {}. "
+                             "Only a read of device memory through that adapter waits for it{}.",
+                             fabric_.program().threads[thread].name, word_name(fabric_, address),
+                             before.memory[address], named(number), adapter_name(fabric_, adapter),
+                             word->relaxed ? ", and with placement = any only behind a strict write" : "")};
+    }
+  }
+}
+
 // The thread, or its write_from, reads a word that is about to change, and has some reason to think it has.
 void Summary::watch_early_read(const State& before, uint32_t reading, uint32_t address, uint32_t index,
                                const std::string& read) {
@@ -208,7 +226,7 @@ void Summary::watch_early_read(const State& before, uint32_t reading, uint32_t a
     if (story.failed != kNone || story.lost_with_adapter || value == before.memory[address]) {
       continue;
     }
-    if (program.host_of(story.end) == program.threads[reading].host) {
+    if (has_result(story.verb) && program.host_of(story.end) == program.threads[reading].host) {
       text = fmt::format("{} {} before the result of {} had come back.", thread, read, named(number));
     } else if (reader.newest_seen >= number && history_.story(reader.newest_seen).thread == story.thread) {
       text = fmt::format("{} {} from #{}, then {} while {} was not yet visible: {}.", thread, reader.how,
@@ -308,11 +326,11 @@ void Summary::watch_write(const Event& event, uint32_t index, const Event::Write
       found_[Hazard::kPassedPost] = load->second.second;
     }
   }
-  if (is_of_end(event.step.kind)) {
+  if (!is_of_thread(event.step.kind)) {
     word.awaited.erase(number);
   }
   word.written = index;
-  word.request = event.step.kind == StepKind::kPlace ? number : kNone;
+  word.request = event.step.kind == StepKind::kPlace || event.step.kind == StepKind::kDrain ? number : kNone;
   word.writer = is_of_thread(event.step.kind) ? fabric_.program().threads[event.step.actor].name
                                               : fmt::format("#{}", number);
   word.loads = 0;
