@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "language/traverse.h"
+#include "merge/counters.h"
 #include "merge/plan.h"
 
 namespace ringcheck {
@@ -102,7 +103,8 @@ bool can_be_put_off(const Plan& plan, const Sharing& sharing, uint32_t thread, P
   if (row.commutes < Commutes::kUnlessTheyClash || (row.orders_loads && !plan.stale.of(thread).empty()) ||
       writes_memory(plan.program, at.code) || uses_completion_queue(plan.program, at) ||
       !contested_loans(plan.program, plan.usage, at).empty() ||
-      (reads_word(at.code) && sharing.conflicts(at.word, 1, thread, false))) {
+      (reads_word(at.code) && sharing.conflicts(at.word, 1, thread, false) &&
+       !waits_for_counter(plan.program, plan.usage, plan.liveness, thread, pc))) {
     return false;
   }
   const bool on_send_queue =

@@ -1,0 +1,120 @@
+#include "merge/counters.h"
+
+#include <algorithm>
+#include <functional>
+
+#include "language/traverse.h"
+
+namespace ringcheck {
+namespace {
+
+// The ways in which a value can move.
+using Trend = unsigned;
+constexpr Trend kRises = 1;
+constexpr Trend kFalls = 2;
+constexpr Trend kEither = kRises | kFalls;
+
+constexpr Trend reversed(Trend trend) { return trend == kRises || trend == kFalls ? trend ^ kEither : trend; }
+
+Trend trend_of(const Program& program, ExprId id, const std::function<Trend(uint32_t)>& of_variable) {
+  if (id == kNone) {
+    return 0;
+  }
+  const Expr& expr = program.exprs[id];
+  const Trend a = trend_of(program, expr.a, of_variable);
+  const Trend b = trend_of(program, expr.b, of_variable);
+  const Trend any = a | b | trend_of(program, expr.c, of_variable);
+  if (expr.range.low < INT32_MIN || expr.range.high > INT32_MAX) {
+    return kEither;  // It may have overflowed.
+  }
+  if (expr.op == Op::kVar && expr.a == kNone) {
+    return of_variable(expr.value);
+  }
+  if (expr.op == Op::kAdd || expr.op == Op::kFit) {
+    return any;
+  }
+  if (expr.op == Op::kSub || expr.op == Op::kGt || expr.op == Op::kGe) {
+    return a | reversed(b);
+  }
+  if (expr.op == Op::kLt || expr.op == Op::kLe) {
+    return reversed(a) | b;
+  }
+  return any != 0 || (expr.op == Op::kVar && of_variable(expr.value) != 0) ? kEither : 0;
+}
+
+bool adds_to(const Program& program, ExprId id, uint32_t variable) {
+  const Expr& expr = program.exprs[id];
+  if (expr.op == Op::kFit) {
+    return adds_to(program, expr.a, variable);
+  }
+  return expr.op == Op::kAdd && program.exprs[expr.a].op == Op::kVar &&
+         program.exprs[expr.a].value == variable && program.exprs[expr.a].a == kNone &&
+         program.exprs[expr.b].range.low >= 0 && expr.range.low >= INT32_MIN;
+}
+
+// How the variable moves once the thread has been at `start`.
+Trend trend_after(const Program& program, const Thread& thread, Pc start, uint32_t variable) {
+  Trend trend = 0;
+  walk(thread, start, [&](Pc pc) {
+    const Instruction& at = thread.code[pc];
+    if (at.variable == variable || at.id_variable == variable || at.which_variable == variable) {
+      trend |= at.code == Code::kAssign && adds_to(program, at.value, variable) ? kRises : kEither;
+    }
+    return true;
+  });
+  return trend;
+}
+
+// Whether the post writes values that never fall, and they become visible in that order.
+bool writes_counter(const Program& program, const Usage& usage, const Thread& thread, Pc pc) {
+  const Instruction& at = thread.code[pc];
+  const Array& array = program.arrays[at.post.remote.array];
+  const EndId end = at.pick.ids[0];
+  return is_inline(at.post.verb) && at.post.words == 1 && at.pick.ids.size() == 1 && !array.type.wraps &&
+         program.queue_pair_of(end).placement != Placement::kAny && !usage.resets_either_end(end) &&
+         program.exprs[at.post.values[0]].range.low >= array.initial &&
+         trend_of(program, at.post.values[0],
+                  [&](uint32_t variable) { return trend_after(program, thread, pc, variable); }) <= kRises;
+}
+
+// Whether nothing but one such post can write the word.
+bool only_grows(const Program& program, const Usage& usage, const WordRef& word) {
+  const auto overlaps = [&](const WordRef& other, uint32_t words) {
+    const auto range = [&](ExprId index) { return index == kNone ? Type() : program.exprs[index].range; };
+    return other.array == word.array && range(other.index).low <= range(word.index).high &&
+           range(word.index).low - words < range(other.index).high;
+  };
+  int writers = 0;
+  for (const Thread& thread : program.threads) {
+    for (Pc pc = 0; pc < thread.code.size(); ++pc) {
+      const Instruction& at = thread.code[pc];
+      const bool targets = has_target(at.post.verb) && overlaps(at.post.remote, at.post.words);
+      if (is_undeclared(at.code) || (writes_word(at.code) && overlaps(at.word, 1)) ||
+          (has_result(at.post.verb) && overlaps(at.post.local, at.post.words)) ||
+          (targets && (++writers > 1 || !writes_counter(program, usage, thread, pc)))) {
+        return false;
+      }
+    }
+  }
+  return true;
+}
+
+}  // namespace
+
+bool waits_for_counter(const Program& program, const Usage& usage, const Liveness& liveness, uint32_t thread,
+                       Pc pc) {
+  const std::vector<Instruction>& code = program.threads[thread].code;
+  const Instruction& load = code[pc];
+  if (load.code != Code::kLoad || program.cpu == Cpu::kArm || load.variable == kNone) {
+    return false;
+  }
+  const Instruction& use = code[load.next];
+  return use.code == Code::kBranch && code[use.other].code == Code::kRetry &&
+         !program.exprs[use.value].may_fail && !liveness.live(thread, use.next, load.variable) &&
+         program.exprs[use.value].range.low >= 0 &&
+         trend_of(program, use.value,
+                  [&](uint32_t variable) { return variable == load.variable ? kRises : 0; }) <= kRises &&
+         only_grows(program, usage, load.word);
+}
+
+}  // namespace ringcheck

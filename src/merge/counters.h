@@ -1,0 +1,14 @@
+// Finds the guards that wait for a counter, such as a ring's credits. A word that only grows keeps such a
+// guard true once it is, so the guard can be tested later.
+#pragma once
+
+#include "merge/liveness.h"
+#include "merge/usage.h"
+
+namespace ringcheck {
+
+// Whether the step loads a word that only grows, for a guard that fails unless the word is great enough.
+bool waits_for_counter(const Program& program, const Usage& usage, const Liveness& liveness, uint32_t thread,
+                       Pc pc);
+
+}  // namespace ringcheck
