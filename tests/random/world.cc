@@ -75,7 +75,7 @@ World::World(Dice& source) : dice(source) {
     add_fault();
   }
   cpu = dice.one_of({" cpu = sc;", " cpu = sc;", " stores = 1;", " stores = 3;", "", "", " cpu = arm;",
-                     " cpu = arm; stores = 1;"});
+                     " cpu = arm; stores = 1;", " cpu = arm; stores = 3;"});
   ownership = dice.chance(15);
   const auto declare = [&](const std::string& name, std::string_view head, char first, char second,
                            int reliable) {

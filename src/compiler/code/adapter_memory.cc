@@ -91,7 +91,7 @@ void AdapterMemory::drain(Value index) const {
   code_.leave_if(index >= queue.size(code_), kNoMoreChoices);
   code_.for_range(0, index, [&](Value older) {
     code_.leave_if(queue.get(code_, older, Part::kAddress) == queue.get(code_, index, Part::kAddress),
-                   kNotEnabled);
+                   kTryNextChoice);
   });
   remove(index);
 }

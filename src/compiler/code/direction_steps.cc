@@ -294,7 +294,7 @@ void DirectionCode::sample(Value choice) {
     code_.leave_if(due(index, Part::kAhead), kNoMoreChoices);  // A later request waits for no less.
     code_.leave_if(has_wrong_key(state_.requests, index), kTryNextChoice);
     clear_grant(state_.requests, index);
-    code_.leave_if(due(index, Part::kDeviceAhead), kNotEnabled);
+    code_.leave_if(due(index, Part::kDeviceAhead), kTryNextChoice);
     code_.when(due_is(index, Due::kFlush), [&] { finish_serving(index); });
     code_.when(due_is(index, Due::kSample), [&] {
       state_.requests.set(code_, index, Part::kValue,

@@ -113,7 +113,7 @@ void StoreBuffer::commit(Value store, const std::vector<DirectionCode>& directio
   if (!store.is(0)) {
     code_.for_range(0, store, [&](Value older) {
       code_.leave_if(stores.get(code_, older, Part::kFence), kNoMoreChoices);
-      code_.leave_if(stores.get(code_, older, Part::kAddress) == address, kNotEnabled);
+      code_.leave_if(stores.get(code_, older, Part::kAddress) == address, kTryNextChoice);
     });
     stores.set(code_, store - 1, Part::kFence, stores.get(code_, store, Part::kFence));
   }

@@ -104,7 +104,7 @@ Subject subject_of(const Fabric& fabric, const State& before, Step step) {
                : Subject();
   }
   if (step.kind == StepKind::kDeny) {
-    return {name_of(rules::denied_by(program, before, step).verb)};
+    return {name_of(rules::denied_by(fabric.program(), before, step).verb)};
   }
   if (step.kind == StepKind::kLoseStale) {
     return {name_of(before.ends[step.actor].stale.back().verb)};
