@@ -49,6 +49,24 @@ def test_a_late_arrival(page):
     assert len(page.all(".wire.late")) == 1 and page.all(".wire.lost") == []
 
 
+@pytest.mark.parametrize("name, summary, cell", [
+    ("load-passes-post", "a post is no full fence", "tx.x = 1, #1 write"),
+    ("arm-load-passes-load", "with cpu = arm", "rx.x = 0"),
+    ("arm-store-passes-store", "a store_fence must stand between", "h.data = 1, h.flag = 1"),
+    ("flushing-read-passes-relaxed-data", "only behind a strict write", "#1 rx.chunk = 1"),
+    ("close-does-not-return-buffer", "with ownership = true", "lent words"),
+])
+def test_a_rule_of_the_host_shows_in_the_summary_and_the_state(page, name, summary, cell):
+    page.open(LITMUS / f"{name}.ring")
+    assert summary in page.texts("#summary")[0]
+    page.press(Keys.HOME)
+    shown = ""
+    for _ in range(12):
+        page.press(Keys.RIGHT)
+        shown += page.texts("#state")[0]
+    assert cell in shown
+
+
 def test_stepping_shows_the_source_the_slots_and_the_queues(page):
     page.open(BLIND_RETRY)
     page.press(Keys.HOME)
