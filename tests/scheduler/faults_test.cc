@@ -264,6 +264,18 @@ TEST(Fit, RunningOutOfRoomOnceDoesNotEndAJob) {
   EXPECT_EQ(fleet.searches[job].result, "safe");
 }
 
+TEST(Fit, AGroupThatRunsOutOfRoomAsItShrinksKeepsThoseThatWereToLeave) {
+  ModelFleet fleet(8);
+  const JobId job = fleet.submit({.states = 2e10, .live_share = 0.001});
+  ASSERT_TRUE(fleet.run_until([&] { return fleet.searches[job].active == 8; }, 100));
+  fleet.submit({.states = 2e10, .user = "bob", .live_share = 0.001});
+  ASSERT_TRUE(fleet.run_until([&] { return fleet.searches[job].active < 8; }, 100));
+  fleet.searches[job].job.lopsided = true;
+  const size_t too_few = fleet.searches[job].active;
+  EXPECT_TRUE(fleet.run_until([&] { return fleet.searches[job].active > too_few; }, 30));
+  EXPECT_EQ(fleet.searches[job].rewinds, 0);
+}
+
 TEST(Fit, ADiskThatIsFullEndsAJobOnlyIfItStaysSo) {
   for (const int full_s : {100, 140}) {
     ModelFleet fleet(3);

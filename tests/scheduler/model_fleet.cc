@@ -236,7 +236,7 @@ void ModelFleet::advance(JobId id, const Group& group, size_t leader) {
   const double paused_s = std::min(search.pause_s, kStepMs / 1000.0);
   search.pause_s -= paused_s;
   if (search.pause_s > 0) return;
-  status.released = group.assignment.leaving;
+  if (!search.job.lopsided) status.released = group.assignment.leaving;
   if (group.assignment.suspend) {
     status.phase = MemberPhase::kSuspended;
     return;

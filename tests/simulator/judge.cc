@@ -111,7 +111,9 @@ void Judge::see_scheduler_log(const std::string& line) {
   world_.log("scheduler: {}", line);
   if (mentions(line, "could not reach each other")) world_.count("members evicted");
   if (mentions(line, "is set aside")) world_.count("jobs set aside");
-  if (mentions(line, "stood still")) fail_unless_lenient("the scheduler had to break a deadlock: " + line);
+  // No level here takes minutes.
+  if (mentions(line, "stood still") || mentions(line, "has not finished its level in time"))
+    fail_unless_lenient("the scheduler had to break a deadlock: " + line);
 }
 
 // A result is a function of the outcome, apart from its statistics, so a right one need not be made again.
