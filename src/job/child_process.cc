@@ -108,7 +108,8 @@ void watch(Child& child, std::string_view what, const ChildControl& control) {
   while (child.runs()) {
     if (control.stop.stop_requested()) throw ChildFailed(fmt::format("{} was stopped", what));
     const uint64_t bytes = memory_limit_bytes() > 0 ? child.memory_bytes() : 0;
-    if (bytes > memory_limit_bytes() / 2 || (stopped_at && Clock::now() > *stopped_at + control.patience)) {
+    if ((!control.alone && bytes > memory_limit_bytes() / 2) ||
+        (stopped_at && Clock::now() > *stopped_at + control.patience)) {
       throw ChildFailed(
           fmt::format("{} needs more than the {} MiB of memory that it may use", what, bytes >> 20));
     }

@@ -26,10 +26,11 @@ inline constexpr std::string_view kChildArgument = "--child";
 struct ChildControl {
   std::stop_token stop;
   std::chrono::seconds patience{5};  // How long a child waits for memory.
+  bool alone = false;                // No search runs beside it, so it may have more than half of the memory.
 };
 
 // Starts this program again and waits for its reply. Throws ChildFailed, in a sentence that starts with
-// `what`, if the child needs over half of the memory, runs out of patience, keeps crashing, or is told to
+// `what`, if the child needs too much memory, runs out of patience, keeps crashing, or is told to
 // stop. Thread-safe.
 std::string call_child(std::string_view what, std::string_view request, const ChildControl& control);
 

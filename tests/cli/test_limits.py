@@ -51,6 +51,13 @@ def test_a_trace_gets_room_from_a_search_that_filled_the_memory(tmp_path):
     assert result["verdict"] == "violation" and memory_bytes <= LEAST_BYTES
 
 
+def test_a_replay_may_use_the_memory_that_the_search_has_left(tmp_path):
+    (tmp_path / "hang.ring").write_text("""fabric { } host h { mem ticks: mod 300000; mem go: bool; }
+        service clock on h { loop { ticks += 1; } } process p on h { await (go); }""")
+    [result] = run_json("check", tmp_path / "hang.ring", "--memory", LEAST_BYTES, status=1)
+    assert result["violation"]["kind"] == "stuck"
+
+
 @pytest.mark.parametrize("name", ["wide-choice", "wide-state"])
 def test_a_search_that_cannot_fit_fills_its_limits_and_is_incomplete(tmp_path, name):
     variant = HERE / f"{name}.ring"

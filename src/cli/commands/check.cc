@@ -116,9 +116,10 @@ Result check_on_threads(const Program& program, const CheckOptions& options, Sea
   const Pruning pruning = options.no_prune        ? Pruning::kOff
                           : options.check_pruning ? Pruning::kChecked
                                                   : Pruning::kOn;
-  SearchOutcome outcome = search_on_threads(compile_job(program, {.pruning = pruning}, {}), search);
+  SearchOutcome outcome =
+      search_on_threads(compile_job(program, {.pruning = pruning}, {.alone = true}), search);
   if (outcome.verdict == Verdict::kIncomplete && *search.cancel) outcome.reason = kInterruptedReason;
-  return finish_job(program, std::move(outcome), progress.watch.seconds(), {});
+  return finish_job(program, std::move(outcome), progress.watch.seconds(), {.alone = true});
 }
 
 ReferenceResult search_reference(const Semantics& semantics, const CheckOptions& options,
