@@ -72,7 +72,7 @@ void note_bounds(const json& waited, Sentences& out) {
     queues[bound].push_back(wait.contains("queue")
                                 ? fmt::format("the {} queue of {}", wait.at("queue").get<std::string>(),
                                               wait.at("queue_pair").get<std::string>())
-                                : "a store buffer");
+                                : wait.value("what", "a store buffer"));
   }
   for (const auto& [bound, places] : queues) {
     out.push_back(fmt::format("The bound {} made a step wait, at {}. A larger one allows more runs.", bound,

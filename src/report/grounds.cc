@@ -99,7 +99,15 @@ json bounds_json(const Program& program, const std::vector<bool>& reached) {
   constexpr std::array<const char*, Points::kQueues> kQueueNames = {"send", "placement", "notice"};
   json queue_pairs = json::array();
   json waited = json::array();
-  if (reached[Points::kStoresFull]) waited.push_back({{"bound", "stores"}, {"value", program.stores}});
+  if (reached[Points::kStoresFull]) {
+    waited.push_back({{"bound", "stores"}, {"value", program.stores}});
+    const bool has_devices = std::ranges::any_of(program.arrays, &Array::device);
+    if (program.cpu == Cpu::kArm || has_devices) {
+      waited.back()["what"] =
+          fmt::format("a store buffer{}{}", program.cpu == Cpu::kArm ? " or a word's old values" : "",
+                      has_devices ? " or a device queue" : "");
+    }
+  }
   for (uint32_t q = 0; q < program.queue_pairs.size(); ++q) {
     const QueuePair& pair = program.queue_pairs[q];
     queue_pairs.push_back(settings_json(kQueuePairSettings, pair));
