@@ -1,0 +1,18 @@
+// Which words of some arrays a thread may read, by a load or as a source, before it stores to them.
+//
+// It follows the variables that the indices depend on through the code, value by value. Any other may have
+// any value, and a step may give anything, so it can only find too many words live.
+#pragma once
+
+#include <boost/dynamic_bitset.hpp>
+
+#include "merge/plan.h"
+
+namespace ringcheck::compiler {
+
+using WordSet = boost::dynamic_bitset<>;
+
+// By pc. The words of the chosen arrays are numbered from 0, in order of address.
+std::vector<WordSet> live_words(const Plan& plan, uint32_t thread, const std::vector<bool>& arrays);
+
+}  // namespace ringcheck::compiler

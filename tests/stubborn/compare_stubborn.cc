@@ -1,0 +1,101 @@
+// compare_stubborn --random|--mutants FIRST COUNT: compares stubborn sets with full searches on those seeds.
+// compare_stubborn --random|--mutants SEED: prints that variant.
+// compare_stubborn FILE.ring [NAME=VALUE]...: compares them on a file.
+// compare_stubborn --time FILE.ring [NAME=VALUE]...: only searches it with stubborn sets, on one thread.
+#include <fmt/format.h>
+
+#include <ctime>
+
+#include "compiler/stubborn/stubborn.h"
+#include "language/frontend.h"
+#include "stubborn/comparison.h"
+#include "stubborn/mutants.h"
+#include "stubborn/whole_search.h"
+
+namespace ringcheck {
+namespace {
+
+constexpr uint64_t kMaxRandomStates = 50'000;
+constexpr uint64_t kMaxFileStates = 2'000'000;
+
+Program program_of(std::span<const std::string> arguments) {
+  std::map<std::string, std::string> defines;
+  for (const std::string& define : arguments.subspan(1)) {
+    defines[define.substr(0, define.find('='))] = define.substr(define.find('=') + 1);
+  }
+  return build_program(load_variant(arguments[0], defines));
+}
+
+int time_file(const Program& program) {
+  const auto seconds = [] { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; };
+  const std::shared_ptr<const Model> model = compile_stubborn(program);
+  const double compiled = seconds();
+  const WholeSearch search(*model, {});
+  const std::string reason = why_no_stubborn_sets(program);
+  fmt::print("{}, {} states of {} bytes, depth {}, {:.2f} s of CPU, {:.2f} s of it to compile{}\n",
+             search.violation  ? name_of(*search.violation)
+             : search.finished ? "safe"
+                               : "undecided",
+             search.states, model->state_words() * sizeof(uint64_t), search.depth, seconds(), compiled,
+             reason.empty() ? "" : "; not reduced, because of " + reason);
+  return 0;
+}
+
+int compare_file(const Program& program) {
+  const StubbornComparison result = compare_stubborn(program, kMaxFileStates, false);
+  fmt::print("{} states, {} reduced; {}\n", result.full_states, result.reduced_states,
+             result.disagreement.empty() ? "the searches agree" : result.disagreement);
+  return result.disagreement.empty() ? 0 : 1;
+}
+
+int print_variant(const Variant& variant) {
+  fmt::print("{}\n//", variant.files[0].text);
+  for (const auto& [name, value] : variant.defines) {
+    fmt::print(" {}={}", name, value);
+  }
+  fmt::print("\n");
+  return 0;
+}
+
+int compare_seeds(Variant (*variant_of)(uint64_t), uint64_t first, uint64_t count) {
+  uint64_t reduced = 0;
+  uint64_t judged = 0;
+  uint64_t safe = 0;
+  uint64_t failed = 0;
+  for (uint64_t seed = first; seed < first + count; ++seed) {
+    const StubbornComparison result =
+        compare_stubborn(build_program(variant_of(seed)), kMaxRandomStates, seed % 3 == 0);
+    reduced += result.reduces ? 1 : 0;
+    judged += result.judged ? 1 : 0;
+    safe += result.safe ? 1 : 0;
+    if (!result.disagreement.empty()) {
+      ++failed;
+      fmt::print("seed {} ({} states): {}\n", seed, result.full_states, result.disagreement);
+      std::fflush(stdout);
+    }
+  }
+  fmt::print("{} variants, {} reduced, {} judged, {} safe, {} disagreements\n", count, reduced, judged, safe,
+             failed);
+  return failed == 0 ? 0 : 1;
+}
+
+}  // namespace
+}  // namespace ringcheck
+
+int main(int argc, char** argv) try {
+  const std::vector<std::string> arguments(argv + 1, argv + argc);
+  if (arguments.at(0) == "--time") {
+    return ringcheck::time_file(ringcheck::program_of(std::span(arguments).subspan(1)));
+  }
+  if (arguments[0].ends_with(".ring")) {
+    return ringcheck::compare_file(ringcheck::program_of(arguments));
+  }
+  const auto variant_of =
+      arguments[0] == "--mutants" ? ringcheck::mutant_of_example : ringcheck::random_for_stubborn;
+  const uint64_t first = std::stoull(arguments.at(1));
+  return arguments.size() == 2 ? ringcheck::print_variant(variant_of(first))
+                               : ringcheck::compare_seeds(variant_of, first, std::stoull(arguments[2]));
+} catch (const std::exception& error) {
+  std::fputs(error.what(), stderr);
+  return 2;
+}
