@@ -17,14 +17,15 @@ int64_t absent_workers(const State& state) {
       state.workers, [](const auto& entry) { return entry.second.present == entry.second.draining; });
 }
 
-// Of the jobs that are set aside there, the one that has had the least service loses its logs. False if none.
-bool drop_logs(State& state, WorkerEntry& worker) {
+// Of the jobs that are set aside there, the one that has had the least service loses its logs, unless that
+// is more than `most_served_ms`. False if none does.
+bool drop_logs(State& state, WorkerEntry& worker, int64_t most_served_ms = INT64_MAX) {
   JobEntry* least = nullptr;
   for (const JobId id : worker.holds) {
     JobEntry* job = state.find(id);
     if (!job->result && (least == nullptr || job->note.served_ms < least->note.served_ms)) least = job;
   }
-  if (least == nullptr) return false;
+  if (least == nullptr || least->note.served_ms > most_served_ms) return false;
   state.host.log(fmt::format("job {} loses its logs on {}, whose disk is needed", least->id(), worker.name));
   state.forget(*least, worker);
   worker.cleared_ms = state.now_ms;
@@ -98,9 +99,9 @@ void check_fit(State& state, JobEntry& job) {
 }
 
 void check_disk(State& state, WorkerEntry& worker) {
-  const bool full = worker.disk_bytes > worker.disk_limit_bytes / 20 * 17;
+  const bool full = worker.disk_bytes > worker.disk_limit_bytes / 5 * 4;
   if (full && worker.resident != nullptr && state.now_ms - worker.cleared_ms > kDeletionMs)
-    drop_logs(state, worker);
+    drop_logs(state, worker, worker.resident->note.served_ms);
 }
 
 }  // namespace ringcheck::fleet

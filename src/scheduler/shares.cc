@@ -32,9 +32,19 @@ void append_in_turn(const std::vector<JobEntry*>& jobs, bool newest_first, std::
   for (const auto& [turn, job] : in_turn) line.push_back(job);
 }
 
+// The oldest job, so that each job's turn comes. But it does not stop one that has more to lose.
+JobEntry* foremost(const State& state, const std::vector<JobEntry*>& large) {
+  JobEntry* oldest = large.front();
+  JobEntry* most_served = std::ranges::max(
+      large, {}, [](const JobEntry* job) { return job->members.empty() ? 0 : job->note.served_ms; });
+  const bool both_fit =
+      workers_needed(state, *oldest) + workers_needed(state, *most_served) <= state.in_service;
+  return both_fit || most_served->note.served_ms <= oldest->note.served_ms ? oldest : most_served;
+}
+
 // Short jobs, and those that hold up a drain, go before long ones. Of the short, the newest go first, so that
-// a late one need not sit out a sweep; of the long, the oldest. The oldest job of all is first unless it
-// needs every worker, so that each job's turn comes.
+// a late one need not sit out a sweep. Of the long, those with the most service do, so that the jobs that are
+// set aside are those with the smallest logs. The foremost job is first unless it needs every worker.
 std::vector<JobEntry*> line_up(const State& state, const std::vector<JobEntry*>& large) {
   std::vector<JobEntry*> short_jobs;
   std::vector<JobEntry*> long_jobs;
@@ -43,12 +53,14 @@ std::vector<JobEntry*> line_up(const State& state, const std::vector<JobEntry*>&
   std::ranges::sort(short_jobs, {}, [](const JobEntry* job) {
     return std::pair(job->note.served_ms >= kVeryShortMs, ~job->id());
   });
+  std::ranges::stable_sort(long_jobs, std::greater(),
+                           [](const JobEntry* job) { return job->note.served_ms; });
   std::vector<JobEntry*> line;
   append_in_turn(short_jobs, true, line);
   append_in_turn(long_jobs, false, line);
-  if (!large.empty() && workers_needed(state, *large.front()) < state.in_service) {
-    const auto oldest = std::ranges::find(line, large.front());
-    std::rotate(line.begin(), oldest, oldest + 1);
+  if (!large.empty() && workers_needed(state, *foremost(state, large)) < state.in_service) {
+    const auto first = std::ranges::find(line, foremost(state, large));
+    std::rotate(line.begin(), first, first + 1);
   }
   return line;
 }

@@ -18,9 +18,8 @@ struct SearchTuning {
   uint64_t balance_gap_us = 500'000;       // How long a slight imbalance is borne, at least.
   uint64_t large_states = 1'000'000;       // A search is large from here on: see MemberStatus::large.
   uint64_t log_buffer_bytes = 16 << 20;    // Fingerprints wait in memory until there are this many bytes.
-  uint32_t logging_percent =
-      16;                     // Of a calm search's time, what logging every level may cost before it stops.
-  uint32_t partitions = 256;  // Of a large job, at least.
+  uint32_t logging_percent = 50;           // The most that logging may take of a calm search's time.
+  uint32_t partitions = 256;               // Of a large job, at least.
   uint32_t batch_bytes = 56 << 10;
   uint32_t window_bytes = 1 << 20;  // What one link may have sent and not yet seen used. At least 1,024.
   uint32_t direct_members = 32;     // Larger groups route in two hops.
@@ -93,7 +92,7 @@ struct MemberStatus {
   // The search has passed SearchTuning::large_states, so Model::optimise() is worth calling, off this thread.
   bool large = false;
 
-  uint32_t needed_members = 1;  // To hold the job in memory, with some room to grow.
+  uint32_t needed_members = 1;  // To hold its states, logs and copies, with room to grow.
   uint32_t useful_members =
       1;  // As many as its levels are wide enough to keep busy. Never fewer than needed.
 

@@ -245,8 +245,8 @@ MemberStatus Member::Parts::status() const {
       .large = setup.is_large(knowledge.ledger)};
   const search::EpochWork* current = follower.epoch_work();
   const uint32_t partitions = current != nullptr ? current->epoch().plan.layout.partitions : 0;
-  status.needed_members =
-      std::max(search::needed_members(setup, statistics.progress), leader_ ? leader_->wanted_members() : 0);
+  status.needed_members = std::max(search::needed_members(setup, statistics.progress, partitions),
+                                   leader_ ? leader_->wanted_members() : 0);
   status.useful_members =
       std::max(status.needed_members,
                search::useful_members(

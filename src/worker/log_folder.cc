@@ -111,11 +111,10 @@ class FolderDisk final : public MemberDisk {
   void remove(const std::string& name) override {
     const int file = descriptor(name, 0);
     const uint64_t bytes = size_bytes(name);
-    const bool unlinked = unlink((dir_ / name).c_str()) == 0;
+    quota_.give_back(unlink((dir_ / name).c_str()) == 0 ? bytes : 0);
     files_.erase(name);
-    helper_.add([file, freed = unlinked ? bytes : 0, &quota = quota_] {
+    helper_.add([file] {
       if (file >= 0) ::close(file);
-      quota.give_back(freed);
     });
   }
 

@@ -148,14 +148,16 @@ TEST(Placement, AWaitingJobSaysWhatItWaitsFor) {
   EXPECT_EQ(fleet.scheduler->status(3)->waiting, "1 worker, behind 2 jobs");
 }
 
-TEST(Placement, AJobThatIsSetAsideLosesItsLogsOnlyToAFullDisk) {
+TEST(Placement, AJobThatIsSetAsideLosesItsLogsOnlyToAFullDiskAndAJobWithMoreToLose) {
   for (const uint64_t disk_gib : {1, 8}) {
-    ModelFleet fleet(1, disk_gib << 30);
-    const JobId job = fleet.submit({.states = 1e9, .live_share = 0.05});
-    fleet.run_for(100);
-    fleet.submit({.states = 5e7});
-    ASSERT_TRUE(fleet.finish(500));
-    EXPECT_EQ(fleet.searches[job].searched > 1.1e9, disk_gib == 1);
+    for (const double rival_states : {5e7, 3.3e8}) {
+      ModelFleet fleet(1, disk_gib << 30);
+      const JobId job = fleet.submit({.states = 1e9, .live_share = 0.1});
+      fleet.run_for(50);
+      fleet.submit({.states = rival_states, .live_share = 0.1});
+      ASSERT_TRUE(fleet.finish(600));
+      EXPECT_EQ(fleet.searches[job].searched > 1.1e9, disk_gib == 1 && rival_states > 5e7) << disk_gib;
+    }
   }
 }
 

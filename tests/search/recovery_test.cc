@@ -210,6 +210,33 @@ TEST_F(Recovery, RetiredSegmentsLeaveTheDisk) {
   EXPECT_GE(resume(), kFaultLevel - 8);
 }
 
+// Nothing is retired here, and the logs with their copies outgrow two disks several times over.
+TEST(Attrition, AGroupThatGetsWhatItAsksForKeepsARecentCheckpoint) {
+  const LanesOptions lanes{.lanes = 3, .length = 40, .progress_lanes = 0};
+  MemberConfig config = small_config();
+  config.disk_bytes = 400'000;
+  config.tuning.partitions = 64;
+  TestGroup group(lanes_model(lanes), config);
+  group.add_members(2);
+  group.assign();
+  for (uint32_t level = 1; level <= 100; ++level) {
+    ASSERT_TRUE(group.run_to_level(level));
+    const size_t needed = group.leader().status().needed_members;
+    if (level % 20 == 0) {
+      group.kill(group.any_member());
+      group.add_members(1);
+      group.assign();
+      ASSERT_TRUE(group.run_until([&] { return group.leader().status().term == group.assignment.term; }));
+      EXPECT_GE(group.leader().status().level, level - 10);
+    } else if (level % 20 < 15 && level % 20 > 5 && needed > group.assignment.members.size()) {
+      group.add_members(needed - group.assignment.members.size());
+      group.assign();
+    }
+  }
+  EXPECT_THAT(group.assignment.members.size(), testing::AllOf(testing::Ge(8), testing::Le(20)));
+  expect_same_answer(group.finish(), on_one_thread(lanes));
+}
+
 TEST_F(Recovery, AFullDiskCostsNoOtherMemberItsLastSoundCheckpoint) {
   group.add_members(4);
   group.assign();

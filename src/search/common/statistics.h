@@ -20,7 +20,7 @@ struct GroupProgress {
   uint32_t level = 0;
   double states_per_second = 0;
   uint64_t memory_bytes = 0;
-  uint64_t waypoint_bytes = 0;
+  uint64_t disk_bytes = 0;
 };
 
 // See MoveSchedule.

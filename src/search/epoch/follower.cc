@@ -103,7 +103,8 @@ void Follower::note_loads() {
   uint64_t total_work = 0;
   for (const uint32_t partition : epoch.owned) {
     last_.loads.push_back({partition, measured ? meter.work[partition] : 0,
-                           share_ ? share_->shard.memory_bytes(partition) : 0});
+                           share_ ? share_->shard.memory_bytes(partition) : 0,
+                           share_ ? share_->recorder.log_bytes(partition) : 0});
     total_work += last_.loads.back().work;
   }
   if (total_work > 0 && meter.busy_us >= kLeastMeasuredUs) {
@@ -125,6 +126,7 @@ void Follower::send_inventory() {
     inventory.in_memory = share_->partitions;
   }
   inventory.budget_bytes = setup_.capacity_bytes();
+  inventory.disk_bytes = setup_.config.disk_bytes;
   inventory.work_per_second = statistics_.meter.work_per_second;
   if (log_ != nullptr) {
     inventory.log_layout = log_->layout();

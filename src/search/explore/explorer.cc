@@ -111,20 +111,23 @@ bool Explorer::audit_next_partition() {
 }
 
 RoundReport Explorer::make_report() {
-  const uint64_t budget_bytes = setup_.capacity_bytes();
-  RoundReport report{
-      .orders = moves_.orders(logging_.copying_snapshot()),
-      .members = mark_of(epoch_.self),
-      .partitions = audited_marks_,
-      .frontier = frontier_,
-      .min_progress = min_progress_,
-      .unprobed = unprobed_,
-      .visited = visited_,
-      .total_busy_us = meter_.busy_us,
-      .most_busy_us = meter_.busy_us,
-      .total_memory_bytes = share_.stored_bytes(),
-      .total_waypoint_bytes = share_.recorder.waypoints.stored_bytes(),
-      .most_memory_permille = static_cast<uint32_t>(share_.stored_bytes() / (budget_bytes / 1000 + 1))};
+  // A checkpoint that is under way swells the log, and a move would only begin it again.
+  const uint64_t log_bytes =
+      epoch_.log != nullptr && !logging_.checkpointing() ? epoch_.log->live_bytes() : 0;
+  const uint64_t permille = std::max(share_.stored_bytes() / (setup_.capacity_bytes() / 1000 + 1),
+                                     log_bytes / (setup_.config.disk_bytes / 1000 * 3 / 4 + 1));
+  RoundReport report{.orders = moves_.orders(logging_.checkpointing()),
+                     .members = mark_of(epoch_.self),
+                     .partitions = audited_marks_,
+                     .frontier = frontier_,
+                     .min_progress = min_progress_,
+                     .unprobed = unprobed_,
+                     .visited = visited_,
+                     .total_busy_us = meter_.busy_us,
+                     .most_busy_us = meter_.busy_us,
+                     .total_memory_bytes = share_.stored_bytes(),
+                     .total_disk_bytes = share_.wanted_disk_bytes(),
+                     .fullest_permille = static_cast<uint32_t>(permille)};
   logging_.add_to(report);
   if (!auditing_) {
     LevelSummary summary = shard_.summary();

@@ -49,7 +49,7 @@ MoveSchedule::MoveSchedule(const EpochView& epoch, const Ledger& ledger, MoveHis
 void MoveSchedule::closed_round(const RoundReport& all) {
   const uint64_t now_us = setup_.now_us();
   // Some imbalance cannot be mended. Each move that leaves it as it was doubles the wait for the next.
-  if ((all.orders & kPause) != 0 && !std::exchange(paused_, true) && wants_move()) {
+  if ((all.orders & kPause) != 0 && !std::exchange(paused_, true) && wants_move(false)) {
     const double waste = wasted_share(last_, epoch_.plan.members);
     history_.patience = is_like(waste, history_.last_waste) ? 2 * history_.patience : 2;
     history_.last_waste = waste;
@@ -57,14 +57,14 @@ void MoveSchedule::closed_round(const RoundReport& all) {
   now_us_ = now_us;
   last_ = all;
   if (rounds_++ == 0) {
-    first_memory_permille_ = all.most_memory_permille;
+    first_permille_ = all.fullest_permille;
     started_us_ = aged_us_ = rate_us_ = now_us;
     load_us_ = now_us - epoch_.planned_us;
   }
   aged_us_ = (all.orders & kAgeMeter) != 0 ? now_us : aged_us_;
 
   progress_.memory_bytes = all.total_memory_bytes;
-  progress_.waypoint_bytes = all.total_waypoint_bytes;
+  progress_.disk_bytes = all.total_disk_bytes;
   rate_states_ += all.expanded;
   double& rate = progress_.states_per_second;
   if (const uint64_t passed_us = now_us - rate_us_; passed_us >= kRateWindowUs) {
@@ -75,7 +75,7 @@ void MoveSchedule::closed_round(const RoundReport& all) {
   }
 }
 
-uint32_t MoveSchedule::orders(bool copying_snapshot) const {
+uint32_t MoveSchedule::orders(bool checkpointing) const {
   const Plan& plan = epoch_.plan;
   if (!epoch_.leads() || plan.suspending) {
     return 0;
@@ -85,16 +85,18 @@ uint32_t MoveSchedule::orders(bool copying_snapshot) const {
     orders |= kAgeMeter;
   }
   const bool outgrew_layout = plan.layout.partitions == 1 && setup_.has_log() && setup_.is_large(ledger_);
-  return orders | (outgrew_layout || (!copying_snapshot && wants_move()) ? kPause : 0U);
+  return orders | (outgrew_layout || wants_move(checkpointing) ? kPause : 0U);
 }
 
-bool MoveSchedule::wants_move() const {
+bool MoveSchedule::wants_move(bool checkpointing) const {
   if (rounds_ == 0 || epoch_.plan.members == 1) {
     return false;
   }
-  if (last_.most_memory_permille >=
-      std::max(kCrowdedPermille, first_memory_permille_ + kCrowdingStepPermille)) {
+  if (last_.fullest_permille >= std::max(kCrowdedPermille, first_permille_ + kCrowdingStepPermille)) {
     return true;
+  }
+  if (checkpointing) {  // A new epoch would begin it again, and leave the last sound one ever further behind.
+    return false;
   }
   // Move once waiting for the busiest member has cost well over what moving its excess would.
   const double members = epoch_.plan.members;

@@ -15,12 +15,12 @@ class MoveSchedule {
   MoveSchedule(const EpochView& epoch, const Ledger& ledger, MoveHistory& history, GroupProgress& progress);
 
   // The Order bits for this member's report. A pause would waste a snapshot that is being copied.
-  uint32_t orders(bool copying_snapshot) const;
+  uint32_t orders(bool checkpointing) const;
 
   void closed_round(const RoundReport& all);
 
  private:
-  bool wants_move() const;
+  bool wants_move(bool checkpointing) const;
 
   const EpochView& epoch_;
   const MemberSetup& setup_;
@@ -32,7 +32,7 @@ class MoveSchedule {
   RoundReport last_;
   uint64_t rounds_ = 0;
   bool paused_ = false;
-  uint32_t first_memory_permille_ = 0;
+  uint32_t first_permille_ = 0;
   uint64_t started_us_;
   uint64_t now_us_;
   uint64_t load_us_ = 0;  // From the plan to the end of the first round.

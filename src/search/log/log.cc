@@ -11,6 +11,11 @@ namespace {
 constexpr const char* kLayoutFile = "layout";
 constexpr const char* kLedgerFile = "ledger";
 constexpr std::string_view kPiecesPrefix = "pieces-";
+// Files are small beside the disk, so that the room for two is enough to compact one.
+constexpr uint64_t kFilesPerDisk = 128;
+constexpr uint64_t kLeastFileBytes = 4 << 10;
+// Less than this part of a file is never worth a compaction.
+constexpr double kLeastDeadShare = 0.125;
 
 std::string pieces_file(uint32_t number) { return std::string(kPiecesPrefix) + std::to_string(number); }
 
@@ -93,6 +98,7 @@ void Log::index_manifest(uint64_t id, std::string_view bytes) {
 }
 
 void Log::reset(const Layout& layout) {
+  compaction_.reset();
   pieces_.clear();
   manifests_.clear();
   remove_empty_files();
@@ -106,6 +112,20 @@ bool Log::put(const PieceLabel& label, std::string_view bytes) {
   if (has(label.id)) {
     return true;
   }
+  if (kRecordHeaderBytes + bytes.size() > room_bytes() || !append(label, bytes)) {
+    return false;
+  }
+  if (label.kind == PieceKind::kManifest) {
+    index_manifest(label.id, bytes);
+  }
+  return true;
+}
+
+uint64_t Log::room_bytes() const {
+  return free_bytes() - std::min(free_bytes(), 2 * budget_bytes_ / kFilesPerDisk);
+}
+
+bool Log::append(const PieceLabel& label, std::string_view bytes) {
   const uint64_t record_bytes = kRecordHeaderBytes + bytes.size();
   if (bytes_ + record_bytes > budget_bytes_) {
     return false;
@@ -118,15 +138,14 @@ bool Log::put(const PieceLabel& label, std::string_view bytes) {
   files_[file] += record_bytes;
   bytes_ += record_bytes;
   unsynced_.insert(pieces_file(file));
-  if (!append_record(disk_, pieces_file(file), label, bytes, stamp_)) {
+  const bool written = append_record(disk_, pieces_file(file), label, bytes, stamp_);
+  if (!written || files_[file] > std::max(kLeastFileBytes, budget_bytes_ / kFilesPerDisk)) {
     open_files_.erase(open);
-    return false;
   }
-  pieces_[label.id] = place;
-  if (label.kind == PieceKind::kManifest) {
-    index_manifest(label.id, bytes);
+  if (written) {
+    pieces_[label.id] = place;
   }
-  return true;
+  return written;
 }
 
 bool Log::has_all(const Manifest& manifest) const {
@@ -204,22 +223,74 @@ void Log::drop_checkpoints(const std::function<bool(uint32_t level)>& unwanted,
   remove_empty_files();
 }
 
+bool Log::compact_some() {
+  if (!compaction_ || (compaction_->piece_ids.empty() && !synced())) {
+    return false;
+  }
+  std::vector<uint64_t>& ids = compaction_->piece_ids;
+  if (ids.empty()) {
+    const bool stuck = std::exchange(compaction_, std::nullopt)->stuck;
+    if (!stuck) {
+      remove_empty_files();
+    }
+    return true;
+  }
+  const std::optional<Piece> piece = get(ids.back());
+  ids.pop_back();
+  compaction_->stuck = piece && !append(piece->label, piece->bytes);
+  if (compaction_->stuck) {
+    ids.clear();
+  }
+  if (ids.empty()) {
+    start_sync();
+  }
+  return true;
+}
+
+// The less room there is, the less of a file need be dead.
+void Log::choose_compaction(const std::map<uint32_t, uint64_t>& live_bytes) {
+  double most_dead =
+      std::max(kLeastDeadShare, static_cast<double>(room_bytes()) / static_cast<double>(budget_bytes_ + 1));
+  for (const auto& [file, bytes] : live_bytes) {
+    const double dead = 1 - static_cast<double>(bytes) / static_cast<double>(files_[file]);
+    if (dead > most_dead && bytes < free_bytes()) {
+      most_dead = dead;
+      compaction_ = {file};
+    }
+  }
+  if (!compaction_) {
+    return;
+  }
+  std::erase_if(open_files_, [&](const auto& entry) { return entry.second == compaction_->file; });
+  for (const auto& [id, place] : pieces_) {
+    if (place.file == compaction_->file) {
+      compaction_->piece_ids.push_back(id);
+    }
+  }
+}
+
 void Log::remove_empty_files() {
   std::erase_if(manifests_, [&](const auto& entry) { return !has(entry.second.first); });
-  std::set<uint32_t> used;
+  std::map<uint32_t, uint64_t> used;
+  dead_bytes_ = bytes_;
   for (const auto& [id, place] : pieces_) {
-    used.insert(place.file);
+    used[place.file] += kRecordHeaderBytes + place.bytes;
+    dead_bytes_ -= kRecordHeaderBytes + place.bytes;
   }
   std::erase_if(open_files_, [&](const auto& entry) { return !used.contains(entry.second); });
   std::erase_if(files_, [&](const auto& entry) {
-    if (used.contains(entry.first)) {
+    if (used.contains(entry.first) || (compaction_ && compaction_->file == entry.first)) {
       return false;
     }
     disk_.remove(pieces_file(entry.first));
     unsynced_.erase(pieces_file(entry.first));
     bytes_ -= entry.second;
+    dead_bytes_ -= entry.second;
     return true;
   });
+  if (!compaction_) {
+    choose_compaction(used);
+  }
 }
 
 }  // namespace ringcheck::search

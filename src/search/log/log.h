@@ -58,15 +58,29 @@ class Log {
   // Drops the checkpoints of those levels, and every piece that no other lists and that is not `pinned`.
   void drop_checkpoints(const std::function<bool(uint32_t level)>& unwanted, std::vector<uint64_t> pinned);
 
+  // Copies a piece out of a file that holds many dropped ones. The file goes once all its copies are durable.
+  // Returns true if it did anything.
+  bool compact_some();
+
   uint64_t bytes() const { return bytes_; }
-  uint64_t room_bytes() const {
-    return std::min(budget_bytes_ - std::min(budget_bytes_, bytes_), disk_.room_bytes());
-  }
+  uint64_t live_bytes() const { return bytes_ - std::min(bytes_, dead_bytes_); }
+  uint64_t room_bytes() const;  // For put().
   bool crowded() const { return room_bytes() < budget_bytes_ / 8; }
 
  private:
   using Slot = std::pair<uint32_t, uint32_t>;  // Level and partition.
 
+  struct Compaction {
+    uint32_t file = 0;
+    std::vector<uint64_t> piece_ids;  // Yet to be copied.
+    bool stuck = false;               // The disk refused one.
+  };
+
+  uint64_t free_bytes() const {
+    return std::min(budget_bytes_ - std::min(budget_bytes_, bytes_), disk_.room_bytes());
+  }
+  bool append(const PieceLabel& label, std::string_view bytes);
+  void choose_compaction(const std::map<uint32_t, uint64_t>& live_bytes);
   void read_ledger(Knowledge& knowledge, size_t state_words);
   void read_index(uint32_t file);
   void index_manifest(uint64_t id, std::string_view bytes);
@@ -83,6 +97,8 @@ class Log {
   std::multimap<Slot, std::pair<uint64_t, Manifest>> manifests_;  // Each with the id of its own piece.
   std::map<uint32_t, uint64_t> files_;                            // Their sizes.
   uint64_t bytes_ = 0;
+  uint64_t dead_bytes_ = 0;  // Of dropped pieces that are still in files.
+  std::optional<Compaction> compaction_;
   uint32_t next_file_ = 0;
   // Fingerprints, waypoints and the other pieces die at different times, so they go to different files.
   std::map<PieceKind, uint32_t> open_files_;

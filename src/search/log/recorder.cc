@@ -17,6 +17,22 @@ void Recorder::adopt(const Manifest& manifest) {
   for (const Segment& segment : manifest.segments) {
     chain.max_progress = std::max(chain.max_progress, segment.max_progress);
   }
+  const auto count = [&](uint64_t id) {
+    chain.log_bytes += log_ != nullptr && log_->has(id) ? log_->index().at(id).bytes : 0;
+  };
+  std::ranges::for_each(chain.closed.piece_ids(), count);
+  std::ranges::for_each(manifest.frontier, count);
+  std::ranges::for_each(manifest.frontier, count);  // The next checkpoint's.
+}
+
+// After a gap it is a snapshot, which takes about as much as the partition does in memory.
+uint64_t Recorder::log_bytes(uint32_t partition) const {
+  const auto chain = chains_.find(partition);
+  if (chain == chains_.end()) {
+    return 0;
+  }
+  return waypoints.stored_bytes(partition) +
+         (chain->second.has_gap ? shard_.memory_bytes(partition) : chain->second.log_bytes);
 }
 
 void Recorder::forget(uint32_t partition) {
@@ -86,6 +102,7 @@ void Recorder::write_buffer(uint32_t partition, Chain& chain) {
   const Piece piece =
       make_piece(PieceKind::kFingerprints, partition, level_, std::exchange(chain.buffer, {}), stamp_);
   chain.open.pieces.push_back(piece.label.id);
+  chain.log_bytes += piece.bytes.size();
   if (!log_->put(piece.label, piece.bytes)) {
     leave_gap(chain);
   }

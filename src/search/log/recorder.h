@@ -47,6 +47,9 @@ class Recorder {
   // The pieces that the next checkpoint will need.
   std::vector<uint64_t> piece_ids() const;
 
+  // About what the partition takes in a log, with its waypoints, while one checkpoint replaces another.
+  uint64_t log_bytes(uint32_t partition) const;
+
   Waypoints waypoints;
 
  private:
@@ -55,6 +58,7 @@ class Recorder {
     Segment open;
     std::string buffer;
     uint64_t max_progress = 0;
+    uint64_t log_bytes = 0;  // Without the waypoints.
     bool has_gap = false;
   };
 

@@ -24,6 +24,14 @@ struct Share {
 
   uint64_t memory_bytes() const { return shard.memory_bytes() + recorder.waypoints.memory_bytes(); }
   uint64_t stored_bytes() const { return memory_bytes() + shard.disk_bytes(); }  // With what has overflowed.
+  // What its partitions take of the group's disks: their logs, the copies of those, and the overflow.
+  uint64_t wanted_disk_bytes() const {
+    uint64_t bytes = shard.disk_bytes();
+    for (const uint32_t partition : partitions) {
+      bytes += 2 * recorder.log_bytes(partition);
+    }
+    return bytes;
+  }
 
   Layout layout;
   Shard shard;

@@ -25,7 +25,7 @@ void Waypoints::begin_level(uint32_t level, std::span<const uint32_t> partitions
   }
   // The search itself needs the disk more.
   const bool crowded = stored_bytes_ + shard_.disk_bytes() > room_.disk_bytes / 4 * 3;
-  most_stored_bytes_ = crowded ? stored_bytes_ / 4 * 3 : room_.disk_bytes / (needed ? 2 : kDisksPerWaypoints);
+  most_stored_bytes_ = crowded ? stored_bytes_ / 4 * 3 : room_.disk_bytes / 2;
 }
 
 // A piece is a series of levels, each with a run of encoded states.
@@ -68,6 +68,7 @@ void Waypoints::add(Piece piece) {
     stored.body = std::move(piece.bytes);
   }
   (stored.body.empty() ? stored_bytes_ : held_bytes_) += stored.bytes;
+  chain.bytes += stored.bytes;
   chain.pieces.push_back(std::move(stored));
 }
 
@@ -75,6 +76,7 @@ void Waypoints::add_logged(const PieceLabel& label, uint64_t bytes) {
   Chain& chain = chains_[label.partition];
   chain.last_level = label.level;
   chain.pieces.push_back({label, bytes});
+  chain.bytes += bytes;
   stored_bytes_ += bytes;
 }
 
@@ -110,6 +112,7 @@ void Waypoints::make_room() {
 void Waypoints::drop_before(Chain& chain, uint32_t level) {
   for (; !chain.pieces.empty() && chain.pieces.front().label.level < level; chain.pieces.pop_front()) {
     (chain.pieces.front().body.empty() ? stored_bytes_ : held_bytes_) -= chain.pieces.front().bytes;
+    chain.bytes -= chain.pieces.front().bytes;
   }
 }
 
@@ -161,6 +164,7 @@ std::optional<Piece> Waypoints::get(uint32_t partition, uint64_t id) {
   if (stored->file && (!stored->file->read(stored->offset, piece.bytes) ||
                        piece_id(piece.label, piece.bytes, stamp_) != id)) {
     stored_bytes_ -= stored->bytes;
+    chains_[partition].bytes -= stored->bytes;
     pieces.erase(stored);
     return std::nullopt;
   }

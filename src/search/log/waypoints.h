@@ -21,8 +21,6 @@
 
 namespace ringcheck::search {
 
-// Waypoints take at most one part in so many of a member's disk, or half once a violation is known.
-inline constexpr uint64_t kDisksPerWaypoints = 4;
 inline constexpr uint32_t kLeastStride = 8;  // Unless a walk is exact.
 
 // Every so many levels is a waypoint, at most `most`. Changing this changes traces. A deep search has
@@ -70,6 +68,10 @@ class Waypoints {
   void forget(uint32_t partition);
 
   uint64_t stored_bytes() const { return stored_bytes_; }
+  uint64_t stored_bytes(uint32_t partition) const {
+    const auto chain = chains_.find(partition);
+    return chain == chains_.end() ? 0 : chain->second.bytes;
+  }
   uint64_t memory_bytes() const { return buffered_bytes_ + held_bytes_; }
 
  private:
@@ -83,6 +85,7 @@ class Waypoints {
   };
   struct Chain {
     std::deque<Stored> pieces;
+    uint64_t bytes = 0;  // Of those.
     std::string buffer;
     std::optional<uint32_t> last_level;
   };

@@ -54,6 +54,7 @@ struct PartitionLoad {
   uint32_t partition = 0;
   uint64_t work = 0;
   uint64_t bytes = 0;
+  uint64_t log_bytes = 0;
 };
 
 struct Inventory {
@@ -72,6 +73,7 @@ struct Inventory {
   std::optional<uint32_t> memory_level;  // If set, the search can go on from there with those `in_memory`.
   std::vector<uint32_t> in_memory;
   uint64_t budget_bytes = 0;
+  uint64_t disk_bytes = 0;
   uint64_t work_per_second = 0;  // 0 if unknown.
 
   std::optional<Layout> log_layout;

@@ -13,20 +13,28 @@ constexpr uint32_t kKeepersPerOwner = 8;
 }  // namespace
 
 std::vector<uint32_t> choose_keepers(std::span<const uint32_t> owners, uint32_t members,
-                                     std::span<const std::vector<uint32_t>> holders) {
+                                     std::span<const std::vector<uint32_t>> holders,
+                                     std::span<const PartitionCost> costs) {
   std::vector<uint32_t> keepers(owners.begin(), owners.end());
   if (members < 2) {
     return keepers;
   }
   const uint32_t spread = std::min(kKeepersPerOwner, members - 1);
-  const size_t most_in_all = owners.size() * 5 / 4 / members + 1;
-  const size_t most_per_owner = 2 * owners.size() / members / spread + 1;
-  std::vector<uint32_t> kept(members);
-  std::map<std::pair<uint32_t, uint32_t>, uint32_t> kept_for;  // By keeper and owner.
+  double total_bytes = 0;
+  for (const PartitionCost& cost : costs) {
+    total_bytes += cost.log_bytes;
+  }
+  // A log that is small now may not stay so.
+  const double extra_bytes = total_bytes / static_cast<double>(costs.size()) / 4 + 1;
+  const double fair_bytes = (total_bytes + extra_bytes * static_cast<double>(costs.size())) / members;
+  const double most_in_all = fair_bytes * 5 / 4;
+  const double most_per_owner = 2 * fair_bytes / spread;
+  std::vector<double> kept(members);
+  std::map<std::pair<uint32_t, uint32_t>, double> kept_for;  // By keeper and owner.
   const auto give = [&](uint32_t partition, uint32_t keeper) {
     keepers[partition] = keeper;
-    ++kept[keeper];
-    ++kept_for[{keeper, owners[partition]}];
+    kept[keeper] += costs[partition].log_bytes + extra_bytes;
+    kept_for[{keeper, owners[partition]}] += costs[partition].log_bytes + extra_bytes;
   };
   for (uint32_t partition = 0; partition < owners.size(); ++partition) {
     const uint32_t owner = owners[partition];

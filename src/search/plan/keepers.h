@@ -9,10 +9,13 @@
 #include <span>
 #include <vector>
 
+#include "search/plan/balance.h"
+
 namespace ringcheck::search {
 
 // A partition stays with the first of its `holders` that is not its owner and has no more than its share.
 std::vector<uint32_t> choose_keepers(std::span<const uint32_t> owners, uint32_t members,
-                                     std::span<const std::vector<uint32_t>> holders);
+                                     std::span<const std::vector<uint32_t>> holders,
+                                     std::span<const PartitionCost> costs);
 
 }  // namespace ringcheck::search

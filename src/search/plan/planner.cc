@@ -105,14 +105,16 @@ std::vector<PartitionCost> costs_of(const SurveyResult& survey, const Layout& la
       if (inventory.layout == layout && load.partition < known.size() && !known[load.partition]) {
         const PartitionCost cost{static_cast<double>(survey.by_memory ? load.bytes : load.work),
                                  static_cast<double>(load.bytes),
-                                 holder < survey.members ? std::optional(holder) : std::nullopt};
+                                 holder < survey.members ? std::optional(holder) : std::nullopt,
+                                 static_cast<double>(load.log_bytes)};
         known[load.partition] = cost;
-        mean = {mean.work + cost.work, mean.bytes + cost.bytes};
+        mean = {mean.work + cost.work, mean.bytes + cost.bytes, {}, mean.log_bytes + cost.log_bytes};
         ++measured;
       }
     }
   }
-  mean = {mean.work / std::max(measured, 1.0), mean.bytes / std::max(measured, 1.0)};
+  measured = std::max(measured, 1.0);
+  mean = {mean.work / measured, mean.bytes / measured, {}, mean.log_bytes / measured};
   std::vector<PartitionCost> costs;
   for (const std::optional<PartitionCost>& cost : known) {
     costs.push_back(cost.value_or(mean));
@@ -159,13 +161,14 @@ void place_partitions(const SurveyResult& survey, const Start& start, Plan& plan
   capacities.reserve(survey.members);
   for (uint32_t member = 0; member < survey.members; ++member) {
     const double budget_bytes = static_cast<double>(survey.inventories[member].budget_bytes) + 1;
-    capacities.push_back({survey.by_memory ? budget_bytes : speeds[member], budget_bytes});
+    capacities.push_back({survey.by_memory ? budget_bytes : speeds[member], budget_bytes,
+                          static_cast<double>(survey.inventories[member].disk_bytes) + 1});
   }
   // A partition that moves has no copy for a while, so a group that has just had a loss moves few.
   const bool recovering =
       std::ranges::any_of(survey.inventories, [](const auto& it) { return it.halted.has_value(); });
   plan.owners = balance(capacities, costs, recovering || survey.suspend ? 1.2 : 1.03);
-  plan.keepers = choose_keepers(plan.owners, survey.members, logged_by);
+  plan.keepers = choose_keepers(plan.owners, survey.members, logged_by, costs);
   for (uint32_t partition = 0; partition < start.holders.size(); ++partition) {
     const std::vector<uint32_t>& holders = start.holders[partition];
     const bool at_hand = std::ranges::find(holders, plan.owners[partition]) != holders.end();

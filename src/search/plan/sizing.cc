@@ -4,12 +4,12 @@
 #include <cmath>
 
 #include "search/links/grid.h"
-#include "search/log/waypoints.h"
 
 namespace ringcheck::search {
 namespace {
 
-constexpr double kWantedWaypointFill = 0.75;
+// The rest is for growth, for uneven shares, and for the logs of a job that is set aside.
+constexpr double kWantedDiskFill = 0.4;
 constexpr double kStateUs = 0.3;
 constexpr double kMessageUs = 31;
 constexpr uint32_t kRecentLevels = 8;
@@ -25,14 +25,14 @@ double recent_width(const Ledger& ledger) {
 
 }  // namespace
 
-uint32_t needed_members(const MemberSetup& setup, const GroupProgress& progress) {
+uint32_t needed_members(const MemberSetup& setup, const GroupProgress& progress, uint32_t partitions) {
   // Most of the disk is for logs.
   const uint64_t overflow_bytes = (setup.capacity_bytes() - setup.config.memory_bytes) / 4;
   const double room_bytes = kWantedFill * static_cast<double>(setup.config.memory_bytes + overflow_bytes) + 1;
-  const double waypoint_room_bytes =
-      kWantedWaypointFill * static_cast<double>(setup.config.disk_bytes) / kDisksPerWaypoints + 1;
+  const double for_disk = static_cast<double>(progress.disk_bytes) /
+                          (kWantedDiskFill * static_cast<double>(setup.config.disk_bytes) + 1);
   return std::ceil(std::max({1.0, static_cast<double>(progress.memory_bytes) / room_bytes,
-                             static_cast<double>(progress.waypoint_bytes) / waypoint_room_bytes}));
+                             setup.has_log() ? std::min(for_disk, partitions / 2.0) : 0}));
 }
 
 uint32_t partitions_for(const MemberSetup& setup, const Ledger& ledger, uint32_t members) {

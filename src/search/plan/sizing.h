@@ -11,8 +11,8 @@ namespace ringcheck::search {
 // A group is sized to be this full, so one that runs out of room at less was unevenly loaded.
 inline constexpr double kWantedFill = 0.65;
 
-// Enough to hold the job's live states and its waypoints, with room for them to grow.
-uint32_t needed_members(const MemberSetup& setup, const GroupProgress& progress);
+// Enough to hold the job's live states, and its logs and their copies, with room for them to grow.
+uint32_t needed_members(const MemberSetup& setup, const GroupProgress& progress, uint32_t partitions);
 
 // For a job that takes its layout now. Partitions cannot be split, since a fingerprint does not tell its
 // state's projection, so there are enough for it to grow.

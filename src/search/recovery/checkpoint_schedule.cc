@@ -16,8 +16,6 @@ constexpr uint64_t kFrontiersApart = 4;
 // copying one takes, though not beyond a part of the time since the last loss.
 constexpr double kGapUsPerFrontierByte = 0.12;
 constexpr uint64_t kLongGapsPerCalmTime = 10;
-// Rare snapshots save far less than a log of every level, so they earn only this part of what that would.
-constexpr double kSnapshotsShare = 0.3;
 // To write and copy a snapshot of one byte of a member's memory.
 constexpr double kSnapshotUsPerByte = 0.005;
 
@@ -44,9 +42,7 @@ void CheckpointSchedule::closed_round(const RoundReport& all, uint32_t level) {
   level_ = level;
   const uint64_t now_us = setup_.now_us();
   const bool again = level_ + 1 < ledger_.size();
-  const double calm_share =
-      setup_.config.tuning.logging_percent / 100.0 * (account_.logs_levels ? 1 : kSnapshotsShare);
-  const double share = again ? 1 : calm_share;
+  const double share = again ? 1 : setup_.config.tuning.logging_percent / 100.0;
   account_.credit_us += share * static_cast<double>(now_us - now_us_) - static_cast<double>(all.logging_us);
   const bool logged = std::exchange(account_.logs_levels, (all.orders & kLogLevel) != 0);
   if (logged && !account_.logs_levels && plan_.logging && epoch_.leads()) {

@@ -7,11 +7,11 @@
 
 namespace ringcheck::search {
 
-// With the copies that it keeps for others, which come to about as much again, and some slack.
+// With the copies that it keeps for others, which come to about as much again. The last sound checkpoint may
+// be dropped on the strength of this, so it has half as much again for slack.
 uint64_t Checkpoints::snapshot_bytes() const {
-  return (share_.shard.live_states() * 12 + share_.shard.unexpanded() * 24 +
-          share_.recorder.waypoints.stored_bytes()) *
-         5 / 2;
+  const uint64_t frontier_bytes = share_.shard.unexpanded() * 8 * epoch_.setup.model->state_words();
+  return 3 * (share_.shard.live_states() * 12 + frontier_bytes + share_.recorder.waypoints.stored_bytes());
 }
 
 void Checkpoints::begin(bool snapshot) {
@@ -35,12 +35,28 @@ bool Checkpoints::disk_too_small() const {
   return log.room_bytes() < snapshot_bytes() - std::min(snapshot_bytes(), log.bytes());
 }
 
+// A log that has no room has still left an eighth of the disk. The search may use half of that first.
 void Checkpoints::yield_to_search() {
   Log* log = epoch_.log;
-  if (log != nullptr && !yielded_ && share_.shard.disk_bytes() > 0 && log->room_bytes() == 0) {
+  const uint64_t overflow_bytes = share_.shard.disk_bytes();
+  if (log == nullptr || overflow_bytes == 0 || yielded_) {
+    return;
+  }
+  if (log->room_bytes() > 0) {
+    overflow_bytes_ = overflow_bytes;
+  } else if (overflow_bytes > overflow_bytes_ + epoch_.setup.config.disk_bytes / 16) {
     log->drop_checkpoints([](uint32_t /*level*/) { return true; }, share_.recorder.waypoints.all_piece_ids());
     yielded_ = true;
   }
+}
+
+bool Checkpoints::compact_some() {
+  Log* log = epoch_.log;
+  // A compaction starts syncs of its own, which the checkpoint must not wait for.
+  if (log != nullptr && stage_ == Stage::kSyncing && log->synced()) {
+    stage_ = Stage::kSynced;
+  }
+  return log != nullptr && log->compact_some();
 }
 
 void Checkpoints::write_some() {
@@ -80,7 +96,8 @@ size_t Checkpoints::write_next(Log& log) {
 
 void Checkpoints::add_to(RoundReport& report, bool logs_levels) const {
   Log* log = epoch_.log;
-  const bool synced = stage_ == Stage::kSyncing && (log == nullptr || log->synced());
+  const bool synced =
+      stage_ == Stage::kSynced || (stage_ == Stage::kSyncing && (log == nullptr || log->synced()));
   report.frontier_bytes = frontier_bytes_;
   report.checkpoint_pending = pending() && !(synced && copier_.done());
   report.checkpoint_failed = pending() && (failed_ || copier_.failed());

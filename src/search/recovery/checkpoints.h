@@ -31,8 +31,9 @@ class Checkpoints {
   // The share's frontier must be recorded.
   void write_some();
 
-  // Moves copies along. Returns true if it did anything.
+  // These return true if they did anything.
   bool copy_some() { return copier_.work(); }
+  bool compact_some();
 
   // Drops every checkpoint if the states that have overflowed from memory are about to need its room.
   void yield_to_search();
@@ -47,7 +48,7 @@ class Checkpoints {
   uint32_t last_level() const { return last_level_; }
 
  private:
-  enum class Stage : uint8_t { kNone, kWriting, kWritten, kSyncing };
+  enum class Stage : uint8_t { kNone, kWriting, kWritten, kSyncing, kSynced };
 
   uint64_t snapshot_bytes() const;
   bool disk_too_small() const;
@@ -68,7 +69,8 @@ class Checkpoints {
   std::optional<PieceSource> source_;  // Of the next partition.
   uint64_t frontier_bytes_ = 0;
   bool failed_ = false;
-  bool yielded_ = false;  // In this round.
+  bool yielded_ = false;         // In this round.
+  uint64_t overflow_bytes_ = 0;  // When the log last had room.
 };
 
 }  // namespace ringcheck::search

@@ -25,10 +25,13 @@ bool Logging::work(bool idle, bool last) {
     share_.recorder.record_some();
   } else if (checkpoints_.writing()) {
     checkpoints_.write_some();
+  } else if (epoch_.log != nullptr && epoch_.log->crowded() && checkpoints_.compact_some()) {
+    times = 0;  // To stop logging would only take more room.
   } else {
     // Until the first round has closed, the lane of pieces is the loaders'.
     worked = exchange_.closed_rounds() > 0 && (idle || hurry_copies_) && checkpoints_.copy_some();
-    times = 2;  // The host takes about as long again to move the bytes.
+    times = worked ? 2 : 0;  // The host takes about as long again to move the bytes.
+    worked = worked || (idle && checkpoints_.compact_some());
   }
   const uint64_t spent_us = worked ? times * (epoch_.setup.now_us() - start_us) : 0;
   delay_us_ += holds_up ? spent_us : 0;

@@ -31,7 +31,7 @@ class Logging {
   void closed_round(const RoundReport& all);
   void follow_orders(const RoundReport& all);
 
-  bool copying_snapshot() const { return checkpoints_.pending() && !account_.logs_levels; }
+  bool checkpointing() const { return checkpoints_.pending(); }
   // In some round of the epoch, no checkpoint has been under way.
   bool secured() const { return secured_; }
 

@@ -46,8 +46,8 @@ void RoundReport::merge(const RoundReport& other) {
   total_busy_us += other.total_busy_us;
   most_busy_us = std::max(most_busy_us, other.most_busy_us);
   total_memory_bytes += other.total_memory_bytes;
-  total_waypoint_bytes += other.total_waypoint_bytes;
-  most_memory_permille = std::max(most_memory_permille, other.most_memory_permille);
+  total_disk_bytes += other.total_disk_bytes;
+  fullest_permille = std::max(fullest_permille, other.fullest_permille);
   logging_us = std::max(logging_us, other.logging_us);
   frontier_bytes = std::max(frontier_bytes, other.frontier_bytes);
   checkpoint_pending = checkpoint_pending || other.checkpoint_pending;

@@ -71,8 +71,8 @@ struct RoundReport {
   uint64_t total_busy_us = 0;
   uint64_t most_busy_us = 0;
   uint64_t total_memory_bytes = 0;
-  uint64_t total_waypoint_bytes = 0;
-  uint32_t most_memory_permille = 0;
+  uint64_t total_disk_bytes = 0;  // See Share::wanted_disk_bytes().
+  uint32_t fullest_permille = 0;  // Of a member's room for states, or for its log.
 
   // The longest that a member has been held up by logs and copies since its last report.
   uint64_t logging_us = 0;
