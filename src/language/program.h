@@ -113,6 +113,8 @@ struct QueuePair {
   bool signaled = false;
   bool reuses = false;       // reuse = same.
   uint64_t completions = 0;  // A bit for each of Program::completion_queues that it names.
+  uint64_t receives = 0;     // Likewise for Program::pools.
+  bool rnr_fails = false;
 
   // Whether an unsignaled request keeps its place in the send queue until a later completion is polled.
   // Under `ownership`, for each end: a thread can store to words that its requests lend to the adapter.
@@ -124,12 +126,16 @@ struct QueuePair {
   uint32_t most_stale() const { return 2 * depth; }
 };
 
-// A `completions` declaration. Its ends keep their completions, and it keeps their order.
-struct CompletionQueue {
+// A `completions` declaration, which keeps the order of its ends' completions; or a pool of `receives`.
+struct SharedQueue {
   std::string name;
   uint32_t host = 0;
   uint32_t size = 0;
   std::vector<EndId> ends;  // Ascending.
+  uint32_t posted = 0;      // How many receives a pool starts with.
+
+  // An end in error, or one that is reset, flushes the receives that are only its own.
+  bool is_private() const { return ends.size() == 1; }
 };
 
 // Arrays that share a key. As in a real key, only the lowest 8 bits can change.
@@ -258,6 +264,12 @@ struct Points {
   uint32_t count = 0;
 };
 
+inline uint32_t queue_of(const std::vector<SharedQueue>& queues, EndId end) {
+  const auto found = std::ranges::find_if(
+      queues, [&](const SharedQueue& queue) { return std::ranges::count(queue.ends, end) != 0; });
+  return found == queues.end() ? kNone : found - queues.begin();
+}
+
 struct Program {
   Variant variant;
   OldRules old;                                             // Of variant.fabric.
@@ -280,7 +292,8 @@ struct Program {
   uint32_t words = 0;
   std::vector<int64_t> paths;  // The path numbers in use, ascending.
   std::vector<QueuePair> queue_pairs;
-  std::vector<CompletionQueue> completion_queues;
+  std::vector<SharedQueue> completion_queues;
+  std::vector<SharedQueue> pools;
   std::vector<Region> regions;
   std::vector<Stream> streams;
   std::vector<Thread> threads;
@@ -295,11 +308,12 @@ struct Program {
   bool lends(EndId end) const { return queue_pair_of(end).lends[end % 2]; }
   uint32_t ends() const { return static_cast<uint32_t>(queue_pairs.size() * 2); }
   // kNone if the end has a completion queue of its own.
-  uint32_t completion_queue_of(EndId end) const {
-    const auto found = std::ranges::find_if(completion_queues, [&](const CompletionQueue& queue) {
-      return std::ranges::binary_search(queue.ends, end);
-    });
-    return found == completion_queues.end() ? kNone : found - completion_queues.begin();
+  uint32_t completion_queue_of(EndId end) const { return queue_of(completion_queues, end); }
+  uint32_t pool_of(EndId end) const { return queue_of(pools, end); }
+  // How many notices an end can have accepted and not yet received. Without a pool, these are its receives.
+  uint32_t notice_places(EndId end) const {
+    const uint32_t pool = pool_of(end);
+    return std::max(queue_pair_of(end).depth, pool == kNone ? 0 : pools[pool].size);
   }
 };
 

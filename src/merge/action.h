@@ -39,6 +39,7 @@ enum class ActionKind : uint8_t {
   kDeny,  // Choice: as its literal step.
   kGetDenial,
   kDrain,  // The actor is the adapter's first end. Choice: the position in its device queue.
+  kNoReceive,
 };
 
 inline constexpr uint32_t kPerAge = 512;
@@ -85,6 +86,7 @@ constexpr ActionRow action_row(ActionKind kind) {
     case ActionKind::kAcceptStale: return like(StepKind::kAcceptStale, kNever);
     case ActionKind::kLoseStale: return like(StepKind::kLoseStale, kOffItsQueuePair);
     case ActionKind::kOvertake: return like(StepKind::kOvertake, kOffItsQueuePair, ActionRow::kWithTiming);
+    case ActionKind::kNoReceive: return like(StepKind::kNoReceive, kOffItsQueuePair);
     case ActionKind::kAnswer: return like(StepKind::kAnswer, kOffItsQueuePair);
     case ActionKind::kDeny: return like(StepKind::kDeny, kNever);
     case ActionKind::kGetDenial: return like(StepKind::kGetDenial, kOffItsQueuePair);

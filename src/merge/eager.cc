@@ -32,6 +32,12 @@ bool unseen(const Program& program, const Usage& usage, const std::vector<bool>&
   if (reads_word(code) && usage.arrays[instruction.word.array].changes_under(thread)) {
     return false;
   }
+  // A receive that is given back early can no longer be missed.
+  if (disables(code, of(StepKind::kNoReceive)) && std::ranges::any_of(instruction.pick.ids, [&](EndId end) {
+        return program.queue_pair_of(end).rnr_fails;
+      })) {
+    return false;
+  }
   // The order of the steps that fill and empty a completion queue decides its order, and whether it overruns.
   if (uses_completion_queue(program, instruction) &&
       (code != Code::kPost ||

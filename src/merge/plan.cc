@@ -13,6 +13,9 @@ constexpr Guards kForceable = kOfSendQueue | of(Condition::kIsDrained);
 
 std::vector<bool> find_failing_ends(const Program& program, const Usage& usage) {
   const auto by_itself = [&](EndId end) {
+    if (program.queue_pair_of(end).rnr_fails && usage.ends[end].posts_notices()) {
+      return true;
+    }
     const bool times_out = program.loss + program.link_failures > 0 && !usage.ends[end].posts.empty();
     return !usage.ends[end].threads(&EndUse::enables, of(Condition::kInError)).empty() ||
            usage.ends[peer_of(end)].posts_keys() ||
@@ -42,8 +45,7 @@ Direction plan_direction(const Plan& plan, EndId end, bool may_be_lazy) {
   // No thread may need what only a lazy step brings about, unless both engines know how to force that step.
   const Guards unforced = (kSteps[StepKind::kAccept].enables | kSteps[StepKind::kAcknowledge].enables) &
                           ~(kForceable | of(Condition::kNotice));
-  const bool early_notices =
-      queue_pair.early_notice && a_post([](const Post* post) { return post->notice != kNone; });
+  const bool early_notices = queue_pair.early_notice && requester.posts_notices();
   const bool disturbed = plan.can_fail[end] || plan.can_fail[peer_of(end)];
   const bool has_sources = requester.posts_any(has_source);
 
@@ -72,6 +74,11 @@ Direction plan_direction(const Plan& plan, EndId end, bool may_be_lazy) {
       a_post([&](const Post* post) { return is_read(post->verb) && is_device(post->remote); });
   if (direction.reads_device) {
     direction.timing = Timing::kExplicit;  // What a read waits for depends on when it is accepted.
+  }
+  direction.can_be_refused = queue_pair.rnr_fails && requester.posts_notices();
+  direction.pool = requester.posts_notices() ? plan.program.pool_of(peer_of(end)) : kNone;
+  if (direction.can_be_refused || direction.pool != kNone) {
+    direction.timing = Timing::kExplicit;
   }
   direction.lazy_sources =
       has_sources && direction.timing == Timing::kLazy && !a_post([&](const Post* post) {

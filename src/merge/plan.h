@@ -40,6 +40,8 @@ struct Direction {
   bool uses_device = false;     // A request names a word of device memory.
   bool reads_device = false;    // A read does, as its remote word.
   uint32_t word_places = 0;     // If words can overtake packets, how many the placement queue holds; else 0.
+  bool can_be_refused = false;  // For want of a receive.
+  uint32_t pool = kNone;        // That its notices draw on.
   bool defers_atomics = false;  // It has atomics, and each runs in a step after its accept.
 };
 

@@ -131,6 +131,10 @@ bool EndUsage::posts_revocations() const {
                              [](const Post* post) { return is_send(post->verb) && post->region != kNone; });
 }
 
+bool EndUsage::posts_notices() const {
+  return std::ranges::any_of(posts, [](const Post* post) { return post->notice != kNone; });
+}
+
 bool EndUsage::reads_source(uint32_t array) const {
   return std::ranges::any_of(
       posts, [&](const Post* post) { return has_source(post->verb) && post->local.array == array; });

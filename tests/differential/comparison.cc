@@ -187,7 +187,8 @@ void compare_all(const Program& program, uint64_t max_states, bool optimise, Com
       expect_bounds_named(program, merged.levels, merged.coverage, "merged");
     }
   }
-  if (merged.verdict == ReferenceResult::kIncomplete) {
+  // Native code may decide a search for progress that the reference gave up at `max_states`.
+  if (merged.verdict == ReferenceResult::kIncomplete || merged.undecided_depth) {
     return;
   }
   compare_native(program, *semantics, merged, *compile(program, {Pruning::kOff}), {}, "unpruned");

@@ -58,6 +58,35 @@ void share_completion_queue(World& world, Actions& actions) {
       line + "var wr: 0..3; var from: 0..3; poll(cq, wr, from); " + actions.observe_offset("from"));
 }
 
+void add_receives(World& world, Actions& actions) {
+  Dice& dice = world.dice;
+  const bool pooled = dice.chance(75);
+  const bool shared = dice.chance(50);
+  const std::string rnr = dice.chance(pooled ? 45 : 100) ? "rnr = fail;" : "";
+  add_setting(world, "q", rnr + (pooled ? " receives = pool;" : ""));
+  add_setting(world, "c", rnr + (pooled && shared ? " receives = pool;" : ""));
+  Actor& sender = actor_on(world, 'a');
+  actions.of(sender);
+  std::string line;
+  for (int sends = dice.between(1, pooled ? 2 : 3); sends > 0; --sends) {
+    line += fill(dice.one_of({"send($1, $2); ", "send($1, $2); ", "write($1, b.y, $2, imm = $2); "}),
+                 {line.empty() || dice.chance(60) ? "q[0]" : "c", world.value(sends)});
+  }
+  insert_somewhere(dice, sender, line + actions.observe_offset("poll(q[0]) & 3"));
+  Actor& receiver = actor_on(world, 'b');
+  actions.of(receiver);
+  insert_somewhere(
+      dice, receiver,
+      dice.chance(50) ? "if (has_notice(q[0])) { recv(q[0]); }" : actions.observe_offset("has_notice(c)"));
+  if (pooled) {
+    world.resources += fill("receives pool on b: $1;\n",
+                            {dice.one_of({"1", "1 = 0", "2 = 0", "2 = 1", "3 = 1", "4 = 0", "4 = 2"})});
+    for (int posts = dice.between(0, 2); posts > 0; --posts) {
+      insert_somewhere(dice, actor_on(world, 'b'), "post_recv(pool);");
+    }
+  }
+}
+
 void add_resets(World& world, Actions& actions) {
   Dice& dice = world.dice;
   if (dice.chance(55)) {
@@ -120,6 +149,12 @@ void draft_with_resources(World& world) {
   Dice& dice = world.dice;
   dice.one_of({draft_free_form, draft_free_form, draft_duplex})(world);
   Actions actions(world);
+  if (dice.chance(30)) {
+    add_receives(world, actions);
+    if (dice.chance(70)) {
+      return;
+    }
+  }
   const int feature = dice.between(0, 4);
   if (feature > 2 || dice.chance(15)) {
     add_region(world, actions);

@@ -10,18 +10,18 @@ syntax keyword ringRepeat while loop for in
 syntax keyword ringStatement break continue return abort mfence cover
 syntax keyword ringType bool mod
 syntax match ringType '\v\S\s+\zsdevice\ze\s*[;=]'
-syntax keyword ringConstant true false OK RETRY_EXC FLUSHED ACCESS
+syntax keyword ringConstant true false OK RETRY_EXC FLUSHED RNR_EXC ACCESS
 
 " These words are free for use as names, so they are matched only where they have their meaning.
 syntax match ringStatement '\v(^|[;{}])\s*\zs(progress|load_fence|store_fence)\ze\s*;'
-syntax match ringCall '\v<(write|write_from|read|fetch_add|compare_swap|cpu_fetch_add|cpu_compare_swap|flush|send|poll|recv|close|reset|revoke|settle)\ze\s*\('
+syntax match ringCall '\v<(write|write_from|read|fetch_add|compare_swap|cpu_fetch_add|cpu_compare_swap|flush|send|poll|recv|post_recv|close|reset|revoke|settle)\ze\s*\('
 syntax match ringCall '\v<(has_completion|has_notice|has_room|failed|drained|deliver|assert|any|min|max)\ze\s*\('
 syntax match ringSetting '\v<(loss|link_failures|nic_failures|cpu|stores|ownership|path|reliable|depth)\ze\s*\=\=@!'
 syntax match ringSetting '\v<(when_full|placement|notice|signaled|fence|id|imm|strict|words)\ze\s*\=\=@!'
 syntax match ringSetting '\v<(frees|unplaced|atomics|arrival|receives|rnr)\ze\s*\=\=@!'
 syntax match ringConstant '\v<(poll|ack|fail)\ze\s*;'
 syntax match ringConstant '\v<(tso|sc|arm|wait|overflow|message|word|any|ordered|early|fresh|same)\ze\s*;'
-syntax match ringDeclaration '\v<(completions|region)\ze\s+\w+\s+on>'
+syntax match ringDeclaration '\v<(completions|receives|region)\ze\s+\w+\s+on>'
 syntax match ringSetting '\v<(completions|reuse|key|revoke)\ze\s*\=\=@!'
 
 syntax match ringNumber '\v<(0[xX]\x+|\d+)>'

@@ -62,6 +62,7 @@ Choices choices_on(const Plan& plan, const DirectionLayout& state, EndId end, Ac
     case ActionKind::kAccept: case ActionKind::kAcknowledge: return only_if(timing != Timing::kEager);
     case ActionKind::kAtomic: return only_if(state.item_kinds.has(Item::kUpdate) && queue_pair.ordered_atomics);
     case ActionKind::kOvertake: return only_if(plan.directions[end].word_places != 0, true);
+    case ActionKind::kNoReceive: return only_if(plan.directions[end].can_be_refused);
     case ActionKind::kAnswer: return only_if(plan.directions[end].fences);
     case ActionKind::kExecute: return only_if(plan.directions[end].defers_atomics, true);
     case ActionKind::kPlace: return only_if(true, !in_order && has_long(is_write, queue_pair.placement == Placement::kAny ? 1 : 2));

@@ -57,6 +57,12 @@ void add_thread_step(const Plan& plan, uint32_t thread, Pc pc, Footprint& footpr
     footprint.ends.insert(end);
     footprint.reaches.insert(end / 2);
   }
+  if (at.code == Code::kPostRecv) {
+    footprint.pools.insert(at.number);
+    for (const EndId end : plan.program.pools[at.number].ends) {
+      footprint.reaches.insert(end / 2);
+    }
+  }
   if (is_on_stream(at.code)) {
     footprint.streams.insert(at.pick.ids.begin(), at.pick.ids.end());
     return;
@@ -115,6 +121,10 @@ void add_fabric_step(const Plan& plan, const Layout& layout, const Action& actio
     add_device_queues(plan, layout, footprint);
   }
   footprint.uses_device = direction.uses_device;
+  if (direction.pool != kNone &&
+      (action.kind == ActionKind::kAccept || action.kind == ActionKind::kNoReceive)) {
+    footprint.pools.insert(direction.pool);
+  }
   if (action.more_choices) {
     footprint.watches.insert(end / 2);
   }
@@ -210,8 +220,9 @@ bool only_branches_before(const Thread& thread, Pc pc, Pc load) {
 // The clashes that have no direction.
 bool disturbs(const Footprint& a, const Footprint& b) {
   return a.undeclared || (a.uses_device && b.uses_device) || overlap(a.remembers, b.writes) ||
-         overlap(a.completion_queues, b.completion_queues) || overlap(a.forces, b.spoiled_by_forcing) ||
-         overlap(a.cuts, b.reaches) || (a.spends_fault && b.watches_faults);
+         overlap(a.completion_queues, b.completion_queues) || overlap(a.pools, b.pools) ||
+         overlap(a.forces, b.spoiled_by_forcing) || overlap(a.cuts, b.reaches) ||
+         (a.spends_fault && b.watches_faults);
 }
 
 }  // namespace

@@ -20,6 +20,7 @@ struct Footprint {
   Spans remembers;       // Words of which a thread that it can move keeps old values.
   std::set<EndId> ends;  // Used by a thread.
   std::set<uint32_t> streams;
+  std::set<uint32_t> pools;
   std::set<uint32_t> completion_queues;  // Shared ones.
   std::set<EndId> forces;                // Lazy directions on which it can accept or acknowledge.
   std::set<EndId> spoiled_by_forcing;

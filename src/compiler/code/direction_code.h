@@ -74,6 +74,12 @@ class DirectionCode {
   Value denial_is_next() const;
   Value has_unplaced_words(uint32_t region) const;
 
+  // Posted receives (direction_receives.cc).
+  Value pool_is_empty() const;
+  Value notices_fill_their_places() const;
+  void flush_receives() const;
+  Value finds_no_receive() const;
+
   // Errors (direction_errors.cc).
   void requester_fails(int64_t first_status);
   void responder_fails() const;
@@ -89,7 +95,7 @@ class DirectionCode {
   Value has_room() const { return state_.places.get(code_) + buffered_places() < queue_pair_.depth; }
   Value buffered_places(uint32_t except_thread = kNone) const;  // Kept for posts in store buffers.
   Value has_notice() const { return state_.notices.size(code_) != 0; }
-  Value notices_full() const { return state_.notices.size(code_) >= queue_pair_.depth; }
+  Value notices_full() const { return state_.notices.size(code_) >= state_.notices.capacity(); }
   Value drained() const {
     return error() && state_.items.size(code_) == 0 && unexecuted() == 0 && stale() == 0;
   }
@@ -176,6 +182,7 @@ class DirectionCode {
 int64_t reset_end(std::vector<DirectionCode>& directions, EndId end);
 
 void change_key(const Codegen& codegen, uint32_t region);
+void post_receive(const Codegen& codegen, uint32_t pool);
 
 // Puts an end in error, unless it is, and gives the wake set.
 int64_t fail_end(std::vector<DirectionCode>& directions, EndId end, int64_t first_status);

@@ -36,6 +36,7 @@ void DirectionCode::requester_fails(int64_t first_status) {
 }
 
 void DirectionCode::responder_fails() const {
+  flush_receives();
   state_.unexecuted.truncate(code_, 0);
   if (plan_.drops_packets) {
     drop_packets();

@@ -80,6 +80,7 @@ void DirectionCode::requester_resets() {
 }
 
 void DirectionCode::responder_resets() {
+  flush_receives();
   state_.notices.truncate(code_, 0);
   const Value items = placing();
   code_.for_range(0, state_.item_kinds.has(Item::kNotice) ? items : 0, [&](Value from_back) {

@@ -89,8 +89,12 @@ void DirectionCode::accept() {
   const Value immediate =
       state_.item_kinds.has(Item::kImmediate) ? item_is(at + !item(at, Part::kLast), Item::kImmediate) : 0;
   code_.when(item_is(at, Item::kNotice) || immediate, [&] {
-    wait_if(state_.notices.size(code_) + count_placing(Item::kNotice) >= queue_pair_.depth,
-            Points::kNoticeQueue);
+    code_.leave_if(pool_is_empty(), 0);
+    wait_if(notices_fill_their_places(), Points::kNoticeQueue);
+    // With a pool, an accept is a step of its own, so one that fails after this leaves no state.
+    if (plan_.pool != kNone) {
+      codegen_.layout.receives[plan_.pool].add(code_, -1);
+    }
   });
   const auto raise_early = [&](Value index) {
     state_.notices.push(code_, {{Part::kValue, item(index, Part::kValue)}});

@@ -147,6 +147,12 @@ class KernelWriter {
     code_.leave(fail_end(directions_, action.actor, kRetryExceeded) | direction.wake_on_accept());
   }
 
+  void refuse_notice(EndId end) {
+    code_.leave_if(!directions_[end].finds_no_receive(), kNotEnabled);
+    directions_[end].drop_packets();
+    code_.leave(fail_end(directions_, end, kRnrExceeded));
+  }
+
   void kill_adapter(EndId first) {
     layout_.nic_failures.add(code_, -1);
     layout_.failed_paths.set(code_, program_.queue_pair_of(first).path, 1);
@@ -186,6 +192,7 @@ class KernelWriter {
       case ActionKind::kAcceptStale: return direction->accept_stale(choice);
       case ActionKind::kLoseStale: return direction->lose_stale();
       case ActionKind::kOvertake: return code_.leave(select(direction->try_overtake(choice), direction->wake_self(), kNoMoreChoices));
+      case ActionKind::kNoReceive: return refuse_notice(action.actor);
       case ActionKind::kAnswer: return direction->answer();
       case ActionKind::kDeny: direction->deny(choice); return code_.leave(fail_end(directions_, peer_of(action.actor), kFlushed));
       case ActionKind::kGetDenial:

@@ -117,7 +117,8 @@ class ScanWriter {
                             !direction.item(0, Part::kFence);
       const bool only_words = !layout_.directions[end].item_kinds.has(Item::kNotice);
       busy = busy || direction.placing() != 0 ||
-             (arrives && (only_words || !direction.notices_full()) && !direction.item_is(0, Item::kProbe));
+             (arrives && (only_words || (!direction.notices_full() && !direction.pool_is_empty())) &&
+              !direction.item_is(0, Item::kProbe));
     }
     return busy;
   }
@@ -210,6 +211,8 @@ class ScanWriter {
       case ActionKind::kAtomic:
         return direction.placing() == 0 && direction.has_packets() &&
                (direction.item_is_atomic(0) || direction.item_is(0, Item::kProbe));
+      case ActionKind::kNoReceive:
+        return direction.has_packets();
       case ActionKind::kAnswer:
         return direction.has_packets() && state.accepted.get(code_) != 0;
       case ActionKind::kPlace:

@@ -210,6 +210,7 @@ void ThreadWriter::write_instruction(Pc pc) {
     case Code::kPost: for_picked(pc, [&](EndId end) { write_post(pc, end); }); break;
     case Code::kPoll: for_picked(pc, [&](EndId end) { write_poll(pc, end); }); break;
     case Code::kRecv: for_picked(pc, [&](EndId end) { write_recv(pc, end); }); break;
+    case Code::kPostRecv: post_receive(codegen_, at.number); break;
     case Code::kHasCompletion: write_test(pc, &DirectionCode::has_completion); break;
     case Code::kHasNotice: write_test(pc, &DirectionCode::has_notice); break;
     case Code::kHasRoom: write_test(pc, &DirectionCode::has_room); break;

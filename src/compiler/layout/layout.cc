@@ -112,10 +112,11 @@ void lay_out_direction(const Plan& plan, EndId end, DirectionLayout& layout, Pac
   const uint32_t depth = plan.directions[end].used ? queue_pair.depth : 0;
   // Without writes it holds only notices, which each have a receive, behind at most one update.
   const EndUsage& usage = plan.usage.ends[end];
+  const uint32_t notices = depth == 0 ? 0 : plan.program.notice_places(peer_of(end));
   const bool defers = plan.directions[end].defers_atomics;
   const uint32_t unplaced =
       std::min(queue_pair.unplaced + (defers ? 1 : 0),
-               usage.posts_any(is_write) ? UINT32_MAX : depth + (usage.posts_any(is_atomic) ? 1 : 0));
+               usage.posts_any(is_write) ? UINT32_MAX : notices + (usage.posts_any(is_atomic) ? 1 : 0));
   uint32_t longest = 1;
   uint32_t most_dues = 1;
   for (const Post* post : plan.usage.ends[end].posts) {
@@ -134,7 +135,7 @@ void lay_out_direction(const Plan& plan, EndId end, DirectionLayout& layout, Pac
   }
   const uint32_t placeable = word_places == 0
                                  ? unplaced * longest
-                                 : word_places + (layout.item_kinds.has(Item::kNotice) ? depth : 0) +
+                                 : word_places + (layout.item_kinds.has(Item::kNotice) ? notices : 0) +
                                        (usage.posts_any(is_atomic) ? 1 : 0);
   layout.has_long_requests = longest > 1;
   Range& values = layout.items.range(Part::kValue);
@@ -164,7 +165,7 @@ void lay_out_direction(const Plan& plan, EndId end, DirectionLayout& layout, Pac
   layout.unexecuted.range(Part::kAhead) = Range(0, placeable);
   layout.unexecuted.range(Part::kStale) = Range(0, usage.resets() ? 1 : 0);
   layout.unexecuted.lay_out(!defers ? 0 : usage.resets() ? 2 * depth : depth, packer, component);
-  layout.notices.lay_out(layout.item_kinds.has(Item::kNotice) ? depth : 0, packer, component);
+  layout.notices.lay_out(layout.item_kinds.has(Item::kNotice) ? notices : 0, packer, component);
   for (const uint32_t thread : plan.usage.ends[peer_of(end)].settlers()) {
     counter(layout.settles[thread], placeable);
   }
@@ -188,7 +189,10 @@ void lay_out_direction(const Plan& plan, EndId end, DirectionLayout& layout, Pac
   layout.completions.range(Part::kPlaces) = Range(1, holds_places ? queue_pair.depth : 1);
   layout.completions.lay_out(completes ? depth : 0, packer, component);
   counter(layout.failures, can_fail ? depth : 0);
-  counter(layout.first_failure, usage.posts_keys() ? failure_code(kAccess) : can_fail && depth > 0 ? 1 : 0);
+  counter(layout.first_failure, usage.posts_keys()                    ? failure_code(kAccess)
+                                : plan.directions[end].can_be_refused ? failure_code(kRnrExceeded)
+                                : can_fail && depth > 0               ? 1
+                                                                      : 0);
   counter(layout.denied, usage.posts_keys() ? 1 : 0);
   counter(layout.unsignaled, holds_places ? depth : 0);
   counter(layout.places, depth);
@@ -410,7 +414,7 @@ Layout::Layout(const Plan& plan)
                components.size() - 1);
   }
   for (size_t index = 0; index < completion_queues.size(); ++index) {
-    const CompletionQueue& queue = program.completion_queues[index];
+    const SharedQueue& queue = program.completion_queues[index];
     completion_queues[index].range(Part::kValue) = Range(0, std::max<int64_t>(std::ssize(queue.ends) - 1, 0));
     completion_queues[index].lay_out(queue.size + 1, packer, component(queue.name));
   }
@@ -418,6 +422,10 @@ Layout::Layout(const Plan& plan)
   for (size_t index = 0; index < keys.size(); ++index) {
     const Region& region = program.regions[index];
     place_counter(keys[index], region.revocable ? Region::kKeys - 1 : 0, packer, component(region.name));
+  }
+  receives.resize(program.pools.size());
+  for (size_t index = 0; index < receives.size(); ++index) {
+    place_counter(receives[index], program.pools[index].size, packer, component(program.pools[index].name));
   }
   const size_t faults = component("faults");
   place_counter(loss, program.loss, packer, faults);
@@ -440,6 +448,9 @@ std::vector<uint64_t> Layout::blank_state(const Program& program) const {
   std::vector<uint64_t> state(words);
   for (size_t array = 0; array < memory.size(); ++array) {
     memory[array].initialise(state, program.arrays[array].initial);
+  }
+  for (size_t pool = 0; pool < receives.size(); ++pool) {
+    receives[pool].initialise(state, program.pools[pool].posted);
   }
   loss.initialise(state, program.loss);
   link_failures.initialise(state, program.link_failures);

@@ -74,6 +74,7 @@ constexpr bool has_local(Due due) {
 inline constexpr int64_t kRetryExceeded = 1;
 inline constexpr int64_t kFlushed = 2;
 inline constexpr int64_t kAccess = 4;
+inline constexpr int64_t kRnrExceeded = 3;
 constexpr int64_t failure_code(int64_t status) {
   return status < kFlushed ? status : status == kFlushed ? 0 : status - 1;
 }
@@ -173,7 +174,8 @@ struct Layout {
   std::map<EndId, DeviceLayout> devices;  // By the first end of each adapter that writes device memory.
   // kValue is an index in the queue's ends. Each has a spare entry, which only an overrun uses.
   std::vector<Queue> completion_queues;
-  std::vector<Column> keys;  // Of each region.
+  std::vector<Column> keys;      // Of each region.
+  std::vector<Column> receives;  // For each pool.
   Column loss;
   Column link_failures;
   Column nic_failures;

@@ -29,7 +29,7 @@ std::vector<std::string> builtin_names() {
       names.emplace_back(kInstructions[code].name);
     }
   }
-  names.insert(names.end(), {"revoke", "deliver", "assert", "cover", "any", "min", "max"});
+  names.insert(names.end(), {"revoke", "post_recv", "deliver", "assert", "cover", "any", "min", "max"});
   return names;
 }
 
@@ -91,6 +91,11 @@ void Lowering::call_statement(const Node& call) {
     step_on_end(*code, call);
   } else if (names_cpu_atomic(name)) {
     cpu_atomic(call);
+  } else if (name == "post_recv") {
+    expect_arguments(call, 1, 1);
+    out_.emit({.code = Code::kPostRecv,
+               .where = call.where,
+               .number = named_pool(builder_.program, *scope_, call.children[0], thread_.host)});
   } else if (name == "assert") {
     assertion(call);
   } else if (name == "deliver") {

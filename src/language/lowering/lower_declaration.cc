@@ -82,8 +82,9 @@ class Declarations {
         return program_.finals.push_back(property(declaration));
       case Declaration::kCover:
         return program_.covers.push_back(property(declaration));
+      case Declaration::kReceives:
       case Declaration::kCompletions:
-        return declare_completion_queue(builder_, declaration);
+        return declare_shared_queue(builder_, declaration);
       case Declaration::kRegion:
         return declare_region(builder_, declaration);
     }
@@ -98,7 +99,7 @@ class Declarations {
              "a variant with 'progress' is never done, so this final would never be checked; "
              "use an invariant or an assert");
     }
-    connect_completion_queues(program_);
+    connect_shared_queues(program_);
     for (QueuePair& pair : program_.queue_pairs) {
       if (pair.any_arrival && pair.placement != Placement::kAny) {
         pair.any_arrival = false;
@@ -229,8 +230,8 @@ class Declarations {
     check_setting_names(declaration.settings, kQueuePairSettings);
     for_each_pair_.push_back(read_settings(builder_, scope, declaration.settings, kQueuePairSettings));
     apply_settings(kQueuePairSettings, for_each_pair_.back(), for_all_pairs_, program_.old, pair);
-    if (const Setting* setting = find_setting(declaration.settings, "completions")) {
-      check_hosts_of_completion_queues(program_, pair, setting->value.where);
+    for (const Setting& setting : declaration.settings) {
+      check_host_of_named(program_, pair, setting);
     }
   }
 

@@ -9,13 +9,28 @@
 namespace ringcheck::language {
 namespace {
 
+struct SharedKind {
+  std::string_view setting;  // Also its declaration's keyword.
+  Symbol::Kind symbol;
+  std::vector<SharedQueue> Program::* queues;
+  uint64_t QueuePair::* named;
+  uint32_t looped_end;  // Which end of a queue pair from a host to itself it serves.
+};
+constexpr std::array kSharedKinds = {
+    SharedKind{"completions", Symbol::kCompletionQueue, &Program::completion_queues, &QueuePair::completions,
+               0},
+    SharedKind{"receives", Symbol::kPool, &Program::pools, &QueuePair::receives, 1}};
+
 void connect_step(const Program& program, Instruction& at) {
   if (at.pick.completion_queue != kNone) {
-    const CompletionQueue& queue = program.completion_queues[at.pick.completion_queue];
+    const SharedQueue& queue = program.completion_queues[at.pick.completion_queue];
     if (queue.ends.empty()) {
       refuse(at.where, "no queue pair uses '{0}'; give one the setting 'completions = {0};'", queue.name);
     }
     at.pick.ids = queue.ends;
+  } else if (at.code == Code::kPostRecv && program.pools[at.number].ends.empty()) {
+    refuse(at.where, "no queue pair uses '{0}'; give one the setting 'receives = {0};'",
+           program.pools[at.number].name);
   } else if (needs(at.code, of(Condition::kCompletion))) {
     for (const EndId end : at.pick.ids) {
       if (const uint32_t queue = program.completion_queue_of(end); queue != kNone) {
@@ -29,19 +44,22 @@ void connect_step(const Program& program, Instruction& at) {
 
 }  // namespace
 
-void declare_completion_queue(ProgramBuilder& builder, const Declaration& declaration) {
-  std::vector<CompletionQueue>& queues = builder.program.completion_queues;
-  if (std::ssize(queues) >= limits::kCompletionQueues) {
-    refuse(declaration.name.where, "the variant has more than the limit of {} completion queues",
-           limits::kCompletionQueues);
+void declare_shared_queue(ProgramBuilder& builder, const Declaration& declaration) {
+  const SharedKind& kind = kSharedKinds[declaration.kind == Declaration::kReceives ? 1 : 0];
+  std::vector<SharedQueue>& queues = builder.program.*kind.queues;
+  if (std::ssize(queues) >= limits::kSharedQueues) {
+    refuse(declaration.name.where, "the variant has more than the limit of {} '{}' declarations",
+           limits::kSharedQueues, kind.setting);
   }
   Scope& globals = builder.globals;
-  globals.declare(declaration.name,
-                  {.kind = Symbol::kCompletionQueue, .id = static_cast<uint32_t>(queues.size())});
-  const uint32_t host = globals.get(declaration.members[0], Symbol::kHost).id;
-  const uint32_t size =
-      builder.bounded(*declaration.value, globals, "the size of a completion queue", 1, limits::kDepth);
-  queues.push_back({declaration.name.text, host, size});
+  globals.declare(declaration.name, {.kind = kind.symbol, .id = static_cast<uint32_t>(queues.size())});
+  SharedQueue queue{declaration.name.text, globals.get(declaration.members[0], Symbol::kHost).id};
+  queue.size = builder.bounded(*declaration.value, globals,
+                               fmt::format("the size of {}", describe(kind.symbol)), 1, limits::kDepth);
+  queue.posted = declaration.count ? builder.bounded(*declaration.count, globals,
+                                                     "the number of receives at the start", 0, queue.size)
+                                   : queue.size;
+  queues.push_back(std::move(queue));
 }
 
 void declare_region(ProgramBuilder& builder, const Declaration& declaration) {
@@ -79,46 +97,63 @@ uint32_t revoked_region(ProgramBuilder& builder, const Scope& scope, const Node&
   return id;
 }
 
-int64_t named_resources(ProgramBuilder& builder, const Scope& scope, const Node& node) {
+uint32_t named_pool(const Program& program, const Scope& scope, const Node& node, uint32_t host) {
+  if (!node.is_bare_name()) {
+    refuse(node.where, "expected the name of a pool of receives");
+  }
+  const uint32_t id = scope.get(node.name, Symbol::kPool).id;
+  if (program.pools[id].host != host) {
+    refuse(node.where, "'{}' is on '{}', but this thread runs on '{}'", node.name.text,
+           program.hosts[program.pools[id].host], program.hosts[host]);
+  }
+  return id;
+}
+
+int64_t named_resources(ProgramBuilder& builder, const Scope& scope, std::string_view setting,
+                        const Node& node) {
+  const SharedKind& kind = *std::ranges::find(kSharedKinds, setting, &SharedKind::setting);
   if (node.kind == Node::kOperator && node.op == Op::kCond) {
-    const int64_t first = named_resources(builder, scope, node.children[1]);
-    const int64_t second = named_resources(builder, scope, node.children[2]);
+    const int64_t first = named_resources(builder, scope, setting, node.children[1]);
+    const int64_t second = named_resources(builder, scope, setting, node.children[2]);
     return builder.constant(node.children[0], scope) != 0 ? first : second;
   }
   uint64_t named = 0;
   std::set<uint32_t> hosts;
   for (const Node& item : node.kind == Node::kList ? std::span(node.children) : std::span(&node, 1)) {
     if (!item.is_bare_name()) {
-      refuse(item.where, "expected the name of a completion queue");
+      refuse(item.where, "expected the name of {}", describe(kind.symbol));
     }
-    const uint32_t id = scope.get(item.name, Symbol::kCompletionQueue).id;
-    const uint32_t host = builder.program.completion_queues[id].host;
+    const uint32_t id = scope.get(item.name, kind.symbol).id;
+    const uint32_t host = (builder.program.*kind.queues)[id].host;
     if (!hosts.insert(host).second) {
-      refuse(item.where, "this is the second completion queue on '{}', but an end has only one",
-             builder.program.hosts[host]);
+      refuse(item.where, "this is the second {} on '{}', but an end has only one",
+             describe(kind.symbol).substr(2), builder.program.hosts[host]);
     }
     named |= uint64_t{1} << id;
   }
   return static_cast<int64_t>(named);
 }
 
-void check_hosts_of_completion_queues(const Program& program, const QueuePair& pair, Location where) {
-  for (uint32_t id = 0; id < program.completion_queues.size(); ++id) {
-    const CompletionQueue& queue = program.completion_queues[id];
-    if ((pair.completions >> id & 1U) != 0 && std::ranges::count(pair.hosts, queue.host) == 0) {
-      refuse(where, "'{}' is on '{}', where '{}' has no end", queue.name, program.hosts[queue.host],
-             pair.name);
+void check_host_of_named(const Program& program, const QueuePair& pair, const Setting& setting) {
+  const auto* kind = std::ranges::find(kSharedKinds, setting.key.text, &SharedKind::setting);
+  for (uint32_t id = 0; kind != kSharedKinds.end() && id < (program.*kind->queues).size(); ++id) {
+    const SharedQueue& queue = (program.*kind->queues)[id];
+    if ((pair.*kind->named >> id & 1U) != 0 && std::ranges::count(pair.hosts, queue.host) == 0) {
+      refuse(setting.value.where, "'{}' is on '{}', where '{}' has no end", queue.name,
+             program.hosts[queue.host], pair.name);
     }
   }
 }
 
-void connect_completion_queues(Program& program) {
-  for (uint32_t id = 0; id < program.completion_queues.size(); ++id) {
-    CompletionQueue& queue = program.completion_queues[id];
-    for (uint32_t index = 0; index < program.queue_pairs.size(); ++index) {
-      const QueuePair& pair = program.queue_pairs[index];
-      if ((pair.completions >> id & 1U) != 0 && std::ranges::count(pair.hosts, queue.host) != 0) {
-        queue.ends.push_back(2 * index + (pair.hosts[0] == queue.host ? 0 : 1));
+void connect_shared_queues(Program& program) {
+  for (const SharedKind& kind : kSharedKinds) {
+    for (uint32_t id = 0; id < (program.*kind.queues).size(); ++id) {
+      SharedQueue& queue = (program.*kind.queues)[id];
+      for (EndId end = 0; end < program.ends(); ++end) {
+        if ((program.queue_pair_of(end).*kind.named >> id & 1U) != 0 && program.host_of(end) == queue.host &&
+            (program.host_of(peer_of(end)) != queue.host || end % 2 == kind.looped_end)) {
+          queue.ends.push_back(end);
+        }
       }
     }
   }

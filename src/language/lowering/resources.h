@@ -5,7 +5,8 @@
 
 namespace ringcheck::language {
 
-void declare_completion_queue(ProgramBuilder& builder, const Declaration& declaration);
+// A completion queue, or a pool of receives.
+void declare_shared_queue(ProgramBuilder& builder, const Declaration& declaration);
 
 void declare_region(ProgramBuilder& builder, const Declaration& declaration);
 
@@ -13,11 +14,16 @@ void declare_region(ProgramBuilder& builder, const Declaration& declaration);
 uint32_t revoked_region(ProgramBuilder& builder, const Scope& scope, const Node& node, uint32_t host);
 
 // The value of a setting such as `completions = c` or `completions = {c, d}`.
-int64_t named_resources(ProgramBuilder& builder, const Scope& scope, const Node& node);
+int64_t named_resources(ProgramBuilder& builder, const Scope& scope, std::string_view setting,
+                        const Node& node);
 
-void check_hosts_of_completion_queues(const Program& program, const QueuePair& pair, Location where);
+// Refuses a queue that the setting names, if the queue pair has no end on its host.
+void check_host_of_named(const Program& program, const QueuePair& pair, const Setting& setting);
+
+// The pool that a statement names, which must be on this host.
+uint32_t named_pool(const Program& program, const Scope& scope, const Node& node, uint32_t host);
 
 // Once all is declared: gives each queue its ends, and likewise each step that names a queue.
-void connect_completion_queues(Program& program);
+void connect_shared_queues(Program& program);
 
 }  // namespace ringcheck::language

@@ -19,9 +19,10 @@ const Symbol* newer_constant(const std::string& name) {
 }  // namespace
 
 std::string_view describe(Symbol::Kind kind) {
-  constexpr std::array kNames = {"a constant",         "an enum",      "a host",   "a word",   "a variable",
-                                 "a queue pair",       "a queue pair", "a stream", "a thread", "a routine",
-                                 "a completion queue", "a region"};
+  constexpr std::array kNames = {
+      "a constant",        "an enum",  "a host",   "a word",    "a variable",         "a queue pair",
+      "a queue pair",      "a stream", "a thread", "a routine", "a completion queue", "a region",
+      "a pool of receives"};
   return kNames[kind];
 }
 

@@ -27,6 +27,7 @@ struct Symbol {
     kRoutine,
     kCompletionQueue,
     kRegion,
+    kPool,
   };
   Kind kind = kConstant;
   int64_t value = 0;            // Of a constant.

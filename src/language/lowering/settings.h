@@ -18,7 +18,7 @@ namespace ringcheck::language {
 template <typename Row>
 int64_t setting_value(ProgramBuilder& builder, const Scope& scope, const Row& row, const Node& node) {
   if (row.kind == Row::kNames) {
-    return named_resources(builder, scope, node);
+    return named_resources(builder, scope, row.name, node);
   }
   if (row.kind != Row::kChoice) {
     return builder.bounded(node, scope, fmt::format("'{}'", row.name), row.low, row.high);

@@ -153,7 +153,9 @@ class Inference {
       case InstructionRow::kWord:
         return program_.arrays[instruction.word.array].type;
       case InstructionRow::kStatus:
-        return Type{0, program_.regions.empty() ? 2 : 4};
+        return Type{0, !program_.regions.empty()                                          ? 4
+                       : std::ranges::any_of(program_.queue_pairs, &QueuePair::rnr_fails) ? 3
+                                                                                          : 2};
       case InstructionRow::kPayload:
         return at_any_end(instruction.pick, notices_at);
       case InstructionRow::kChoice: {

@@ -9,8 +9,8 @@ namespace {
 // In the order of Declaration::Kind.
 const std::vector<std::string>& keywords() {
   static const std::vector<std::string> kWords = {
-      "import",  "param",   "const", "enum",      "require", "fabric", "host",        "qp",    "stream",
-      "process", "service", "fn",    "invariant", "final",   "cover",  "completions", "region"};
+      "import",  "param",   "const", "enum",      "require", "fabric", "host",     "qp",          "stream",
+      "process", "service", "fn",    "invariant", "final",   "cover",  "receives", "completions", "region"};
   return kWords;
 }
 
@@ -91,10 +91,14 @@ Declaration Parser::declaration() {
       expect(":");
       result.value = expression();
       break;
+    case Declaration::kReceives:
     case Declaration::kCompletions:
       owned_head(result);
       expect(":");
       result.value = expression();
+      if (result.kind == Declaration::kReceives && accept("=")) {
+        result.count = expression();
+      }
       break;
     case Declaration::kInvariant:
     case Declaration::kFinal:

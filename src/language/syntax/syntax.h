@@ -124,6 +124,7 @@ struct Declaration {
     kInvariant,    // value
     kFinal,        // value
     kCover,        // name, value
+    kReceives,     // name, members (the host), value, count (how many it starts with)
     kCompletions,  // name, members (the host), value
     kRegion,       // name, members (the host, then the words)
   };

@@ -30,6 +30,7 @@ enum class Code : uint8_t {
   kPost,
   kPoll,  // variable = status, id_variable = id, and which_variable = the index of its end in `pick`.
   kRecv,
+  kPostRecv,  // To the pool `number`.
   kHasCompletion,
   kHasNotice,
   kHasRoom,
@@ -117,7 +118,9 @@ constexpr InstructionRow instruction_row(Code code) {
     case kPoll: return {.name = "poll", .on = kCall, .gives = kStatus, .waits_for = of(kCompletion), .words = kNoWords,
         .enables = of(kRoom), .disables = of(kCompletion), .commutes = kEagerly, .told = "polls", .orders_loads = true};
     case kRecv: return {.name = "recv", .on = kCall, .gives = kPayload, .waits_for = of(kNotice), .words = kNoWords,
-        .enables = of(kAccept), .disables = of(kNotice), .commutes = kEagerly, .told = "receives on", .orders_loads = true};
+        .enables = of(kAccept), .disables = of(kNotice, kNoReceive), .commutes = kEagerly, .told = "receives on", .orders_loads = true};
+    case kPostRecv: return {.name = "post_recv", .words = kNoWords,
+        .enables = of(kAccept), .disables = of(kNoReceive), .commutes = kUnlessTheyClash, .told = "posts a receive to"};
     case kHasCompletion: return test("has_completion", kCompletion, kUnlessTheyClash);
     case kHasNotice: return test("has_notice", kNotice, kUnlessTheyClash);
     case kHasRoom: return test("has_room", kRoom, kUnlessTheyClash);
@@ -130,7 +133,7 @@ constexpr InstructionRow instruction_row(Code code) {
     case kFinishSettle: return {.name = "finish_settle", .on = kAnEnd, .waits_for = of(kSettled), .words = kNoWords,
         .enables = of(), .disables = of(), .commutes = kEagerly, .told = "has settled", .orders_loads = true};
     case kReset: return {.name = "reset", .on = kCall, .waits_for = of(kStoresCommitted), .words = kNoWords,
-        .enables = kTimeOuts | of(kRoom, kIsDrained, kSettled, kRevoked, kAccept, kOvertake, kPlace, kSample, kExecute, kVanish, kLosePacket, kLoseAcknowledgement),
+        .enables = kTimeOuts | of(kRoom, kIsDrained, kSettled, kRevoked, kAccept, kNoReceive, kOvertake, kPlace, kSample, kExecute, kVanish, kLosePacket, kLoseAcknowledgement),
         .disables = kErrorDisables | of(kRoom, kCompletion, kNotice, kInError, kIsDrained, kPlace, kVanish),
         .commutes = kOffItsQueuePair, .told = "resets"};
     case kBeginRevoke: return {.name = "revoke", .waits_for = of(kStoresCommitted), .words = kNoWords,

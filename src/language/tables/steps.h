@@ -30,6 +30,7 @@ enum class StepKind : uint8_t {
   kDeny,         // The responder meets a wrong key. Step::which is 1 if a stale packet has it.
   kGetDenial,    // The requester learns of that.
   kDrain,        // One word leaves an adapter's device queue.
+  kNoReceive,    // Under `rnr = fail`, a notice finds no receive, and its requester goes into error.
 };
 
 struct StepRow {
@@ -70,7 +71,7 @@ inline constexpr Guards kTimeOuts = of(StepKind::kTimeOut, StepKind::kTimeOutByL
 inline constexpr Guards kErrorEnables = of(Condition::kRevoked, Condition::kInError, Condition::kCompletion, Condition::kIsDrained,
                                            StepKind::kVanish, StepKind::kTimeOut);
 inline constexpr Guards kErrorDisables = kTimeOuts | of(StepKind::kFetch, StepKind::kTransmit, StepKind::kAccept,
-    StepKind::kSample, StepKind::kExecute, StepKind::kOvertake, StepKind::kAnswer,
+    StepKind::kSample, StepKind::kExecute, StepKind::kOvertake, StepKind::kAnswer, StepKind::kNoReceive,
     StepKind::kAcknowledge, StepKind::kLosePacket, StepKind::kLoseAcknowledgement);
 
 constexpr StepRow step_row(StepKind kind) {
@@ -93,9 +94,9 @@ constexpr StepRow step_row(StepKind kind) {
         .words = {Access::kSource, 0}, .enables = of(kTransmit), .disables = of(),
         .told_of_word = "reads the source {word}| = {value} ({request} on {qp})"};
     case kTransmit: return {.name = "transmit", .subject = kNextToSend, .words = kNoWords,
-        .enables = of(kFetch, kAccept, kOvertake, kAnswer, kLosePacket), .disables = of(), .told = "transmits {request} on {qp}"};
+        .enables = of(kFetch, kAccept, kOvertake, kAnswer, kNoReceive, kLosePacket), .disables = of(), .told = "transmits {request} on {qp}"};
     case kAccept: return {.name = "accept", .actor = kPeer, .subject = kOldestPacket, .words = {Access::kUpdated, 0},
-        .enables = of(kNotice, kIsDrained, kPlace, kAccept, kOvertake, kSample, kExecute, kAnswer, kAcknowledge, kLosePacket, kLoseAcknowledgement),
+        .enables = of(kNoReceive, kNotice, kIsDrained, kPlace, kAccept, kOvertake, kSample, kExecute, kAnswer, kAcknowledge, kLosePacket, kLoseAcknowledgement),
         .disables = of(kExecute, kOvertake, kAccept, kRevoked, kSample, kVanish, kLosePacket),
         .told = "accepts {request} on {qp}", .told_of_word = "accepts {request} of {word} on {qp}"};
     case kPlace: return {.name = "place", .subject = kItem, .has_choices = true, .words = {0, Access::kTarget},
@@ -107,7 +108,7 @@ constexpr StepRow step_row(StepKind kind) {
         .told = "finds all before {request} on {qp} visible",
         .told_of_word = "samples {word}| = {value} ({request} on {qp})"};
     case kAcknowledge: return {.name = "acknowledge", .subject = kOldestRequest, .has_choices = true,
-        .words = {0, Access::kResult}, .enables = kTimeOuts | of(kDrain, kSample, kCompletion, kRoom, kFetch, kTransmit, kLosePacket, kLoseAcknowledgement),
+        .words = {0, Access::kResult}, .enables = kTimeOuts | of(kNoReceive, kDrain, kSample, kCompletion, kRoom, kFetch, kTransmit, kLosePacket, kLoseAcknowledgement),
         .disables = kTimeOuts | of(kAnswer, kLoseAcknowledgement), .told = "gets the acknowledgement of {request} on {qp}",
         .told_of_word = "gets the result of {request} on {qp}: {word}| = {value}"};
     case kVanish: return {.name = "vanish", .subject = kOldestPacket, .words = kNoWords,
@@ -121,10 +122,10 @@ constexpr StepRow step_row(StepKind kind) {
     case kTimeOutOnFailedPath:
       return time_out("time_out_on_failed_path", true, of(), "times out on {qp}|, because path {path} has failed");
     case kLosePacket: return {.name = "lose_packet", .subject = kOldestPacket, .is_fault = true, .words = kNoWords,
-        .enables = of(kFetch, kTransmit), .disables = spend_loss | of(kFetch, kTransmit, kAccept, kOvertake, kAnswer),
+        .enables = of(kFetch, kTransmit), .disables = spend_loss | of(kNoReceive, kFetch, kTransmit, kAccept, kOvertake, kAnswer),
         .told = "loses a packet on {qp}, and retransmits"};
     case kLoseAcknowledgement: return {.name = "lose_acknowledgement", .subject = kOldestRequest, .is_fault = true,
-        .words = kNoWords, .enables = of(kSample), .disables = spend_loss | of(kAnswer, kAcknowledge),
+        .words = kNoWords, .enables = of(kAccept, kSample), .disables = spend_loss | of(kAnswer, kAcknowledge),
         .told = "loses the acknowledgement of {request} on {qp}, and retransmits"};
     case kKillAdapter: return {.name = "kill_adapter", .actor = kAdapter, .is_fault = true, .words = kNoWords,
         .enables = kErrorEnables | of(kSettled, kAccept, kExecute, kTimeOutOnFailedPath),
@@ -138,8 +139,10 @@ constexpr StepRow step_row(StepKind kind) {
     case kLoseStale: return {.name = "lose_stale", .subject = kStalePacket, .words = kNoWords,
         .enables = of(kIsDrained), .disables = of(kAccept, kVanish), .told = "loses a stale packet of {request} on {qp}"};
     case kOvertake: return {.name = "overtake", .actor = kPeer, .subject = kAnyPacket, .has_choices = true, .words = kNoWords,
-        .enables = of(kAccept, kPlace, kAcknowledge, kLosePacket, kLoseAcknowledgement), .disables = of(kRevoked, kAccept, kVanish, kLosePacket),
+        .enables = of(kNoReceive, kAccept, kPlace, kAcknowledge, kLosePacket, kLoseAcknowledgement), .disables = of(kRevoked, kAccept, kVanish, kLosePacket),
         .told_of_word = "accepts {request} of {word} on {qp}"};
+    case kNoReceive: return {.name = "no_receive", .subject = kOldestRequest, .words = kNoWords,
+        .enables = kErrorEnables, .disables = kErrorDisables, .told = "gives up {request} on {qp}|, because it finds no receive"};
     case kAnswer: return {.name = "answer", .subject = kOldestRequest, .words = kNoWords, .enables = of(kTransmit),
         .disables = kTimeOuts | of(kLosePacket, kLoseAcknowledgement),
         .told = "lifts a fence on {qp}|: the replies have come, but are not yet in memory"};

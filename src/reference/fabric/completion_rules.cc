@@ -8,7 +8,7 @@ namespace ringcheck::rules {
 
 void update_completion_queues(Move& move) {
   for (uint32_t index = 0; index < move.program.completion_queues.size(); ++index) {
-    const CompletionQueue& queue = move.program.completion_queues[index];
+    const SharedQueue& queue = move.program.completion_queues[index];
     std::vector<EndId>& order = move.state.completion_queues[index];
     for (const EndId end : queue.ends) {
       const int64_t held = std::ssize(move.state.ends[end].completions);

@@ -136,6 +136,7 @@ Outcome Fabric::start(State& state, Observer* observer) const {
   state.keys.resize(program_.regions.size());
   state.completion_queues.resize(program_.completion_queues.size());
   state.device_queues.resize(std::ranges::any_of(program_.arrays, &Array::device) ? adapters_.size() : 0);
+  std::ranges::transform(program_.pools, std::back_inserter(state.receives), &SharedQueue::posted);
   for (const uint32_t array : array_of_) {
     state.memory.push_back(program_.arrays[array].initial);
   }
@@ -208,6 +209,8 @@ bool Fabric::enabled(const State& state, Step step) const {
       return !state.ends[actor].stale.empty();
     case StepKind::kOvertake:
       return rules::overtake_wait(*this, state, actor, which) == Wait::kNot;
+    case StepKind::kNoReceive:
+      return rules::can_refuse_notice(program_, state, actor);
     case StepKind::kAnswer:
       return !program_.old.fence_shows_results && rules::answerable(state.ends[actor]) != 0;
     case StepKind::kDeny:
@@ -244,6 +247,7 @@ Outcome Fabric::apply(State& state, Step step, Observer* observer) const {
     case StepKind::kAcceptStale: rules::accept_stale(move, actor, which); break;
     case StepKind::kLoseStale: rules::lose_stale(state.ends[actor]); break;
     case StepKind::kOvertake: rules::overtake(move, actor, which); break;
+    case StepKind::kNoReceive: rules::refuse_notice(move, actor); break;
     case StepKind::kAnswer: state.ends[actor].answered = rules::answerable(state.ends[actor]); break;
     case StepKind::kDeny: rules::deny(move, step); break;
     case StepKind::kGetDenial: rules::go_into_error(move, actor, Status::kAccess); break;

@@ -6,6 +6,7 @@
 namespace ringcheck::rules {
 
 void go_into_error(Move& move, EndId id, Status first) {
+  flush_receives(move, id);
   move.state.ends[peer_of(id)].unexecuted.clear();
   EndState& end = move.state.ends[id];
   end.error = true;

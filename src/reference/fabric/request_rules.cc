@@ -24,14 +24,6 @@ uint32_t placement_places(const QueuePair& queue_pair, const EndState& end) {
   });
 }
 
-uint32_t receives_taken(const Program& program, const State& state, EndId end) {
-  if (program.old.receives_are_endless && !program.queue_pair_of(end).early_notice) {
-    return 0;
-  }
-  return state.ends[end].notices.size() +
-         std::ranges::count(state.ends[end].placement, Pending::kNotice, &Pending::kind);
-}
-
 Wait word_wait(const Fabric& fabric, const State& state, EndId requester) {
   const auto words =
       std::ranges::count(state.ends[peer_of(requester)].placement, Pending::kWord, &Pending::kind);
@@ -183,8 +175,10 @@ Wait accept_wait(const Fabric& fabric, const State& state, EndId requester) {
     return clear ? Wait::kNot : Wait::kForOthers;
   }
   const bool joins = is_write(packet.verb) || (is_send(packet.verb) && !queue_pair.early_notice);
-  if (packet.notice && receives_taken(fabric.program(), state, peer_of(requester)) >= queue_pair.depth) {
-    return Wait::kForNoticeRoom;
+  if (const Wait wait =
+          packet.notice ? receive_wait(fabric.program(), state, peer_of(requester)) : Wait::kNot;
+      wait != Wait::kNot) {
+    return wait;
   }
   if (fabric.word_places(requester) != 0) {
     return is_write(packet.verb) ? word_wait(fabric, state, requester) : Wait::kNot;
@@ -202,6 +196,9 @@ void accept(Move& move, EndId requester) {
   if (is_write(packet.verb)) {
     const bool last = (packet.last && (!packet.notice || early)) || move.fabric.word_places(requester) != 0;
     responder.placement.push_back({Pending::kWord, last, packet.address, packet.value, packet.strict});
+  }
+  if (packet.notice) {
+    take_receive(move, peer_of(requester));
   }
   if (packet.notice && early) {
     responder.notices.push_back(*packet.notice);

@@ -76,6 +76,7 @@ void reset_responder(Move& move, EndId id) {
   EndState& end = move.state.ends[id];
   EndState& peer = move.state.ends[peer_of(id)];
   end.notices.clear();
+  flush_receives(move, id);
   for (uint32_t item = end.placement.size(); item-- > 0;) {
     if (end.placement[item].kind == Pending::kNotice) {
       if (item > 0) {

@@ -28,6 +28,7 @@ enum class Wait : uint8_t {
   kNot,
   kForEver,  // The thread has ended, or rests at an await that can never pass.
   kForOthers,
+  kForPool,
   kForStoreRoom,  // These four are the bounds.
   kForSendRoom,
   kForPlacementRoom,
@@ -130,6 +131,14 @@ bool can_get_denial(const EndState& end);
 
 // Makes the shared completion queues agree with what their ends hold after a step.
 void update_completion_queues(Move& move);
+
+// Why a notice cannot be accepted at this end.
+Wait receive_wait(const Program& program, const State& state, EndId end);
+void take_receive(Move& move, EndId end);
+void post_receive(Move& move, uint32_t thread, const Instruction& at);
+void flush_receives(Move& move, EndId end);
+bool can_refuse_notice(const Program& program, const State& state, EndId requester);
+void refuse_notice(Move& move, EndId requester);
 
 bool can_time_out(const Program& program, const State& state, EndId end, StepKind kind);
 void time_out(Move& move, EndId end, StepKind kind);

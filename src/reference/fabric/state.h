@@ -89,13 +89,8 @@ struct Unexecuted {
   bool operator==(const Unexecuted&) const = default;
 };
 
-enum class Status : uint8_t {
-  kOk,
-  kRetryExceeded,
-  kFlushed,
-  kRnrExceeded,
-  kAccess
-};  // As `poll` gives them.
+// As `poll` gives them.
+enum class Status : uint8_t { kOk, kRetryExceeded, kFlushed, kRnrExceeded, kAccess };
 
 struct Completion {
   Status status = Status::kOk;
@@ -194,6 +189,7 @@ struct State {
   std::vector<std::vector<EndId>> completion_queues;   // For each completion there, its end.
   std::vector<int64_t> keys;                           // Of each region.
   std::vector<std::vector<DeviceWord>> device_queues;  // For each adapter, if the variant has device memory.
+  std::vector<uint32_t> receives;                      // Posted, in each pool.
   bool operator==(const State&) const = default;
 };
 

@@ -98,6 +98,7 @@ class ThreadRun {
       case Code::kPost: post(at, id); break;
       case Code::kPoll: poll(at, id); break;
       case Code::kRecv: give(at, take_oldest(state_.ends[id].notices)); break;
+      case Code::kPostRecv: post_receive(move_, index_, at); break;
       case Code::kHasCompletion: test(at, id, Condition::kCompletion); break;
       case Code::kHasNotice: test(at, id, Condition::kNotice); break;
       case Code::kHasRoom: test(at, id, Condition::kRoom); break;

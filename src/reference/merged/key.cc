@@ -92,6 +92,7 @@ class KeyWriter {
     put(state_.loss, state_.link_failures, state_.nic_failures);
     put_all(state_.failed_paths);
     put_all(state_.keys);
+    put_all(state_.receives);
     for (const std::vector<EndId>& order : state_.completion_queues) {
       put_all(order);
     }

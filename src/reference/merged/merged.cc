@@ -21,6 +21,7 @@ constexpr std::array kOrderOnAnEnd = {ActionKind::kFetch,
                                       ActionKind::kExecute,
                                       ActionKind::kOvertake,
                                       ActionKind::kAnswer,
+                                      ActionKind::kNoReceive,
                                       ActionKind::kPlace,
                                       ActionKind::kSample,
                                       ActionKind::kReturn,
@@ -90,6 +91,7 @@ class MergedSteps {
       case ActionKind::kDeny: return list_choices(kind, literal, plan_.program.regions.empty() ? 0 : 2);
       case ActionKind::kLoseStale: case ActionKind::kGetDenial: return offer_if(fabric_.enabled(state_, literal), take);
       case ActionKind::kExecute: return list_executions(actor);
+      case ActionKind::kNoReceive: return offer_if(fabric_.enabled(state_, literal), take);
       case ActionKind::kOvertake: return list_overtakes(actor);
       case ActionKind::kAnswer: return offer_if(plan_.directions[actor].fences && !merged::packets_are_dead(plan_, state_, actor),
           [&](StepBuilder& run) { run.fetch_sources(actor); return run.take(literal); });

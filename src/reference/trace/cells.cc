@@ -190,6 +190,10 @@ std::vector<Cell> Cells::show_rest(const State& state) const {
         {Cell::kStream, program.streams[stream].name, "delivered",
          fmt::format("{} of {}", state.streams[stream].delivered, program.streams[stream].messages)});
   }
+  for (size_t pool = 0; pool < program.pools.size(); ++pool) {
+    cells.push_back({Cell::kQueue, program.pools[pool].name, "receives posted",
+                     fmt::format("{} of {}", state.receives[pool], program.pools[pool].size)});
+  }
   for (size_t queue = 0; queue < program.completion_queues.size(); ++queue) {
     const std::vector<EndId>& order = state.completion_queues[queue];
     cells.push_back(

@@ -183,6 +183,9 @@ void History::follow_end(const State& before, const State& after, uint32_t index
     case StepKind::kLoseAcknowledgement:
       progress.sampled = is_read(story(number).verb) ? 0 : progress.sampled;
       break;
+    case StepKind::kNoReceive:
+      std::ranges::unique_copy(std::exchange(end.in_flight, {}), std::back_inserter(event.lost));
+      return fail_all(id, index, event);
     case StepKind::kDeny:
       return fail_all(peer_of(id), index, event);
     case StepKind::kGetDenial:

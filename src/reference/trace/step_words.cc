@@ -33,6 +33,8 @@ StepWords words_for_thread(const Fabric& fabric, const State& before, Step step,
     words.action += is_test(at.code) ? fmt::format(" {}({})", row.name, name) : " " + name;
   } else if (is_on_region(at.code)) {
     words.action += " " + program.regions[at.number].name;
+  } else if (at.code == Code::kPostRecv) {
+    words.action += " " + program.pools[at.number].name;
   } else if (is_on_stream(at.code)) {
     words.detail = fmt::format(" {} on {}", fabric.operand(before, thread, at.value),
                                program.streams[fabric.picked(before, thread)].name);

@@ -51,8 +51,12 @@ void add_full_queues(const Fabric& fabric, const State& last, bool stuck, std::v
                       "their places until a later completion is polled.",
                       end_name(program, end)));
     }
-    if (stuck && !program.old.receives_are_endless &&
-        rules::accept_wait(fabric, last, peer_of(end)) == rules::Wait::kForNoticeRoom) {
+    const rules::Wait wait = stuck ? rules::accept_wait(fabric, last, peer_of(end)) : rules::Wait::kNot;
+    if (wait == rules::Wait::kForPool) {
+      texts.push_back(fmt::format("A notice cannot reach {}, because the pool {} has no receive left.",
+                                  end_name(program, end), program.pools[program.pool_of(end)].name));
+    } else if (wait == rules::Wait::kForNoticeRoom && program.pool_of(end) == kNone &&
+               !program.old.receives_are_endless) {
       texts.push_back(
           fmt::format("{} has no receive left: it has depth = {} of them, and only `recv` gives one back.",
                       end_name(program, end), pair.depth));
@@ -107,6 +111,9 @@ std::string Summary::why_failed(const Narration& narration, uint32_t number) con
   }
   if (step.kind == StepKind::kDeny || step.kind == StepKind::kGetDenial) {
     return queue_pair + " went into error over a wrong key";
+  }
+  if (step.kind == StepKind::kNoReceive) {
+    return fmt::format("a notice on {} found no receive, with rnr = fail", queue_pair);
   }
   if (story.failed == story.posted || step.kind == StepKind::kCommitStore) {
     return queue_pair + " was already in error";

@@ -1,0 +1,68 @@
+// Posted receives, which notices use up.
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "reference/fabric/rules.h"
+
+namespace ringcheck::rules {
+
+Wait receive_wait(const Program& program, const State& state, EndId end) {
+  if (const uint32_t pool = program.pool_of(end); pool != kNone && state.receives[pool] == 0) {
+    return Wait::kForPool;
+  }
+  if (program.old.receives_are_endless && !program.queue_pair_of(end).early_notice) {
+    return Wait::kNot;
+  }
+  const EndState& responder = state.ends[end];
+  const size_t taken =
+      responder.notices.size() + std::ranges::count(responder.placement, Pending::kNotice, &Pending::kind);
+  return taken < program.notice_places(end) ? Wait::kNot : Wait::kForNoticeRoom;
+}
+
+void take_receive(Move& move, EndId end) {
+  if (const uint32_t pool = move.program.pool_of(end); pool != kNone) {
+    --move.state.receives[pool];
+  }
+}
+
+void post_receive(Move& move, uint32_t thread, const Instruction& at) {
+  const SharedQueue& pool = move.program.pools[at.number];
+  uint32_t& posted = move.state.receives[at.number];
+  if (posted == pool.size) {
+    move.violate(ViolationKind::kOverflow,
+                 fmt::format("{} posts a receive to {}, which already holds its {}",
+                             move.program.threads[thread].name, pool.name, pool.size),
+                 at.where);
+  } else if (!pool.is_private() || !move.state.ends[pool.ends[0]].error) {
+    ++posted;
+  }
+}
+
+void flush_receives(Move& move, EndId end) {
+  if (const uint32_t pool = move.program.pool_of(end);
+      pool != kNone && move.program.pools[pool].is_private()) {
+    move.state.receives[pool] = 0;
+  }
+}
+
+// The refusal acknowledges all before it, so the notice must be the oldest request's.
+bool can_refuse_notice(const Program& program, const State& state, EndId requester) {
+  const EndState& end = state.ends[requester];
+  if (!program.queue_pair_of(requester).rnr_fails || end.requests.empty() ||
+      is_refused(program, state, requester) ||
+      end.requests.front().accepted == end.requests.front().transmitted || !end.in_flight.front().notice) {
+    return false;
+  }
+  const EndId responder = peer_of(requester);
+  return receive_wait(program, state, responder) ==
+         (program.pool_of(responder) == kNone ? Wait::kForNoticeRoom : Wait::kForPool);
+}
+
+// Its last try was refused, and what followed that was out of sequence, so nothing can arrive late.
+void refuse_notice(Move& move, EndId requester) {
+  move.state.ends[requester].in_flight.clear();
+  go_into_error(move, requester, Status::kRnrExceeded);
+}
+
+}  // namespace ringcheck::rules
