@@ -91,6 +91,8 @@ struct Array {
 enum class Cpu : uint8_t { kTso, kSc, kArm };
 enum class Placement : uint8_t { kMessage, kWord, kAny };
 
+enum class Transport : uint8_t { kRc, kSrd, kUc, kUd };  // The last two are refused.
+
 // Queue pair q has the ends 2q, on hosts[0], and 2q + 1, on hosts[1].
 using EndId = uint32_t;
 constexpr EndId peer_of(EndId end) { return end ^ 1U; }
@@ -116,6 +118,9 @@ struct QueuePair {
   uint64_t receives = 0;     // Likewise for Program::pools.
   bool rnr_fails = false;
 
+  Transport transport = Transport::kRc;
+
+  bool is_srd() const { return transport == Transport::kSrd; }
   // Whether an unsignaled request keeps its place in the send queue until a later completion is polled.
   // Under `ownership`, for each end: a thread can store to words that its requests lend to the adapter.
   bool lends[2] = {false, false};

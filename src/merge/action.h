@@ -40,6 +40,10 @@ enum class ActionKind : uint8_t {
   kGetDenial,
   kDrain,  // The actor is the adapter's first end. Choice: the position in its device queue.
   kNoReceive,
+  kPieceAtRequester,  // Choice, here and in the next three: which of the pieces that can take the step.
+  kPieceAtResponder,
+  kRepeatWord,
+  kCompleteAny,
 };
 
 inline constexpr uint32_t kPerAge = 512;
@@ -91,6 +95,10 @@ constexpr ActionRow action_row(ActionKind kind) {
     case ActionKind::kDeny: return like(StepKind::kDeny, kNever);
     case ActionKind::kGetDenial: return like(StepKind::kGetDenial, kOffItsQueuePair);
     case ActionKind::kDrain: return like(StepKind::kDrain, kUnlessTheyClash);
+    case ActionKind::kPieceAtRequester: return like(StepKind::kPieceAtRequester, kNever);
+    case ActionKind::kPieceAtResponder: return like(StepKind::kPieceAtResponder, kNever);
+    case ActionKind::kRepeatWord: return like(StepKind::kRepeatWord, kNever);
+    case ActionKind::kCompleteAny: return like(StepKind::kCompleteAny, kNever);
   }
   return {};
 }

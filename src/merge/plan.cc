@@ -61,8 +61,8 @@ Direction plan_direction(const Plan& plan, EndId end, bool may_be_lazy) {
     direction.timing = Timing::kLazy;
   }
   const bool resets = plan.usage.resets_either_end(end);
-  if (resets || requester.posts_keys() || responder.posts_keys() || requester.posts_revocations() ||
-      plan.program.completion_queue_of(end) != kNone) {
+  if (queue_pair.is_srd() || resets || requester.posts_keys() || responder.posts_keys() ||
+      requester.posts_revocations() || plan.program.completion_queue_of(end) != kNone) {
     direction.timing = Timing::kExplicit;
   }
   const auto is_device = [&](const WordRef& word) {
@@ -85,8 +85,8 @@ Direction plan_direction(const Plan& plan, EndId end, bool may_be_lazy) {
         return has_source(post->verb) && plan.usage.arrays[post->local.array].fabric_writes;
       });
   const bool can_be_lost = plan.program.nic_failures > 0 && !queue_pair.reliable;
-  direction.eager_notices = !seen(StepKind::kPlace) && !can_be_lost;
-  direction.drops_packets = !resets && !seen(StepKind::kVanish);
+  direction.eager_notices = !queue_pair.is_srd() && !seen(StepKind::kPlace) && !can_be_lost;
+  direction.drops_packets = !queue_pair.is_srd() && !resets && !seen(StepKind::kVanish);
   direction.fences = requester.posts_any(replies) && a_post([&](const Post* post) {
                        return plan.program.exprs[post->fence].range.high != 0;
                      });

@@ -143,6 +143,21 @@ void add_region(World& world, Actions& actions) {
   world.resources += dice.one_of({"region g on b { x, m }\n", "region h on b { m }\nregion g on b { x }\n"});
 }
 
+// Takes from every post what `srd` cannot do.
+void use_srd(World& world) {
+  add_setting(world, "q", "transport = srd;");
+  world.ownership = false;
+  for (auto& [word, type] : world.types) {
+    type = type.substr(0, type.find(" device"));
+  }
+  for (Actor& actor : world.actors) {
+    rewrite(actor, R"(, (signaled|fence|strict) = [^,)]*)", "");
+    rewrite(actor, R"((fetch_add|compare_swap)\((q\[[^\]]*\]|via), ([^,]*), [^;]*;)",
+            "write($2, $3, " + world.value(1) + ");");
+    rewrite(actor, R"(flush\((q\[[^\]]*\]|via))", "send($1, " + world.value(2));
+  }
+}
+
 }  // namespace
 
 void draft_with_resources(World& world) {
@@ -154,6 +169,12 @@ void draft_with_resources(World& world) {
     if (dice.chance(70)) {
       return;
     }
+  }
+  if (dice.chance(25)) {
+    if (dice.chance(20)) {
+      share_completion_queue(world, actions);
+    }
+    return use_srd(world);
   }
   const int feature = dice.between(0, 4);
   if (feature > 2 || dice.chance(15)) {

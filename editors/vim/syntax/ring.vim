@@ -20,9 +20,9 @@ syntax match ringSetting '\v<(loss|link_failures|nic_failures|cpu|stores|ownersh
 syntax match ringSetting '\v<(when_full|placement|notice|signaled|fence|id|imm|strict|words)\ze\s*\=\=@!'
 syntax match ringSetting '\v<(frees|unplaced|atomics|arrival|receives|rnr)\ze\s*\=\=@!'
 syntax match ringConstant '\v<(poll|ack|fail)\ze\s*;'
-syntax match ringConstant '\v<(tso|sc|arm|wait|overflow|message|word|any|ordered|early|fresh|same)\ze\s*;'
+syntax match ringConstant '\v<(tso|sc|arm|wait|overflow|message|word|any|ordered|early|rc|srd|fresh|same)\ze\s*;'
 syntax match ringDeclaration '\v<(completions|receives|region)\ze\s+\w+\s+on>'
-syntax match ringSetting '\v<(completions|reuse|key|revoke)\ze\s*\=\=@!'
+syntax match ringSetting '\v<(completions|transport|reuse|key|revoke)\ze\s*\=\=@!'
 
 syntax match ringNumber '\v<(0[xX]\x+|\d+)>'
 syntax region ringString start='"' skip='\\.' end='"' oneline

@@ -65,7 +65,7 @@ Choices choices_on(const Plan& plan, const DirectionLayout& state, EndId end, Ac
     case ActionKind::kNoReceive: return only_if(plan.directions[end].can_be_refused);
     case ActionKind::kAnswer: return only_if(plan.directions[end].fences);
     case ActionKind::kExecute: return only_if(plan.directions[end].defers_atomics, true);
-    case ActionKind::kPlace: return only_if(true, !in_order && has_long(is_write, queue_pair.placement == Placement::kAny ? 1 : 2));
+    case ActionKind::kPlace: return only_if(true, queue_pair.is_srd() || ( !in_order && has_long(is_write, queue_pair.placement == Placement::kAny ? 1 : 2)));
     case ActionKind::kSample: return only_if(dues.has(Due::kSample) || (timing != Timing::kEager && dues.has(Due::kFlush)), true);
     case ActionKind::kReturn: return only_if(dues.has(Due::kResult) || dues.has(Due::kReply), has_long(is_read, 2));
     case ActionKind::kVanish: return only_if(timing == Timing::kExplicit && plan.can_fail[end]);
@@ -73,6 +73,9 @@ Choices choices_on(const Plan& plan, const DirectionLayout& state, EndId end, Ac
     case ActionKind::kAcceptStale: return only_if(state.stale.capacity() != 0, true);
     case ActionKind::kLoseStale: return only_if(state.stale.capacity() != 0);
     case ActionKind::kDeny: return only_if(plan.usage.ends[end].posts_keys(), state.stale.capacity() != 0);
+    case ActionKind::kPieceAtRequester: return only_if(queue_pair.is_srd() && state.sources.size() + state.results.size() != 0, true);
+    case ActionKind::kPieceAtResponder: case ActionKind::kCompleteAny: return only_if(queue_pair.is_srd(), true);
+    case ActionKind::kRepeatWord: return only_if(queue_pair.is_srd() && !queue_pair.reliable && program.loss > 0 && has_long(is_write, 1), true);
     case ActionKind::kGetDenial: return only_if(plan.usage.ends[end].posts_keys());
     case ActionKind::kTimeOutByLoss: return fault(program.loss);
     case ActionKind::kTimeOutByLinkFailure: return fault(program.link_failures);

@@ -47,6 +47,9 @@ void DirectionCode::complete(Value id) const {
 }
 
 void DirectionCode::push_items(const Post& post, const PostOperands& operands, Value fenced_by) const {
+  if (queue_pair_.is_srd()) {
+    return push_pieces(post, operands);
+  }
   const auto push = [&](Item kind, bool last, Queue::Entry entry) {
     entry.insert(entry.end(),
                  {{Part::kKind, state_.item_kinds.code(kind)},
@@ -128,11 +131,13 @@ std::pair<Value, Value> DirectionCode::take_completion() const {
   const Value failed =
       codegen_.plan.can_fail[end_] ? completions.size(code_) == state_.failures.get(code_) : 0;
   const Value first = state_.first_failure.get(code_);
+  const Value refused = completions.get(code_, 0, Part::kKind);  // By itself, under `srd`.
   state_.places.add(code_, 0 - completions.get(code_, 0, Part::kPlaces));
   state_.failures.add(code_, 0 - failed);
   state_.first_failure.set(code_, select(failed, 0, first));
   completions.remove(code_, 0);
-  return {select(failed, select(first == 0, kFlushed, first + (first >= kFlushed)), 0), id};
+  return {select(failed, select(first == 0, kFlushed, first + (first >= kFlushed)), refused * kRnrExceeded),
+          id};
 }
 
 Value DirectionCode::take_notice() const {

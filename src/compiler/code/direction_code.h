@@ -8,6 +8,8 @@
 
 #include "compiler/code/adapter_memory.h"
 
+#include "language/tables/stages.h"
+
 namespace ringcheck::compiler {
 
 // The operands of a post, evaluated.
@@ -80,6 +82,11 @@ class DirectionCode {
   void flush_receives() const;
   Value finds_no_receive() const;
 
+  // `transport = srd` (direction_srd.cc).
+  Value pieces() const { return state_.pieces.size(code_); }
+  void move_piece(ActionKind kind, Value choice) const;
+  void place_any(Value index);
+
   // Errors (direction_errors.cc).
   void requester_fails(int64_t first_status);
   void responder_fails() const;
@@ -97,7 +104,7 @@ class DirectionCode {
   Value has_notice() const { return state_.notices.size(code_) != 0; }
   Value notices_full() const { return state_.notices.size(code_) >= state_.notices.capacity(); }
   Value drained() const {
-    return error() && state_.items.size(code_) == 0 && unexecuted() == 0 && stale() == 0;
+    return error() && state_.items.size(code_) == 0 && unexecuted() == 0 && stale() == 0 && pieces() == 0;
   }
   Value answered() const { return state_.answered.get(code_); }
   Value unexecuted() const { return state_.unexecuted.size(code_); }
@@ -159,6 +166,18 @@ class DirectionCode {
   void forget_dead_completions() const;
   void clear_completions() const;
   Value is_disconnected() const;
+  void push_pieces(const Post& post, const PostOperands& operands) const;
+  Value piece(Value index, Part part) const { return state_.pieces.get(code_, index, part); }
+  Value piece_is(Value index, PieceStage stage) const {
+    return piece(index, Part::kKind) == static_cast<int64_t>(stage);
+  }
+  void set_piece(Value index, Value stage, Queue::Entry entry) const;
+  Value can_move(ActionKind kind, Value index, Value others_arrived, Value others_done) const;
+  void move_at_requester(Value index) const;
+  void move_at_responder(Value first, Value index) const;
+  void accept_word(Value index) const;
+  void accept_notice(Value first, Value index) const;
+  void complete_any(Value first, Value index, Value request) const;
   Value has_wrong_key(const Queue& queue, Value index) const;
   Value item_has_wrong_key(const Queue& queue, Value index) const;
   void use_grant(Value index) const;

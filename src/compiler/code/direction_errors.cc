@@ -12,7 +12,10 @@ void DirectionCode::truncate_items(Value size) const {
   });
 }
 
-void DirectionCode::drop_packets() const { truncate_items(placing()); }
+void DirectionCode::drop_packets() const {
+  truncate_items(placing());
+  state_.pieces.truncate(code_, 0);
+}
 
 void DirectionCode::requester_fails(int64_t first_status) {
   call(Routine::kFail, failure_code(first_status), [&] {

@@ -229,6 +229,10 @@ void DirectionCode::remove_item(Value index) {
   for (const auto& [thread, waiting] : state_.settles) {
     waiting.add(code_, 0 - (index < waiting.get(code_)));
   }
+  code_.for_range(0, state_.pieces.range(Part::kAhead).bits() == 0 ? 0 : pieces(), [&](Value each) {
+    state_.pieces.set(code_, each, Part::kAhead,
+                      piece(each, Part::kAhead) - (index < piece(each, Part::kAhead)));
+  });
   code_.for_range(0, unexecuted(), [&](Value atomic) {
     const Value ahead = state_.unexecuted.get(code_, atomic, Part::kAhead);
     state_.unexecuted.set(code_, atomic, Part::kAhead, ahead - (index < ahead));

@@ -178,7 +178,9 @@ class KernelWriter {
       case ActionKind::kAccept:
         return leave_if_taken(direction->try_accept(), direction->wake_self() | direction->wake_receivers());
       case ActionKind::kAtomic: return direction->run_atomic();
-      case ActionKind::kPlace: return codegen_.plan.directions[action.actor].word_places == 0 ? direction->place(choice) : direction->place_unordered(choice);
+      case ActionKind::kPlace:
+        if (program_.queue_pair_of(action.actor).is_srd()) { return direction->place_any(choice); }
+        return codegen_.plan.directions[action.actor].word_places == 0 ? direction->place(choice) : direction->place_unordered(choice);
       case ActionKind::kSample: return direction->sample(choice);
       case ActionKind::kAcknowledge:
         return leave_if_taken(direction->try_acknowledge(), direction->wake_on_accept() | direction->wake_senders());
@@ -194,6 +196,8 @@ class KernelWriter {
       case ActionKind::kOvertake: return code_.leave(select(direction->try_overtake(choice), direction->wake_self(), kNoMoreChoices));
       case ActionKind::kNoReceive: return refuse_notice(action.actor);
       case ActionKind::kAnswer: return direction->answer();
+      case ActionKind::kPieceAtRequester: case ActionKind::kPieceAtResponder: case ActionKind::kRepeatWord: case ActionKind::kCompleteAny:
+        return direction->move_piece(action.kind, choice);
       case ActionKind::kDeny: direction->deny(choice); return code_.leave(fail_end(directions_, peer_of(action.actor), kFlushed));
       case ActionKind::kGetDenial:
         code_.leave_if(!direction->denial_is_next(), kNotEnabled);

@@ -80,7 +80,7 @@ class ScanWriter {
       } else if (const StepRow::Subject subject = kSteps[kActions[action.kind].step].subject;
                  subject == StepRow::kNoRequest || subject == StepRow::kItem ||
                  subject == StepRow::kUnexecuted || subject == StepRow::kStalePacket ||
-                 subject == StepRow::kWrongKey) {
+                 subject == StepRow::kWrongKey || subject == StepRow::kPiece) {
         bits = bits | (may_be_enabled(action) != 0) << index;
       } else {
         by_end[action.actor].push_back(index);
@@ -89,11 +89,13 @@ class ScanWriter {
     // Most directions are idle in most states, standbys above all.
     for (const auto& [end, indices] : by_end) {
       const Cell busy_bits = code_.cell();
-      code_.when(directions_[end].has_requests() || directions_[end].has_packets(), [&] {
-        for (const size_t index : indices) {
-          busy_bits.set(busy_bits.get() | (may_be_enabled(actions[index]) != 0) << index);
-        }
-      });
+      code_.when(
+          directions_[end].has_requests() || directions_[end].pieces() || directions_[end].has_packets(),
+          [&] {
+            for (const size_t index : indices) {
+              busy_bits.set(busy_bits.get() | (may_be_enabled(actions[index]) != 0) << index);
+            }
+          });
       bits = bits | busy_bits.get();
     }
     for (const auto& [thread, masks] : by_position) {
@@ -229,6 +231,12 @@ class ScanWriter {
         return direction.stale() > action.choice;
       case ActionKind::kDeny:
         return action.choice == 0 ? direction.has_requests() || direction.has_packets() : direction.stale();
+      case ActionKind::kRepeatWord:
+        return direction.pieces() > action.choice && layout_.loss.get(code_);
+      case ActionKind::kPieceAtRequester:
+      case ActionKind::kPieceAtResponder:
+      case ActionKind::kCompleteAny:
+        return direction.pieces() > action.choice;
       case ActionKind::kGetDenial:
         return direction.denied();
       case ActionKind::kSample:
@@ -238,7 +246,7 @@ class ScanWriter {
       case ActionKind::kReturn:
         return state.accepted.get(code_) > action.choice;
       case ActionKind::kVanish:
-        return direction.error() && direction.has_packets();
+        return direction.error() && (direction.has_packets() || direction.pieces());
       case ActionKind::kDrain:
         return layout_.devices.at(end).queue.size(code_) > action.choice;
       case ActionKind::kKillAdapter:

@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "compiler/compile.h"
 #include "language/frontend.h"
+#include "language/tables/stages.h"
 #include "language/traverse.h"
 
 namespace ringcheck::compiler {
@@ -106,6 +107,35 @@ void lay_out_loans(const Plan& plan, EndId end, DirectionLayout& layout, Packer&
   layout.loans.lay_out(plan.program.queue_pair_of(end).depth, packer, component);
 }
 
+// Under `srd`, `requests` keeps only ids. A notice among the items has its write's span in kAddress and
+// kExpected.
+void lay_out_pieces(const Plan& plan, EndId end, uint32_t placeable, DirectionLayout& layout, Packer& packer,
+                    size_t component) {
+  const Program& program = plan.program;
+  Queue& pieces = layout.pieces;
+  uint32_t longest = 0;
+  pieces.range(Part::kValue) = layout.items.range(Part::kValue);
+  for (const Post* post : plan.usage.ends[end].posts) {
+    const bool has_imm = is_write(post->verb) && post->notice != kNone;
+    longest = std::max(longest, post->words + (has_imm ? 1 : 0));
+    layout.items.range(Part::kExpected).include(0, has_imm ? post->words : 0);
+    if (is_read(post->verb)) {
+      layout.sampled.add(program, post->remote.array);
+      layout.results.add(program, post->local.array);
+      include(pieces.range(Part::kValue), program.arrays[post->remote.array].type);
+      pieces.range(Part::kAhead) = Range(0, placeable);
+    }
+  }
+  pieces.range(Part::kKind) = Range(0, static_cast<int64_t>(PieceStage::kRefused));
+  pieces.range(Part::kLast) = Range(longest > 1 ? 0 : 1, 1);
+  pieces.range(Part::kAddress) =
+      Range(0, std::max<int64_t>({layout.targets.size(), layout.sampled.size(), 1}) - 1);
+  pieces.range(Part::kLocal) =
+      Range(0, std::max<int64_t>({layout.sources.size(), layout.results.size(), 1}) - 1);
+  pieces.lay_out(program.queue_pair_of(end).depth * longest, packer, component);
+  layout.completions.range(Part::kKind) = Range(0, layout.item_kinds.has(Item::kNotice) ? 1 : 0);
+}
+
 void lay_out_direction(const Plan& plan, EndId end, DirectionLayout& layout, Packer& packer,
                        size_t component) {
   const QueuePair& queue_pair = plan.program.queue_pair_of(end);
@@ -147,6 +177,9 @@ void lay_out_direction(const Plan& plan, EndId end, DirectionLayout& layout, Pac
   layout.items.range(Part::kLast) = Range(longest > 1 ? 0 : 1, 1);
   layout.items.range(Part::kAddress) = layout.targets.range();
   layout.items.range(Part::kFence) = Range(0, plan.directions[end].fences ? depth : 0);
+  if (queue_pair.is_srd()) {
+    lay_out_pieces(plan, end, placeable, layout, packer, component);
+  }
   // A stale request is put among the items to be accepted.
   const uint32_t stale_requests = !usage.resets() || depth == 0 ? 0
                                   : queue_pair.reuses           ? queue_pair.most_stale()
@@ -367,6 +400,9 @@ std::vector<std::pair<const ExprId*, Type>> saved_operands(const Program& progra
 }
 
 Due first_due(const Plan& plan, EndId end, const Post& post) {
+  if (plan.program.queue_pair_of(end).is_srd()) {
+    return Due::kNothing;
+  }
   if (is_sampled(post.verb)) {
     return is_read(post.verb) ? Due::kSample : Due::kFlush;
   }

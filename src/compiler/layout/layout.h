@@ -86,7 +86,8 @@ struct DirectionLayout {
   Column rejoining;  // Likewise, as in the reference checker's EndState.
   Column severed;
   Column denied;
-  Queue stale;  // Items that were in flight at a reset.
+  Queue pieces;  // Under `srd`, as in the reference checker. kKind is the stage.
+  Queue stale;   // Items that were in flight at a reset.
 
   // The peer's placement queue, which is the first `placing` items, and then all that is yet to be accepted.
   Queue items;

@@ -6,6 +6,7 @@
 #include "language/lowering/lowering.h"
 #include "language/lowering/parameters.h"
 #include "language/lowering/settings.h"
+#include "language/lowering/transport.h"
 
 #include "language/syntax/diagnostics.h"
 
@@ -101,6 +102,7 @@ class Declarations {
     }
     connect_shared_queues(program_);
     for (QueuePair& pair : program_.queue_pairs) {
+      check_transport(program_, pair, globals_.find(pair.name.substr(0, pair.name.find('[')))->where);
       if (pair.any_arrival && pair.placement != Placement::kAny) {
         pair.any_arrival = false;
         if (program_.variant.defines.contains("fabric.arrival")) {

@@ -75,6 +75,7 @@ constexpr int64_t usual_unplaced(const QueuePair& pair) {
   return pair.frees_on_ack ? pair.depth : std::max<int64_t>(pair.depth, 4) + 1;
 }
 
+constexpr int64_t usual_rnr(const QueuePair& pair) { return pair.transport == Transport::kSrd ? 1 : 0; }
 constexpr int64_t usual_arrival(const QueuePair& pair) { return pair.placement == Placement::kAny ? 1 : 0; }
 
 // clang-format off
@@ -89,6 +90,7 @@ inline constexpr std::array kFabricSettings = {
 
 inline constexpr std::array kQueuePairSettings = {
     Pair{.name = "path", .field = kField<&QueuePair::path_number>},
+    Pair{.name = "transport", .field = kField<&QueuePair::transport>, .kind = Pair::kChoice, .choices = {"rc", "srd", "uc", "ud"}, .reported = false},
     Pair{.name = "reliable", .field = kField<&QueuePair::reliable>, .kind = Pair::kFlag},
     Pair{.name = "depth", .field = kField<&QueuePair::depth>, .fallback = 4, .low = 1, .high = limits::kDepth},
     Pair{.name = "when_full", .field = kField<&QueuePair::overflows>, .kind = Pair::kChoice, .choices = {"wait", "overflow"}},
@@ -104,7 +106,7 @@ inline constexpr std::array kQueuePairSettings = {
          "with `atomics = ordered`, an atomic runs before later requests"}},
     Pair{.name = "signaled", .field = kField<&QueuePair::signaled>, .kind = Pair::kFlag, .fallback = 1, .reported = false},
     Pair{.name = "reuse", .field = kField<&QueuePair::reuses>, .kind = Pair::kChoice, .choices = {"fresh", "same"}, .reported = false},
-    Pair{.name = "rnr", .field = kField<&QueuePair::rnr_fails>, .kind = Pair::kChoice, .choices = {"wait", "fail"}, .weaker = {Weaker::kNotices, "fail"}},
+    Pair{.name = "rnr", .field = kField<&QueuePair::rnr_fails>, .kind = Pair::kChoice, .derived_fallback = usual_rnr, .choices = {"wait", "fail"}, .weaker = {Weaker::kNotices, "fail"}},
     Pair{.name = "receives", .field = kField<&QueuePair::receives>, .kind = Pair::kNames, .reported = false},
     Pair{.name = "completions", .field = kField<&QueuePair::completions>, .kind = Pair::kNames, .reported = false},
 };

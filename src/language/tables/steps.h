@@ -31,6 +31,10 @@ enum class StepKind : uint8_t {
   kGetDenial,    // The requester learns of that.
   kDrain,        // One word leaves an adapter's device queue.
   kNoReceive,    // Under `rnr = fail`, a notice finds no receive, and its requester goes into error.
+  kPieceAtRequester,  // Under `srd`: a source word is fetched, or a result is returned.
+  kPieceAtResponder,  // A word, a notice or a read arrives, or a word is sampled.
+  kRepeatWord,
+  kCompleteAny,  // Step::which is the last piece of the request.
 };
 
 struct StepRow {
@@ -47,7 +51,8 @@ struct StepRow {
     kUnexecuted,
     kStalePacket,
     kAnyPacket,
-    kWrongKey
+    kWrongKey,
+    kPiece,
   };
 
   std::string_view name;  // In trace files.
@@ -87,7 +92,7 @@ constexpr StepRow step_row(StepKind kind) {
   switch (kind) {
     case kThread: return {.name = "thread", .actor = kAThread, .has_choices = true};
     case kCommitStore: return {.name = "commit_store", .actor = kAThread, .has_choices = true, .words = {0, Access::kOperand},
-        .enables = kTimeOuts | of(kStoreRoom, kStoresCommitted, kPostsSent, kTurnToPost, kCompletion, kAnswer, kFetch, kTransmit),
+        .enables = kTimeOuts | of(kStoreRoom, kStoresCommitted, kPostsSent, kTurnToPost, kCompletion, kAccept, kAnswer, kFetch, kTransmit),
         .disables = of(),
         .told_of_word = "makes visible its store of {word}| = {value}"};
     case kFetch: return {.name = "fetch", .subject = kNextToSend, .has_choices = true,
@@ -151,6 +156,12 @@ constexpr StepRow step_row(StepKind kind) {
     case kGetDenial: return time_out("get_denial", false, of(), "gets ACCESS for {request} on {qp}");
     case kDrain: return {.name = "drain", .actor = kAdapter, .has_choices = true, .words = {0, Access::kTarget | Access::kResult},
         .enables = of(kSample), .disables = of(), .told_of_word = "makes {word}| = {value} visible in device memory"};
+    case kPieceAtRequester: return {.name = "piece_at_requester", .subject = kPiece, .has_choices = true, .words = {Access::kSource, Access::kResult}};
+    case kPieceAtResponder: return {.name = "piece_at_responder", .actor = kPeer, .subject = kPiece, .has_choices = true, .words = {Access::kSampled, 0}};
+    case kRepeatWord: return {.name = "repeat_word", .actor = kPeer, .subject = kPiece, .has_choices = true, .is_fault = true, .words = kNoWords,
+        .told_of_word = "accepts {request} of {word} on {qp} again"};
+    case kCompleteAny: return {.name = "complete_any", .subject = kPiece, .has_choices = true, .words = kNoWords,
+        .told = "gets the acknowledgement of {request} on {qp}"};
   }
   return {};
 }
@@ -167,10 +178,17 @@ constexpr bool is_of_end(StepKind kind) {
 // In what they enable and disable, the rows name some rare steps by the usual one that they resemble.
 constexpr StepKind as_named_in_rows(StepKind kind) {
   using enum StepKind;
-  return kind == kAcceptStale || kind == kDeny ? kAccept
-         : kind == kLoseStale                  ? kVanish
-         : kind == kGetDenial                  ? kTimeOut
-                                               : kind;
+  // clang-format off
+  switch (kind) {
+    case kAcceptStale: case kDeny: case kPieceAtResponder: return kAccept;
+    case kLoseStale: return kVanish;
+    case kGetDenial: return kTimeOut;
+    case kPieceAtRequester: return kFetch;
+    case kRepeatWord: return kOvertake;
+    case kCompleteAny: return kAcknowledge;
+    default: return kind;
+  }
+  // clang-format on
 }
 constexpr bool is_time_out(StepKind kind) { return (kTimeOuts & of(kind)) != 0; }
 

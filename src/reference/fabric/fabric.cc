@@ -20,7 +20,7 @@ constexpr uint64_t kMaxChoices = uint64_t{1} << 24;
 // An end that has no step of any kind.
 bool idle(const EndState& end) {
   return end.requests.empty() && end.in_flight.empty() && end.placement.empty() && end.unexecuted.empty() &&
-         end.stale.empty();
+         end.stale.empty() && end.pieces.empty();
 }
 
 // No Step::which of this kind, actor and request is enabled from here up.
@@ -49,6 +49,9 @@ uint32_t which_limit(const State& state, Step step) {
   }
   if (kSteps[step.kind].subject == StepRow::kWrongKey) {
     return 2;
+  }
+  if (kSteps[step.kind].subject == StepRow::kPiece) {
+    return end.pieces.size();
   }
   const uint32_t request = rules::request_of(state, step);
   return request < end.requests.size() ? std::max<size_t>(end.requests[request].data.size(), 1) : 0;
@@ -188,7 +191,8 @@ bool Fabric::enabled(const State& state, Step step) const {
     case StepKind::kAcknowledge:
       return rules::can_acknowledge(state.ends[actor], which);
     case StepKind::kVanish:
-      return state.ends[actor].error && !state.ends[actor].in_flight.empty();
+      return state.ends[actor].error &&
+             !(state.ends[actor].in_flight.empty() && state.ends[actor].pieces.empty());
     case StepKind::kTimeOut:
     case StepKind::kTimeOutByLoss:
     case StepKind::kTimeOutByLinkFailure:
@@ -217,6 +221,11 @@ bool Fabric::enabled(const State& state, Step step) const {
       return rules::denied_by(program_, state, step).queue != rules::Denied::kNothing;
     case StepKind::kGetDenial:
       return rules::can_get_denial(state.ends[actor]);
+    case StepKind::kPieceAtRequester:
+    case StepKind::kPieceAtResponder:
+    case StepKind::kRepeatWord:
+    case StepKind::kCompleteAny:
+      return rules::piece_wait(*this, state, step) == Wait::kNot;
   }
   return false;
 }
@@ -234,7 +243,7 @@ Outcome Fabric::apply(State& state, Step step, Observer* observer) const {
     case StepKind::kPlace: rules::place(move, actor, which); break;
     case StepKind::kSample: rules::sample(move, actor, request, which); break;
     case StepKind::kAcknowledge: rules::acknowledge(move, actor, which); break;
-    case StepKind::kVanish: state.ends[actor].in_flight.clear(); break;
+    case StepKind::kVanish: state.ends[actor].in_flight.clear(); state.ends[actor].pieces.clear(); break;
     case StepKind::kTimeOut:
     case StepKind::kTimeOutByLoss:
     case StepKind::kTimeOutByLinkFailure:
@@ -249,6 +258,8 @@ Outcome Fabric::apply(State& state, Step step, Observer* observer) const {
     case StepKind::kOvertake: rules::overtake(move, actor, which); break;
     case StepKind::kNoReceive: rules::refuse_notice(move, actor); break;
     case StepKind::kAnswer: state.ends[actor].answered = rules::answerable(state.ends[actor]); break;
+    case StepKind::kPieceAtRequester: case StepKind::kPieceAtResponder: case StepKind::kRepeatWord: case StepKind::kCompleteAny:
+      rules::move_piece(move, step); break;
     case StepKind::kDeny: rules::deny(move, step); break;
     case StepKind::kGetDenial: rules::go_into_error(move, actor, Status::kAccess); break;
   }

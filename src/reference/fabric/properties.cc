@@ -143,6 +143,11 @@ void Fabric::observe(const State& state, Observer& observer) const {
   }
   for (EndId end = 0; end < program_.ends(); ++end) {
     observe_accept(state, end, observer);
+    for (uint32_t piece = 0; piece < state.ends[end].pieces.size(); ++piece) {
+      for (const StepKind kind : {StepKind::kPieceAtResponder, StepKind::kRepeatWord}) {
+        observe_wait(program_, end, rules::piece_wait(*this, state, {kind, end, piece}), observer);
+      }
+    }
     for (uint32_t index = 0; index < state.ends[end].stale.size(); ++index) {
       observe_wait(program_, end, rules::stale_wait(*this, state, end, index), observer);
     }

@@ -49,7 +49,7 @@ void flush_receives(Move& move, EndId end) {
 // The refusal acknowledges all before it, so the notice must be the oldest request's.
 bool can_refuse_notice(const Program& program, const State& state, EndId requester) {
   const EndState& end = state.ends[requester];
-  if (!program.queue_pair_of(requester).rnr_fails || end.requests.empty() ||
+  if (!program.queue_pair_of(requester).rnr_fails || end.requests.empty() || end.in_flight.empty() ||
       is_refused(program, state, requester) ||
       end.requests.front().accepted == end.requests.front().transmitted || !end.in_flight.front().notice) {
     return false;

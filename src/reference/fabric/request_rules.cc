@@ -293,6 +293,9 @@ Wait place_wait(const Program& program, const State& state, EndId end, uint32_t 
   if (item >= queue.size()) {
     return Wait::kForOthers;
   }
+  if (queue_pair.is_srd()) {
+    return can_place_unordered(queue, item) ? Wait::kNot : Wait::kForOthers;
+  }
   const auto can_pass = [&](const Pending& earlier) {
     return queue[item].kind == Pending::kWord &&
            (earlier.kind == Pending::kWord || (earlier.kind == Pending::kNotice && queue_pair.any_arrival)) &&
@@ -334,6 +337,9 @@ void place(Move& move, EndId end, uint32_t item) {
 void note_departure(State& state, EndId end, uint32_t item) {
   for (Request& request : state.ends[peer_of(end)].requests) {
     request.ahead -= item < request.ahead ? 1 : 0;
+  }
+  for (Piece& piece : state.ends[peer_of(end)].pieces) {
+    piece.ahead -= item < piece.ahead ? 1 : 0;
   }
   for (Unexecuted& atomic : state.ends[peer_of(end)].unexecuted) {
     atomic.ahead -= item < atomic.ahead ? 1 : 0;

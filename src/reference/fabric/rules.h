@@ -129,6 +129,14 @@ Denied denied_by(const Program& program, const State& state, Step deny);
 void deny(Move& move, Step step);
 bool can_get_denial(const EndState& end);
 
+// Takes the end's newest request apart.
+void make_pieces(EndState& end);
+// The first piece of the request that this one belongs to.
+uint32_t first_piece(const EndState& end, uint32_t piece);
+Wait piece_wait(const Fabric& fabric, const State& state, Step step);
+void move_piece(Move& move, Step step);
+bool can_place_unordered(const std::vector<Pending>& queue, uint32_t item);
+
 // Makes the shared completion queues agree with what their ends hold after a step.
 void update_completion_queues(Move& move);
 

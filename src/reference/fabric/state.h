@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "language/program.h"
+#include "language/tables/stages.h"
 
 namespace ringcheck {
 
@@ -78,6 +79,7 @@ struct Pending {
   uint32_t address = 0;
   int64_t value = 0;
   bool strict = false;
+  uint32_t words = 0;  // Under `srd`, a notice waits only for this many words from `address`.
   bool operator==(const Pending&) const = default;
 };
 
@@ -106,6 +108,17 @@ struct Loan {
   bool operator==(const Loan&) const = default;
 };
 
+// Under `srd`: one word or notice of a request. What its stage does not need is 0.
+struct Piece {
+  PieceStage stage = PieceStage::kDone;
+  bool last = true;  // Of its request.
+  uint32_t remote = 0;
+  uint32_t local = 0;
+  int64_t value = 0;
+  uint32_t ahead = 0;  // An unsampled word waits for this many items of the peer's placement queue.
+  bool operator==(const Piece&) const = default;
+};
+
 struct EndState {
   bool error = false;
   // As a requester. The send queue is `completions`, then `unsignaled` places, then `requests`.
@@ -125,6 +138,7 @@ struct EndState {
   uint32_t answered = 0;      // So many of its oldest reads, atomics and flushes no longer hold up a fence.
   std::vector<Loan> loans;    // One for each place that is taken in the send queue, if the end lends.
   bool denied = false;        // Its peer has denied the oldest request that is not wholly served.
+  std::vector<Piece> pieces;  // Under `srd`, in place of packets: those of `requests`, or late ones.
   bool operator==(const EndState&) const = default;
 };
 

@@ -11,11 +11,14 @@
 namespace ringcheck::rules {
 namespace {
 
-void join_send_queue(EndState& end, Request request) {
+void join_send_queue(const QueuePair& queue_pair, EndState& end, Request request) {
   if (end.error) {
     complete(end, Status::kFlushed, request.id);
   } else {
     end.requests.push_back(std::move(request));
+    if (queue_pair.is_srd()) {
+      make_pieces(end);
+    }
   }
 }
 
@@ -260,7 +263,7 @@ class ThreadRun {
       end.loans.push_back({request.local, at.post.local.array == kNone ? 0 : at.post.words});
     }
     if (self_.stores.empty()) {
-      return join_send_queue(end, std::move(request));
+      return join_send_queue(move_.program.queue_pair_of(id), end, std::move(request));
     }
     fence_stores();
     self_.posts.push_back({static_cast<uint32_t>(self_.stores.size()), self_.pc, id, std::move(request)});
@@ -345,7 +348,7 @@ bool holds(const Program& program, const State& state, uint32_t thread, EndId en
     case Condition::kCompletion: return !ends[end].completions.empty();
     case Condition::kNotice: return !ends[end].notices.empty();
     case Condition::kInError: return ends[end].error;
-    case Condition::kIsDrained: return ends[end].error && ends[end].in_flight.empty() && ends[end].stale.empty() && ends[end].unexecuted.empty() && ends[peer_of(end)].placement.empty();
+    case Condition::kIsDrained: return ends[end].error && ends[end].in_flight.empty() && ends[end].stale.empty() && ends[end].pieces.empty() && ends[end].unexecuted.empty() && ends[peer_of(end)].placement.empty();
     case Condition::kRevoked: {
       const Instruction& at = program.threads[thread].code[self.pc];
       return at.code != Code::kFinishRevoke || !has_unplaced_words(program, state, at.number);
@@ -414,7 +417,7 @@ void commit_store(Move& move, uint32_t thread, uint32_t store) {
   while (!self.posts.empty() && self.posts.front().ahead == 0) {
     BufferedPost post = take_oldest(self.posts);
     --move.state.ends[post.end].buffered;
-    join_send_queue(move.state.ends[post.end], std::move(post.request));
+    join_send_queue(move.program.queue_pair_of(post.end), move.state.ends[post.end], std::move(post.request));
     update_completion_queues(move);
   }
 }

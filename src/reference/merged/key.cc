@@ -80,6 +80,10 @@ class KeyWriter {
       put(state_.ends[end].error, state_.ends[end].rejoining, state_.ends[end].severed,
           state_.ends[end].denied);
       put_stale(state_.ends[end]);
+      put(state_.ends[end].pieces.size());
+      for (const Piece& piece : state_.ends[end].pieces) {
+        put(piece.stage, piece.last, piece.remote, piece.local, piece.value, piece.ahead);
+      }
       put_all(state_.ends[end].notices);
       put(state_.ends[end].loans.size());
       for (const Loan& loan : state_.ends[end].loans) {
@@ -160,7 +164,7 @@ class KeyWriter {
           request.data[0].stage == Datum::kAwaited) {
         put(kExecute);
       }
-      if (is_plain(plan_, fabric_, id, request)) {
+      if (is_plain(plan_, fabric_, id, request) || plan_.program.queue_pair_of(id).is_srd()) {
         put(kNothing);
       } else if (is_flush(request.verb) && request.data[0].stage == Datum::kAwaited) {
         put(kFlush, request.ahead);
@@ -198,8 +202,8 @@ class KeyWriter {
     const bool dead = packets_are_dead(plan_, state_, id);
     std::vector<KeyItem> items;
     for (const Pending& pending : state_.ends[peer_of(id)].placement) {
-      items.push_back(
-          {static_cast<KeyItem::Kind>(pending.kind), pending.last, pending.address, pending.value});
+      items.push_back({static_cast<KeyItem::Kind>(pending.kind), pending.last, pending.address, pending.value,
+                       pending.words});
       items.back().strict = pending.strict;
     }
     put(items.size());

@@ -32,7 +32,11 @@ constexpr std::array kOrderOnAnEnd = {ActionKind::kFetch,
                                       ActionKind::kAcceptStale,
                                       ActionKind::kLoseStale,
                                       ActionKind::kDeny,
-                                      ActionKind::kGetDenial};
+                                      ActionKind::kGetDenial,
+                                      ActionKind::kPieceAtRequester,
+                                      ActionKind::kPieceAtResponder,
+                                      ActionKind::kRepeatWord,
+                                      ActionKind::kCompleteAny};
 static_assert(std::ranges::all_of(kActions, [](ActionKind kind) {
   return std::ranges::count(kOrderOnAnEnd, kind) == (is_of_end(kActions[kind].step) ? 1 : 0);
 }));
@@ -51,7 +55,8 @@ class MergedSteps {
     for (EndId end = 0; end < state_.ends.size(); ++end) {
       const EndState& requester = state_.ends[end];
       if (!requester.requests.empty() || !requester.in_flight.empty() || !requester.stale.empty() ||
-          !requester.unexecuted.empty() || !state_.ends[peer_of(end)].placement.empty()) {
+          !requester.pieces.empty() || !requester.unexecuted.empty() ||
+          !state_.ends[peer_of(end)].placement.empty()) {
         std::ranges::for_each(kOrderOnAnEnd, [&](ActionKind kind) { list(kind, end); });
       }
     }
@@ -77,7 +82,7 @@ class MergedSteps {
       case ActionKind::kFetch: return list_fetches(actor);
       case ActionKind::kAccept: return offer_if(offers_accept(actor), [&](StepBuilder& run) { return run.accept(actor); });
       case ActionKind::kAtomic: return offer_if(!state_.ends[actor].in_flight.empty(), [&](StepBuilder& run) { return run_atomic(run, actor); });
-      case ActionKind::kPlace: return plan_.directions[actor].word_places == 0 ? list_placements(actor) : list_unordered_placements(actor);
+      case ActionKind::kPlace: return plan_.directions[actor].word_places == 0 && !plan_.program.queue_pair_of(actor).is_srd() ? list_placements(actor) : list_unordered_placements(actor);
       case ActionKind::kSample: return list_samples(actor);
       case ActionKind::kAcknowledge:
         return offer_if(offers_acknowledge(actor), [&](StepBuilder& run) { return run.acknowledge(actor); });
@@ -90,6 +95,8 @@ class MergedSteps {
       case ActionKind::kAcceptStale: return list_choices(kind, literal, state_.ends[actor].stale.size());
       case ActionKind::kDeny: return list_choices(kind, literal, plan_.program.regions.empty() ? 0 : 2);
       case ActionKind::kLoseStale: case ActionKind::kGetDenial: return offer_if(fabric_.enabled(state_, literal), take);
+      case ActionKind::kPieceAtRequester: case ActionKind::kPieceAtResponder: case ActionKind::kRepeatWord: case ActionKind::kCompleteAny:
+        return offer_each(kind, actor, start_);
       case ActionKind::kExecute: return list_executions(actor);
       case ActionKind::kNoReceive: return offer_if(fabric_.enabled(state_, literal), take);
       case ActionKind::kOvertake: return list_overtakes(actor);
@@ -339,7 +346,7 @@ class MergedSteps {
     uint32_t choice = 1;
     for (uint32_t item = 0; item < items; ++item) {
       if (fabric_.enabled(state_, {StepKind::kPlace, peer_of(end), item})) {
-        place(item == 0 ? 0 : choice++, start_, item);
+        place(item == 0 || plan_.program.queue_pair_of(end).is_srd() ? item : choice++, start_, item);
       }
     }
     if (!lazy(end)) {

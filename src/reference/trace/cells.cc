@@ -155,6 +155,13 @@ std::vector<Cell> Cells::show_end(EndId id, const State& state) const {
                                    : std::string(name_of(packet.verb));
   };
   add("in flight", numbers.in_flight, end.in_flight, show_packet);
+  if (fabric_.program().queue_pair_of(id).is_srd()) {
+    add("pieces", numbers.pieces, end.pieces, [](const Piece& piece) {
+      constexpr std::array kStages = {"unfetched", "in flight",        "arrived", "in flight", "unsampled",
+                                      "sampled",   "notice in flight", "done",    "refused"};
+      return kStages[static_cast<size_t>(piece.stage)];
+    });
+  }
   if (resets_) {
     add("stale", numbers.stale, end.stale, show_packet);
   }

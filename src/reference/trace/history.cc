@@ -24,7 +24,8 @@ uint32_t History::concerned(const State& before, Step step) const {
   // clang-format off
   switch (kSteps[step.kind].subject) {
     case StepRow::kNoRequest: return kNone;
-    case StepRow::kOldestPacket: return ends_[step.actor].in_flight.front();
+    case StepRow::kOldestPacket: return (ends_[step.actor].pieces.empty() ? ends_[step.actor].in_flight : ends_[step.actor].pieces).front();
+    case StepRow::kPiece: return ends_[step.actor].pieces[step.which];
     case StepRow::kAnyPacket: return ends_[step.actor].in_flight[step.which];
     case StepRow::kItem: return ends_[step.actor].placement[step.which];
     case StepRow::kUnexecuted: return ends_[step.actor].unexecuted[step.which];
@@ -81,7 +82,8 @@ void History::post(const State& before, uint32_t thread, uint32_t index) {
   const bool deferred = is_atomic(verb) && !fabric_.program().queue_pair_of(end).ordered_atomics;
   progress_.push_back({.packets = is_write(verb) ? size : 1,
                        .to_sample = is_sampled(verb) || deferred ? size : 0,
-                       .payload = payload});
+                       .payload = payload,
+                       .pieces = size + (is_write(verb) && at.post.notice != kNone ? 1 : 0)});
   buffered_[thread].push_back(stories_.size());
 }
 
@@ -89,7 +91,11 @@ void History::post(const State& before, uint32_t thread, uint32_t index) {
 void History::send_posts(const State& before, size_t left, uint32_t index, Event& event) {
   for (std::vector<uint32_t>& posts = buffered_[event.step.actor]; posts.size() > left;) {
     const EndId end = story(posts.front()).end;
-    ends_[end].requests.push_back(take_oldest(posts));
+    const uint32_t number = take_oldest(posts);
+    ends_[end].requests.push_back(number);
+    if (fabric_.program().queue_pair_of(end).is_srd() && !before.ends[end].error) {
+      ends_[end].pieces.insert(ends_[end].pieces.end(), progress_[number - 1].pieces, number);
+    }
     if (before.ends[end].error) {
       fail_all(end, index, event);
     }
@@ -185,7 +191,13 @@ void History::follow_end(const State& before, const State& after, uint32_t index
       break;
     case StepKind::kNoReceive:
       std::ranges::unique_copy(std::exchange(end.in_flight, {}), std::back_inserter(event.lost));
+      std::ranges::unique_copy(std::exchange(end.pieces, {}), std::back_inserter(event.lost));
       return fail_all(id, index, event);
+    case StepKind::kPieceAtRequester:
+    case StepKind::kPieceAtResponder:
+    case StepKind::kRepeatWord:
+    case StepKind::kCompleteAny:
+      return follow_piece(before, after, index, event);
     case StepKind::kDeny:
       return fail_all(peer_of(id), index, event);
     case StepKind::kGetDenial:
@@ -249,6 +261,31 @@ void History::follow_device_queues(const State& before, const State& after, Even
   }
 }
 
+void History::follow_piece(const State& before, const State& after, uint32_t index, Event& event) {
+  const EndId id = event.step.actor;
+  const uint32_t number = event.request;
+  const PieceStage stage = before.ends[id].pieces[event.step.which].stage;
+  Progress& progress = progress_[number - 1];
+  if (event.step.kind == StepKind::kCompleteAny) {
+    std::erase(ends_[id].pieces, number);
+    std::erase(ends_[id].requests, number);
+    ends_[id].completions.push_back(number);
+    stories_[number - 1].fate = Fate::kAcknowledged;
+    if (stage == PieceStage::kRefused) {
+      stories_[number - 1].failed = index;
+      event.failed.push_back(number);
+    }
+    return;
+  }
+  const bool is_raised = after.ends[peer_of(id)].placement.size() > before.ends[peer_of(id)].placement.size();
+  if (stage == PieceStage::kWord || stage == PieceStage::kRead ||
+      (is_send(story(number).verb) && is_raised)) {
+    ++(event.late ? progress.accepted_late : progress.accepted);
+  }
+  progress.sampled += stage == PieceStage::kUnsampled ? 1 : 0;
+  follow_arrival(after, id, number);
+}
+
 void History::follow_kill(uint32_t index, Event& event) {
   for (const EndId end : fabric_.adapters()[event.step.actor].unreliable_ends) {
     fail_all(end, index, event);
@@ -288,6 +325,7 @@ Fate History::fate_of(uint32_t number, const State& last) const {
   const bool may_arrive =
       !last.ends[peer_of(end)].error && std::ranges::count(ends_[end].in_flight, number) +
                                                 std::ranges::count(ends_[end].stale, number) +
+                                                std::ranges::count(ends_[end].pieces, number) +
                                                 std::ranges::count(ends_[end].unexecuted, number) >
                                             0;
   return may_arrive ? Fate::kStillInFlight : Fate::kNeverRan;

@@ -21,6 +21,7 @@ class History {
     std::vector<uint32_t> notices;
     std::vector<uint32_t> unexecuted;
     std::vector<uint32_t> stale;
+    std::vector<uint32_t> pieces;
     bool operator==(const EndNumbers&) const = default;
   };
 
@@ -53,6 +54,7 @@ class History {
     bool ran_late = false;
     uint32_t placed = 0;
     std::string payload;
+    uint32_t pieces = 0;  // Under `srd`.
   };
 
   uint32_t concerned(const State& before, Step step) const;
@@ -63,6 +65,7 @@ class History {
   void follow_reset(const State& before, const State& after, EndId id, uint32_t index, Event& event);
   void follow_arrival(const State& after, EndId id, uint32_t number);
   void follow_device_queues(const State& before, const State& after, Event& event);
+  void follow_piece(const State& before, const State& after, uint32_t index, Event& event);
   void follow_kill(uint32_t index, Event& event);
   void fail_all(EndId end, uint32_t index, Event& event);
   Fate fate_of(uint32_t number, const State& last) const;

@@ -80,6 +80,35 @@ Subject arriving(const State& before, EndId end, const Packet& packet, bool runs
   return subject;
 }
 
+// A piece's step is told like the one that it stands for on a reliable connection.
+StepKind told_as(const State& before, Step step) {
+  if (step.kind != StepKind::kPieceAtRequester && step.kind != StepKind::kPieceAtResponder) {
+    return step.kind;
+  }
+  const PieceStage stage = before.ends[step.actor].pieces[step.which].stage;
+  return stage == PieceStage::kUnfetched   ? StepKind::kFetch
+         : stage == PieceStage::kResult    ? StepKind::kAcknowledge
+         : stage == PieceStage::kUnsampled ? StepKind::kSample
+                                           : StepKind::kAccept;
+}
+
+Subject subject_of_piece(const Program& program, const State& before, Step step) {
+  const Piece& piece = before.ends[step.actor].pieces[step.which];
+  if (step.kind == StepKind::kCompleteAny) {
+    return {.verb = "request", .remark = piece.stage == PieceStage::kRefused ? ": it found no receive" : ""};
+  }
+  // clang-format off
+  switch (piece.stage) {
+    case PieceStage::kUnfetched: return {"write_from", piece.local, before.memory[piece.local]};
+    case PieceStage::kRead: return {"read"};
+    case PieceStage::kUnsampled: return {"read", piece.remote, before.memory[piece.remote]};
+    case PieceStage::kResult: return {"read", piece.local, piece.value};
+    case PieceStage::kNotice: return {.verb = "notice", .remark = rules::receive_wait(program, before, peer_of(step.actor)) == rules::Wait::kNot ? "" : ", but drops it for want of a receive"};
+    default: return {"write", piece.remote, piece.value};
+  }
+  // clang-format on
+}
+
 Subject subject_of(const Fabric& fabric, const State& before, Step step) {
   const StepRow& row = kSteps[step.kind];
   if (step.kind == StepKind::kCommitStore) {
@@ -104,6 +133,9 @@ Subject subject_of(const Fabric& fabric, const State& before, Step step) {
                ? arriving(before, step.actor, before.ends[step.actor].in_flight.front(),
                           fabric.program().queue_pair_of(step.actor).ordered_atomics)
                : Subject();
+  }
+  if (row.subject == StepRow::kPiece) {
+    return subject_of_piece(fabric.program(), before, step);
   }
   if (step.kind == StepKind::kDeny) {
     return {name_of(rules::denied_by(fabric.program(), before, step).verb)};
@@ -197,7 +229,8 @@ StepWords words_for(const Fabric& fabric, const State& before, Step step, const 
   if (step.kind == StepKind::kTimeOut && !before.ends[peer_of(step.actor)].error) {
     return {fill("times out on {qp}"), ", because only one end has been reset"};
   }
-  const std::string_view told = word.empty() ? kSteps[step.kind].told : kSteps[step.kind].told_of_word;
+  const std::string_view told =
+      word.empty() ? kSteps[told_as(before, step)].told : kSteps[told_as(before, step)].told_of_word;
   const size_t bar = told.find('|');
   return {fill(told.substr(0, bar)), (bar == told.npos ? "" : fill(told.substr(bar + 1))) + subject.remark};
 }

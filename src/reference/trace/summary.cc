@@ -115,6 +115,9 @@ std::string Summary::why_failed(const Narration& narration, uint32_t number) con
   if (step.kind == StepKind::kNoReceive) {
     return fmt::format("a notice on {} found no receive, with rnr = fail", queue_pair);
   }
+  if (step.kind == StepKind::kCompleteAny) {
+    return "with transport = srd, a missing receive fails that request alone";
+  }
   if (story.failed == story.posted || step.kind == StepKind::kCommitStore) {
     return queue_pair + " was already in error";
   }

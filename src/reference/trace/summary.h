@@ -32,6 +32,8 @@ class Summary {
   enum class Hazard : uint8_t {
     kStale,
     kDenied,
+    kRepeated,
+    kOutOfOrder,
     kRanTwice,
     kLandedOnNewer,
     kLostWithAdapter,
@@ -79,6 +81,7 @@ class Summary {
 
   void watch_run(const State& before, const Packet& packet, uint32_t number, uint32_t index);
   void watch_stale(const State& before, const Event& event, uint32_t index);
+  void watch_srd(const State& before, const Event& event, uint32_t index);
   void watch_passing(const Event& event, uint32_t index);
   void watch_thread(const State& before, const Event& event, uint32_t index, int64_t result);
   void watch_post(const State& before, const Event& event);

@@ -71,6 +71,9 @@ void Summary::watch(const State& before, const Event& event, uint32_t index, con
                            adapter_name(fabric_, step.actor))};
   }
   watch_passing(event, index);
+  if (is_of_end(step.kind) && fabric_.program().queue_pair_of(step.actor).is_srd()) {
+    watch_srd(before, event, index);
+  }
   for (const Event::Write& write : event.writes) {
     watch_write(event, index, write);
   }
@@ -81,6 +84,34 @@ void Summary::watch_run(const State& before, const Packet& packet, uint32_t numb
   facts_[number].notifies = packet.notice.has_value();
   if (is_atomic(packet.verb) && rules::update_of(packet, before.memory[packet.address])) {
     words_[packet.address].awaited[number] = std::nullopt;
+  }
+}
+
+void Summary::watch_srd(const State& before, const Event& event, uint32_t index) {
+  const Step step = event.step;
+  const History::EndNumbers& left = history_.numbers(step.actor);
+  const auto tell_passing = [&](std::string_view did, uint32_t earlier) {
+    if (earlier < event.request) {
+      found_[Hazard::kOutOfOrder] = {index, fmt::format("{} {} before {}: transport = srd keeps no order.",
+                                                        named(event.request), did, named(earlier))};
+    }
+  };
+  if (step.kind == StepKind::kRepeatWord) {
+    found_[Hazard::kRepeated] = {
+        index, fmt::format("A word of {} arrived twice, as a loss allows with transport = srd.",
+                           named(event.request))};
+  } else if (step.kind == StepKind::kCompleteAny && !left.requests.empty()) {
+    tell_passing("completed", left.requests.front());
+  } else if (step.kind == StepKind::kPlace && !left.placement.empty()) {
+    tell_passing("became visible", left.placement.front());
+  } else if (step.kind == StepKind::kPieceAtResponder) {
+    facts_[event.request].ran = std::min(facts_[event.request].ran, index);
+    for (uint32_t piece = 0; piece < step.which; ++piece) {
+      const PieceStage stage = before.ends[step.actor].pieces[piece].stage;
+      if (stage <= PieceStage::kWord || stage == PieceStage::kRead || stage == PieceStage::kNotice) {
+        tell_passing("arrived", left.pieces[piece]);
+      }
+    }
   }
 }
 

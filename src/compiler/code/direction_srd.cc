@@ -1,0 +1,192 @@
+// `transport = srd`. A request stays in the send queue, where a time-out finds it, but sends no items: its
+// pieces take the steps instead, each by itself.
+#include "compiler/code/direction_code.h"
+#include "compiler/code/memory_code.h"
+
+namespace ringcheck::compiler {
+namespace {
+
+Value code_of(PieceStage stage) { return static_cast<int64_t>(stage); }
+
+}  // namespace
+
+void DirectionCode::push_pieces(const Post& post, const PostOperands& operands) const {
+  for (uint32_t word = 0; !is_send(post.verb) && word < post.words; ++word) {
+    const bool reads = is_read(post.verb);
+    const PieceStage stage = is_inline(post.verb) ? PieceStage::kWord
+                             : reads              ? PieceStage::kRead
+                                                  : PieceStage::kUnfetched;
+    const int64_t remote = (reads ? state_.sampled : state_.targets).base(post.remote.array) + word;
+    Queue::Entry entry = {{Part::kKind, code_of(stage)},
+                          {Part::kLast, word + 1 == post.words && post.notice == kNone ? 1 : 0},
+                          {Part::kAddress, operands.remote + remote}};
+    if (is_inline(post.verb)) {
+      entry.emplace_back(Part::kValue, operands.values[word]);
+    } else {
+      entry.emplace_back(
+          Part::kLocal,
+          operands.local + ((reads ? state_.results : state_.sources).base(post.local.array) + word));
+    }
+    state_.pieces.push(code_, entry);
+  }
+  if (post.notice != kNone) {
+    state_.pieces.push(
+        code_,
+        {{Part::kKind, code_of(PieceStage::kNotice)}, {Part::kLast, 1}, {Part::kValue, operands.notice}});
+  }
+}
+
+void DirectionCode::set_piece(Value index, Value stage, Queue::Entry entry) const {
+  entry.insert(entry.end(), {{Part::kKind, stage}, {Part::kLast, piece(index, Part::kLast)}});
+  state_.pieces.replace(code_, index, entry);
+}
+
+// The last two say whether all before it in its request are words that have arrived, or need no more steps.
+Value DirectionCode::can_move(ActionKind kind, Value index, Value others_arrived, Value others_done) const {
+  using enum PieceStage;
+  if (kind == ActionKind::kPieceAtRequester) {
+    return !error() && (piece_is(index, kUnfetched) || piece_is(index, kResult));
+  }
+  if (kind == ActionKind::kCompleteAny) {
+    return !error() && piece(index, Part::kLast) && others_done &&
+           (piece_is(index, kArrived) || piece(index, Part::kKind) >= code_of(kDone));
+  }
+  const Value word =
+      !responder_error() && piece_is(index, kind == ActionKind::kRepeatWord ? kArrived : kWord);
+  const Value full = count_placing(Item::kWord) >= plan_.word_places;
+  code_.reach_if(word && full, codegen_.program.points.full(end_ / 2, Points::kPlacementQueue));
+  if (kind == ActionKind::kRepeatWord) {
+    return word && !full;
+  }
+  const Value notice = !responder_error() && piece_is(index, kNotice) && others_arrived;
+  const Value no_place = !pool_is_empty() && notices_fill_their_places();
+  code_.reach_if(notice && no_place, codegen_.program.points.full(end_ / 2, Points::kNoticeQueue));
+  const Value read = select(piece_is(index, kRead), piece(index, Part::kLast),
+                            piece_is(index, kUnsampled) && !piece(index, Part::kAhead));
+  return (word && !full) || (notice && (queue_pair_.rnr_fails || !(pool_is_empty() || no_place))) ||
+         (read && !error() && !responder_error());
+}
+
+void DirectionCode::move_at_requester(Value index) const {
+  const Value local = piece(index, Part::kLocal);
+  const auto fetch = [&] {
+    set_piece(index, code_of(PieceStage::kWord),
+              {{Part::kAddress, piece(index, Part::kAddress)},
+               {Part::kValue, local_memory().read(state_.sources, local)}});
+  };
+  code_.when(piece_is(index, PieceStage::kUnfetched), fetch, [&] {
+    codegen_.for_word(state_.results, local, [&](uint32_t array, Value word) {
+      write_word(codegen_, array, word,
+                 codegen_.fit(piece(index, Part::kValue), state_.pieces.range(Part::kValue),
+                              codegen_.program.arrays[array].type));
+    });
+    set_piece(index, code_of(PieceStage::kDone), {});
+  });
+}
+
+void DirectionCode::accept_word(Value index) const {
+  state_.items.push(code_, {{Part::kKind, state_.item_kinds.code(Item::kWord)},
+                            {Part::kLast, 1},
+                            {Part::kAddress, piece(index, Part::kAddress)},
+                            {Part::kValue, piece(index, Part::kValue)}});
+  state_.placing.add(code_, 1);
+  state_.pieces.set(code_, index, Part::kKind, code_of(PieceStage::kArrived));
+}
+
+void DirectionCode::accept_notice(Value first, Value index) const {
+  const Value refused = pool_is_empty() || notices_fill_their_places();
+  code_.when(!refused, [&] {
+    const Value words = queue_pair_.early_notice ? 0 : index - first;
+    state_.items.push(code_, {{Part::kKind, state_.item_kinds.code(Item::kNotice)},
+                              {Part::kLast, 1},
+                              {Part::kAddress, select(words, piece(first, Part::kAddress), 0)},
+                              {Part::kValue, piece(index, Part::kValue)},
+                              {Part::kExpected, words}});
+    state_.placing.add(code_, 1);
+    if (plan_.pool != kNone) {
+      codegen_.layout.receives[plan_.pool].add(code_, -1);
+    }
+  });
+  code_.for_range(first, index + 1, [&](Value each) {
+    set_piece(each, select(refused, code_of(PieceStage::kRefused), code_of(PieceStage::kDone)), {});
+  });
+}
+
+void DirectionCode::move_at_responder(Value first, Value index) const {
+  const Value stage = piece(index, Part::kKind);
+  const auto at = [&](PieceStage wanted, bool exists, const Emitter::Body& body) {
+    code_.when(exists ? stage == code_of(wanted) : 0, body);
+  };
+  at(PieceStage::kWord, state_.item_kinds.has(Item::kWord), [&] { accept_word(index); });
+  at(PieceStage::kNotice, state_.item_kinds.has(Item::kNotice), [&] { accept_notice(first, index); });
+  at(PieceStage::kRead, state_.sampled.size() != 0, [&] {
+    code_.for_range(first, index + 1, [&](Value each) {
+      state_.pieces.set(code_, each, Part::kKind, code_of(PieceStage::kUnsampled));
+      state_.pieces.set(code_, each, Part::kAhead, placing());
+    });
+  });
+  at(PieceStage::kUnsampled, state_.sampled.size() != 0, [&] {
+    set_piece(index, code_of(PieceStage::kResult),
+              {{Part::kLocal, piece(index, Part::kLocal)},
+               {Part::kValue, remote_memory().read(state_.sampled, piece(index, Part::kAddress))}});
+  });
+}
+
+void DirectionCode::complete_any(Value first, Value index, Value request) const {
+  const Value completion = state_.completions.size(code_);
+  complete(due(request, Part::kId));
+  state_.completions.set(code_, completion, Part::kKind, piece_is(index, PieceStage::kRefused));
+  state_.requests.remove(code_, request);
+  code_.for_range(first, index + 1, [&](Value) { state_.pieces.remove(code_, first); });
+}
+
+void DirectionCode::move_piece(ActionKind kind, Value choice) const {
+  const Cell passed = code_.cell(0);
+  const Cell request = code_.cell(0);
+  const Cell first = code_.cell(0);
+  const Cell arrived = code_.cell(1);
+  const Cell done = code_.cell(1);
+  code_.for_range(0, pieces(), [&](Value index) {
+    const Value can = can_move(kind, index, arrived.get(), done.get());
+    code_.when(can && passed.get() == choice, [&] {
+      if (kind == ActionKind::kPieceAtRequester) {
+        move_at_requester(index);
+      } else if (kind == ActionKind::kPieceAtResponder) {
+        move_at_responder(first.get(), index);
+      } else if (kind == ActionKind::kCompleteAny) {
+        complete_any(first.get(), index, request.get());
+      } else {
+        codegen_.layout.loss.add(code_, -1);
+        code_.reach(Points::kLoss);
+        accept_word(index);
+      }
+      code_.leave(wake_senders());
+    });
+    const Value last = piece(index, Part::kLast);
+    const Value has_arrived = piece_is(index, PieceStage::kArrived);
+    passed.set(passed.get() + can);
+    request.set(request.get() + last);
+    first.set(select(last, index + 1, first.get()));
+    arrived.set(last || (arrived.get() && has_arrived));
+    done.set(last ||
+             (done.get() && (has_arrived || piece(index, Part::kKind) >= code_of(PieceStage::kDone))));
+  });
+  code_.leave(kNoMoreChoices);
+}
+
+void DirectionCode::place_any(Value index) {
+  code_.leave_if(index >= placing(), kNoMoreChoices);
+  code_.when(item_is(index, Item::kNotice), [&] {
+    code_.for_range(0, index, [&](Value earlier) {
+      const Value offset = item(earlier, Part::kAddress) - item(index, Part::kAddress);
+      code_.leave_if(item_is(earlier, Item::kWord) && below(offset, item(index, Part::kExpected)),
+                     kTryNextChoice);
+    });
+    state_.notices.push(code_, {{Part::kValue, item(index, Part::kValue)}});
+    remove_item(index);
+    code_.leave(wake_receivers());
+  });
+  place_item(index);
+}
+
+}  // namespace ringcheck::compiler

@@ -1,0 +1,58 @@
+#include "language/lowering/transport.h"
+
+#include "language/syntax/diagnostics.h"
+
+namespace ringcheck::language {
+namespace {
+
+// Empty if `srd` can take the step.
+std::string_view unfit_for_srd(const Program& program, const Instruction& at) {
+  if (at.code != Code::kPost) {
+    return at.code == Code::kReset ? "for which 'reset' is not modelled" : "";
+  }
+  const Post& post = at.post;
+  const auto is = [&](ExprId option, int64_t value) {
+    return program.exprs[option].op == Op::kConst && program.exprs[option].value == value;
+  };
+  if (is_atomic(post.verb) || is_flush(post.verb)) {
+    return "which has no atomics and no flush";
+  }
+  if (!is(post.signaled, 1) || !is(post.fence, 0)) {
+    return "where every request is signaled and none is fenced";
+  }
+  if (post.region != kNone) {
+    return "for which regions are not modelled";
+  }
+  const auto is_device = [&](const WordRef& word) {
+    return word.array != kNone && program.arrays[word.array].device;
+  };
+  if (post.strict || is_device(post.local) || (is_read(post.verb) && is_device(post.remote))) {
+    return "for which device memory is modelled only as the target of a write that is not strict";
+  }
+  return program.ownership && post.local.array != kNone ? "for which 'ownership' is not modelled" : "";
+}
+
+}  // namespace
+
+void check_transport(const Program& program, QueuePair& pair, Location where) {
+  if (pair.transport == Transport::kRc) {
+    return;
+  }
+  if (!pair.is_srd()) {
+    refuse(where, "'{}' has an unreliable transport, but only rc and srd are modelled", pair.name);
+  }
+  pair.placement = Placement::kAny;
+  pair.any_arrival = true;
+  for (const Thread& thread : program.threads) {
+    for (const Instruction& at : thread.code) {
+      const bool uses = is_on_end(at.code) && std::ranges::any_of(at.pick.ids, [&](EndId end) {
+                          return &program.queue_pair_of(end) == &pair;
+                        });
+      if (const std::string_view why = uses ? unfit_for_srd(program, at) : ""; !why.empty()) {
+        refuse(at.where, "'{}' has transport = srd, {}", pair.name, why);
+      }
+    }
+  }
+}
+
+}  // namespace ringcheck::language

@@ -1,0 +1,166 @@
+// `transport = srd`. A request stays in the send queue, where a time-out finds it, but sends no packets: its
+// pieces take the steps instead, each by itself.
+#include <algorithm>
+#include <span>
+
+#include "reference/fabric/rules.h"
+
+namespace ringcheck::rules {
+namespace {
+
+using enum PieceStage;
+
+std::span<const Piece> request_around(const EndState& end, uint32_t piece) {
+  const auto last = std::find_if(end.pieces.begin() + piece, end.pieces.end(), std::mem_fn(&Piece::last));
+  return {end.pieces.begin() + first_piece(end, piece), last + 1};
+}
+
+Wait only_if(bool holds) { return holds ? Wait::kNot : Wait::kForOthers; }
+
+Wait word_room(const Fabric& fabric, const State& state, EndId id) {
+  const auto words = std::ranges::count(state.ends[peer_of(id)].placement, Pending::kWord, &Pending::kind);
+  return words < fabric.word_places(id) ? Wait::kNot : Wait::kForPlacementRoom;
+}
+
+Wait responder_wait(const Fabric& fabric, const State& state, EndId id, uint32_t index) {
+  const EndState& end = state.ends[id];
+  const Piece& piece = end.pieces[index];
+  const std::span<const Piece> request = request_around(end, index);
+  if (piece.stage == kWord) {
+    return word_room(fabric, state, id);
+  }
+  if (piece.stage == kNotice &&
+      std::ranges::count(request, kArrived, &Piece::stage) + 1 == std::ssize(request)) {
+    return fabric.program().queue_pair_of(id).rnr_fails ? Wait::kNot
+                                                        : receive_wait(fabric.program(), state, peer_of(id));
+  }
+  return only_if(!end.error &&
+                 (piece.stage == kRead ? piece.last : piece.stage == kUnsampled && piece.ahead == 0));
+}
+
+void accept_notice(Move& move, EndId id, uint32_t index) {
+  EndState& end = move.state.ends[id];
+  const uint32_t first = first_piece(end, index);
+  const Wait wait = receive_wait(move.program, move.state, peer_of(id));
+  if (wait == Wait::kNot) {
+    const uint32_t words = move.program.queue_pair_of(id).early_notice ? 0 : index - first;
+    take_receive(move, peer_of(id));
+    move.state.ends[peer_of(id)].placement.push_back({.kind = Pending::kNotice,
+                                                      .address = words == 0 ? 0 : end.pieces[first].remote,
+                                                      .value = end.pieces[index].value,
+                                                      .words = words});
+  } else if (wait == Wait::kForNoticeRoom) {
+    move.reach(move.program.points.full(id / 2, Points::kNoticeQueue));
+  }
+  for (uint32_t each = first; each <= index; ++each) {
+    end.pieces[each] = {wait == Wait::kNot ? kDone : kRefused, each == index};
+  }
+}
+
+void complete_request(Move& move, EndId id, uint32_t index) {
+  EndState& end = move.state.ends[id];
+  const auto request = end.requests.begin() + std::count_if(end.pieces.begin(), end.pieces.begin() + index,
+                                                            std::mem_fn(&Piece::last));
+  complete(end, end.pieces[index].stage == kRefused ? Status::kRnrExceeded : Status::kOk, request->id);
+  end.requests.erase(request);
+  end.pieces.erase(end.pieces.begin() + first_piece(end, index), end.pieces.begin() + index + 1);
+}
+
+}  // namespace
+
+void make_pieces(EndState& end) {
+  Request& request = end.requests.back();
+  request.transmitted = packets_of(request);
+  const PieceStage stage = is_inline(request.verb) ? kWord : is_read(request.verb) ? kRead : kUnfetched;
+  for (uint32_t word = 0; word < request.data.size(); ++word) {
+    end.pieces.push_back({stage, false, request.remote + word, stage == kWord ? 0 : request.local + word,
+                          request.data[word].value});
+  }
+  if (request.notice) {
+    end.pieces.push_back({.stage = kNotice, .value = *request.notice});
+  }
+  end.pieces.back().last = true;
+}
+
+uint32_t first_piece(const EndState& end, uint32_t piece) {
+  while (piece > 0 && !end.pieces[piece - 1].last) {
+    --piece;
+  }
+  return piece;
+}
+
+Wait piece_wait(const Fabric& fabric, const State& state, Step step) {
+  const EndState& end = state.ends[step.actor];
+  if (step.which >= end.pieces.size()) {
+    return Wait::kForOthers;
+  }
+  const Piece& piece = end.pieces[step.which];
+  if (step.kind == StepKind::kPieceAtRequester) {
+    return only_if(!end.error && (piece.stage == kUnfetched || piece.stage == kResult));
+  }
+  if (step.kind == StepKind::kCompleteAny) {
+    return only_if(!end.error && piece.last &&
+                   std::ranges::all_of(request_around(end, step.which), [](const Piece& each) {
+                     return each.stage == kArrived || each.stage >= kDone;
+                   }));
+  }
+  if (state.ends[peer_of(step.actor)].error) {
+    return Wait::kForOthers;
+  }
+  if (step.kind == StepKind::kPieceAtResponder) {
+    return responder_wait(fabric, state, step.actor, step.which);
+  }
+  const bool repeats =
+      piece.stage == kArrived && state.loss > 0 && !fabric.program().queue_pair_of(step.actor).reliable;
+  return repeats ? word_room(fabric, state, step.actor) : Wait::kForOthers;
+}
+
+void move_piece(Move& move, Step step) {
+  if (step.kind == StepKind::kCompleteAny) {
+    return complete_request(move, step.actor, step.which);
+  }
+  EndState& end = move.state.ends[step.actor];
+  Piece& piece = end.pieces[step.which];
+  std::vector<Pending>& placement = move.state.ends[peer_of(step.actor)].placement;
+  switch (piece.stage) {
+    case kUnfetched:
+      piece = {kWord, piece.last, piece.remote, 0, move.state.memory[piece.local]};
+      break;
+    case kArrived:
+      --move.state.loss;
+      move.reach(Points::kLoss);
+      [[fallthrough]];
+    case kWord:
+      placement.push_back({Pending::kWord, true, piece.remote, piece.value});
+      piece.stage = kArrived;
+      break;
+    case kRead:
+      for (uint32_t each = first_piece(end, step.which); each <= step.which; ++each) {
+        end.pieces[each].stage = kUnsampled;
+        end.pieces[each].ahead = placement.size();
+      }
+      break;
+    case kUnsampled:
+      piece = {kResult, piece.last, 0, piece.local, move.state.memory[piece.remote]};
+      break;
+    case kResult:
+      if (const auto fitted = move.fitted(piece.local, piece.value, "a read")) {
+        move.write(piece.local, *fitted);
+        piece = {kDone, piece.last};
+      }
+      break;
+    case kNotice:
+      return accept_notice(move, step.actor, step.which);
+    case kDone:
+    case kRefused:
+      break;
+  }
+}
+
+bool can_place_unordered(const std::vector<Pending>& queue, uint32_t item) {
+  return std::none_of(queue.begin(), queue.begin() + item, [&](const Pending& earlier) {
+    return earlier.kind == Pending::kWord && earlier.address - queue[item].address < queue[item].words;
+  });
+}
+
+}  // namespace ringcheck::rules

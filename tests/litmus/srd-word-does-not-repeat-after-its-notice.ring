@@ -1,0 +1,16 @@
+// Once the notice of a write has come, its words stay as they are.
+// expect: safe
+param SRD = 1;
+
+fabric { loss = 1; }
+
+host tx { }
+host rx { mem x: 0..2; mem y: 0..1; }
+
+qp q: tx <-> rx { transport = SRD ? srd : rc; }
+
+process sender on tx { write(q, rx.x, 1, imm = 1); }
+
+service receiver on rx { recv(q); assert(x == 1); x = 0; y = 1; }
+
+final !(rx.y && rx.x);
