@@ -1,7 +1,7 @@
-// compare_stubborn --random|--mutants FIRST COUNT: compares stubborn sets with full searches on those seeds.
-// compare_stubborn --random|--mutants SEED: prints that variant.
-// compare_stubborn FILE.ring [NAME=VALUE]...: compares them on a file.
-// compare_stubborn --time FILE.ring [NAME=VALUE]...: only searches it with stubborn sets, on one thread.
+// compare_stubborn FIRST COUNT [--mutants|--litmus]: compares stubborn sets with full searches on those
+// seeds. compare_stubborn SEED [--mutants|--litmus]: prints that variant. compare_stubborn FILE.ring
+// [NAME=VALUE]...: compares them on a file. compare_stubborn --time FILE.ring [NAME=VALUE]...: only searches
+// it with stubborn sets, on one thread.
 #include <fmt/format.h>
 
 #include <ctime>
@@ -90,11 +90,13 @@ int main(int argc, char** argv) try {
   if (arguments[0].ends_with(".ring")) {
     return ringcheck::compare_file(ringcheck::program_of(arguments));
   }
-  const auto variant_of =
-      arguments[0] == "--mutants" ? ringcheck::mutant_of_example : ringcheck::random_for_stubborn;
-  const uint64_t first = std::stoull(arguments.at(1));
-  return arguments.size() == 2 ? ringcheck::print_variant(variant_of(first))
-                               : ringcheck::compare_seeds(variant_of, first, std::stoull(arguments[2]));
+  const auto variant_of = arguments.back() == "--mutants"  ? ringcheck::mutant_of_example
+                          : arguments.back() == "--litmus" ? ringcheck::litmus_test
+                                                           : ringcheck::random_for_stubborn;
+  const uint64_t first = std::stoull(arguments[0]);
+  return arguments.size() == 1 || arguments[1].starts_with("--")
+             ? ringcheck::print_variant(variant_of(first))
+             : ringcheck::compare_seeds(variant_of, first, std::stoull(arguments[1]));
 } catch (const std::exception& error) {
   std::fputs(error.what(), stderr);
   return 2;

@@ -12,6 +12,7 @@
 namespace ringcheck {
 namespace {
 
+constexpr uint64_t kFutureStates = 20'000;  // Roughly, of all the searches from other states.
 constexpr uint64_t kMostLiteralStates = 20'000;
 
 void insist(bool holds, std::string_view otherwise) {
@@ -43,26 +44,41 @@ std::set<std::vector<uint64_t>> dead_ends(const StubbornModel& model, const Whol
   return states;
 }
 
+void compare_outcomes(const StubbornModel& model, const WholeSearch& reduced, const WholeSearch& full) {
+  insist(!reduced.finished || reduced.violation || !full.violation, "the reduced search misses a violation");
+  insist(!full.finished || full.violation || !reduced.violation, "only the reduced search finds a violation");
+  insist(!full.finished || !reduced.finished || dead_ends(model, reduced) == dead_ends(model, full),
+         "the states in which only faults are left differ");
+}
+
+// A set must be stubborn in any state, also in those that the reduced search happens not to reach. So both
+// searches begin again from other states: all those of a small variant, and fewer of a larger one.
+void compare_futures(const StubbornModel& model, const Model& whole, const WholeSearch& full) {
+  const size_t words = model.state_words();
+  const uint64_t spacing = 1 + full.states * full.states / kFutureStates;
+  for (uint64_t index = spacing; full.finished && index < full.states; index += spacing) {
+    const WholeSearchOptions options{.thorough = true, .from = {&full.records[index * (words + 1)], words}};
+    compare_outcomes(model, WholeSearch(model, options), WholeSearch(whole, options));
+  }
+}
+
 void compare_searches(const Program& program, uint64_t max_states, const StubbornOptions& options,
                       StubbornComparison& result) {
   // Both models have the same code.
   const std::string code = generate_code(program, kStubbornCode, CodeEffort::kQuickToCompile);
   const CodeSource source = [&](CodeEffort /*effort*/) { return code; };
-  const WholeSearch full(*compile(program, kStubbornCode, source),
-                         {.max_states = max_states, .thorough = true});
+  const std::shared_ptr<const Model> whole = compile(program, kStubbornCode, source);
+  const WholeSearch full(*whole, {.max_states = max_states, .thorough = true});
   const std::shared_ptr<const StubbornModel> model = compile_stubborn(program, options, source);
   const WholeSearch reduced(*model, {.max_states = max_states, .thorough = true});
   result = {{},          true,          full.finished || full.violation, full.finished && !full.violation,
             full.states, reduced.states};
-  insist(!full.finished || !reduced.finished || dead_ends(*model, reduced) == dead_ends(*model, full),
-         "the states in which only faults are left differ");
+  compare_outcomes(*model, reduced, full);
+  compare_futures(*model, *whole, full);
   if (reduced.violation) {
     make_trace(*merged_semantics(program, kStubbornMerges),
                model->merged_path(reduced.path, *reduced.violation), *reduced.violation);
-    insist(!result.safe, "only the reduced search finds a violation");
-    return;
   }
-  insist(!reduced.finished || !full.violation, "the reduced search misses a violation");
   if (!result.safe) {
     return;
   }

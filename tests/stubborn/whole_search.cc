@@ -17,7 +17,8 @@ class Searcher {
         expander_(model.expander()),
         stride_(model.state_words() + 1),
         seen_(0, Keys{this}, Keys{this}) {
-    std::vector<uint64_t> first(model.initial_state().begin(), model.initial_state().end());
+    const std::span<const uint64_t> from = options.from.empty() ? model.initial_state() : options.from;
+    std::vector<uint64_t> first(from.begin(), from.end());
     first.push_back(0);
     add(first, 0);
   }
@@ -44,6 +45,7 @@ class Searcher {
     if (first_) {
       walk_back(first_->first, first_->second);
     }
+    result_.records = std::move(records_);
   }
 
  private:

@@ -12,6 +12,7 @@ struct WholeSearchOptions {
   // Notes `dead_ends`, and goes on past violations to the end.
   bool thorough = false;
   size_t batch = 256;
+  std::span<const uint64_t> from;  // In place of the initial state.
 };
 
 struct WholeSearch {
@@ -23,6 +24,7 @@ struct WholeSearch {
   std::optional<ViolationKind> violation;  // The first that it met.
   std::vector<StepId> path;                // To that.
   std::vector<uint8_t> coverage;
+  std::vector<uint64_t> records;              // Of all its states.
   std::set<std::vector<uint64_t>> dead_ends;  // The states in which only faults are enabled.
 };
 

@@ -17,14 +17,14 @@ Chooser::Chooser(Snapshot& snapshot, std::span<const Property> kept_covers)
 
 Choice Chooser::choice_of(Actors set, Actors key) const {
   const Actor& actor = now_.actors[std::countr_zero(key)];
-  return {set, key, set == key && actor.moves == 1 ? actor.move : Move()};
+  return {set, key, actor.move, set == key && actor.moves == 1};
 }
 
 // Actors that come later in a message's life are tried first. Queues then stay short, and runs soon meet.
 Choice Chooser::choose() {
   const int actors = static_cast<int>(now_.actors.size());
   if (actors == 1 && !now_.has_other_moves && watches_.can_be_key(now_.actors[0])) {
-    return {.only = choice_of(1, 1).only};
+    return {.move = now_.actors[0].move, .is_only = now_.actors[0].moves == 1};
   }
   conflicts_.clear();
   tries_left_ = kMostTries;

@@ -14,7 +14,8 @@ inline constexpr Actors kEveryone = ~Actors{0};
 struct Choice {
   Actors set = kEveryone;
   Actors key = kEveryone;
-  Move only;  // If the set has just one move, and that is a key.
+  Move move;             // One that is a key, if there is a set or only one actor.
+  bool is_only = false;  // No other move is in the set.
 };
 
 class Chooser {

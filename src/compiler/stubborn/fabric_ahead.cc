@@ -11,7 +11,12 @@ Verb verb_of(Item atomic) {
   return static_cast<Verb>(static_cast<int>(atomic) - static_cast<int>(Item::kAtomic));
 }
 
-bool is_word(const QueueEntry& item) { return item.item == Item::kWord; }
+bool is_notice(const QueueEntry& item) { return item.item == Item::kNotice || item.item == Item::kImmediate; }
+
+// Whether it is or will be in the placement queue, where it neither passes nor is passed.
+bool is_barrier(const QueuePair& pair, const QueueEntry& item) {
+  return item.item == Item::kUpdate || (is_notice(item) && !pair.early_notice);
+}
 
 }  // namespace
 
@@ -93,7 +98,7 @@ void RunAhead::complete(EndId end, bool signaled, Actors needs) {
 void RunAhead::walk_items(EndId end) {
   const DirectionView& view = now_.directions[end];
   const Queue& notices = now_.layout.directions[end].notices;
-  const Placement placement = now_.program.queue_pair_of(end).placement;
+  const QueuePair& pair = now_.program.queue_pair_of(end);
   Flow& flow = flows_[end];
   for (uint32_t index = 0; index < notices.read_size(now_.state); ++index) {
     notices_[end].push_back({notices.read(now_.state, index, Part::kValue)});
@@ -106,36 +111,47 @@ void RunAhead::walk_items(EndId end) {
   if (view.error && view.items.size() > view.placing && !is_frozen(view.accept)) {
     watches_.on_fabric(end, of(StepKind::kVanish), view.accept);
   }
-  bool fetches_this = true;  // The words of one request are fetched in any order.
+  bool fetches = true;  // For the request in hand, whose words are fetched in any order.
   for (uint32_t index = 0; index < view.items.size() && !stopped(); ++index) {
     const QueueEntry& item = view.items[index];
-    const bool frozen = is_frozen(item.actor);
-    flow.place.open =
-        flow.place.open && (index <= flow.first_frozen || (is_word(item) || item.item == Item::kSource));
+    flow.place.open = flow.place.open && (index <= flow.first_frozen || !is_barrier(pair, item));
     if (index < view.placing) {
-      flow.place.needs |= item.actor;
-      flow.accept.needs |= view.accept == 0 ? item.actor : 0;
-      if (flow.place.open && !frozen) {
-        watches_.on_fabric(end, of(StepKind::kPlace), flow.place.needs);
-        place(end, item, flow.place.needs);
-      }
-      flow.place.open = flow.place.open && !(frozen && (!is_word(item) || placement == Placement::kWord));
+      walk_placing(end, item);
     } else {
-      if (item.item == Item::kSource && fetches_this && !frozen) {
-        flow.fetch.needs |= item.actor;
-        watches_.on_fabric(end, of(StepKind::kFetch), flow.fetch.needs);
-        read(item.local, flow.fetch.needs);
-      }
-      watches_.on_fabric(end, item.fenced ? of(StepKind::kAnswer) : 0, flow.accept.needs | flow.place.needs);
-      flow.fetch.open = flow.fetch.open && !frozen;
-      fetches_this = item.last ? flow.fetch.open : fetches_this;
-      flow.accept = {flow.accept.open && !frozen, flow.accept.needs | flow.fetch.needs};
+      walk_unsent(end, item, fetches);
       walk_packet(end, item);
+      fetches = item.last ? flow.fetch.open : fetches;
     }
+    const bool is_passed =
+        pair.placement == Placement::kAny || (pair.placement == Placement::kMessage && !item.last);
     flow.place.open =
-        flow.place.open && !(index >= flow.first_frozen && item.last && placement != Placement::kAny);
+        flow.place.open && (index < flow.first_frozen || (is_passed && !is_barrier(pair, item)));
   }
   flow.serve.needs = flow.place.needs |= flow.accept.needs;
+}
+
+void RunAhead::walk_placing(EndId end, const QueueEntry& item) {
+  Flow& flow = flows_[end];
+  flow.place.needs |= item.actor;
+  flow.accept.needs |= now_.directions[end].accept == 0 ? item.actor : 0;
+  if (flow.place.open && !is_frozen(item.actor)) {
+    watches_.on_fabric(end, of(StepKind::kPlace), flow.place.needs);
+    place(end, item, flow.place.needs);
+  }
+}
+
+// A fence is taken to hold nothing up.
+void RunAhead::walk_unsent(EndId end, const QueueEntry& item, bool fetches) {
+  Flow& flow = flows_[end];
+  const bool frozen = is_frozen(item.actor);
+  if (item.item == Item::kSource && fetches && !frozen) {
+    flow.fetch.needs |= item.actor;
+    watches_.on_fabric(end, of(StepKind::kFetch), flow.fetch.needs);
+    read(item.local, flow.fetch.needs);
+  }
+  watches_.on_fabric(end, item.fenced ? of(StepKind::kAnswer) : 0, flow.accept.needs | flow.place.needs);
+  flow.fetch.open = flow.fetch.open && !frozen;
+  flow.accept = {flow.accept.open && !frozen, flow.accept.needs | flow.fetch.needs};
 }
 
 void RunAhead::place(EndId end, const QueueEntry& item, Actors needs) {
@@ -165,8 +181,7 @@ void RunAhead::walk_packet(EndId end, const QueueEntry& item) {
     return;
   }
   watches_.on_fabric(end, of(StepKind::kAccept), flow.accept.needs);
-  const bool is_early = now_.program.queue_pair_of(end).early_notice &&
-                        (item.item == Item::kNotice || item.item == Item::kImmediate);
+  const bool is_early = now_.program.queue_pair_of(end).early_notice && is_notice(item);
   if (is_atomic && can_run) {
     run_atomic(end, verb_of(item.item), item.remote, item.value, needs);
     supplies_.add(Supplies::id_of(end, Supplies::kAdditions), 1);

@@ -1,18 +1,21 @@
-// Expands a state by the runs of its stubborn set. If no key's run ends in a higher state, it takes every
-// other move too. If no run without a fault does so either, the state is a *peak*. Every hang leads to a
-// peak, so only peaks are asked whether they are stuck.
+// Expands a state by the runs of its stubborn set. Its keys must lead on: a few runs of keys must end in a
+// higher state, or in one whose moves are all taken. If not, it takes every other move too. If no run without
+// a fault ends higher, the state is a *peak*. Every hang leads to a peak, so only peaks are asked whether
+// they are stuck.
 #include "compiler/expander/rest_judge.h"
 #include "compiler/stubborn/runner.h"
 
 namespace ringcheck::compiler {
 namespace {
 
+constexpr int kMostRunsFollowed = 8;
 constexpr size_t kMostRunWords = 32 << 10;  // Of the successors of one call.
 
 class ReducedExpander final : public Expander {
  public:
   explicit ReducedExpander(const ReducedModel& model)
       : native_(model.native),
+        ranking_(model.ranking),
         words_(model.state_words()),
         runner_(model),
         judge_(native_.plan, native_.layout, native_.table) {}
@@ -43,7 +46,7 @@ class ReducedExpander final : public Expander {
   std::span<const uint8_t> coverage() const override { return runner_.stepper.coverage(); }
 
  private:
-  enum class Phase : uint8_t { kChoose, kMove, kRun, kRest, kJudge };
+  enum class Phase : uint8_t { kChoose, kMove, kRun, kFollow, kRest, kJudge };
 
   Expansion begin(std::span<const uint64_t> records, bool plain) {
     records_ = records;
@@ -62,6 +65,7 @@ class ReducedExpander final : public Expander {
       case Phase::kChoose: return choose();
       case Phase::kMove: return next_ < moves_.size() ? begin_run() : finish_moves();
       case Phase::kRun: return runner_.run_on() ? void() : finish_run();
+      case Phase::kFollow: return runner_.run_on() ? void() : follow_keys();
       case Phase::kRest: return come_to_rest();
       case Phase::kJudge: return judge();
     }
@@ -78,8 +82,9 @@ class ReducedExpander final : public Expander {
     if (!plain_ && (flags_ & kStatusMask) != kTaken) {
       findings_.push_back({record_, violation_of(flags_), 0});
     }
+    rank_ = ranking_.rank_of(state());
     next_ = 0;
-    key_has_risen_ = has_risen_ = false;
+    leads_on_ = has_risen_ = false;
     phase_ = Phase::kMove;
   }
 
@@ -104,16 +109,30 @@ class ReducedExpander final : public Expander {
     if (plain_) {
       origins_.push_back({record_, runner_.step_of(running_.move)});
     }
-    if (!key_has_risen_ && !is_fault(native_.table.actions[running_.move.action].kind) &&
-        runner_.has_risen()) {
-      has_risen_ = true;
-      key_has_risen_ = running_.is_key;
-    }
     phase_ = Phase::kMove;
+    if (!is_fault(native_.table.actions[running_.move.action].kind)) {
+      has_risen_ = has_risen_ || runner_.rank() > rank_;
+      runs_followed_ = 0;
+      if (running_.is_key && !leads_on_) {
+        follow_keys();
+      }
+    }
+  }
+
+  // At the end of a key's run, or of the runs of the keys after it.
+  void follow_keys() {
+    phase_ = Phase::kMove;
+    if (runner_.rank() > rank_) {
+      leads_on_ = has_risen_ = true;
+    } else if (runs_followed_++ < kMostRunsFollowed) {
+      const Runner::Lead lead = runner_.follow_key();
+      leads_on_ = lead == Runner::kToWholeState;
+      phase_ = lead == Runner::kRunning ? Phase::kFollow : Phase::kMove;
+    }
   }
 
   void finish_moves() {
-    if (!key_has_risen_ && !other_moves_.empty()) {
+    if (!leads_on_ && !other_moves_.empty()) {
       moves_ = std::exchange(other_moves_, {});
       next_ = 0;
     } else if (!plain_ && (flags_ & kDone) != 0 && (flags_ & kMayBeQuiet) != 0) {
@@ -154,6 +173,7 @@ class ReducedExpander final : public Expander {
   }
 
   const NativeModel& native_;
+  const Ranking& ranking_;
   size_t words_;
   Runner runner_;
   RestJudge judge_;
@@ -172,8 +192,10 @@ class ReducedExpander final : public Expander {
   std::vector<Runner::Option> other_moves_;
   size_t next_ = 0;
   Runner::Option running_;
+  Ranking::Rank rank_{};
+  int runs_followed_ = 0;
   bool has_risen_ = false;
-  bool key_has_risen_ = false;
+  bool leads_on_ = false;
 
   std::vector<uint64_t> successors_;
   std::vector<Finding> findings_;

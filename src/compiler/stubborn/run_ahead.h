@@ -91,6 +91,8 @@ class RunAhead {
   // fabric_ahead.cc
   void start_fabric();
   void walk_items(EndId end);
+  void walk_placing(EndId end, const QueueEntry& item);
+  void walk_unsent(EndId end, const QueueEntry& item, bool fetches);
   void walk_packet(EndId end, const QueueEntry& item);
   void place(EndId end, const QueueEntry& item, Actors needs);
   void walk_unexecuted(EndId end);

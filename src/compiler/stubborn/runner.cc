@@ -5,7 +5,8 @@
 namespace ringcheck::compiler {
 namespace {
 
-constexpr size_t kRememberedChoices = 1 << 16;
+constexpr size_t kFirstRememberedChoices = 1 << 8;
+constexpr size_t kMostRememberedChoices = 1 << 18;
 constexpr uint64_t kRunSteps = 16;  // On average.
 constexpr int kMostRunSteps = 128;
 constexpr uint64_t kWorkPerEffort = 10;
@@ -19,7 +20,7 @@ Runner::Runner(const ReducedModel& model)
       actions_(model.native.table.actions),
       snapshot_(model.native.plan, model.native.layout, model.native.table),
       chooser_(snapshot_, model.kept_covers),
-      choices_(kRememberedChoices),
+      choices_(kFirstRememberedChoices),
       next_(here.size()) {
   stepper.kernel = &model.native.kernel();
   std::ranges::copy(model.native.initial_coverage(), stepper.coverage().begin());
@@ -27,12 +28,16 @@ Runner::Runner(const ReducedModel& model)
 
 // Several runs end in most states that are stored, so their choices are remembered.
 Choice Runner::choose(const uint64_t* state, const StateHash& hash, bool needs_actors) {
-  Remembered& entry = choices_[hash.rank % kRememberedChoices];
+  if (choices_made_ > 2 * choices_.size() && choices_.size() < kMostRememberedChoices) {
+    choices_.assign(4 * choices_.size(), {});
+  }
+  Remembered& entry = choices_[hash.rank & (choices_.size() - 1)];
   const bool known = entry.rank == hash.rank && entry.rest == hash.rest;
   if (!known || (needs_actors && entry.choice.set != kEveryone)) {
     snapshot_.take(state, stepper);
   }
   if (!known) {
+    ++choices_made_;
     const uint64_t before = chooser_.effort();
     entry = {hash.rank, hash.rest, chooser_.choose()};
     stepper.count_work((chooser_.effort() - before) * kWorkPerEffort);
@@ -106,12 +111,22 @@ int64_t Runner::begin_run(const uint64_t* state, Move move) {
 // A state that has a violation, or whose move has, ends the run. It is found when that state is expanded.
 bool Runner::run_on() {
   const StateHash hash(here);
-  if (++steps_ == kMostRunSteps || (hash.rest % kRunSteps == 0 && has_risen()) ||
+  if (++steps_ == kMostRunSteps || (hash.rest % kRunSteps == 0 && rank() > first_rank_) ||
       (stepper.scan(here.data()) & kStatusMask) != kTaken) {
     return false;
   }
-  const Move only = choose(here.data(), hash, false).only;
-  return only.action != kNone && take(only) == kTaken;
+  const Choice choice = choose(here.data(), hash, false);
+  return choice.is_only && take(choice.move) == kTaken;
+}
+
+Runner::Lead Runner::follow_key() {
+  stepper.scan(here.data());
+  const Choice choice = choose(here.data(), StateHash(here), false);
+  if (choice.set == kEveryone) {
+    return kToWholeState;
+  }
+  start_ = here;
+  return begin_run(start_.data(), choice.move) == kTaken ? kRunning : kToViolation;
 }
 
 void Runner::begin_rest(const uint64_t* state) { std::copy_n(state, here.size(), here.begin()); }

@@ -30,7 +30,11 @@ class Runner {
   // end.
   int64_t begin_run(const uint64_t* state, Move move);
   bool run_on();
-  bool has_risen() const { return model_.ranking.rank_of(here.data()) > first_rank_; }
+  Ranking::Rank rank() const { return model_.ranking.rank_of(here.data()); }
+
+  // Begins the run of a key of `here`, unless all its moves are taken anyway.
+  enum Lead : uint8_t { kRunning, kToWholeState, kToViolation };
+  Lead follow_key();
 
   // Takes steps of the fabric until `here` is quiet, or a step meets a violation or makes the state done.
   enum Rest : uint8_t { kBusy, kQuiet, kEscaped };
@@ -57,6 +61,8 @@ class Runner {
   Snapshot snapshot_;
   Chooser chooser_;
   std::vector<Remembered> choices_;
+  uint64_t choices_made_ = 0;
+  std::vector<uint64_t> start_;
   std::vector<uint64_t> next_;
   std::vector<uint64_t> live_;
   Ranking::Rank first_rank_{};
