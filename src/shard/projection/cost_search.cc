@@ -13,6 +13,7 @@
 #include <limits>
 #include <map>
 #include <set>
+#include <utility>
 
 #include "shard/projection/state_sample.h"
 #include "shard/projection/traffic_estimator.h"
@@ -29,12 +30,14 @@ constexpr size_t kLeastTellingWidth = 1'000;  // Narrower levels say too little 
 constexpr size_t kMaxTrials = 400;
 constexpr size_t kStepMoves = 16;
 constexpr double kLeastGain = 0.98;  // A smaller one is likely to be the sample's noise.
+constexpr double kWorstEarlyImbalance = 2;
 constexpr double kTogether = 0.6;
 
 class CostEstimator {
  public:
-  CostEstimator(const StateSample& sample, TrafficEstimator& trial, uint32_t members)
-      : sample_(sample), trial_(trial), members_(members) {}
+  // If `wary`, the early levels must be even too.
+  CostEstimator(const StateSample& sample, TrafficEstimator& trial, uint32_t members, bool wary)
+      : sample_(sample), trial_(trial), members_(members), wary_(wary) {}
 
   double cost(PartSet projection) {
     const auto [entry, is_new] = known_.try_emplace(projection);
@@ -56,17 +59,21 @@ class CostEstimator {
             (1 + kTransitionCost * least_transitions_) * imbalance(projection) < cost);
   }
 
- private:
-  double imbalance(PartSet projection) {
-    const auto wide = static_cast<double>(sample_.wide.width);
-    const auto narrow = static_cast<double>(sample_.narrow.width);
-    const double sharing = sharing_probability(sample_.wide, projection);
-    const double fall = std::log(sharing_probability(sample_.narrow, projection) / sharing);
+  double imbalance(const Widening& levels, PartSet projection) {
+    const auto wide = static_cast<double>(levels.wide.width);
+    const auto narrow = static_cast<double>(levels.narrow.width);
+    const double sharing = sharing_probability(levels.wide, projection);
+    const double fall = std::log(sharing_probability(levels.narrow, projection) / sharing);
     const double exponent = std::clamp(fall / std::log(wide / narrow), 0.0, 1.0);
     const double widening = std::max(1.0, members_ * kStatesPerMemberInALevel / wide);
     const double variance = members_ * sharing * std::pow(widening, -exponent);
     // The second term is the tail that a few heavy values of the projection give.
     return std::min(members_, 1 + std::sqrt(2 * std::log(members_) * variance) + variance / 2);
+  }
+
+ private:
+  double imbalance(PartSet projection) {
+    return std::max(imbalance(sample_.deep, projection), wary_ ? imbalance(sample_.early, projection) : 1);
   }
 
   // That two states drawn from the level, perhaps the same one, have equal projections.
@@ -98,6 +105,7 @@ class CostEstimator {
   const StateSample& sample_;
   TrafficEstimator& trial_;
   double members_;
+  bool wary_;
   double least_transitions_ = std::numeric_limits<double>::infinity();
   std::map<PartSet, double> known_;
   std::vector<uint64_t> sums_;
@@ -152,14 +160,7 @@ PartSet descend(PartSet start, const std::set<PartSet>& moves, CostEstimator& es
   }
 }
 
-}  // namespace
-
-std::vector<uint64_t> cheapest_projection(const Model& model, uint32_t members, const OnWork& on_work) {
-  const StateSample sample = take_state_sample(model, on_work);
-  if (sample.wide.width < kLeastTellingWidth || sample.trial_states.empty()) return {};
-
-  TrafficEstimator trial(model, sample, on_work);
-  CostEstimator estimator(sample, trial, members);
+PartSet cheapest_parts(const StateSample& sample, TrafficEstimator& trial, CostEstimator& estimator) {
   const std::map<PartSet, size_t> changes = trial.step_changes();
   const std::set<PartSet> clusters = clusters_of(changes, sample.masks.size());
   const PartSet whole = ~PartSet{0} >> (64 - sample.masks.size());
@@ -168,8 +169,28 @@ std::vector<uint64_t> cheapest_projection(const Model& model, uint32_t members, 
     const PartSet found = descend(start, clusters, estimator);
     if (estimator.cost(found) < estimator.cost(best)) best = found;
   }
-  best = descend(best, moves_of(changes), estimator);
-  return best == whole ? std::vector<uint64_t>() : sample.mask_of(best);
+  return descend(best, moves_of(changes), estimator);
+}
+
+}  // namespace
+
+// The deep sample follows a few runs, so it can miss a value that much of a real level shares. Early levels
+// show that, but they make good projections look uneven too, so they count only once they refute a choice.
+std::vector<uint64_t> cheapest_projection(const Model& model, uint32_t members, const OnWork& on_work) {
+  const StateSample sample = take_state_sample(model, on_work);
+  if (sample.deep.wide.width < kLeastTellingWidth || sample.trial_states.empty()) return {};
+
+  PartSet best = 0;
+  for (const bool wary : {false, true}) {
+    TrafficEstimator trial(model, sample, on_work);
+    CostEstimator estimator(sample, trial, members, wary);
+    best = cheapest_parts(sample, trial, estimator);
+    if (sample.early.wide.width < kLeastTellingWidth ||
+        estimator.imbalance(sample.early, best) < kWorstEarlyImbalance)
+      break;
+  }
+  return std::cmp_equal(std::popcount(best), sample.masks.size()) ? std::vector<uint64_t>()
+                                                                  : sample.mask_of(best);
 }
 
 }  // namespace ringcheck::shard

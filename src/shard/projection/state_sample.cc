@@ -109,11 +109,12 @@ std::vector<uint64_t> dive(const Model& model, const OnWork& on_work) {
   return some_of_each(beams, stride);
 }
 
-std::vector<SearchedLevel> search_some_levels(const Model& model, const OnWork& on_work) {
+std::vector<SearchedLevel> search_some_levels(const Model& model, std::span<const uint64_t> seeds,
+                                              const OnWork& on_work) {
   Shard shard(std::shared_ptr<const Model>(std::shared_ptr<void>(), &model), {});
   shard.expander().begin_levels(true);
   shard.set_routes(std::vector{kRouteHere});
-  shard.seed(dive(model, on_work));
+  seeds.empty() ? shard.seed() : shard.seed(seeds);
   if (shard.out_of_memory()) throw std::bad_alloc();
   shard.advance();
   std::vector<SearchedLevel> levels;
@@ -164,6 +165,14 @@ LevelSample sample_level(const SearchedLevel& level, const std::vector<std::vect
   return sample;
 }
 
+Widening sample_widening(const std::vector<SearchedLevel>& levels,
+                         const std::vector<std::vector<uint64_t>>& masks) {
+  const auto wide = std::ranges::max_element(levels, {}, &SearchedLevel::width);
+  auto narrow = wide;
+  while (narrow != levels.begin() && narrow->width * kNarrowingFactor > wide->width) --narrow;
+  return {sample_level(*wide, masks), sample_level(*narrow, masks)};
+}
+
 std::vector<uint64_t> parents_of(const std::vector<uint64_t>& states, const SearchedLevel& before,
                                  const Model& model, const OnWork& on_work) {
   const size_t words = model.state_words();
@@ -212,13 +221,11 @@ PartSet StateSample::changed_parts(const uint64_t* from, const uint64_t* to) con
 }
 
 StateSample take_state_sample(const Model& model, const OnWork& on_work) {
-  const std::vector<SearchedLevel> levels = search_some_levels(model, on_work);
-  const auto wide = std::ranges::max_element(levels, {}, &SearchedLevel::width);
-  auto narrow = wide;
-  while (narrow != levels.begin() && narrow->width * kNarrowingFactor > wide->width) --narrow;
   StateSample sample = {part_masks(model)};
-  sample.wide = sample_level(*wide, sample.masks);
-  sample.narrow = sample_level(*narrow, sample.masks);
+  sample.early = sample_widening(search_some_levels(model, {}, on_work), sample.masks);
+  const std::vector<SearchedLevel> levels = search_some_levels(model, dive(model, on_work), on_work);
+  const auto wide = std::ranges::max_element(levels, {}, &SearchedLevel::width);
+  sample.deep = sample_widening(levels, sample.masks);
   sample.trial_states = pick_states(*wide, model.state_words(), kTrialStates);
   if (wide != levels.begin())
     sample.trial_parents = parents_of(sample.trial_states, *(wide - 1), model, on_work);

@@ -22,11 +22,16 @@ struct LevelSample {
   std::vector<std::vector<uint64_t>> hashes;  // For each part, a hash of it in each sampled state.
 };
 
+struct Widening {
+  LevelSample wide;    // The widest level that a search reached.
+  LevelSample narrow;  // One on the way to it.
+};
+
 struct StateSample {
   std::vector<std::vector<uint64_t>> masks;  // Of each part.
-  LevelSample wide;                          // The widest level that was reached.
-  LevelSample narrow;                        // One on the way to it.
-  std::vector<uint64_t> trial_states;        // Some of `wide`, one after another.
+  Widening deep;                             // From states in the middle of a run,
+  Widening early;                            // and from the initial state.
+  std::vector<uint64_t> trial_states;        // Some of `deep.wide`, one after another.
   std::vector<uint64_t> trial_parents;  // The records of the level before that have a step to one of them.
 
   std::vector<uint64_t> mask_of(PartSet parts) const;
