@@ -17,6 +17,30 @@ TEST(Settings, TheFabricBlockGivesDefaultsWhereverItStands) {
   }
 }
 
+TEST(Settings, SomeDefaultsFollowOthersAndVersionOneKeepsItsOwn) {
+  Variant variant = variant_of(std::string(kTwoPairs) + "fabric { placement = any; }");
+  const QueuePair now = build_program(variant).queue_pairs[1];
+  EXPECT_TRUE(now.any_arrival && !now.frees_on_ack && !now.ordered_atomics);
+  EXPECT_EQ(now.unplaced, 5);
+  variant.fabric = kFirstFabric;
+  const QueuePair first = build_program(variant).queue_pairs[1];
+  EXPECT_TRUE(!first.any_arrival && first.frees_on_ack && first.ordered_atomics);
+  EXPECT_EQ(first.unplaced, 3);
+}
+
+TEST(Settings, MisusedArrivalAndPoolsAreRefused) {
+  const std::string start = "fabric { } host a { } host b { } host c { } receives r on b: 2; ";
+  for (const auto& [text, message] : std::map<std::string, std::string>{
+           {"qp q[2]: a <-> b { arrival = any; }", "needs placement = any"},
+           {"receives s on b: 2 = 3;", "receives at the start is 3"},
+           {"qp q: a <-> c { receives = r; }", "where 'q' has no end"},
+           {"process p on b { post_recv(r); }", "no queue pair uses 'r'"},
+           {"qp q: a <-> b { receives = r; } process p on a { post_recv(r); }", "'r' is on 'b'"},
+           {"qp q: a <-> b; process p on b { post_recv(q); }", "not a pool of receives"}}) {
+    EXPECT_THAT(error_of(start + text), testing::HasSubstr(message));
+  }
+}
+
 TEST(Settings, SignaledCannotComeAfterAThread) {
   EXPECT_THAT(error_of(std::string(kTwoPairs) + "process t on a { } fabric { signaled = false; }"),
               testing::HasSubstr("must come before every process"));

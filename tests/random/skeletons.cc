@@ -73,8 +73,8 @@ class Skeletons {
     world_.lanes = 2;
     world_.loss = world_.link_failures = world_.nic_failures = 0;
     world_.add_fault();
-    world_.queue_pairs["c"] =
-        fmt::format("qp c: a <-> b {{ path = 2; reliable = true; depth = {}; }}\n", dice_.between(1, 2));
+    world_.queue_pairs["c"] = fmt::format(
+        "qp c: a <-> b {{ path = 2; reliable = true; frees = ack; depth = {}; }}\n", dice_.between(1, 2));
     if (dice_.chance(60)) {
       world_.queue_pairs["q"] =
           fill("qp q[i in LANES]: a <-> b { reliable = i;$1 }\n", {random_settings(dice_, true, 0, 2)});

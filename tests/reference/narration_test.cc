@@ -59,6 +59,15 @@ TEST(Narration, OpensWithTheHazard) {
       {"store-buffering", "still in a store buffer"},
       {"stuck-on-unpolled-completions", "room in the send queue of q (the bound depth = 2 blocks it)"},
       {"stuck-behind-heartbeat", "for `await (slot != 0)`; stream messages has delivered 0 of 1"},
+      {"unsignaled-writes-fill-the-queue", "q at tx is full of unsignaled requests: with frees = poll"},
+      {"receives-run-out", "q at a has no receive left: it has depth = 1"},
+      {"shared-pool-runs-dry", "cannot reach p at rx, because pool has no receive left"},
+      {"missing-receive-fails-the-send", "never ran (a notice on q found no receive, with rnr = fail)"},
+      {"atomic-passes-atomic", "with atomics = any"},
+      {"read-passes-atomic", "with atomics = any"},
+      {"write-passes-atomic", "with atomics = any"},
+      {"failed-writes-leave-a-hole", "arrived before sender's #1 write(q, rx.x, 1): with arrival = any"},
+      {"fence-does-not-publish-result", "before the earlier results were in memory"},
   };
   for (const auto& [name, words] : expected) {
     EXPECT_THAT(summary_of(narration_of(litmus(name))), HasSubstr(words)) << name;

@@ -130,7 +130,7 @@ constexpr StepRow step_row(StepKind kind) {
         .enables = of(kFetch, kTransmit), .disables = spend_loss | of(kNoReceive, kFetch, kTransmit, kAccept, kOvertake, kAnswer),
         .told = "loses a packet on {qp}, and retransmits"};
     case kLoseAcknowledgement: return {.name = "lose_acknowledgement", .subject = kOldestRequest, .is_fault = true,
-        .words = kNoWords, .enables = of(kAccept, kSample), .disables = spend_loss | of(kAnswer, kAcknowledge),
+        .words = kNoWords, .enables = of(kSample), .disables = spend_loss | of(kAnswer, kAcknowledge),
         .told = "loses the acknowledgement of {request} on {qp}, and retransmits"};
     case kKillAdapter: return {.name = "kill_adapter", .actor = kAdapter, .is_fault = true, .words = kNoWords,
         .enables = kErrorEnables | of(kSettled, kAccept, kExecute, kTimeOutOnFailedPath),

@@ -53,7 +53,7 @@ void add_full_queues(const Fabric& fabric, const State& last, bool stuck, std::v
     }
     const rules::Wait wait = stuck ? rules::accept_wait(fabric, last, peer_of(end)) : rules::Wait::kNot;
     if (wait == rules::Wait::kForPool) {
-      texts.push_back(fmt::format("A notice cannot reach {}, because the pool {} has no receive left.",
+      texts.push_back(fmt::format("A notice cannot reach {}, because {} has no receive left.",
                                   end_name(program, end), program.pools[program.pool_of(end)].name));
     } else if (wait == rules::Wait::kForNoticeRoom && program.pool_of(end) == kNone &&
                !program.old.receives_are_endless) {
