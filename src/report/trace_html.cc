@@ -26,11 +26,13 @@ bool takes_from_target(const Event& event) {
   if (event.step.kind == StepKind::kThread)
     return reads_word(event.code) ||
            (is_on_end(event.code) && kInstructions[event.code].gives != InstructionRow::kNothing);
-  return reads_memory(event.step.kind);
+  return kSteps[event.step.kind].subject == StepRow::kPiece ? event.writes.empty()
+                                                            : reads_memory(event.step.kind);
 }
 
 bool is_arrival(StepKind kind) {
-  return as_named_in_rows(kind) == StepKind::kAccept || kind == StepKind::kOvertake;
+  return (as_named_in_rows(kind) == StepKind::kAccept && kind != StepKind::kPieceAtResponder) ||
+         kind == StepKind::kOvertake;
 }
 
 json page_event(const Event& event) {

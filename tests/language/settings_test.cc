@@ -41,6 +41,15 @@ TEST(Settings, MisusedArrivalAndPoolsAreRefused) {
   }
 }
 
+TEST(Settings, AVariantsOwnNamesHideResetsAndRegions) {
+  const Program program = build(
+      "fabric { } host region { mem key: 0..9; } const ACCESS = 7; const completions = 2;"
+      "fn reset(n: 0..9) { key = n; } fn revoke() { reset(ACCESS + completions); }"
+      "process p on region { revoke(); }");
+  EXPECT_TRUE(has_step(program, Code::kStore));
+  EXPECT_FALSE(has_step(program, Code::kReset) || has_step(program, Code::kBeginRevoke));
+}
+
 TEST(Settings, SignaledCannotComeAfterAThread) {
   EXPECT_THAT(error_of(std::string(kTwoPairs) + "process t on a { } fabric { signaled = false; }"),
               testing::HasSubstr("must come before every process"));

@@ -16,6 +16,7 @@ export function findWires(trace) {
     flying.delete(number);
   };
   const loseAcknowledgement = (number, event) => {
+    if (!routes.has(number)) return;  // Over srd, nothing departs.
     const [near, far] = routes.get(number);
     wires.push({style: "lost acknowledgement", label: `acknowledgement of #${number} lost`, arrives: false,
                 ownRow: true, from: {event, lane: far}, to: {event, lane: near}});

@@ -89,6 +89,12 @@ class Narrator {
     }
   }
 
+  // Over `srd`, a packet or an acknowledgement has no step of its own to depart in.
+  bool crosses_at_once(Step step) const {
+    return kSteps[step.kind].subject == StepRow::kPiece && step.kind != StepKind::kPieceAtRequester &&
+           before_.ends[step.actor].pieces[step.which].stage != PieceStage::kUnsampled;
+  }
+
   void locate(Event& event) {
     const Step step = event.step;
     if (kSteps[step.kind].actor == StepRow::kAdapter) {
@@ -104,7 +110,7 @@ class Narrator {
       event.queue_pair = step.actor / 2;
       const EndId end = scene_of(step);
       event.lane = adapter_lane(end);
-      if (step.kind == StepKind::kTransmit) {
+      if (step.kind == StepKind::kTransmit || crosses_at_once(step)) {
         event.to_lane = adapter_lane(peer_of(end));
       } else if (!event.writes.empty() || reads_memory(step.kind)) {
         event.to_lane = memory_lane(program_.host_of(end));

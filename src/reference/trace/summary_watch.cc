@@ -37,6 +37,11 @@ void Summary::watch(const State& before, const Event& event, uint32_t index, con
     if (!is_atomic(packet.verb) || fabric_.program().queue_pair_of(step.actor).ordered_atomics) {
       watch_run(before, packet, event.request, index);
     }
+  } else if (step.kind == StepKind::kTimeOut && !before.ends[peer_of(step.actor)].error) {
+    told_ = event.request;
+    found_[Hazard::kStale] = {
+        index, fmt::format("{} timed out without any fault, because only one end of {} had been reset.",
+                           named(event.request), fabric_.program().queue_pair_of(step.actor).name)};
   } else if (step.kind == StepKind::kDeny) {
     const uint32_t region = rules::denied_by(fabric_.program(), before, step).grant.region;
     told_ = event.request;
