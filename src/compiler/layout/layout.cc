@@ -136,6 +136,30 @@ void lay_out_pieces(const Plan& plan, EndId end, uint32_t placeable, DirectionLa
   layout.completions.range(Part::kKind) = Range(0, layout.item_kinds.has(Item::kNotice) ? 1 : 0);
 }
 
+void lay_out_completions(const Plan& plan, EndId end, DirectionLayout& layout, Packer& packer,
+                         size_t component) {
+  const QueuePair& queue_pair = plan.program.queue_pair_of(end);
+  const EndUsage& usage = plan.usage.ends[end];
+  const uint32_t depth = plan.directions[end].used ? queue_pair.depth : 0;
+  const bool can_fail = plan.can_fail[end];
+  const auto counter = [&](Column& column, int64_t highest) {
+    place_counter(column, highest, packer, component);
+  };
+  const bool holds_places = queue_pair.holds_places() && layout.requests.range(Part::kSignaled).low == 0;
+  const bool completes = can_fail || layout.requests.range(Part::kSignaled).high != 0;
+  layout.completions.range(Part::kId) = layout.requests.range(Part::kId);
+  layout.completions.range(Part::kPlaces) = Range(1, holds_places ? queue_pair.depth : 1);
+  layout.completions.lay_out(completes ? depth : 0, packer, component);
+  counter(layout.failures, can_fail ? depth : 0);
+  counter(layout.first_failure, usage.posts_keys()                    ? failure_code(kAccess)
+                                : plan.directions[end].can_be_refused ? failure_code(kRnrExceeded)
+                                : can_fail && depth > 0               ? 1
+                                                                      : 0);
+  counter(layout.denied, usage.posts_keys() ? 1 : 0);
+  counter(layout.unsignaled, holds_places ? depth : 0);
+  counter(layout.places, depth);
+}
+
 void lay_out_direction(const Plan& plan, EndId end, DirectionLayout& layout, Packer& packer,
                        size_t component) {
   const QueuePair& queue_pair = plan.program.queue_pair_of(end);
@@ -156,8 +180,7 @@ void lay_out_direction(const Plan& plan, EndId end, DirectionLayout& layout, Pac
   const auto counter = [&](Column& column, int64_t highest) {
     place_counter(column, highest, packer, component);
   };
-  const bool can_fail = plan.can_fail[end];
-  counter(layout.error, can_fail ? 1 : 0);
+  counter(layout.error, plan.can_fail[end] ? 1 : 0);
 
   const uint32_t word_places = plan.directions[end].word_places;
   if (word_places != 0) {
@@ -216,19 +239,7 @@ void lay_out_direction(const Plan& plan, EndId end, DirectionLayout& layout, Pac
   counter(layout.accepted, depth * most_dues);
   counter(layout.answered, plan.directions[end].fences ? depth : 0);
 
-  const bool holds_places = queue_pair.holds_places() && layout.requests.range(Part::kSignaled).low == 0;
-  const bool completes = can_fail || layout.requests.range(Part::kSignaled).high != 0;
-  layout.completions.range(Part::kId) = layout.requests.range(Part::kId);
-  layout.completions.range(Part::kPlaces) = Range(1, holds_places ? queue_pair.depth : 1);
-  layout.completions.lay_out(completes ? depth : 0, packer, component);
-  counter(layout.failures, can_fail ? depth : 0);
-  counter(layout.first_failure, usage.posts_keys()                    ? failure_code(kAccess)
-                                : plan.directions[end].can_be_refused ? failure_code(kRnrExceeded)
-                                : can_fail && depth > 0               ? 1
-                                                                      : 0);
-  counter(layout.denied, usage.posts_keys() ? 1 : 0);
-  counter(layout.unsignaled, holds_places ? depth : 0);
-  counter(layout.places, depth);
+  lay_out_completions(plan, end, layout, packer, component);
   if (plan.program.lends(end)) {
     lay_out_loans(plan, end, layout, packer, component);
   }

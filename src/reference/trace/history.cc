@@ -141,18 +141,9 @@ void History::follow_end(const State& before, const State& after, uint32_t index
       end.in_flight.erase(end.in_flight.begin(), end.in_flight.end() - std::ssize(after.ends[id].in_flight));
       follow_arrival(after, id, number);
       break;
-    case StepKind::kAcceptStale: {
-      const uint32_t taken = end.stale.size() - after.ends[id].stale.size();
-      progress.accepted_late += taken;
-      end.stale.erase(end.stale.begin() + event.step.which + 1 - taken,
-                      end.stale.begin() + event.step.which + 1);
-      follow_arrival(after, id, number);
-      break;
-    }
+    case StepKind::kAcceptStale:
     case StepKind::kLoseStale:
-      event.lost = {number};
-      end.stale.pop_back();
-      break;
+      return follow_stale(after, event);
     case StepKind::kExecute: {
       ++progress.sampled;
       progress.ran_late = event.late;
@@ -185,13 +176,13 @@ void History::follow_end(const State& before, const State& after, uint32_t index
         }
       }
       end.in_flight.clear();
+      std::ranges::unique_copy(std::exchange(end.pieces, {}), std::back_inserter(event.lost));
       break;
     case StepKind::kLoseAcknowledgement:
       progress.sampled = is_read(story(number).verb) ? 0 : progress.sampled;
       break;
     case StepKind::kNoReceive:
       std::ranges::unique_copy(std::exchange(end.in_flight, {}), std::back_inserter(event.lost));
-      std::ranges::unique_copy(std::exchange(end.pieces, {}), std::back_inserter(event.lost));
       return fail_all(id, index, event);
     case StepKind::kPieceAtRequester:
     case StepKind::kPieceAtResponder:
@@ -214,6 +205,19 @@ void History::follow_end(const State& before, const State& after, uint32_t index
     case StepKind::kDrain:
       break;
   }
+}
+
+void History::follow_stale(const State& after, Event& event) {
+  const EndId id = event.step.actor;
+  std::vector<uint32_t>& stale = ends_[id].stale;
+  if (event.step.kind == StepKind::kLoseStale) {
+    event.lost = {event.request};
+    return stale.pop_back();
+  }
+  const uint32_t taken = stale.size() - after.ends[id].stale.size();
+  progress_[event.request - 1].accepted_late += taken;
+  stale.erase(stale.begin() + event.step.which + 1 - taken, stale.begin() + event.step.which + 1);
+  follow_arrival(after, id, event.request);
 }
 
 void History::follow_arrival(const State& after, EndId id, uint32_t number) {
