@@ -34,10 +34,10 @@ swelled the log, the move began the checkpoint again, and none finished for 25 l
 
 Six jobs of 5.8e7 states in all ran on eight local workers of 400 MB. One was killed and its disk wiped every 9 s. The machine was busy, and each cell is one run.
 
-| `--disk` | before | after (73f696d) |
+| `--disk` | before | after (5444408) |
 |---|---|---|
 | 260 MB | 51 s; the largest job stopped logging, and went from level 179 back to 0 | 31 s; it logged throughout, and lost 15 and 23 levels |
-| 160 MB, too small for the largest job | with a kill every 15 s, from level 138 back to 0 | 43 s; see below |
+| 160 MB, too small for the largest job | with a kill every 15 s, from level 138 back to 0 | 27 s; it stopped logging late, and lost 14 and 22 levels |
 
 With 160 MB an early form still went back to level 0 once. That showed the fourth cause.
 

@@ -53,8 +53,8 @@ std::vector<JobEntry*> line_up(const State& state, const std::vector<JobEntry*>&
   std::ranges::sort(short_jobs, {}, [](const JobEntry* job) {
     return std::pair(job->note.served_ms >= kVeryShortMs, ~job->id());
   });
-  std::ranges::stable_sort(long_jobs, std::greater(),
-                           [](const JobEntry* job) { return job->note.served_ms; });
+  std::ranges::sort(long_jobs, {},
+                    [](const JobEntry* job) { return std::pair(-job->note.served_ms, job->id()); });
   std::vector<JobEntry*> line;
   append_in_turn(short_jobs, true, line);
   append_in_turn(long_jobs, false, line);

@@ -12,7 +12,7 @@ constexpr const char* kLayoutFile = "layout";
 constexpr const char* kLedgerFile = "ledger";
 constexpr std::string_view kPiecesPrefix = "pieces-";
 // Files are small beside the disk, so that the room for two is enough to compact one.
-constexpr uint64_t kFilesPerDisk = 128;
+constexpr uint64_t kLogFilesPerDisk = 128;
 constexpr uint64_t kLeastFileBytes = 4 << 10;
 // Less than this part of a file is never worth a compaction.
 constexpr double kLeastDeadShare = 0.125;
@@ -122,7 +122,7 @@ bool Log::put(const PieceLabel& label, std::string_view bytes) {
 }
 
 uint64_t Log::room_bytes() const {
-  return free_bytes() - std::min(free_bytes(), 2 * budget_bytes_ / kFilesPerDisk);
+  return free_bytes() - std::min(free_bytes(), 2 * budget_bytes_ / kLogFilesPerDisk);
 }
 
 bool Log::append(const PieceLabel& label, std::string_view bytes) {
@@ -139,7 +139,7 @@ bool Log::append(const PieceLabel& label, std::string_view bytes) {
   bytes_ += record_bytes;
   unsynced_.insert(pieces_file(file));
   const bool written = append_record(disk_, pieces_file(file), label, bytes, stamp_);
-  if (!written || files_[file] > std::max(kLeastFileBytes, budget_bytes_ / kFilesPerDisk)) {
+  if (!written || files_[file] > std::max(kLeastFileBytes, budget_bytes_ / kLogFilesPerDisk)) {
     open_files_.erase(open);
   }
   if (written) {
