@@ -3,6 +3,10 @@
 All four start from the same choice: a direction that uses one is explicit, and the new steps mostly commute with nothing.
 That is always right, and no other variant pays for it. Nothing faster was built, so there is no loser to compare with.
 
+A two-slot ring of four messages, which polls each write, has 64 states. It has 305 with a shared completion queue on its data
+direction, 387 with its slots in a region, and 392 with one reset at its end. Most of that is accepts and acknowledgements that
+were eager. The next step would be to let a direction accept lazily while it acknowledges explicitly.
+
 ## Shared completion queues
 
 A queue could hold the completions themselves. Instead each end keeps its own, and the queue holds only whose turn it is. `poll(c)`
