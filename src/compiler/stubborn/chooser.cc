@@ -28,7 +28,7 @@ Choice Chooser::choose() {
   }
   conflicts_.clear();
   tries_left_ = kMostTries;
-  most_effort_ = run_ahead_.effort() + kMostChoiceEffort;
+  most_effort_ = effort() + kMostChoiceEffort;
   needs_room_ = true;
   for (int room = 0; room + 1 < actors && std::exchange(needs_room_, false); ++room) {
     for (int index = actors - 1; index >= 0; --index) {
@@ -56,7 +56,7 @@ std::optional<Actors> Chooser::grow(Actors set, Actors key, int room) {
     }
   }
   if (!blame) {
-    if (conflicts_.size() == kMostTests || run_ahead_.effort() > most_effort_) {
+    if (conflicts_.size() == kMostTests || effort() > most_effort_) {
       return std::nullopt;
     }
     const std::optional<Conflict> conflict = run_ahead_.test(set, key);

@@ -25,7 +25,7 @@ class Chooser {
   // For the snapshot's state.
   Choice choose();
   bool is_key_move(const Choice& choice, Move move) const;
-  uint64_t effort_spent() const { return run_ahead_.effort_spent(); }
+  uint64_t effort() const { return run_ahead_.effort(); }
 
  private:
   std::optional<Actors> grow(Actors set, Actors key, int room);

@@ -32,7 +32,6 @@ Relevance::Relevance(const Snapshot& snapshot)
   for (Mask& starts : regions_) {
     starts = region = std::rotl(region, static_cast<int>(starts));
   }
-  locate_regions();
   for (const Thread& thread : program.threads) {
     Footprint& footprint = footprints_.emplace_back();
     for (const Instruction& at : thread.code) {
@@ -58,7 +57,6 @@ Relevance::Mask Relevance::regions_of(const WordRef& word, uint32_t words) const
 void Relevance::add_call(const Instruction& at, EndId end, Footprint& footprint) const {
   const auto found = std::ranges::find(footprint.ends, end, &EndUse::end);
   EndUse& use = found != footprint.ends.end() ? *found : footprint.ends.emplace_back(EndUse{end});
-  use.needs |= kInstructions[at.code].needs();
   use.closes = use.closes || fails_end(at.code);
   if (at.code != Code::kPost) {
     footprint.pairs |= kInstructions[at.code].needs() != 0 ? bit_of_pair(end) : 0;
@@ -96,33 +94,7 @@ bool Relevance::is_seen(uint32_t thread, const Watches& watches, std::span<const
   return seen;
 }
 
-void Relevance::describe_memory(std::vector<uint64_t>& words) const {
-  words.push_back(written_);
-  for (Mask left = written_; left != 0; left &= left - 1) {
-    for (const auto& [word, mask] : bits_[std::countr_zero(left)]) {
-      words.push_back(now_.state[word] & mask);
-    }
-  }
-}
-
-void Relevance::locate_regions() {
-  std::vector<std::vector<uint64_t>> masks(64, std::vector<uint64_t>(now_.layout.words));
-  for (uint32_t address = 0; address < now_.program.words; ++address) {
-    const uint32_t element = address - now_.program.arrays[now_.array_at[address]].first;
-    now_.layout.memory[now_.array_at[address]].mark(masks[std::countr_zero(regions_[address])], element,
-                                                    element);
-  }
-  for (const std::vector<uint64_t>& mask : masks) {
-    auto& bits = bits_.emplace_back();
-    for (uint32_t word = 0; word < mask.size(); ++word) {
-      if (mask[word] != 0) {
-        bits.emplace_back(word, mask[word]);
-      }
-    }
-  }
-}
-
-bool Relevance::find(const Watches& watches, Actors frozen, std::span<const Guards> possible) {
+void Relevance::find(const Watches& watches, Actors frozen, std::span<const Guards> possible) {
   frozen_ = frozen;
   written_ = read_ = pairs_ = 0;
   std::ranges::fill(loaded_, 0);
@@ -150,7 +122,6 @@ bool Relevance::find(const Watches& watches, Actors frozen, std::span<const Guar
     }
     again = before != std::pair(written_, pairs_);
   }
-  return std::ranges::count(matters_, 1) != 0;
 }
 
 }  // namespace ringcheck::compiler

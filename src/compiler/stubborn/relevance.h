@@ -11,6 +11,17 @@ namespace ringcheck::compiler {
 
 class Relevance {
  public:
+  explicit Relevance(const Snapshot& snapshot);
+
+  void begin() { copies_.clear(); }
+  // A request that is already posted takes values from one word to another.
+  void note_copy(uint32_t from, uint32_t to) { copies_.emplace_back(regions_[from], regions_[to]); }
+
+  // `possible` has, for each end, what a new request there could bring about on it or at its responder.
+  void find(const Watches& watches, Actors frozen, std::span<const Guards> possible);
+  bool matters(uint32_t thread) const { return matters_[thread] != 0; }
+
+ private:
   using Mask = uint64_t;
 
   // All of a thread's steps on one end.
@@ -18,35 +29,12 @@ class Relevance {
     EndId end = 0;
     bool posts = false;
     bool closes = false;
-    Guards needs = 0;
     Mask sources = 0;
     Mask targets = 0;  // Of writes.
     Mask served = 0;   // What its reads and atomics read.
     Mask updated = 0;
     Mask results = 0;
   };
-
-  explicit Relevance(const Snapshot& snapshot);
-
-  void begin() {
-    copies_.clear();
-    written_ = ~Mask{0};
-  }
-  // A request that is already posted takes values from one word to another.
-  void note_copy(uint32_t from, uint32_t to) { copies_.emplace_back(regions_[from], regions_[to]); }
-
-  // `possible` has, for each end, what a new request there could bring about on it or at its responder. Gives
-  // whether any thread matters.
-  bool find(const Watches& watches, Actors frozen, std::span<const Guards> possible);
-  bool matters(uint32_t thread) const { return matters_[thread] != 0; }
-
-  // Whether writes to it do. Before find(), all do.
-  bool word_matters(uint32_t address) const { return (regions_[address] & written_) != 0; }
-  std::span<const EndUse> ends_of(uint32_t thread) const { return footprints_[thread].ends; }
-  // Appends the regions that matter, and what the state holds in them.
-  void describe_memory(std::vector<uint64_t>& words) const;
-
- private:
   struct Footprint {
     Mask loads = 0;
     Mask stores = 0;
@@ -55,7 +43,6 @@ class Relevance {
     std::vector<EndUse> ends;
   };
 
-  void locate_regions();
   Mask regions_of(const WordRef& word, uint32_t words) const;
   void add_call(const Instruction& at, EndId end, Footprint& footprint) const;
   bool is_seen(uint32_t thread, const Watches& watches, std::span<const Guards> possible);
@@ -63,8 +50,6 @@ class Relevance {
   const Snapshot& now_;
   std::vector<Mask> regions_;  // By address.
   std::vector<Footprint> footprints_;
-  std::vector<std::vector<std::pair<uint32_t, uint64_t>>>
-      bits_;  // Of each region in the state: word and mask.
 
   std::vector<std::pair<Mask, Mask>> copies_;
   std::vector<uint8_t> matters_;

@@ -38,7 +38,6 @@ std::optional<Conflict> RunAhead::test(Actors frozen, Actors key) {
   facts_ = 0;
   supplies_.clear();
   summed_.clear();
-  touched_.clear();
   queue_.clear();
   std::ranges::for_each(parked_, &std::vector<Node*>::clear);
   relevance_.begin();
@@ -47,24 +46,8 @@ std::optional<Conflict> RunAhead::test(Actors frozen, Actors key) {
     start_buffer(id);
   }
   if (!stopped()) {
-    run_threads();
+    start_threads();
   }
-  return watches_.conflict;
-}
-
-void RunAhead::run_threads() {
-  for (EndId end = 0; end < possible_.size(); ++end) {
-    possible_[end] = possible_by_post(end);
-  }
-  const bool any_matters = relevance_.find(watches_, frozen_, possible_);
-  Answer answer = any_matters ? question() : Answer();
-  if (any_matters && recall(answer)) {
-    return;
-  }
-  const uint64_t before = effort_;
-  most_effort_ = effort_ + kMostEffort;
-  facts_ = 0;
-  start_threads();
   for (size_t next = 0; !stopped(); ++next) {
     if (next == queue_.size()) {
       add_up();
@@ -74,10 +57,7 @@ void RunAhead::run_threads() {
     }
     visit(*queue_[next]);
   }
-  if (any_matters && !stopped()) {
-    answer.effort = effort_ - before;
-    remember(answer);
-  }
+  return watches_.conflict;
 }
 
 void RunAhead::spend(uint64_t effort, Actors needs) {
@@ -97,7 +77,6 @@ RunAhead::Cell& RunAhead::cell(uint32_t id) {
     found.addends.clear();
     if (id < now_.program.words) {
       found.facts.push_back({now_.memory(id)});
-      touched_.push_back(id);
     }
   }
   return found;
@@ -133,9 +112,6 @@ bool RunAhead::add_fact(uint32_t id, Fact fact) {
 
 // A value that does not fit is a violation, which ends its run.
 void RunAhead::write(uint32_t address, int64_t value, Actors needs, uint32_t additions) {
-  if (!relevance_.word_matters(address)) {
-    return;
-  }
   const uint32_t array = now_.array_at[address];
   const Type& type = now_.program.arrays[array].type;
   const std::optional<int64_t> fitted = type.low <= value && value <= type.high ? value : fit(type, value);
@@ -153,9 +129,6 @@ void RunAhead::write(uint32_t address, int64_t value, Actors needs, uint32_t add
 }
 
 void RunAhead::copy(uint32_t from, uint32_t to, Actors needs) {
-  if (!relevance_.word_matters(to)) {
-    return;
-  }
   Cell& source = cell(from);
   if (std::ranges::find(source.copies, to, &Link::to) == source.copies.end()) {
     source.copies.push_back({to, needs});
@@ -173,7 +146,7 @@ void RunAhead::copy(uint32_t from, uint32_t to, Actors needs) {
 void RunAhead::run_atomic(EndId end, Verb verb, uint32_t address, int64_t operand, Actors needs) {
   watches_.on_fabric(end, of(StepKind::kExecute, StepKind::kPlace), needs);
   read(address, needs);
-  if (verb != Verb::kFetchAdd || !relevance_.word_matters(address)) {
+  if (verb != Verb::kFetchAdd) {
     return write(address, operand, needs);
   }
   std::vector<Link>& addends = cell(address).addends;
@@ -199,8 +172,7 @@ void RunAhead::add_up() {
         const bool is_first = std::ranges::find(word.addends, link->end, &Link::end) == link;
         most += is_first ? supplies_.total(Supplies::id_of(link->end, Supplies::kAdditions)) : 0;
       }
-      for (size_t index = 0; relevance_.word_matters(address) && index < word.facts.size() && !stopped();
-           ++index) {
+      for (size_t index = 0; index < word.facts.size() && !stopped(); ++index) {
         const Fact fact = word.facts[index];
         spend(word.addends.size(), fact.needs);
         for (size_t each = 0; fact.seer == kNone && fact.additions < most && each < word.addends.size();

@@ -21,7 +21,6 @@ class RunAhead {
 
   // Of all tests so far, roughly in steps of a thread.
   uint64_t effort() const { return effort_; }
-  uint64_t effort_spent() const { return effort_ - effort_saved_; }
 
  private:
   struct Fact {
@@ -75,13 +74,6 @@ class RunAhead {
     Actors needs = 0;
   };
 
-  // A run-ahead of threads that met no conflict.
-  struct Answer {
-    uint64_t rank = 0;  // With `rest`, the hash of its question.
-    uint64_t rest = 0;
-    uint64_t effort = 0;
-  };
-
   // run_ahead.cc: words and their values.
   bool is_frozen(Actors actors) const { return (actors & frozen_) != 0; }
   bool stopped() const { return watches_.conflict.has_value(); }
@@ -95,7 +87,6 @@ class RunAhead {
   void read(uint32_t address, Actors needs) { watches_.on_adapter_read(address, needs); }
   void run_atomic(EndId end, Verb verb, uint32_t address, int64_t operand, Actors needs);
   void add_up();
-  void run_threads();
 
   // fabric_ahead.cc
   void start_fabric();
@@ -139,15 +130,6 @@ class RunAhead {
   Cell& listen(Node& node, uint32_t id);
   void follow_facts(Node& node, uint32_t id, Balances balances);
 
-  // recall.cc
-  void ask(auto... numbers) { (question_.push_back(static_cast<uint64_t>(numbers)), ...); }
-  void describe_facts(std::span<const Fact> facts);
-  void describe_end(const Relevance::EndUse& use);
-  void describe_words();
-  Answer question();
-  bool recall(const Answer& asked);
-  void remember(const Answer& answer);
-
   Snapshot& now_;
   Watches& watches_;
   Supplies supplies_;
@@ -169,11 +151,6 @@ class RunAhead {
   std::vector<Fate> executions_;            // Likewise for each atomic that is accepted and has yet to run.
   std::vector<std::vector<Node*>> parked_;  // By queue pair: the nodes that wait for something there.
   std::vector<Node*> queue_;
-
-  std::vector<uint32_t> touched_;  // The words that have cells.
-  std::vector<uint64_t> question_;
-  std::vector<Answer> answers_;
-  uint64_t effort_saved_ = 0;
 };
 
 }  // namespace ringcheck::compiler

@@ -38,9 +38,9 @@ Choice Runner::choose(const uint64_t* state, const StateHash& hash, bool needs_a
   }
   if (!known) {
     ++choices_made_;
-    const uint64_t before = chooser_.effort_spent();
+    const uint64_t before = chooser_.effort();
     entry = {hash.rank, hash.rest, chooser_.choose()};
-    stepper.count_work((chooser_.effort_spent() - before) * kWorkPerEffort);
+    stepper.count_work((chooser_.effort() - before) * kWorkPerEffort);
   }
   return entry.choice;
 }

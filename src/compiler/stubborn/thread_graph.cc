@@ -101,7 +101,6 @@ Node& ThreadGraph::intern(uint32_t thread, Pc pc) {
   node.in_guard = at.in_guard;
   node.arms = at.arms.size();
   node.thread = thread;
-  node.serial = ++serials_;
   node.pc = pc;
   node.variables = &entry->first;
   node.subject = at.word.array != kNone ? program.arrays[at.word.array].first + operand(at.word.index)

@@ -72,7 +72,6 @@ struct Node {
   uint32_t subject = 0;  // The address, end or stream that the step names.
   int64_t first_result = 0;
   std::vector<Edge> edges;  // By result, from `first_result` on. Some may be missing.
-  uint64_t serial = 0;      // No other node has had it.
   Pc pc = kNone;
   int64_t value = 0;  // What it stores; or for `any`, its lowest value.
   int64_t last = 0;
@@ -129,7 +128,6 @@ class ThreadGraph {
   std::unordered_map<std::vector<int64_t>, Node*, Hash> index_;
   std::deque<Node> nodes_;
   size_t bytes_ = 0;
-  uint64_t serials_ = 0;
   Node violation_;
   Node unknown_;
 };

@@ -38,6 +38,10 @@ void RunAhead::start_buffer(uint32_t id) {
 }
 
 void RunAhead::start_threads() {
+  for (EndId end = 0; end < possible_.size(); ++end) {
+    possible_[end] = possible_by_post(end);
+  }
+  relevance_.find(watches_, frozen_, possible_);
   Balances balances{};
   balances[kOldGuard] = 1;
   for (uint32_t id = 0; id < now_.threads.size(); ++id) {
@@ -152,7 +156,7 @@ void RunAhead::visit(Node& node) {
   } else if (node.code == Code::kStore) {
     if (commits) {
       write(node.subject, node.value, node.needs | now_.threads[node.thread].commit);
-    } else if (relevance_.word_matters(node.subject)) {
+    } else {
       add_fact(node.subject, {node.value, node.needs, node.thread});
     }
     go_on(node, 0);

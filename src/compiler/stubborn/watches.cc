@@ -98,25 +98,6 @@ bool Watches::is_seen_by(const WordWatch& watch, uint32_t thread) const {
   return (trends_[now_.array_at[watch.address] * now_.threads.size() + thread] & trend) == 0;
 }
 
-void Watches::describe(std::vector<uint64_t>& words) const {
-  const auto add = [&](auto... numbers) { (words.push_back(static_cast<uint64_t>(numbers)), ...); };
-  add(moot_end_, words_.size(), ends_.size(), spans_.size(), streams_.size());
-  for (const WordWatch& watch : words_) {
-    add(watch.kind, watch.address, watch.value, watch.old, watch.thread,
-        watch.node != nullptr ? watch.node->serial : 0);
-  }
-  for (const auto& [victim, end, forbidden] : ends_) {
-    add(end, calls_watched_[end], forbidden.happens, forbidden.needs, forbidden.depends, forbidden.enables,
-        forbidden.disables);
-  }
-  for (const SpanWatch& watch : spans_) {
-    add(watch.span.first, watch.span.last, watch.except);
-  }
-  for (const auto& [stream, victim] : streams_) {
-    add(stream);
-  }
-}
-
 void Watches::report(Conflict found) { conflict = conflict.value_or(found); }
 
 void Watches::give_up(Actors needs) { report({key_, true, needs}); }

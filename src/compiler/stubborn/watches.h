@@ -68,8 +68,6 @@ class Watches {
       }
     }
   }
-  // Appends all that decides whether something is a conflict.
-  void describe(std::vector<uint64_t>& words) const;
   // False only if no run puts the end in error from now on.
   bool could_fail(EndId end) const;
   // If the set is one fetch or sample, its requester. Its error drops the request, so what follows does not
