@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "compiler/stubborn/forgetful.h"
 #include "compiler/stubborn/reduced_model.h"
 #include "reference/checker/checker.h"
 #include "reference/merged/merged.h"
@@ -62,6 +63,20 @@ void compare_futures(const StubbornModel& model, const Model& whole, const Whole
   }
 }
 
+void compare_forgetful(const Program& program, uint64_t max_states) {
+  const std::string code = generate_code(program, kForgetfulCode, CodeEffort::kQuickToCompile);
+  const CodeSource source = [&](CodeEffort /*effort*/) { return code; };
+  const WholeSearch full(*compile(program, kForgetfulCode, source), {.max_states = max_states});
+  const WholeSearch forgetful(*compile_forgetful(program, source), {.max_states = max_states});
+  if (full.violation && forgetful.violation) {
+    make_trace(*merged_semantics(program), forgetful.path, *forgetful.violation);
+    insist(forgetful.depth == full.depth, "forgetting words moves the violation");
+  } else if (forgetful.states <= max_states && full.states <= max_states) {
+    insist(full.violation == forgetful.violation && full.coverage == forgetful.coverage,
+           "forgetting words changes the result");
+  }
+}
+
 void compare_searches(const Program& program, uint64_t max_states, const StubbornOptions& options,
                       StubbornComparison& result) {
   // Both models have the same code.
@@ -108,6 +123,9 @@ StubbornComparison compare_stubborn(const Program& program, uint64_t max_states,
   try {
     if (why_no_stubborn_sets(program).empty()) {
       compare_searches(program, max_states, options, result);
+    }
+    if (has_dead_words(program)) {
+      compare_forgetful(program, max_states);
     }
   } catch (const std::exception& error) {
     result.disagreement = error.what();

@@ -2,7 +2,11 @@
 
 #include <gmock/gmock.h>
 
+#include "compiler/stubborn/forgetful.h"
+#include "job/threads.h"
 #include "language/frontend.h"
+#include "reference/merged/merged.h"
+#include "reference/trace/trace.h"
 #include "stubborn/comparison.h"
 #include "stubborn/mutants.h"
 #include "stubborn/whole_search.h"
@@ -53,6 +57,36 @@ TEST(Stubborn, ARingWithoutFaultsNeedsAFewStatesAMessage) {
       {.max_states = 1000});
   EXPECT_TRUE(search.finished);
   EXPECT_FALSE(search.violation);
+}
+
+TEST(Stubborn, ThreadsFindTheSameStatesAndTheSameViolation) {
+  for (const char* bug : {"NONE", "NO_CLOSE", "ASSUME_IT_RAN"}) {
+    const Program program =
+        example("fetch-add-tail", {{"SLOTS", "4"}, {"WINDOW", "3"}, {"MESSAGES", "8"}, {"BUG", bug}});
+    const std::shared_ptr<const StubbornModel> model = compile_stubborn(program);
+    const SearchOutcome one = search_on_threads(model, {});
+    const SearchOutcome many = search_on_threads(model, {.threads = 3, .spread_after_states = 0});
+    EXPECT_EQ(one.verdict, std::string(bug) == "NONE" ? Verdict::kSafe : Verdict::kViolation) << bug;
+    EXPECT_EQ(std::tie(many.verdict, many.level_widths, many.digest),
+              std::tie(one.verdict, one.level_widths, one.digest));
+    if (one.violation && many.violation) {
+      const auto& [kind, depth, path, minimal] = *one.violation;
+      EXPECT_EQ(many.violation->path, path);
+      EXPECT_NO_THROW(
+          make_trace(*merged_semantics(program, kStubbornMerges), model->merged_path(path, kind), kind));
+    }
+  }
+}
+
+TEST(Stubborn, ASendBufferForgetsTheMessagesThatAreGone) {
+  const Program program = program_of_text(R"(
+      fabric { } host tx { mem buffer[4]: 0..3; } host rx { mem unread: 0..3; } qp q: tx <-> rx;
+      process p on tx {
+        for (i in 0..3) { buffer[i] = any(0, 3); write_from(q, rx.unread, buffer[i]); poll(q); }
+      })");
+  EXPECT_TRUE(has_dead_words(program));
+  EXPECT_LT(2 * WholeSearch(*compile_forgetful(program), {}).states,
+            WholeSearch(*compile(program), {}).states);
 }
 
 TEST(Stubborn, ACoverOverWordsIsKnownOnlyIfItIsKept) {

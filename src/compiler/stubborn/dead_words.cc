@@ -6,7 +6,6 @@
 #include "language/traverse.h"
 
 namespace ringcheck::compiler {
-namespace {
 
 std::vector<bool> find_buffers(const Plan& plan) {
   const Program& program = plan.program;
@@ -34,8 +33,6 @@ std::vector<bool> find_buffers(const Plan& plan) {
   }
   return buffers;
 }
-
-}  // namespace
 
 DeadWords::DeadWords(const Plan& plan, const Layout& layout) : layout_(layout) {
   const Program& program = plan.program;

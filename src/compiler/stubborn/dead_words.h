@@ -10,6 +10,9 @@
 
 namespace ringcheck::compiler {
 
+// By array.
+std::vector<bool> find_buffers(const Plan& plan);
+
 class DeadWords {
  public:
   DeadWords(const Plan& plan, const Layout& layout);

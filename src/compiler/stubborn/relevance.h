@@ -13,12 +13,17 @@ class Relevance {
  public:
   explicit Relevance(const Snapshot& snapshot);
 
-  void begin() { copies_.clear(); }
+  void begin() {
+    copies_.clear();
+    written_ = ~Mask{0};
+  }
   // A request that is already posted takes values from one word to another.
   void note_copy(uint32_t from, uint32_t to) { copies_.emplace_back(regions_[from], regions_[to]); }
 
   // `possible` has, for each end, what a new request there could bring about on it or at its responder.
   void find(const Watches& watches, Actors frozen, std::span<const Guards> possible);
+  // Whether writes to it do. Before find(), all do.
+  bool word_matters(uint32_t address) const { return (regions_[address] & written_) != 0; }
   bool matters(uint32_t thread) const { return matters_[thread] != 0; }
 
  private:

@@ -112,6 +112,9 @@ bool RunAhead::add_fact(uint32_t id, Fact fact) {
 
 // A value that does not fit is a violation, which ends its run.
 void RunAhead::write(uint32_t address, int64_t value, Actors needs, uint32_t additions) {
+  if (!relevance_.word_matters(address)) {
+    return;
+  }
   const uint32_t array = now_.array_at[address];
   const Type& type = now_.program.arrays[array].type;
   const std::optional<int64_t> fitted = type.low <= value && value <= type.high ? value : fit(type, value);

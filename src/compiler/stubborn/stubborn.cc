@@ -9,7 +9,7 @@ namespace ringcheck {
 namespace compiler {
 
 ReducedModel::ReducedModel(const Program& program, const StubbornOptions& options, CodeSource source)
-    : native(program, kStubbornCode, std::move(source)),
+    : WrappedModel(program, kStubbornCode, std::move(source)),
       ranking(native.plan, native.layout),
       dead_words(native.plan, native.layout),
       reduces(unmodelled_part(native.plan, native.layout, native.table).empty()) {
