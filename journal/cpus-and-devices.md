@@ -35,6 +35,9 @@ still buffered, and starts again with buffered posts if it sees one. That would 
 job would need a second plan and a restart on the cluster. The other offers running ahead only while a write to a loaded word is
 under way. In a ring, one nearly always is.
 
+The random variants did not test this analysis at first: with every post merged as a fence, 1,600 seeds still agreed. Telling the two
+apart takes a cycle of five or six particular steps. One seed in 16 now starts from such a race (`tests/random/host_races.cc`).
+
 ## Arm
 
 The notes let a load give any value held "since the thread's last load of it". That is too strong in one way and too weak in

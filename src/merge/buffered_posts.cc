@@ -102,7 +102,7 @@ bool can_be_put_off(const Plan& plan, const Sharing& sharing, uint32_t thread, P
   const InstructionRow& row = kInstructions[at.code];
   const bool moves_fabric =
       enables(at.code, kFabricSteps) && at.code != Code::kStore && at.code != Code::kPost;
-  if (moves_fabric || row.commutes < Commutes::kUnlessTheyClash || at.code == Code::kPostRecv ||
+  if (moves_fabric || row.commutes < Commutes::kUnlessTheyClash ||
       (row.orders_loads && !plan.stale.of(thread).empty()) || writes_memory(plan.program, at.code) ||
       uses_completion_queue(plan.program, at) || !contested_loans(plan.program, plan.usage, at).empty() ||
       (reads_word(at.code) && sharing.conflicts(at.word, 1, thread, false) &&

@@ -14,6 +14,9 @@ void draft_skeleton(World& world);
 // Traffic both ways on one queue pair that can fail.
 void draft_duplex(World& world);
 
+// A race that rests on a store buffer, on Arm's loads or on device memory, and then mutated.
+void draft_host_race(World& world);
+
 // One of those, changed to use what outlives or spans a connection, such as a shared completion queue.
 void draft_with_resources(World& world);
 

@@ -14,6 +14,7 @@ namespace generator {
 namespace {
 
 constexpr uint64_t kEndlessOneIn = 16;
+constexpr uint64_t kHostRaceOneIn = 16;
 constexpr size_t kLeastStates = 100;
 constexpr size_t kMostObservations = 48;
 constexpr size_t kEffortOfDraft = 5;
@@ -153,6 +154,9 @@ std::string random_variant(uint64_t seed) {
     return fmt::format("// Random variant {}.\n{}", seed, generator::endless_ring(dice));
   }
   generator::Wish wish = generator::draw_wish(dice);
+  if (seed % generator::kHostRaceOneIn == 1) {
+    wish = {.aim = wish.aim, .draft = generator::draft_host_race, .max_states = 8'000};
+  }
   size_t effort = 0;
   while (true) {
     if (effort > generator::kPatience * (wish.contrast != nullptr ? 4 : 1) + wish.max_states &&
