@@ -46,7 +46,7 @@ Choice Runner::choose(const uint64_t* state, const StateHash& hash, bool needs_a
 }
 
 int64_t Runner::list_moves(const uint64_t* state, std::vector<Option>& chosen, std::vector<Option>& others) {
-  const int64_t flags = stepper.scan(state);
+  const int64_t flags = snapshot_.scan(state, stepper);
   const Choice choice = choose(state, StateHash({state, here.size()}), true);
   chosen.clear();
   others.clear();
@@ -71,7 +71,7 @@ StepId Runner::step_of(Move move) const {
 }
 
 Move Runner::move_of(const uint64_t* state, StepId step) {
-  stepper.scan(state);
+  snapshot_.scan(state, stepper);
   Move found;
   stepper.for_each_candidate([&](uint32_t action) {
     const Move move{action, static_cast<uint32_t>(step)};
@@ -112,7 +112,7 @@ int64_t Runner::begin_run(const uint64_t* state, Move move) {
 bool Runner::run_on() {
   const StateHash hash(here);
   if (++steps_ == kMostRunSteps || (hash.rest % kRunSteps == 0 && rank() > first_rank_) ||
-      (stepper.scan(here.data()) & kStatusMask) != kTaken) {
+      (snapshot_.scan(here.data(), stepper) & kStatusMask) != kTaken) {
     return false;
   }
   const Choice choice = choose(here.data(), hash, false);
@@ -120,7 +120,7 @@ bool Runner::run_on() {
 }
 
 Runner::Lead Runner::follow_key() {
-  stepper.scan(here.data());
+  snapshot_.scan(here.data(), stepper);
   const Choice choice = choose(here.data(), StateHash(here), false);
   if (choice.set == kEveryone) {
     return kToWholeState;
@@ -132,7 +132,7 @@ Runner::Lead Runner::follow_key() {
 void Runner::begin_rest(const uint64_t* state) { std::copy_n(state, here.size(), here.begin()); }
 
 Runner::Rest Runner::rest_further() {
-  if ((stepper.scan(here.data()) & (kStatusMask | kDone)) != kTaken) {
+  if ((snapshot_.scan(here.data(), stepper) & (kStatusMask | kDone)) != kTaken) {
     return kEscaped;
   }
   Rest rest = kQuiet;

@@ -20,6 +20,23 @@ std::vector<Kind> kinds_by_code(const KindCodes<Kind>& codes, const auto& known)
   return kinds;
 }
 
+bool are_atomics_alike(const Plan& plan, EndId end) {
+  const auto range = [&](ExprId expr) { return expr == kNone ? Type() : plan.program.exprs[expr].range; };
+  std::set<std::array<int64_t, 3>> kinds;
+  for (const Post* post : plan.usage.ends[end].posts) {
+    if (is_atomic(post->verb)) {
+      const Type index = range(post->remote.index);
+      const Type addend = range(post->values.back());
+      if (post->verb != Verb::kFetchAdd || index.low != index.high || addend.low != addend.high ||
+          !plan.result_is_dead(post->remote.array, post->local.array)) {
+        return false;
+      }
+      kinds.insert({post->remote.array, index.low, addend.low});
+    }
+  }
+  return kinds.size() == 1 && plan.directions[end].defers_atomics;
+}
+
 bool is_same_actor(const Actor& a, const Actor& b) {
   return a.role == b.role && a.id == b.id && a.choice == b.choice;
 }
@@ -66,6 +83,15 @@ Snapshot::Snapshot(const Plan& checked, const Layout& packed, const ActionTable&
   array_at.resize(program.words);
   for (uint32_t array = 0; array < program.arrays.size(); ++array) {
     std::fill_n(&array_at[program.arrays[array].first], program.arrays[array].size, array);
+  }
+  for (EndId end = 0; end < program.ends(); ++end) {
+    atomics_alike.push_back(are_atomics_alike(plan, end) ? 1 : 0);
+  }
+  needed_.resize((actions.size() + 63) / 64);
+  for (size_t index = 0; index < actions.size(); ++index) {
+    const Action& action = actions[index];
+    const bool passes_its_like = action.kind == ActionKind::kExecute && action.choice != 0 && atomics_alike[action.actor] != 0;
+    needed_[index / 64] |= passes_its_like ? 0 : uint64_t{1} << index % 64;
   }
   for (const DirectionLayout& own : layout.directions) {
     codes_.push_back({kinds_by_code(own.item_kinds, kKnownItems), kinds_by_code(own.due_kinds, kKnownDues),
@@ -134,6 +160,12 @@ void Snapshot::add_move(Move move) {
   Actor& actor = actors[std::countr_zero(bit)];
   ++actor.moves;
   actor.move = move;
+}
+
+int64_t Snapshot::scan(const uint64_t* packed, Stepper& stepper) const {
+  const int64_t flags = stepper.scan(packed);
+  std::ranges::transform(stepper.candidates, needed_, stepper.candidates.begin(), std::bit_and());
+  return flags;
 }
 
 void Snapshot::take(const uint64_t* packed, Stepper& stepper) {

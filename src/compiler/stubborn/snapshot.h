@@ -86,6 +86,8 @@ class Snapshot {
  public:
   Snapshot(const Plan& checked, const Layout& packed, const ActionTable& table);
 
+  // As Stepper::scan(), but leaves out the actions that are never needed.
+  int64_t scan(const uint64_t* packed, Stepper& stepper) const;
   // Finds the actors, from the stepper's scan of this state. The state must last while it is in hand.
   void take(const uint64_t* packed, Stepper& stepper);
   // These fill `threads` and `directions`.
@@ -108,6 +110,9 @@ class Snapshot {
   const Layout& layout;
   std::span<const Action> actions;
   std::vector<uint32_t> array_at;  // By address.
+  // By end: all its atomics add the same to the same word, and nobody reads their results. Running the oldest
+  // first then shows all that any other order does, so no other is tried.
+  std::vector<uint8_t> atomics_alike;
   ThreadGraph graph;
 
   const uint64_t* state = nullptr;
@@ -136,6 +141,7 @@ class Snapshot {
   void unpack_posts(uint32_t id);
   void mark(const Actor& actor, Actors bit);
 
+  std::vector<uint64_t> needed_;  // A bit for each action.
   std::vector<Codes> codes_;
   std::vector<std::vector<uint32_t>> stored_;  // The addresses of each thread's stores.
   std::vector<uint64_t> scratch_;
