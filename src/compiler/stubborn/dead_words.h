@@ -6,7 +6,10 @@
 // before it loads it or posts it. Immutable once built.
 #pragma once
 
+#include <unordered_map>
+
 #include "compiler/layout/layout.h"
+#include "compiler/stubborn/word_liveness.h"
 
 namespace ringcheck::compiler {
 
@@ -26,17 +29,30 @@ class DeadWords {
  private:
   using Bits = std::vector<uint64_t>;  // Of a state.
 
+  // What a thread may read from one position on, by the sum of some of its variables times their weights.
+  struct Position {
+    std::vector<std::pair<const Column*, uint64_t>> weights;
+    std::unordered_map<uint64_t, Bits> live;
+  };
+  // A post that can wait in a store buffer.
+  struct Site {
+    const Post* post = nullptr;
+    const Column* source = nullptr;  // Its index, less `low`.
+    int64_t low = 0;
+  };
   struct Reader {
-    uint32_t thread = 0;
-    std::vector<Bits> live;  // By position.
+    const ThreadLayout* layout = nullptr;
+    std::vector<Position> positions;
+    std::vector<Site> sites;
   };
 
-  void mark(Bits& bits, uint32_t array, uint32_t element) const {
-    layout_.memory[array].mark(bits, element, element);
-  }
+  Position position_of(const Plan& plan, uint32_t thread, Pc pc, std::span<const LiveWords> points) const;
+  bool mark_reader(const Reader& reader, const uint64_t* state, Bits& live) const;
+  void mark_unfetched(const DirectionLayout& direction, const uint64_t* state, Bits& live) const;
 
   const Layout& layout_;
-  Bits buffers_;  // Empty if there are none.
+  std::vector<std::pair<uint32_t, uint32_t>> words_;  // Array and element, as live_words() numbers them.
+  Bits buffers_;
   std::vector<Reader> readers_;
 };
 

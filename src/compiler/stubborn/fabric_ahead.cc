@@ -31,7 +31,8 @@ void RunAhead::start_fabric() {
     const DirectionView& view = now_.directions[end];
     flows_[end] = {.fails = view.error};
     notices_[end].clear();
-    flows_[end].locked = now_.atomics_alike[end] != 0 && !view.unexecuted.empty() && is_frozen(view.unexecuted[0].actor);
+    flows_[end].locked =
+        now_.atomics_alike[end] != 0 && !view.unexecuted.empty() && is_frozen(view.unexecuted[0].actor);
     for (uint32_t index = view.placing; index-- > 0;) {
       flows_[end].first_frozen = is_frozen(view.items[index].actor) ? index : flows_[end].first_frozen;
     }

@@ -60,7 +60,8 @@ class RunAhead {
     Gate serve;  // Samples and atomics, which wait for all that is ahead of them.
     Gate acknowledge;
     uint32_t first_frozen = kNone;  // In the placement queue.
-    bool locked = false;  // Its atomics wait: for a frozen update on the adapter, or behind a frozen one like them.
+    bool locked =
+        false;  // Its atomics wait: for a frozen update on the adapter, or behind a frozen one like them.
     bool has_requests = false;
     bool fails = false;  // It is in error, or may be.
     Actors request_needs = 0;

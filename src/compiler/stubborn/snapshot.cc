@@ -90,7 +90,8 @@ Snapshot::Snapshot(const Plan& checked, const Layout& packed, const ActionTable&
   needed_.resize((actions.size() + 63) / 64);
   for (size_t index = 0; index < actions.size(); ++index) {
     const Action& action = actions[index];
-    const bool passes_its_like = action.kind == ActionKind::kExecute && action.choice != 0 && atomics_alike[action.actor] != 0;
+    const bool passes_its_like =
+        action.kind == ActionKind::kExecute && action.choice != 0 && atomics_alike[action.actor] != 0;
     needed_[index / 64] |= passes_its_like ? 0 : uint64_t{1} << index % 64;
   }
   for (const DirectionLayout& own : layout.directions) {

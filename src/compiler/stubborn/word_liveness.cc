@@ -25,15 +25,15 @@ class WordFlow {
     }
   }
 
-  std::vector<WordSet> solve() {
+  std::vector<std::vector<LiveWords>> solve() {
     const std::set<uint32_t> indices = index_variables();
-    const bool explored = explore(with_loop_bounds(indices)) || explore(indices);
-    std::vector<WordSet> by_pc(thread_.code.size(), explored ? WordSet(words_) : ~WordSet(words_));
-    if (explored) {
-      const std::vector<WordSet> live = propagate();
-      for (size_t index = 0; index < points_.size(); ++index) {
-        by_pc[points_[index]->first] |= live[index];
-      }
+    std::vector<std::vector<LiveWords>> by_pc(thread_.code.size());
+    if (!explore(with_loop_bounds(indices)) && !explore(indices)) {
+      return by_pc;
+    }
+    const std::vector<WordSet> live = propagate();
+    for (size_t index = 0; index < points_.size(); ++index) {
+      by_pc[points_[index]->first].push_back({points_[index]->second, live[index]});
     }
     return by_pc;
   }
@@ -201,7 +201,8 @@ class WordFlow {
 
 }  // namespace
 
-std::vector<WordSet> live_words(const Plan& plan, uint32_t thread, const std::vector<bool>& arrays) {
+std::vector<std::vector<LiveWords>> live_words(const Plan& plan, uint32_t thread,
+                                               const std::vector<bool>& arrays) {
   return WordFlow(plan, thread, arrays).solve();
 }
 

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <boost/dynamic_bitset.hpp>
+#include <map>
 
 #include "merge/plan.h"
 
@@ -12,7 +13,14 @@ namespace ringcheck::compiler {
 
 using WordSet = boost::dynamic_bitset<>;
 
-// By pc. The words of the chosen arrays are numbered from 0, in order of address.
-std::vector<WordSet> live_words(const Plan& plan, uint32_t thread, const std::vector<bool>& arrays);
+struct LiveWords {
+  std::map<uint32_t, int64_t> values;  // Of some variables.
+  WordSet words;
+};
+
+// By pc, for each way to be there; or none at all, if there are too many. The words of the chosen arrays are
+// numbered from 0, in order of address.
+std::vector<std::vector<LiveWords>> live_words(const Plan& plan, uint32_t thread,
+                                               const std::vector<bool>& arrays);
 
 }  // namespace ringcheck::compiler
