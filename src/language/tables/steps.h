@@ -74,7 +74,7 @@ inline constexpr Guards kTimeOuts = of(StepKind::kTimeOut, StepKind::kTimeOutByL
                                        StepKind::kTimeOutByLinkFailure, StepKind::kTimeOutOnFailedPath);
 // What any step that puts an end in error enables and disables.
 inline constexpr Guards kErrorEnables = of(Condition::kRevoked, Condition::kInError, Condition::kCompletion, Condition::kIsDrained,
-                                           StepKind::kVanish, StepKind::kTimeOut);
+                                           StepKind::kVanish, StepKind::kTimeOut, StepKind::kAccept);
 inline constexpr Guards kErrorDisables = kTimeOuts | of(StepKind::kFetch, StepKind::kTransmit, StepKind::kAccept,
     StepKind::kSample, StepKind::kExecute, StepKind::kOvertake, StepKind::kAnswer, StepKind::kNoReceive,
     StepKind::kAcknowledge, StepKind::kLosePacket, StepKind::kLoseAcknowledgement);
@@ -130,7 +130,7 @@ constexpr StepRow step_row(StepKind kind) {
         .enables = of(kFetch, kTransmit), .disables = spend_loss | of(kNoReceive, kFetch, kTransmit, kAccept, kOvertake, kAnswer),
         .told = "loses a packet on {qp}, and retransmits"};
     case kLoseAcknowledgement: return {.name = "lose_acknowledgement", .subject = kOldestRequest, .is_fault = true,
-        .words = kNoWords, .enables = of(kSample), .disables = spend_loss | of(kAnswer, kAcknowledge),
+        .words = kNoWords, .enables = of(kAccept, kSample), .disables = spend_loss | of(kAccept, kOvertake, kAnswer, kAcknowledge),
         .told = "loses the acknowledgement of {request} on {qp}, and retransmits"};
     case kKillAdapter: return {.name = "kill_adapter", .actor = kAdapter, .is_fault = true, .words = kNoWords,
         .enables = kErrorEnables | of(kSettled, kAccept, kExecute, kTimeOutOnFailedPath),
