@@ -1,6 +1,8 @@
 """The page of a trace, in headless Chromium."""
 import pytest
 from cli_support import BLIND_RETRY, LITMUS, LONG_TRACE, MARKUP, MARKUP_NAME, MARKUP_VARIANT, ROOT, run
+from harness.examples import expectations
+from harness.local import flags
 from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
 
@@ -106,9 +108,10 @@ def test_every_event_of_every_known_violation_can_be_shown(page):
     step_through = """for (const next = document.getElementById("next"); !next.disabled;) next.click();
                       return document.getElementById("diagram").outerHTML;"""
     for variant in [*ROOT.glob("tests/field-bugs/*.ring"), *LITMUS.glob("*.ring")]:
-        if "// expect: violation" not in variant.read_text():
+        broken = [one.defines for one in expectations(variant) if one.verdict == "violation"]
+        if not broken:
             continue
-        page.open(variant)
+        page.open(variant, *flags(broken[0]))
         drawing = page.browser.execute_script(step_through)
         assert "NaN" not in drawing and "undefined" not in drawing and page.all("#event .alarm"), variant
 
