@@ -83,6 +83,15 @@ def test_a_result_assumes_only_what_the_variant_can_feel():
     assert "frees" not in assumed("examples/cursor-rewind.ring")
 
 
+def test_a_receive_that_is_posted_late_needs_rnr_retries(tmp_path):
+    (tmp_path / "a.ring").write_text("""fabric { } host tx { } host rx { } receives r on rx: 1 = 0;
+        qp q: tx <-> rx { receives = r; }
+        process sender on tx { send(q, 1); assert(poll(q) == OK); }
+        process receiver on rx { post_recv(r); recv(q); }""")
+    result, = run_json("check", tmp_path / "a.ring", "--assumptions", status=0)
+    assert verdicts(result).items() >= {"rnr=fail": "violation", "notice=early": "safe"}.items()
+
+
 def test_arrival_is_weakened_only_where_placement_is_relaxed(tmp_path):
     two_pairs = FLAGGED.read_text().replace("placement = word; }", "placement = any; arrival = ordered; }"
                                             "\nqp other: tx <-> rx;")

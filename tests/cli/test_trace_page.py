@@ -105,7 +105,8 @@ def test_the_places_that_unsignaled_requests_hold(page):
 
 
 def test_every_event_of_every_known_violation_can_be_shown(page):
-    step_through = """for (const next = document.getElementById("next"); !next.disabled;) next.click();
+    step_through = """const next = document.getElementById("next");
+                      for (let left = 1000; left > 0 && !next.disabled; --left) next.click();
                       return document.getElementById("diagram").outerHTML;"""
     for variant in [*ROOT.glob("tests/field-bugs/*.ring"), *LITMUS.glob("*.ring")]:
         broken = [one.defines for one in expectations(variant) if one.verdict == "violation"]

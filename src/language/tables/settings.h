@@ -106,7 +106,8 @@ inline constexpr std::array kQueuePairSettings = {
          "with `atomics = ordered`, an atomic runs before later requests"}},
     Pair{.name = "signaled", .field = kField<&QueuePair::signaled>, .kind = Pair::kFlag, .fallback = 1, .reported = false},
     Pair{.name = "reuse", .field = kField<&QueuePair::reuses>, .kind = Pair::kChoice, .choices = {"fresh", "same"}, .reported = false},
-    Pair{.name = "rnr", .field = kField<&QueuePair::rnr_fails>, .kind = Pair::kChoice, .derived_fallback = usual_rnr, .choices = {"wait", "fail"}, .weaker = {Weaker::kNotices, "fail"}},
+    Pair{.name = "rnr", .field = kField<&QueuePair::rnr_fails>, .kind = Pair::kChoice, .derived_fallback = usual_rnr, .choices = {"wait", "fail"}, .weaker = {Weaker::kNotices, "fail",
+        "with `rnr = wait`, a notice waits for a receive as long as it takes"}},
     Pair{.name = "receives", .field = kField<&QueuePair::receives>, .kind = Pair::kNames, .reported = false},
     Pair{.name = "completions", .field = kField<&QueuePair::completions>, .kind = Pair::kNames, .reported = false},
 };
