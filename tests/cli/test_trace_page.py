@@ -40,6 +40,16 @@ def test_a_lost_acknowledgement(page):
     assert page.texts(".wire.lost.acknowledgement .label") == ["acknowledgement of #2 lost"]
 
 
+def test_a_lost_acknowledgement_under_srd(page, tmp_path):
+    (tmp_path / "a.ring").write_text("""fabric { } host tx { } host rx { }
+        qp q: tx <-> rx { transport = srd; }
+        qp back: tx <-> rx;
+        process sender on tx { send(q, 1); recv(back); close(q); assert(poll(q) == OK); }
+        process receiver on rx { recv(q); send(back, 1); }""")
+    page.open(tmp_path / "a.ring")
+    assert page.texts(".wire.lost.acknowledgement .label") == ["acknowledgement of #1 lost"]
+
+
 def test_a_lost_packet(page):
     page.open(LITMUS / "stuck-lost-message.ring")
     assert page.texts(".wire.lost title") == ["#1 lost"]

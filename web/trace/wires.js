@@ -16,7 +16,7 @@ export function findWires(trace) {
     flying.delete(number);
   };
   const loseAcknowledgement = (number, event) => {
-    if (!routes.has(number)) return;  // Over srd, nothing departs.
+    if (!routes.has(number)) return;
     const [near, far] = routes.get(number);
     wires.push({style: "lost acknowledgement", label: `acknowledgement of #${number} lost`, arrives: false,
                 ownRow: true, from: {event, lane: far}, to: {event, lane: near}});
@@ -24,6 +24,9 @@ export function findWires(trace) {
 
   trace.events.forEach((event, index) => {
     const number = event.request;
+    // Under `srd` no step transmits, and an arrival is an arrow from the requester's adapter.
+    const crosses = event.kind === "piece_at_responder" && trace.lanes[event.to]?.kind === "adapter";
+    if (crosses) routes.set(number, [event.to, event.lane]);
     if (event.arrives) event.route = routes.get(number);
     if (event.kind === "transmit") {
       event.route = [event.lane, event.to];
@@ -34,8 +37,8 @@ export function findWires(trace) {
       land(number, departure, index, event.late ? "late" : "packet", null);
     } else if (event.kind === "acknowledge") {
       const [near, far] = routes.get(number);
-      wires.push({style: "acknowledgement", arrives: true, from: {event: index, lane: far},
-                  to: {event: index, lane: near}});
+      const ends = {from: {event: index, lane: far}, to: {event: index, lane: near}};
+      if (near !== far) wires.push({style: "acknowledgement", arrives: true, ...ends});
     } else if (event.kind === "lose_acknowledgement") {
       loseAcknowledgement(number, index);
     }
