@@ -26,7 +26,7 @@ wider. That is from reasoning; I did not measure it.
 One more than `depth`, and at least 5. A whole send queue of later writes then never pushes a write out, and neither does the
 handful that a small test posts. The verdict names `unplaced` whenever it made a step wait, so the engineer can raise it.
 
-Under `frees = ack` the default stays `depth`. There the bound is all that paces unsignaled writes: 16 of the wide night's 18 jobs
+Under `frees = ack` the default stays `depth`. There the bound is all that paces unsignaled writes: 15 of the wide night's 18 jobs
 reach it in their first 2e7 states, so any other value would change their counts, and the upgrade line is meant to keep them.
 
 Posted receives needed no bound of their own. Without a pool they take no state either: a receive is in use exactly while its
