@@ -33,7 +33,7 @@ things had to hold for overtaking to be lazy:
 
 Eager accepts are not sound here, because they fill the bound with the oldest words.
 
-My one wrong guess that the random variants caught: I numbered the choices of Place by position, with gaps for what cannot be placed.
+A wrong guess that the random variants caught: I numbered the choices of Place by position, with gaps for what cannot be placed.
 Native code stops at the first choice that is not enabled, and 34 of 1,000 variants then differed.
 
 ## A fence does not publish a result
@@ -49,3 +49,7 @@ after its fenced successor had run, which is a false alarm for any failover that
 With a pool, the time of an accept decides who gets a receive, so those directions are explicit. A pool that one end has to itself
 could be lazy if `post_recv` waited when it is full. I made that an `overflow` instead, as the verb fails there, and waiting would hide
 the bug.
+
+Random variants found two more mistakes late. A refusal puts an end in error, and I had left the reverse direction lazy without
+offering its accepts first, which lost runs. And Execute can hold up a flush or a notice that was ready, so those are not eager beside
+it; that lost only states in which a thread was less far on.

@@ -51,9 +51,12 @@ Direction plan_direction(const Plan& plan, EndId end, bool may_be_lazy) {
 
   Direction direction;
   direction.used = !requester.posts.empty();
+  direction.defers_atomics = !queue_pair.ordered_atomics && requester.posts_any(is_atomic);
+  // Execute can hold up a flush or a notice that was ready, so neither is then eager.
+  const bool flush_can_wait = direction.defers_atomics && requester.posts_any(is_flush);
   direction.word_places = unordered_places(plan.program, end);
-  if (!disturbed && !has_sources && direction.word_places == 0 && responder.settlers().empty() &&
-      !seen(StepKind::kAcknowledge) &&
+  if (!disturbed && !has_sources && !flush_can_wait && direction.word_places == 0 &&
+      responder.settlers().empty() && !seen(StepKind::kAcknowledge) &&
       !seen(StepKind::kAccept, of(Condition::kIsDrained) | (early_notices ? 0 : of(Condition::kNotice)))) {
     direction.timing = Timing::kEager;
   } else if (may_be_lazy && !early_notices && !seen(StepKind::kVanish) &&
@@ -77,7 +80,9 @@ Direction plan_direction(const Plan& plan, EndId end, bool may_be_lazy) {
   }
   direction.can_be_refused = queue_pair.rnr_fails && requester.posts_notices();
   direction.pool = requester.posts_notices() ? plan.program.pool_of(peer_of(end)) : kNone;
-  if (direction.can_be_refused || direction.pool != kNone) {
+  // A refusal puts the other direction's responder in error, which would cut off lazy accepts there.
+  if (direction.can_be_refused || direction.pool != kNone ||
+      (queue_pair.rnr_fails && responder.posts_notices())) {
     direction.timing = Timing::kExplicit;
   }
   direction.lazy_sources =
@@ -85,12 +90,12 @@ Direction plan_direction(const Plan& plan, EndId end, bool may_be_lazy) {
         return has_source(post->verb) && plan.usage.arrays[post->local.array].fabric_writes;
       });
   const bool can_be_lost = plan.program.nic_failures > 0 && !queue_pair.reliable;
-  direction.eager_notices = !queue_pair.is_srd() && !seen(StepKind::kPlace) && !can_be_lost;
+  direction.eager_notices =
+      !queue_pair.is_srd() && !seen(StepKind::kPlace) && !can_be_lost && !direction.defers_atomics;
   direction.drops_packets = !queue_pair.is_srd() && !resets && !seen(StepKind::kVanish);
   direction.fences = requester.posts_any(replies) && a_post([&](const Post* post) {
                        return plan.program.exprs[post->fence].range.high != 0;
                      });
-  direction.defers_atomics = !queue_pair.ordered_atomics && requester.posts_any(is_atomic);
   return direction;
 }
 

@@ -169,20 +169,12 @@ void History::follow_end(const State& before, const State& after, uint32_t index
       break;
     case StepKind::kVanish:
     case StepKind::kLosePacket:
-      for (size_t at = 0; at < end.in_flight.size(); ++at) {
-        if (!before.ends[id].in_flight[at].is_mark() &&
-            std::ranges::count(event.lost, end.in_flight[at]) == 0) {
-          event.lost.push_back(end.in_flight[at]);
-        }
-      }
-      end.in_flight.clear();
-      std::ranges::unique_copy(std::exchange(end.pieces, {}), std::back_inserter(event.lost));
-      break;
+      return lose_packets(before, event);
     case StepKind::kLoseAcknowledgement:
       progress.sampled = is_read(story(number).verb) ? 0 : progress.sampled;
       break;
     case StepKind::kNoReceive:
-      std::ranges::unique_copy(std::exchange(end.in_flight, {}), std::back_inserter(event.lost));
+      lose_packets(before, event);
       return fail_all(id, index, event);
     case StepKind::kPieceAtRequester:
     case StepKind::kPieceAtResponder:
@@ -205,6 +197,18 @@ void History::follow_end(const State& before, const State& after, uint32_t index
     case StepKind::kDrain:
       break;
   }
+}
+
+void History::lose_packets(const State& before, Event& event) {
+  EndNumbers& end = ends_[event.step.actor];
+  for (size_t at = 0; at < end.in_flight.size(); ++at) {
+    if (!before.ends[event.step.actor].in_flight[at].is_mark() &&
+        std::ranges::count(event.lost, end.in_flight[at]) == 0) {
+      event.lost.push_back(end.in_flight[at]);
+    }
+  }
+  end.in_flight.clear();
+  std::ranges::unique_copy(std::exchange(end.pieces, {}), std::back_inserter(event.lost));
 }
 
 void History::follow_stale(const State& after, Event& event) {

@@ -63,6 +63,7 @@ class History {
   void follow_thread(const State& before, uint32_t index, Event& event);
   void follow_end(const State& before, const State& after, uint32_t index, Event& event);
   void follow_reset(const State& before, const State& after, EndId id, uint32_t index, Event& event);
+  void lose_packets(const State& before, Event& event);
   void follow_stale(const State& after, Event& event);
   void follow_arrival(const State& after, EndId id, uint32_t number);
   void follow_device_queues(const State& before, const State& after, Event& event);
