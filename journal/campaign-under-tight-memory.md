@@ -56,3 +56,30 @@ Two other planted bugs no longer compiled or applied. The other 14 for the clust
 | Lazy copies, and recomputing a share | Yes, both are gone. | They have counterparts for keepers. |
 
 ## Runs
+
+All ran on one 32-core machine, at a load of 40 to 120. Memory and disk are each worker's, in MiB.
+
+| seed | commit | workers, memory, disk | faults | outcome |
+|---|---|---|---|---|
+| 1 | ed74e52 | 4, 300, 500 | 30 of all kinds | held |
+| 2 | ed74e52 | 3, 256, 300 | 90 of all kinds | **a child outlived its worker** |
+| 3 | ed74e52 | 4, 256, 400 | 80 of workers | held |
+| 4 | 13afb3d | 2, 256, 600 | 60 of overflowing workers | held, by luck |
+| 5 | bb53074 | 4, 256, 200 | 130 of all kinds, two hogs | held |
+| 6 | bb53074 | 2, 300, 500 | 110 of coordinators | held |
+| 7 | 7dda261 | 5, 256, 120 | 150 of all kinds, four at once | void: the machine's own disk filled up, and cut the history short |
+| 7 | ec05151 | 4, 256, 120 | the same | held |
+| 8 | ec05151 | 6, 300, 1,500 | 110 of workers, jobs of up to 4e7 states | held |
+| 10 | ec05151 | 2, 256, 300 | 20, with six hogs beside a wide job | held |
+| 11 | ec05151 | 5, 1,024, 2,000 | 45 kills and pauses, one at a time | held |
+
+No worker passed 96% of its memory. Hogs filled disks to the limit, and never past it. The simulator ran 27,500 fresh seeds on the way, and none failed.
+
+In seed 11, a job was seen to search again 4.3 s after a lone crash (median of 21; 9 were over the target of 5 s), and 12.2 s after a
+silence (6, none over 15 s). 0.1.0 had 2.0 and 8.2 s. The new group began within 1.9 s of 23 of the 25 kills. The rest of the time goes on repeating levels:
+one job went back from level 329 to 162. The machine's load adds an unknown part.
+
+## What is left
+
+- A disk that damages all overflow still ends the job, though other workers could run it. The scheduler should take that worker out.
+- A disk that stays full for over two minutes ends a job as "does not fit", and the reason does not name the disk.
