@@ -72,6 +72,7 @@ All ran on one 32-core machine, at a load of 40 to 120. Memory and disk are each
 | 8 | ec05151 | 6, 300, 1,500 | 110 of workers, jobs of up to 4e7 states | held |
 | 10 | ec05151 | 2, 256, 300 | 20, with six hogs beside a wide job | held |
 | 11 | ec05151 | 5, 1,024, 2,000 | 45 kills and pauses, one at a time | held |
+| 12 | 746f4c7 | 5, 256, 250 | 130 of all kinds | held |
 
 No worker passed 96% of its memory. Hogs filled disks to the limit, and never past it. The simulator ran 27,500 fresh seeds on the way, and none failed.
 
