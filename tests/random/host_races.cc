@@ -46,7 +46,7 @@ void flush_a_device(World& world, Actions& actions) {
     world.types[word] = fill("$1..$2 device", {world.value(0), world.value(3)});
   }
   world.queue_pairs["c"] =
-      fill("qp c: a <-> b { reliable = true; placement = $1; }\n", {dice.one_of({"any", "any", "message"})});
+      fill("qp c: a <-> b { reliable = true; placement = $1; }\n", {dice.one_of({"any", "message"})});
   world.queue_pairs["self"] =
       fill("qp self: b <-> b { reliable = true; path = $1; }\n", {dice.one_of({"0", "0", "0", "1"})});
   Actor& sender = world.add_actor('a');
@@ -54,7 +54,7 @@ void flush_a_device(World& world, Actions& actions) {
                   dice.maybe(50, fill("write(c, b.x, $1);", {world.value(2)}))};
   Actor& receiver = world.add_actor('b');
   receiver.lines = {
-      "recv(c);",
+      dice.chance(60) ? "recv(c);" : actions.of(receiver).observe("b.x"),
       dice.maybe(60, fill("write(self, b.y, $1, strict = true, signaled = false);", {world.value(1)})),
       "read(self, b.y, b.m[0]); poll(self);", actions.of(receiver).observe("b.x"), actions.observe("b.y")};
 }
