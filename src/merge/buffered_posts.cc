@@ -112,9 +112,11 @@ bool can_be_put_off(const Plan& plan, const Sharing& sharing, uint32_t thread, P
   const bool on_send_queue =
       needs(at.code, kOfSendQueue) && (!is_test(at.code) || plan.usage.waits[thread][pc]);
   return std::ranges::all_of(at.pick.ids, [&](uint32_t id) {
-    return is_on_stream(at.code)
-               ? !has_other(plan.usage.deliverers[id], thread)
-               : on_send_queue && is_on_end(at.code) && !has_other(plan.usage.ends[id].senders(), thread);
+    if (is_on_stream(at.code)) {
+      return !has_other(plan.usage.deliverers[id], thread);
+    }
+    return on_send_queue && is_on_end(at.code) && !has_other(plan.usage.ends[id].senders(), thread) &&
+           !has_other(plan.usage.ends[id].resetters(), thread);
   });
 }
 
@@ -142,20 +144,20 @@ void spread(const Thread& thread, bool forwards, Guards stops, std::vector<bool>
 
 std::set<Pc> find_in_thread(const Plan& plan, const Sharing& sharing, uint32_t id, bool keep_all_kinds) {
   const Thread& thread = plan.program.threads[id];
-  // On an end in error, a post's completion tells when the stores before it have reached memory.
-  const bool completions_tell =
-      std::ranges::any_of(std::views::iota(0U, plan.program.ends()), [&](EndId end) {
-        const EndUsage& usage = plan.usage.ends[end];
-        return plan.can_fail[end] && usage.posters().contains(id) &&
-               (plan.program.completion_queue_of(end) != kNone ||
-                !usage.threads(&EndUse::two_way, of(Condition::kCompletion)).empty());
-      });
+  // A post can tell when the stores before it have reached memory: by its completion on an end in error, or
+  // by outliving another thread's reset.
+  const bool posts_tell = std::ranges::any_of(std::views::iota(0U, plan.program.ends()), [&](EndId end) {
+    const EndUsage& usage = plan.usage.ends[end];
+    return plan.can_fail[end] && usage.posters().contains(id) &&
+           (plan.program.completion_queue_of(end) != kNone || has_other(usage.resetters(), id) ||
+            !usage.threads(&EndUse::two_way, of(Condition::kCompletion)).empty());
+  });
   std::vector<bool> after_seen_store(thread.code.size());
   std::vector<bool> before_telling_step(thread.code.size());
   for (Pc pc = 0; pc < thread.code.size(); ++pc) {
     const Instruction& at = thread.code[pc];
     after_seen_store[pc] =
-        buffers_store(plan.program, at.code) && (completions_tell || sharing.conflicts(at.word, 1, id, true));
+        buffers_store(plan.program, at.code) && (posts_tell || sharing.conflicts(at.word, 1, id, true));
     before_telling_step[pc] = keep_all_kinds || !can_be_put_off(plan, sharing, id, pc);
   }
   spread(thread, true, of(Condition::kStoresCommitted), after_seen_store);

@@ -37,7 +37,8 @@ struct EndUsage {
   ThreadSet posters() const { return threads(&EndUse::enables, of(StepKind::kTransmit)); }
   ThreadSet settlers() const { return threads(&EndUse::disables, of(Condition::kSettled)); }
   ThreadSet senders() const;  // The threads that can tell what the send queue holds.
-  bool resets() const { return !threads(&EndUse::disables, of(Condition::kInError)).empty(); }
+  ThreadSet resetters() const { return threads(&EndUse::disables, of(Condition::kInError)); }
+  bool resets() const { return !resetters().empty(); }
   bool posts_keys() const;
   bool posts_revocations() const;
   bool posts_any(bool (*kind)(Verb)) const;
