@@ -31,7 +31,11 @@ std::vector<std::string> members_of(const Declaration* enumeration) {
 
 void check_setting_define(const std::string& name) {
   std::vector<std::string> names;
-  const auto add = [&](const auto& row) { names.push_back(fmt::format("{}{}", kSettingPrefix, row.name)); };
+  const auto add = [&](const auto& row) {
+    if (row.kind != row.kNames) {  // Only the variant's text can name a pool or a completion queue.
+      names.push_back(fmt::format("{}{}", kSettingPrefix, row.name));
+    }
+  };
   std::ranges::for_each(kFabricSettings, add);
   std::ranges::for_each(kQueuePairSettings, add);
   if (std::ranges::count(names, name) == 0) {

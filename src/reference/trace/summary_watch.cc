@@ -111,6 +111,7 @@ void Summary::watch_srd(const State& before, const Event& event, uint32_t index)
     tell_passing("became visible", left.placement.front());
   } else if (step.kind == StepKind::kPieceAtResponder) {
     facts_[event.request].ran = std::min(facts_[event.request].ran, index);
+    facts_[event.request].notifies |= before.ends[step.actor].pieces[step.which].stage == PieceStage::kNotice;
     for (uint32_t piece = 0; piece < step.which; ++piece) {
       const PieceStage stage = before.ends[step.actor].pieces[piece].stage;
       if (stage <= PieceStage::kWord || stage == PieceStage::kRead || stage == PieceStage::kNotice) {
@@ -286,6 +287,9 @@ std::string Summary::why_overtaken(uint32_t earlier, uint32_t later) const {
   }
   if (queue_pair.early_notice && facts_[later].notifies) {
     return "with notice = early, a notice can come before the data";
+  }
+  if (is_atomic(first.verb) && !queue_pair.ordered_atomics) {
+    return "with atomics = any, later requests can pass it";
   }
   if (earlier != later) {
     return "with placement = any, writes become visible in any order";
