@@ -64,7 +64,7 @@ void compare_futures(const StubbornModel& model, const Model& whole, const Whole
 }
 
 void compare_forgetful(const Program& program, uint64_t max_states) {
-  const std::string code = generate_code(program, kForgetfulCode, CodeEffort::kQuickToCompile);
+  std::string code = generate_code(program, kForgetfulCode, CodeEffort::kQuickToCompile);
   const CodeSource source = [&](CodeEffort /*effort*/) { return code; };
   const WholeSearch full(*compile(program, kForgetfulCode, source), {.max_states = max_states});
   const WholeSearch forgetful(*compile_forgetful(program, source), {.max_states = max_states});
@@ -80,7 +80,7 @@ void compare_forgetful(const Program& program, uint64_t max_states) {
 void compare_searches(const Program& program, uint64_t max_states, const StubbornOptions& options,
                       StubbornComparison& result) {
   // Both models have the same code.
-  const std::string code = generate_code(program, kStubbornCode, CodeEffort::kQuickToCompile);
+  std::string code = generate_code(program, kStubbornCode, CodeEffort::kQuickToCompile);
   const CodeSource source = [&](CodeEffort /*effort*/) { return code; };
   const std::shared_ptr<const Model> whole = compile(program, kStubbornCode, source);
   const WholeSearch full(*whole, {.max_states = max_states, .thorough = true});

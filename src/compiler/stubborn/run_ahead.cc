@@ -61,7 +61,8 @@ std::optional<Conflict> RunAhead::test(Actors frozen, Actors key) {
 }
 
 void RunAhead::spend(uint64_t effort, Actors needs) {
-  if ((effort_ += effort) > most_effort_) [[unlikely]] {
+  effort_ += effort;
+  if (effort_ > most_effort_) [[unlikely]] {
     watches_.give_up(needs);
   }
 }
@@ -137,7 +138,7 @@ void RunAhead::copy(uint32_t from, uint32_t to, Actors needs) {
     source.copies.push_back({to, needs});
     relevance_.note_copy(from, to);
     spend(source.facts.size() + source.copies.size(), needs);
-    for (size_t index = 0; index < source.facts.size(); ++index) {
+    for (size_t index = 0, known = source.facts.size(); index < known; ++index) {
       if (const Fact fact = source.facts[index]; fact.seer == kNone) {
         write(to, fact.value, needs | fact.needs);
       }
