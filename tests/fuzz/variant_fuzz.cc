@@ -33,8 +33,13 @@ void check_instruction(const Program& program, const Thread& thread, const Instr
   ensure(code != Code::kRound || instruction.number < thread.loops, "a loop exists");
   ensure(instruction.variable == kNone || instruction.variable < thread.variables.size(),
          "a result has a place");
-  ensure((instruction.pick.ids.size() > 1) == (instruction.pick.index != kNone),
-         "only a choice has an index");
+  const Pick& pick = instruction.pick;
+  if (pick.completion_queue == kNone) {
+    ensure((pick.ids.size() > 1) == (pick.index != kNone), "only a choice has an index");
+  } else {
+    ensure(pick.index == kNone && pick.ids == program.completion_queues.at(pick.completion_queue).ends,
+           "a completion queue picks among its own ends");
+  }
   for_each_target(instruction, [&](Pc pc) { ensure(pc < thread.code.size(), "a target exists"); });
   for_each_operand(instruction, [&](ExprId id) { check_expression(program, thread, id); });
   for (const WordRef& span : {instruction.post.remote, instruction.post.local}) {
