@@ -1,4 +1,5 @@
 """Verdicts on a cluster, which must not depend on the size of a job's group."""
+import json
 import math
 import re
 
@@ -36,6 +37,18 @@ def test_every_litmus_and_field_bug_file_gives_its_expected_result(cluster):
             result = results[file.name]
             assert result["verdict"] == verdict, (file, defines, result["reason"])
             assert not kinds or result["violation"]["kind"] in kinds.split("|"), (file, defines)
+
+
+@pytest.mark.parametrize("name, status, kind", [
+    ("bug-beside-a-long-counter", 1, "corrupt"),
+    ("every-run-aborts", 3, None),
+    ("hang-behind-heartbeats", 1, "stuck"),
+    ("simulate-stops-early", 1, "assertion"),
+])
+def test_a_variant_that_was_once_misjudged(cluster, name, status, kind):
+    done = cluster.run("submit", ROOT / f"tests/cli/{name}.ring", "--wait", "--json")
+    assert done.returncode == status, done.stderr
+    assert (json.loads(done.stdout)["violation"] or {}).get("kind") == kind
 
 
 @pytest.mark.parametrize("file, defines, verdict", [
