@@ -52,8 +52,23 @@ Its batches were a 48th of the memory, so one pass a level would read less, but 
 
 ## Against the aim
 
-With a quarter of the memory that their states need, the four jobs in `docs/visited-set.md` take 1.25 to 1.6 times as long with the page cache, and 1.7 to 3.0
-without. On the model disk they take 1.5, 2.3, 2.2 and 4.1 times, in that table's order. So the aim is met where reads are cheap, and missed on a slow disk, most of all by a variant
-that often returns to old states. With 7 to 15 times too little, under `--memory 256M` and with the page cache, they took 1.7 to 2.2 times as long, and read up to 46 GB.
+These are single runs of `check --workers 1` on four scaled-down jobs of `bench/wide-night`, four at a time on a busy 32-core EPYC
+virtual machine with one virtual disk, under the fabric of 0.1.0. Each has `--memory` such that its states get a quarter of what they need with `--disk 0`. The
+last column drops the file from the page cache ten times a second, as on a machine with no memory to spare.
+
+| variant | states | in memory | `--memory` | overflowing | with no page cache |
+|---|---|---|---|---|---|
+| `rsocket-credits`, `BYTES=16 HALF=3 RQ=4 SQ=4` | 106 million | 27.8 s | 560M | 1.25 times | 1.7 times |
+| `cursor-rewind`, `SLOTS=9 WINDOW=4 MESSAGES=16` | 85 million | 14.5 s | 360M | 1.3 times | 2.1 times |
+| `fetch-add-tail`, `SLOTS=22 WINDOW=13 FAULTS=3 MESSAGES=34` | 125 million | 27.0 s | 400M | 1.4 times | 2.2 times |
+| `standby-replay`, `SLOTS=8 WORDS=2 WINDOW=7 FAULTS=2 MESSAGES=15` | 85 million | 17.7 s | 375M | 1.6 times | 3.0 times |
+
+They write 30 to 45 bytes for each state, and read 25 to 170. A variant reads more the more often it returns to states of earlier levels.
+
+With a quarter of the memory that their states need, those four jobs take 1.25 to 1.6 times as long with the page cache,
+and 1.7 to 3.0 without. On the model disk they take 1.5, 2.3, 2.2 and 4.1 times, in that table's order. So the aim is
+met where reads are cheap, and missed on a slow disk, most of all by a variant that often returns to old states. With 7
+to 15 times too little, under `--memory 256M` and with the page cache, they took 1.7 to 2.2 times as long, and read up
+to 46 GB.
 
 What I would try next: merges read and write on the search's own thread, and the last candidates of a level are read while nothing else runs.
