@@ -154,6 +154,6 @@ bool can_repair_loss(const Program& program, const State& state, EndId end, Step
 void repair_loss(Move& move, EndId end, StepKind kind);
 bool can_kill(const Fabric& fabric, const State& state, uint32_t adapter);
 void kill(Move& move, uint32_t adapter);
-void go_into_error(Move& move, EndId end, Status first);
+void go_into_error(Move& move, EndId id, Status first);
 
 }  // namespace ringcheck::rules
