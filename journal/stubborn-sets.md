@@ -64,8 +64,8 @@ with 200,000. So did sets that need no thread to be followed.
 | `fetch-add-tail` | 571 | 151,253 | 12 | 48 |
 | `shared-inbox` | 377 | 1,573,014 | 77 | 5 |
 | `rsocket-credits`, every step without dead words | 1,221 | 55,150,658 | 48 | 25 |
-| `rsocket-credits`, with sets | 1,221 | | no answer in 450 | |
-| `cursor-rewind` with a death | 190 | | no answer in 450 | |
+| `rsocket-credits`, with sets | 1,221 | | no answer in 300 | |
+| `cursor-rewind` with a death | 190 | | no answer in 300 | |
 
 At 64 slots and 160 messages, `failover-ring` with `DEPTH=64` took 114 s. With `WINDOW=32 FAULTS=2`, `fetch-add-tail` with ordered
 atomics took 162 s. Nearly all of that is the test of the consumer's loads, which follows the producer over slots × window × paths.

@@ -139,8 +139,8 @@ void RunAhead::copy(uint32_t from, uint32_t to, Actors needs) {
     relevance_.note_copy(from, to);
     spend(source.facts.size() + source.copies.size(), needs);
     // NOLINTNEXTLINE(modernize-loop-convert): a write may add to these facts.
-    for (size_t index = 0, known = source.facts.size(); index < known; ++index) {
-      if (const Fact fact = source.facts[index]; fact.seer == kNone) {
+    for (size_t next = 0; next < source.facts.size();) {  // A write can add to them.
+      if (const Fact fact = source.facts[next++]; fact.seer == kNone) {
         write(to, fact.value, needs | fact.needs);
       }
     }
