@@ -20,7 +20,7 @@ level 0, and others cost 35 to 150 levels. All of those jobs had stopped logging
 | matter | chosen | passed over |
 |---|---|---|
 | Dead pieces | Compaction of one small file at a time, and only as room gets short. | Punching holes copies nothing, but the index and the quota would both have to know of holes. A file for each partition means up to 2,000 syncs a checkpoint. Neither was built. |
-| A job's need | Twice its own logs, plus overflow, in 40% of the disks. That leaves room for one job that is set aside. | The files' real sizes count a moved partition twice, so each growth would ask for the next. |
+| A job's need | Twice its own logs, plus overflow, in 40% of the disks. That was to leave room for one job that is set aside. | The files' real sizes count a moved partition twice, so each growth would ask for the next. |
 | Logging's time | Up to half. A calm, light job takes 18 to 37% longer than with no log. | No limit would be simpler, but one very slow disk would then set the pace of its group. |
 | Who is set aside | The long job with the least service, and it loses its logs only to one with more. | By age, a job on 25 workers stops for an older one on 8, whose logs then push its own out. |
 
@@ -41,6 +41,17 @@ Six jobs of 5.8e7 states in all ran on eight local workers of 400 MB. One was ki
 
 With 160 MB an early form still went back to level 0 once. That showed the fourth cause.
 
+## On real machines
+
+Two nights of f566d92 ran at once, on 32 small machines each. One was calm, and the other lost a worker every minute. These figures are from their
+first four and a half minutes, before the largest jobs had grown.
+
+- The four losses cost 5, 12, 29 and 55 levels, and none sent a job back to level 0. In each night one job stopped logging, once.
+- **A calm night is much slower.** It found 3.7e9 states in its first 130 s, against 6.8e9 in 128 s of the rehearsal, where most jobs had stopped logging.
+  The system's share of the processors rose from about 17% to 26%. Other changes and the second night may have had a part in that.
+- **I was wrong that 40% leaves room for a job that is set aside.** Such a job held about 60% of a disk, not 40%. Of the calm night's 12
+  that were set aside, 8 had lost their logs on two workers, and so their work, of up to 4e8 states each.
+
 ## Where the idle third went
 
 In the calm run on 32 machines, about 10 points of it were workers with nothing to do for 5 s at a time: moves, and waits for a place. Most of the rest is
@@ -59,3 +70,5 @@ states take 4.3 s on 16 projected members, from 10.6 (5444408).
 - A job whose logs outgrow all the disks keeps its last sound checkpoint, but must pass the rest of its widest part between two losses.
 - Retired fingerprints still stay until their whole segment is retired. They are counted in a job's need.
 - A second loss before the first one's copies are made again still costs the search so far.
+- A job that is set aside should compact its logs, and then give up its copies, before it loses its work. Starting fewer large jobs at once would waste less too.
+- A fleet that has had no loss for a long time could go back to a limit of 16%, at the price of its first loss.
