@@ -138,7 +138,6 @@ void RunAhead::copy(uint32_t from, uint32_t to, Actors needs) {
     source.copies.push_back({to, needs});
     relevance_.note_copy(from, to);
     spend(source.facts.size() + source.copies.size(), needs);
-    // NOLINTNEXTLINE(modernize-loop-convert): a write may add to these facts.
     for (size_t next = 0; next < source.facts.size();) {  // A write can add to them.
       if (const Fact fact = source.facts[next++]; fact.seer == kNone) {
         write(to, fact.value, needs | fact.needs);
