@@ -22,11 +22,15 @@ TEST(Differential, EnginesAgreeOnTheLitmusTestsAndFieldBugs) {
   EXPECT_GT(files, 140);
 }
 
-TEST(Differential, EnginesAgreeOnRandomVariants) {
-  constexpr int kSeeds = 120;
+// The seeds come in batches, which run side by side as shards of this test.
+class RandomVariants : public testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(Differential, RandomVariants, testing::Range(0, 4));
+
+TEST_P(RandomVariants, EnginesAgree) {
+  constexpr int kSeeds = 30;
   int judged = 0;
   int safe = 0;
-  for (int seed = 0; seed < kSeeds; ++seed) {
+  for (int seed = GetParam() * kSeeds; seed < (GetParam() + 1) * kSeeds; ++seed) {
     const std::string text = random_variant(seed);
     const Comparison result =
         compare_engines(build_program(Variant{{{"random.ring", text}}, {}}), kMaxStates, seed % 8 == 0);
