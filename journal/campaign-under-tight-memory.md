@@ -74,11 +74,20 @@ All ran on one 32-core machine, at a load of 40 to 120. Memory and disk are each
 | 11 | ec05151 | 5, 1,024, 2,000 | 45 kills and pauses, one at a time | held |
 | 12 | 746f4c7 | 5, 256, 250 | 130 of all kinds | held |
 
-No worker passed 96% of its memory. Hogs filled disks to the limit, and never past it. The simulator ran 27,500 fresh seeds on the way, and none failed.
+In these, no worker passed 96% of its memory. Hogs filled disks to the limit, and never past it. The simulator ran 27,500 fresh seeds on the way, and none failed.
 
 In seed 11, a job was seen to search again 4.3 s after a lone crash (median of 21; 9 were over the target of 5 s), and 12.2 s after a
 silence (6, none over 15 s). 0.1.0 had 2.0 and 8.2 s. The new group began within 1.9 s of 23 of the 25 kills. The rest of the time goes on repeating levels:
 one job went back from level 329 to 162. The machine's load adds an unknown part.
+
+## At ab563b5
+
+| check | size | outcome |
+|---|---|---|
+| campaign, seed 9301 (4, 300, 500) and seed 9302 (4, 256, 250), three faults at once | 240 faults; 196 jobs; 2.1e8 states; 24,529 calls; 74 overflows | all 32 checks held; at most 96.1% of memory |
+| `simulate_nights 6000001 4900` | 4,900 nights | none failed |
+
+With three faults at once on four crowded workers, a crash cost a median of 8 s, and one job's count stood still for 221 s.
 
 ## What is left
 
