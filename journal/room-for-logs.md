@@ -52,6 +52,10 @@ first four and a half minutes, before the largest jobs had grown.
 - **I was wrong that 40% leaves room for a job that is set aside.** Such a job held about 60% of a disk, not 40%. Of the calm night's 12
   that were set aside, 8 had lost their logs on two workers, and so their work, of up to 4e8 states each.
 
+After 18 minutes the calm night had 16 of its 18 verdicts, where the whole night took 785 s before. The other had 15. In the logs that remained, which
+leave out those of destroyed workers, no loss had sent a running job back to level 0, and no trace had needed a second search. Jobs that were set aside did
+start again from level 0, in both nights.
+
 ## Where the idle third went
 
 In the calm run on 32 machines, about 10 points of it were workers with nothing to do for 5 s at a time: moves, and waits for a place. Most of the rest is
