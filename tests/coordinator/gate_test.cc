@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <cstdlib>
 #include <map>
+#include <set>
 #include <string>
 #include <unordered_set>
 
@@ -382,13 +383,14 @@ TEST(GateModel, NeedsEachOfItsParts) {
 
 // The members that a round starts when all are stopped and have these disks.
 std::vector<int> started(const std::array<DiskReport, 3>& disks, GateObstacle obstacle = GateObstacle::kNone,
-                         int failing = -1) {
+                         const std::set<int>& failing = {}, uint64_t ticket = 0) {
   std::vector<int> members;
   GateRound round;
   while (const auto order = round.order()) {
     if (order->kind >= kStartFirst) members.push_back(order->member);
-    round.advance({.disk = order->kind == kStop ? disks.at(order->member) : DiskReport(),
-                   .failing = order->member == failing});
+    round.advance({.ticket = ticket,
+                   .disk = order->kind == kStop ? disks.at(order->member) : DiskReport(),
+                   .failing = failing.contains(order->member)});
   }
   EXPECT_EQ(round.obstacle(), obstacle);
   return members;
@@ -409,8 +411,14 @@ TEST(GateRound, RefillsTwoEmptyDisksUnaskedOnlyIfTheFirstRoundWasCutShort) {
 
 TEST(GateRound, PassesOverAFailingEtcdUnlessItHasTheBestLog) {
   const std::array<DiskReport, 3> disks = {{{7, 2, 9}, {7, 2, 8}, {7, 2, 7}}};
-  EXPECT_EQ(started(disks, GateObstacle::kNone, 1), (std::vector{0, 2}));
-  EXPECT_EQ(started(disks, GateObstacle::kNone, 0), (std::vector{0, 1}));
+  EXPECT_EQ(started(disks, GateObstacle::kNone, {1}), (std::vector{0, 2}));
+  EXPECT_EQ(started(disks, GateObstacle::kNone, {0}), (std::vector{0, 1}));
+}
+
+TEST(GateRound, GivesEachOfTwoFailingPartnersAChance) {
+  const std::array<DiskReport, 3> disks = {{{7, 2, 8}, {7, 2, 9}, {}}};
+  EXPECT_EQ(started(disks, GateObstacle::kNone, {0, 2}, 10), (std::vector{1, 0}));
+  EXPECT_EQ(started(disks, GateObstacle::kNone, {0, 2}, 11), (std::vector{1, 2}));
 }
 
 TEST(GateRound, StartsNobodyOnDisksOfTwoClusters) {

@@ -64,6 +64,14 @@ void GateRound::plan_after_survey() {
            {kStartWarm, absent}};
 }
 
+// A member counts as failing until it is started again, though its last failure may have been by chance, as
+// when an empty member starts before its partner listens. So if both are failing, a ticket, which is random,
+// decides.
+int GateRound::choose_partner(int preferred, int other) const {
+  if (!members_.at(preferred).failing) return preferred;
+  return members_.at(other).failing && members_[0].ticket % 2 == 0 ? preferred : other;
+}
+
 void GateRound::plan_cold_start() {
   phase_ = Phase::kLast;
   const auto disk = [&](int member) { return members_.at(member).disk; };
@@ -83,8 +91,7 @@ void GateRound::plan_cold_start() {
       plan_.push_back({.kind = kStartFirst, .member = member, .seed = members_[0].ticket});
     }
   } else if (!lost(second)) {
-    const bool pass_over = failing(second) && !failing(worst) && !disk(worst).damaged;
-    plan_ = {{kStartCold, best}, {kStartCold, pass_over ? worst : second}};
+    plan_ = {{kStartCold, best}, {kStartCold, disk(worst).damaged ? second : choose_partner(second, worst)}};
   } else if (others_are_empty && !lost(best) && disk(best).term == 1) {
     plan_ = {{kStartCold, best}, {kStartCold, second}};  // A first round was cut short: no leader has term 1.
   } else {
@@ -101,8 +108,7 @@ void GateRound::plan_restore() {
     return;
   }
   const int member = static_cast<int>(source - members_.begin());
-  int partner = (member + 1) % kCoordinatorCount;
-  if (members_.at(partner).failing) partner = (member + 2) % kCoordinatorCount;
+  const int partner = choose_partner((member + 1) % kCoordinatorCount, (member + 2) % kCoordinatorCount);
   const int64_t restored_ms = std::max(source->restore_ms, last_restore_ms() + 1);
   plan_ = {{.kind = kStartRestore, .member = member, .restored_ms = restored_ms},
            {.kind = kStartCold, .member = partner, .restored_ms = restored_ms}};

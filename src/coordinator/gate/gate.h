@@ -89,6 +89,7 @@ class GateRound {
   void plan_after_survey();
   void plan_cold_start();
   void plan_restore();
+  int choose_partner(int preferred, int other) const;
   int64_t last_restore_ms() const;
   bool clusters_are_mixed() const;
 
