@@ -186,7 +186,9 @@ void lay_out_direction(const Plan& plan, EndId end, DirectionLayout& layout, Pac
   if (word_places != 0) {
     layout.item_kinds.add(Item::kArrived);
   }
-  const uint32_t placeable = word_places == 0
+  // Where packets arrive in any order, `unplaced` bounds only words. Each notice has a receive.
+  const bool counts_requests = word_places == 0 && !queue_pair.is_srd();
+  const uint32_t placeable = counts_requests
                                  ? unplaced * longest
                                  : word_places + (layout.item_kinds.has(Item::kNotice) ? notices : 0) +
                                        (usage.posts_any(is_atomic) ? 1 : 0);
@@ -214,7 +216,7 @@ void lay_out_direction(const Plan& plan, EndId end, DirectionLayout& layout, Pac
   counter(layout.severed, defers && queue_pair.reuses && plan.usage.ends[peer_of(end)].resets() ? 1 : 0);
   layout.items.lay_out((depth + (stale_requests > 0 ? 1 : 0)) * longest + placeable, packer, component);
   counter(layout.placing, placeable);
-  counter(layout.placing_requests, longest > 1 && word_places == 0 ? unplaced : 0);
+  counter(layout.placing_requests, longest > 1 && counts_requests ? unplaced : 0);
   for (const Part part : {Part::kKind, Part::kAddress, Part::kValue, Part::kExpected}) {
     layout.unexecuted.range(part) = layout.items.range(part);
   }
