@@ -90,8 +90,11 @@ Direction plan_direction(const Plan& plan, EndId end, bool may_be_lazy) {
         return has_source(post->verb) && plan.usage.arrays[post->local.array].fabric_writes;
       });
   const bool can_be_lost = plan.program.nic_failures > 0 && !queue_pair.reliable;
+  // A word that overtakes holds up a notice, which an acknowledgement's forced accepts never show.
+  const bool notice_can_wait =
+      direction.defers_atomics || (direction.timing == Timing::kLazy && direction.word_places != 0);
   direction.eager_notices =
-      !queue_pair.is_srd() && !seen(StepKind::kPlace) && !can_be_lost && !direction.defers_atomics;
+      !queue_pair.is_srd() && !seen(StepKind::kPlace) && !can_be_lost && !notice_can_wait;
   direction.drops_packets = !queue_pair.is_srd() && !resets && !seen(StepKind::kVanish);
   direction.fences = requester.posts_any(replies) && a_post([&](const Post* post) {
                        return plan.program.exprs[post->fence].range.high != 0;
