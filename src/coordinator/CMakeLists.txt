@@ -7,3 +7,6 @@ ringcheck_layer(coordinator rc_report rc_net rc_compiler rc_scheduler
                 Boost::headers OpenSSL::SSL spdlog::spdlog PkgConfig::zstd)
 
 ringcheck_embed(rc_coordinator web_file web)
+
+# Under a sanitizer, 16 of these files take three times as long to compile as any other unit.
+set_target_properties(rc_coordinator PROPERTIES UNITY_BUILD_BATCH_SIZE 4)
