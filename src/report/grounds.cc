@@ -161,9 +161,6 @@ json assumptions_json(const Program& program, const std::vector<bool>& reached) 
   if (std::ranges::any_of(program.queue_pairs, &QueuePair::is_srd)) {
     list.push_back("with `transport = srd`, a time-out fails the whole end");
   }
-  if (std::ranges::count(program.queue_pairs, Transport::kSrd, &QueuePair::transport) > 0) {
-    list.push_back("with `transport = srd`, a time-out fails the whole end");
-  }
   list.push_back("progress stays possible, though not every schedule need make it");
   if (reached[Points::kDrainedTrue]) list.push_back("`drained` outwaits the lifetime of every packet");
   return list;
