@@ -30,3 +30,6 @@ first in which the only copy is on coordinator 2. So every assignment of roles s
   bugs in this etcd, and the early vote loses nothing. I did not build it.
 - The log reader checks CRCs and uses etcd's own rule for a torn record (`wal/decoder.go` at v3.4.23). Otherwise it could
   count an entry that etcd then drops, and pick the wrong pair.
+- A cold round first passed over a failing partner only if the other was not failing. On a busy machine, an empty member started
+  before its partner listened, failed once, and so was never started again, while every round tried the broken one. Now chance
+  decides between two failing members. Taking turns would do as well, but a round stores nothing.

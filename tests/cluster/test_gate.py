@@ -224,8 +224,12 @@ def test_an_etcd_that_does_not_start_costs_no_data_and_no_majority(cluster, tmp_
     eventually(lambda: starts.exists() and len(starts.read_text()) > 8)
     cluster.kill(1, 2)
     shutil.rmtree(data(cluster, 2))
+    # An empty member also fails if it starts before its partner listens, and must get another try.
+    fails_once = tmp_path / "fails-once"
+    fails_once.write_text(f'#!/bin/sh\nmkdir {tmp_path}/failed && exit 1\nexec etcd "$@"\n')
+    fails_once.chmod(0o755)
     cluster.start_coordinator(1)
-    cluster.start_coordinator(2)
+    cluster.start_coordinator(2, "--etcd", fails_once)
     cluster.await_ready(1, 2)
     program.unlink()
     program.symlink_to(shutil.which("etcd"))
