@@ -123,7 +123,7 @@ std::string Client::call(const Call& request) {
       if (reply.status / 100 == 2) return std::move(reply.body);
       if (!worth_retrying(reply.status)) {
         ApiError error = error_of(reply);
-        error.fate_unknown = fate_unknown && error.status != ExitStatus::kBadInput;
+        error.fate_unknown = fate_unknown;
         throw ApiError(error);
       }
       fate_unknown |= reply.sent && reply.status != 429 && reply.status != 503;

@@ -23,25 +23,11 @@ namespace {
 
 using nlohmann::json;
 
-constexpr size_t kMostIdsARequest = 1000;
-// A coordinator compiles a request's variants and saves them in one write, so requests stay well under its
-// limits.
-constexpr size_t kMostEntriesARequest = 100;
-constexpr size_t kMostEntryBytesARequest = size_t{512} << 10;
 constexpr double kWaitHoldS = 1;
 // A wait is answered whenever one job ends, with all the jobs that it names. Several times what each costs.
 constexpr auto kWaitGapAJob = std::chrono::microseconds(500);
 
 bool has_finished(const json& job) { return job.at("state") == "finished"; }
-
-size_t batch_size(std::span<const json> entries) {
-  size_t count = 0;
-  for (size_t bytes = 0; count < std::min(entries.size(), kMostEntriesARequest); ++count) {
-    bytes += json_line(entries[count]).size();
-    if (count > 0 && bytes > kMostEntryBytesARequest) break;
-  }
-  return count;
-}
 
 // One unknown id fails a whole request, so this halves the request until that id stands alone.
 void fetch_into(Jobs& jobs, Client& client, std::span<const std::string> ids, ExitStatus& status,
@@ -120,29 +106,6 @@ std::string owner_of_jobs(Client& client, const std::string& user) {
   if (!user.empty()) return user;
   const json caller = client.get("/cluster");
   return caller.at("admin") == true ? identity_json("").at("login") : caller.at("user");
-}
-
-void submit_entries(Client& client, const std::string& user, const std::vector<json>& entries,
-                    const std::function<void(const json& job)>& saved,
-                    const std::function<void(const json& entry, const std::string& why)>& refused) {
-  for (std::span<const json> rest = entries; !rest.empty();) {
-    const size_t count = batch_size(rest);
-    json request = identity_json(user);
-    json& batch = request["jobs"] = std::vector(rest.begin(), rest.begin() + count);
-    rest = rest.subspan(count);
-    while (!batch.empty()) {
-      try {
-        const json answer = client.post("/jobs", request);
-        std::ranges::for_each(answer.at("jobs"), saved);
-        break;
-      } catch (const ApiError& error) {
-        const bool one_to_blame = error.index || (error.code == "too_large" && batch.size() == 1);
-        if (!one_to_blame) throw;
-        refused(batch.at(error.index.value_or(0)), error.what());
-        batch.erase(error.index.value_or(0));
-      }
-    }
-  }
 }
 
 Jobs fetch_jobs(Client& client, const std::vector<std::string>& ids, ExitStatus& status, bool outwait) {

@@ -16,6 +16,8 @@ namespace ringcheck::cli {
 
 using Jobs = std::vector<nlohmann::json>;
 
+inline constexpr size_t kMostIdsARequest = 1000;
+
 // A limit is 0 to leave it to the cluster.
 struct JobLimits {
   uint64_t max_states = 0;
@@ -38,13 +40,6 @@ nlohmann::json identity_json(const std::string& user);
 
 // Whose the jobs will be that are submitted with `user`, which may be empty.
 std::string owner_of_jobs(Client& client, const std::string& user);
-
-// Submits `entries`, the elements of the API's `jobs`, each of which has a key. Calls `saved` with each job
-// as it is acknowledged, and `refused` with each entry that does not compile. Any other failure throws
-// ApiError, and the later entries are not sent.
-void submit_entries(Client& client, const std::string& user, const std::vector<nlohmann::json>& entries,
-                    const std::function<void(const nlohmann::json& job)>& saved,
-                    const std::function<void(const nlohmann::json& entry, const std::string& why)>& refused);
 
 // The jobs with these ids, in that order. An id that names none is reported on standard error, and makes
 // `status` kBadInput. With `outwait`, it rides out an outage as wait_for does.

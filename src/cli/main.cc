@@ -10,6 +10,7 @@
 #include "base/error.h"
 #include "base/printable.h"
 #include "cli/command.h"
+#include "cli/terminal.h"
 #include "job/variant_job.h"
 #include "language/syntax/diagnostics.h"
 
@@ -69,7 +70,9 @@ ExitStatus run(int argc, char** argv) {
     throw InputError(usage_message(app, error));
   }
   if (app.get_subcommands().empty()) throw InputError(app.help());
-  return actions.at(app.get_subcommands()[0])();
+  const ExitStatus status = actions.at(app.get_subcommands()[0])();
+  require_whole_output();
+  return status;
 }
 
 int fail(const std::exception& error, ExitStatus status) {
@@ -85,6 +88,7 @@ int main(int argc, char** argv) {
   using ringcheck::cli::ExitStatus;
   std::signal(SIGCHLD, SIG_DFL);  // If it is ignored, the kernel discards how each child ended.
   if (argc == 2 && argv[1] == ringcheck::kChildArgument) ringcheck::serve_job_child();
+  ringcheck::cli::fill_closed_streams();
   try {
     return static_cast<int>(ringcheck::cli::run(argc, argv));
   } catch (const ringcheck::cli::CommandError& error) {

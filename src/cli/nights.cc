@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <filesystem>
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
@@ -19,7 +20,10 @@ std::string night_before(Client& client, const NightScope& scope, const std::str
   if (scope.manifest.empty()) {
     for (const nlohmann::json& night : summary.at("nights")) consider(night.at("night"));
   } else {
-    for (const auto& run : summary.at("by_tag").items()) consider(run.key().substr(run.key().find('/') + 1));
+    const std::string prefix = scope.manifest + '/';
+    for (const auto& run : summary.at("by_tag").items()) {
+      if (run.key().starts_with(prefix)) consider(run.key().substr(prefix.size()));
+    }
   }
   return before;
 }
@@ -27,7 +31,7 @@ std::string night_before(Client& client, const NightScope& scope, const std::str
 std::string NightScope::filters() const { return filters(""); }
 
 std::string NightScope::filters(const std::string& date) const {
-  const std::string by_user = user.empty() ? "" : "&user=" + url_encoded(user);
+  const std::string by_user = "&weakened=false" + (user.empty() ? "" : "&user=" + url_encoded(user));
   if (manifest.empty()) return date.empty() ? by_user : by_user + "&night=" + url_encoded(date);
   const std::string tag = date.empty() ? fmt::format("{}:{}", kManifestTag, manifest)
                                        : fmt::format("{}:{}/{}", kRunTag, manifest, date);
@@ -54,10 +58,28 @@ void check_report_outputs(const ReportOptions& options) {
   check_writable(options.html);
 }
 
-std::string newest_night(Client& client, const NightScope& scope) {
-  const Jobs newest = list_jobs(client, scope.filters(), 1).jobs;
-  if (newest.empty()) return "";
-  return scope.manifest.empty() ? newest[0].at("night").get<std::string>() : run_of(newest[0]);
+void void_old_reports(const ReportOptions& options) {
+  const Night night{.rows = {{.standing = NightRow::kUndecided,
+                              .user = "ringcheck",
+                              .label = "the whole run",
+                              .verdict = "not finished",
+                              .problem = "ringcheck failed, or is still running, so there is no report"}}};
+  for (const auto& [path, make] :
+       {std::pair(options.junit, &night_junit), std::pair(options.html, &night_html)}) {
+    check_writable(path);
+    if (path != "-" && std::filesystem::is_regular_file(path)) write_output_file(path, make(night));
+  }
+}
+
+std::string newest_run(Client& client, const NightScope& scope) {
+  // A job from the API can have a manifest's name, and belong to none of its runs.
+  for (std::string page;;) {
+    const Jobs newest = list_jobs(client, scope.filters() + page, 1).jobs;
+    if (newest.empty()) return "";
+    const std::string run = run_of(newest[0]);
+    if (!run.empty() && newest[0].at("tags").at(kRunTag) == scope.manifest + '/' + run) return run;
+    page = "&before=" + newest[0].at("job").get<std::string>();
+  }
 }
 
 Night compare_night(Client& client, const NightScope& scope, const std::string& date, const JobList& tonight,
@@ -76,6 +98,11 @@ Night compare_night(Client& client, const NightScope& scope, const std::string& 
   add_weakened_outcomes(client, jobs, false);
   judge_night(night, jobs, before.jobs, options.require_covers, [&](const std::string& job) {
     return client.get(fmt::format("/jobs/{}/variant", job)).get<Variant>();
+  });
+  add_unfinished_submissions(night, jobs, [&](const std::string& user, const std::string& run) {
+    const std::string filters =
+        fmt::format("&user={}&tag={}:{}", url_encoded(user), kRunTag, url_encoded(run));
+    return list_jobs(client, filters, 1).jobs.at(0).at("tags");
   });
   return night;
 }

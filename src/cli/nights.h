@@ -33,8 +33,11 @@ void add_report_options(CLI::App& app, ReportOptions& options);
 // Throws InputError if the options clash, or a file could not be written.
 void check_report_outputs(const ReportOptions& options);
 
-// The night of the newest job in scope. It is empty if there is no such job.
-std::string newest_night(Client& client, const NightScope& scope);
+// Puts a report that fails in the place of each that an earlier run left, in case this run writes none.
+void void_old_reports(const ReportOptions& options);
+
+// The night or label of the newest job of the scope's manifest. It is empty if there is no such job.
+std::string newest_run(Client& client, const NightScope& scope);
 
 // The last dated night before `date`, or the last of all if that is a label. Empty if there is none. A
 // labelled run is somebody's trial of a commit, and so is never what another run is compared with.

@@ -8,6 +8,17 @@
 #include "report/words.h"
 
 namespace ringcheck::cli {
+namespace {
+
+// Otherwise "2,4" would be taken for 24, where a sweep was meant.
+bool commas_mark_thousands(std::string_view text) {
+  for (size_t comma = text.find(','); comma != text.npos; comma = text.find(',', comma + 1)) {
+    if (std::min(text.find_first_not_of("0123456789", comma + 1), text.size()) != comma + 4) return false;
+  }
+  return true;
+}
+
+}  // namespace
 
 void add_client_options(CLI::App& app, ClientOptions& options) {
   app.add_option("--cluster", options.cluster, "The cluster's cluster.json")
@@ -33,7 +44,8 @@ CLI::Option* add_count_option(CLI::App& app, const std::string& name, uint64_t& 
     long double value = 0;  // Holds every 64-bit number exactly.
     const auto [stop, error] = std::from_chars(text.data(), text.data() + text.size(), value);
     const bool parsed = error == std::errc() && stop == text.data() + text.size();
-    if (!parsed || value != std::floor(value) || value < 1 || value > static_cast<long double>(most)) {
+    if (!parsed || !commas_mark_thousands(given) || value != std::floor(value) || value < 1 ||
+        value > static_cast<long double>(most)) {
       throw CLI::ValidationError(
           name, fmt::format("`{}` is not a whole number from 1 to {}", given, with_commas(most)));
     }

@@ -1,11 +1,13 @@
 #include "cli/terminal.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/ioctl.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
+#include <csignal>
 #include <cstdio>
 #include <cstring>
 #include <filesystem>
@@ -22,6 +24,8 @@ constexpr double kRedrawEveryS = 0.25;
 constexpr double kLogEveryS = 10;
 
 bool progress_is_drawn = false;
+bool outlives_output = false;
+int output_error = 0;  // The errno of the first write that failed, if the command outlives it.
 
 bool is_terminal(int descriptor) {
   const char* term = std::getenv("TERM");
@@ -53,8 +57,27 @@ TextStyle output_style() {
 
 void print_output(std::string_view text) {
   erase_progress();
-  if (std::fwrite(text.data(), 1, text.size(), stdout) != text.size() || std::fflush(stdout) != 0) {
-    fail_on_file("standard output", "write", std::strerror(errno));
+  if (output_error != 0) return;
+  if (std::fwrite(text.data(), 1, text.size(), stdout) == text.size() && std::fflush(stdout) == 0) return;
+  if (!outlives_output) fail_on_file("standard output", "write", std::strerror(errno));
+  output_error = errno;
+}
+
+void outlive_standard_output() {
+  outlives_output = true;
+  std::signal(SIGPIPE, [](int) {});  // A child would inherit SIG_IGN.
+}
+
+bool output_failure() { return output_error != 0; }
+
+void require_whole_output() {
+  if (output_failure() && output_error != EPIPE)
+    fail_on_file("standard output", "write", std::strerror(output_error));
+}
+
+void fill_closed_streams() {
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(descriptor, F_GETFD) < 0) open("/dev/null", O_RDONLY);
   }
 }
 
@@ -71,6 +94,7 @@ void check_writable(const std::string& path) {
   if (std::filesystem::is_directory(file, ignored)) fail_on_file(path, "write", "it is a folder");
   const auto tested = std::filesystem::exists(file, ignored) ? file : file.parent_path();
   if (access(tested.c_str(), W_OK) != 0) fail_on_file(path, "write", std::strerror(errno));
+  outlive_standard_output();
 }
 
 void write_output_file(const std::string& path, std::string_view bytes) {

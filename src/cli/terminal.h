@@ -24,13 +24,25 @@ bool output_is_terminal();
 // Colour and the window's width if standard output is a terminal; no colour if NO_COLOR is set.
 TextStyle output_style();
 
-// Writes `text` as it is, at once. Throws if it cannot be written.
+// Writes `text` as it is, at once. Throws if it cannot be written, unless the command is to outlive that.
 void print_output(std::string_view text);
+
+// For a command that does more than print: it goes on if standard output fails or nobody reads it any more.
+void outlive_standard_output();
+bool output_failure();
+
+// Throws InputError if the command has outlived a failure, other than a reader that had seen enough.
+void require_whole_output();
+
+// Keeps a file or a socket from taking the number of a standard stream that is closed. Writes to it still
+// fail.
+void fill_closed_streams();
 
 // Writes `text`, made printable, and a line feed to standard error.
 void print_note(std::string_view text);
 
-// Throws InputError if `path` could not be written, so that no search is wasted. An empty path passes.
+// Throws InputError if `path` could not be written, so that no search is wasted. An empty path passes. A
+// command that has a file to write outlives standard output.
 void check_writable(const std::string& path);
 
 // Throws InputError. The path "-" is standard output.

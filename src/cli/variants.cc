@@ -26,7 +26,12 @@ Sweep parse_sweep(const std::vector<std::string>& options) {
     std::vector<std::string> values;
     for (const auto value : std::string_view(option).substr(equals + 1) | std::views::split(',')) {
       if (value.empty()) throw InputError(fmt::format("-D {}: error: one of the values is empty", option));
-      values.emplace_back(value.begin(), value.end());
+      const std::string& text = values.emplace_back(value.begin(), value.end());
+      if (values.size() > 1 && text.size() > 1 && text[0] == '0' &&
+          std::isdigit(static_cast<unsigned char>(text[1])) != 0) {
+        throw InputError(fmt::format(
+            "-D {}: error: a comma separates the values of a sweep, so write a number without one", option));
+      }
     }
     sweep.emplace_back(name, values);
   }

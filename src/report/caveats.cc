@@ -95,10 +95,10 @@ void note_reuse(const json& coverage, Sentences& out) {
     }
   }
   if (!targets.empty() && !any_rewritten) {
-    out.emplace_back("No slot was reused: no word was written remotely twice.");
+    out.emplace_back("No slot was reused: no word was seen to get a second message.");
   } else if (!fresh.empty()) {
-    out.push_back(
-        fmt::format("No slot of {} was reused: none was written remotely twice.", listed(fresh, kMostNamed)));
+    out.push_back(fmt::format("No slot of {} was reused: none was seen to get a second message.",
+                              listed(fresh, kMostNamed)));
   }
 }
 
@@ -147,7 +147,6 @@ void note_unknown(const json& unknown, Sentences& out) {
   static const std::map<std::string, std::string> kQuestions = {
       {"drained_true", "the verdict rests on `drained`"},
       {"mods", "every `mod` value wrapped"},
-      {"remote_targets", "a slot was reused"},
       {"unfired_faults", "every kind of fault fired"},
       {"waited", "a bound that is not named made a step wait"}};
   Sentences questions;
@@ -213,7 +212,7 @@ std::vector<std::string> caveats(const json& result) {
   const auto is_known = [&](const char* key) { return std::ranges::count(unknown, key) == 0; };
   if (is_known("unfired_faults")) note_faults(result, out);
   note_statements(coverage, out);
-  if (is_known("remote_targets")) note_reuse(coverage, out);
+  note_reuse(coverage, out);
   if (is_known("mods")) note_mods(coverage, out);
   note_bounds(result.at("bounds").at("waited"), larger_bounds, out);
   if (coverage.at("drained_true") == true) {

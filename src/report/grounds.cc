@@ -61,9 +61,9 @@ json settings_json(const auto& rows, const auto& owner) {
   return settings;
 }
 
-// For each array that some verb writes remotely: whether one of its words was written twice. An array that
+// For each array that some verb writes remotely: whether one of its words got a second message. An array that
 // nothing reads holds no slot, and the fast engine does not keep its values.
-json remote_targets(const Program& program, const std::vector<bool>& reached, bool complete) {
+json remote_targets(const Program& program, bool complete) {
   const Usage usage = find_usage(program);
   std::set<uint32_t> targets;
   for (const Thread& thread : program.threads) {
@@ -72,16 +72,13 @@ json remote_targets(const Program& program, const std::vector<bool>& reached, bo
       if (writes && usage.arrays[step.post.remote.array].read) targets.insert(step.post.remote.array);
     }
   }
-  const auto seen = [&](uint32_t array) { return reached[program.points.overwritten(array)]; };
-  const std::vector<bool> proven = complete && !std::ranges::all_of(targets, seen)
-                                       ? arrays_written_twice(program)
-                                       : std::vector<bool>(program.arrays.size());
+  const std::set<uint32_t> reused = complete ? reused_arrays(program, targets) : std::set<uint32_t>();
   json list = json::array();
   for (const uint32_t index : targets) {
     const Array& array = program.arrays[index];
     list.push_back({{"name", program.hosts[array.host] + "." + array.name},
                     {"is_array", !array.shape.empty()},
-                    {"rewritten", seen(index) || proven[index]}});
+                    {"rewritten", reused.contains(index)}});
   }
   return list;
 }
@@ -232,7 +229,7 @@ json coverage_json(const Program& program, const std::vector<bool>& reached, boo
                    {"fault_fired",
                     reached[Points::kLoss] || reached[Points::kLinkFailure] || reached[Points::kNicFailure]},
                    {"unfired_faults", unfired},
-                   {"remote_targets", remote_targets(program, reached, complete)},
+                   {"remote_targets", remote_targets(program, complete)},
                    {"drained_true", tests_drained ? json(reached[Points::kDrainedTrue]) : json()},
                    {"covers", covers}};
   for (const auto& [place, seen] : assumed(program, reached)) {

@@ -97,22 +97,6 @@ struct LastJobs {
   std::map<std::pair<std::string, std::string>, const json*> of_user;
 };
 
-// A `nightly` that was cut short leaves, as its user's newest job of the run, one with jobs still to follow.
-void add_unfinished_submissions(Night& night, const std::vector<json>& jobs) {
-  std::map<std::pair<std::string, std::string>, const json*> newest;
-  for (const json& job : jobs) newest[{job.at("user"), tag_of(job, kRunTag)}] = &job;
-  for (const auto& [run, job] : newest) {
-    const std::string to_follow = tag_of(*job, kToFollowTag);
-    if (to_follow.empty()) continue;
-    night.rows.push_back(
-        {.standing = NightRow::kNotSubmitted,
-         .user = run.first,
-         .label = fmt::format("the rest of {}, by {}", run.second, run.first),
-         .verdict = "not submitted",
-         .problem = fmt::format("`nightly` stopped with {} more to submit; run it again", to_follow)});
-  }
-}
-
 }  // namespace
 
 std::string run_of(const json& job) {
@@ -144,6 +128,7 @@ std::string skipped_sentence(uint64_t count) {
 std::string Night::not_submitted() const { return local ? "not checked" : "not submitted"; }
 
 std::string Night::title() const {
+  if (date.empty()) return "No report";
   return fmt::format("{}{} of {}", manifest, manifest.empty() ? "Night" : ", night", date);
 }
 
@@ -161,14 +146,23 @@ std::string Night::tally() const {
 std::string Night::omissions() const {
   std::string text;
   if (unread > 0) {
-    text = fmt::format("These are only the newest {} of the night's {}. ", with_commas(rows.size()),
-                       counted(rows.size() + unread, "job"));
+    text = fmt::format("These are only the newest {} of the night's {}. ", with_commas(read),
+                       counted(read + unread, "job"));
   }
   if (unread_before > 0) {
     text += fmt::format("The comparison leaves out the oldest {} of the night of {}. ",
                         counted(unread_before, "job"), date_before);
   }
   return text.empty() ? text : text + "--all reads them all; a manifest or --user narrows the report.";
+}
+
+std::string Night::no_change() const {
+  if (date_before.empty()) return "There is no earlier night to compare with.";
+  return fmt::format(
+      fmt::runtime(unread + unread_before == 0
+                       ? "No verdict changed since the night of {}."
+                       : "The comparison with the night of {} is partial, and finds no change."),
+      date_before);
 }
 
 NightRow judge_job(const json& job, bool require_covers) {
@@ -196,6 +190,7 @@ NightRow judge_job(const json& job, bool require_covers) {
 
 void judge_night(Night& night, const std::vector<json>& jobs, const std::vector<json>& before,
                  bool require_covers, const VariantOfJob& variant_of) {
+  night.read = jobs.size();
   std::set<std::string> present;
   const auto place_of = [](const json& job) { return json{identity_of(job), job.at("user"), run_of(job)}; };
   std::map<json, const json*> last;
@@ -222,7 +217,24 @@ void judge_night(Night& night, const std::vector<json>& jobs, const std::vector<
     if (night.unread == 0 && !present.contains(identity)) night.gone.push_back(variant_label(*job));
   }
   std::ranges::sort(night.gone);
-  add_unfinished_submissions(night, jobs);
+}
+
+// A `nightly` that was cut short leaves, as its user's newest job of the run, one with jobs still to follow.
+void add_unfinished_submissions(Night& night, const std::vector<json>& jobs, const NewestTags& newest_tags) {
+  std::set<std::pair<std::string, std::string>> runs;
+  for (const json& job : jobs) {
+    if (const std::string run = tag_of(job, kRunTag); !run.empty()) runs.emplace(job.at("user"), run);
+  }
+  for (const auto& [user, run] : runs) {
+    const std::string to_follow = newest_tags(user, run).value(kToFollowTag, "");
+    if (to_follow.empty()) continue;
+    night.rows.push_back(
+        {.standing = NightRow::kNotSubmitted,
+         .user = user,
+         .label = fmt::format("the rest of {}, by {}", run, user),
+         .verdict = "not submitted",
+         .problem = fmt::format("`nightly` stopped with {} more to submit; run it again", to_follow)});
+  }
 }
 
 std::string_view name_of(NightRow::Standing standing) {

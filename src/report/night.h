@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <nlohmann/json_fwd.hpp>
 #include <string>
 #include <string_view>
@@ -63,6 +64,7 @@ struct Night {
   std::vector<std::string> gone;  // The labels of variants that only the night before has.
   uint64_t unread = 0;            // The jobs that a limit left out, of this night and of the one before.
   uint64_t unread_before = 0;
+  uint64_t read = 0;     // The jobs of this night that were not left out.
   uint64_t skipped = 0;  // The combinations of a sweep that a `require` excludes.
   bool local = false;    // It ran on this machine, so it has no date, no jobs and no night before.
 
@@ -71,6 +73,7 @@ struct Night {
   std::string not_submitted() const;  // That standing in words.
   std::string tally() const;          // "300 variants: 298 as expected, 2 unexpected."
   std::string omissions() const;      // Sentences on the unread jobs; empty if there are none.
+  std::string no_change() const;      // What to say if no row has changed.
 };
 
 // "Skipped 2 combinations that a `require` excludes." Empty if there are none.
@@ -85,6 +88,13 @@ NightRow judge_job(const nlohmann::json& job, bool require_covers);
 void judge_night(Night& night, const std::vector<nlohmann::json>& jobs,
                  const std::vector<nlohmann::json>& before, bool require_covers,
                  const VariantOfJob& variant_of);
+
+// The tags of a user's newest job with this value of kRunTag, whatever its night and the report's filters.
+using NewestTags = std::function<nlohmann::json(const std::string& user, const std::string& run)>;
+
+// Adds a row for each `nightly` that submitted some of `jobs` and then stopped.
+void add_unfinished_submissions(Night& night, const std::vector<nlohmann::json>& jobs,
+                                const NewestTags& newest_tags);
 
 // Unless `every_row`, it leaves out the rows that are as expected, have not changed and have no caveat.
 std::string night_text(const Night& night, const TextStyle& style, bool every_row);

@@ -52,11 +52,7 @@ std::string html_section(const Night& night, const std::string& heading,
 std::string night_html(const Night& night) {
   std::string body =
       html_section(night, "Changed since the night of " + night.date_before, &NightRow::changed);
-  if (body.empty()) {
-    body = night.date_before.empty() ? "<p>There is no earlier night to compare with.</p>\n"
-                                     : fmt::format("<p>No verdict changed since the night of {}.</p>\n",
-                                                   markup_escaped(night.date_before));
-  }
+  if (body.empty()) body = fmt::format("<p>{}</p>\n", markup_escaped(night.no_change()));
   body += html_section(night, "Reaches less than on the night of " + night.date_before,
                        [](const NightRow& row) { return !row.no_longer_reached.empty(); });
   for (const auto& [standing, heading] :

@@ -2,6 +2,9 @@
 // so that no CI system shows it as green.
 #include <fmt/format.h>
 
+#include <map>
+#include <set>
+
 #include "base/printable.h"
 #include "report/night.h"
 
@@ -10,7 +13,7 @@ namespace {
 
 std::string junit_attribute(std::string_view text) { return markup_escaped(printable(text)); }
 
-std::string junit_case(const Night& night, const NightRow& row) {
+std::string junit_case(const Night& night, const NightRow& row, bool has_namesake = false) {
   std::vector<std::string> lines;
   if (!row.job.empty())
     lines.push_back(fmt::format("Job {}: {}, {}.", row.job, row.verdict, counted(row.states, "state")));
@@ -28,8 +31,9 @@ std::string junit_case(const Night& night, const NightRow& row) {
                         junit_attribute(row.verdict), junit_attribute(row.problem), text);
   return fmt::format(
       "    <testcase classname=\"{}\" name=\"{}\" time=\"{:.3f}\">\n      {}\n    </testcase>\n",
-      junit_attribute(night.manifest.empty() ? row.user : night.manifest), junit_attribute(row.label),
-      row.seconds, body);
+      junit_attribute(night.manifest.empty() ? row.user : night.manifest),
+      junit_attribute(has_namesake ? fmt::format("{} (by {})", row.label, row.user) : row.label), row.seconds,
+      body);
 }
 
 }  // namespace
@@ -37,8 +41,10 @@ std::string junit_case(const Night& night, const NightRow& row) {
 std::string night_junit(const Night& night) {
   std::string cases;
   double seconds = 0;
+  std::map<std::string, std::set<std::string>> users;  // By label. CI systems merge the cases of one name.
+  for (const NightRow& row : night.rows) users[row.label].insert(row.user);
   for (const NightRow& row : night.rows) {
-    cases += junit_case(night, row);
+    cases += junit_case(night, row, !night.manifest.empty() && users[row.label].size() > 1);
     seconds += row.seconds;
   }
   const size_t partial = night.unread > 0 ? 1 : 0;

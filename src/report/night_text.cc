@@ -43,11 +43,8 @@ std::string night_text(const Night& night, const TextStyle& style, bool every_ro
     for (const NightRow& row : night.rows) body += lines(row);
     if (!body.empty()) out += fmt::format("\n{}\n{}", style.paint(TextStyle::kBold, heading), body);
   };
-  if (night.date_before.empty()) {
-    out += local ? "" : "There is no earlier night to compare with.\n";
-  } else if (std::ranges::none_of(night.rows, &NightRow::changed)) {
-    out += printable(fmt::format("No verdict changed since the night of {}.", night.date_before)) + '\n';
-  }
+  if (!local && std::ranges::none_of(night.rows, &NightRow::changed))
+    out += printable(night.no_change()) + '\n';
   section(fmt::format("Changed since the night of {}:", night.date_before), [&](const NightRow& row) {
     return row.changed
                ? row_lines(row, fmt::format("{} -> {}", row.verdict_before, row.verdict), false, style)

@@ -286,3 +286,8 @@ def test_an_option_that_tests_the_engine_governs_the_whole_proof(option):
     [tested] = run_json("check", *variant, option, status=0)
     [whole] = run_json("check", *variant, option, "--exhaustive", status=0)
     assert usual["method"] != tested["method"] == whole["method"] and tested["digest"] == whole["digest"]
+
+
+@pytest.mark.parametrize("option", ["-DSTATES=1,000", "-DSTATES=2,1,024", "--max-states=2,4"])
+def test_a_comma_that_could_mean_two_things_is_refused(option):
+    assert option.split("=")[1] in run("check", LANES, option, status=2).stderr

@@ -17,8 +17,9 @@ class Coordinators:
 
     def answer(self, path, body):
         fault = self.script.pop(0) if self.script else self.always
-        if fault in (401, 503):
-            return fault, {"error": {"code": "refused", "message": f"refusal {fault}"}}
+        if fault in (400, 401, 413, 503):
+            code = "too_large" if fault == 413 else "refused"
+            return fault, {"error": {"code": code, "message": f"refusal {fault}"}}
         if path.endswith("/wait"):
             state = {"state": "running", "verdict": None} if fault == "running" else {}
             jobs = [{**RESULT, "job": job, **state} for job in body["jobs"]]
@@ -83,6 +84,18 @@ def test_a_refusal_says_that_nothing_was_saved(cluster, refusal):
     cluster.always = refusal
     message = run("submit", LANES, "--patience=0.2", cluster.option, status=4).stderr
     assert f"refusal {refusal}" in message and "Nothing was saved" in message and "unknown" not in message
+
+
+@pytest.mark.parametrize("refusal", [400, 401, 413])
+def test_a_later_refusal_does_not_settle_a_lost_answer(cluster, refusal):
+    cluster.script, cluster.always = ["hang up", refusal], 503
+    message = run("submit", LANES, "-DLANES=1,2", "--patience=1", cluster.option, status=4).stderr
+    assert len(cluster.jobs) == 2 and "Nothing was saved" not in message and "--key" in message
+
+
+def test_a_request_that_takes_too_long_is_split(cluster):
+    cluster.script = [413]
+    assert run("submit", LANES, "-DLANES=1,2,3", cluster.option, status=0).stdout == "1\n2\n3\n"
 
 
 def test_a_sweep_that_fails_midway_resumes(cluster):

@@ -116,8 +116,7 @@ TEST(Reuse, WitnessesReuseThatTheStateForgets) {
   const Program program = two_hosts("", "", R"(process p on tx {
       write(q, rx.y, 1); for (i in 1..2) { write(q, rx.x, 1); recv(q); } }
     process r on rx { for (i in 1..2) { await (x == 1); x = 0; send(q, 0); } })");
-  EXPECT_FALSE(check_literally(program).coverage[program.points.overwritten(3)]);
-  EXPECT_THAT(arrays_written_twice(program), testing::ElementsAre(false, false, false, true, false, false));
+  EXPECT_THAT(reused_arrays(program, {0, 1, 2, 3, 4, 5}), testing::ElementsAre(3));
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "report/result.h"
 
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 
 #include <nlohmann/json.hpp>
@@ -123,6 +124,33 @@ TEST(Caveats, ASlotThatIsClearedBetweenUsesIsReused) {
     process p on a { for (i in 1..2) { write(q, b.slot[0], 1); poll(q); recv(q); } }
     process c on b { for (i in 1..2) { await (slot[0] == 1); slot[0] = 0; send(q, 0); poll(q); } })"),
               Not(Contains(HasSubstr("No slot"))));
+}
+
+// The producer sends N messages through 4 slots, with these statements for each, and waits for its credit.
+bool reuses_a_slot(int messages, const std::string& send, const std::string& after_use = "") {
+  const json result = checked(fmt::format(R"(
+    const N = {}; fabric {{ loss = 1; }} host a {{ }} host b {{ mem slot[4]: 0..9; }} stream s: N;
+    qp q: a <-> b; qp r: a <-> b {{ path = 1; reliable = true; }}
+    process p on a {{ for (n in 1..N) {{ {} recv(r); }} }}
+    process c on b {{ for (n in 1..N) {{
+      await (slot[n % 4] == n); deliver(s, n); {} send(r, 0); poll(r); }} }})",
+                                          messages, send, after_use));
+  EXPECT_EQ(result.at("verdict"), "safe");
+  const bool has_caveat = result.at("caveats").dump().find("No slot") != std::string::npos;
+  EXPECT_EQ(verdict_text(result, {}).find("reuse of b.slot") == std::string::npos, has_caveat);
+  return !has_caveat;
+}
+
+TEST(Caveats, OnlyASecondMessageReusesASlot) {
+  const std::string once = "write(r, b.slot[n % 4], n); poll(r);";
+  const std::string retried = "write(q, b.slot[n % 4], n); if (poll(q) != OK) { " + once + " }";
+  for (const std::string& send : {retried, once + once, "write(r, b.slot[n % 4], 9); poll(r);" + once}) {
+    for (const char* after_use : {"", "slot[n % 4] = 0; mfence;"}) {
+      EXPECT_FALSE(reuses_a_slot(4, send, after_use)) << send << after_use;
+    }
+  }
+  EXPECT_TRUE(reuses_a_slot(5, once));
+  EXPECT_TRUE(reuses_a_slot(5, once + once, "slot[n % 4] = 0; mfence;"));
 }
 
 TEST(Caveats, DrainedIsAnAssumption) {

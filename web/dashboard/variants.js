@@ -61,6 +61,9 @@ export function expandSweep(text) {
     if (!name) throw new Error(`Write "${word}" as NAME=VALUE, or as NAME=VALUE,VALUE to sweep it.`);
     if (Object.hasOwn(all[0], name)) throw new Error(`${name} is set twice.`);
     const values = list.split(",");
+    if (/,0\d/.test(list)) {
+      throw new Error(`In "${word}", a comma separates the values of a sweep, so write a number without one.`);
+    }
     requireFew(all.length * values.length);
     all = all.flatMap((defines) => values.map((value) => ({ ...defines, [name]: value })));
   }

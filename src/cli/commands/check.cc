@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/local_run.h"
+#include "cli/nights.h"
 #include "cli/options.h"
 #include "cli/terminal.h"
 #include "job/variant_job.h"
@@ -68,6 +69,7 @@ ExitStatus show_profile(const ManifestEntry& entry, const ShowOptions& options) 
 
 ExitStatus run_check(const CheckCommand& command) {
   const CheckOptions& options = command.options;
+  void_old_reports({.junit = command.junit});
   check_outputs(options.show);
   if ((options.all_kinds || options.assumptions) &&
       (options.show.trace_out == "-" || options.show.html == "-")) {

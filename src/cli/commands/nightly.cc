@@ -4,7 +4,7 @@
 // the id of the job that it replaces, if any. So running it again adds only what is missing, has changed or
 // was searched on an older fabric, and a user's last job for each entry is always the one for the text that
 // they submitted last.
-#include <fmt/chrono.h>
+#include <fmt/core.h>
 #include <xxhash.h>
 
 #include <nlohmann/json.hpp>
@@ -15,7 +15,10 @@
 #include "cli/manifest.h"
 #include "cli/nights.h"
 #include "cli/options.h"
+#include "cli/submitter.h"
 #include "cli/terminal.h"
+#include "coordinator/common/clock.h"
+#include "coordinator/store/records.h"
 #include "report/result.h"
 #include "report/verdict_text.h"
 
@@ -36,12 +39,6 @@ struct NightlyOptions {
   bool dry_run = false;
   ReportOptions report;
 };
-
-// Nights run from noon to noon.
-std::string tonight() {
-  constexpr std::time_t kHalfADayS = 12 * 3600;
-  return fmt::format("{:%Y-%m-%d}", fmt::localtime(std::time(nullptr) - kHalfADayS));
-}
 
 std::string content_hash(const std::string& text) {
   const XXH128_hash_t hash = XXH3_128bits(text.data(), text.size());
@@ -80,31 +77,49 @@ json nightly_entry(const Manifest& manifest, const LoadedEntry& loaded, const st
 
 using JobsByEntry = std::map<std::string, json>;
 
-// Makes each entry the last job of its kind in `last`. Returns the entries that stand for those refused.
-std::vector<json> submit_changes(Client& client, const std::string& user, const std::vector<json>& entries,
-                                 JobsByEntry& last) {
+bool compiles(const json& entry_or_job) { return !entry_or_job.contains("error"); }
+
+uint64_t id_of(const json& job) { return std::stoull(job.at("job").get<std::string>()); }
+
+// What to submit so that each entry is the last job of its kind, and the newest job has none to follow.
+std::vector<json> changes(const std::vector<json>& entries, const JobsByEntry& last) {
   std::vector<json> changed;
+  const auto newest = std::ranges::max_element(last, {}, [](const auto& pair) { return id_of(pair.second); });
+  const bool looks_cut_short = newest != last.end() && newest->second.at("tags").contains(kToFollowTag);
   for (const json& entry : entries) {
     const std::string key = entry.at("key");
     const auto old = last.find(entry.at("tags").at(kEntryTag));
     if (old == last.end()) {
       changed.push_back(entry);
     } else if (!old->second.at("key").get<std::string>().starts_with(key) ||
-               old->second.value("fabric_version", kFabricVersion) < kFabricVersion) {
+               old->second.value("fabric_version", kFabricVersion) < kFabricVersion ||
+               (looks_cut_short && changed.empty() && &entry == &entries.back())) {
       changed.emplace_back(entry)["key"] = key + "/after-" + old->second.at("job").get<std::string>();
     }
   }
   for (size_t i = 0; i + 1 < changed.size(); ++i) {
     changed[i]["tags"][kToFollowTag] = std::to_string(changed.size() - 1 - i);
   }
-  std::vector<json> errors;
-  submit_entries(
-      client, user, changed, [&](const json& job) { last[job.at("tags").at(kEntryTag)] = job; },
-      [&](const json& entry, const std::string& why) {
-        errors.push_back(
-            error_entry(entry.at("file"), entry.at("variant").at("defines"), entry.at("tags"), why));
-      });
-  return errors;
+  return changed;
+}
+
+// An entry that the cluster refuses is still to follow, as an error, so the rest are counted anew.
+void submit_changes(Client& client, const std::string& user, std::vector<json> entries, JobsByEntry& last) {
+  const auto saved = [&](const json& job) { last[job.at("tags").at(kEntryTag)] = job; };
+  Submitter submitter(client, user);
+  while (true) {
+    const std::vector<json> changed = changes(entries, last);
+    const std::optional<RefusedEntry> refused = submitter.submit(changed, saved);
+    if (!refused) return;
+    const json& entry = refused->entry;
+    if (!compiles(entry))
+      throw InputError("error: the cluster refused to record a variant that does not compile");
+    std::erase_if(entries, [&](const json& each) {
+      return each.at("tags").at(kEntryTag) == entry.at("tags").at(kEntryTag);
+    });
+    entries.push_back(
+        error_entry(entry.at("file"), entry.at("variant").at("defines"), entry.at("tags"), refused->why));
+  }
 }
 
 // One job for each entry, by ascending id.
@@ -116,9 +131,7 @@ Jobs submit_night(Client& client, const std::vector<json>& entries, NightScope s
     for (const json& job : list_jobs(client, scope.filters(night), UINT64_MAX).jobs) {
       last[job.at("tags").value(kEntryTag, "")] = job;
     }
-    if (!submit_changes(client, user, submit_changes(client, user, entries, last), last).empty()) {
-      throw InputError("error: the cluster refused to record a variant that does not compile");
-    }
+    submit_changes(client, user, entries, last);
   } catch (const ApiError& error) {
     throw CommandError(error.status, fmt::format("{}\nThe night is not all saved. Run the same command with "
                                                  "--night {} to resume.",
@@ -126,16 +139,16 @@ Jobs submit_night(Client& client, const std::vector<json>& entries, NightScope s
   }
   Jobs jobs;
   for (const json& entry : entries) jobs.push_back(last.at(entry.at("tags").at(kEntryTag)));
-  std::ranges::sort(jobs, {}, [](const json& job) { return std::stoull(job.at("job").get<std::string>()); });
+  std::ranges::sort(jobs, {}, id_of);
   return jobs;
 }
 
-bool compiles(const json& entry_or_job) { return !entry_or_job.contains("error"); }
-
 ExitStatus run_nightly(const NightlyOptions& options) {
+  if (!options.dry_run) void_old_reports(options.report);
   check_report_outputs(options.report);
   const Manifest manifest = read_manifest(options.manifest);
-  const std::string date = options.night.empty() ? tonight() : options.night;
+  const std::string date =
+      options.night.empty() ? coordinator::night_of(coordinator::unix_time_ms()) : options.night;
   if (!is_plain_name(date))
     throw InputError(
         "error: --night must be a date, or 1 to 64 letters, digits, dots, dashes and underscores");
@@ -165,7 +178,6 @@ ExitStatus run_nightly(const NightlyOptions& options) {
   }
   wait_for(client, jobs, [](const json&) {});
   add_weakened_outcomes(client, jobs, true);
-  for (json& job : jobs) job["tags"].erase(kToFollowTag);  // All have been submitted by now.
   Night night = compare_night(client, {.manifest = manifest.name}, date, {jobs, jobs.size()}, options.report);
   night.skipped = skipped;
   return write_report(night, options.report);

@@ -23,13 +23,16 @@ struct ReportCommandOptions {
 };
 
 ExitStatus run_report(const ReportCommandOptions& options) {
+  void_old_reports(options.report);
   check_report_outputs(options.report);
   NightScope scope{options.manifest, options.user};
   const bool is_path = !is_plain_name(scope.manifest) || scope.manifest.ends_with(".json");
   if (!scope.manifest.empty() && is_path) scope.manifest = read_manifest(scope.manifest).name;
   if (scope.manifest.empty() && !options.all) scope.most_jobs = kMostJobsWithoutManifest;
   Client client(options.client);
-  std::string date = options.night == "latest" ? newest_night(client, scope) : options.night;
+  std::string date = options.night;
+  if (date == "latest")
+    date = scope.manifest.empty() ? night_before(client, scope, "") : newest_run(client, scope);
   JobList tonight = date.empty() ? JobList() : list_jobs(client, scope.filters(date), scope.most_jobs);
   if (tonight.jobs.empty()) {
     throw InputError(fmt::format(

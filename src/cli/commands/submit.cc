@@ -8,6 +8,7 @@
 #include "cli/jobs.h"
 #include "cli/manifest.h"
 #include "cli/options.h"
+#include "cli/submitter.h"
 #include "cli/terminal.h"
 #include "cli/variants.h"
 #include "report/night.h"
@@ -78,8 +79,9 @@ void announce_together(const Jobs& jobs) {
 ExitStatus run_submit(const SubmitOptions& options) {
   ExitStatus status = ExitStatus::kOk;
   const std::string key = options.key.empty() ? random_key() : options.key;
-  const std::vector<json> entries = submission_entries(options, key, status);
-  if (entries.empty()) return status;
+  std::vector<json> unsaved = submission_entries(options, key, status);
+  if (unsaved.empty()) return status;
+  outlive_standard_output();
   Client client(options.client);
   Jobs jobs;
   const bool output_is_results = options.wait && options.show.json;
@@ -87,25 +89,32 @@ ExitStatus run_submit(const SubmitOptions& options) {
     jobs.push_back(job);
     if (!output_is_results) announce(job, options);
   };
-  const auto refused = [&](const json& entry, const std::string& why) {
-    status = ExitStatus::kBadInput;
-    print_not_submitted(entry.at("file"), entry.at("variant").at("defines"), why);
-  };
+  Submitter submitter(client, options.user);
+  const auto how_to_retry =
+      fmt::format("Run the same command with --key {} to retry it without making any job twice.", key);
   try {
-    submit_entries(client, options.user, entries, saved, refused);
+    for (size_t dropped = 0; const auto refused = submitter.submit(unsaved, saved); dropped = jobs.size()) {
+      status = ExitStatus::kBadInput;
+      print_not_submitted(refused->entry.at("file"), refused->entry.at("variant").at("defines"),
+                          refused->why);
+      unsaved.erase(unsaved.begin(), unsaved.begin() + static_cast<ptrdiff_t>(jobs.size() - dropped));
+      std::erase(unsaved, refused->entry);
+    }
   } catch (const ApiError& error) {
-    if (output_is_results) announce_together(jobs);
+    if (output_is_results || output_failure()) announce_together(jobs);
     std::string fate =
         jobs.empty() ? "Nothing was saved."
                      : fmt::format("Only the first {} saved.",
                                    jobs.size() == 1 ? "job was" : counted(jobs.size(), "job") + " were");
-    if (error.fate_unknown) fate = "The fate of this submission is unknown: it may yet be saved.";
-    if (error.fate_unknown || !jobs.empty())
-      fate +=
-          fmt::format("\nRun the same command with --key {} to retry it without making any job twice.", key);
+    if (submitter.in_doubt()) {
+      status = ExitStatus::kRefused;
+      fate = "The fate of this submission is unknown: it may yet be saved.";
+    }
+    if (submitter.in_doubt() || !jobs.empty()) fate += '\n' + how_to_retry;
     throw CommandError(worse(status, error.status), fmt::format("{}\n{}", error.what(), fate));
   }
-  if (output_is_results) announce_together(jobs);
+  if (output_is_results || output_failure()) announce_together(jobs);
+  if (submitter.in_doubt() || output_failure()) print_note(how_to_retry);
   return options.wait ? worse(status, wait_and_show(client, jobs, options.show)) : status;
 }
 

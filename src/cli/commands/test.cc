@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/local_run.h"
+#include "cli/nights.h"
 #include "cli/options.h"
 #include "cli/terminal.h"
 #include "language/expect_lines.h"
@@ -31,6 +32,7 @@ std::string expectation_text(const ExpectLine& line) {
 }
 
 ExitStatus run_test(const TestCommand& command) {
+  if (!command.as_manifest) void_old_reports({.junit = command.junit});
   check_outputs(command.options.show);
   Manifest manifest;
   nlohmann::json jobs;

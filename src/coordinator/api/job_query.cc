@@ -121,9 +121,19 @@ bool JobQuery::matches_time(const Job& job, const std::string& night) const {
   return time_s >= since_s_ && time_s < until_s_ && (night.empty() || job.submission.night == night);
 }
 
+// Ids do not order nights: a weakened job keeps the night of its parent, and clocks differ.
+JobQuery::JobsByNight JobQuery::jobs_by_night(const JobIndex& index, const RunningJobs& running) const {
+  JobsByNight nights;
+  for (const Job& job : index.jobs()) {
+    if (matches_apart_from_time(job, running)) ++nights[job.submission.night];
+  }
+  return nights;
+}
+
 // The latest night is that of all jobs, so that a filter never shows an older night as if it were the last.
 std::string JobQuery::wanted_night(const JobIndex& index) const {
-  return night_ == "latest" && !index.jobs().empty() ? index.jobs().back().submission.night : night_;
+  if (night_ != "latest" || index.jobs().empty()) return night_;
+  return JobQuery().jobs_by_night(index, {}).begin()->first;
 }
 
 JobQuery::Page JobQuery::page(const JobIndex& index, const RunningJobs& running) const {
@@ -143,13 +153,11 @@ JobQuery::Nights JobQuery::nights(const JobIndex& index, size_t most) const {
   JobQuery one = *this;
   one.weakened_ = false;
   one.limit_ = most;
-  if (night_.empty()) one.night_ = "latest";
+  const JobsByNight all = one.jobs_by_night(index, {});
+  if (night_.empty()) one.night_ = all.empty() ? "latest" : all.begin()->first;
   Nights nights{.date = one.wanted_night(index), .jobs = one.page(index, {})};
-  for (const Job& job : std::views::reverse(index.jobs())) {
-    const std::string& night = job.submission.night;
-    if (night < nights.date && night > nights.date_before && one.matches_apart_from_time(job, {}))
-      nights.date_before = night;
-  }
+  if (const auto before = all.upper_bound(nights.date); before != all.end())
+    nights.date_before = before->first;
   one.night_ = nights.date_before;
   if (!one.night_.empty()) nights.before = one.page(index, {});
   return nights;
@@ -165,14 +173,11 @@ json JobQuery::summary(const JobIndex& index, const RunningJobs& running) const 
   JobCounts weakened;
   std::map<std::string, JobCounts> users;
   std::map<std::string, size_t> by_tag;
-  std::map<std::string, size_t, std::greater<>> nights;
   for (const Job& job : index.jobs()) {
     if (job.submission.weakens != 0 && matches_time(job, night) &&
         any_kind.matches_apart_from_time(job, running))
       weakened.add(job, running);
-    if (!matches_apart_from_time(job, running)) continue;
-    ++nights[job.submission.night];
-    if (!matches_time(job, night)) continue;
+    if (!matches_time(job, night) || !matches_apart_from_time(job, running)) continue;
     all.add(job, running);
     first_ms = std::min(first_ms, job.submission.submitted_ms);
     if (job.ending) last_ms = std::max(last_ms, job.ending->finished_ms);
@@ -187,7 +192,7 @@ json JobQuery::summary(const JobIndex& index, const RunningJobs& running) const 
   summary["weakened"] = weakened;
   if (!by_tag_.empty()) summary["by_tag"] = by_tag;
   json& listed = summary["nights"] = json::array();
-  for (const auto& [date, jobs] : nights) {
+  for (const auto& [date, jobs] : jobs_by_night(index, running)) {
     if (listed.size() < kNightsListed) listed.push_back({{"night", date}, {"jobs", jobs}});
   }
   return summary;

@@ -30,7 +30,7 @@ class JobQuery {
   Page page(const JobIndex& index, const RunningJobs& running) const;
 
   // The newest `most` jobs of the night, and those of the last earlier night that has any. Both leave out
-  // weakened jobs.
+  // weakened jobs. If no night is named, it is the last in which a job passes the filters.
   struct Nights {
     std::string date, date_before;
     Page jobs, before;
@@ -42,6 +42,9 @@ class JobQuery {
   nlohmann::json summary(const JobIndex& index, const RunningJobs& running) const;
 
  private:
+  using JobsByNight = std::map<std::string, size_t, std::greater<>>;  // The latest first.
+
+  JobsByNight jobs_by_night(const JobIndex& index, const RunningJobs& running) const;
   bool matches_apart_from_time(const Job& job, const RunningJobs& running) const;
   bool matches_time(const Job& job, const std::string& night) const;
   std::string wanted_night(const JobIndex& index) const;

@@ -50,10 +50,18 @@ json NightReports::judge(const JobQuery& query) const {
     return std::move(all.get_ref<json::array_t&>());
   };
   const std::vector<json> jobs = objects(nights.jobs);
-  Night night{
-      .date = nights.date, .date_before = nights.date_before, .unread = nights.jobs.total - jobs.size()};
+  Night night{.date = nights.date,
+              .date_before = nights.date_before,
+              .unread = nights.jobs.total - jobs.size(),
+              .unread_before = nights.before.total - nights.before.jobs.size()};
   judge_night(night, jobs, objects(nights.before), false,
               [&](const std::string& job) { return store_.load_specs({std::stoull(job)})[0].variant; });
+  add_unfinished_submissions(night, jobs, [&](const std::string& user, const std::string& run) {
+    const JobQuery newest({{"user", user}, {"tag", fmt::format("{}:{}", kRunTag, run)}, {"limit", "1"}});
+    return log_.read([&](const JobIndex& index) {
+      return json(index.find(newest.page(index, {}).jobs.at(0))->submission.tags);
+    });
+  });
 
   std::map<std::string, const json*> unfinished;
   for (const json& job : jobs) {
@@ -77,6 +85,7 @@ json NightReports::judge(const JobQuery& query) const {
           {"night_before", night.date_before.empty() ? json() : json(night.date_before)},
           {"counts", counts},
           {"unread", night.unread},
+          {"unread_before", night.unread_before},
           {"rows", std::move(rows)}};
 }
 

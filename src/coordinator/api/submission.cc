@@ -44,11 +44,18 @@ std::map<std::string, std::string> read_tags(const json* tags) {
   return tags->get<std::map<std::string, std::string>>();
 }
 
+Variant read_variant(const json& object) {
+  Variant variant = object.get<Variant>();
+  const Fields fields(object, {"files", "defines"});
+  for (const json& file : *fields.find("files")) const Fields known(file, {"name", "text"});
+  return variant;
+}
+
 JobStore::NewJob check_job(const json& object, const std::string& user) {
   const Fields fields(object, {"variant", "error", "file", "key", "max_states", "max_depth", "workers",
                                "exhaustive", "reuse", "assumptions", "tags"});
   if (fields.find("variant") == nullptr) throw Refusal(kBadRequest, "a job needs a `variant`");
-  Variant variant = fields.find("variant")->get<Variant>();
+  Variant variant = read_variant(*fields.find("variant"));
   json result;
   json params;
   std::string tokens;

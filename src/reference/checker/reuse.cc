@@ -1,6 +1,12 @@
+// A word's message is used once a thread has loaded it and has then delivered, or made progress. A word is
+// reused if a remote write changes it after that, and it is used again. If no such thread loads its array, it
+// is enough that a second remote write changes it. A retry can look the same, so runs with faults or repeated
+// packets speak only of the arrays that nothing writes without them.
 #include "reference/checker/reuse.h"
 
+#include <map>
 #include <random>
+#include <utility>
 
 #include "language/frontend.h"
 #include "language/length/length.h"
@@ -10,46 +16,133 @@
 namespace ringcheck {
 namespace {
 
-constexpr uint64_t kStepsAfterDone = 200;
 constexpr uint64_t kWitnessRuns = 8;
-// For each run, though a run that makes progress may use up the rest.
-constexpr uint64_t kWitnessSteps = 4'000;
+constexpr uint64_t kWitnessSteps = 4'000;  // Of a run, since it last wrote a word for the first time.
+constexpr uint64_t kMostWitnessSteps = 1'000'000;
+constexpr uint64_t kStepsAfterDone = 200;
 
-}  // namespace
+bool is_progress(const Program& program, const Instruction& at) {
+  return at.code == (program.has_progress ? Code::kProgress : Code::kDeliver);
+}
 
-// These runs have no faults, since a write that is posted again is not the reuse of a slot.
-std::vector<bool> arrays_written_twice(const Program& program) {
-  if (has_any_length(program)) {
-    return arrays_written_twice(build_program(at_length(program, telling_length(program))));
-  }
-  const Fabric fabric(program);
-  std::vector<bool> twice(program.arrays.size());
-  std::mt19937_64 random(program.words);
-  State state;
-  std::vector<Step> steps;
-  for (uint64_t budget = kWitnessRuns * kWitnessSteps, run = 0; run < kWitnessRuns && budget > 0; ++run) {
-    std::vector<bool> written(program.words);
-    bool running = fabric.start(state).ok();
-    for (uint64_t idle = 0; running && budget > 0 && idle < kWitnessSteps; --budget, ++idle) {
-      steps.clear();
-      fabric.list_all(state, steps);
-      std::erase_if(steps, [](Step step) { return is_fault(step.kind); });
-      if (steps.empty() || (idle > kStepsAfterDone && fabric.done(state))) {
-        break;
-      }
-      const Step step = steps[random() % steps.size()];
-      Effects effects;
-      const Outcome outcome = fabric.apply(state, step, &effects);
-      running = outcome.ok();
-      idle = outcome.progress ? 0 : idle;
-      if (step.kind == StepKind::kPlace && !effects.writes.empty()) {
-        const uint32_t address = effects.writes.front().address;
-        twice[fabric.array_of(address)] = twice[fabric.array_of(address)] || written[address];
-        written[address] = true;
+bool may_repeat_a_write(Step step) {
+  return is_fault(step.kind) || step.kind == StepKind::kRepeatWord || step.kind == StepKind::kResendWord;
+}
+
+bool is_arrival(Step step) { return step.kind == StepKind::kPlace || step.kind == StepKind::kAccept; }
+
+class ReuseWitness {
+ public:
+  explicit ReuseWitness(const Program& program)
+      : program_(program), fabric_(program), random_(program.words) {
+    for (const Thread& thread : program.threads) {
+      if (std::ranges::none_of(thread.code, [&](const auto& at) { return is_progress(program, at); }))
+        continue;
+      for (const Instruction& at : thread.code) {
+        if (reads_word(at.code)) consumed_arrays_.insert(at.word.array);
       }
     }
   }
-  return twice;
+
+  std::set<uint32_t> find(std::set<uint32_t> arrays) {
+    open_ = std::move(arrays);
+    for (const bool with_faults : {false, true}) {
+      for (uint64_t run = 0; run < kWitnessRuns && !open_.empty(); ++run) walk(with_faults, run % 2 == 1);
+      std::erase_if(open_, [&](uint32_t array) { return written_arrays_.contains(array); });
+    }
+    return reused_;
+  }
+
+ private:
+  enum class Word : uint8_t { kUnwritten, kWritten, kUsed, kRewritten };
+
+  // With `slow_writes`, readers mostly see each value.
+  void walk(bool with_faults, bool slow_writes) {
+    words_.assign(program_.words, Word::kUnwritten);
+    loaded_.assign(program_.threads.size(), {});
+    idle_ = 0;
+    State state;
+    std::vector<Step> steps;
+    bool running = fabric_.start(state).ok();
+    memory_.assign(state.memory.begin(), state.memory.end());
+    for (; running && !open_.empty() && budget_ > 0 && idle_ < kWitnessSteps; --budget_, ++idle_) {
+      steps.clear();
+      fabric_.list_all(state, steps);
+      if (!with_faults) std::erase_if(steps, may_repeat_a_write);
+      if (steps.empty() || (idle_ > kStepsAfterDone && fabric_.done(state))) return;
+      Step step = steps[random_() % steps.size()];
+      for (int draw = 0; slow_writes && draw < 3 && is_arrival(step); ++draw)
+        step = steps[random_() % steps.size()];
+      running = take(state, step);
+    }
+  }
+
+  bool take(State& state, Step step) {
+    if (step.kind == StepKind::kThread) note_load(state, step.actor);
+    Effects effects;
+    const Outcome outcome = fabric_.apply(state, step, &effects);
+    for (const auto& write : effects.writes) {
+      const bool changes = std::exchange(memory_[write.address], write.value) != write.value;
+      if (step.kind != StepKind::kThread && step.kind != StepKind::kCommitStore)
+        note_write(write.address, changes);
+    }
+    if (step.kind == StepKind::kThread && outcome.progress) note_progress(step.actor);
+    return outcome.ok();
+  }
+
+  void note_load(const State& state, uint32_t thread) {
+    const Instruction& at = fabric_.instruction(state, thread);
+    if (!reads_word(at.code)) return;
+    const uint32_t address = fabric_.address(state, thread, at.word);
+    loaded_[thread][address] = words_[address];
+  }
+
+  void note_progress(uint32_t thread) {
+    for (const auto& [address, word] : std::exchange(loaded_[thread], {})) {
+      if (word == Word::kRewritten) note_reuse(address);
+      if (word == Word::kWritten && words_[address] == Word::kWritten) words_[address] = Word::kUsed;
+    }
+  }
+
+  void note_write(uint32_t address, bool changes) {
+    written_arrays_.insert(fabric_.array_of(address));
+    if (words_[address] == Word::kUnwritten) {
+      words_[address] = Word::kWritten;
+      idle_ = 0;
+    } else if (changes && !consumed_arrays_.contains(fabric_.array_of(address))) {
+      note_reuse(address);
+    } else if (changes && words_[address] == Word::kUsed) {
+      words_[address] = Word::kRewritten;
+    }
+  }
+
+  void note_reuse(uint32_t address) {
+    if (open_.erase(fabric_.array_of(address)) > 0) reused_.insert(fabric_.array_of(address));
+  }
+
+  const Program& program_;
+  const Fabric fabric_;
+  std::mt19937_64 random_;
+  std::set<uint32_t> consumed_arrays_;
+  std::set<uint32_t> written_arrays_;
+  std::set<uint32_t> open_;
+  std::set<uint32_t> reused_;
+  uint64_t budget_ = kMostWitnessSteps;
+
+  // Of the run.
+  std::vector<Word> words_;
+  std::vector<int64_t> memory_;
+  std::vector<std::map<uint32_t, Word>> loaded_;  // What each thread has loaded since its last progress.
+  uint64_t idle_ = 0;
+};
+
+}  // namespace
+
+std::set<uint32_t> reused_arrays(const Program& program, const std::set<uint32_t>& arrays) {
+  if (arrays.empty()) return {};
+  if (has_any_length(program))
+    return reused_arrays(build_program(at_length(program, telling_length(program))), arrays);
+  return ReuseWitness(program).find(arrays);
 }
 
 }  // namespace ringcheck

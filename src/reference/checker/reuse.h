@@ -1,15 +1,15 @@
 // Finds the arrays whose slots a variant reuses, by seeded runs of literal steps. Thread-safe.
 #pragma once
 
-#include <vector>
+#include <cstdint>
+#include <set>
 
 #include "language/program.h"
 
 namespace ringcheck {
 
-// For each of Program::arrays, whether one of a few short random runs wrote some word of it remotely twice.
-// True is a proof and false is not. It catches reuse that Points::overwritten misses, where the word is back
-// at its initial value before the second write.
-std::vector<bool> arrays_written_twice(const Program& program);
+// Those of `arrays` in which one of a few random runs gave some word a second message. A state does not tell
+// that from a retry, or from the first write to a word that a thread had set, so no search can.
+std::set<uint32_t> reused_arrays(const Program& program, const std::set<uint32_t>& arrays);
 
 }  // namespace ringcheck

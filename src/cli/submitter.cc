@@ -1,0 +1,60 @@
+#include "cli/submitter.h"
+
+#include <fmt/core.h>
+
+#include "cli/jobs.h"
+#include "report/result.h"
+
+namespace ringcheck::cli {
+namespace {
+
+using nlohmann::json;
+
+constexpr size_t kMostEntryBytesARequest = size_t{512} << 10;
+
+std::span<const json> first_batch(std::span<const json> entries, size_t most) {
+  size_t count = 0;
+  for (size_t bytes = 0; count < std::min(entries.size(), most); ++count) {
+    bytes += json_line(entries[count]).size();
+    if (count > 0 && bytes > kMostEntryBytesARequest) break;
+  }
+  return entries.first(count);
+}
+
+}  // namespace
+
+std::optional<RefusedEntry> Submitter::submit(std::span<const json> entries,
+                                              const std::function<void(const json& job)>& saved) {
+  while (!entries.empty()) {
+    const std::span<const json> batch = first_batch(entries, most_entries_);
+    json request = identity_json(user_);
+    request["jobs"] = std::vector(batch.begin(), batch.end());
+    try {
+      const json answer = client_.post("/jobs", request);
+      for (const json& entry : batch) doubtful_keys_.erase(entry.at("key").get<std::string>());
+      std::ranges::for_each(answer.at("jobs"), saved);
+      entries = entries.subspan(batch.size());
+    } catch (const ApiError& error) {
+      if (error.fate_unknown) {
+        for (const json& entry : batch) doubtful_keys_.insert(entry.at("key").get<std::string>());
+      }
+      if (error.index) return blame(request.at("jobs").at(*error.index), error);
+      if (error.code != "too_large") throw;
+      if (batch.size() == 1) return blame(batch[0], error);
+      most_entries_ = batch.size() / 2;
+    }
+  }
+  return std::nullopt;
+}
+
+// Coordinators of two releases can differ on a variant, but not on whose a key is.
+RefusedEntry Submitter::blame(const json& entry, const ApiError& error) {
+  const std::string key = entry.at("key");
+  if (error.code == "key_conflict") doubtful_keys_.erase(key);
+  return {entry, !doubtful_keys_.contains(key)
+                     ? error.what()
+                     : fmt::format("{}\nAn earlier try got no answer, and may have saved it with the key {}.",
+                                   error.what(), key)};
+}
+
+}  // namespace ringcheck::cli

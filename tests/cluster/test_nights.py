@@ -1,0 +1,132 @@
+"""The command and the API pick the same night and the same jobs, and pass neither on a part of them."""
+import json
+import time
+from xml.etree import ElementTree
+
+import pytest
+from local_cluster import eventually, litmus_job
+
+PORT = 28600
+VARIANT = """param BUG = 0; fabric { } host a { } host b { mem x: 0..1; } qp q: a <-> b;
+process p on a { write(q, b.x, 1); poll(q); assert(BUG == 0); }"""
+TOO_WIDE = """fabric { } host h { mem m[16000]: 0..1000000000; }
+process p on h { for (i in 0..15999) { m[i] = m[15999 - i] + i; } }"""
+
+
+@pytest.fixture(scope="module")
+def cluster(start_shared_cluster):
+    return start_shared_cluster(1)
+
+
+def manifest_of(folder, name, *files):
+    for file in files:
+        (folder / file).write_text(VARIANT)
+    (folder / f"{name}.json").write_text(json.dumps({"jobs": [{"file": file} for file in files]}))
+    return folder / f"{name}.json"
+
+
+def test_a_weakened_job_does_not_bring_back_its_night(start_cluster, tmp_path, monkeypatch):
+    (tmp_path / "a.ring").write_text(VARIANT)
+    monkeypatch.setenv("TZ", "WEST+12")
+    cluster = start_cluster(1, port_offset=50)
+    assert cluster.run("drain", "worker-0").returncode == 0
+    old, = cluster.jobs("submit", tmp_path / "a.ring", "--assumptions")
+    cluster.down()
+    monkeypatch.setenv("TZ", "EAST-12")
+    cluster.up()
+    new, = cluster.jobs("submit", tmp_path / "a.ring", "-DBUG=1")
+    assert new["night"] > old["night"]
+    cluster.call(0, "/drain", {"workers": ["worker-0"], "draining": False})
+    assert cluster.jobs("wait", old["job"], new["job"])[0]["weakenings"]
+    assert cluster.run("report").returncode == 1
+    assert cluster.call(0, "/jobs?night=latest&verdict=violation")["total"] == 1
+    assert cluster.call(0, "/report")["night"] == new["night"]
+
+
+def test_weakened_jobs_take_no_room_in_a_report(cluster, tmp_path):
+    (tmp_path / "a.ring").write_text(VARIANT)
+    submit = ["submit", "--user=weak", "--wait", "--assumptions"]
+    cluster.jobs(*submit, tmp_path / "a.ring", "-DBUG=1")
+    cluster.jobs(*submit, tmp_path / "a.ring")
+    cluster.jobs(*submit, *[tmp_path / "a.ring"] * 320)
+    assert cluster.call(0, "/summary?user=weak")["jobs"] > 1500
+    done = cluster.run("report", "--user=weak")
+    assert done.returncode == 1 and "322 variants: 321 as expected, 1 unexpected" in done.stdout
+
+
+def test_a_filter_does_not_cut_a_night_short(cluster, tmp_path):
+    assert cluster.run("nightly", manifest_of(tmp_path, "whole", "first.ring", "last.ring")).returncode == 0
+    assert cluster.call(0, "/report?file=first.ring")["counts"]["not_submitted"] == 0
+
+
+def test_a_refused_variant_is_still_to_follow(cluster, tmp_path):
+    manifest = manifest_of(tmp_path, "refused", "a.ring", "b.ring")
+    (tmp_path / "a.ring").write_text(TOO_WIDE)
+    assert cluster.run("nightly", manifest).returncode == 2
+    error, other = cluster.call(0, "/jobs?tag=manifest:refused")["jobs"]
+    assert "error" in error and "to_follow" not in error["tags"] and other["tags"]["to_follow"] == "1"
+
+
+def test_a_run_that_was_cut_short_can_be_ended_with_nothing_left_to_submit(cluster, tmp_path):
+    manifest = manifest_of(tmp_path, "cut", "kept.ring")
+    kept, = cluster.jobs("nightly", manifest, "--user=cut")
+    tags = {**kept["tags"], "entry": "other", "expect": "violation", "to_follow": "3"}
+    cluster.jobs("wait", cluster.submit(0, litmus_job(tags=tags), user="cut")[0]["job"], kept["job"])
+    assert cluster.run("report", manifest).returncode == 2
+    assert cluster.call(0, "/report?file=kept.ring")["counts"]["not_submitted"] == 1
+    assert cluster.run("nightly", manifest, "--user=cut", "--wait").returncode == 0
+    assert "not submitted" not in cluster.run("report", manifest).stdout
+
+
+def test_a_job_of_no_run_does_not_hide_a_manifest(cluster, tmp_path):
+    manifest = manifest_of(tmp_path, "shared", "a.ring")
+    assert cluster.run("nightly", manifest, "--wait").returncode == 0
+    cluster.submit(0, litmus_job(tags={"manifest": "shared"}), user="other")
+    assert cluster.run("report", manifest).returncode == 0
+
+
+def test_the_night_begins_at_noon_when_clocks_go_forward(cluster, tmp_path, monkeypatch):
+    now = int(time.time())
+    west_s = (now - 6 * 3600) % 86400  # It is 06:00 in standard time, and clocks went 7 hours forward at 02:00.
+    today = time.gmtime(now - west_s)
+
+    def offset(seconds):
+        return f"{'-' if seconds < 0 else ''}{time.strftime('%H:%M:%S', time.gmtime(abs(seconds)))}"
+
+    day = today.tm_yday - 1
+    monkeypatch.setenv("TZ", f"STD{offset(west_s)}DST{offset(west_s - 7 * 3600)},{day}/2,{day}/23")
+    job, = cluster.jobs("nightly", manifest_of(tmp_path, "summer", "a.ring"))
+    assert job["tags"]["run"] == time.strftime("summer/%Y-%m-%d", today)
+
+
+def test_an_old_report_does_not_stand_for_a_run_that_failed(cluster, tmp_path):
+    manifest = manifest_of(tmp_path, "old", "a.ring")
+    junit, page = tmp_path / "j.xml", tmp_path / "p.html"
+    for command in (["nightly", f"--html={page}"], ["report", f"--html={page}"], ["check"]):
+        for file, status, errors in (manifest, 0, "0"), (tmp_path / "absent.json", 2, "1"):
+            assert cluster.run(*command, file, "--junit", junit).returncode == status
+            assert ElementTree.parse(junit).getroot().get("errors") == errors
+        assert "there is no report" in page.read_text()
+
+
+@pytest.mark.parametrize("change", [lambda variant: variant.update(params={"BUG": 1}),
+                                    lambda variant: variant["files"][0].update(defines={"BUG": 1})])
+def test_an_unknown_key_in_a_variant_is_refused(cluster, change):
+    job = litmus_job()
+    change(job["variant"])
+    status, answer = cluster.api(0, "/api/v1/jobs", {"jobs": [job]})
+    assert status == 400 and "unknown field" in answer["error"]["message"]
+
+
+def test_cancel_takes_any_number_of_jobs_or_none(cluster, tmp_path):
+    (tmp_path / "a.ring").write_text(VARIANT)
+    cluster.jobs("submit", tmp_path / "a.ring", "--wait")
+    ids = cluster.run("submit", *[tmp_path / "a.ring"] * 1000, "--user=many").stdout.split()
+    assert cluster.run("drain", "worker-0").returncode == 0
+    queued, foreign = (cluster.submit(0, litmus_job(reuse=False), user=user)[0]["job"] for user in ("many", "bo"))
+    assert cluster.run("cancel", queued, *ids, foreign, "--user=many").returncode == 4
+    assert cluster.run("cancel", queued, *ids, "999999").returncode == 2
+    assert cluster.call(0, f"/jobs/{queued}")["state"] == "queued"
+    assert len(cluster.jobs("cancel", *ids, queued, "--user=many")) == 1001
+    eventually(lambda: cluster.call(0, f"/jobs/{queued}")["verdict"] == "incomplete")
+    cluster.call(0, "/drain", {"workers": ["worker-0"], "draining": False})
