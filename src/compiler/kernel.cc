@@ -49,10 +49,11 @@ class KernelWriter {
   void write() {
     constexpr int64_t kEveryone = ~kStatusMask;
     code_.define("start", [&] {
+      code_.note(kSpillNote, 0);
       for (uint32_t thread = 0; thread < threads_.size(); ++thread) {
         leave_unless_taken(code_.call(threads_[thread], entry_to_start(layout_.threads[thread])));
       }
-      code_.leave(code_.call(take_eager_steps_, kEveryone));
+      finish_step(code_.call(take_eager_steps_, kEveryone));
     });
     code_.define("resume", [&] {
       code_.copy_other_to_state(layout_.words);
@@ -78,6 +79,11 @@ class KernelWriter {
 
  private:
   void leave_unless_taken(Value result) { code_.leave_if(result & kStatusMask, result); }
+
+  // Only a step that is taken counts, since any other may write anything before it gives up.
+  void finish_step(Value status) {
+    code_.leave(select(status == kTaken && code_.noted(kSpillNote), codegen_.given_up(kSpilled), status));
+  }
 
   // The argument is the wake set. The order is that of the reference checker, so that both meet the same
   // violation.
@@ -138,6 +144,7 @@ class KernelWriter {
 
   void write_action(const Action& action) {
     code_.copy_other_to_state(layout_.words);
+    code_.note(kSpillNote, 0);
     const auto choice = [&] { return action.more_choices ? code_.argument() : action.choice; };
     const Value result =
         action.kind == ActionKind::kThread
@@ -156,8 +163,8 @@ class KernelWriter {
       leave_unless_taken(result);
       sort_placement(codegen_, action.actor);
     }
-    code_.leave_if(result == kTaken || (result & kStatusMask), result);
-    code_.leave(code_.call(take_eager_steps_, result));
+    code_.when(result == kTaken || (result & kStatusMask), [&] { finish_step(result); });
+    finish_step(code_.call(take_eager_steps_, result));
   }
 
   void time_out(const Action& action) {

@@ -96,10 +96,41 @@ TEST(Forms, KeepAConstantAmongCountsOnceRefined) {
   }
 }
 
+Variant of_any_length(const std::string& text) {
+  return {{{"lone.ring", "param MESSAGES = 3; fabric { } " + text}}, {{"MESSAGES", "any"}}};
+}
+
 std::optional<ViolationKind> alarm_of(const std::string& process) {
-  const std::string text =
-      "param MESSAGES = 3; fabric { } host h { mem a: 0..MESSAGES; } process p on h { " + process + " }";
-  return search({{{"lone.ring", text}}, {{"MESSAGES", "any"}}}).violation;
+  return search(of_any_length("host h { mem a: 0..MESSAGES; } process p on h { " + process + " }")).violation;
+}
+
+TEST(Forms, KeepANoticeAboveItsLowerBoundAmongLowerWords) {
+  expect_proof(of_any_length(R"(
+      host a { } host b { mem word: 0..1; mem copy: 0..1; } qp q: a <-> b { depth = 2; }
+      process p on a {
+        for (n in 1..MESSAGES) {
+          write(q, b.word, 1); send(q, n); poll(q); poll(q); assert(MESSAGES != 1 || n == MESSAGES);
+        }
+      }
+      service c on b { var last: 1..MESSAGES; loop { copy = word; last = recv(q); } })"),
+               0);
+}
+
+TEST(Forms, NeverMakeTheLengthShorterThanItsLeast) {
+  EXPECT_EQ(alarm_of("for (n in 1..MESSAGES) { a = n; } var few: 1..3 = min(MESSAGES, 3); "
+                     "var pick: 0..1 = any(0, 1); assert(few + pick != 3 || MESSAGES > 1);"),
+            std::nullopt);
+}
+
+TEST(Forms, RaiseAnAlarmAtAnAnyWhoseRangeTheyHaveEmptied) {
+  EXPECT_EQ(alarm_of(R"(
+      var n: 0..MESSAGES;
+      while (n < MESSAGES) {
+        var k: 1..4 = 1;
+        if (MESSAGES - n >= 2) { k = any(2, min(4, MESSAGES - n)); }
+        n += k; a = n; await (a == n);
+      })"),
+            ViolationKind::kRange);
 }
 
 TEST(Forms, TakeACountThatOnlyRisesAsAWayToTheEnd) {

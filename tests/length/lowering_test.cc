@@ -122,6 +122,29 @@ TEST(AnyLength, RefusesAStatementWithItsLineAndWhy) {
   }
 }
 
+// Native code would read the large number as a count of another level.
+TEST(AnyLength, RefusesALargeNumberWhereverItCanMeetACount) {
+  const std::string declarations =
+      "host x { mem big: 0..BIG; } host y { } completions cq on x: 8; qp r[2]: x <-> y { completions = cq; } "
+      "stream two[i in 2]: i == 0 ? N : BIG; service c on y { var k: 0..0xFFFFFFFF; RECEIVES } "
+      "service d on x { var k: 0..0xFFFFFFFF; for (n in 1..N) { POSTS } }";
+  const std::pair<const char*, const char*> cases[] = {
+      {"send(r[0], 0, id = n); send(r[1], 0, id = BIG); poll(cq, k); assert(k <= N);", ""},
+      {"send(r[0], 0, id = n); send(r[n % 2], 0, id = BIG);", ""},
+      {"send(r[0], n); send(r[n % 2], BIG);", ""},
+      {"send(r[0], n); send(r[1], BIG);", "k = any(0, 1); k = recv(r[k % 2]); assert(k <= N);"},
+      {"k = n; k = big; assert(k <= N);", ""},
+      {"deliver(two[n % 2], BIG);", ""}};
+  for (const auto& [posts, receives] : cases) {
+    std::string text = declarations;
+    text.replace(text.find("POSTS"), 5, posts).replace(text.find("RECEIVES"), 8, receives);
+    EXPECT_EQ(refusal("const BIG = 200; " + text, ""), "accepted");
+    EXPECT_THAT(refusal("const BIG = 0xFFFF; " + text, ""),
+                testing::AllOf(HasSubstr("a.ring:2:"), HasSubstr("away from 0")))
+        << posts;
+  }
+}
+
 TEST(AnyLength, RefusesADatagram) {
   EXPECT_EQ(refusal("", "send(q, s);", "rc"), "accepted");
   EXPECT_THAT(refusal("", "send(q, s);", "ud"),

@@ -19,6 +19,7 @@ enum Status : uint8_t {
   kAborted,
   kOutOfRounds,  // For this and the next, the bits above the status are the line to blame.
   kTooManyValues,
+  kSpilled,         // See layout/storage.h.
   kFirstViolation,  // Plus the kind.
 };
 
@@ -31,6 +32,7 @@ inline constexpr int64_t kStatusMask = (1 << kStatusBits) - 1;
 
 // What a thread's code notes for its caller, which can then tell what the step could have seen.
 enum Note : uint8_t {
+  kSpillNote = Emitter::kSpillSlot,
   kOutcomeNote,  // See Outcome. Steps only add to it, so it must be cleared first.
   kWordNote,     // The word of the explicit step that it tried, if that has one.
   kViewNote,     // All that the thread keeps of a value that it loaded.
@@ -66,6 +68,12 @@ class Codegen {
   // Sets those bits of kOutcomeNote, and clears all others but `kept`.
   void note_outcome(Value bits, int64_t kept = -1) const {
     code.note(kOutcomeNote, (code.noted(kOutcomeNote) & kept) | bits);
+  }
+
+  // The status of a step that cannot be finished. A form also stands for states that no run reaches, so there
+  // it is an alarm.
+  int64_t given_up(int64_t status) const {
+    return program.sequences.empty() ? status : status_of(ViolationKind::kRange);
   }
 
   // What a word of type `to` holds once given a value from `from`. Leaves with a range violation if it does

@@ -34,7 +34,7 @@ struct Kernel {
   NativeFunction shape_keys;  // See pull/shape_keys.h.
   // Like an action: tries the eager step at which the thread `argument` waits, for the sake of its note.
   NativeFunction resume;
-  // Blanks the dead values of a state that has no eager step left.
+  // Blanks the dead values of a state that has no eager step left. Gives kTaken or kSpilled.
   NativeFunction forget;
   // The messages delivered and the processes ended; 0 in a variant with `progress`.
   NativeFunction progress;

@@ -80,6 +80,7 @@ class ScanWriter {
         code_.when(may_be_enabled(action), [&] {
           const Value status = take(action);
           code_.copy_other_to_state(layout_.words);
+          code_.note(kSpillNote, 0);
           code_.leave_if(status != kNotEnabled && status != kNoMoreChoices && status != kTryNextChoice, 0);
         });
       }

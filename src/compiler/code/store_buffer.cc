@@ -66,7 +66,7 @@ void StoreBuffer::post(Pc pc, EndId end, const DirectionCode& direction, const O
     fence();
     size_t slot = 0;
     for (const auto& [operand, type] : saved_operands(codegen_.program, at)) {
-      buffered.operands[slot++].fill(code_, buffered.posts.size(code_), values.at(operand) - type.low);
+      buffered.operands[slot++].set(code_, buffered.posts.size(code_), values.at(operand) - type.low);
     }
     buffered.posts.push(
         code_, {{Part::kKind, std::distance(sites_.begin(), sites_.find(pc))}, {Part::kAhead, ahead}});

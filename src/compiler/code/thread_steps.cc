@@ -177,8 +177,10 @@ void ThreadWriter::write_test(Pc pc, Value (DirectionCode::*test)() const) const
 void ThreadWriter::write_any(const Instruction& at) const {
   const WideCode wide(codegen_, sequence_among(codegen_.program, {at.value, at.last}));
   const Value last_choice = wide.near(value(at.last) - value(at.value));
+  // In a form the range can also be empty, since the normal form forgets the test that came before the rest.
   code_.leave_if(!below(last_choice, limits::kAnyValues),
-                 kTooManyValues | int64_t{at.where.line} << kStatusBits);
+                 select(choice_, kNoMoreChoices,
+                        codegen_.given_up(kTooManyValues | int64_t{at.where.line} << kStatusBits)));
   code_.leave_if(below(last_choice, choice_), kNoMoreChoices);
   set(at.variable, value(at.value) + choice_);
 }

@@ -21,6 +21,9 @@ inline void expect_finished(int64_t status) {
     throw InputError("the `any` at line " + std::to_string(status >> kStatusBits) +
                      " has more than 16,777,216 values");
   }
+  if (status == kSpilled) [[unlikely]] {
+    throw InputError("a step gave a value that the state has no room for, which is a bug in ringcheck");
+  }
 }
 
 inline ViolationKind violation_of(int64_t status) {
@@ -88,7 +91,7 @@ class Stepper {
     return status;
   }
 
-  void forget(uint64_t* state) { kernel->forget(state, coverage().data(), 0, nullptr); }
+  void forget(uint64_t* state) { expect_finished(kernel->forget(state, coverage().data(), 0, nullptr)); }
 
   // Takes steps for their outcomes, and forgets nothing. It holds all that it needs, so that a loop can keep
   // that in registers. Its calls count as work only once they are passed to count_calls().
@@ -116,8 +119,7 @@ class Stepper {
 
   // Whether the choice after one that gave `status` must be tried too.
   bool has_next_choice(uint32_t action, int64_t status) const {
-    return table_.actions[action].more_choices && (is_enabled(status) || status == kTryNextChoice) &&
-           (status & kStatusMask) != kTooManyValues;
+    return table_.actions[action].more_choices && (is_enabled(status) || status == kTryNextChoice);
   }
 
   // Tries each choice of a candidate, of which there can be millions. `room()` says where to write the next

@@ -92,6 +92,7 @@ void forget_queues(const Forgetting& forgetting, EndId end) {
 
 void define_forget(const Codegen& codegen, const std::vector<DirectionCode>& directions) {
   codegen.code.define("forget", [&] {
+    codegen.code.note(kSpillNote, 0);
     const Forgetting forgetting{codegen, codegen.code, directions, ProspectCode(codegen)};
     forget_values(forgetting);
     for (EndId end = 0; end < directions.size(); ++end) {
@@ -105,6 +106,7 @@ void define_forget(const Codegen& codegen, const std::vector<DirectionCode>& dir
     for (uint32_t thread = 0; thread < codegen.program.threads.size(); ++thread) {
       forget_variables(forgetting, thread);
     }
+    codegen.code.leave(select(codegen.code.noted(kSpillNote), kSpilled, kTaken));
   });
 }
 

@@ -48,8 +48,7 @@ std::vector<Case> Cases::of_start() const {
   model_.layout.blanks.initialise(all[0], blanks_ ? 1 : 0);
   for (size_t sequence = 0; sequence < gaps_.size(); ++sequence) {
     const Thresholds& thresholds = gaps_[sequence].thresholds;
-    const int64_t least = (thresholds.opens_end ? kOpenLevel : 1) * kLevel +
-                          std::min(model_.program.sequences[sequence].least_length, kMostPlain / 2);
+    const int64_t least = (thresholds.opens_end ? kOpenLevel : 1) * kLevel + thresholds.least_length;
     for (const Case& shorter : std::exchange(all, {})) {
       for (int64_t residue = 0; residue < (thresholds.opens_end ? 1 : thresholds.period); ++residue) {
         model_.layout.lengths[sequence].place().write(all.emplace_back(shorter).data(), least + residue);

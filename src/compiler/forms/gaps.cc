@@ -21,11 +21,29 @@ int64_t first_steady_count(const Program& program, uint32_t sequence) {
   return first;
 }
 
+// Words and notices wait in queues that may have room for less than they can be, so Gaps::close() cannot tell
+// their lower bounds. This gives the greatest of those.
+int64_t greatest_lower_bound(const Program& program, uint32_t sequence) {
+  int64_t greatest = 0;
+  const auto include = [&](const Type& type) {
+    greatest = type.sequence == sequence ? std::max(greatest, type.low) : greatest;
+  };
+  std::ranges::for_each(program.arrays, include, &Array::type);
+  for (const Thread& thread : program.threads) {
+    for (const Instruction& at : thread.code) {
+      include(at.post.notice == kNone ? Type() : program.exprs[at.post.notice].range);
+    }
+  }
+  return greatest;
+}
+
 }  // namespace
 
 // With gaps of more than the reach, hardly any comparison is in doubt.
 Thresholds::Thresholds(const Program& program, uint32_t sequence, uint32_t refinement)
-    : start(first_steady_count(program, sequence)), period(program.sequences[sequence].period) {
+    : start(std::max(first_steady_count(program, sequence), greatest_lower_bound(program, sequence))),
+      period(program.sequences[sequence].period),
+      least_length(std::min(program.sequences[sequence].least_length, kMostPlain / 2)) {
   gap = (std::max(period, program.sequences[sequence].reach) + 2) << refinement / 2;
   opens_end = refinement < 2;
   if (refinement > 0) {
@@ -85,7 +103,7 @@ bool Gaps::close(const FarGap& gap, uint64_t* state) const {
   const int64_t fall = (gap.above - gap.below) * kLevel;
   for (const Number& number : numbers_) {
     if (level_of(number.value) == gap.above) {
-      if (number.value - fall < number.low) {
+      if (number.value - fall < (&number == numbers_.data() ? thresholds.least_length : number.low)) {
         return false;
       }
       number.add(-fall, state);

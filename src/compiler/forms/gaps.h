@@ -36,6 +36,7 @@ struct Thresholds {
   int64_t end = 1;        // From the greatest number to the length.
   bool opens_end = true;  // Otherwise the length is a number like any other, and keeps its residue.
   int64_t period = 1;
+  int64_t least_length = 1;  // The program need not be right for a shorter one.
 };
 
 struct FarGap {

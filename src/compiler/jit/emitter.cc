@@ -128,6 +128,14 @@ Value Emitter::noted(int64_t slot) {
   return {this, LLVMBuildLoad2(builder_, word_, element(kCoverageParameter, word_, -2 - slot), "")};
 }
 
+Value Emitter::confined(Value value, uint64_t most) {
+  const Value spills = most == UINT64_MAX ? 0 : below(static_cast<int64_t>(most), value);
+  if (!spills.is(0)) {
+    note(kSpillSlot, noted(kSpillSlot) | spills);
+  }
+  return select(spills, 0, value);
+}
+
 Value Emitter::trailing_zeros(Value bits) {
   constexpr std::string_view kName = "llvm.cttz";
   Function count =

@@ -39,10 +39,12 @@ LLVMTargetMachineRef host_machine(CodeEffort effort) {
   LLVMTargetRef target = nullptr;
   ensure(LLVMGetTargetFromTriple(triple.get(), &target, nullptr) == 0,
          "LLVM can generate code for this machine");
+  // The loader maps each section by itself, at any distance from the others, and cuts short an offset that
+  // does not fit. In this model every reference between them is a whole address.
   return LLVMCreateTargetMachine(
       target, triple.get(), cpu.get(), features.get(),
-      effort == CodeEffort::kQuickToRun ? LLVMCodeGenLevelLess : LLVMCodeGenLevelNone, LLVMRelocPIC,
-      LLVMCodeModelSmall);
+      effort == CodeEffort::kQuickToRun ? LLVMCodeGenLevelLess : LLVMCodeGenLevelNone, LLVMRelocStatic,
+      LLVMCodeModelLarge);
 }
 
 }  // namespace

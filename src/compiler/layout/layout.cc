@@ -211,9 +211,10 @@ void lay_out_direction(const Plan& plan, EndId end, DirectionLayout& layout, Pac
                                        (usage.posts_any(is_atomic) ? 1 : 0);
   layout.has_long_requests = longest > 1;
   Range& values = layout.items.range(Part::kValue);
-  if (layout.sources.size() > static_cast<int64_t>(uint64_t{1} << std::min(values.bits(), 62U))) {
-    // A source's address is stored as an offset from the lowest value, which may wrap.
-    values.high = static_cast<int64_t>(static_cast<uint64_t>(values.low) + layout.sources.size() - 1);
+  if (const int64_t last_source = layout.sources.size() - 1; last_source > 0) {
+    // A source's address is stored as an offset from the lowest value.
+    const int64_t low = std::min(values.low, INT64_MAX - last_source);
+    values.include(low, low + last_source);
   }
   layout.items.range(Part::kKind) = layout.item_kinds.range();
   layout.items.range(Part::kLast) = Range(longest > 1 ? 0 : 1, 1);

@@ -11,6 +11,7 @@ int64_t ones(uint32_t bits) { return bits >= 64 ? -1 : static_cast<int64_t>((uin
 }  // namespace
 
 void Range::include(int64_t lowest, int64_t highest) {
+  ensure(low <= high && lowest <= highest, "a range that is widened does not wrap");
   *this = empty ? Range(lowest, highest) : Range(std::min(low, lowest), std::max(high, highest));
 }
 
@@ -48,8 +49,14 @@ Value Column::get(Emitter& code, Value index) const {
 
 void Column::set(Emitter& code, Value index, Value value) const {
   if (words() != 0) {
-    const auto [word, shift] = locate(index);
-    code.set_state_word(word, (code.state_word(word) & ~(ones(bits_) << shift)) | (value - low_) << shift);
+    set_bits(code, index, code.confined(value - low_, mask_));
+  }
+}
+
+void Column::set_bits(Emitter& code, Value index, Value bits) const {
+  if (words() != 0) {
+    const auto [word, shift] = locate(code.confined(index, size_ - 1));
+    code.set_state_word(word, (code.state_word(word) & ~(ones(bits_) << shift)) | bits << shift);
   }
 }
 
@@ -60,7 +67,7 @@ void Column::set_all(Emitter& code, const std::vector<std::pair<const Column*, V
     if (column->words() != 0) {
       auto& [mask, bits] = changes[column->word_];
       mask |= column->mask_of(0);
-      bits = bits | (value - column->low_) << column->shift_;
+      bits = bits | code.confined(value - column->low_, column->mask_) << column->shift_;
     }
   }
   for (const auto& [word, change] : changes) {
@@ -69,15 +76,15 @@ void Column::set_all(Emitter& code, const std::vector<std::pair<const Column*, V
 }
 
 void Column::add(Emitter& code, Value amount) const {
-  if (words() != 0 && !amount.is(0)) {
-    code.set_state_word(word_, code.state_word(word_) + (amount << shift_));
+  if (!amount.is(0)) {
+    set(code, get(code) + amount);
   }
 }
 
-void Column::fill(Emitter& code, Value index, Value value) const {
-  if (words() != 0 && !value.is(low_)) {
+void Column::fill_bits(Emitter& code, Value index, Value bits) const {
+  if (words() != 0 && !bits.is(0)) {
     const auto [word, shift] = locate(index);
-    code.set_state_word(word, code.state_word(word) | (value - low_) << shift);
+    code.set_state_word(word, code.state_word(word) | bits << shift);
   }
 }
 
@@ -239,27 +246,33 @@ void Queue::set(Emitter& code, Value index, Part part, Value value) const {
   if (const uint32_t bits = ranges_[static_cast<size_t>(part)].bits(); bits != 0) {
     const auto [lane, shift] = places_[static_cast<size_t>(part)];
     const Value rest = lanes_[lane].get(code, index) & ~(ones(bits) << shift);
-    lanes_[lane].set(code, index, rest | pack(lane, {{part, value}}));
+    lanes_[lane].set_bits(code, index, rest | pack(code, lane, {{part, value}}));
   }
 }
 
-Value Queue::pack(size_t lane, const Entry& entry) const {
+Value Queue::pack(Emitter& code, size_t lane, const Entry& entry) const {
   Value packed = 0;
   for (const auto& [part, value] : entry) {
     const auto index = static_cast<size_t>(part);
     if (places_[index].lane == lane && ranges_[index].bits() != 0) {
-      packed = packed | (value - ranges_[index].low) << places_[index].shift;
+      packed = packed | code.confined(value - ranges_[index].low, masks_[index]) << places_[index].shift;
     }
   }
   return packed;
 }
 
+// Gives the index of the new entry.
+Value Queue::grow(Emitter& code) const {
+  const Value index = capacity_ == 0 ? 0 : code.confined(size(code), capacity_ - 1);
+  size_.set_bits(code, 0, index + 1);
+  return index;
+}
+
 void Queue::push(Emitter& code, const Entry& entry) const {
-  const Value index = size(code);
+  const Value index = grow(code);
   for (size_t lane = 0; lane < lanes_.size(); ++lane) {
-    lanes_[lane].fill(code, index, pack(lane, entry));
+    lanes_[lane].fill_bits(code, index, pack(code, lane, entry));
   }
-  size_.add(code, 1);
 }
 
 Queue::Entry Queue::entry(Emitter& code, Value index) const {
@@ -271,19 +284,18 @@ Queue::Entry Queue::entry(Emitter& code, Value index) const {
 }
 
 void Queue::insert(Emitter& code, Value index, const Entry& entry) const {
-  const Value end = size(code);
+  const Value end = grow(code);
   code.for_range(0, end - index, [&](Value moved) {
     for (const Column& lane : lanes_) {
-      lane.set(code, end - moved, lane.get(code, end - moved - 1));
+      lane.set_bits(code, end - moved, lane.get(code, end - moved - 1));
     }
   });
   replace(code, index, entry);
-  size_.add(code, 1);
 }
 
 void Queue::replace(Emitter& code, Value index, const Entry& entry) const {
   for (size_t lane = 0; lane < lanes_.size(); ++lane) {
-    lanes_[lane].set(code, index, pack(lane, entry));
+    lanes_[lane].set_bits(code, index, pack(code, lane, entry));
   }
 }
 

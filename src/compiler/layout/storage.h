@@ -2,6 +2,9 @@
 //
 // A value is stored less the lowest of its range, in as few bits as the range needs, and never across two
 // words. Whatever is not in use is all zeros, so that equal states have equal bits.
+//
+// No write reaches a neighbour. A value that its bits cannot hold, an index past its column and an entry past
+// its queue's capacity are *spills* (Emitter::confined), and a step that has one gives no state.
 #pragma once
 
 #include <array>
@@ -9,6 +12,7 @@
 #include <initializer_list>
 #include <vector>
 
+#include "base/error.h"
 #include "compiler/jit/emitter.h"
 #include "compiler/model.h"
 
@@ -19,9 +23,7 @@ struct Range {
   Range() = default;
   Range(int64_t lowest, int64_t highest) : low(lowest), high(highest), empty(false) {}
   void include(int64_t lowest, int64_t highest);
-  bool has(int64_t value) const {
-    return static_cast<uint64_t>(value) - low <= static_cast<uint64_t>(high) - low;
-  }
+  bool has(int64_t value) const { return low <= value && value <= high; }
   uint32_t bits() const { return std::bit_width(static_cast<uint64_t>(high) - static_cast<uint64_t>(low)); }
 
   int64_t low = 0;
@@ -35,6 +37,7 @@ struct Place {
     return static_cast<int64_t>((state[word] >> shift & mask) + low);
   }
   void write(uint64_t* state, int64_t value) const {
+    ensure(mask == 0 || static_cast<uint64_t>(value) - low <= mask, "a value fits its place in a state");
     state[word] = (state[word] & ~(mask << shift)) | (static_cast<uint64_t>(value) - low) << shift;
   }
 
@@ -68,10 +71,7 @@ class Column {
   void set(Emitter& code, Value value) const { set(code, 0, value); }
   // Sets columns of one value each, with one store a word.
   static void set_all(Emitter& code, const std::vector<std::pair<const Column*, Value>>& columns);
-  // The sum must be in range.
   void add(Emitter& code, Value amount) const;
-  // The element must be unused.
-  void fill(Emitter& code, Value index, Value value) const;
   void remove(Emitter& code, Value index) const;
   void truncate(Emitter& code, Value size) const;
   // Runs `body` for each index below `size` whose stored bits pass the tests, each of some of those bits. It
@@ -108,6 +108,9 @@ class Column {
  private:
   friend class Packer;
   friend class Queue;
+  // The bits must fit an element. For the second, the index must be that of one that is not in use.
+  void set_bits(Emitter& code, Value index, Value bits) const;
+  void fill_bits(Emitter& code, Value index, Value bits) const;
   uint32_t per_word() const { return per_word_; }
   uint32_t words() const { return total_bits() == 0 ? 0 : (size_ + per_word() - 1) / per_word(); }
   uint32_t elements_in(uint32_t word) const;
@@ -209,7 +212,8 @@ class Queue {
   Place place(uint32_t index, Part part) const { return column(part).place(index); }
 
  private:
-  Value pack(size_t lane, const Entry& entry) const;
+  Value grow(Emitter& code) const;
+  Value pack(Emitter& code, size_t lane, const Entry& entry) const;
 
   // The parts of an entry lie side by side in lanes of at most 64 bits, each a column.
   struct Seat {

@@ -34,7 +34,8 @@ class Backlog {
   std::span<const EventId> visible() const { return visible_; }
   // The actions that are no events, other than those of threads. They may not be enabled.
   std::span<const uint32_t> explicit_actions() const { return explicit_actions_; }
-  // Whether one of those, or a visible event, stays enabled whatever events happen.
+  const std::vector<uint32_t>& explicit_queue_pairs() const { return explicit_queue_pairs_; }
+  // Whether one of those actions, or a visible event, stays enabled whatever events happen.
   bool is_busy() const { return busy_; }
 
   uint32_t word_of(EventId id) const { return touches_[id].word; }  // Or kNone. It must be one that may vary.

@@ -7,7 +7,7 @@
 namespace ringcheck::compiler {
 namespace {
 
-constexpr int64_t kMostFollowingValues = 8;  // Of an `any`.
+constexpr uint32_t kMostBitsOfAFollower = 3;  // Of the values of an `any`.
 // A step takes no more steps with it than this.
 constexpr uint32_t kMostFollowers = 48;
 
@@ -117,9 +117,9 @@ Follows when_it_follows(const Plan& plan, uint32_t thread, Pc pc) {
   const auto alone = [&](Guards conditions) { return is_alone(plan, thread, at.pick.ids, conditions); };
   switch (at.code) {
     case Code::kAny:
-      return only_if(
-          program.exprs[at.last].range.high < program.exprs[at.value].range.low + kMostFollowingValues,
-          Follows::kAlways);
+      return only_if(Range(program.exprs[at.value].range.low, program.exprs[at.last].range.high).bits() <=
+                         kMostBitsOfAFollower,
+                     Follows::kAlways);
     case Code::kLoad:
       return only_if(is_own(plan, thread, at.word) && !plan.stale.can_be_stale(thread, at),
                      Follows::kUnlessResultIsDue);
@@ -166,7 +166,8 @@ bool can_be_put_off(const Plan& plan, uint32_t thread, Pc pc) {
                                  [&](EndId end) { return program.pool_of(end) == at.number; });
     });
   };
-  return test.code == Code::kHasNotice && all_next(pc, [&](Pc recv) {
+  // A `recv` orders loads, so a later one would leave the thread fewer old values.
+  return test.code == Code::kHasNotice && plan.stale.of(thread).empty() && all_next(pc, [&](Pc recv) {
            return code.code[recv].code == Code::kRecv && plan.eager[thread][recv] && gives_back(recv);
          });
 }

@@ -9,7 +9,7 @@ namespace ringcheck::compiler {
 namespace {
 
 // A hang is found only after the loop, so a longer one keeps its head.
-constexpr int64_t kMostCountedValues = 80;
+constexpr uint64_t kMostCountedValues = 80;
 
 bool counts_up(const Program& program, const Thread& thread, const Instruction& at) {
   if (at.code != Code::kAssign || thread.variables[at.variable].size != 1) {
@@ -18,7 +18,7 @@ bool counts_up(const Program& program, const Thread& thread, const Instruction& 
   const Type& type = thread.variables[at.variable].type;
   const Expr& value = program.exprs[at.value];
   const Expr& sum = value.op == Op::kFit ? program.exprs[value.a] : value;
-  return type.high < type.low + kMostCountedValues && sum.op == Op::kAdd &&
+  return static_cast<uint64_t>(type.high) - type.low < kMostCountedValues && sum.op == Op::kAdd &&
          program.exprs[sum.a].op == Op::kVar && program.exprs[sum.a].value == at.variable &&
          program.exprs[sum.b].range.low > 0;
 }

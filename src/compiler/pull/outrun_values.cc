@@ -81,11 +81,11 @@ bool OutrunValues::blank(const Ticket& ticket, Rest& rest, uint64_t* state) cons
       continue;
     }
     const int64_t floor = floor_of(ticket, rest, state);
-    const auto [last, is_new] = value.last_bits.try_emplace(floor);
-    if (is_new) {
-      last->second = static_cast<uint64_t>(last_outrun(table_.plan, ticket, value.old, rest.pc, floor) -
-                                           value.old.type.low)
-                     << std::countr_zero(value.mask);
+    auto last = value.last_bits.find(floor);
+    if (last == value.last_bits.end()) {
+      const uint64_t stored =
+          last_outrun(table_.plan, ticket, value.old, rest.pc, floor) - value.old.type.low;
+      last = value.last_bits.emplace(floor, stored << std::countr_zero(value.mask)).first;
     }
     if (bits <= last->second) {
       state[value.word] &= ~value.mask;

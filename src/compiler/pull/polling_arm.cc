@@ -149,13 +149,21 @@ void PollingArm::add_compared(ExprId expr) {
 }
 
 EndId PollingArm::end(const KnownScalars& values) const {
-  const LocalRun guard(plan_->program, plan_->program.threads[thread], code()[choose].arms[arm], values);
-  if (guard.path.back() != test_) {
-    return code()[guard.path.back()].code == Code::kRetry ? kClosed : kNone;
+  const Program& program = plan_->program;
+  const auto end_at = [&](Pc step, const LocalRun& run) {
+    if (run.path.back() != step) {
+      return code()[run.path.back()].code == Code::kRetry ? kClosed : kNone;
+    }
+    const std::optional<int64_t> index = run.value(program, code()[step].pick.index);
+    return index ? code()[step].pick.ids[*index] : kNone;
+  };
+  const LocalRun before(program, program.threads[thread], code()[choose].arms[arm], values);
+  const EndId tested = end_at(test_, before);
+  if (tested >= kClosed) {
+    return tested;
   }
-  const Pick& pick = code()[test_].pick;
-  const std::optional<int64_t> index = guard.value(plan_->program, pick.index);
-  return index ? pick.ids[*index] : kNone;
+  const EndId polled = end_at(poll_, LocalRun(program, program.threads[thread], test_, 1, before.values));
+  return polled == tested || polled == kClosed ? polled : kNone;
 }
 
 // The whole arm, if it is sure to poll that end and come back.

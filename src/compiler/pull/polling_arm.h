@@ -32,8 +32,8 @@ class PollingArm {
   // Those of one thread.
   static std::vector<PollingArm> all_of(const Plan& plan, uint32_t thread);
 
-  // These two need the values of `key` alone. The first gives the end that the arm polls; kClosed if its
-  // guard fails before that; or kNone if neither is sure.
+  // These two need the values of `key` alone. The first gives the end that the arm tests and, given a
+  // completion, polls; kClosed if its guard fails, before the test or after it; or kNone if neither is sure.
   EndId end(const KnownScalars& values) const;
   std::optional<Poll> defer(const KnownScalars& values, int64_t id) const;
 

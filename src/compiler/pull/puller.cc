@@ -130,9 +130,14 @@ void Puller::find_rests(bool finds_all) {
     pull(kWithLateWords);
   }
   pull(finds_all ? kAll : kOfHangs);
+  explicit_ = backlog_.explicit_queue_pairs();
+  const auto has_steps = [&](uint32_t queue_pair) { return std::ranges::count(explicit_, queue_pair) != 0; };
   for (size_t start = 0; start < tape_.starts.size() && tape_.budget >= 0; ++start) {
     tape_.open_start(start);
-    pull(finds_all ? kAll : kOfHangs);
+    // Events cannot bring a queue pair to rest that has only now become explicit, and no step of the state
+    // does so either.
+    std::ranges::all_of(backlog_.explicit_queue_pairs(), has_steps) ? pull(finds_all ? kAll : kOfHangs)
+                                                                    : tape_.make_step_of_start(start);
   }
 }
 

@@ -73,7 +73,7 @@ class Puller final : private Histories::Listener {
   void pull_for_death(uint32_t action, State state);
   void pull_for_waiter(uint32_t thread, const Instruction& at, State state);
   void take_timers(State state);
-  void take_alone(EventId id, State state);
+  bool take_alone(EventId id, State state);
   void take_visible(EventId id, State state);
   bool can_fail(EndId end) const;  // Or its peer, by an event.
   void offer(uint32_t queue_pair, State state);
@@ -108,6 +108,7 @@ class Puller final : private Histories::Listener {
   int64_t most_events_;  // That the histories of a state may take, for their memory.
   ActionSet candidates_;
   std::vector<uint32_t> plain_actions_;
+  std::vector<uint32_t> explicit_;  // The state's explicit queue pairs, while its starts are open.
 
   // Of one pull.
   bool keeps_wakings_ = false;

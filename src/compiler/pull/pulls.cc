@@ -311,14 +311,18 @@ void Puller::take_timers(State state) {
   }
 }
 
-void Puller::take_alone(EventId id, State state) {
+// Gives true only if the event itself has happened. A history can also end before it, at another event.
+bool Puller::take_alone(EventId id, State state) {
+  bool has_happened = false;
   keeps_wakings_ = true;
   histories_.take(id, state, [&](State next) {
     if (next != State::kFirst) {
+      has_happened = true;
       record(kTaken, next);
     }
   });
   keeps_wakings_ = false;
+  return has_happened;
 }
 
 // Each event of the queue pair, or of all, is a step of its own.
@@ -338,10 +342,10 @@ void Puller::offer(uint32_t queue_pair, State state) {
   }
 }
 
+// Only an error of its own queue pair can keep an event that is possible from happening.
 void Puller::take_visible(EventId id, State state) {
-  const uint64_t endings = endings_;
-  take_alone(id, state);
-  if (endings_ != endings && (events_[id].kind == ActionKind::kCommitStore || !can_fail(events_[id].actor))) {
+  if (take_alone(id, state) &&
+      (events_[id].kind == ActionKind::kCommitStore || !can_fail(events_[id].actor))) {
     tape_.raise(Tape::kNeverQuiet);
   }
 }

@@ -69,6 +69,13 @@ void Tape::open_start(size_t start) {
   }
 }
 
+void Tape::make_step_of_start(size_t start) {
+  if (keeps_paths_) {
+    steps.keep_path(starts.path(start), {});
+  }
+  steps.add(kTaken, starts.state(start));
+}
+
 void Tape::record(uint32_t root, uint64_t given, const Progress& before, Callback<void> pull) {
   stepper_.count_work(before.work - stepper_.work());
   steps.truncate(before.steps);

@@ -56,6 +56,7 @@ class Tape {
   // Reads the backlog of a state, or of a start. Gives its ScanFlags.
   int64_t open(const uint64_t* state, bool lazily);
   void open_start(size_t start);
+  void make_step_of_start(size_t start);
   // `pull` may go by nothing but its root, what it is given, the events of shapes, and the operations below.
   // It is not called if they have been recorded. If it calls another than was recorded, the process ends.
   template <typename Pull>

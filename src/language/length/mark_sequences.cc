@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "language/intervals.h"
 #include "language/length/shapes.h"
 #include "language/sequences.h"
 #include "language/traverse.h"
@@ -12,9 +13,27 @@
 namespace ringcheck::language {
 namespace {
 
+// For each end, all that its posts can give to that operand.
+std::vector<Type> posted_values(const Program& program, ExprId Post::* operand) {
+  std::vector<Type> values(program.ends());
+  for (const Thread& thread : program.threads) {
+    for (const Instruction& at : thread.code) {
+      for (size_t pick = 0; at.post.*operand != kNone && pick < at.pick.ids.size(); ++pick) {
+        values[at.pick.ids[pick]] = join(values[at.pick.ids[pick]], values_of(program, at.post.*operand));
+      }
+    }
+  }
+  return values;
+}
+
 class Marking {
  public:
-  explicit Marking(Program& program) : program_(program), cells_(program), shapes_(program, cells_) {}
+  explicit Marking(Program& program)
+      : program_(program),
+        ids_(posted_values(program, &Post::id)),
+        notices_(posted_values(program, &Post::notice)),
+        cells_(program),
+        shapes_(program, cells_) {}
 
   void run() {
     for (thread_ = 0; thread_ < program_.threads.size(); ++thread_) {
@@ -52,14 +71,34 @@ class Marking {
   }
   void store(ExprId& operand, Cell cell) { take(operand, shapes_.stored(operand, cell)); }
 
-  void load(const Instruction& at, uint32_t number, Cell from) {
-    if (number == kNone || from == kNone) {
+  // If one cell that the step can pick is plain, so must the operand be. It still meets the counts of the
+  // others.
+  void store_in_picked(const Instruction& at, ExprId& operand, const auto& cell_of) {
+    Cell counts = kNone;
+    bool is_plain = false;
+    for (const uint32_t id : at.pick.ids) {
+      counts = cells_.join(counts, cell_of(id));
+      is_plain = is_plain || cell_of(id) == kNone;
+    }
+    take(operand, is_plain ? shapes_.plain_among(operand, counts) : shapes_.stored(operand, counts));
+  }
+
+  // `values` are those of the cell, if it is plain.
+  void load(const Instruction& at, uint32_t number, Cell from, const Type& values) {
+    if (number == kNone) {
       return;
+    }
+    if (from == kNone) {
+      return shapes_.check_terms({.cell = variable(number), .terms = values}, at.where);
     }
     if (variable(number) == kNone) {
       shapes_.refuse(at.where, "this takes a count where only small numbers were expected");
     }
     cells_.join(variable(number), from);
+  }
+
+  void load_word(const Instruction& at) {
+    load(at, at.variable, words(at.word), program_.arrays[at.word.array].type);
   }
 
   void apply_rule(Instruction& at) {
@@ -79,21 +118,21 @@ class Marking {
       case Code::kCpuCompareSwap:
         store(at.last, words(at.word));
         store(at.value, words(at.word));
-        return load(at, at.variable, words(at.word));
+        return load_word(at);
       case Code::kCpuFetchAdd:
         take(at.value, shapes_.addend(at.value, words(at.word)));
-        return load(at, at.variable, words(at.word));
+        return load_word(at);
       case Code::kPost:
         return post(at);
       case Code::kPoll:
       case Code::kRecv:
         for (const EndId end : at.pick.ids) {
-          load(at, at.id_variable, cells_.ids(end));
-          load(at, at.variable, at.code == Code::kRecv ? cells_.notices(end) : kNone);
+          load(at, at.id_variable, cells_.ids(end), ids_[end]);
+          load(at, at.code == Code::kRecv ? at.variable : kNone, cells_.notices(end), notices_[peer_of(end)]);
         }
         return;
       case Code::kDeliver:
-        return store(at.value, shared(at, [&](uint32_t stream) { return cells_.stream(stream); }));
+        return store_in_picked(at, at.value, [&](uint32_t stream) { return cells_.stream(stream); });
       case Code::kJump:
       case Code::kFail:
       case Code::kReach:
@@ -126,18 +165,6 @@ class Marking {
     }
   }
 
-  // The class of all that the step can pick. It is kNone if one of them is plain.
-  Cell shared(const Instruction& at, const auto& cell_of) {
-    Cell all = kNone;
-    for (const uint32_t id : at.pick.ids) {
-      if (cell_of(id) == kNone) {
-        return kNone;
-      }
-      all = cells_.join(all, cell_of(id));
-    }
-    return all;
-  }
-
   void post(Instruction& at) {
     for (const EndId end : at.pick.ids) {
       const Transport transport = program_.queue_pair_of(end).transport;
@@ -146,8 +173,8 @@ class Marking {
       }
     }
     Post& post = at.post;
-    store(post.notice, shared(at, [&](EndId end) { return cells_.notices(peer_of(end)); }));
-    store(post.id, shared(at, [&](EndId end) { return cells_.ids(end); }));
+    store_in_picked(at, post.notice, [&](EndId end) { return cells_.notices(peer_of(end)); });
+    store_in_picked(at, post.id, [&](EndId end) { return cells_.ids(end); });
     const Cell remote = words(post.remote);
     const auto is_sink = [](const Type& type) { return type.wraps && type.high == 0; };
     const bool drops_result = has_result(post.verb) && is_sink(program_.arrays[post.local.array].type);
@@ -196,6 +223,8 @@ class Marking {
   }
 
   Program& program_;
+  const std::vector<Type> ids_;  // By the end that posts them.
+  const std::vector<Type> notices_;
   SequenceCells cells_;
   Shapes shapes_;
   uint32_t thread_ = 0;

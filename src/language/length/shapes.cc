@@ -359,6 +359,15 @@ ExprId Shapes::stored(ExprId id, Cell cell) {
   return shape.id;
 }
 
+ExprId Shapes::plain_among(ExprId id, Cell cell) {
+  Shape shape = near(value(id));
+  if (id != kNone) {
+    shape.cell = cell;
+    check_terms(shape, where_is(shape));
+  }
+  return shape.id;
+}
+
 ExprId Shapes::fitted(ExprId id, const Type& type) {
   const Shape shape = type.wraps ? shape_of(id) : value(id);
   if (type.wraps && shape.is_wide()) {

@@ -40,6 +40,8 @@ class Shapes {
   ExprId truth(ExprId id) { return truth(value(id)).id; }
   // For a cell that has no check of its own. If that is kNone, it is plain.
   ExprId stored(ExprId id, Cell cell);
+  // For a number that must be plain, and that the cell, which may be kNone, holds among its counts.
+  ExprId plain_among(ExprId id, Cell cell);
   // For a word of a plain array, which the fabric checks or wraps.
   ExprId fitted(ExprId id, const Type& type);
   // For what an atomic adds to the cell.
@@ -48,6 +50,8 @@ class Shapes {
   // Once the classes are numbered: marks the expressions, and fills Program::sequences.
   void finish();
 
+  // Refuses plain terms that native code would take for a count of another level.
+  void check_terms(const Shape& shape, Location where) const;
   [[noreturn]] void refuse(Location where, std::string_view why) const;
 
  private:
@@ -75,7 +79,6 @@ class Shapes {
   Shape either(const Shape& a, const Shape& b);
   void tell_apart(const Shape& shape, const Type& from, Location where);
   void reduce(const Shape& shape, int64_t modulus, Location where);
-  void check_terms(const Shape& shape, Location where) const;
   Location where_is(const Shape& shape) const { return program_.exprs[shape.id].where; }
 
   Program& program_;

@@ -39,8 +39,13 @@ bool holds_for_all_code(const Program& program, const Holds& holds) {
   return true;
 }
 
-// Atomics through two adapters do not exclude each other, so a late update could lower the word.
+// Atomics through two adapters do not exclude each other, so a late update could lower the word. So could a
+// sum that passes 64 bits.
 bool only_rises(const Program& program, FixedWord word) {
+  const Array& array = program.arrays[word.array];
+  const auto raises = [&](const Type& addend) {
+    return addend.low >= 0 && array.type.high <= INT64_MAX - addend.high;
+  };
   std::set<uint32_t> paths;
   const auto keeps_rising = [&](uint32_t, const Instruction& at) {
     const Post& post = at.post;
@@ -49,13 +54,12 @@ bool only_rises(const Program& program, FixedWord word) {
     }
     if (has_target(post.verb) && may_name(program, post.remote, post.words, word)) {
       std::ranges::for_each(at.pick.ids, [&](EndId end) { paths.insert(program.queue_pair_of(end).path); });
-      if (post.verb != Verb::kFetchAdd || program.exprs[post.values[0]].range.low < 0) {
+      if (post.verb != Verb::kFetchAdd || !raises(program.exprs[post.values[0]].range)) {
         return false;
       }
     }
     return !has_result(post.verb) || !may_name(program, post.local, post.words, word);
   };
-  const Array& array = program.arrays[word.array];
   return !array.type.wraps && !array.device && holds_for_all_code(program, keeps_rising) && paths.size() == 1;
 }
 
