@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 #include <ranges>
+#include <set>
 #include <utility>
 
 #include "base/printable.h"
@@ -21,23 +22,29 @@ namespace {
 using nlohmann::json;
 
 constexpr size_t kAttemptsPerLane = 8;  // More would keep the lanes fuller, and hold the lines back longer.
+constexpr size_t kMostTraceNameBytes = 160;  // It is part of a file's name, which has 255 at most.
 
-// As "ring.SLOTS=2". Two files of one name are told apart by their folders.
-std::string trace_name(const ManifestEntry& listed) {
+// As "ring.SLOTS=2". Two files of one name are told apart by their folders, and what is still alike by a
+// number.
+std::string trace_name(const ManifestEntry& listed, std::set<std::string>& taken) {
   std::string name =
       std::filesystem::path(listed.file).replace_extension().lexically_normal().relative_path();
   for (const auto& [key, value] : listed.defines) name += fmt::format(".{}={}", key, value);
   std::ranges::replace(name, '/', '-');
-  return name;
+  name.resize(std::min(name.size(), kMostTraceNameBytes));
+  std::string own = name;
+  for (size_t number = 2; !taken.insert(own).second; ++number) own = fmt::format("{}~{}", name, number);
+  return own;
 }
 
 // An entry's own limit stands. Its `workers` is the size of a group, and means nothing here.
-CheckOptions options_of_entry(const ManifestEntry& listed, CheckOptions options) {
+CheckOptions options_of_entry(const ManifestEntry& listed, const std::string& trace_name,
+                              CheckOptions options) {
   if (listed.limits.max_states > 0) options.max_states = listed.limits.max_states;
   if (listed.limits.max_depth > 0) options.max_depth = listed.limits.max_depth;
   options.assumptions |= listed.limits.assumptions;
   options.exhaustive |= listed.limits.exhaustive;
-  options.show = with_files_for(trace_name(listed), options.show);
+  options.show = with_files_for(trace_name, options.show);
   options.show.json = true;  // No early trace is printed.
   return options;
 }
@@ -70,7 +77,8 @@ class LocalRun {
     for (const LoadedEntry& entry :
          loaded_ | std::views::drop(night_.rows.size()) | std::views::take(lanes * kAttemptsPerLane)) {
       attempts.push_back(
-          {entry.error.empty() ? &entry.variant : nullptr, options_of_entry(*entry.listed, options_)});
+          {entry.error.empty() ? &entry.variant : nullptr,
+           options_of_entry(*entry.listed, trace_name(*entry.listed, trace_names_), options_)});
     }
     if (lanes > 1) {
       const InterruptDeadline deadline([&] { return report(); });
@@ -159,6 +167,7 @@ class LocalRun {
   const std::string& junit_;
   const std::vector<LoadedEntry> loaded_;
   Night night_;  // A row for each of `loaded_` that is done.
+  std::set<std::string> trace_names_;
   std::optional<ExitStatus> reported_;
 };
 

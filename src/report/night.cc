@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <charconv>
 #include <map>
 #include <nlohmann/json.hpp>
 #include <ranges>
@@ -47,6 +48,13 @@ std::string outcome_of(const json& job) {
   return job.contains("error") ? "not submitted" : verdict_label(job);
 }
 
+// Whether an `incomplete` comes from what befell the job, and not from the variant and its limits.
+bool was_cut_short(const json& job) {
+  const std::string reason = job.at("reason").is_string() ? job.at("reason").get<std::string>() : "";
+  const auto tells = [&](const char* words) { return reason.find(words) != reason.npos; };
+  return job.contains("level_samples") || tells("a violation (") || tells("its own checks");
+}
+
 void judge_row(NightRow& row, const json& job, bool require_covers) {
   const json& verdict = job.at("verdict");
   const std::vector<std::string_view> kinds = expected_kinds(row.expected);
@@ -65,6 +73,9 @@ void judge_row(NightRow& row, const json& job, bool require_covers) {
         verdict.is_null() || verdict == "incomplete" ? NightRow::kUndecided : NightRow::kUnexpected;
     row.problem = fmt::format("expected {}, but it is {}{}", row.expected, verdict.is_null() ? "still " : "",
                               row.verdict);
+  } else if (verdict == "incomplete" && was_cut_short(job)) {
+    row.standing = NightRow::kUndecided;
+    row.problem = "incomplete, but not at its limits";
   } else if (const std::string why = vacuity(job); !why.empty()) {
     row.standing = NightRow::kUndecided;
     row.problem = "safe, but " + why;
@@ -102,6 +113,16 @@ struct LastJobs {
 std::string run_of(const json& job) {
   const std::string run = tag_of(job, kRunTag);
   return run.substr(run.find('/') + 1);
+}
+
+uint64_t id_of(const json& job) { return std::stoull(job.at("job").get<std::string>()); }
+
+uint64_t replaced_by(const json& job) {
+  const std::string key = job.value("key", "");
+  uint64_t id = key.starts_with(kNightlyKeyPrefix) ? 0 : UINT64_MAX;
+  if (const size_t at = key.find(kReplacesInKey); id == 0 && at != key.npos)
+    std::from_chars(key.data() + at + kReplacesInKey.size(), key.data() + key.size(), id);
+  return std::min(id, id_of(job) - 1);
 }
 
 bool is_date(std::string text) {
@@ -193,11 +214,12 @@ void judge_night(Night& night, const std::vector<json>& jobs, const std::vector<
   night.read = jobs.size();
   std::set<std::string> present;
   const auto place_of = [](const json& job) { return json{identity_of(job), job.at("user"), run_of(job)}; };
-  std::map<json, const json*> last;
-  for (const json& job : jobs) last[place_of(job)] = &job;
+  std::map<json, uint64_t> replaced;  // For each place, the jobs up to this id.
+  for (const json& job : jobs) replaced[place_of(job)] = std::max(replaced[place_of(job)], replaced_by(job));
   const LastJobs earlier(before, !night.manifest.empty());
   for (const json& job : jobs) {
-    if (is_weakened(job) || (!tag_of(job, kEntryTag).empty() && last.at(place_of(job)) != &job)) continue;
+    if (is_weakened(job) || (!tag_of(job, kEntryTag).empty() && id_of(job) <= replaced.at(place_of(job))))
+      continue;
     present.insert(identity_of(job));
     NightRow& row = night.rows.emplace_back(judge_job(job, require_covers));
     const json* old = earlier.like(job);

@@ -21,6 +21,10 @@ inline constexpr const char* kExpectTag = "expect";
 inline constexpr const char* kCoversTag = "covers";
 inline constexpr const char* kToFollowTag = "to_follow";
 
+// The key of a job from `nightly` ends with the id of the job that it replaces, if there is one.
+inline constexpr std::string_view kNightlyKeyPrefix = "nightly/";
+inline constexpr std::string_view kReplacesInKey = "/after-";
+
 // Several times a usual night. A manifest bounds its own nights, so it needs no limit.
 inline constexpr uint64_t kMostJobsWithoutManifest = 1500;
 
@@ -32,6 +36,12 @@ bool is_date(std::string text);
 
 // The night, or the label, that a job of a manifest was submitted under. Empty for any other job.
 std::string run_of(const nlohmann::json& job);
+
+uint64_t id_of(const nlohmann::json& job);
+
+// A job replaces those of its user, run and entry up to this id: only those that its `nightly` had seen,
+// since a request can be saved long after it was sent.
+uint64_t replaced_by(const nlohmann::json& job);
 
 struct NightRow {
   // Most pressing first.
@@ -83,8 +93,8 @@ std::string skipped_sentence(uint64_t count);
 NightRow judge_job(const nlohmann::json& job, bool require_covers);
 
 // Fills `rows` and `gone` from jobs by ascending id. Of one user's jobs for one entry in one run of a
-// manifest, the last counts. A weakened job has no row, and a labelled run is no part of `before` unless the
-// night is a manifest's. While jobs are unread, none is gone.
+// manifest, those count that none replaces. A weakened job has no row, and a labelled run is no part of
+// `before` unless the night is a manifest's. While jobs are unread, none is gone.
 void judge_night(Night& night, const std::vector<nlohmann::json>& jobs,
                  const std::vector<nlohmann::json>& before, bool require_covers,
                  const VariantOfJob& variant_of);

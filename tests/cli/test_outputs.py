@@ -1,10 +1,11 @@
 """The files that a command was asked for are written, whatever becomes of standard output."""
 import os
+import shutil
 import subprocess
 from xml.etree import ElementTree
 
 import pytest
-from cli_support import BINARY, BLIND_RETRY, environment, run
+from cli_support import BINARY, BLIND_RETRY, environment, run, run_json
 
 
 @pytest.mark.parametrize("output, status", [("no reader", 1), ("full", 2), ("closed", 2)])
@@ -13,8 +14,8 @@ def test_files_outlive_standard_output(output, status, tmp_path):
         reader, writer = os.pipe()
         os.close(reader)
         redirect = {"no reader": "2>&1", "full": ">/dev/full", "closed": ">&-"}[output]
-        done = subprocess.run(["sh", "-c", f'exec "$@" {redirect}', "-", BINARY, "check", BLIND_RETRY, *options],
-                              cwd=tmp_path, env=environment(), stdout=writer, timeout=120)
+        command = ["sh", "-c", f'exec "$@" {redirect}', "-", BINARY, "check", BLIND_RETRY, *options]
+        done = subprocess.run(command, cwd=tmp_path, env=environment(), stdout=writer, timeout=120)
         os.close(writer)
         assert done.returncode == status
 
@@ -22,3 +23,19 @@ def test_files_outlive_standard_output(output, status, tmp_path):
     run("replay", tmp_path / "bug.trace", status=1)
     check("--junit=j.xml")
     assert ElementTree.parse(tmp_path / "j.xml").getroot().get("failures") == "1"
+
+
+def test_each_variant_gets_a_trace_file_of_its_own(tmp_path):
+    (tmp_path / "a").mkdir()
+    files = ["a/b.ring", "a-b.ring", "a-b.old", "x" * 250 + ".ring"]
+    for file in files:
+        shutil.copy(BLIND_RETRY, tmp_path / file)
+    run("check", *files, "--trace-out=bug.trace", status=1, cwd=tmp_path)
+    assert len(list(tmp_path.glob("bug.*.trace"))) == len(files)
+
+
+def test_a_manifest_of_expectations_keeps_the_options():
+    options = ["--require-covers", "--exhaustive", "--max-states=7", "--max-depth=8"]
+    manifest, = run_json("test", BLIND_RETRY, "--manifest", *options, status=0)
+    del manifest["jobs"]
+    assert manifest == {"require_covers": True, "exhaustive": True, "max_states": 7, "max_depth": 8}

@@ -54,6 +54,8 @@ class Dashboard:
         self.find("#picker").send_keys("\n".join(map(str, files)))
 
     def press(self, *keys):
+        # A frame has a process of its own, which may draw before it is told that it has the focus.
+        eventually(lambda: self.browser.execute_script("return parent === window || document.hasFocus()"))
         ActionChains(self.browser).send_keys(*keys).perform()
 
     def tab_to(self, name):

@@ -4,7 +4,7 @@ import time
 from xml.etree import ElementTree
 
 import pytest
-from local_cluster import eventually, litmus_job
+from local_cluster import ROOT, eventually, litmus_job
 
 PORT = 28600
 VARIANT = """param BUG = 0; fabric { } host a { } host b { mem x: 0..1; } qp q: a <-> b;
@@ -87,7 +87,7 @@ def test_a_job_of_no_run_does_not_hide_a_manifest(cluster, tmp_path):
 
 def test_the_night_begins_at_noon_when_clocks_go_forward(cluster, tmp_path, monkeypatch):
     now = int(time.time())
-    west_s = (now - 6 * 3600) % 86400  # It is 06:00 in standard time, and clocks went 7 hours forward at 02:00.
+    west_s = (now - 6 * 3600) % 86400  # It is 06:00 in standard time. Clocks went 7 hours forward at 02:00.
     today = time.gmtime(now - west_s)
 
     def offset(seconds):
@@ -123,10 +123,43 @@ def test_cancel_takes_any_number_of_jobs_or_none(cluster, tmp_path):
     cluster.jobs("submit", tmp_path / "a.ring", "--wait")
     ids = cluster.run("submit", *[tmp_path / "a.ring"] * 1000, "--user=many").stdout.split()
     assert cluster.run("drain", "worker-0").returncode == 0
-    queued, foreign = (cluster.submit(0, litmus_job(reuse=False), user=user)[0]["job"] for user in ("many", "bo"))
+    queued, foreign = (cluster.submit(0, litmus_job(reuse=False), user=user)[0]["job"]
+                       for user in ("many", "bo"))
     assert cluster.run("cancel", queued, *ids, foreign, "--user=many").returncode == 4
     assert cluster.run("cancel", queued, *ids, "999999").returncode == 2
     assert cluster.call(0, f"/jobs/{queued}")["state"] == "queued"
     assert len(cluster.jobs("cancel", *ids, queued, "--user=many")) == 1001
     eventually(lambda: cluster.call(0, f"/jobs/{queued}")["verdict"] == "incomplete")
     cluster.call(0, "/drain", {"workers": ["worker-0"], "draining": False})
+
+
+def test_a_job_that_is_saved_late_replaces_none_that_its_run_had_not_seen(cluster, tmp_path):
+    manifest = manifest_of(tmp_path, "late", "a.ring")
+    (tmp_path / "a.ring").write_text(VARIANT.replace("BUG = 0", "BUG = 1"))
+    newer, = cluster.jobs("nightly", manifest, "--user=late")
+    variant = {"files": [{"name": "a.ring", "text": VARIANT}]}
+    older, = cluster.submit(0, {"variant": variant, "key": "nightly/0", "tags": newer["tags"]}, user="late")
+    cluster.jobs("wait", older["job"], newer["job"])
+    assert [row["standing"] for row in cluster.jobs("report", manifest)] == ["unexpected", "as_expected"]
+    (tmp_path / "a.ring").write_text(VARIANT)
+    assert cluster.run("nightly", manifest, "--user=late", "--wait").returncode == 0
+    assert [row["standing"] for row in cluster.jobs("report", manifest)] == ["as_expected"]
+
+
+def test_only_a_limit_makes_an_incomplete_as_expected(cluster):
+    def job(**limits):
+        files = [{"name": "lanes.ring", "text": (ROOT / "examples/lanes.ring").read_text()}]
+        variant = {"files": files, "defines": {"LANES": 3, "STATES": 20000}}
+        return {"variant": variant, "exhaustive": True, "tags": {"expect": "incomplete"}, **limits}
+
+    limited, cancelled = (one["job"] for one in cluster.submit(0, job(max_states=9), job(), user="stop"))
+    cluster.run("cancel", cancelled)
+    cluster.jobs("wait", limited, cancelled)
+    assert [row["standing"] for row in cluster.jobs("report", "--user=stop")] == ["as_expected", "undecided"]
+
+
+def test_a_sweep_tells_files_apart_by_their_folders(cluster):
+    jobs = [{"file": f"{folder}/a.ring", "variant": {"files": [{"name": "a.ring", "text": VARIANT + more}]}}
+            for folder, more in (("old", ""), ("new", 'require BUG > 0, "never";'))]
+    status, answer = cluster.api(0, "/api/v1/jobs", {"jobs": jobs, "sweep": True})
+    assert (status, answer["error"]["index"]) == (400, 1)

@@ -1,8 +1,9 @@
 // Calls the API of docs/api.md on the coordinator that served the page. The token travels only in a header.
 
 const TOKEN = "ringcheck-token";
-const READ_TIMEOUT_MS = 8000;
-const WRITE_TIMEOUT_MS = 60000;
+// How long a coordinator may be silent. An answer that keeps coming may take any time.
+const [READ_SILENCE_MS, WORK_SILENCE_MS] = [8000, 60000];
+const STRING_OR_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g;
 
 // `code` is the API's, or "unreachable" if there was no answer.
 export class ApiError extends Error {
@@ -36,33 +37,49 @@ export function queryString(parameters) {
   return text && `?${text}`;
 }
 
-async function call(route, { body, token = savedToken() } = {}) {
-  let refusal;
+async function call(route, { body, token = savedToken(), silenceMs = READ_SILENCE_MS } = {}) {
+  const silence = new AbortController();
+  let [timer, refusal] = [0, null];
+  const heard = () => {
+    clearTimeout(timer);
+    timer = setTimeout(() => silence.abort(), silenceMs);
+  };
+  const watch = new TransformStream({ transform(chunk, next) { heard(); next.enqueue(chunk); } });
   try {
+    heard();
     const response = await fetch(`api/v1/${route}`, {
       method: body ? "POST" : "GET",
       body: body && JSON.stringify(body),
       headers: { Authorization: `Bearer ${token}` },
-      signal: AbortSignal.timeout(body ? WRITE_TIMEOUT_MS : READ_TIMEOUT_MS),
+      signal: silence.signal,
     });
-    if (response.ok) return await response.text();
-    refusal = (await response.json()).error;
+    const text = await new Response(response.body.pipeThrough(watch)).text();
+    if (response.ok) return text;
+    refusal = JSON.parse(text).error;
   } catch {
     refusal = { code: "unreachable", message: "the coordinator does not answer" };
+  } finally {
+    clearTimeout(timer);
   }
   throw new ApiError(refusal);
 }
 
+// An integer that a double cannot hold, such as a 64-bit parameter, becomes a string.
+function parse(text) {
+  return JSON.parse(text.replace(STRING_OR_NUMBER, (token) =>
+    /^-?\d+$/.test(token) && !Number.isSafeInteger(Number(token)) ? `"${token}"` : token));
+}
+
 export function getText(route) {
-  return call(route);
+  return call(route, { silenceMs: WORK_SILENCE_MS });
 }
 
 export async function get(route, parameters = {}) {
-  return JSON.parse(await call(route + queryString(parameters)));
+  return parse(await call(route + queryString(parameters)));
 }
 
 export async function post(route, body) {
-  return JSON.parse(await call(route, { body }));
+  return parse(await call(route, { body, silenceMs: WORK_SILENCE_MS }));
 }
 
 // Throws ApiError unless the cluster accepts the token.

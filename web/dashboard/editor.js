@@ -1,5 +1,6 @@
 // The files of the submit form: chosen from disk or typed in, and each open to editing.
 import { html } from "../trace/dom.js";
+import { baseName } from "./variants.js";
 import { bytes } from "./words.js";
 
 const MOST_BYTES = 1 << 20;  // The language's limit.
@@ -12,10 +13,11 @@ async function readFile(file) {
 }
 
 export class Editor {
-  // `changed` is called with an Error if a file could not be read, and otherwise with nothing.
+  // `changed` is called with what the user should know of the change, if anything.
   constructor(changed) {
     this.changed = changed;
     this.cards = html("div", {});
+    this.sent = new WeakSet();  // The text areas that have been submitted since a file was read into them.
     const picker = html("input", { id: "picker", type: "file", multiple: "", hidden: "" });
     const choose = html("button", { type: "button" }, "Choose files\u2026");
     const blank = html("button", { type: "button", id: "blank" }, "Type or paste one");
@@ -38,17 +40,31 @@ export class Editor {
                                                      text: card.querySelector("textarea").value }));
   }
 
-  // Choosing a file again replaces its text, which is how a fix on disk gets here.
   async read(chosen) {
     try {
-      for (const file of await Promise.all(chosen.map(readFile))) {
-        const area = this.area(file.name) ?? this.add(file);
-        area.value = file.text;
-      }
-      this.changed();
+      this.changed((await Promise.all(chosen.map(readFile))).map((file) => this.take(file)).join(" ").trim());
     } catch (error) {
-      this.changed(error);
+      this.changed(error.message);
     }
+  }
+
+  // A browser does not tell a file's folder, so a fix on disk looks like another variant of the same name. It
+  // replaces only a text that has been submitted.
+  take(file) {
+    const alike = this.files().filter(({ name }) => baseName(name) === file.name);
+    if (alike.some(({ text }) => text === file.text.replace(/\r\n?/g, "\n"))) return "";
+    const area = alike.length === 1 && this.area(alike[0].name);
+    if (area && this.sent.delete(area)) {
+      area.value = file.text;
+      return `The chosen file has replaced the text of ${alike[0].name}.`;
+    }
+    this.add(file);
+    const others = alike.map(({ name }) => name).join(" and ");
+    return others && `${file.name} was added beside ${others}. Remove any that it replaces.`;
+  }
+
+  markSent() {
+    for (const area of this.cards.querySelectorAll("textarea")) this.sent.add(area);
   }
 
   area(name) {
@@ -72,6 +88,7 @@ export class Editor {
   replace(files) {
     this.cards.replaceChildren();
     for (const file of files) this.add(file);
+    this.markSent();
   }
 
   // Puts the cursor where a message of the form "FILE:LINE:COLUMN: ..." points.

@@ -53,7 +53,8 @@ export function showTrouble(problem, cluster, shownAt) {
       shownAt ? ` This is the page as it stood at ${moment(shownAt)}.` : "", " It will catch up by itself.",
       wayOut(cluster));
   } else if (cluster?.workers === 0) {
-    patch(byId("trouble"), html("b", {}, "No worker is in service, so no job can run."), " Jobs are kept. ",
+    patch(byId("trouble"), html("b", {}, "No worker is in service, so no new job can start."),
+      " Jobs are kept. ",
       html("a", { href: linkTo("workers") }, "See what to do"), ".");
   } else {
     patch(byId("trouble"));

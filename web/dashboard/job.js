@@ -7,6 +7,7 @@ import { facts, figure, jobLink, section, verdictBadge } from "./parts.js";
 import { patch } from "./patch.js";
 import { findings, grounds, methodText } from "./result.js";
 import { linkTo } from "./route.js";
+import { hasText } from "./variants.js";
 import { assignments, commas, compact, counted, duration, moment, rangeText } from "./words.js";
 
 const MOST_RATES = 600;
@@ -56,12 +57,18 @@ function sourceFile({ name, text }) {
       html("pre", { tabindex: 0 }, lines.join("\n"))));
 }
 
-function heading(job, cluster, weakened) {
+function sourceFiles(variant) {
+  if (hasText(variant)) return variant.files.map(sourceFile);
+  return html("p", {}, "The text of a variant that does not compile is not kept. Mend the file itself.");
+}
+
+function heading(job, cluster, weakened, editable) {
+  const href = linkTo("submit", { from: job.job });
+  const edit = html("a", { class: "button", href }, "Edit and submit again");
   return html("div", { class: "heading" },
     html("div", {}, html("h1", {}, verdictBadge(job), ` Job ${job.job}: ${job.file}`),
       html("code", { class: "faint" }, assignments(job.params))),
-    html("p", { class: "actions" }, cancelButton(job, cluster, weakened),
-      html("a", { class: "button", href: linkTo("submit", { from: job.job }) }, "Edit and submit again")));
+    html("p", { class: "actions" }, cancelButton(job, cluster, weakened), editable ? edit : null));
 }
 
 export function jobView({ id, refresh }) {
@@ -70,6 +77,7 @@ export function jobView({ id, refresh }) {
   const root = html("div", { id: "job" }, body, source);
   handleCancels(root, refresh);
   let rates = [];
+  let editable = false;
 
   async function load() {
     // In this order, a finished job never comes with the levels of a running one.
@@ -88,12 +96,13 @@ export function jobView({ id, refresh }) {
     }
     const finished = job.state === "finished";
     const waiting = html("p", { class: "reason" }, `It waits for ${job.waiting ?? "the scheduler"}.`);
-    patch(body, heading(job, cluster, weakened),
+    if (variant) editable = hasText(variant);
+    patch(body, heading(job, cluster, weakened, editable),
       html("div", { id: "findings" }, findings(job, weakened)),
       job.state === "queued" || (job.waiting && !finished) ? waiting : [],
       job.state === "queued" ? [] : section("Search", figures(job, progress), charts(progress, rates)),
       section("Details", facts([["Method", methodText(job)], ...grounds(job), ...record(job)])));
-    if (variant) patch(source, section("Source", variant.files.map(sourceFile)));
+    if (variant) patch(source, section("Source", sourceFiles(variant)));
     return finished && weakened.every(({ state }) => state === "finished");
   }
 

@@ -8,14 +8,19 @@ const ROWS_AT_FIRST = 8;
 const MOST_ROWS = 300;
 const STANDINGS = ["unexpected", "not_submitted", "undecided", "as_expected"];  // Most pressing first.
 
-function tally({ counts, night_before: before, rows, unread }) {
+function tally({ counts, night_before: before, rows, unread, unread_before: unreadBefore }) {
   const parts = [...STANDINGS, "unfinished"].filter((name) => counts[name] > 0)
     .map((name) => `${commas(counts[name])} ${name.replace("_", " ")}`);
   const changed = rows.filter((row) => row.changed).length;
+  const howMany = changed === 0 ? "No verdict" : counted(changed, "verdict");
   const since = !before ? "There is no earlier night to compare with."
-    : `${changed === 0 ? "No verdict" : counted(changed, "verdict")} changed since the night of ${before}.`;
+    : changed === 0 && unread + unreadBefore > 0
+      ? `The comparison with the night of ${before} is partial, and finds no change.`
+      : `${howMany} changed since the night of ${before}.`;
   return [html("b", {}, sentence(parts.join(", "))), ` ${since}`,
-          unread > 0 ? ` This leaves out the night's oldest ${counted(unread, "job")}.` : ""];
+          unread > 0 ? ` This leaves out the night's oldest ${counted(unread, "job")}.` : "",
+          unreadBefore > 0
+            ? ` The comparison leaves out the oldest ${counted(unreadBefore, "job")} of that night.` : ""];
 }
 
 function outcome(row) {
@@ -47,7 +52,8 @@ export function news(report) {
   const rank = (row) => 2 * STANDINGS.indexOf(row.standing) + (row.changed ? 0 : 1);
   const rows = report.rows.toSorted((a, b) => rank(a) - rank(b) || b.job - a.job);
   const rest = rows.slice(ROWS_AT_FIRST);
-  const tone = rows.length === 0 ? "safe" : rows[0].standing === "unexpected" ? "violation" : "incomplete";
+  const passes = rows.length + report.unread + report.counts.unfinished === 0;
+  const tone = passes ? "safe" : rows[0]?.standing === "unexpected" ? "violation" : "incomplete";
   return [
     html("p", { class: `tally ${tone}` }, tally(report)),
     rows.length > 0 ? newsTable(rows.slice(0, ROWS_AT_FIRST)) : null,

@@ -116,16 +116,16 @@ export function findings(job, weakened) {
   ].filter(Boolean);
 }
 
-// Null for a job that has no result, or one from before results named their method.
-export function methodText({ method, parts, error }) {
-  if (!method || error) return null;
+// Null for a job that has searched nothing, or one from before results named their method.
+export function methodText({ method, parts, verdict, states }) {
+  if (!method || (verdict === "incomplete" && states === 0)) return null;
   const how = method.endsWith("forms") ? "by forms, each of which stands for states of many lengths"
     : "breadth-first, through every pulled step";
   return parts > 1 ? `As ${parts} independent parts, each searched ${how}.` : `Searched ${how}.`;
 }
 
 // Pairs for facts().
-export function grounds({ bounds, assumptions, verdict, collision_probability: chance, digest, build,
+export function grounds({ bounds, assumptions, collision_probability: chance, digest, build,
                           fabric_version: version }) {
   if (!bounds) return [];
   const settings = (object) => html("div", {}, html("code", {}, assignments(object)));
@@ -134,8 +134,7 @@ export function grounds({ bounds, assumptions, verdict, collision_probability: c
     ["Fabric", settings(bounds.fabric)],
     ["Queue pairs", pairs.length > 0 && facts(pairs)],
     ["Assumes", prose(sentence(assumptions.join("; ")))],
-    ["Collision", verdict === "safe" &&
-      `The chance that two states shared a fingerprint is ${chance.toExponential(0)}.`],
+    ["Collision", `The chance that two states shared a fingerprint is ${chance.toExponential(0)}.`],
     ["Version", `Fabric ${version}, build ${build}.`],
     ["Digest", digest && html("code", {}, digest)],
   ];

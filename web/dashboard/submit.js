@@ -1,17 +1,17 @@
 // The form that submits jobs. It outlives its view, so a draft survives a look at another page.
 import { html } from "../trace/dom.js";
-import { get, post } from "./api.js";
+import { ApiError, get, post } from "./api.js";
 import { Editor } from "./editor.js";
 import { field } from "./parts.js";
 import { patch } from "./patch.js";
 import { go, linkTo } from "./route.js";
-import { variantsOf } from "./variants.js";
+import { hasText, variantsOf } from "./variants.js";
 import { assignments, counted, sentence } from "./words.js";
 
 const input = (name, attributes) => html("input", { name, autocomplete: "off", ...attributes });
 const count = (name, placeholder) => input(name, { type: "number", min: 1, step: 1, placeholder });
 
-const editor = new Editor(showPlan);
+const editor = new Editor(edited);
 const plan = html("div", { id: "plan", "aria-live": "polite" });
 const outcome = html("div", { id: "outcome", role: "alert" });
 const send = html("button", { class: "primary", id: "send" }, "Submit");
@@ -30,8 +30,9 @@ const form = html("form", { id: "submit" }, html("h1", {}, "Submit"), offer, htm
     html("label", {}, input("exhaustive", { type: "checkbox" }), " Search breadth-first alone (exhaustive)"),
     plan, html("p", {}, send), outcome)));
 
-// The request whose fate may be unknown. Sent again, it has the same keys, so it makes no second job.
-let pending = { text: null, key: null };
+// By their text: the last request, and all whose fate is unknown. Sent again, one has the same keys, so it
+// makes no second job.
+const attempts = new Map();
 let readOnly = false;
 let kept = null;  // The draft as it was last sent or copied from a job, when replacing it loses nothing.
 
@@ -39,9 +40,13 @@ const draft = () => JSON.stringify([editor.files(), form.elements.defines.value]
 
 const variants = () => variantsOf(editor.files(), form.elements.defines.value);
 
-function showPlan(error) {
-  patch(outcome, error instanceof Error ? html("p", { class: "error" }, error.message) : null,
-    readOnly ? html("p", {}, "Your token is read-only, so you cannot submit.") : null);
+function edited(note) {
+  patch(outcome, note ? html("p", { class: "reason" }, note) : null);
+  showPlan();
+}
+
+function showPlan() {
+  if (readOnly) patch(outcome, html("p", {}, "Your token is read-only, so you cannot submit."));
   try {
     const all = variants();
     const groups = new Set(all.map(({ files }) => files));
@@ -56,6 +61,10 @@ function showPlan(error) {
   }
 }
 
+function forgetSettledAttempts() {
+  for (const [text, { inDoubt }] of attempts) if (!inDoubt) attempts.delete(text);
+}
+
 function request() {
   const { elements } = form;
   const limits = Object.fromEntries(["max_states", "max_depth", "workers"]
@@ -65,25 +74,27 @@ function request() {
   const jobs = variants().map((variant) => ({ variant, ...flags, ...limits }));
   const user = userField.hidden ? undefined : elements.user.value.trim() || undefined;
   const text = JSON.stringify([user, jobs]);
-  if (text !== pending.text) pending = { text, key: crypto.getRandomValues(new Uint32Array(4)).join("-") };
-  return { user, sweep: true, jobs: jobs.map((job, index) => ({ ...job, key: `${pending.key}/${index}` })) };
+  if (!attempts.has(text)) {
+    forgetSettledAttempts();
+    attempts.set(text, { key: crypto.getRandomValues(new Uint32Array(4)).join("-"), inDoubt: false });
+  }
+  const attempt = attempts.get(text);
+  const keyed = jobs.map((job, index) => ({ ...job, key: `${attempt.key}/${index}` }));
+  return { attempt, body: { user, sweep: true, jobs: keyed } };
 }
 
-function showRefusal(error, jobs) {
-  if (error.code === "bad_variant") {
-    const { files, defines } = jobs[error.index].variant;
-    const label = `${files[0].name} ${assignments(defines)}`.trim();
-    patch(outcome, html("p", { class: "error" }, `Nothing was submitted: ${label} does not compile.`),
-      html("pre", { tabindex: 0 }, error.message));
-    editor.pointAt(error.message);
-    return;
-  }
-  // A later refusal says nothing of an earlier attempt.
-  pending.maybeSaved ||= ["unreachable", "fate_unknown", "internal"].includes(error.code);
-  patch(outcome, html("p", { class: "error" }, pending.maybeSaved
-    ? `${sentence(error.message)} The submission may or may not be saved. Submit it again from this ` +
-      "page, unchanged: that makes no job twice."
-    : `Nothing was submitted. ${sentence(error.message)}`));
+function showRefusal(error, jobs, attempt) {
+  // A later refusal says nothing of an earlier try.
+  attempt.inDoubt ||= ["unreachable", "fate_unknown", "internal"].includes(error.code);
+  const variant = error.code === "bad_variant" && jobs[error.index].variant;
+  const label = variant && `${variant.files[0].name} ${assignments(variant.defines)}`.trim();
+  const why = variant ? `${label} does not compile.` : sentence(error.message);
+  patch(outcome, html("p", { class: "error" }, attempt.inDoubt
+    ? `${why} The submission may or may not be saved. Submit it again from this page, unchanged: that ` +
+      "makes no job twice."
+    : `Nothing was submitted${variant ? ":" : "."} ${why}`),
+  variant ? html("pre", { tabindex: 0 }, error.message) : null);
+  if (variant) editor.pointAt(error.message);
 }
 
 // The form stays in view only if it has something to say.
@@ -96,27 +107,31 @@ function showSubmitted(jobs, skipped) {
   if (skipped.length === 0) go(...place);
 }
 
-form.addEventListener("input", showPlan);
+form.addEventListener("input", () => edited());
 form.addEventListener("submit", async (event) => {
   event.preventDefault();
   if (send.ariaDisabled === "true") return;
-  const [body, sent] = [request(), draft()];
+  const [{ attempt, body }, sent] = [request(), draft()];
+  editor.markSent();
   send.ariaDisabled = true;
   patch(outcome, html("p", {}, "Submitting\u2026"));
   try {
     const { jobs, skipped } = await post("jobs", body);
-    pending = { text: null, key: null };
+    attempt.inDoubt = false;
     kept = sent;
     showSubmitted(jobs, skipped);
   } catch (error) {
-    showRefusal(error, body.jobs);
+    showRefusal(error, body.jobs, attempt);
   } finally {
     send.ariaDisabled = false;
+    if (outcome.firstChild && !form.isConnected) go("submit");  // The user has looked elsewhere meanwhile.
   }
 });
 
 async function load({ from }) {
-  return { from, variant: /^\d+$/.test(from) ? await get(`jobs/${from}/variant`) : null };
+  const variant = /^\d+$/.test(from) ? await get(`jobs/${from}/variant`) : null;
+  if (variant && !hasText(variant)) throw new ApiError({ message: `the text of job ${from} was not kept` });
+  return { from, variant };
 }
 
 // Nothing of the last submission carries over: no limit, option or user.
@@ -125,6 +140,8 @@ function copyJob(variant) {
   editor.replace(variant.files);
   form.elements.defines.value = assignments(variant.defines);
   kept = draft();
+  forgetSettledAttempts();
+  patch(outcome);
 }
 
 function offerJob(from, variant) {

@@ -5,9 +5,9 @@ import { commas } from "./words.js";
 const MOST_VARIANTS = 1000;  // One request, so that all are saved or none.
 
 // Comments and other strings are matched too, so that an `import` within one is passed over.
-const IMPORT = /\/\/.*|\/\*[^]*?\*\/|\bimport\s*"([^"\n]*)"|"(?:\\.|[^"\\\n])*"/g;
+const IMPORT = /\/\/.*|\/\*[^]*?\*\/|\bimport(?:\s|\/\/.*\n|\/\*[^]*?\*\/)*"([^"\n]*)"|"(?:\\.|[^"\\\n])*"/g;
 
-const baseName = (path) => path.split("/").at(-1);
+export const baseName = (path) => path.split("/").at(-1);
 
 function resolved(importer, path) {
   const parts = path.startsWith("/") ? [""] : importer.split("/").slice(0, -1);
@@ -62,7 +62,7 @@ export function expandSweep(text) {
     if (Object.hasOwn(all[0], name)) throw new Error(`${name} is set twice.`);
     const values = list.split(",");
     if (/,0\d/.test(list)) {
-      throw new Error(`In "${word}", a comma separates the values of a sweep, so write a number without one.`);
+      throw new Error(`In "${word}", a comma separates values, so write a number without one.`);
     }
     requireFew(all.length * values.length);
     all = all.flatMap((defines) => values.map((value) => ({ ...defines, [name]: value })));
@@ -80,3 +80,6 @@ export function variantsOf(files, sweep) {
   requireFew(groups.length * settings.length);
   return groups.flatMap((group) => settings.map((defines) => ({ files: group, defines })));
 }
+
+// `nightly` records a variant that does not compile with one empty file.
+export const hasText = ({ files }) => files.some(({ text }) => text !== "");

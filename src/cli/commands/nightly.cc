@@ -47,7 +47,7 @@ std::string content_hash(const std::string& text) {
 
 json with_key(json entry) {
   entry.erase("key");
-  entry["key"] = "nightly/" + content_hash(json_line(entry));
+  entry["key"] = std::string(kNightlyKeyPrefix) + content_hash(json_line(entry));
   return entry;
 }
 
@@ -79,8 +79,6 @@ using JobsByEntry = std::map<std::string, json>;
 
 bool compiles(const json& entry_or_job) { return !entry_or_job.contains("error"); }
 
-uint64_t id_of(const json& job) { return std::stoull(job.at("job").get<std::string>()); }
-
 // What to submit so that each entry is the last job of its kind, and the newest job has none to follow.
 std::vector<json> changes(const std::vector<json>& entries, const JobsByEntry& last) {
   std::vector<json> changed;
@@ -94,7 +92,7 @@ std::vector<json> changes(const std::vector<json>& entries, const JobsByEntry& l
     } else if (!old->second.at("key").get<std::string>().starts_with(key) ||
                old->second.value("fabric_version", kFabricVersion) < kFabricVersion ||
                (looks_cut_short && changed.empty() && &entry == &entries.back())) {
-      changed.emplace_back(entry)["key"] = key + "/after-" + old->second.at("job").get<std::string>();
+      changed.emplace_back(entry)["key"] = fmt::format("{}{}{}", key, kReplacesInKey, id_of(old->second));
     }
   }
   for (size_t i = 0; i + 1 < changed.size(); ++i) {
@@ -129,7 +127,10 @@ Jobs submit_night(Client& client, const std::vector<json>& entries, NightScope s
   try {
     const std::string user = std::exchange(scope.user, owner_of_jobs(client, scope.user));
     for (const json& job : list_jobs(client, scope.filters(night), UINT64_MAX).jobs) {
-      last[job.at("tags").value(kEntryTag, "")] = job;
+      json& known = last[job.at("tags").value(kEntryTag, "")];
+      const bool leaves_a_rival = !known.is_null() && replaced_by(job) < id_of(known);
+      known = job;
+      if (leaves_a_rival) known["key"] = "";  // So a new job replaces both.
     }
     submit_changes(client, user, entries, last);
   } catch (const ApiError& error) {

@@ -49,7 +49,13 @@ ExitStatus run_test(const TestCommand& command) {
     }
   }
   if (command.as_manifest) {
-    print_output(json_line({{"jobs", jobs}}) + '\n');
+    const CheckOptions& options = command.options;
+    nlohmann::json text = {{"jobs", jobs}};
+    if (options.show.require_covers) text["require_covers"] = true;
+    if (options.exhaustive) text["exhaustive"] = true;
+    if (options.max_states != CheckOptions().max_states) text["max_states"] = options.max_states;
+    if (options.max_depth != CheckOptions().max_depth) text["max_depth"] = options.max_depth;
+    print_output(json_line(text) + '\n');
     return ExitStatus::kOk;
   }
   limit_memory_for(command.options);
@@ -64,7 +70,8 @@ Action define_test(CLI::App& app) {
   add_result_options(app, command->options.show);
   add_trace_options(app, command->options.show);
   add_junit_option(app, command->junit);
-  app.add_flag("--manifest", command->as_manifest, "Search nothing, and print the lines as a manifest");
+  app.add_flag("--manifest", command->as_manifest, "Search nothing, and print the lines as a manifest")
+      ->excludes("--junit", "--trace-out", "--html");
   return [command] { return run_test(*command); };
 }
 

@@ -180,17 +180,19 @@ json Api::cluster_object() const {
   json object = {{"coordinator", index_},
                  {"ready", ready},
                  {"problem", ready ? json() : json(peers_.problem())},
-                 {"leader", leader ? json(*leader) : json()},
+                 {"leader", ready && leader ? json(*leader) : json()},
                  {"token", log_.read([](const JobIndex& index) { return index.tenure().token; })},
                  {"build", build_id()},
                  {"time", api_time(unix_time_ms())},
                  {"store_bytes", log_.used_bytes()},
                  {"store_quota_bytes", store_.quota_bytes()}};
   for (int member = 0; member < kCoordinatorCount; ++member) {
+    std::string state(peers_.status(member).state());
+    if (member == index_ && !ready && state == "ready") state = "catching up";
     object["coordinators"].push_back({{"index", member},
                                       {"host", peers_.address(member).host},
                                       {"api_port", peers_.address(member).api_port},
-                                      {"state", peers_.status(member).state()}});
+                                      {"state", state}});
   }
   return object;
 }

@@ -51,9 +51,21 @@ Variant read_variant(const json& object) {
   return variant;
 }
 
+Fields job_fields(const json& object) {
+  return {object,
+          {"variant", "error", "file", "key", "max_states", "max_depth", "workers", "exhaustive", "reuse",
+           "assumptions", "tags"}};
+}
+
+// Its variant must have been read.
+std::string file_of(const json& job) {
+  return job_fields(job)
+      .text("file", 4096)
+      .value_or(job.at("variant").at("files").at(0).at("name").get<std::string>());
+}
+
 JobStore::NewJob check_job(const json& object, const std::string& user) {
-  const Fields fields(object, {"variant", "error", "file", "key", "max_states", "max_depth", "workers",
-                               "exhaustive", "reuse", "assumptions", "tags"});
+  const Fields fields = job_fields(object);
   if (fields.find("variant") == nullptr) throw Refusal(kBadRequest, "a job needs a `variant`");
   Variant variant = read_variant(*fields.find("variant"));
   json result;
@@ -77,7 +89,7 @@ JobStore::NewJob check_job(const json& object, const std::string& user) {
   const SearchLimits defaults;
   Submission job{.user = user,
                  .key = fields.text("key", 256).value_or(to_hex(net::random_bytes(12))),
-                 .file = fields.text("file", 4096).value_or(variant.files.at(0).name),
+                 .file = file_of(object),
                  .params = params.dump(),
                  .tags = read_tags(fields.find("tags")),
                  .max_states = fields.count("max_states", 1, UINT64_MAX).value_or(defaults.max_states),
@@ -108,15 +120,14 @@ CheckedJobs check_jobs(const json& jobs, const std::string& user, bool is_sweep)
     } catch (const Excluded& error) {
       if (!is_sweep) throw Refusal(kBadVariant, error.what(), index);
       checked.skipped.push_back(index);
-      first_excluded.try_emplace(jobs[index].at("variant").get<Variant>().files.at(0).name, kBadVariant,
-                                 error.what(), index);
+      first_excluded.try_emplace(file_of(jobs[index]), kBadVariant, error.what(), index);
     } catch (const InputError& error) {
       throw Refusal(kBadVariant, error.what(), index);
     } catch (const Refusal& refusal) {
       throw Refusal(refusal.kind, refusal.what(), index);
     }
   }
-  for (const JobStore::NewJob& job : checked.jobs) first_excluded.erase(job.variant.files.at(0).name);
+  for (const JobStore::NewJob& job : checked.jobs) first_excluded.erase(job.submission.file);
   if (!first_excluded.empty()) throw Refusal(first_excluded.begin()->second);
   return checked;
 }

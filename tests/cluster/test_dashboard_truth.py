@@ -1,0 +1,235 @@
+"""What the dashboard says of partial nights, drafts and traces, where requests are slow or come between."""
+import json
+
+import pytest
+from dashboard_page import Dashboard
+from local_cluster import ROOT, eventually, litmus_job
+from selenium.webdriver.common.keys import Keys
+
+PORT = 28800
+PICKY = 'param N = 2; require N >= 2, "small"; fabric { } host h { mem x: 0..3; } process p on h { x = N; }'
+
+
+@pytest.fixture(scope="module")
+def cluster(start_shared_cluster):
+    return start_shared_cluster(1)
+
+
+@pytest.fixture
+def page(browser, cluster):
+    page = Dashboard(browser, cluster).sign_in()
+    yield page
+    assert page.errors() == []
+
+
+def variant_of(text=PICKY, **defines):
+    return {"files": [{"name": "a.ring", "text": text}], "defines": defines}
+
+
+def finished(cluster, job):
+    return cluster.jobs("wait", cluster.submit(0, job)[0]["job"])[0]["job"]
+
+
+def write(path, text):
+    path.parent.mkdir(exist_ok=True)
+    path.write_text(text)
+    return path
+
+
+def intercept(page, ending, script):
+    """Runs `script` on the `response` to each request whose address ends so, before the page gets it."""
+    page.browser.execute_script(f"""
+        const real = fetch;
+        window.fetch = async (url, options) => {{
+          let response = await real(url, options);
+          if (url.endsWith({json.dumps(ending)})) {{ {script} }}
+          return response;
+        }};""")
+
+
+def hold(page, ending):
+    """Each such answer waits for release()."""
+    intercept(page, ending, "await new Promise((go) => { window.release = go; });")
+
+
+def await_held(page):
+    eventually(lambda: page.browser.execute_script("return Boolean(window.release)"))
+
+
+def release(page):
+    await_held(page)
+    page.browser.execute_script("const go = release; window.release = null; go();")
+
+
+def step(page, event):
+    page.browser.switch_to.frame(page.find("iframe"))
+    page.expect("#position", f"event {event - 1} of")
+    page.press(Keys.ARROW_RIGHT)
+    page.browser.switch_to.default_content()
+    eventually(lambda: f"event={event}" in page.browser.current_url)
+
+
+def pretend_running(page, job):
+    intercept(page, f"jobs/{job}",
+              'response = Response.json({ ...await response.json(), state: "running" });')
+
+
+def test_a_part_of_a_night_is_neither_green_nor_unchanged(browser, start_cluster, monkeypatch):
+    monkeypatch.setenv("TZ", "WEST+12")
+    cluster = start_cluster(1, port_offset=50)
+    finished(cluster, {"variant": variant_of(), "file": "regresses"})
+    for _ in range(2):
+        cluster.submit(0, *[{"variant": variant_of()}] * 750)
+    page = Dashboard(browser, cluster).sign_in()
+    page.expect(".tally.incomplete", "leaves out the night's oldest 1 job")
+    browser.get("about:blank")
+    cluster.down()
+    monkeypatch.setenv("TZ", "EAST-12")
+    cluster.up()
+    finished(cluster, litmus_job(file="regresses"))
+    page = Dashboard(browser, cluster).sign_in()
+    page.expect(".tally", "The comparison leaves out the oldest 1 job")
+    assert "No verdict changed" not in page.text(".tally")
+    browser.get("about:blank")
+    page.errors()
+
+
+def test_a_chosen_file_replaces_no_variant_that_is_yet_to_be_submitted(page, tmp_path):
+    page.follow("Submit")
+    page.choose(write(tmp_path / "a/v.ring", "// one"))
+    page.expect("#send", ["Submit 1 job"])
+    page.choose(write(tmp_path / "b/v.ring", "// another"))
+    page.expect("#plan", "Two files are named v.ring")
+
+
+def test_a_chosen_file_replaces_the_import_that_it_mends(page, cluster, tmp_path):
+    main = write(tmp_path / "main.ring", 'import /* shared */ "lib/base.ring";')
+    base = write(tmp_path / "lib/base.ring", PICKY.replace("x = N", "x = 9 * N"))
+    page.go(f"submit?from={cluster.jobs('submit', main)[0]['job']}")
+    page.expect("#plan li", ["main.ring, with lib/base.ring"])
+    page.choose(write(base, PICKY))
+    page.expect("#outcome", "replaced the text of lib/base.ring")
+    page.click("#send")
+    page.expect("h1 .badge", ["safe"])
+
+
+def fill_in(page, tmp_path, user, defines):
+    page.follow("Submit")
+    page.choose(write(tmp_path / "a.ring", PICKY))
+    page.expect("#send", ["Submit 1 job"])
+    page.type("[name=user]", user)
+    page.type("[name=defines]", defines)
+
+
+def test_a_second_click_makes_no_second_job(page, cluster, tmp_path):
+    fill_in(page, tmp_path, "twice", "N=1,2,3")
+    hold(page, "jobs")
+    for _ in range(2):
+        page.click("#send")
+        release(page)
+        page.expect("#outcome", "Submitted 2 jobs")
+    assert cluster.call(0, "/jobs?user=twice")["total"] == 2
+
+
+def test_a_refusal_reaches_a_user_who_has_looked_elsewhere(page, tmp_path):
+    fill_in(page, tmp_path, "away", "N=0,1")
+    hold(page, "jobs")
+    page.click("#send")
+    page.follow("Workers")
+    page.find("#list")
+    release(page)
+    page.expect("#outcome", "Nothing was submitted")
+    page.follow("Workers")
+    page.find("#list")
+    page.follow("Submit")
+    page.find("main[aria-busy=false] #send")
+    assert "Nothing was submitted" in page.text("#outcome")
+
+
+def test_a_number_with_a_comma_is_no_sweep(page, tmp_path):
+    fill_in(page, tmp_path, "comma", "N=1,000")
+    page.expect("#plan", "a comma separates values")
+
+
+def test_a_parameter_keeps_all_its_bits(page, cluster):
+    job = finished(cluster, {"variant": variant_of("param BIG = 0; " + PICKY, BIG=str(2**62 + 1))})
+    page.go(f"job/{job}")
+    page.expect(".heading", f"BIG={2**62 + 1}")
+
+
+def test_a_text_that_was_not_kept_cannot_be_edited(page, cluster, tmp_path):
+    write(tmp_path / "typo.ring", "fabric {")
+    cluster.run("nightly", write(tmp_path / "m.json", '{"jobs": [{"file": "typo.ring"}]}'))
+    job = cluster.call(0, "/jobs?file=typo")["jobs"][0]["job"]
+    page.go(f"job/{job}")
+    page.expect("#job", "is not kept")
+    assert "Edit and submit again" not in page.text("#job")
+    page.go(f"submit?from={job}")
+    page.expect("h1", "was not kept")
+
+
+def test_a_link_into_an_early_trace_tells_that_it_was_replaced(page, cluster):
+    early, shortest = finished(cluster, litmus_job()), finished(cluster, litmus_job("blind-retry-ring"))
+    pretend_running(page, early)
+    page.go(f"job/{early}/trace")
+    step(page, 2)
+    query = page.browser.current_url.split("?")[1]
+    page.browser.refresh()
+    page.find("iframe[data-event='2']")
+    page.go(f"job/{shortest}/trace?{query}")
+    page.expect("#trace .reason", "which this one has replaced")
+    page.find("iframe[data-event='1']")
+
+
+def test_a_step_during_a_refresh_is_kept(page, cluster):
+    job = finished(cluster, litmus_job())
+    pretend_running(page, job)
+    page.go(f"job/{job}/trace")
+    frame = page.find("iframe")
+    hold(page, f"jobs/{job}")
+    await_held(page)
+    step(page, 2)
+    release(page)
+    await_held(page)
+    assert page.find("iframe") == frame and frame.get_attribute("data-event") == "2"
+
+
+def test_a_trace_opens_over_a_slow_link(page, cluster):
+    job = finished(cluster, {"variant": variant_of((ROOT / "tests/cli/long-trace.ring").read_text())})
+    size = len(cluster.exchange(0, f"/api/v1/jobs/{job}/trace.html")[1])
+    page.browser.set_network_conditions(latency=0, throughput=size // 10)
+    try:
+        page.go(f"job/{job}/trace")
+        page.expect("#trace .reason", "Loading")
+        page.find("iframe")
+    finally:
+        page.browser.delete_network_conditions()
+
+
+def test_a_trace_that_cannot_be_drawn_can_be_saved(page, cluster):
+    job = finished(cluster, litmus_job())
+    intercept(page, "trace.html", 'throw new TypeError("the connection was lost");')
+    page.go(f"job/{job}/trace")
+    page.expect("#trace button", ["Save the trace", "Try again"])
+    assert page.text("#trouble") == ""
+
+
+def test_drained_workers_and_a_job_that_never_ran(page, cluster):
+    cluster.call(0, "/drain", {"workers": ["worker-0"]})
+    try:
+        job = cluster.submit(0, litmus_job(reuse=False))[0]["job"]
+        cluster.call(0, "/cancel", {"jobs": [job]})
+        page.go(f"job/{job}")
+        page.expect("h1 .badge", ["incomplete"])
+        page.expect("#trouble", "no new job can start")
+        assert "Searched" not in page.text("#job")
+    finally:
+        cluster.call(0, "/drain", {"workers": ["worker-0"], "draining": False})
+
+
+def test_a_coordinator_without_a_majority_neither_is_ready_nor_schedules(start_cluster):
+    cluster = start_cluster(1, port_offset=100)
+    leader = cluster.await_ready()
+    cluster.kill(*{0, 1, 2} - {leader})
+    view = eventually(lambda: (seen := cluster.call(leader, "/cluster"))["ready"] is False and seen)
+    assert view["leader"] is None and view["coordinators"][leader]["state"] != "ready"
