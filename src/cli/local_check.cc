@@ -66,6 +66,14 @@ std::string search_progress(uint64_t states, uint64_t depth, uint64_t width, dou
                      with_commas(static_cast<uint64_t>(states_per_s)));
 }
 
+// An option that chooses the steps is there to compare counts, so it searches only the variant as written.
+ChainOptions chain_options(const CheckOptions& options) {
+  return {.limits = {options.max_states, static_cast<uint32_t>(options.max_depth)},
+          .exhaustive = options.exhaustive || options.chooses_steps(),
+          .as_written = options.chooses_steps(),
+          .second_search = !options.no_second_search};
+}
+
 Stage::Ending check_on_threads(const Stage& stage, const CheckOptions& options, SearchProgress& progress,
                                LocalHunt& hunt, const std::atomic<bool>& cancel,
                                const ChildControl& children) {
@@ -75,7 +83,7 @@ Stage::Ending check_on_threads(const Stage& stage, const CheckOptions& options, 
   ThreadOptions search;
   search.cancel = &cancel;
   search.threads = options.workers;
-  search.limits = {options.max_states, static_cast<uint32_t>(options.max_depth), stage.is_concrete()};
+  search.limits = stage.limits();
   search.memory_bytes = memory_limit_bytes();
   search.scratch = disk.scratch();
   search.final_progress = final_progress(program);
@@ -89,27 +97,17 @@ Stage::Ending check_on_threads(const Stage& stage, const CheckOptions& options, 
                                           status.expected_states),
                           with_commas(status.group_memory_bytes >> 20)));
   };
-  // Independent parts take steps of their own, which these options would not govern.
-  if (stage.is_concrete() && !options.exhaustive && !options.small_steps && !options.no_prune &&
-      !options.check_pruning) {
-    search.side = [&](const std::stop_token& stop) {
-      return side_of_job(stage.program(), search.limits, search.scratch, {stop});
-    };
-  }
   const Pruning pruning = options.no_prune        ? Pruning::kOff
                           : options.check_pruning ? Pruning::kChecked
                                                   : Pruning::kOn;
   const std::shared_ptr<const Model> model =
       stage.compile({.pruning = pruning, .pulls = !options.small_steps}, children);
-  if (stage.is_concrete() && !options.exhaustive && children.alone) hunt.begin(model, search.limits);
-  search.between_slices = [&](uint64_t states) {
-    hunt.work(states);
-    return hunt.has_found();
-  };
+  if (stage.gives_traces() && !options.exhaustive && children.alone) hunt.begin(model, search.limits);
+  search.between_slices = [&](uint64_t states) { hunt.work(states); };
   SearchOutcome outcome = search_on_threads(model, search);
   if (outcome.verdict == Verdict::kIncomplete && cancel) {
     outcome.reason = kInterruptedReason;
-    outcome.maybe_stuck = false;
+    return {stage.for_job(make_result(program, outcome, progress.watch.seconds()))};
   }
   disk.explain(outcome.reason);
   hunt.finish(outcome, cancel);
@@ -151,12 +149,13 @@ Searched check_on_reference(const Program& program, const CheckOptions& options,
 }
 
 // `last_words` gets the result if an interrupt has to end the process.
-Searched search(const Program& program, const CheckOptions& options,
-                const std::function<ExitStatus(const Result&)>& last_words) {
+Searched search_stages(const Program& program, const CheckOptions& options,
+                       const std::function<ExitStatus(const Result&)>& last_words) {
   SearchProgress progress;
+  std::optional<Result> shown;
   for (StageNote note;;) {
-    const Stage stage(program, options.exhaustive, note);
-    LocalHunt hunt(*stage.program(), options.show, progress.watch);
+    const Stage stage(program, chain_options(options), note);
+    LocalHunt hunt(*stage.program(), options.show, progress.watch, shown);
     const auto cut_short = [&](const std::string& why) {
       return hunt.with_shown(stage.for_job(progress.cut_short(*stage.program(), why)));
     };
@@ -173,6 +172,21 @@ Searched search(const Program& program, const CheckOptions& options,
       return {cut_short(no_room_reason(memory_limit_bytes(), nullptr))};
     }
   }
+}
+
+// Whether a search of the variant as written has left a default bound to decide its `safe`.
+bool rests_on_defaults(const Program& program, const CheckOptions& options, const Result& result) {
+  const nlohmann::json job = nlohmann::json::parse(result.json);
+  return options.chooses_steps() && job.at("verdict") == "safe" && !waiting_defaults(program, job).empty();
+}
+
+// Such a `safe` stands only if the ordinary job, which raises those bounds, is safe too.
+Searched search(const Program& program, const CheckOptions& options,
+                const std::function<ExitStatus(const Result&)>& last_words) {
+  Searched chosen = search_stages(program, options, last_words);
+  if (!rests_on_defaults(program, options, chosen.result)) return chosen;
+  Searched ordinary = search_stages(program, options.with_usual_steps(), last_words);
+  return nlohmann::json::parse(ordinary.result.json).at("verdict") == "safe" ? chosen : ordinary;
 }
 
 // An interrupt only ends the sampling.
@@ -239,6 +253,11 @@ void add_search_options(CLI::App& app, CheckOptions& options) {
          "The most disk in $TMPDIR or /var/tmp, for what outgrows the memory (default: most of what is free)")
       ->transform(CLI::AsSizeValue(false).description(""))
       ->type_name("SIZE");
+  // Off by default, since the second search guards every `safe`. It saves under a second of a safe variant.
+  // Turn it on only to test the first search by itself. See journal/bugs/verdicts-second-search.md.
+  app.add_flag("--no-second-search", options.no_second_search)
+      ->envname("RINGCHECK_NO_SECOND_SEARCH")
+      ->group("");
 }
 
 void limit_memory_for(const CheckOptions& options) {
@@ -257,7 +276,7 @@ ShowOptions with_files_for(std::string_view name, const ShowOptions& options) {
 nlohmann::json job_of(const Result& result, const std::string& file, const CheckOptions& options) {
   nlohmann::json job = nlohmann::json::parse(result.json);
   job["file"] = file;
-  job["engine"] = options.engine();
+  if (!job.contains("raised")) job["engine"] = options.engine();
   return job;
 }
 
@@ -267,13 +286,14 @@ std::optional<Result> check_aside(const Program& program, CheckOptions options, 
   std::atomic<bool> cancel = false;
   const std::stop_callback on_stop(stop, [&] { cancel = true; });
   SearchProgress progress(false);
+  std::optional<Result> shown;
   Stage::Ending ending;
   do {
-    const Stage stage(program, options.exhaustive, ending.next);
-    LocalHunt unused(*stage.program(), options.show, progress.watch);
+    const Stage stage(program, chain_options(options), ending.next);
+    LocalHunt unused(*stage.program(), options.show, progress.watch, shown);
     ending = check_on_threads(stage, options, progress, unused, cancel, {.stop = stop});
   } while (!ending.next.empty() && !cancel);
-  if (cancel) return {};
+  if (cancel || rests_on_defaults(program, options, ending.result)) return {};
   const nlohmann::json job = nlohmann::json::parse(ending.result.json);
   if (!job.at("reason").is_null() || (options.assumptions && job.at("verdict") == "safe")) return {};
   return std::move(ending.result);

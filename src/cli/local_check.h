@@ -33,7 +33,16 @@ struct CheckOptions {
   bool small_steps = false;
   bool no_prune = false;
   bool check_pruning = false;
+  bool no_second_search = false;
   ShowOptions show;
+
+  bool chooses_steps() const { return engine() != "fast" || small_steps || no_prune || check_pruning; }
+  CheckOptions with_usual_steps() const {
+    CheckOptions usual = *this;
+    usual.reference = usual.literal = usual.retransmit = usual.all_kinds = false;
+    usual.small_steps = usual.no_prune = usual.check_pruning = false;
+    return usual;
+  }
 
   std::string engine() const {
     return literal || retransmit ? "reference-literal" : reference || all_kinds ? "reference" : "fast";

@@ -17,9 +17,10 @@ namespace ringcheck::cli {
 
 class LocalHunt final : MemberClock {
  public:
-  // These must outlive it.
-  LocalHunt(const Program& program, const ShowOptions& options, const Stopwatch& watch)
-      : program_(program), options_(options), watch_(watch) {}
+  // These must outlive it. `shown` is the last trace that was shown for the job, in any of its searches.
+  LocalHunt(const Program& program, const ShowOptions& options, const Stopwatch& watch,
+            std::optional<Result>& shown)
+      : program_(program), options_(options), watch_(watch), shown_(shown) {}
   ~LocalHunt() override { stop_replay(); }
 
   // Without this, the calls below do nothing.
@@ -28,7 +29,6 @@ class LocalHunt final : MemberClock {
   }
   // As Hunt::work(). It also prints and saves what has been found and replayed.
   void work(uint64_t searched_states);
-  bool has_found() const { return hunt_ && hunt_->has_found(); }
   // As Hunt::finish(), to the end or until `interrupted`.
   void finish(SearchOutcome& outcome, const std::atomic<bool>& interrupted);
 
@@ -47,7 +47,7 @@ class LocalHunt final : MemberClock {
   std::stop_source stop_;
   std::future<Result> replayed_;
   mutable std::mutex mutex_;
-  std::optional<Result> shown_;
+  std::optional<Result>& shown_;
 };
 
 }  // namespace ringcheck::cli

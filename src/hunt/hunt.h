@@ -27,7 +27,6 @@ class Hunt {
 
   // A violation to show while the search goes on. Each is shorter than the last.
   std::optional<FoundViolation> take_news();
-  bool has_found() const { return shrinker_.has_value(); }
 
   // Works for about a millisecond on what the search's outcome has to wait for. Gives true once nothing is
   // left, and the outcome then has the violation if it had none.

@@ -3,7 +3,8 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
-#include "job/side/lone_search.h"
+#include "compiler/compile.h"
+#include "job/lone_search.h"
 #include "job/threads.h"
 #include "language/frontend.h"
 #include "language/length/length.h"
@@ -50,12 +51,9 @@ std::vector<LargerBounds> larger_bounds_to_try(const json& result) {
 }
 
 json search_with(Variant variant, const LargerBounds& larger) {
-  for (const auto& [name, value] : larger.settings) {
-    variant.defines[std::string(kSettingPrefix) + name] = std::to_string(value);
-  }
-  const Program program = build_program(variant);
+  const Program program = build_program(with_bounds(std::move(variant), larger.settings));
   const std::shared_ptr<const Model> model = compile(program);
-  LoneSearch search(model, {}, nullptr);
+  LoneSearch search(model);
   while (search.standing() == LoneSearch::Standing::kSearching) {
     if (search.work_done() > larger.work) return nullptr;
     search.work();

@@ -1,20 +1,18 @@
-// Searches a safe variant again, briefly, with more room where a bound made a step wait. What it finds
-// changes only the caveats. docs/design/methods.md has the argument. Thread-safe.
+// Searches a safe variant again, briefly, with more room where `depth` or a bound that it states made a step
+// wait. What it finds changes only the caveats. docs/design/methods.md has the argument. Thread-safe.
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <nlohmann/json_fwd.hpp>
-#include <string>
 #include <vector>
 
-#include "language/program.h"
+#include "job/default_bounds.h"
 
 namespace ringcheck {
 
 // One search: the settings that it raises, and the work that it may do, as Expansion::work.
 struct LargerBounds {
-  std::map<std::string, uint32_t> settings;
+  Bounds settings;
   uint64_t work = 0;
 };
 

@@ -1,147 +1,124 @@
 #include "job/stage.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
 
 #include "base/build_id.h"
 #include "base/wire.h"
-#include "job/side/by_parts.h"
+#include "job/length/length_round.h"
+#include "job/parts/parts_round.h"
+#include "job/second_search.h"
 #include "language/frontend.h"
 #include "language/length/length.h"
-#include "report/caveats.h"
-#include "report/grounds.h"
+#include "language/tables/settings.h"
 
 namespace ringcheck {
 namespace {
 
 using nlohmann::json;
 
-struct NotedProgress {
-  std::string build;
-  LengthProgress progress;
-};
+constexpr uint64_t kStatesWhenRaised = 1'000'000;
+constexpr uint64_t kGrowthWhenRaised = 16;
+constexpr uint64_t kLeastGrowthWhenRaised = 4;
 
-StageNote note_of(const LengthProgress& progress) {
-  const std::string bytes = wire::encode(NotedProgress{std::string(build_id()), progress});
+// The states that a search with raised bounds may have. Each further raise halves that, since it makes a
+// state cost at least twice as much.
+uint64_t budget_of(const Stage::Progress& progress) {
+  const uint32_t halvings = std::min(progress.raises - 1, 8U);
+  return std::max(kStatesWhenRaised >> halvings,
+                  std::max(kGrowthWhenRaised >> halvings, kLeastGrowthWhenRaised) * progress.most_states);
+}
+
+StageNote note_of(const Stage::Progress& progress) {
+  const std::string bytes = wire::encode(progress);
   return {bytes.begin(), bytes.end()};
 }
 
-std::optional<LengthProgress> progress_in(const StageNote& note) {
-  const auto noted = wire::decode<NotedProgress>(std::string(note.begin(), note.end()));
-  return noted && noted->build == build_id() ? std::optional(noted->progress) : std::nullopt;
+Stage::Progress progress_in(const StageNote& note) {
+  const auto noted = wire::decode<Stage::Progress>(std::string(note.begin(), note.end()));
+  return noted && noted->build == build_id() ? *noted : Stage::Progress{.build = std::string(build_id())};
 }
 
-Result undecided(const Program& program, const LengthProgress& progress, double seconds) {
-  SearchOutcome outcome = *progress.alarm;
-  outcome.verdict = Verdict::kIncomplete;
-  outcome.reason = fmt::format(
-      "no proof for every {} was found, though {} up to {} is safe; the proof keeps meeting a run that may "
-      "not exist",
-      length_name(program), progress.skipped_lengths ? "each one tried" : "each one", progress.longest_safe);
-  return make_result(program, outcome, seconds);
+// As "MESSAGES=5 fabric.stores=8".
+std::string with_values_of(std::string text, const Bounds& bounds) {
+  for (const auto& [name, value] : bounds)
+    text += fmt::format("{}{}{}={}", text.empty() ? "" : " ", kSettingPrefix, name, value);
+  return text;
 }
 
 }  // namespace
 
-Stage::Stage(Program job, bool exhaustive, const StageNote& note)
-    : job_(std::make_shared<const Program>(std::move(job))), searched_(job_) {
-  if (!has_any_length(*job_)) return;
-  if (!exhaustive) parts_ = parts_to_prove(*job_);
-  progress_ = LengthPlan(*job_, part_count(), progress_in(note)).progress();
-  if (progress_->length) {
-    searched_ = std::make_shared<const Program>(build_program(at_length(*job_, *progress_->length)));
-  } else if (part_count() > 1) {
-    searched_ = std::make_shared<const Program>(parts_.programs.at(progress_->part));
-  }
+Stage::Stage(Program job, const ChainOptions& options, const StageNote& note)
+    : job_(std::make_shared<const Program>(std::move(job))),
+      options_(options),
+      progress_(progress_in(note)),
+      roomy_(progress_.raised.empty() ? job_
+                                      : std::make_shared<const Program>(
+                                            build_program(with_bounds(job_->variant, progress_.raised)))),
+      round_(has_any_length(*roomy_) ? length_round(roomy_, options, progress_.round)
+                                     : parts_round(roomy_, options, progress_.round)),
+      limits_(round_->due().limits) {
+  if (progress_.raises > 0 && !progress_.is_broken)
+    limits_.max_states = std::min(limits_.max_states, budget_of(progress_));
 }
 
-std::string Stage::name() const {
-  if (!progress_) return "";
-  if (progress_->length) return fmt::format("{}={}", length_name(*job_), *progress_->length);
-  return fmt::format(
-      "every {}{}", length_name(*job_),
-      part_count() > 1 ? fmt::format(", part {} of {}", progress_->part + 1, part_count()) : "");
-}
+std::string Stage::name() const { return with_values_of(round_->due().name, progress_.raised); }
 
 std::shared_ptr<const Model> Stage::compile(CompileOptions options, const ChildControl& control) const {
-  if (is_concrete()) return compile_job(*searched_, options, control);
-  options.refinement = progress_->refinement;
-  return compile_job(*searched_, options, control, part_count() > 1 ? progress_->part : kNone);
+  options.refinement = round_->due().refinement;
+  return compile_job(*program(), options, control, round_->due().part);
 }
 
 Stage::Ending Stage::finish(const SearchOutcome& outcome, double seconds, const ChildControl& control) const {
-  if (!progress_) return {finish_job(*job_, outcome, seconds, control)};
-  LengthPlan plan(*job_, part_count(), progress_);
-  if (outcome.verdict == Verdict::kSafe) {
-    is_concrete() ? plan.take_safe_length(*searched_, outcome) : plan.take_proof(outcome);
-  } else if (!is_concrete() && is_alarm(outcome)) {
-    plan.take_alarm(outcome);
-  } else {
-    return {for_job(finish_job(*searched_, outcome, seconds, control))};
-  }
-  switch (plan.standing()) {
-    case LengthPlan::Standing::kProved:
-      return {with_length(proved(plan.progress(), outcome, seconds, control), plan.progress())};
-    case LengthPlan::Standing::kUndecided:
-      return {with_length(undecided(*job_, plan.progress(), seconds), plan.progress())};
-    default:
-      return {.next = note_of(plan.progress())};
-  }
+  if (outcome.unsound && !outcome.violation) return {for_job(make_result(*program(), outcome, seconds))};
+  Progress next = progress_;
+  if (next.raised.empty()) next.most_states = std::max(next.most_states, outcome.states);
+  next.is_broken |= outcome.violation && !has_any_length(*program());
+  const bool is_over_budget = limits_.max_states < round_->due().limits.max_states &&
+                              outcome.states > limits_.max_states && !outcome.reason.empty();
+  // Random runs have found a violation, so the search is repeated for the shortest.
+  if (is_over_budget && next.is_broken) return {.next = note_of(next)};
+  if (is_over_budget)
+    return {undecided(for_job(make_result(*program(), outcome, seconds)), progress_.waiting)};
+  Round::Ending ending = round_->finish(outcome, seconds, control);
+  if (ending.next.empty()) return conclude(std::move(ending), next, control);
+  next.round = std::move(ending.next);
+  return {.next = note_of(next)};
 }
 
-// Forms stand for runs that may not exist, so a cover counts only once a real run has reached it.
-Result Stage::proved(const LengthProgress& progress, const SearchOutcome& last, double seconds,
-                     const ChildControl& control) const {
-  SearchOutcome proof = *progress.proof;
-  proof.workers = std::max(proof.workers, last.workers);
-  proof.recoveries = last.recoveries;
-  std::vector<uint8_t> witnessed = progress.witnessed;
-  const auto is_doubtful = [&](const Points::Goal& goal) {
-    return proof.coverage[goal.point] != 0 && witnessed[goal.point] == 0;
-  };
-  if (std::ranges::any_of(job_->points.goals, is_doubtful)) {
-    std::ranges::transform(sample_points_job(job_->variant, proof.depth, control), witnessed,
-                           witnessed.begin(), std::bit_or{});
+Stage::Ending Stage::conclude(Round::Ending ending, const Progress& progress,
+                              const ChildControl& control) const {
+  const json result = json::parse(ending.result.json);
+  if (result.at("verdict") != "safe") return {with_raised(std::move(ending.result))};
+  if (const Bounds waiting = waiting_defaults(*job_, result); !waiting.empty() && !options_.as_written) {
+    const std::optional<Bounds> raised = raise_bounds(*job_, progress.raised, waiting);
+    if (!raised) return {undecided(with_raised(std::move(ending.result)), waiting)};
+    return {.next = note_of({progress.build, progress.raises + 1, *raised, waiting, progress.most_states})};
   }
-  for (uint32_t point = 0; point < witnessed.size(); ++point) {
-    proof.coverage[point] |= witnessed[point];
-    if (progress.unknown[point] != 0) proof.unknown_points.push_back(point);
-  }
-  settle_unknown_points(parts_, proof);
-  json result = json::parse(make_result(*job_, proof, seconds).json);
-  for (size_t goal = 0; goal < job_->points.goals.size(); ++goal) {
-    if (is_doubtful(job_->points.goals[goal])) {
-      result["coverage"]["covers"][goal].update({{"reached", false}, {"possible", true}});
-    }
-  }
-  result["caveats"] = caveats(result);
-  // Those searches are of forms alone, so they say nothing of a short length at which a bound was felt.
-  const auto waits_at = [&](const std::vector<uint8_t>& points) {
-    return !bounds_json(*job_, {points.begin(), points.end()}).at("waited").empty();
-  };
-  if (waits_at(progress.witnessed) || waits_at(progress.unknown)) return {json_line(result)};
-  return with_larger_bounds({json_line(result)}, job_->variant, control);
+  if (options_.second_search) ending.result = after_second_search(std::move(ending.result), *roomy_);
+  if (ending.speaks_for_larger)
+    ending.result = with_larger_bounds(std::move(ending.result), roomy_->variant, control);
+  return {with_raised(std::move(ending.result))};
 }
 
-Result Stage::with_length(Result result, const LengthProgress& progress) const {
+Result Stage::with_raised(Result result) const {
+  if (progress_.raised.empty()) return result;
   json object = json::parse(result.json);
   object["params"] = params_json(*job_);
-  object["length"] = {{"parameter", length_name(*job_)},
-                      {"from", std::min(progress.first_length.value_or(INT64_MAX), least_length(*job_))},
-                      {"searched", progress.length ? json(*progress.length) : json()},
-                      {"skipped", progress.skipped_lengths}};
-  if (object.at("violation").is_object()) {
-    // An early trace is stored without the rest of its result.
-    object["violation"]["with"] = name();
-  }
-  if (!progress.length) object["method"] = object.at("parts") > 1 ? "parts+forms" : "forms";
+  object["raised"] = progress_.raised;
+  if (json& violation = object.at("violation"); violation.is_object())
+    violation["with"] = with_values_of(violation.value("with", ""), progress_.raised);
   result.json = json_line(object);
   return result;
 }
 
-Result Stage::for_job(Result result) const {
-  return progress_ ? with_length(std::move(result), *progress_) : result;
+Result Stage::undecided(Result result, const Bounds& waiting) const {
+  json object = json::parse(result.json);
+  object.update(
+      {{"verdict", "incomplete"}, {"reason", undecided_by(*job_, waiting)}, {"caveats", json::array()}});
+  object["coverage"]["complete"] = false;
+  return {json_line(object)};
 }
 
 }  // namespace ringcheck

@@ -1,13 +1,14 @@
-// One search of a job, from its variant to its result. `check` and workers run a job as a chain of these. A
-// job has one stage, unless its length is `any`. Thread-safe.
+// One search of a job, from its variant to its result. `check` and workers run a job as a chain of these: a
+// Round of searches at the variant's own bounds, and another at larger ones for as long as a default bound
+// makes a step wait. Thread-safe.
 #pragma once
 
 #include <memory>
-#include <optional>
 #include <string>
 #include <vector>
 
-#include "job/length/plan.h"
+#include "job/default_bounds.h"
+#include "job/round.h"
 #include "job/variant_job.h"
 
 namespace ringcheck {
@@ -18,12 +19,13 @@ using StageNote = std::vector<uint8_t>;
 class Stage {
  public:
   // A note of another build counts as empty.
-  Stage(Program job, bool exhaustive, const StageNote& note = {});
+  Stage(Program job, const ChainOptions& options, const StageNote& note = {});
 
-  const std::shared_ptr<const Program>& program() const { return searched_; }
-  // Whether it searches real states, so that random runs and independent parts apply.
-  bool is_concrete() const { return !progress_ || progress_->length; }
-  // As "MESSAGES=5", for a line of progress. It is empty if the job has one stage.
+  const std::shared_ptr<const Program>& program() const { return round_->due().program; }
+  const SearchLimits& limits() const { return limits_; }
+  // Whether a violation that it finds is the job's, so that random runs apply.
+  bool gives_traces() const { return limits_.traces; }
+  // As "MESSAGES=5", for a line of progress. It is empty for the variant as written.
   std::string name() const;
 
   // As compile_job().
@@ -37,18 +39,29 @@ class Stage {
   Ending finish(const SearchOutcome& outcome, double seconds, const ChildControl& control) const;
 
   // Turns a result for program() that is not `safe` into one for the job.
-  Result for_job(Result result) const;
+  Result for_job(Result result) const { return with_raised(round_->for_round(std::move(result))); }
+
+  struct Progress {
+    std::string build;
+    uint32_t raises = 0;       // The rounds before this one.
+    Bounds raised;             // The defaults that this round has larger values for.
+    Bounds waiting;            // Those that made a step wait in the round before.
+    uint64_t most_states = 0;  // Of a search in the first round.
+    bool is_broken = false;    // This round has met a violation, so no budget cuts it short.
+    std::string round;         // The round's note.
+  };
 
  private:
-  uint32_t part_count() const { return std::max<uint32_t>(parts_.programs.size(), 1); }
-  Result proved(const LengthProgress& progress, const SearchOutcome& last, double seconds,
-                const ChildControl& control) const;
-  Result with_length(Result result, const LengthProgress& progress) const;
+  Ending conclude(Round::Ending ending, const Progress& progress, const ChildControl& control) const;
+  Result with_raised(Result result) const;
+  Result undecided(Result result, const Bounds& waiting) const;
 
   std::shared_ptr<const Program> job_;
-  std::shared_ptr<const Program> searched_;
-  Parts parts_;                             // Those that are proved one by one, if any.
-  std::optional<LengthProgress> progress_;  // Set if the length is `any`.
+  ChainOptions options_;
+  Progress progress_;
+  std::shared_ptr<const Program> roomy_;  // The job with the raised bounds.
+  std::shared_ptr<const Round> round_;
+  SearchLimits limits_;
 };
 
 }  // namespace ringcheck

@@ -6,7 +6,6 @@
 #include <chrono>
 #include <condition_variable>
 #include <deque>
-#include <future>
 #include <mutex>
 #include <thread>
 #include <utility>
@@ -22,7 +21,6 @@ using Steady = std::chrono::steady_clock;
 // Levels can be far shorter than it takes to wake a thread, so an idle one first spins.
 constexpr auto kSpinTime = std::chrono::microseconds(500);
 constexpr auto kSleepTime = std::chrono::milliseconds(10);
-constexpr auto kSideWaitTime = std::chrono::milliseconds(1);
 constexpr auto kProgressGap = std::chrono::milliseconds(100);
 constexpr uint32_t kDirectThreads = 32;  // A message between threads is cheap.
 constexpr uint32_t kPartitionsPerThread = 8;
@@ -115,11 +113,9 @@ class ThreadGroup {
         options_(options),
         threads_(usable_threads(options)),
         mailboxes_(threads_),
-        leader_(model_, config_of(1), mailboxes_, options.scratch),
-        side_(options.side ? options.side(side_stop_.get_token()) : nullptr) {}
+        leader_(model_, config_of(1), mailboxes_, options.scratch) {}
 
   ~ThreadGroup() {
-    side_stop_.request_stop();
     for (std::jthread& thread : helpers_) {
       thread.request_stop();
     }
@@ -128,23 +124,16 @@ class ThreadGroup {
   SearchOutcome run() {
     Member& leader = leader_.member();
     assign(options_.spread_after_states == 0 ? threads_ : 1);
-    std::optional<SearchOutcome> plain;
     for (auto next_progress = Steady::now() + kProgressGap;;) {
       if (options_.cancel != nullptr && options_.cancel->load()) {
         return leader.partial_outcome("the search was cancelled");
       }
-      // A group's leader must keep answering the others, so it holds back only while it is alone.
-      if (!plain && !(side_ && members_ == 1 && side_->is_behind())) {
-        leader_.step({});
-        plain = leader.outcome();
-      }
+      leader_.step({});
+      if (const auto& outcome = leader.outcome()) return *outcome;
       const MemberStatus status = leader.status();
       const bool crowded = status.phase == MemberPhase::kNeedsRoom;
-      if (!plain && crowded && members_ == threads_) {
-        plain = leader.partial_outcome(no_room_reason(options_.memory_bytes, options_.scratch));
-      }
-      if (std::optional<SearchOutcome> outcome = side_ ? wait_for_side(plain) : plain) {
-        return *std::move(outcome);
+      if (crowded && members_ == threads_) {
+        return leader.partial_outcome(no_room_reason(options_.memory_bytes, options_.scratch));
       }
       const bool wide =
           status.states >= options_.spread_after_states && status.phase == MemberPhase::kSearching;
@@ -154,7 +143,7 @@ class ThreadGroup {
       if (status.large && !std::exchange(optimising_, true)) {
         optimise();
       }
-      if (options_.between_slices && options_.between_slices(status.states) && side_) side_->give_up();
+      if (options_.between_slices) options_.between_slices(status.states);
       if (options_.progress && Steady::now() >= next_progress) {
         options_.progress(status);
         next_progress = Steady::now() + kProgressGap;
@@ -163,12 +152,6 @@ class ThreadGroup {
   }
 
  private:
-  std::optional<SearchOutcome> wait_for_side(const std::optional<SearchOutcome>& plain) {
-    if (side_->follow(leader_.member())) side_run_ = std::async(std::launch::async, [this] { side_->run(); });
-    if (side_->is_behind() && side_run_.wait_for(kSideWaitTime) == std::future_status::ready) side_run_.get();
-    return side_->outcome(plain);
-  }
-
   MemberConfig config_of(MemberId self) const {
     MemberConfig config{
         .self = self,
@@ -216,9 +199,6 @@ class ThreadGroup {
   uint32_t threads_;
   std::deque<Mailbox> mailboxes_;
   ThreadMember leader_;
-  std::stop_source side_stop_;
-  std::shared_ptr<SideSearch> side_;
-  std::future<void> side_run_;
   uint32_t members_ = 0;
   bool optimising_ = false;
   std::vector<std::jthread> helpers_;

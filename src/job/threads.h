@@ -7,8 +7,8 @@
 #include <memory>
 #include <string>
 
+#include "base/scratch.h"
 #include "compiler/model.h"
-#include "job/side/side_search.h"
 #include "search/assignment.h"
 #include "search/outcome.h"
 
@@ -24,12 +24,10 @@ struct ThreadOptions {
   uint64_t spread_after_states = 10'000;
   SearchTuning tuning;
   uint64_t final_progress = 0;  // As in MemberConfig.
-  // Makes what runs beside the search, on a thread of its own. Without it, the search is exhaustive.
-  std::function<std::shared_ptr<SideSearch>(std::stop_token)> side;
   // Called about ten times a second, on the calling thread.
   std::function<void(const MemberStatus&)> progress;
   // Called between any two slices of the calling thread's work, with the states so far.
-  std::function<bool(uint64_t states)> between_slices;  // True once it knows of a violation.
+  std::function<void(uint64_t states)> between_slices;
   // Once it is true, the search ends soon, as incomplete. A signal handler may set it.
   const std::atomic<bool>* cancel = nullptr;
 };

@@ -113,16 +113,6 @@ std::shared_ptr<const Model> compile_job(const Program& program, const CompileOp
   return compile(program, options, code_from_child(program.variant, part, control));
 }
 
-std::shared_ptr<SideSearch> side_of_job(const std::shared_ptr<const Program>& program,
-                                        const SearchLimits& limits, Scratch* scratch,
-                                        const ChildControl& control) {
-  const auto code_of = [program, control](uint32_t part) {
-    return code_from_child(program->variant, part, control);
-  };
-  return std::make_shared<SideSearch>(
-      program, SideContext{.limits = limits, .code_of = code_of, .scratch = scratch, .stop = control.stop});
-}
-
 Result with_larger_bounds(Result result, const Variant& variant, const ChildControl& control) {
   const auto start = std::chrono::steady_clock::now();
   nlohmann::json json = nlohmann::json::parse(result.json);
@@ -147,9 +137,7 @@ Result with_larger_bounds(Result result, const Variant& variant, const ChildCont
 
 Result finish_job(const Program& program, const SearchOutcome& outcome, double seconds,
                   const ChildControl& control) {
-  if (!outcome.violation) {
-    return with_larger_bounds(make_result(program, outcome, seconds), program.variant, control);
-  }
+  if (!outcome.violation) return make_result(program, outcome, seconds);
   const ChildRequest request = ReplayRequest{program.variant, outcome, seconds};
   return wire::decode<Result>(call_child("replaying it", wire::encode(request), control)).value();
 }
@@ -181,12 +169,8 @@ void explain_limit(Result& result, const Variant& variant, const ChildControl& c
 
 std::vector<uint8_t> sample_points_job(const Variant& variant, uint32_t depth, const ChildControl& control) {
   const ChildRequest request = SampleRequest{variant, depth};
-  try {
-    return wire::decode<std::vector<uint8_t>>(call_child("sampling runs", wire::encode(request), control))
-        .value();
-  } catch (const ChildTooLarge&) {
-    return {};
-  }
+  return wire::decode<std::vector<uint8_t>>(call_child("sampling runs", wire::encode(request), control))
+      .value();
 }
 
 void test_children() {

@@ -7,8 +7,8 @@
 
 #include "compiler/compile.h"
 #include "job/child_process.h"
-#include "job/side/side_search.h"
 #include "report/result.h"
+#include "search/outcome.h"
 
 namespace ringcheck {
 
@@ -17,14 +17,9 @@ namespace ringcheck {
 std::shared_ptr<const Model> compile_job(const Program& program, const CompileOptions& options,
                                          const ChildControl& control, uint32_t part = kNone);
 
-// What runs beside the search of a job that is not exhaustive, until `control` says to stop.
-std::shared_ptr<SideSearch> side_of_job(const std::shared_ptr<const Program>& program,
-                                        const SearchLimits& limits, Scratch* scratch,
-                                        const ChildControl& control);
-
 // Searches again with larger bounds if the result is a `safe` that names one, and rewrites its caveats.
 Result with_larger_bounds(Result result, const Variant& variant, const ChildControl& control);
-// As make_result, and tries larger bounds for a `safe`. Throws as call_child() does, if a replay fails.
+// As make_result. Throws as call_child() does, if a replay fails.
 Result finish_job(const Program& program, const SearchOutcome& outcome, double seconds,
                   const ChildControl& control);
 // For one who has nowhere else to replay a violation: an incomplete result that names it.
@@ -36,7 +31,7 @@ nlohmann::json profile_job(const Variant& variant, const ChildControl& control);
 // Adds that to a result which is incomplete at a limit of the search. If it fails, the result stays as it is.
 void explain_limit(Result& result, const Variant& variant, const ChildControl& control);
 
-// As sample_points(), for a variant whose length is `any`. A machine that is too small for it gives no flags.
+// As sample_points(), for a variant whose length is `any`. Throws as call_child() does.
 std::vector<uint8_t> sample_points_job(const Variant& variant, uint32_t depth, const ChildControl& control);
 
 // Throws ChildFailed if this machine cannot compile even the smallest variant.

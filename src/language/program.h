@@ -124,6 +124,7 @@ struct QueuePair {
   bool overflows = false;  // when_full = overflow.
   bool frees_on_ack = false;
   uint32_t unplaced = 0;
+  bool states_unplaced = false;  // It is not left to the default.
   Placement placement = Placement::kMessage;
   bool early_notice = false;
   bool ordered_atomics = false;
@@ -351,6 +352,7 @@ struct Program {
   uint32_t nic_failures = 0;
   Cpu cpu = Cpu::kTso;
   uint32_t stores = 0;
+  bool states_stores = false;  // It is not left to the default.
   bool ownership = false;
   bool dead_adapters_flush = false;
 

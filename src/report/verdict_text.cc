@@ -257,6 +257,10 @@ std::string grounds_text(const json& job, const TextStyle& style) {
     const bool known = std::ranges::count(field(job.at("coverage"), "unknown"), "waited") == 0;
     if (!known) waited.emplace_back(waited.empty() ? "it is not known which" : "perhaps others");
     std::string text = (waited.empty() ? "none" : listed(waited, 8)) + " made a step wait.";
+    if (job.contains("raised")) {
+      text += fmt::format(" The variant does not state those that did at first, so this search had {}.",
+                          options_of_larger({{"settings", job.at("raised")}}));
+    }
     for (const json& larger : field(job, "larger_bounds")) {
       if (larger.at("verdict") != "safe") continue;
       text += fmt::format(" It is also safe with {}{}.", options_of_larger(larger),

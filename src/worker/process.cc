@@ -32,7 +32,9 @@ constexpr int64_t kTidyMs = 500;
 Stage stage_of(const JobSpec& job) {
   Program program = build_program(job.variant);
   require_goal(program);
-  return {std::move(program), job.exhaustive, job.stage};
+  return {std::move(program),
+          {.limits = {job.max_states, job.max_depth}, .exhaustive = job.exhaustive},
+          job.stage};
 }
 
 JobResult sound_result(const Stage& stage, const SearchOutcome& outcome, double seconds,
@@ -41,9 +43,11 @@ JobResult sound_result(const Stage& stage, const SearchOutcome& outcome, double 
   if (!next.empty()) return {.next_stage = std::move(next)};
   explain_limit(made, stage.program()->variant, {control.stop});  // It never waits long for memory.
   JobResult result{std::move(made.json), std::move(made.trace)};
-  if (stage.is_concrete() && outcome.violation && result.trace.empty())
+  if (stage.gives_traces() && outcome.violation && result.trace.empty())
     throw Unsound("its trace did not replay", result);
   if (outcome.unsound && !outcome.violation) throw Unsound(outcome.reason, result);
+  if (outcome.verdict == Verdict::kSafe && !result.trace.empty())
+    spdlog::error("the second search found a violation that the first missed, which is a bug in ringcheck");
   return result;
 }
 
@@ -137,19 +141,15 @@ class Process final : public WorkerHost {
     const auto stage = std::make_shared<const Stage>(stage_of(job));
     const std::shared_ptr<const Program>& program = stage->program();
     const std::shared_ptr<const Model> model = stage->compile({}, patient(stop, false));
-    const bool has_helpers = stage->is_concrete() && !job.exhaustive;
     // This replay waits for no memory: if it lacks any, it is tried again once the search has been let go.
     return {model,
             [model] { model->optimise(); },
             [stage, stop](const SearchOutcome& outcome, double seconds) {
               return sound_result(*stage, outcome, seconds, {stop});
             },
-            has_helpers,
-            has_helpers
-                ? side_of_job(program, {job.max_states, job.max_depth}, scratch(), patient(stop, false))
-                : nullptr,
+            stage->gives_traces() && !job.exhaustive,
             final_progress(*program),
-            stage->is_concrete()};
+            stage->limits()};
   }
 
   JobResult replay(const JobSpec& job, const SearchOutcome& found, double seconds,

@@ -90,7 +90,7 @@ void Task::begin(Compiled compiled) {
       compiled_.model,
       MemberConfig{.self = self_,
                    .identity = identity_,
-                   .limits = {job_->max_states, job_->max_depth, compiled_.traces},
+                   .limits = limits(),
                    .memory_bytes = config_.memory_bytes - 2 * (config_.memory_bytes / kTrialShare),
                    .disk_bytes = config_.disk_bytes,
                    .tuning = config_.tuning,
@@ -137,39 +137,18 @@ void Task::link_reset(WorkerId peer) {
   if (found != group_->peers.end()) member_->link_reset(found->member);
 }
 
-// A member with peers must keep answering them.
-bool Task::waits_for_side() const {
-  return compiled_.side != nullptr && group_ != nullptr && group_->peers.size() == 1 && !member_->outcome() &&
-         (compiled_.side->is_behind() || describing_);
-}
-
-std::optional<SearchOutcome> Task::decided_outcome() {
-  const std::shared_ptr<SideSearch>& side = compiled_.side;
-  if (side == nullptr) return member_->outcome();
-  if (group_ == nullptr || (group_->assignment.leader != self_ && !member_->outcome())) return std::nullopt;
-  if (side->follow(*member_)) {
-    attempt([side] {
-      side->run();
-      return Product();
-    });
-  }
-  if (hunt_ && hunt_->has_found()) side->give_up();
-  worked_ |= side->is_behind();
-  return side->outcome(member_->outcome());
-}
-
 bool Task::work() {
   if (member_ == nullptr) return false;
   host_.entering(job_->id);
   const uint64_t before_us = host_.now_us();
   bool more = false;
   try {
-    more = !broken_ && !waits_for_side() && member_->work();
+    more = !broken_ && member_->work();
   } catch (const InputError& error) {
     broken_ = true;
     outcome_ = member_->partial_outcome(error.what());
   }
-  if (!outcome_) outcome_ = decided_outcome();
+  if (!outcome_) outcome_ = member_->outcome();
   more |= hunt();
   host_.entering({});
   const uint64_t took_us = more ? host_.now_us() - before_us : 0;
@@ -185,8 +164,7 @@ bool Task::work() {
 bool Task::hunt() {
   if (describing_) return false;
   const bool leads = group_ != nullptr && group_->assignment.leader == self_;
-  if (compiled_.hunts && !hunt_ && (leads || outcome_))
-    hunt_.emplace(compiled_.model, SearchLimits{job_->max_states, job_->max_depth}, host_);
+  if (compiled_.hunts && !hunt_ && (leads || outcome_)) hunt_.emplace(compiled_.model, limits(), host_);
   if (outcome_) {
     if (hunt_ && !hunt_->finish(*outcome_)) return true;
     describe(*outcome_);

@@ -59,8 +59,9 @@ class Task final : public MemberNetwork {
   void begin(Compiled compiled);
   bool hunt();
   void show(FoundViolation found);
-  bool waits_for_side() const;
-  std::optional<SearchOutcome> decided_outcome();
+  SearchLimits limits() const {
+    return compiled_.limits.value_or(SearchLimits{job_->max_states, job_->max_depth});
+  }
   void describe(SearchOutcome outcome);
   int64_t elapsed_ms() const;
   double elapsed_s() const { return static_cast<double>(elapsed_ms()) / 1000; }

@@ -14,8 +14,8 @@
 #include <utility>
 #include <vector>
 
+#include "base/scratch.h"
 #include "compiler/model.h"
-#include "job/side/side_search.h"
 #include "scheduler/protocol.h"
 #include "search/environment.h"
 #include "search/outcome.h"
@@ -35,10 +35,9 @@ struct Compiled {
   std::shared_ptr<const Model> model;
   std::function<void()> optimise;
   std::function<JobResult(const SearchOutcome& outcome, double seconds)> describe;
-  bool hunts = false;                // Its leader makes random runs beside the search.
-  std::shared_ptr<SideSearch> side;  // Null if the job is exhaustive.
-  uint64_t final_progress = 0;       // As in MemberConfig.
-  bool traces = true;                // As in SearchLimits.
+  bool hunts = false;                  // Its leader makes random runs beside the search.
+  uint64_t final_progress = 0;         // As in MemberConfig.
+  std::optional<SearchLimits> limits;  // Of this search, if they are not the job's.
 };
 
 // What Compiled::describe throws if the search failed its own checks, or its trace does not replay.

@@ -32,7 +32,9 @@ process p on h {{
 
 
 def environment():
-    return {name: value for name, value in os.environ.items() if not name.startswith("RINGCHECK_")}
+    """The second search is off, so that it cannot make up for a bug in the first."""
+    inherited = {name: value for name, value in os.environ.items() if not name.startswith("RINGCHECK_")}
+    return {**inherited, "RINGCHECK_NO_SECOND_SEARCH": "1"}
 
 
 def run(*arguments, status, cwd=None):

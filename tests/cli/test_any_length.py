@@ -105,10 +105,10 @@ def test_a_cover_counts_only_if_a_real_run_reaches_it(tmp_path):
 
 
 def test_a_caveat_goes_only_if_larger_bounds_are_proved_too(tmp_path):
-    cleared = check(EXAMPLES / "rendezvous.ring", status=0)
+    cleared = check(EXAMPLES / "rendezvous.ring", status=0, flags=["-Dfabric.stores=2"])
     assert cleared["bounds"]["waited"] and cleared["caveats"] == []
     # It breaks only with more stores, and only at length 0, of which forms say nothing.
-    race = (ROOT / "tests/cli/stores-hide-a-race.ring").read_text()
+    race = (ROOT / "tests/cli/stores-hide-a-race.ring").read_text().replace("{ }", "{ stores = 2; }")
     (tmp_path / "a.ring").write_text("param MESSAGES = 0; const SHORT = MESSAGES == 0;\n" +
                                      race.replace("assert(", "assert(!SHORT || "))
     assert any("`stores" in caveat for caveat in check(tmp_path / "a.ring", status=0)["caveats"])

@@ -84,8 +84,9 @@ def test_cancel_and_the_order_of_statuses(cluster):
 
 def test_larger_bounds_give_the_caveats_of_check(cluster):
     for file in (WEAK_SAFE, ROOT / "tests/cli/stores-hide-a-race.ring"):
-        [job] = run_json("submit", file, "--wait", cluster, status=0)
-        [local] = run_json("check", file, status=0)
+        stated = ["-Dfabric.stores=2", "-Dfabric.unplaced=1"]
+        [job] = run_json("submit", file, *stated, "--wait", cluster, status=0)
+        [local] = run_json("check", file, *stated, status=0)
         for key in ("larger_bounds", "caveats", "digest"):
             assert job[key] == local[key]
 

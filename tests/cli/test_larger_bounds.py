@@ -1,10 +1,10 @@
-"""What the extra search with larger bounds does to the caveats of a `safe`."""
+"""What the extra search does to the caveats of a `safe` that names `depth`, or a bound that it states."""
 import re
 
 import pytest
 from cli_support import LANES, LITMUS, ROOT, WEAK_SAFE, one_line, run, run_json
 
-RACE = ROOT / "tests/cli/stores-hide-a-race.ring"
+RACE = (ROOT / "tests/cli/stores-hide-a-race.ring").read_text().replace("{ }", "{ stores = 2; }")
 
 # The sender waits for room at a depth of 1, and breaks at a depth of 2 alone.
 ONE_BAD_DEPTH = """fabric { } host tx { } host rx { mem cell: 0..1; }
@@ -32,14 +32,14 @@ def variant(folder, text):
 
 def race(folder, later_stores, outcome):
     """RACE with that many stores behind each flag, and another statement in place of its assertion."""
-    text = re.sub(r"(\w)\[0\] = 1;", rf"for (i in 2..{later_stores}) {{ \1[0] = i % 2; }} \1[0] = 1;",
-                  RACE.read_text())
+    text = re.sub(r"(\w)\[0\] = 1;", rf"for (i in 2..{later_stores}) {{ \1[0] = i % 2; }} \1[0] = 1;", RACE)
     return variant(folder, re.sub(r"assert\(.*\);", outcome, text))
 
 
-@pytest.mark.parametrize("file, bound", [(RACE, "stores"),
-                                         (LITMUS / "room-test-hides-a-bound.ring", "depth")])
-def test_the_first_caveat_gives_the_option_that_shows_a_hidden_violation(file, bound):
+@pytest.mark.parametrize("text, bound", [(RACE, "stores"),
+                                         ((LITMUS / "room-test-hides-a-bound.ring").read_text(), "depth")])
+def test_the_first_caveat_gives_the_option_that_shows_a_hidden_violation(tmp_path, text, bound):
+    file = variant(tmp_path, text)
     result = safe(file)
     option = f"-D fabric.{bound}=8"
     assert result["caveats"][0] == f"A bound hides a violation (assertion). `{option}` shows it."
@@ -56,11 +56,11 @@ def test_a_hidden_hang_is_named(tmp_path):
 
 
 def test_a_bound_that_hides_nothing_has_no_caveat():
-    result = safe(WEAK_SAFE)
+    result = safe(WEAK_SAFE, "-Dfabric.unplaced=1")
     assert bound_caveats(result) == []
     assert [wait["bound"] for wait in result["bounds"]["waited"]] == ["unplaced"]
-    assert result["bounds"]["queue_pairs"][0]["unplaced"] == 1 and result["params"] == {"N": 2}
-    text = one_line(run("check", WEAK_SAFE, status=0).stdout)
+    assert result["bounds"]["queue_pairs"][0]["unplaced"] == 1 and result["params"]["N"] == 2
+    text = one_line(run("check", WEAK_SAFE, "-Dfabric.unplaced=1", status=0).stdout)
     assert "also safe with `-D fabric.unplaced=8`, and more would add no run" in text
 
 
@@ -73,7 +73,7 @@ def test_the_caveat_stays_if_the_larger_bound_makes_a_step_wait_too(tmp_path):
 
 
 def test_the_caveat_stays_if_the_larger_bound_earns_another(tmp_path):
-    file = variant(tmp_path, RACE.read_text().replace("fabric { }", "fabric { } host far { }").replace(
+    file = variant(tmp_path, RACE.replace("host h", "host far { } host h").replace(
         "process p", "qp link: h <-> far { } process p").replace(
         'assert(cpu_fetch_add(inside, 1) == 0, "both are inside");',
         "if (cpu_fetch_add(inside, 1) == 1) { close(link); abort; }"))

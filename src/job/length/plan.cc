@@ -4,7 +4,7 @@
 
 #include "base/error.h"
 #include "job/length/points.h"
-#include "job/side/by_parts.h"
+#include "job/parts/sum.h"
 #include "language/frontend.h"
 #include "language/length/length.h"
 
@@ -89,11 +89,7 @@ void LengthPlan::take_safe_length(const Program& fixed, const SearchOutcome& out
 }
 
 void LengthPlan::take_proof(const SearchOutcome& outcome) {
-  if (progress_.proof) {
-    add_part(*progress_.proof, outcome);
-  } else {
-    progress_.proof = outcome;
-  }
+  add_part(progress_.proof, outcome);
   progress_.alarm.reset();
   progress_.last_length = 0;
   if (++progress_.part == parts_) standing_ = Standing::kProved;

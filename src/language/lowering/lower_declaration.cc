@@ -118,6 +118,7 @@ class Declarations {
       }
     }
 
+    apply_bounds_of_pairs(program_);
     if (program_.ownership) {
       find_lending_ends(program_);
     }

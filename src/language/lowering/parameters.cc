@@ -39,7 +39,8 @@ void check_setting_define(const std::string& name) {
   };
   std::ranges::for_each(kFabricSettings, add);
   std::ranges::for_each(kQueuePairSettings, add);
-  if (std::ranges::count(names, name) == 0) {
+  if (std::ranges::count(names, name) == 0 &&
+      !name.substr(kSettingPrefix.size()).starts_with(kUnplacedOfPair)) {
     refuse({}, "-D names the unknown setting '{}'{}", name.substr(0, limits::kNameBytes),
            suggestion_or_list(name, names));
   }

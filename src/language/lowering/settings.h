@@ -99,6 +99,21 @@ void apply_settings(const auto& rows, const GivenSettings& own, const GivenSetti
     const auto derive =
         version <= row.changed_after && row.first_fallback ? row.first_fallback : row.derived_fallback;
     row.field.set(owner, own[index].value_or(shared[index].value_or(derive ? derive(owner) : row.fallback)));
+    if (row.stated != nullptr) owner.*row.stated = own[index] || shared[index];
+  }
+}
+
+// Applies each `-D fabric.unplaced.PAIR`, once all the queue pairs have their other settings.
+inline void apply_bounds_of_pairs(Program& program) {
+  const std::string prefix = fmt::format("{}{}", kSettingPrefix, kUnplacedOfPair);
+  const auto& row = *std::ranges::find(kQueuePairSettings, "unplaced", &SettingRow<QueuePair>::name);
+  for (const auto& [name, text] : program.variant.defines) {
+    if (!name.starts_with(prefix)) continue;
+    const auto pair = std::ranges::find(program.queue_pairs, name.substr(prefix.size()), &QueuePair::name);
+    if (pair == program.queue_pairs.end())
+      refuse({}, "-D names the unknown queue pair '{}'", name.substr(prefix.size(), limits::kNameBytes));
+    row.field.set(*pair, defined_value(row, name, text));
+    pair->states_unplaced = true;
   }
 }
 

@@ -12,6 +12,8 @@ namespace ringcheck {
 
 // `-D fabric.NAME=VALUE` overrides a setting, wherever the variant gives it.
 inline constexpr std::string_view kSettingPrefix = "fabric.";
+// `-D fabric.unplaced.PAIR=VALUE` overrides that bound for one queue pair.
+inline constexpr std::string_view kUnplacedOfPair = "unplaced.";
 
 // How `--assumptions` weakens a setting, and what a variant must have for that to matter.
 struct Weaker {
@@ -55,6 +57,7 @@ struct SettingRow {
   std::array<std::string_view, 4> choices;  // By value.
   bool reported = true;                     // A verdict rests on it.
   Weaker weaker;
+  bool Owner::* stated = nullptr;  // Set to whether the variant gives a value.
 };
 
 namespace setting_rows {
@@ -91,7 +94,7 @@ inline constexpr std::array kFabricSettings = {
     Fabric{.name = "dead_adapter", .field = kField<&Program::dead_adapters_flush>, .kind = Fabric::kChoice, .first_fallback = kAlways<1>, .changed_after = 2, .choices = {"silent", "flushes"}, .reported = false, .weaker = {Weaker::kDeaths, "silent",
            "with `dead_adapter = flushes`, an adapter that has died still gives every completion"}},
     Fabric{.name = "cpu", .field = kField<&Program::cpu>, .kind = Fabric::kChoice, .choices = {"tso", "sc", "arm"}, .weaker = {Weaker::kLoadsOrStores, "arm"}},
-    Fabric{.name = "stores", .field = kField<&Program::stores>, .fallback = 2, .low = 1, .high = limits::kStores},
+    Fabric{.name = "stores", .field = kField<&Program::stores>, .fallback = 2, .low = 1, .high = limits::kStores, .stated = &Program::states_stores},
     Fabric{.name = "ownership", .field = kField<&Program::ownership>, .kind = Fabric::kFlag, .reported = false},
 };
 
@@ -103,7 +106,7 @@ inline constexpr std::array kQueuePairSettings = {
     Pair{.name = "frees", .field = kField<&QueuePair::frees_on_ack>, .kind = Pair::kChoice, .first_fallback = kAlways<1>, .choices = {"poll", "ack"}, .weaker = {Weaker::kPosts, "poll",
          "with `frees = ack`, an unsignaled request frees its place when it is acknowledged"}},
     Pair{.name = "when_full", .field = kField<&QueuePair::overflows>, .kind = Pair::kChoice, .derived_fallback = usual_when_full, .first_fallback = kAlways<0>, .changed_after = 2, .choices = {"wait", "overflow"}},
-    Pair{.name = "unplaced", .field = kField<&QueuePair::unplaced>, .derived_fallback = usual_unplaced, .low = 1, .high = limits::kUnplaced},
+    Pair{.name = "unplaced", .field = kField<&QueuePair::unplaced>, .derived_fallback = usual_unplaced, .low = 1, .high = limits::kUnplaced, .stated = &QueuePair::states_unplaced},
     Pair{.name = "placement", .field = kField<&QueuePair::placement>, .kind = Pair::kChoice, .choices = {"message", "word", "any"}, .weaker = {Weaker::kWrites, "any"}},
     Pair{.name = "notice", .field = kField<&QueuePair::early_notice>, .kind = Pair::kChoice, .choices = {"ordered", "early"}, .weaker = {Weaker::kNotices, "early",
          "with `notice = ordered`, a notice comes after the data before it"}},

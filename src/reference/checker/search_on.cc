@@ -8,15 +8,14 @@
 #include <random>
 
 #include "reference/checker/checker.h"
+#include "reference/checker/literal_runs.h"
 #include "reference/merged/merged.h"
-#include "reference/stuck/progress_search.h"
 
 namespace ringcheck {
 namespace {
 
 constexpr uint32_t kRunsOnward = 300;
 constexpr uint32_t kStepsOfRunOnward = 2'000;
-constexpr uint64_t kStatesToJudgeRun = 1'000;  // For `stuck`, once a run has stopped making progress.
 
 // The literal steps, from the end of a run.
 class Onward final : public Semantics {
@@ -46,52 +45,19 @@ class Onward final : public Semantics {
   State state_;
 };
 
-// Adds the steps of one random run to `run`, and gives the kind of violation that they end in, if any.
-std::optional<ViolationKind> run_onward(const Onward& onward, ProgressSearch& progress, uint32_t seed,
-                                        std::vector<Step>& run) {
-  const Fabric& fabric = onward.fabric();
-  std::mt19937_64 random(seed);
-  State state = onward.state();
-  std::optional<std::pair<State, size_t>> first_idle;  // The first quiet state since the last progress.
-  std::vector<Step> steps;
-  for (uint32_t count = 0; count < kStepsOfRunOnward; ++count, steps.clear()) {
-    const bool quiet = fabric.quiet(state);
-    std::optional<Violation> broken = fabric.broken_invariant(state);
-    broken = !broken && quiet && fabric.done(state) ? fabric.broken_final(state) : broken;
-    if (broken) {
-      return broken->kind;
-    }
-    if (quiet && !first_idle) {
-      first_idle.emplace(state, run.size());
-    }
-    fabric.list_all(state, steps);
-    if (steps.empty()) {
-      break;
-    }
-    const Step step = run.emplace_back(steps[random() % steps.size()]);
-    const Outcome outcome = fabric.apply(state, step);
-    if (!outcome.ok()) {
-      return outcome.kind == Outcome::kViolation ? std::optional(outcome.violation.kind) : std::nullopt;
-    }
-    if (outcome.progress || is_fault(step.kind)) {
-      first_idle.reset();
-    }
-  }
-  if (!first_idle || fabric.done(first_idle->first) ||
-      progress.from(first_idle->first, kStatesToJudgeRun) != ProgressSearch::kImpossible) {
-    return std::nullopt;
-  }
-  run.resize(first_idle->second);
-  return ViolationKind::kStuck;
-}
-
 std::optional<Trace> run_at_random(const Onward& onward, const std::vector<Step>& start) {
   const Program& program = onward.fabric().program();
   const std::unique_ptr<Semantics> merged = merged_semantics(program);
   ProgressSearch progress(*merged);
   for (uint32_t seed = 0; seed < kRunsOnward; ++seed) {
     std::vector<Step> run = start;
-    if (const std::optional<ViolationKind> kind = run_onward(onward, progress, seed, run)) {
+    std::mt19937_64 random(seed);
+    const auto choose = [&](const State& state) -> std::optional<Step> {
+      const std::vector<Step> steps = sample_steps(onward.fabric(), state, random);
+      if (steps.empty() || run.size() - start.size() == kStepsOfRunOnward) return {};
+      return steps[random() % steps.size()];
+    };
+    if (const auto kind = run_literally(onward.fabric(), onward.state(), choose, progress, run)) {
       return make_trace(program, run, *kind);
     }
   }

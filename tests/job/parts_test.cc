@@ -4,9 +4,11 @@
 #include <gmock/gmock.h>
 
 #include <cstdlib>
+#include <nlohmann/json.hpp>
 
 #include "base/error.h"
-#include "job/side/by_parts.h"
+#include "compiler/compile.h"
+#include "job/parts/parts_round.h"
 #include "job/threads.h"
 #include "language/frontend.h"
 #include "random/mutants.h"
@@ -37,6 +39,20 @@ Program two_writers(const char* settings, const char* ending, const char* more) 
   return build_program({{{"test.ring", fmt::format(kTwoWriters, settings, ending, more)}}, {}});
 }
 
+// The result that the parts give. Nothing, if the round goes back to the whole.
+std::optional<nlohmann::json> prove_by_parts(const Program& program, const SearchLimits& limits = {}) {
+  const auto shared = std::make_shared<const Program>(program);
+  const auto round_at = [&](const std::string& note) { return parts_round(shared, {limits}, note, 0); };
+  Round::Ending ending = round_at("")->finish({.reason = "the short search is skipped", .states = 1}, 0, {});
+  while (!ending.next.empty()) {
+    const std::unique_ptr<Round> round = round_at(ending.next);
+    const DueSearch& due = round->due();
+    if (due.part == kNone) return {};
+    ending = round->finish(search_on_threads(compile(*due.program), {.limits = due.limits}), 0, {});
+  }
+  return std::make_optional(nlohmann::json::parse(ending.result.json));
+}
+
 struct PartsComparison {
   bool proved = false;
   bool judged = false;
@@ -44,17 +60,18 @@ struct PartsComparison {
 
 // The parts must be safe only if the whole is, and then say nothing false of its coverage.
 PartsComparison compare_with_whole(const Program& program) {
-  const Parts parts = independent_parts(program);
-  if (parts.programs.empty()) return {};
-  const std::optional<SearchOutcome> proof = prove_by_parts(parts, {.limits = kPartsTestLimits});
+  if (independent_parts(program).programs.empty()) return {};
+  const std::optional<nlohmann::json> proof = prove_by_parts(program, kPartsTestLimits);
   const SearchOutcome whole = search_on_threads(compile(program), {.limits = kPartsTestLimits});
   if (whole.verdict == Verdict::kIncomplete) return {proof.has_value(), false};
   EXPECT_EQ(proof.has_value(), whole.verdict == Verdict::kSafe);
   if (!proof || whole.verdict != Verdict::kSafe) return {proof.has_value(), true};
-  std::vector<uint32_t> points = {Points::kDone, Points::kAborted};
-  for (const Points::Statement& statement : program.points.statements) points.push_back(statement.point);
-  for (const Points::Goal& goal : program.points.goals) points.push_back(goal.point);
-  for (const uint32_t point : points) EXPECT_EQ(proof->coverage[point], whole.coverage[point]) << point;
+  const nlohmann::json expected = nlohmann::json::parse(make_result(program, whole, 0).json);
+  for (const char* key :
+       {"/done_reached", "/aborts_reached", "/coverage/unreached_statements", "/coverage/covers"}) {
+    const nlohmann::json::json_pointer path(key);
+    EXPECT_EQ(proof->at(path), expected.at(path)) << key;
+  }
   return {true, true};
 }
 
@@ -65,10 +82,10 @@ TEST(Parts, ThreadsThatOnlyShareAPlainQueuePairAreSearchedAlone) {
   EXPECT_THAT(parts.shared_pairs, testing::ElementsAre(0));
   EXPECT_TRUE(compare_with_whole(program).proved);
 
-  const SearchOutcome proof = prove_by_parts(parts, {}).value_or(SearchOutcome{});
-  EXPECT_EQ(proof.parts, 2);
-  EXPECT_EQ(proof.collision_probability, collision_probability(proof.states));
-  EXPECT_THAT(proof.unknown_points, testing::Contains(program.points.full(0, Points::kSendQueue)));
+  const nlohmann::json proof = prove_by_parts(program).value_or(nullptr);
+  EXPECT_EQ(proof.at("parts"), 2);
+  EXPECT_EQ(proof.at("collision_probability"), collision_probability(proof.at("states")));
+  EXPECT_EQ(std::ranges::count(proof.at("coverage").at("unknown"), "waited"), 1);
 }
 
 TEST(Parts, WhateverThreadsShareJoinsThem) {
@@ -133,17 +150,17 @@ TEST(Parts, TwoPartsThatEachNeedTheOneFaultToFinishDoNotFinishTogether) {
       write(link[i], b.data[i], 1);
       if (poll(link[i]) {} OK) {{ close(link[i]); abort; }}
     }})";
-  const Parts parts = independent_parts(two_links("loss = 1", fmt::format(kSenders, "==").c_str()));
-  ASSERT_EQ(parts.programs.size(), 2);
-  EXPECT_FALSE(prove_by_parts(parts, {}));
+  const Program program = two_links("loss = 1", fmt::format(kSenders, "==").c_str());
+  ASSERT_EQ(independent_parts(program).programs.size(), 2);
+  EXPECT_FALSE(prove_by_parts(program));
   EXPECT_TRUE(compare_with_whole(two_links("loss = 1", fmt::format(kSenders, "!=").c_str())).proved);
 }
 
 TEST(Parts, LimitsHoldForAllPartsTogether) {
-  const Parts parts = independent_parts(two_writers("", "", ""));
-  const uint64_t states = prove_by_parts(parts, {}).value_or(SearchOutcome{}).states;
-  EXPECT_TRUE(prove_by_parts(parts, {.limits = {.max_states = states}}));
-  EXPECT_FALSE(prove_by_parts(parts, {.limits = {.max_states = states - 1}}));
+  const Program program = two_writers("", "", "");
+  const uint64_t states = prove_by_parts(program).value_or(nullptr).at("states");
+  EXPECT_TRUE(prove_by_parts(program, {.max_states = states}));
+  EXPECT_FALSE(prove_by_parts(program, {.max_states = states - 1}));
 }
 
 Program mutant_of(const Variant& original, uint64_t seed) {

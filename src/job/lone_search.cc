@@ -1,4 +1,4 @@
-#include "job/side/lone_search.h"
+#include "job/lone_search.h"
 
 #include <array>
 #include <new>
@@ -10,12 +10,11 @@ namespace ringcheck {
 namespace {
 
 constexpr size_t kSliceStates = 4096;
-constexpr uint64_t kOptimiseAfterWork = 500'000'000;
 
 }  // namespace
 
-LoneSearch::LoneSearch(std::shared_ptr<const Model> model, const SearchLimits& limits, Scratch* scratch)
-    : model_(std::move(model)), limits_(limits), shard_(model_, {}, {.scratch = scratch}) {
+LoneSearch::LoneSearch(std::shared_ptr<const Model> model)
+    : model_(std::move(model)), shard_(model_, {}, {}) {
   if (model_->initial_violation()) standing_ = Standing::kUnproved;
   shard_.set_routes(std::array{kRouteHere});
   shard_.expander().begin_levels(false);
@@ -32,7 +31,6 @@ void LoneSearch::work() {
   } else if (shard_.unexpanded() == 0 && !shard_.settle() && !shard_.out_of_memory()) {
     close_level();
   }
-  if (standing_ == Standing::kSearching && work_done() > kOptimiseAfterWork) model_->optimise();
 }
 
 void LoneSearch::close_level() {
@@ -53,9 +51,6 @@ void LoneSearch::close_level() {
   visited_ += summary.found;
   level_widths_.push_back(summary.found.count);
   shard_.retire(summary.min_progress);
-  if (visited_.count > limits_.max_states || level_widths_.size() - 1 > limits_.max_depth) {
-    standing_ = Standing::kUnproved;
-  }
 }
 
 SearchOutcome LoneSearch::outcome() {

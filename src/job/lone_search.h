@@ -14,13 +14,13 @@ class LoneSearch {
   enum class Standing : uint8_t {
     kSearching,
     kSafe,
-    kUnproved,  // It met a violation, a state that may be stuck, or a limit.
+    kUnproved,  // It met a violation, or a state that may be stuck.
   };
 
-  LoneSearch(std::shared_ptr<const Model> model, const SearchLimits& limits, Scratch* scratch);
+  explicit LoneSearch(std::shared_ptr<const Model> model);
 
   // Works for a few milliseconds, and closes one level at most. Only while it is searching. Throws
-  // std::bad_alloc if neither memory nor disk has room.
+  // std::bad_alloc if memory has no room.
   void work();
 
   Standing standing() const { return standing_; }
@@ -32,7 +32,6 @@ class LoneSearch {
   void close_level();
 
   std::shared_ptr<const Model> model_;
-  SearchLimits limits_;
   Shard shard_;
   Standing standing_ = Standing::kSearching;
   std::vector<uint64_t> level_widths_;

@@ -1,0 +1,70 @@
+#include "job/default_bounds.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "base/error.h"
+#include "compiler/compile.h"
+#include "language/frontend.h"
+#include "language/tables/settings.h"
+
+namespace ringcheck {
+namespace {
+
+constexpr std::string_view kStoresName = "stores";
+constexpr uint32_t kLeastRaisedBound = 8;
+
+std::string unplaced_of(const QueuePair& pair) { return fmt::format("{}{}", kUnplacedOfPair, pair.name); }
+
+bool can_be_searched(const Variant& variant) {
+  try {
+    check_state_width(build_program(variant));
+    return true;
+  } catch (const InputError&) {
+    return false;
+  }
+}
+
+}  // namespace
+
+Variant with_bounds(Variant variant, const Bounds& bounds) {
+  for (const auto& [name, value] : bounds)
+    variant.defines[std::string(kSettingPrefix) + name] = std::to_string(value);
+  return variant;
+}
+
+Bounds waiting_defaults(const Program& job, const nlohmann::json& result) {
+  Bounds waiting;
+  for (const nlohmann::json& wait : result.at("bounds").at("waited")) {
+    if (wait.at("bound") == "stores" && !job.states_stores) waiting.emplace(kStoresName, wait.at("value"));
+    if (wait.at("bound") != "unplaced") continue;
+    const auto pair =
+        std::ranges::find(job.queue_pairs, wait.at("queue_pair").get<std::string>(), &QueuePair::name);
+    if (!pair->states_unplaced) waiting.emplace(unplaced_of(*pair), wait.at("value"));
+  }
+  return waiting;
+}
+
+std::optional<Bounds> raise_bounds(const Program& job, Bounds raised, const Bounds& waiting) {
+  for (const auto& [name, value] : waiting) {
+    const uint32_t most = name == kStoresName ? limits::kStores : limits::kUnplaced;
+    if (value >= most) return {};
+    raised[name] = std::clamp(2 * value, kLeastRaisedBound, most);
+  }
+  return can_be_searched(with_bounds(job.variant, raised)) ? std::optional(raised) : std::nullopt;
+}
+
+std::string undecided_by(const Program& job, const Bounds& waiting) {
+  const auto& [name, value] = *waiting.begin();
+  const auto pair = std::ranges::find(job.queue_pairs, name, unplaced_of);
+  const bool is_stores = pair == job.queue_pairs.end();
+  return fmt::format(
+      "it is safe up to `{0} = {1}`{2}, but a step still waits there, so that bound may hide a violation; "
+      "to accept a bound, state it, as with `{0} = {3};` in `fabric {{ }}`",
+      is_stores ? "stores" : "unplaced", value, is_stores ? "" : " on " + pair->name,
+      is_stores ? job.stores : pair->unplaced);
+}
+
+}  // namespace ringcheck

@@ -1,0 +1,28 @@
+// Hardware has no bounds like `stores` and `unplaced`, so their defaults must not decide a `safe`. Wherever
+// one made a step wait, the job is searched again with more room. Thread-safe.
+#pragma once
+
+#include <map>
+#include <nlohmann/json_fwd.hpp>
+#include <optional>
+#include <string>
+
+#include "language/program.h"
+
+namespace ringcheck {
+
+// By the name that -D gives them after its prefix: "stores", or "unplaced.link[0]".
+using Bounds = std::map<std::string, uint32_t>;
+
+Variant with_bounds(Variant variant, const Bounds& bounds);
+
+// The bounds that `job` does not state and that made a step wait in `result`, with their values there.
+Bounds waiting_defaults(const Program& job, const nlohmann::json& result);
+
+// `raised`, with a larger value for each of `waiting`. Nothing, if that would pass a limit of the language.
+std::optional<Bounds> raise_bounds(const Program& job, Bounds raised, const Bounds& waiting);
+
+// Why a job is undecided, and what to state. `waiting` is from the last search that was safe.
+std::string undecided_by(const Program& job, const Bounds& waiting);
+
+}  // namespace ringcheck

@@ -1,0 +1,12 @@
+// Decides a program whose length is `any`, by the searches that its LengthPlan chooses.
+#pragma once
+
+#include "job/round.h"
+
+namespace ringcheck {
+
+// `note` is empty for the first search.
+std::unique_ptr<Round> length_round(std::shared_ptr<const Program> program, const ChainOptions& options,
+                                    const std::string& note);
+
+}  // namespace ringcheck

@@ -1,0 +1,48 @@
+#include "job/second_search.h"
+
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "job/length/plan.h"
+#include "language/frontend.h"
+#include "language/length/length.h"
+#include "reference/checker/second_search.h"
+
+namespace ringcheck {
+namespace {
+
+using nlohmann::json;
+
+Result with_trace(json result, const Program& program, const Trace& trace,
+                  const json& more = json::object()) {
+  Result found = make_result(program, trace);
+  json violation = json::parse(found.json).at("violation");
+  violation.update(more);
+  fall_back_on(result, std::move(violation));
+  return {json_line(result), std::move(found.trace)};
+}
+
+}  // namespace
+
+Result after_second_search(Result safe, const Program& program) {
+  if (!has_any_length(program)) {
+    const std::optional<Trace> trace = search_literally(program);
+    return trace ? with_trace(json::parse(safe.json), program, *trace) : safe;
+  }
+  std::set<int64_t> lengths = {least_length(program), least_length(program) + 1, telling_length(program)};
+  std::erase_if(lengths, [&](int64_t length) { return !accepts_length(program, length); });
+  for (const int64_t length : lengths) {
+    const Program fixed = build_program(at_length(program, length));
+    if (const std::optional<Trace> trace = search_literally(fixed, lengths.size())) {
+      json result = json::parse(safe.json);
+      result["length"].update({{"searched", length}, {"skipped", true}});
+      return with_trace(result, fixed, *trace,
+                        {{"with", fmt::format("{}={}", length_name(program), length)}});
+    }
+  }
+  return safe;
+}
+
+}  // namespace ringcheck

@@ -1,0 +1,137 @@
+#include "reference/checker/second_search.h"
+
+#include <algorithm>
+#include <map>
+
+#include "reference/checker/checker.h"
+#include "reference/checker/literal_runs.h"
+
+namespace ringcheck {
+namespace {
+
+// A unit of work is a byte of a state that a step copies. So the breadth-first work also bounds the memory.
+constexpr uint64_t kBreadthFirstWork = 12'000'000;
+constexpr uint64_t kRandomRunsWork = 30'000'000;
+constexpr uint64_t kWorkOfStep = 200;
+constexpr uint64_t kWorkOfStatement = 10;
+constexpr uint64_t kWorkOfTerm = 1;
+constexpr uint64_t kMostStepsOfRun = 20'000;
+constexpr uint64_t kMostIdleSteps = 1'000;
+
+// The reference checker takes this for a limit, and keeps what it has found.
+class WorkSpent : public InputError {
+ public:
+  WorkSpent() : InputError("its work is spent") {}
+};
+
+// Literal steps that count their work. They throw WorkSpent rather than pass the budget.
+class MeteredSteps final : public Semantics {
+ public:
+  MeteredSteps(const Program& program, uint64_t budget)
+      : literal_(literal_semantics(program)),
+        budget_(budget),
+        work_of_state_(program.invariants.empty() ? 0 : kWorkOfTerm * program.exprs.size()) {}
+
+  const Fabric& fabric() const override { return literal_->fabric(); }
+  void start(Observer* /*observer*/, const TransitionVisitor& visit) const override {
+    literal_->start(&meter_, visit);
+  }
+  bool quiet(const State& state) const override { return literal_->quiet(state); }
+
+  void expand(const State& state, Observer* /*observer*/, const TransitionVisitor& visit) const override {
+    if (has_wide_choice(fabric(), state)) throw WorkSpent();
+    const uint64_t work = work_of_step(state);
+    literal_->expand(state, &meter_, [&](const Transition& transition) {
+      charge(work);
+      visit(transition);
+    });
+  }
+
+  uint64_t work_of_step(const State& state) const {
+    encode(state, bytes_);
+    return kWorkOfStep + work_of_state_ + bytes_.size();
+  }
+  void charge(uint64_t work) const {
+    meter_.work += work;
+    if (is_spent()) throw WorkSpent();
+  }
+  bool is_spent() const { return meter_.work > budget_; }
+  Observer& meter() const { return meter_; }
+
+ private:
+  struct Meter final : Observer {
+    void reached(uint32_t /*point*/) override { work += kWorkOfStatement; }
+    uint64_t work = 0;
+  };
+
+  std::unique_ptr<Semantics> literal_;
+  uint64_t budget_;
+  uint64_t work_of_state_;
+  mutable Meter meter_;
+  mutable std::string bytes_;
+};
+
+// Equal chances would spend the faults at once, and leave no write unplaced for long. So in each run, each
+// kind of step of each actor has a weight of its own.
+class WeightedChooser {
+ public:
+  WeightedChooser(const MeteredSteps& steps, uint64_t seed) : steps_(steps), random_(seed) {}
+
+  std::optional<Step> choose(const State& state) {
+    const bool is_done = steps_.fabric().done(state);
+    if (++taken_ > kMostStepsOfRun || (is_done && ++idle_ > kMostIdleSteps)) return {};
+    steps_.charge(steps_.work_of_step(state));
+    std::optional<Step> chosen;
+    uint64_t total = 0;
+    for (const Step step : sample_steps(steps_.fabric(), state, random_)) {
+      total += weight_of(step);
+      if (random_() % total < weight_of(step)) chosen = step;
+    }
+    return chosen;
+  }
+
+ private:
+  uint64_t weight_of(Step step) {
+    const auto [known, is_new] = weights_.try_emplace({step.kind, step.actor});
+    if (is_new) known->second = is_fault(step.kind) ? 1 << (random_() % 8) : 8 << (3 * (random_() % 3));
+    return known->second;
+  }
+
+  const MeteredSteps& steps_;
+  std::mt19937_64 random_;
+  std::map<std::pair<StepKind, uint32_t>, uint64_t> weights_;
+  uint64_t taken_ = 0;
+  uint64_t idle_ = 0;
+};
+
+std::optional<Trace> trace_of_random_runs(const Program& program, uint64_t work) {
+  const MeteredSteps steps(program, work);
+  ProgressSearch progress(steps);
+  State start;
+  steps.fabric().start(start);
+  for (uint64_t seed = 0; !steps.is_spent(); ++seed) {
+    WeightedChooser chooser(steps, seed);
+    std::vector<Step> run;
+    std::optional<ViolationKind> kind;
+    try {
+      kind = run_literally(
+          steps.fabric(), start, [&](const State& state) { return chooser.choose(state); }, progress, run,
+          &steps.meter());
+    } catch (const InputError&) {
+      continue;  // The work is spent, or a step has passed a limit of the language.
+    }
+    if (kind) return make_trace(program, run, *kind);
+  }
+  return {};
+}
+
+}  // namespace
+
+std::optional<Trace> search_literally(const Program& program, uint32_t shares) {
+  const ReferenceResult found = check_reference(MeteredSteps(program, kBreadthFirstWork / shares));
+  if (!found.traces.empty()) return found.traces[0];
+  if (found.verdict == ReferenceResult::kSafe) return {};
+  return trace_of_random_runs(program, kRandomRunsWork / shares);
+}
+
+}  // namespace ringcheck

@@ -1,0 +1,139 @@
+"""The defaults of `stores` and `unplaced` never decide a `safe`."""
+import pytest
+from cli_support import ROOT, WEAK_SAFE, one_line, run, run_json
+
+# Both threads get in only if a flag is still buffered behind LATER stores.
+RACE = """param LATER = 2;
+fabric { %s }
+host h { mem flag[2]: 0..1; mem pad[2]: 0..1; mem inside: 0..2; }
+process p[i in 2] on h {
+  flag[i] = 1;
+  for (n in 1..LATER) { pad[i] = n %% 2; }
+  if (flag[1 - i] == 0) { %s }
+}
+final h.pad[0] + h.pad[1] <= 2;
+"""
+EXCLUSIVE = "assert(cpu_fetch_add(inside, 1) == 0);"
+
+# On each queue pair, the reader fails only if the first write is unplaced behind the given number of others.
+LAGS = """fabric { }
+host tx { } host rx { mem first[2]: 0..1; mem pad[2]: 0..1; mem told[2]: bool; }
+qp data[2]: tx <-> rx { %s }
+qp free: tx <-> rx;
+qp bell: tx <-> rx;
+process writer on tx {
+  write(data[0], rx.first[0], 1); poll(data[0]);
+  for (n in 1..%d) { write(data[0], rx.pad[0], n %% 2); poll(data[0]); }
+  write(free, rx.first[1], 1); poll(free);
+  for (n in 1..%d) { write(free, rx.pad[1], n %% 2); poll(free); }
+  write(bell, rx.told[0], true); poll(bell);
+}
+process reader on rx { await (told[0]); assert(%s); }
+final rx.pad[0] + rx.pad[1] <= 2;
+"""
+
+HEARTBEAT = """fabric { %s } host tx { } host rx { mem beat: mod 2; }
+qp link: tx <-> rx;
+service heart on tx { var n: mod 2 = 0; loop { n += 1; write(link, rx.beat, n); poll(link); } }
+process listener on rx { await (beat == 1); }
+"""
+
+
+def variant(folder, text):
+    (folder / "a.ring").write_text(text)
+    return folder / "a.ring"
+
+
+def check(*arguments, status):
+    [result] = run_json("check", *arguments, "--workers", 2, status=status)
+    return result
+
+
+@pytest.mark.parametrize("later, stores", [(2, 8), (9, 16), (20, 32)])
+def test_a_violation_behind_the_default_stores_is_the_verdict(tmp_path, later, stores):
+    trace = tmp_path / "a.trace"
+    result = check(variant(tmp_path, RACE % ("", EXCLUSIVE)), f"-DLATER={later}", "--trace-out", trace, status=1)
+    assert (result["raised"], result["params"]) == ({"stores": stores}, {"LATER": later})
+    assert (result["violation"]["with"], result["violation"]["minimal"]) == (f"fabric.stores={stores}", True)
+    assert "assertion" in run("replay", trace, status=1).stdout
+
+
+@pytest.mark.parametrize("option", ["--exhaustive", "--small-steps", "--reference", "--literal"])
+def test_no_choice_of_steps_lets_it_pass(tmp_path, option):
+    assert check(variant(tmp_path, RACE % ("", EXCLUSIVE)), option, status=1)["raised"] == {"stores": 8}
+
+
+def test_a_sweep_fails_on_it(tmp_path):
+    file = variant(tmp_path, RACE % ("", EXCLUSIVE))
+    results = run_json("check", file, "-DLATER=2,3", status=1)
+    assert [result["verdict"] for result in results] == ["violation"] * 2
+    run("check", file, "-DLATER=2,3", "--literal", status=1)
+
+
+def test_a_hidden_hang_is_the_verdict(tmp_path):
+    file = variant(tmp_path, RACE % ("", "if (cpu_fetch_add(inside, 1) == 1) { await(inside == 0); }"))
+    assert check(file, status=1)["violation"]["kind"] == "stuck"
+
+
+def test_a_stated_bound_stands_even_if_it_is_the_default(tmp_path):
+    assert "raised" not in check(variant(tmp_path, RACE % ("stores = 2;", EXCLUSIVE)), status=0)
+    assert "raised" not in check(variant(tmp_path, RACE % ("", EXCLUSIVE)), "-Dfabric.stores=2", status=0)
+
+
+def test_only_the_queue_pairs_that_state_no_bound_are_raised(tmp_path):
+    both = LAGS % ("unplaced = 3;", 4, 12, "first[0] == 1")
+    assert check(variant(tmp_path, both), status=0)["raised"] == {"unplaced.free": 20}
+    found = check(variant(tmp_path, LAGS % ("unplaced = 3;", 4, 12, "first[1] == 1")), status=1)
+    assert found["violation"]["with"] == "fabric.unplaced.free=20"
+
+
+def test_an_option_for_one_queue_pair_repeats_the_search(tmp_path):
+    file = variant(tmp_path, LAGS % ("", 6, 0, "first[0] == 1"))
+    assert check(file, status=1)["raised"] == {"unplaced.data[0]": 10}
+    assert "raised" not in check(file, "-Dfabric.unplaced.data[0]=10", status=1)
+    assert "unknown queue pair 'date'" in run("check", file, "-Dfabric.unplaced.date=10", status=2).stderr
+
+
+def test_the_safe_stands_once_no_step_waits():
+    result = check(WEAK_SAFE, status=0)
+    assert (result["raised"], result["bounds"]["waited"], result["params"]) == ({"unplaced.q": 8}, [], {"N": 2})
+    assert "this search had `-D fabric.unplaced.q=8`" in one_line(run("check", WEAK_SAFE, status=0).stdout)
+
+
+def test_what_only_more_room_reaches_is_covered(tmp_path):
+    text = RACE % ("", "cpu_fetch_add(inside, 1);") + 'cover "both": h.inside == 2;'
+    check(variant(tmp_path, text), "--require-covers", status=0)
+
+
+def test_endless_waiting_is_undecided_until_the_bound_is_stated(tmp_path):
+    result = check(variant(tmp_path, HEARTBEAT % ""), status=3)
+    assert result["verdict"] == "incomplete" and "state it, as with `unplaced = 5;`" in result["reason"]
+    assert "safe up to `unplaced = 256` on link" in result["reason"]
+    check(variant(tmp_path, HEARTBEAT % "unplaced = 5;"), status=0)
+
+
+def test_a_search_that_outgrows_its_budget_is_undecided(tmp_path):
+    text = (HEARTBEAT % "").replace("n += 1;", "n = any(0, 1);").replace("await (beat == 1);", """
+        var seen: 0..1 = 0; while (beat == 0) { seen = beat; }""")
+    result = check(variant(tmp_path, text + "invariant rx.beat < 2;"), status=3)
+    assert "state it, as with `unplaced = 5;`" in result["reason"] and "256" not in result["reason"]
+
+
+def test_a_state_that_would_be_too_wide_is_undecided(tmp_path):
+    file = variant(tmp_path, """fabric { } host h { mem m[1011]: 0..1000000000; }
+        process p on h { for (i in 0..1010) { m[i] = m[1010 - i] + 1; } }""")
+    assert "bytes" in run("check", file, "-Dfabric.stores=8", status=2).stderr
+    assert "`stores = 2`" in check(file, status=3)["reason"]
+
+
+@pytest.mark.parametrize("broken_at", ["MESSAGES == 0", "MESSAGES > 3"])
+def test_a_proof_for_any_length_raises_them_too(tmp_path, broken_at):
+    text = f"param MESSAGES = 0; const BROKEN = {broken_at};\n" + RACE % ("", f"if (BROKEN) {{ {EXCLUSIVE} }}")
+    found = check(variant(tmp_path, text), "-DMESSAGES=any", status=1)
+    assert found["violation"]["with"] == f"MESSAGES={found['length']['searched']} fabric.stores=8"
+
+
+def test_parts_are_raised_too():
+    result = check(ROOT / "bench/wide-night/cursor-rewind.ring", "-DRINGS=2", status=0)
+    assert result["method"] == "parts" and len(result["raised"]) == 2
+    assert all(wait["bound"] == "depth" for wait in result["bounds"]["waited"])

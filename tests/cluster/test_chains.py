@@ -1,0 +1,53 @@
+"""Jobs whose independent parts and raised bounds a cluster searches as a chain."""
+import pytest
+from local_cluster import ROOT, eventually
+
+PORT = 29900
+SAME = ("verdict", "reason", "method", "states", "digest", "violation", "caveats", "params")
+# Each part counts twice up to SIDE, in any order, so the whole has the square of a part's states.
+PARTS = """param SIDE = 120;
+fabric { cpu = sc; }
+host h { mem count[4]: 0..SIDE; }
+process p[i in 4] on h { for (n in 1..SIDE) { count[i] = n; assert(count[i + 1 - 2 * (i % 2)] <= SIDE); } }
+invariant h.count[0] + h.count[1] <= 2 * SIDE;
+invariant h.count[2] + h.count[3] <= 2 * SIDE;
+"""
+
+
+@pytest.fixture(scope="module")
+def cluster(start_shared_cluster):
+    return start_shared_cluster(2, "--worker-memory", "256M")
+
+
+@pytest.fixture
+def parts(tmp_path):
+    (tmp_path / "parts.ring").write_text(PARTS)
+    return tmp_path / "parts.ring"
+
+
+def facts(job):
+    return {key: job[key] for key in SAME}
+
+
+@pytest.mark.parametrize("workers", [1, 2])
+def test_parts_decide_a_job_whose_whole_does_not_fit(cluster, parts, workers):
+    [alone] = cluster.jobs("check", parts, "--workers", 2)
+    [job] = cluster.jobs("submit", parts, "--workers", workers, "--no-reuse", "--wait")
+    assert (job["verdict"], job["method"], job["workers"]) == ("safe", "parts", workers)
+    assert facts(job) == facts(alone)
+
+
+def test_the_search_of_a_part_is_the_search_that_the_scheduler_sees(cluster, parts):
+    """So it takes checkpoints, and is set aside for a new job, as any other."""
+    [job] = cluster.jobs("submit", parts, "-DSIDE=20000", "--workers", 2, "--no-reuse")
+    eventually(lambda: (cluster.call(0, f"/jobs/{job['job']}")["depth"] or 0) > 1000, timeout_s=200)
+    cluster.run("cancel", job["job"])
+
+
+def test_a_violation_behind_a_default_bound_has_the_trace_that_check_gives(cluster, tmp_path):
+    file = ROOT / "tests/cli/stores-hide-a-race.ring"
+    [alone] = cluster.jobs("check", file, "--trace-out", tmp_path / "alone.trace")
+    [job] = cluster.jobs("submit", file, "--wait")
+    assert (job["verdict"], job["raised"], facts(job)) == ("violation", {"stores": 8}, facts(alone))
+    cluster.run("trace", job["job"], "--trace-out", tmp_path / "job.trace")
+    assert (tmp_path / "job.trace").read_bytes() == (tmp_path / "alone.trace").read_bytes()

@@ -1,1 +1,0 @@
-ringcheck_test(side THREADED rc_job rc_reference rc_generator SHARDS 2)
