@@ -12,7 +12,11 @@ endif()
 set(CMAKE_CXX_FLAGS_RELEASE "-O2")
 
 option(RINGCHECK_TESTS "Build the tests" ON)
+# Gains checks of memory, undefined behaviour or races. Off, since the program is then much slower.
+# scripts/test turns it on in builds of their own; journal/ci-time.md has their cost.
 set(RINGCHECK_SANITIZE "" CACHE STRING "Value for -fsanitize, such as address,undefined or thread")
+# 19 gains a build where 14 is not packaged. It is not the default, since the examples took 5.3 s with it and
+# 4.4 s with 14. Choose it only there. See journal/one-file.md.
 set(RINGCHECK_LLVM 14 CACHE STRING "The version of LLVM: 14 or 19")
 if(NOT RINGCHECK_LLVM MATCHES "^(14|19)$")
   message(FATAL_ERROR "RINGCHECK_LLVM must be 14 or 19, not '${RINGCHECK_LLVM}'")

@@ -24,16 +24,37 @@ struct CheckOptions {
   uint64_t max_depth = SearchLimits().max_depth;
   uint64_t memory_bytes = 0;
   std::optional<uint64_t> disk_bytes;
+
+  // These switches are off by default. options.cc explains `assumptions` and `exhaustive`.
+
+  // Gains a second opinion, with no generated code and no fingerprints. Off, since it has one thread and
+  // keeps whole states; how much slower it is was not measured. Turn it on if you doubt a small variant's
+  // verdict. See journal/literal-fabric.md.
   bool reference = false;
+  // Gains an opinion that rests on no reduction. Off, since even a ring of 2 slots and 3 messages has
+  // 1,294,075 literal states. Turn it on to test a reduction. See journal/lazy-steps.md.
   bool literal = false;
+  // Gains the losses that retransmission repairs. Off, since they add states, by a factor that was not
+  // measured, and no behaviour. Turn it on to test that claim. See journal/literal-fabric.md.
   bool retransmit = false;
+  // Gains a trace of each kind of violation. Off, since it searches on past the first, on the reference
+  // checker; the cost was not measured. Turn it on if a shallow bug hides the one you want. See
+  // journal/literal-fabric.md.
   bool all_kinds = false;
   bool assumptions = false;
   bool exhaustive = false;
+  // Gains a search without pulling, whose counts equal the reference checker's. Off, since pulling left 4 to
+  // 1,189 times fewer states of the coupled protocols than the steps of 0.2.0. Turn it on to test pulling.
+  // See journal/pulled-steps.md.
   bool small_steps = false;
+  // Gains a search that trusts no two steps to commute. Off, since it finds the same states with more
+  // transitions; weaker pruning already took 1.4 to 2 times as many, and none at all was not measured. Turn
+  // it on to test pruning. See journal/pruning-by-views.md.
   bool no_prune = false;
+  // Gains a test, in every state, that the pruned steps commute. Off, since it takes each such pair both
+  // ways; the cost was not measured. Turn it on after a change to pruning. See journal/pruning-by-views.md.
   bool check_pruning = false;
-  bool no_second_search = false;
+  bool no_second_search = false;  // add_search_options() explains it.
   ShowOptions show;
 
   bool chooses_steps() const { return engine() != "fast" || small_steps || no_prune || check_pruning; }

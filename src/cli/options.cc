@@ -27,6 +27,8 @@ void add_client_options(CLI::App& app, ClientOptions& options) {
   app.add_option("--patience", options.patience_s, "How long to go on trying while no coordinator serves")
       ->check(CLI::Range(0.001, 1e7).description(""))
       ->type_name("SECONDS");
+  // Gains a way through a proxy that has no TLS towards the client; no gain in speed was measured. Off, since
+  // anyone on the way can read the token. Turn it on only on a network that you trust. See journal/tls.md.
   app.add_flag("--plain-http", options.plain_http, "Use no TLS, and so send the token unencrypted");
 }
 
@@ -55,16 +57,24 @@ CLI::Option* add_count_option(CLI::App& app, const std::string& name, uint64_t& 
 }
 
 void add_exhaustive_option(CLI::App& app, bool& exhaustive) {
+  // Gains the exact counts and caveats of the whole variant. Off, since independent parts then multiply their
+  // states instead of adding them, and no random run gives an early trace. Turn it on if a caveat says that
+  // the method cannot tell. journal/side-methods.md has the times.
   app.add_flag("--exhaustive", exhaustive, "Search the whole variant breadth-first, with no shortcut");
 }
 
 void add_assumptions_option(CLI::App& app, bool& assumptions) {
+  // Gains the list of weaker fabrics that break a safe variant. Off, since that is six to ten more searches.
+  // Turn it on before you trust a ring on other hardware. See journal/weakenings.md.
   app.add_flag("--assumptions", assumptions,
                "If it is safe, weaken the fabric one change at a time, and list what breaks it");
 }
 
 void add_result_options(CLI::App& app, ShowOptions& options) {
   app.add_flag("--json", options.json, "Print one JSON object a line, and nothing else");
+  // Gains a failure where a `safe` never reached a cover, at no cost. Off, since a cover may rightly be out
+  // of reach at a sweep's small sizes, and it is a caveat anyway. Turn it on in a gate. See
+  // journal/caveats.md.
   app.add_flag("--require-covers", options.require_covers,
                "Exit with 3 if a safe variant never reaches one of its covers");
 }

@@ -29,6 +29,8 @@ Action define_coordinator(CLI::App& app) {
   certificate->needs(app.add_option("--tls-key", options->tls_key, "That certificate's private key")
                          ->type_name("FILE")
                          ->needs(certificate));
+  // Gains an API that a proxy can put its own TLS in front of; no gain in speed was measured. Off, since
+  // tokens and variants then travel in the clear. Turn it on only behind such a proxy. See journal/tls.md.
   app.add_flag("--plain-http", options->plain_http,
                "Serve the API without TLS too, for a proxy that adds it");
   app.add_option("--etcd", options->etcd, "The etcd program (default: etcd on PATH)")->type_name("PATH");

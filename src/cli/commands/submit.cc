@@ -131,6 +131,9 @@ Action define_submit(CLI::App& app) {
   add_count_option(app, "--workers", options->limits.workers, UINT32_MAX, "Fix the size of each job's group");
   app.add_option("--key", options->key, "The same key gives the same jobs, however often it is sent")
       ->type_name("KEY");
+  // Gains a fresh search. Off, since an identical job of the same build has the same result, so the whole
+  // search is the cost. Turn it on to time a job, or if you doubt a machine. See journal/reuse-after-
+  // edits.md.
   app.add_flag("--no-reuse", options->no_reuse, "Search even if an identical job has a result");
   add_assumptions_option(app, options->limits.assumptions);
   add_exhaustive_option(app, options->limits.exhaustive);

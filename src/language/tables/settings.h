@@ -95,6 +95,9 @@ inline constexpr std::array kFabricSettings = {
            "with `dead_adapter = flushes`, an adapter that has died still gives every completion"}},
     Fabric{.name = "cpu", .field = kField<&Program::cpu>, .kind = Fabric::kChoice, .choices = {"tso", "sc", "arm"}, .weaker = {Weaker::kLoadsOrStores, "arm"}},
     Fabric{.name = "stores", .field = kField<&Program::stores>, .fallback = 2, .low = 1, .high = limits::kStores, .stated = &Program::states_stores},
+    // Gains a violation at each store to a word that the adapter may still read; its cost in states was not
+    // measured. Off, since such a store can be harmless, as with a counter that only grows. Turn it on if the
+    // real code must not touch a posted buffer. See journal/cpus-and-devices.md.
     Fabric{.name = "ownership", .field = kField<&Program::ownership>, .kind = Fabric::kFlag, .reported = false},
 };
 
