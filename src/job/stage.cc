@@ -113,7 +113,7 @@ Result Stage::with_raised(Result result) const {
   return result;
 }
 
-Result Stage::undecided(Result result, const Bounds& waiting) const {
+Result Stage::undecided(const Result& result, const Bounds& waiting) const {
   json object = json::parse(result.json);
   object.update(
       {{"verdict", "incomplete"}, {"reason", undecided_by(*job_, waiting)}, {"caveats", json::array()}});

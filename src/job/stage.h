@@ -54,7 +54,7 @@ class Stage {
  private:
   Ending conclude(Round::Ending ending, const Progress& progress, const ChildControl& control) const;
   Result with_raised(Result result) const;
-  Result undecided(Result result, const Bounds& waiting) const;
+  Result undecided(const Result& result, const Bounds& waiting) const;
 
   std::shared_ptr<const Program> job_;
   ChainOptions options_;

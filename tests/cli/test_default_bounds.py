@@ -52,7 +52,8 @@ def check(*arguments, status):
 @pytest.mark.parametrize("later, stores", [(2, 8), (9, 16), (20, 32)])
 def test_a_violation_behind_the_default_stores_is_the_verdict(tmp_path, later, stores):
     trace = tmp_path / "a.trace"
-    result = check(variant(tmp_path, RACE % ("", EXCLUSIVE)), f"-DLATER={later}", "--trace-out", trace, status=1)
+    file = variant(tmp_path, RACE % ("", EXCLUSIVE))
+    result = check(file, f"-DLATER={later}", "--trace-out", trace, status=1)
     assert (result["raised"], result["params"]) == ({"stores": stores}, {"LATER": later})
     assert (result["violation"]["with"], result["violation"]["minimal"]) == (f"fabric.stores={stores}", True)
     assert "assertion" in run("replay", trace, status=1).stdout
@@ -96,7 +97,8 @@ def test_an_option_for_one_queue_pair_repeats_the_search(tmp_path):
 
 def test_the_safe_stands_once_no_step_waits():
     result = check(WEAK_SAFE, status=0)
-    assert (result["raised"], result["bounds"]["waited"], result["params"]) == ({"unplaced.q": 8}, [], {"N": 2})
+    assert (result["raised"], result["params"]) == ({"unplaced.q": 8}, {"N": 2})
+    assert result["bounds"]["waited"] == []
     assert "this search had `-D fabric.unplaced.q=8`" in one_line(run("check", WEAK_SAFE, status=0).stdout)
 
 
@@ -128,7 +130,8 @@ def test_a_state_that_would_be_too_wide_is_undecided(tmp_path):
 
 @pytest.mark.parametrize("broken_at", ["MESSAGES == 0", "MESSAGES > 3"])
 def test_a_proof_for_any_length_raises_them_too(tmp_path, broken_at):
-    text = f"param MESSAGES = 0; const BROKEN = {broken_at};\n" + RACE % ("", f"if (BROKEN) {{ {EXCLUSIVE} }}")
+    race = RACE % ("", f"if (BROKEN) {{ {EXCLUSIVE} }}")
+    text = f"param MESSAGES = 0; const BROKEN = {broken_at};\n{race}"
     found = check(variant(tmp_path, text), "-DMESSAGES=any", status=1)
     assert found["violation"]["with"] == f"MESSAGES={found['length']['searched']} fabric.stores=8"
 
