@@ -27,10 +27,7 @@ Program build_loose_program(const Variant& variant) {
   }
   Program program{.variant = variant, .old = old_rules_of(variant.fabric)};
   try {
-    const std::vector<Declaration> declarations =
-        gather_declarations(program.variant, [](const std::string& name, Location import) -> std::string {
-          refuse(import, "the variant does not hold the file '{}'", name);
-        });
+    const std::vector<Declaration> declarations = gather_declarations(program.variant);
     ProgramBuilder builder(program);
     lower_declarations(builder, declarations);
     number_points(program, builder.marks);

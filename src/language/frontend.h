@@ -13,7 +13,8 @@ namespace ringcheck {
 // Reads the file and all that it imports. The main file is named by its file name alone, and an import by its
 // path from the main file's folder, so the result does not depend on where the files lie. A byte order mark
 // is dropped and CRLF becomes LF. Throws InputError if a file is unreadable, too large or has a
-// syntax error.
+// syntax error. Neither that nor the result has any text of a file that is neither named *.ring nor made of
+// declarations.
 Variant load_variant(const std::filesystem::path& path, std::map<std::string, std::string> defines = {});
 
 // Checks and lowers a variant, which may come from anyone. Reads no disk, and takes bounded time and memory.

@@ -1,6 +1,6 @@
 // A Variant from disk, and to and from JSON.
 #include <cerrno>
-#include <fstream>
+#include <cstdio>
 #include <nlohmann/json.hpp>
 #include <system_error>
 
@@ -14,37 +14,68 @@
 namespace ringcheck {
 namespace {
 
-// Stops one byte past the size limit, which is enough for the file to be refused.
-std::string read_source(const std::filesystem::path& path, std::error_code& error) {
-  std::string text(limits::kSourceBytes + 1, '\0');
-  std::ifstream file(path, std::ios::binary);
-  file.read(text.data(), std::ssize(text));
-  if (!file.is_open() || file.bad()) {
-    error.assign(errno, std::generic_category());
+// Whoever wrote an import or made a link has chosen the file, and it may be a secret of whoever loads it.
+// Jobs, errors and reports quote a variant's text to every user, so a file that is not named as a variant
+// must prove to be one.
+void require_declarations(const std::filesystem::path& path, const std::string& text) {
+  const std::string source = language::normalized(text);
+  std::string why = "it declares nothing";
+  try {
+    if (source.find_first_not_of(" \t\n") == std::string::npos || !language::parse(source, 0).empty()) {
+      return;
+    }
+  } catch (const language::SourceError& error) {
+    why = fmt::format("line {} has a syntax error", error.where().line);
   }
-  return text.substr(0, file.gcount());
+  throw InputError(fmt::format(
+      "cannot read {} as a variant: {}. Its text is not shown, since its real name does not end in .ring",
+      printable(path.native()), why));
+}
+
+// Stops one byte past the size limit, which is enough for the file to be refused. Throws InputError.
+std::string read_source(const std::filesystem::path& path) {
+  std::string text(limits::kSourceBytes + 1, '\0');
+  const std::unique_ptr<FILE, int (*)(FILE*)> file(std::fopen(path.c_str(), "rbe"), std::fclose);
+  text.resize(file ? std::fread(text.data(), 1, text.size(), file.get()) : 0);
+  if (!file || std::ferror(file.get()) != 0) {
+    const std::string why = std::generic_category().message(errno);
+    throw InputError(fmt::format("cannot read {}: {}", printable(path.native()), why));
+  }
+  // The open file is asked for its name, since a link can be changed at any time.
+  std::error_code no_name;
+  const std::filesystem::path real =
+      std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", fileno(file.get())), no_name);
+  if (real.extension() != ".ring" && std::ssize(text) <= limits::kSourceBytes) {
+    require_declarations(path, text);
+  }
+  return text;
+}
+
+std::string read_import(const std::filesystem::path& path, Location import) {
+  if (std::error_code error; !std::filesystem::is_regular_file(path, error)) {
+    language::refuse(import, "cannot read {}: {}", path.native(),
+                     error ? error.message() : "it is not a regular file");
+  }
+  try {
+    return read_source(path);
+  } catch (const InputError& error) {
+    language::refuse(import, "{}", error.what());
+  }
 }
 
 }  // namespace
 
 Variant load_variant(const std::filesystem::path& path, std::map<std::string, std::string> defines) {
-  std::error_code error;
-  std::string text = read_source(path, error);
-  if (error) {
-    throw InputError(fmt::format("cannot read {}: {}", printable(path.native()), error.message()));
-  }
-  Variant variant{{{printable(path.filename().native()), std::move(text)}}, std::move(defines)};
+  Variant variant{{{printable(path.filename().native()), read_source(path)}}, std::move(defines)};
+  const auto is_link = [&](const std::string& name) {
+    std::error_code missing;
+    return std::filesystem::is_symlink(path.parent_path() / name, missing);
+  };
+  const auto read = [&](const std::string& name, Location import) {
+    return read_import(path.parent_path() / name, import);
+  };
   try {
-    language::gather_declarations(variant, [&](const std::string& name, Location import) {
-      const std::filesystem::path imported = path.parent_path() / name;
-      const bool is_file = std::filesystem::is_regular_file(imported, error);
-      std::string source = is_file ? read_source(imported, error) : "";
-      if (error || !is_file) {
-        language::refuse(import, "cannot read {}: {}", imported.native(),
-                         error ? error.message() : "it is not a regular file");
-      }
-      return source;
-    });
+    language::gather_declarations(variant, {is_link, read});
   } catch (const language::SourceError& failure) {
     throw InputError(language::render(variant, failure));
   }

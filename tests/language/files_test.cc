@@ -63,6 +63,48 @@ TEST_F(Files, AreImportedOnceAndThenNeedNoDisk) {
   EXPECT_EQ(build_program(variant).loss, 3);
 }
 
+TEST_F(Files, AboveALinkedFolderAreThoseThatTheSystemFinds) {
+  save("shared/lib/common.ring", R"(import "../limits.ring"; import "./sub/../more.ring";)");
+  save("shared/lib/more.ring", "const MORE = 4;");
+  save("shared/limits.ring", R"(import "lib/common.ring"; const THEIRS = 1;)");
+  save("mine/limits.ring", "const MINE = 2;");
+  fs::create_directory_symlink("../shared/lib", folder_ / "mine/link");
+  std::vector<Variant> variants;
+  for (const std::string imports :
+       {R"(import "limits.ring"; import "link/common.ring";)",
+        R"(import "link/common.ring"; import "limits.ring";)",
+        R"(import "link/../../mine/limits.ring"; import "link/../limits.ring";)"}) {
+    variants.push_back(
+        load_variant(save("mine/main.ring", imports + "fabric { loss = THEIRS + MINE + MORE; }")));
+  }
+  fs::remove_all(folder_);
+  for (const Variant& variant : variants) {
+    EXPECT_EQ(build_program(variant).loss, 7);
+  }
+}
+
+TEST_F(Files, ThatAreNoVariantsAreNeverQuoted) {
+  fs::create_symlink("private/key", folder_ / "link.ring");
+  for (const char* secret : {"hush.hush\n", "//hush\n", "const A = 1; hush\n", "\"hush"}) {
+    const fs::path key = save("private/key", secret);
+    for (const fs::path& main :
+         {save("a.ring", R"(import "private/key"; fabric { })"),
+          save("b.ring", R"(import "link.ring"; fabric { })"), folder_ / "link.ring", key}) {
+      EXPECT_THAT(load_error(main),
+                  testing::AllOf(HasSubstr("as a variant"), testing::Not(HasSubstr("hush"))));
+    }
+  }
+}
+
+TEST_F(Files, OfDeclarationsMayHaveAnyName) {
+  save("sizes.inc", "const N = 2;");
+  save("local.inc", "\n");
+  save("notes.ring", "// Nothing yet.");
+  const fs::path main =
+      save("main", R"(import "sizes.inc"; import "local.inc"; import "notes.ring"; fabric { loss = N; })");
+  EXPECT_EQ(build_program(load_variant(main)).loss, 2);
+}
+
 TEST_F(Files, AreNamedInErrors) {
   save("lib/bad.ring", "\nconst A = B;");
   EXPECT_THAT(load_error(save("a.ring", "import \"lib/bad.ring\";")), HasSubstr("lib/bad.ring:2:11: error"));

@@ -3,15 +3,13 @@
 #include <algorithm>
 #include <filesystem>
 #include <nlohmann/json.hpp>
+#include <ranges>
 
 #include "language/limits.h"
 #include "language/syntax/diagnostics.h"
 
 namespace ringcheck::language {
-namespace {
 
-// Valid UTF-8 with LF line endings and no byte order mark. A byte that is not UTF-8 becomes U+FFFD, so a
-// comment saved in Latin-1 does no harm.
 std::string normalized(std::string_view text) {
   while (text.starts_with("\xef\xbb\xbf")) {
     text.remove_prefix(3);
@@ -26,9 +24,11 @@ std::string normalized(std::string_view text) {
   return json::parse(json(lines).dump(-1, ' ', false, json::error_handler_t::replace));
 }
 
+namespace {
+
 class Importer {
  public:
-  Importer(Variant& variant, const ReadFile& read) : files_(variant.files), read_(read) {}
+  Importer(Variant& variant, const ImportSource& source) : files_(variant.files), source_(source) {}
 
   std::vector<Declaration> run() {
     for (uint32_t file = 0; file < files_.size(); ++file) {
@@ -58,16 +58,29 @@ class Importer {
     }
   }
 
+  // Without `.`, and without each `folder/..` that leads back to where it began.
+  std::string shortened(const std::filesystem::path& path) const {
+    std::filesystem::path result;
+    for (const std::filesystem::path& part : path) {
+      if (part == ".." && result.has_filename() && result.filename() != ".." && !source_.is_link(result)) {
+        result = result.parent_path();
+      } else if (part != "." && (part != ".." || result != "/")) {
+        result /= part;
+      }
+    }
+    return result.empty() ? "." : result;
+  }
+
   uint32_t resolve(const Name& import) {
     const std::filesystem::path importer = files_[import.where.file].name;
-    const std::string name = (importer.parent_path() / import.text).lexically_normal();
+    const std::string name = shortened(importer.parent_path() / import.text);
     const auto file =
         static_cast<uint32_t>(std::ranges::find(files_, name, &Variant::File::name) - files_.begin());
     if (file == files_.size()) {
       if (std::ssize(name) > limits::kStringBytes) {
         refuse(import.where, "this file's path is longer than the limit of {} bytes", limits::kStringBytes);
       }
-      files_.push_back({name, read_(name, import.where)});
+      files_.push_back({name, source_.read(name, import.where)});
       admit(file, import.where);
     }
     return file;
@@ -91,7 +104,7 @@ class Importer {
   }
 
   std::vector<Variant::File>& files_;
-  const ReadFile& read_;
+  const ImportSource& source_;
   int64_t bytes_ = 0;
   std::vector<uint32_t> visited_;
   std::vector<Declaration> declarations_;
@@ -99,8 +112,21 @@ class Importer {
 
 }  // namespace
 
-std::vector<Declaration> gather_declarations(Variant& variant, const ReadFile& read) {
-  return Importer(variant, read).run();
+std::vector<Declaration> gather_declarations(Variant& variant, const ImportSource& source) {
+  return Importer(variant, source).run();
+}
+
+// With no disk to ask, the names tell: loading kept `folder/..` in one only if that folder is a link.
+std::vector<Declaration> gather_declarations(Variant& variant) {
+  const auto is_link = [&](const std::string& name) {
+    return std::ranges::any_of(
+        variant.files | std::views::drop(1),
+        [prefix = name + "/../"](const Variant::File& file) { return file.name.starts_with(prefix); });
+  };
+  const auto read = [](const std::string& name, Location import) -> std::string {
+    refuse(import, "the variant does not hold the file '{}'", name);
+  };
+  return gather_declarations(variant, {is_link, read});
 }
 
 }  // namespace ringcheck::language

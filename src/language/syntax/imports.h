@@ -10,11 +10,22 @@
 
 namespace ringcheck::language {
 
-// Gives the text of the file with this name, or throws SourceError at the import.
-using ReadFile = std::function<std::string(const std::string& name, Location import)>;
+// Where the files that a variant lacks come from.
+struct ImportSource {
+  // Whether the folder with this name is a symbolic link, so that `..` does not lead back out of it.
+  std::function<bool(const std::string& name)> is_link;
+  // Gives the text of the file with this name, or throws SourceError at the import.
+  std::function<std::string(const std::string& name, Location import)> read;
+};
 
 // The declarations of the main file, with each import replaced by that file's, once. Files that `variant`
 // lacks are read and added to it, and all are normalized. Throws SourceError.
-std::vector<Declaration> gather_declarations(Variant& variant, const ReadFile& read);
+std::vector<Declaration> gather_declarations(Variant& variant, const ImportSource& source);
+// For a variant that holds all of its files.
+std::vector<Declaration> gather_declarations(Variant& variant);
+
+// Valid UTF-8 with LF line endings and no byte order mark. A byte that is not UTF-8 becomes U+FFFD, so a
+// comment saved in Latin-1 does no harm.
+std::string normalized(std::string_view text);
 
 }  // namespace ringcheck::language

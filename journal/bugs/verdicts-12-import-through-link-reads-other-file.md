@@ -1,0 +1,12 @@
+# An import of `../x.ring` from a linked folder read another file
+
+State: fixed
+
+Found by a tester of the commands and the API (a model). With `lib` a link, `lib/../limits.ring` was read as `limits.ring`, so
+another variant than the user's was checked, and was `safe`.
+
+`folder/..` was removed from the path as text. Now it stays wherever the folder is a link, so the system resolves it, and the file keeps
+that name in the variant. A coordinator or a replay has no disk to ask, and takes a folder for a link if some file's name passes through
+`folder/..`. No stored variant has such a name, so those read as before, and no format changed.
+
+Cost: one `lstat` for each `..`. Test: `Files.AboveALinkedFolderAreThoseThatTheSystemFinds`.
