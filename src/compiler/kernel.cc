@@ -211,6 +211,9 @@ class KernelWriter {
     const auto leave_if_taken = [&](Value taken, int64_t wakes) {
       code_.leave(select(taken, wakes, kNotEnabled));
     };
+    if (is_fault(action.kind) && can_excuse_aborts(program_)) {
+      layout_.fault_fired.set(code_, 1);
+    }
     // clang-format off
     switch (action.kind) {
       case ActionKind::kThread: die("a thread's step is written with its thread");

@@ -1,6 +1,6 @@
-// The versions of the fabric's rules. Every search uses the newest. Versions 1 and 2, the rules of 0.1.0 and
-// 0.2.0, serve only to replay the traces that those releases wrote, so only the literal fabric needs to
-// follow them.
+// The versions of the fabric's rules. Every search uses the newest. Versions 1 to 3, the rules of 0.1.0 to
+// 0.3.0, serve only to replay the traces that those releases wrote, so only the front end and the literal
+// fabric need to follow them.
 #pragma once
 
 #include <cstdint>
@@ -8,10 +8,11 @@
 namespace ringcheck {
 
 inline constexpr uint32_t kFirstFabric = 1;
-inline constexpr uint32_t kFabricVersion = 3;
+inline constexpr uint32_t kFabricVersion = 4;
 
 // All that the versions differ in, but for defaults, which are in the rows of tables/settings.h. Each switch
-// is off in the newest version.
+// is off in the newest version. A rule that only adds violations needs none, since old traces still end in
+// theirs.
 struct OldRules {
   // On in version 1.
   bool post_is_fence = false;         // A post waits until the store buffer is empty.
@@ -20,12 +21,20 @@ struct OldRules {
   // On in versions 1 and 2.
   bool faults_pass = false;   // Progress may count on a failed path.
   bool fewer_orders = false;  // Requests, results, revocations and completions keep stricter orders.
+  // On in versions 1 to 3.
+  bool progress_is_all = false;          // Beside `progress`, no delivery or end of a process is progress.
+  bool records_hide_hosts = false;       // In `a.b`, a record named `a` wins over the host.
+  bool field_updates_load_once = false;  // `word.field += E` loads the word again only after a call.
+  bool long_loops_are_endless = false;   // A loop is `endless` after 100,000 rounds without a step.
 };
 
 constexpr OldRules old_rules_of(uint32_t version) {
-  const bool first = version == kFirstFabric;
-  const bool second = version <= 2;
-  return {first, first, first, second, second};
+  OldRules old;
+  old.post_is_fence = old.receives_are_endless = old.fence_shows_results = version <= 1;
+  old.faults_pass = old.fewer_orders = version <= 2;
+  old.progress_is_all = old.records_hide_hosts = version <= 3;
+  old.field_updates_load_once = old.long_loops_are_endless = version <= 3;
+  return old;
 }
 
 }  // namespace ringcheck

@@ -403,6 +403,11 @@ inline bool has_step(const Program& program, Code code) {
   });
 }
 
+// Whether some `abort` can come after a fault, so that a state must tell if one has fired.
+inline bool can_excuse_aborts(const Program& program) {
+  return program.loss + program.link_failures + program.nic_failures > 0 && has_step(program, Code::kAbort);
+}
+
 // If the instruction is the failure of an assumption that stands in a loop, that one's bit; else 0.
 inline uint64_t bit_cut_by(const Program& program, const Instruction& at) {
   return at.code == Code::kCut ? program.points.assumptions[at.number].bit : 0;

@@ -73,12 +73,11 @@ def test_the_caveat_stays_if_the_larger_bound_makes_a_step_wait_too(tmp_path):
 
 
 def test_the_caveat_stays_if_the_larger_bound_earns_another(tmp_path):
-    file = variant(tmp_path, RACE.replace("host h", "host far { } host h").replace(
-        "process p", "qp link: h <-> far { } process p").replace(
-        'assert(cpu_fetch_add(inside, 1) == 0, "both are inside");',
-        "if (cpu_fetch_add(inside, 1) == 1) { close(link); abort; }"))
+    file = variant(tmp_path, RACE.replace(
+        'assert(cpu_fetch_add(inside, 1) == 0, "both are inside");', "assume(cpu_fetch_add(inside, 1) == 0);"))
     result = safe(file)
-    assert not result["aborts_reached"] and safe(file, "-Dfabric.stores=8")["aborts_reached"]
+    cuts = [each["coverage"]["assumed"][0]["cut"] for each in (result, safe(file, "-Dfabric.stores=8"))]
+    assert cuts == [False, True]
     assert "`stores = 2` made a step wait" in bound_caveats(result)[0]
 
 

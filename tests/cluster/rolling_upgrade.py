@@ -16,7 +16,7 @@ from local_cluster import COORDINATORS, RINGCHECK, LocalCluster, eventually
 
 OLD = os.environ["RINGCHECK_OLD"]
 PORT = 29500
-FABRIC = 3
+FABRIC = 4
 WORKERS = 3
 JOBS_A_STAGE = 30
 PLANS = ("all at once", "scheduler first", "scheduler last", "workers first", "crashes")

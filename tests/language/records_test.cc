@@ -37,6 +37,27 @@ TEST(Records, KeepTheirFieldsApart) {
             "invariant");
 }
 
+TEST(Records, NeverHideTheWordOfAHost) {
+  const std::string lap = "host c[2] { mem lap: mod 2 = 1; }";
+  EXPECT_THAT(error_of(with_entries("var c[2]: Entry; c[0].lap = 1;", lap)), HasSubstr("is both a word"));
+  EXPECT_THAT(error_of("struct S { f: bool; } fabric { } host h { mem h: S; mem f: bool; } process p on h { "
+                       "assert(h.f); }"),
+              HasSubstr("is both a word"));
+  EXPECT_EQ(verdict_of(with_entries("var a: Entry; a.plain = true; a.lap = 1; assert(plain && a.lap == 1);")),
+            "safe");
+}
+
+TEST(Records, LoadAWordAgainToSetAFieldWhateverIsAdded) {
+  for (const std::string right : {"1", "plain", "recv(link)", "one()"}) {
+    const auto loads = [&](const std::string& statement) {
+      const Program program = build(with_entries(statement, "fn one() -> 0..1 { return 1; }"));
+      return std::ranges::count(program.threads[0].code, Code::kLoad, &Instruction::code);
+    };
+    EXPECT_EQ(loads("e.lap += " + right + ";"), loads("var r: 0..1 = " + right + "; e.lap = e.lap + r;"))
+        << right;
+  }
+}
+
 TEST(Records, RefuseOneWhereAnotherBelongs) {
   for (const char* body : {"e = S();", "var s: S = e;", "fn f(s: S) { } f(a.e);",
                            "fn f() -> S { return e; } f();", "fn f() -> S { return S(); } e = f();",

@@ -102,11 +102,16 @@ TEST(Caveats, AVariantWithoutAFabricEarnsNone) {
 }
 
 TEST(Caveats, EveryRunAborts) {
-  const auto caveats =
-      caveats_of("fabric { } host a { } host b { } qp q: a <-> b; process p on a { close(q); abort; }");
+  const auto caveats = caveats_of(
+      "fabric { loss = 1; } host a { } host b { } qp q: a <-> b;"
+      "process p on a { send(q, 0); assume(poll(q) != OK); abort; }");
   EXPECT_THAT(caveats, Contains(HasSubstr("No run finished")));
   EXPECT_THAT(caveats, Contains(HasSubstr("`abort`")));
-  EXPECT_THAT(caveats, Contains(HasSubstr("are all 0")));
+}
+
+TEST(Caveats, NoFaultIsAllowed) {
+  EXPECT_THAT(caveats_of("fabric { } host a { } host b { } qp q: a <-> b; process p on a { send(q, 0); }"),
+              Contains(HasSubstr("are all 0")));
 }
 
 TEST(Caveats, ARewrittenTailDoesNotHideFreshSlots) {

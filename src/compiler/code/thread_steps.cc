@@ -186,10 +186,11 @@ void ThreadWriter::write_any(const Instruction& at) const {
 }
 
 void ThreadWriter::write_abort() const {
-  Value excused = 0;
+  Value in_error = 0;
   for (const DirectionCode& direction : directions_) {
-    excused = excused || direction.error();
+    in_error = in_error || direction.error();
   }
+  const Value excused = in_error && codegen_.layout.fault_fired.get(code_);
   code_.reach_if(excused, Points::kAborted);
   code_.leave(select(excused, kAborted, status_of(ViolationKind::kAbort)));
 }

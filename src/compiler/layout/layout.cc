@@ -498,6 +498,7 @@ Layout::Layout(const Plan& plan)
   place_counter(loss, program.loss, packer, faults);
   place_counter(link_failures, program.link_failures, packer, faults);
   place_counter(nic_failures, program.nic_failures, packer, faults);
+  place_counter(fault_fired, can_excuse_aborts(program) ? 1 : 0, packer, faults);
   const int64_t paths_fail = program.link_failures + program.nic_failures > 0 ? 1 : 0;
   failed_paths = Column(Range(0, paths_fail), program.paths.size());
   packer.add(failed_paths, faults);

@@ -191,6 +191,7 @@ struct Layout {
   Column loss;
   Column link_failures;
   Column nic_failures;
+  Column fault_fired;  // Only where that can excuse an `abort`.
   Column failed_paths;
   Column paths_are_cut;  // Nothing crosses those. Only the runs that judge `stuck` set this.
 

@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "language/lowering/lowering.h"
 #include "language/syntax/diagnostics.h"
 
@@ -10,14 +12,23 @@ const Field* Lowering::field_of(const Node& node) {
   const Node& owner = node.owner[0];
   if (owner.owner.empty()) {
     const Symbol* symbol = scope_->find(owner.name.text);
-    const bool is_host = scope_->find(owner.name.text, Symbol::kHost) != nullptr;
+    const Symbol* host = scope_->find(owner.name.text, Symbol::kHost);
+    const bool is_host = host != nullptr;
     if (symbol != nullptr && symbol->kind == Symbol::kConstant && !is_host) {
       refuse(owner.where, "'{}' is a constant, but only a word or variable has fields", owner.name.text);
     }
     const bool is_stored =
         symbol != nullptr && (symbol->kind == Symbol::kVariable || symbol->kind == Symbol::kWord);
-    // Only a record hides a host of the same name.
     if (!is_stored || (symbol->record == nullptr && is_host)) {
+      return nullptr;
+    }
+    if (is_host && !builder_.program.old.records_hide_hosts &&
+        builder_.words[host->id].find(node.name.text) != nullptr) {
+      if (std::ranges::count(symbol->record->fields, node.name.text, &Field::name) != 0) {
+        refuse(owner.where,
+               "'{0}.{1}' is both a word of the host '{0}' and a field of the record '{0}'; rename one",
+               owner.name.text, node.name.text);
+      }
       return nullptr;
     }
   }
@@ -79,7 +90,9 @@ void Lowering::assign_field(const Field& field, const Statement& statement) {
     result = out_.operation(statement.op, where, old, right_side(source));
   }
   const ExprId share = out_.keep(field_share(result, field, where), false);
-  if (whole == kNone || may_change) {  // The right side may have set the other fields.
+  // The right side may have set the other fields, and those of a word can change at any step.
+  if (whole == kNone || may_change ||
+      (place.symbol->kind == Symbol::kWord && !builder_.program.old.field_updates_load_once)) {
     whole = read(place, target.where);
   }
   const ExprId below = out_.operation(Op::kMod, where, whole, out_.constant(field.stride, where));

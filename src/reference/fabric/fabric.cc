@@ -260,6 +260,10 @@ bool Fabric::enabled(const State& state, Step step) const {
 Outcome Fabric::apply(State& state, Step step, Observer* observer) const {
   const auto [kind, actor, which, request] = step;
   rules::Move move{*this, program_, state, observer};
+  // A loss that is repaired shows to nobody, so it excuses nothing.
+  if (is_fault(kind) && kind != StepKind::kLosePacket && kind != StepKind::kLoseAcknowledgement) {
+    state.fault_fired = notes_faults_;
+  }
   // clang-format off
   switch (kind) {
     case StepKind::kThread: rules::run_thread(move, actor, which); break;

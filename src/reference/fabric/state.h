@@ -222,6 +222,7 @@ struct State {
   uint32_t loss = 0;  // What is left of each budget.
   uint32_t link_failures = 0;
   uint32_t nic_failures = 0;
+  bool fault_fired = false;           // Only where that can excuse an `abort`.
   std::vector<uint8_t> failed_paths;  // A PathHealth, by index in Program::paths.
   std::vector<StreamState> streams;
   std::vector<std::vector<EndId>>

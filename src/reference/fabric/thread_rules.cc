@@ -228,11 +228,13 @@ class ThreadRun {
   }
 
   void abort_run(const Instruction& at) {
-    if (std::ranges::any_of(state_.ends, &EndState::error)) {
+    const bool in_error = std::ranges::any_of(state_.ends, &EndState::error);
+    if (in_error && state_.fault_fired) {
       move_.outcome.kind = Outcome::kAborted;
       move_.reach(Points::kAborted);
     } else {
-      move_.violate(ViolationKind::kAbort, thread_.name + " aborts, though no queue pair is in error",
+      const char* though = in_error ? "no fault has fired" : "no queue pair is in error";
+      move_.violate(ViolationKind::kAbort, fmt::format("{} aborts, though {}", thread_.name, though),
                     at.where);
     }
   }

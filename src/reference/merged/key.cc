@@ -98,7 +98,7 @@ class KeyWriter {
       put_requests(end);
       put_items(end);
     }
-    put(state_.loss, state_.link_failures, state_.nic_failures);
+    put(state_.loss, state_.link_failures, state_.nic_failures, state_.fault_fired);
     put_all(state_.failed_paths);
     put_all(state_.keys);
     put_all(state_.receives);
