@@ -69,9 +69,12 @@ class PhaseFinder {
 
   void note_post(const Instruction& at) {
     const Post& post = at.post;
+    // Such a placement queue is sorted by value, and a turn would undo that.
+    const bool is_sorted =
+        std::ranges::any_of(at.pick.ids, [&](EndId end) { return program_.queue_pair_of(end).has_pieces(); });
     for (const EndId end : post.notice == kNone ? std::vector<EndId>() : at.pick.ids) {
       const Type& range = program_.exprs[post.notice].range;
-      keep_if(phases_.notices[end], weight_of(post.notice) == 1 && range.sequence == kNone &&
+      keep_if(phases_.notices[end], !is_sorted && weight_of(post.notice) == 1 && range.sequence == kNone &&
                                         range.low == 0 && range.high + 1 == phases_.modulus);
       join(phases_.notices[end], phases_.notices[at.pick.ids[0]]);
     }
@@ -79,6 +82,7 @@ class PhaseFinder {
       return;
     }
     const Flag remote = phases_.arrays[post.remote.array];
+    keep_if(remote, !is_sorted);
     for (const ExprId value : post.values) {
       keep_if(remote, post.verb == Verb::kFetchAdd || (is_inline(post.verb) && weight_of(value) == 1));
     }

@@ -47,6 +47,11 @@ def test_a_search_that_outgrows_its_memory_goes_on_with_the_same_answer(tmp_path
     assert memory_bytes <= LEAST_BYTES and disk_bytes > 50 << 20
 
 
+def test_the_tapes_of_all_threads_leave_room_for_the_states(tmp_path):
+    result, memory_bytes, _ = measured_check(HERE / "many-shapes.ring", scratch=tmp_path, workers=4)
+    assert result["verdict"] == "safe" and memory_bytes <= LEAST_BYTES
+
+
 def test_a_trace_gets_room_from_a_search_that_filled_the_memory(tmp_path):
     result, memory_bytes, _ = measured_check(HERE / "scrambled-states.ring", scratch=tmp_path, workers=3)
     assert result["verdict"] == "violation" and memory_bytes <= LEAST_BYTES

@@ -1,7 +1,8 @@
 // compare_variants FIRST COUNT [SOURCE]: compares the engines on the variants of those seeds, and counts the
 // variants that reach each rule for dead values. They are random ones, unless SOURCE is --leftovers, for only
 // those aimed at dead values; --pending, for those aimed at pulled steps; --loops, at deferred polls;
-// --tickets, at outrun values; --timed, for those with timers, datagrams, assumptions and atomic blocks;
+// --tickets, at outrun values; --rests, at quiet states and the edges of ranges; --timed, for those with
+// timers, datagrams, assumptions and atomic blocks;
 // --protocols, for mutants of the coupled night; or --litmus, for `expect` lines. With --pulled before
 // SOURCE, it compares only pulled steps with small ones, which is much quicker. compare_variants SEED
 // [SOURCE]: prints that variant. compare_variants FILE.ring [NAME=VALUE]...: compares them on a file.
@@ -17,6 +18,7 @@
 #include "random/event_loops.h"
 #include "random/generator.h"
 #include "random/mutants.h"
+#include "random/rests.h"
 #include "random/ticket_draws.h"
 #include "support/expectations.h"
 
@@ -46,6 +48,7 @@ Variant pending_file(uint64_t seed) { return {{{"random.ring", random_pending(se
 Variant loops_file(uint64_t seed) { return {{{"random.ring", random_event_loop(seed)}}, {}}; }
 Variant timed_file(uint64_t seed) { return {{{"random.ring", random_timed(seed)}}, {}}; }
 Variant tickets_file(uint64_t seed) { return {{{"random.ring", random_ticket_draws(seed)}}, {}}; }
+Variant rests_file(uint64_t seed) { return {{{"random.ring", random_rests(seed)}}, {}}; }
 Variant leftovers_file(uint64_t seed) { return {{{"random.ring", random_leftovers(seed)}}, {}}; }
 
 int print_variant(const Variant& variant) {
@@ -102,6 +105,7 @@ int main(int argc, char** argv) try {
                           : arguments.back() == "--leftovers" ? ringcheck::leftovers_file
                           : arguments.back() == "--pending"   ? ringcheck::pending_file
                           : arguments.back() == "--tickets"   ? ringcheck::tickets_file
+                          : arguments.back() == "--rests"     ? ringcheck::rests_file
                           : arguments.back() == "--loops"     ? ringcheck::loops_file
                           : arguments.back() == "--timed"     ? ringcheck::timed_file
                           : arguments.back() == "--litmus"    ? ringcheck::litmus_test

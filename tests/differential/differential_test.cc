@@ -5,6 +5,7 @@
 #include "differential/comparison.h"
 #include "language/frontend.h"
 #include "random/generator.h"
+#include "random/rests.h"
 
 namespace ringcheck {
 namespace {
@@ -56,6 +57,16 @@ TEST_P(RandomVariants, EnginesAgreeOnTimersDatagramsAndAssumptions) {
   constexpr int kSeeds = 12;
   for (int seed = GetParam() * kSeeds; seed < (GetParam() + 1) * kSeeds; ++seed) {
     const std::string text = random_timed(seed);
+    EXPECT_EQ(compare_engines(build_program(Variant{{{"random.ring", text}}, {}}), 5'000, false).disagreement,
+              "")
+        << text;
+  }
+}
+
+TEST_P(RandomVariants, EnginesAgreeOnQuietStates) {
+  constexpr int kSeeds = 15;
+  for (int seed = GetParam() * kSeeds; seed < (GetParam() + 1) * kSeeds; ++seed) {
+    const std::string text = random_rests(seed);
     EXPECT_EQ(compare_engines(build_program(Variant{{{"random.ring", text}}, {}}), 5'000, false).disagreement,
               "")
         << text;

@@ -21,7 +21,7 @@ using Words = std::vector<uint64_t>;
 // What can be reached: the kinds of violation, and then states of the threads, by their hashes.
 constexpr size_t kKindBits = 32;
 constexpr size_t kAnyViolation = kKindBits - 1;
-using Future = std::bitset<512>;
+using Future = std::bitset<1024>;
 
 // Deferred polls leave out some values of their counters, and of the variables that a count can make dead.
 std::set<uint32_t> changed_by_polls(const Plan& plan, uint32_t thread) {
@@ -70,23 +70,44 @@ std::set<uint32_t> can_be_outrun(const compiler::NativeModel& model, uint32_t th
   return variables;
 }
 
+// Those whose polls are deferred, unless an arm that clashes has a step.
+std::vector<uint32_t> deferring_actions(const compiler::NativeModel& model, compiler::DeferredPolls& polls,
+                                        const uint64_t* state) {
+  std::vector<uint32_t> found;
+  for (uint32_t index = 0; index < model.table.actions.size(); ++index) {
+    const compiler::Action& action = model.table.actions[index];
+    if (polls.has_arm(index) &&
+        model.layout.threads[action.actor].rests[model.layout.threads[action.actor].position.read(state)] ==
+            action.pc &&
+        polls.end_of(index, state, {}) != kNone) {
+      found.push_back(index);
+    }
+  }
+  return found;
+}
+
 class Futures {
  public:
   Futures(const compiler::NativeModel& model, uint64_t max_states)
-      : model_(model), max_states_(max_states), thread_bits_(model.state_words()) {
+      : model_(model),
+        max_states_(max_states),
+        thread_bits_(model.state_words()),
+        counter_bits_(thread_bits_) {
     for (uint32_t id = 0; id < model.layout.threads.size(); ++id) {
       const compiler::ThreadLayout& thread = model.layout.threads[id];
       thread.position.mark(thread_bits_, 0, 0);
-      std::set<uint32_t> unlabelled;
-      for (const uint32_t variable : changed_by_polls(model.plan, id)) {
-        unlabelled.insert(thread.scalar_of[variable]);
+      const auto has_any = [&](const std::set<uint32_t>& variables, uint32_t column) {
+        return std::ranges::any_of(variables,
+                                   [&](uint32_t each) { return thread.scalar_of[each] == column; });
+      };
+      for (const compiler::PollingArm& arm : compiler::PollingArm::all_of(model.plan, id)) {
+        polling_at_.emplace_back(id, &model.program.threads[id].code[arm.choose]);
       }
-      for (const uint32_t variable : can_be_outrun(model, id)) {
-        unlabelled.insert(thread.scalar_of[variable]);
-      }
+      const std::set<uint32_t> counters = changed_by_polls(model.plan, id);
+      const std::set<uint32_t> outrun = can_be_outrun(model, id);
       for (uint32_t column = 0; column < thread.scalars.size(); ++column) {
-        if (!unlabelled.contains(column)) {
-          thread.scalars[column].mark(thread_bits_, 0, 0);
+        if (!has_any(outrun, column)) {
+          thread.scalars[column].mark(has_any(counters, column) ? counter_bits_ : thread_bits_, 0, 0);
         }
       }
     }
@@ -99,7 +120,7 @@ class Futures {
     std::vector<std::vector<uint32_t>> parents;
     for (uint32_t index = 0; index < states_.size(); ++index) {
       Words record = states_[index];
-      Future& future = futures.emplace_back(label(record));
+      Future& future = futures.emplace_back(index < deferred_.size() ? deferred_[index] : label(record));
       record.push_back(0);
       expander.begin_levels(false);
       finish_batch(expander, expander.expand(record), [&](const Expansion& part) {
@@ -123,6 +144,37 @@ class Futures {
     parents.resize(states_.size());
     pass_back(parents, futures);
     return futures;
+  }
+
+  // From now on, a state that small steps have reached also counts as those that its deferred polls lead to,
+  // after any steps of the fabric that move no thread.
+  void take_deferred_polls() {
+    compiler::DeferredPolls polls(model_.pulls);
+    const std::unique_ptr<Expander> expander = model_.small_expander();
+    std::vector<std::vector<uint32_t>> parents(states_.size());
+    for (uint32_t index = 0; index < states_.size() && std::ranges::any_of(counter_bits_, std::identity());
+         ++index) {
+      Words record = states_[index];
+      deferred_.push_back(label(record));
+      record.push_back(0);
+      std::set<StepId> deferring;
+      for (const uint32_t each : deferring_actions(model_, polls, record.data())) {
+        const compiler::Action& action = model_.table.actions[each];
+        deferring.insert(step_id(action.kind, action.actor, action.choice));
+      }
+      finish_batch(*expander, expander->take_steps(record), [&](const Expansion& part) {
+        for (size_t at = 0; at < part.origins.size(); ++at) {
+          const auto words = part.records.subspan(at * record.size(), record.size() - 1);
+          const uint32_t child = indices_.at({words.begin(), words.end()});
+          const StepId step = part.origins[at].step;
+          if ((kind_of(step) != ActionKind::kThread || deferring.contains(step)) &&
+              masked(states_[child], thread_bits_) == masked(states_[index], thread_bits_)) {
+            parents[child].push_back(index);
+          }
+        }
+      });
+    }
+    pass_back(parents, deferred_);
   }
 
   // The small steps of a shortest run from one state to another, or else to one with that bit of its own.
@@ -150,8 +202,15 @@ class Futures {
   }
 
  private:
+  static ActionKind kind_of(StepId step) { return static_cast<ActionKind>((step >> 56U) - 1); }
+
+  static Words masked(Words state, const Words& bits) {
+    std::ranges::transform(state, bits, state.begin(), std::bit_and());
+    return state;
+  }
+
   std::string told(StepId step, const Words& from) const {
-    const auto kind = static_cast<ActionKind>((step >> 56U) - 1);
+    const ActionKind kind = kind_of(step);
     const uint32_t actor = step >> 32U & 0xFFFFFFU;
     const std::string choice =
         static_cast<uint32_t>(step) == 0 ? "" : fmt::format("/{}", static_cast<uint32_t>(step));
@@ -177,7 +236,7 @@ class Futures {
 
   // Pulled steps need not rest where a thread is in the middle of a loop, or of a `settle`, nor where a word
   // holds up its notice, nor where a thread waits because alike atomics have run out of order.
-  Future label(Words state) const {
+  Future label(const Words& state) const {
     for (uint32_t thread = 0; thread < model_.layout.threads.size(); ++thread) {
       const auto& rest = rest_of(thread, state);
       const auto is_alike = [&](EndId end) { return are_atomics_alike(model_.plan, end); };
@@ -189,8 +248,18 @@ class Futures {
         return {};
       }
     }
-    std::ranges::transform(state, thread_bits_, state.begin(), std::bit_and());
-    return Future().set(kKindBits + compiler::StateHash(state).rank % (Future().size() - kKindBits));
+    const auto bit_of = [](const Words& words) {
+      return kKindBits + compiler::StateHash(words).rank % (Future().size() - kKindBits);
+    };
+    const Words threads = masked(state, thread_bits_);
+    // A poll can be deferred past a whole arm, so its count is owed only at its `choose`.
+    if (!std::ranges::all_of(polling_at_,
+                             [&](const auto& at) { return rest_of(at.first, state).at == at.second; })) {
+      return Future().set(bit_of(threads));
+    }
+    Words with_counters = masked(state, counter_bits_);
+    std::ranges::transform(with_counters, threads, with_counters.begin(), std::bit_or());
+    return Future().set(bit_of(threads)).set(bit_of(with_counters));
   }
 
   static void pass_back(const std::vector<std::vector<uint32_t>>& parents, std::vector<Future>& futures) {
@@ -206,7 +275,11 @@ class Futures {
 
   const compiler::NativeModel& model_;
   uint64_t max_states_;
-  Words thread_bits_;
+  Words thread_bits_;  // Without those of the counters.
+  Words counter_bits_;
+  std::vector<std::pair<uint32_t, const Instruction*>>
+      polling_at_;                // The thread and `choose` of each polling arm.
+  std::vector<Future> deferred_;  // By state.
   std::vector<Words> states_;
   std::map<Words, uint32_t> indices_;
 };
@@ -226,15 +299,7 @@ PulledRules pulled_rules_reached(const Model& model) {
   for (std::deque<Words> queue = {first};
        !model.initial_violation() && !queue.empty() && seen.size() < kMostRecords; queue.pop_front()) {
     const Words& record = queue.front();
-    for (uint32_t index = 0; index < native.table.actions.size(); ++index) {
-      const compiler::Action& action = native.table.actions[index];
-      if (polls.has_arm(index) &&
-          native.layout.threads[action.actor]
-                  .rests[native.layout.threads[action.actor].position.read(record.data())] == action.pc &&
-          polls.end_of(index, record.data(), {}) != kNone) {
-        reached.deferred_polls = true;
-      }
-    }
+    reached.deferred_polls |= !deferring_actions(native, polls, record.data()).empty();
     reached.outrun_values |= outrun.blank(Words(record).data());
     finish_batch(*expander, expander->take_steps(record), [&](const Expansion& part) {
       for (auto at = part.records.begin(); at != part.records.end(); at += std::ssize(record)) {
@@ -254,16 +319,16 @@ bool compare_futures(const Model& model, uint64_t max_states) {
   const auto& native = dynamic_cast<const compiler::NativeModel&>(model);
   Futures futures(native, max_states);
   const std::optional<std::vector<Future>> small = futures.by(*model.small_expander());
-  const std::optional<std::vector<Future>> pulled = small ? futures.by(*model.expander()) : std::nullopt;
+  if (!small) {
+    return false;
+  }
+  futures.take_deferred_polls();
+  const std::optional<std::vector<Future>> pulled = futures.by(*model.expander());
   for (size_t index = pulled ? small->size() : 0; index-- > 0;) {
     Future differs = (*small)[index] ^ (*pulled)[index];
-    // A step that fails can hide what would have come after it. Only a `post_recv`, which pulls no accept to
-    // make room
-    // for itself, can so hide a hang.
+    // A step that fails can hide what would have come after it, but for a hang.
     if ((*small)[index][kAnyViolation] && (*pulled)[index][kAnyViolation]) {
-      const bool overflows =
-          !native.program.pools.empty() && (*pulled)[index][static_cast<size_t>(ViolationKind::kOverflow)];
-      differs &= Future().set(static_cast<size_t>(ViolationKind::kStuck), !overflows);
+      differs &= Future().set(static_cast<size_t>(ViolationKind::kStuck));
     }
     if (differs.any()) {
       size_t bit = 0;

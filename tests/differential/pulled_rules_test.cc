@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "compiler/compile.h"
 #include "differential/comparison.h"
 #include "language/frontend.h"
 #include "random/event_loops.h"
@@ -27,6 +28,23 @@ TEST(PulledRules, DeferredPollsAgreeWithSmallSteps) {
 
 TEST(PulledRules, OutrunValuesAgreeWithSmallSteps) {
   expect_agreement(random_ticket_draws, &PulledRules::outrun_values);
+}
+
+// After the `close`, the writer times out for free. Nothing else pulls its time-out, and a thread that can
+// always go on leaves no rests to judge.
+TEST(PulledRules, ALinkCanFailBeforeItsResponderCloses) {
+  const Program program = build_program(Variant{{{"a.ring", R"(
+      fabric { link_failures = 1; }
+      host a { } host b { mem x: bool; } qp q: a <-> b;
+      process writer on a { write(q, b.x, true); }
+      process closer on b { close(q); })"}},
+                                                {}});
+  const std::shared_ptr<const Model> model = compile(program);
+  const std::unique_ptr<Expander> expander = model->expander();
+  std::vector<uint64_t> record(model->initial_state().begin(), model->initial_state().end());
+  record.push_back(0);
+  finish_batch(*expander, expander->expand(record), [](const Expansion&) {});
+  EXPECT_NE(expander->coverage()[Points::kLinkFailure], 0);
 }
 
 }  // namespace

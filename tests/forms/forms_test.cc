@@ -174,6 +174,31 @@ TEST(Symmetry, TurnsPositionsThatWrap) {
   expect_proof(at_length("tests/forms/phases.ring", {{"fabric.cpu", "arm"}}), 0);
 }
 
+TEST(Symmetry, LeavesADeadLapBitBlank) {
+  expect_proof(of_any_length(R"(
+      host h { mem lap[2]: bool; } stream m: MESSAGES;
+      process p on h {
+        var n: 0..MESSAGES;
+        while (n < MESSAGES) { lap[n % 2] = n / 2 % 2; await (lap[n % 2] == n / 2 % 2); n += 1; deliver(m, n); }
+      })"),
+               0);
+}
+
+TEST(Symmetry, LeavesASortedQueueInOrder) {
+  expect_proof(of_any_length(R"(
+      host a { mem head: 0..MESSAGES; } host b { mem at: mod 3; } stream m: MESSAGES;
+      qp q: a <-> b { transport = srd; depth = 2; } qp back: b <-> a;
+      process p on a { for (n in 0..MESSAGES - 1) { await (n - head < 2); send(q, n % 3); poll(q); } }
+      service c on b {
+        var n: 0..MESSAGES;
+        loop {
+          if ((recv(q) - n) % 3 == 1) { cover("early"); }
+          at = n; n += 1; deliver(m, n); write(back, a.head, n); poll(back);
+        }
+      })"),
+               1);
+}
+
 TEST(Symmetry, LeavesAWordThatIsNamedAlone) {
   EXPECT_EQ(step_of_symmetry("tests/forms/late.ring", {{"BUG", "ONE_SLOT"}}), 4);
 }

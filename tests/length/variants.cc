@@ -102,6 +102,7 @@ $1
          {"fetch_add(link, rx.tail, 1, sink);", by_tail},
          {"compare_swap(link, rx.tail, sent, sent + 1, old);", "await (tail != taken);"},
          {"send(link, sent + 1, id = sent);", "seen = recv(link);"},
+         {"send(link, sent + 1);", "var got: 1..MESSAGES = recv(link); coin = any(0, 1); seen = got;"},
          {"write(link, rx.tail, sent, imm = sent % M);", "seen += (recv(link) - seen) % M;"},
          {"write(link, rx.wrapped, sent + 1);",
           "await (wrapped != taken % M); seen = taken + (wrapped - taken) % M;"}});
@@ -135,7 +136,9 @@ $1
     const std::string pattern = dice_.one_of<std::string>(
         {" assert(MESSAGES != $2);", " assert(C != 5 && C + MESSAGES != 2 * $2);",
          " if (MESSAGES > 1) { var tight: 0..MESSAGES - $2 + 1 = $1; }", " mark = $2;",
-         " assert(($1 & 3) != 3 || $1 % 3 != $2 - 1);", " assert($1 / 7 % 3 != 2);"});
+         " assert(($1 & 3) != 3 || $1 % 3 != $2 - 1);", " assert($1 / 7 % 3 != 2);",
+         " if ($1 > 0) { var few: 1..$2 = min(MESSAGES, $2); coin = any(0, 1); turn = few; }",
+         " if (MESSAGES - $1 >= 2) { turn = any(2, min(2 + $2, MESSAGES - $1)); }"});
     return fill(pattern, {count, number(1, 3)});
   }
 

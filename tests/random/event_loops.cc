@@ -33,7 +33,8 @@ class EventLoop {
 
   std::string post() {
     return fill(dice_.one_of({"write($1, b.x, $2$3);", "write($1, b.x, $2$3);", "read($1, b.x, a.t$3);",
-                              "write($1, b.x, $2, signaled = false); write($1, b.x, 2$3);", "flush($1$3);"}),
+                              "write($1, b.x, $2, signaled = false); write($1, b.x, 2$3);", "flush($1$3);",
+                              "write($1, b.x, $2); write($1, b.x, 2, signaled = false);"}),
                 {rail(), dice_.one_of({"1", "1", "sent", "sent", "acked"}),
                  dice_.one_of({"", "", ", id = sent % 2", ", id = 1", ", signaled = sent != 1"})});
   }
@@ -56,10 +57,11 @@ class EventLoop {
                            "$1 += 1; assert($1 != 3 || u != 1, \"no\");"}),
              {counter});
     return fill(
-        "when ($1has_completion($2)) { var id: 0..1; if (poll($2, id) == OK) { $3 } else { $4 } }",
+        "when ($1has_completion($2)$5) { var id: 0..1; if (poll($2, id) == OK) { $3 } else { $4 } }",
         {dice_.one_of({"", "", "", "", "", "acked < sent && ", "acked < 2 && ", "u != 1 && "}), end, on_ok,
          dice_.one_of({"abort;", "break;", "v = acked;", "v = id + 1;", "rail = 1; sent = min(acked, N);",
-                       "rail = 1; sent = min(acked, N);", "if (acked == 1) { await (a.go == 2); }"})});
+                       "rail = 1; sent = min(acked, N);", "if (acked == 1) { await (a.go == 2); }"}),
+         dice_.maybe(20, fill(" && $1 < $2", {counter, dice_.one_of({"1", "2", "sent"})}))});
   }
 
   std::string other_arm() {

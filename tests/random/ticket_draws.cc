@@ -1,6 +1,8 @@
 // A thread draws tickets and compares them with an old value, while another moves the counter.
 #include "random/ticket_draws.h"
 
+#include <boost/algorithm/string/replace.hpp>
+
 #include "random/dice.h"
 
 namespace ringcheck {
@@ -14,6 +16,19 @@ class TicketDraws {
   explicit TicketDraws(Dice& dice) : dice_(dice), old_(dice.one_of({"a.copy", "limit"})) {}
 
   std::string text() {
+    std::string text = small_tickets();
+    // The counter passes the top of 64 bits, and the tickets are compared as they are.
+    if (dice_.chance(10)) {
+      boost::replace_first(text, "ticket: 0..7", "ticket: -TOP - 1..TOP = 0");
+      boost::replace_first(text, "spare: 0..7", "spare: -TOP - 1..TOP");
+      boost::replace_first(text, "mine: 0..7", "mine: -TOP - 1..TOP");
+      boost::replace_first(text, "mem next: ", "mem next: -TOP - 1..TOP = TOP - 1; mem unused: ");
+    }
+    return "const TOP = 0x7fffffffffffffff;\n" + text;
+  }
+
+ private:
+  std::string small_tickets() {
     return fill(
         "fabric { $1 cpu = $2; }\n"
         "host a { mem ticket: 0..7; mem copy: 0..7; mem spare: 0..7; }\n"
@@ -25,7 +40,6 @@ class TicketDraws {
          dice_.one_of({"0", "0", "0", "1"}), drawer(), others()});
   }
 
- private:
   std::string refresh() {
     return fill("read(p, b.head, a.copy); if (poll(p) != OK) { break; } $1",
                 {old_ == "limit" ? "limit = a.copy;" : ""});

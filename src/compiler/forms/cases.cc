@@ -69,7 +69,9 @@ void Cases::turn(uint32_t sequence, int64_t turns, uint64_t* state) {
         phase.add((phase.value + amount + modulus) % modulus - phase.value, state);
       }
     }
-    stepper_.forget(state);  // The dead ones have turned too.
+  }
+  if (turns * rotation.step() % gaps_[sequence].thresholds.period != 0) {
+    stepper_.forget(state);  // Dead phases and dead lap bits have turned too.
   }
 }
 

@@ -33,7 +33,7 @@ Backlog::Backlog(const PullTable& table)
 
 void Backlog::forget_shapes() {
   shapes = {};
-  touches_.clear();
+  touches_ = std::vector<Touch>();
   std::ranges::fill(shape_of_, &kIdleShape);
 }
 

@@ -5,11 +5,18 @@
 // each.
 #pragma once
 
+#include "compiler/code/codegen.h"
 #include "compiler/pull/pull_table.h"
 
 namespace ringcheck::compiler {
 
 Follows when_it_follows(const Plan& plan, uint32_t thread, Pc pc);
+
+// A notice that took a receive first would have made room, so such a step neither follows nor hides the
+// events.
+inline bool overflows_its_pool(const Instruction& at, int64_t status) {
+  return at.code == Code::kPostRecv && status == status_of(ViolationKind::kOverflow);
+}
 
 // See PullTable::OfThread::can_wait.
 bool can_be_put_off(const Plan& plan, uint32_t thread, Pc pc);

@@ -1,6 +1,7 @@
 // What each step pulls, and how it is then taken.
 #include <algorithm>
 
+#include "compiler/pull/following.h"
 #include "compiler/pull/puller.h"
 
 namespace ringcheck::compiler {
@@ -263,6 +264,9 @@ void Puller::pull_for_action(const Move& move, bool has_events, State state) {
 void Puller::pull_for_step(const Move& move, const Try& first, State state) {
   const Instruction& at = *move.thread->steps[first.pc].at;
   const bool is_ready = is_test(at.code) ? first.holds : is_enabled(first.status);
+  if (overflows_its_pool(at, first.status)) {
+    return offer(kNone, state);
+  }
 
   const auto pull = [&](uint32_t operand) {
     const Pull how = list_for(move.thread->id, first.pc, operand, is_ready, state);

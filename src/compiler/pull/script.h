@@ -89,8 +89,9 @@ class Script {
   void append(const Operation& operation);
 
   size_t bytes() const {
-    return numbers_.size() * sizeof(uint32_t) + forks_.size() * sizeof(Fork) +
-           3 * operations_.size() * sizeof(Operation);
+    return numbers_.capacity() * sizeof(uint32_t) + forks_.capacity() * sizeof(Fork) +
+           operations_.capacity() * sizeof(Operation) +
+           known_.bucket_count() * (sizeof(decltype(known_)::value_type) + 1);
   }
 
  private:

@@ -57,6 +57,10 @@ const Shape& Shapes::add(const Key& key, std::unique_ptr<Shape> shape) {
   for (const WordUse& use : shape->uses) {
     events[use.event].may_vary = true;
   }
+  bytes_of_shapes_ += sizeof(Shape) + shape->uses.capacity() * sizeof(WordUse);
+  for (const auto* ids : {&shape->updates, &shape->receivers, &shape->device_writes, &shape->device_reads}) {
+    bytes_of_shapes_ += ids->capacity() * sizeof(EventId);
+  }
   shapes_.push_back(std::move(shape));
   index_.add(key);
   return *shapes_.back();

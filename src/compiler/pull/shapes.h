@@ -70,7 +70,7 @@ class Shapes {
   Event& add(EventId id, ActionKind kind, uint32_t actor);
 
   size_t bytes() const {
-    return events.size() * sizeof(Event) + shapes_.size() * sizeof(Shape) + index_.bytes();
+    return events.capacity() * sizeof(Event) + stages.capacity() + bytes_of_shapes_ + index_.bytes();
   }
 
   std::vector<Event> events;
@@ -80,6 +80,7 @@ class Shapes {
   const Shape& add(const Key& key, std::unique_ptr<Shape> shape);
 
   std::vector<std::unique_ptr<Shape>> shapes_;
+  size_t bytes_of_shapes_ = 0;
   KeyIndex index_;
 };
 

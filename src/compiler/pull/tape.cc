@@ -1,16 +1,30 @@
 #include "compiler/pull/tape.h"
 
+#include <atomic>
+
+#include "base/memory_limit.h"
 #include "compiler/pull/deferred_polls.h"
 
 namespace ringcheck::compiler {
 namespace {
 
 constexpr uint32_t kMostOperationsOfAPull = 1 << 12;
-constexpr size_t kMostBytes = 24 << 20;     // Past this, all that was recorded is forgotten, and all shapes.
-constexpr uint32_t kPullsOfAnAudit = 1021;  // One in so many is called even if it could be played.
-constexpr uint32_t kMostEventsOfAState = 4096;                // Each can take a few frames of the stack.
+constexpr size_t kMostBytes = 64 << 20;
+constexpr size_t kShareOfAllTapes = 8;          // Together they keep at most this part of a limit on memory.
+constexpr uint32_t kPullsOfAnAudit = 1021;      // One in so many is called even if it could be played.
+constexpr uint32_t kMostEventsOfAState = 4096;  // Each can take a few frames of the stack.
 constexpr size_t kMostThreadSteps = 64 + kMostDeferredPolls;  // On a path.
 constexpr uint64_t kOpenWork = 64;                            // And 2 for each event.
+
+std::atomic<size_t> tapes_in_use = 0;
+
+// A tape cannot go to disk, and a search that is short of memory can empty no other thread's.
+size_t most_bytes_of_a_tape() {
+  const uint64_t limit = memory_limit_bytes();
+  return limit == 0
+             ? kMostBytes
+             : std::min(kMostBytes, limit / kShareOfAllTapes / tapes_in_use.load(std::memory_order_relaxed));
+}
 
 }  // namespace
 
@@ -27,13 +41,22 @@ Tape::Tape(const PullTable& table, Stepper& stepper, Backlog& backlog, bool keep
       states_(words_),
       notes_(1),
       shapes_seen_(table.parts()),
-      users_seen_(table.array_of.size()) {}
+      users_seen_(table.array_of.size()) {
+  ++tapes_in_use;
+}
+
+Tape::~Tape() { --tapes_in_use; }
+
+size_t Tape::bytes() const {
+  return script_.bytes() + users_.bytes() + backlog_.bytes() + traits_seen_.capacity() * sizeof(uint64_t);
+}
 
 void Tape::begin() {
-  if (script_.bytes() + users_.bytes() + backlog_.shapes.bytes() > kMostBytes) [[unlikely]] {
+  if (bytes() > most_bytes_of_a_tape()) [[unlikely]] {
     backlog_.forget_shapes();
     script_ = {};
     users_ = {};
+    traits_seen_ = std::vector<uint64_t>();
   }
   steps.truncate(0);
   rests.truncate(0);

@@ -45,10 +45,14 @@ class Tape {
 
   // One that keeps paths records nothing.
   Tape(const PullTable& table, Stepper& stepper, Backlog& backlog, bool keeps_paths);
+  ~Tape();
+  Tape(const Tape&) = delete;
+  Tape& operator=(const Tape&) = delete;
 
   // These are for use between pulls.
 
-  void begin();  // With nothing pulled.
+  // With nothing pulled. If the tape has passed its share of memory, it forgets all its branches and shapes.
+  void begin();
   void list(List list, Listed listed) {
     appended_.push_back(list);
     lists[list].push_back(listed);
@@ -161,6 +165,7 @@ class Tape {
   uint64_t* add_run(Runs& runs, int64_t status, uint32_t offset);
 
   // tape.cc
+  size_t bytes() const;
   Progress progress() const {
     return {stepper_.work(), steps.size(), rests.size(), starts.size(), appended_.size()};
   }

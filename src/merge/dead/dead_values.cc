@@ -81,6 +81,29 @@ std::vector<bool> only_loaded_among(const Program& program, std::vector<bool> ar
   return arrays;
 }
 
+// The values that the code behind every such step on the end is made for. A posted operand's range can be
+// wider, so a rule must not take a stand-in from that alone.
+Type accepted_by_all(const Program& program, Code code, uint32_t Instruction::* result, EndId end) {
+  Type accepted = language::kEverything;
+  for (const Thread& thread : program.threads) {
+    for (const Instruction& at : thread.code) {
+      if (at.code == code && at.*result != kNone && std::ranges::count(at.pick.ids, end) != 0) {
+        accepted = language::clamp(accepted, thread.variables[at.*result].type);
+      }
+    }
+  }
+  return accepted;
+}
+
+// A dead id becomes the lowest that the end posts.
+bool can_blank_ids(const Plan& plan, EndId end) {
+  const int64_t least = accepted_by_all(plan.program, Code::kPoll, &Instruction::id_variable, end).low;
+  return plan.usage.ends[end].ids_read &&
+         std::ranges::all_of(plan.usage.ends[end].posts, [&](const Post* post) {
+           return plan.program.exprs[post->id].range.low >= least;
+         });
+}
+
 // For each thread, the words that only it loads, at fixed indexes, and the ends on which only it receives.
 std::vector<std::vector<ValueSource>> find_value_sources(const Plan& plan, std::vector<bool> arrays) {
   const Program& program = plan.program;
@@ -114,7 +137,8 @@ std::vector<std::vector<ValueSource>> find_value_sources(const Plan& plan, std::
       }
     }
     if (values && has_few_values(*values) && !phases.notices[peer_of(end)] && threads.size() == 1) {
-      sources[*threads.begin()].push_back({.end = end, .values = *values});
+      const Type accepted = accepted_by_all(program, Code::kRecv, &Instruction::variable, end);
+      sources[*threads.begin()].push_back({.end = end, .values = language::clamp(*values, accepted)});
     }
   }
   return sources;
@@ -141,7 +165,7 @@ DeadRules rules_of(const Plan& plan, const std::vector<Prospects>& threads, EndI
                   .peer_error = late_for_good && !queue_pair.is_ud() && plan.can_fail[peer_of(end)] &&
                                 (pool == kNone || !program.pools[pool].is_private())};
   for (const Ending ending : {Ending::kOk, Ending::kRefused, Ending::kError}) {
-    if (usage.ids_read && std::ranges::none_of(threads, [&](const Prospects& each) {
+    if (can_blank_ids(plan, end) && std::ranges::none_of(threads, [&](const Prospects& each) {
           return each.used_ids.contains({end, ending});
         })) {
       rules.ids.insert(ending);
