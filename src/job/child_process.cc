@@ -8,6 +8,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <csignal>
 #include <cstring>
 #include <deque>
@@ -34,6 +35,8 @@ constexpr int kTries = 3;                   // Something else may have killed it
 constexpr auto kRetryGap = std::chrono::milliseconds(100);
 constexpr auto kGiveWayTime = std::chrono::seconds(1);  // Searches mostly make room sooner.
 constexpr auto kPatience = std::chrono::seconds(5);
+// A child that uses no processor time for so many polls, a minute or more, has been stopped from outside.
+constexpr int kStillPolls = 30'000;
 constexpr auto kPatienceInACrowd = std::chrono::minutes(30);
 
 // A file in memory, which needs no reader while it is written.
@@ -103,6 +106,19 @@ class Child {
     return pid_ != 0 || !spawned_;
   }
   bool succeeded() const { return status_ == 0; }
+  bool crashed() const {
+    constexpr std::array kOwnFaults = {SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGABRT, SIGTRAP};
+    return spawn_error_ == 0 && (WIFEXITED(status_) || std::ranges::count(kOwnFaults, WTERMSIG(status_)) > 0);
+  }
+  // Call it after each poll in which the child was free to run.
+  void kill_if_still() {
+    clockid_t clock = 0;
+    timespec used{};
+    if (pid_ == 0 || clock_getcpuclockid(pid_, &clock) != 0 || clock_gettime(clock, &used) != 0) return;
+    const int64_t used_ns = used.tv_sec * 1'000'000'000 + used.tv_nsec;
+    still_polls_ = std::exchange(used_ns_, used_ns) == used_ns ? still_polls_ + 1 : 0;
+    if (still_polls_ > kStillPolls) signal(SIGKILL);
+  }
   std::string fate() const {
     if (spawn_error_ != 0) return fmt::format("could not start: {}", std::strerror(spawn_error_));
     if (WIFSIGNALED(status_)) return fmt::format("died of signal {}", WTERMSIG(status_));
@@ -133,6 +149,8 @@ class Child {
   pid_t pid_ = 0;
   int spawn_error_ = 0;
   int status_ = -1;
+  int64_t used_ns_ = 0;
+  int still_polls_ = 0;
 };
 
 // A child's place among those of this process.
@@ -183,7 +201,7 @@ void watch(Child& child, std::string_view what, const ChildControl& control) {
     const Sibling::Others others = sibling.meet({!claims.empty(), stopped_at.has_value()});
     if (!stopped_at || (control.crowded && (others.have_memory || control.crowded()))) crowded_at = now;
     if (stopped_at && now > *stopped_at + kPatienceInACrowd)
-      throw ChildFailed(fmt::format("{} waited too long for other jobs to leave it memory", what));
+      throw ChildKilled(fmt::format("{} waited too long for other jobs to leave it memory", what));
     if ((!control.alone && bytes > memory_limit_bytes() / 2) || now > crowded_at + kPatience) {
       throw ChildTooLarge(
           fmt::format("{} needs more than the {} MiB of memory that it may use", what, bytes >> 20));
@@ -197,6 +215,7 @@ void watch(Child& child, std::string_view what, const ChildControl& control) {
       child.spawn();
       if (std::exchange(stopped_at, {})) child.signal(SIGCONT);
       std::this_thread::sleep_for(kPollTime);
+      child.kill_if_still();
     } else if (!claims.emplace_back(kClaimBytes, 2)) {
       claims.pop_back();
       child.signal(SIGSTOP);
@@ -210,6 +229,7 @@ void watch(Child& child, std::string_view what, const ChildControl& control) {
 
 std::string call_child(std::string_view what, std::string_view request, const ChildControl& control) {
   std::string fate = "could not be given its input";
+  bool crashed = false;
   for (int tries = 0; tries < kTries; ++tries) {
     std::this_thread::sleep_for(tries * kRetryGap);
     const Buffer input;
@@ -219,8 +239,11 @@ std::string call_child(std::string_view what, std::string_view request, const Ch
     watch(child, what, control);
     if (child.succeeded()) return read_whole(output.file);
     fate = child.fate();
+    crashed = child.crashed();
   }
-  throw ChildFailed(fmt::format("{} failed {} times: its process {}", what, kTries, fate));
+  const std::string why = fmt::format("{} failed {} times: its process {}", what, kTries, fate);
+  if (crashed) throw ChildFailed(why);
+  throw ChildKilled(why);
 }
 
 void serve_as_child(const std::function<std::string(std::string_view)>& reply_to) {

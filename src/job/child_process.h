@@ -21,6 +21,12 @@ class ChildFailed : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// The machine did not start it, killed it or kept it from running. No request can cause that.
+class ChildKilled : public ChildFailed {
+ public:
+  using ChildFailed::ChildFailed;
+};
+
 // Only a larger memory limit would help.
 class ChildTooLarge : public ChildFailed {
  public:

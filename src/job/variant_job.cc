@@ -70,7 +70,11 @@ std::string reply_to(const ReplayRequest& request) {
 }
 
 std::string reply_to(const ProfileRequest& request) {
-  return json_line(profile_json(profile_states(build_program(request.variant))));
+  try {
+    return json_line(profile_json(profile_states(build_program(request.variant))));
+  } catch (const InputError&) {
+    return json_line(nullptr);  // A step has passed a limit of the language.
+  }
 }
 
 std::string reply_to(const SampleRequest& request) {
@@ -160,10 +164,9 @@ void explain_limit(Result& result, const Variant& variant, const ChildControl& c
   try {
     nlohmann::json json = nlohmann::json::parse(result.json);
     if (json.at("verdict") != "incomplete" || json.contains("length") || !is_limit(json.at("reason"))) return;
-    json["profile"] = profile_job(variant, control);
-    result.json = json_line(json);
-  } catch (const std::exception&) {
-    return;  // The result stands without it.
+    if (!(json["profile"] = profile_job(variant, control)).is_null()) result.json = json_line(json);
+  } catch (const ChildTooLarge&) {
+    if (!control.alone) throw;
   }
 }
 

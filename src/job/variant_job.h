@@ -28,7 +28,8 @@ Result unreplayed_result(const Program& program, SearchOutcome outcome, double s
 
 // The value of a result's `profile`. Takes seconds, and throws as call_child() does.
 nlohmann::json profile_job(const Variant& variant, const ChildControl& control);
-// Adds that to a result which is incomplete at a limit of the search. If it fails, the result stays as it is.
+// Adds that to a result which is incomplete at a limit of the search. Throws as call_child() does, except
+// that a machine which is too small for it even with no search beside it leaves the result as it is.
 void explain_limit(Result& result, const Variant& variant, const ChildControl& control);
 
 // As sample_points(), for a variant whose length is `any`. Throws as call_child() does.

@@ -23,7 +23,7 @@ using Connection = beast::basic_stream<AnyProtocol>;
 
 constexpr std::chrono::milliseconds kConnectTimeout{2000};
 constexpr std::chrono::seconds kBodyTimeout{30};
-constexpr uint64_t kMaxReplyBytes = uint64_t{256} << 20;
+constexpr uint64_t kMaxReplyBytes = uint64_t{1} << 30;  // A trace may have half of that.
 
 awaitable<void> connect_to_server(Connection& connection, const HttpRequest& request) {
   std::vector<AnyProtocol::endpoint> endpoints;

@@ -14,7 +14,6 @@
 #include "reference/trace/narration.h"
 #include "report/caveats.h"
 #include "report/grounds.h"
-#include "search/outcome.h"
 
 namespace ringcheck {
 namespace {
@@ -81,7 +80,7 @@ void add_grounds(json& result, const Program& program, std::vector<bool> reached
 
 // Replays the trace.
 json violation_json(const Program& program, const Trace& trace, bool minimal) {
-  const Narration narration = narrate(program, trace);
+  const Narration narration = summarize(program, trace);
   const Location where = narration.violation.where;
   return {{"kind", name_of(narration.violation.kind)},
           {"depth", trace.depth()},
@@ -92,28 +91,36 @@ json violation_json(const Program& program, const Trace& trace, bool minimal) {
           {"summary", narration.summary}};
 }
 
-// Returns the trace file, or nothing if the path does not replay.
-std::string add_violation(json& result, const Program& program, const FoundViolation& found) {
+json unreplayed_json(const FoundViolation& found) {
+  json path = json::array();  // As strings: many readers of JSON lose bits of a 64-bit number.
+  for (const StepId step : found.path) path.push_back(fmt::format("{:x}", step));
+  return {{"kind", name_of(found.kind)}, {"depth", found.depth}, {"path", path}};
+}
+
+// Returns all of the result but its JSON.
+Result add_violation(json& result, const Program& program, const FoundViolation& found) {
+  std::string obstacle = fmt::format("is larger than {} MiB", kMaxTraceBytes >> 20);
+  bool rejected = false;
   try {
     const SpeltPath spelt = spell_out(program, found.path, found.kind);
     const Trace trace = make_trace(*merged_semantics(program), spelt.steps, found.kind, &spelt.lengths);
     if (trace.depth() != found.depth) {
       throw ReplayError(fmt::format("its path has {} steps", trace.depth()));
     }
-    result["violation"] = violation_json(program, trace, found.minimal);
-    return write_trace(trace);
+    if (std::string file = write_trace(trace); file.size() <= kMaxTraceBytes) {
+      result["violation"] = violation_json(program, trace, found.minimal);
+      return {.trace = std::move(file)};
+    }
   } catch (const ReplayError& error) {
-    result["verdict"] = "incomplete";
-    result["reason"] = fmt::format(
-        "the search found a violation ({}) at depth {}, but its trace does not replay on the reference "
-        "checker, "
-        "which is a bug in ringcheck: {}",
-        name_of(found.kind), found.depth, error.what());
-    json path = json::array();  // As strings: many readers of JSON lose bits of a 64-bit number.
-    for (const StepId step : found.path) path.push_back(fmt::format("{:x}", step));
-    result["unreplayed"] = {{"kind", name_of(found.kind)}, {"depth", found.depth}, {"path", path}};
-    return {};
+    obstacle = fmt::format("does not replay on the reference checker, which is a bug in ringcheck: {}",
+                           error.what());
+    rejected = true;
   }
+  result["verdict"] = "incomplete";
+  result["reason"] = fmt::format("the search found a violation ({}) at depth {}, but its trace {}",
+                                 name_of(found.kind), found.depth, obstacle);
+  result["unreplayed"] = unreplayed_json(found);
+  return {.rejected = rejected};
 }
 
 Result finished(const json& result, std::string trace) { return {json_line(result), std::move(trace)}; }
@@ -154,9 +161,10 @@ Result make_result(const Program& program, const SearchOutcome& outcome, double 
            "a verdict fits its violation");
     result["verdict"] = outcome.violation ? "violation" : "safe";
   }
-  std::string trace = outcome.violation ? add_violation(result, program, *outcome.violation) : "";
+  Result made = outcome.violation ? add_violation(result, program, *outcome.violation) : Result{};
   add_grounds(result, program, {outcome.coverage.begin(), outcome.coverage.end()}, outcome.unknown_points);
-  return finished(result, std::move(trace));
+  made.json = json_line(result);
+  return made;
 }
 
 Result make_result(const Program& program, const ReferenceResult& found, const std::string& engine,
@@ -208,6 +216,7 @@ Result make_result(const Variant& variant, const Stopped& stopped) {
                  {"collision_probability", stopped.collision_probability},
                  {"fingerprint_bits", stopped.fingerprint_bits},
                  {"level_samples", stopped.level_samples}});
+  if (stopped.unreplayed) result["unreplayed"] = unreplayed_json(*stopped.unreplayed);
   try {
     const Program program = build_program(variant);
     add_grounds(result, program, {});

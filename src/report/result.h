@@ -6,28 +6,30 @@
 
 #include <cstdint>
 #include <nlohmann/json_fwd.hpp>
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
 
 #include "language/program.h"
+#include "search/outcome.h"
 
 namespace ringcheck {
 
-struct SearchOutcome;    // search/outcome.h
 struct ReferenceResult;  // reference/checker/checker.h
 struct Trace;            // reference/trace/trace.h
 
 inline constexpr int kResultFormatVersion = 1;
 
 struct Result {
-  std::string json;   // One line.
-  std::string trace;  // The trace file; empty if there is none.
+  std::string json;       // One line.
+  std::string trace;      // The trace file; empty if there is none.
+  bool rejected = false;  // The reference checker did not accept the violation's path.
 };
 
-// Takes `workers` and `recoveries` from the outcome. A violation whose path does not replay gives
-// `incomplete`, with the path under the key `unreplayed`. Takes milliseconds, or up to seconds for a trace of
-// `stuck`.
+// Takes `workers` and `recoveries` from the outcome. A violation whose path does not replay, or whose trace
+// passes kMaxTraceBytes, gives `incomplete`, with the path under the key `unreplayed`. Takes milliseconds, or
+// up to seconds for a trace of `stuck`.
 Result make_result(const Program& program, const SearchOutcome& outcome, double seconds);
 
 // `engine` names the steps: "reference" or "reference-literal". The trace is the first of `found`.
@@ -48,6 +50,7 @@ struct Stopped {
   double collision_probability = 0;  // Among `states`.
   double fingerprint_bits = 0;
   std::vector<std::pair<uint32_t, uint64_t>> level_samples;  // Depth and width, by ascending depth.
+  std::optional<FoundViolation> unreplayed;
 };
 
 // An `incomplete` result with all the keys, for a job that was cancelled or given up. The variant need not

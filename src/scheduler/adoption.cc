@@ -2,8 +2,12 @@
 
 #include <algorithm>
 
+#include "scheduler/candidates.h"
+
 namespace ringcheck::fleet {
 namespace {
+
+constexpr uint32_t kDeathsToLeaveLogs = 3;  // Loading them may be what kills it.
 
 std::optional<TaskReport> newest_task(const JobEntry& job) {
   const TaskReport* newest = nullptr;
@@ -21,7 +25,7 @@ bool gathered(const State& state, const JobEntry& job, const std::optional<TaskR
     return !newest || (entry.second.running && entry.second.running->term == newest->term);
   });
   return here >= (newest ? newest->group_size : job.note.group_size) ||
-         (state.present == state.workers.size() && state.now_ms - state.registered_ms > kBeatMs) ||
+         (state.missing() == 0 && state.now_ms - state.registered_ms > kBeatMs) ||
          (state.now_ms - job.gathering_ms > state.options.gather_ms && !state.regrouping());
 }
 
@@ -34,13 +38,13 @@ bool adopt(State& state, JobEntry& job) {
   job.inherited = false;
   if (!newest) return true;
 
-  job.note.large |= !newest->trial;
   job.note.recoveries = std::max(job.note.recoveries, newest->recoveries);
   job.note.elapsed_ms = std::max(job.note.elapsed_ms, newest->elapsed_ms);
   job.note.served_ms = std::max(job.note.served_ms, newest->elapsed_ms);
   job.leader = newest->member;
   job.progress = newest->status;
-  job.too_large_ms.reset();
+  job.describing = newest->describes;
+  job.note.large = !job.describing && (job.note.large || !newest->trial);
   for (const auto& [name, holder] : std::map(job.holders)) {
     WorkerEntry& worker = *holder.worker;
     if (!holder.running) continue;
@@ -61,7 +65,8 @@ void call_in_holders(State& state, JobEntry& job) {
     return;
   for (const auto& [name, holder] : std::map(job.holders)) {
     WorkerEntry& worker = *holder.worker;
-    if (worker.link != 0 && !state.quiet(worker) && !state.excludes(job, worker)) {
+    if (worker.link != 0 && !state.quiet(worker) && !state.excludes(job, worker) &&
+        deaths_under(state, job, worker) <= kDeathsToLeaveLogs) {
       state.add_member(job, worker).leaving = true;
     }
   }

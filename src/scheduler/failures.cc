@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "scheduler/candidates.h"
 #include "scheduler/repair.h"
 
 namespace ringcheck::fleet {
@@ -11,19 +12,12 @@ namespace {
 
 constexpr uint32_t kStrikesToRest = 3;
 constexpr int64_t kRestMs = 60'000;
-constexpr int64_t kAwaitedMs = 600'000;  // How long a job waits for a worker that is sick or away.
+constexpr int64_t kFaultyMs = 5000;
 
-bool is_expected(const State& state, const WorkerEntry& worker) {
-  return !worker.draining && state.now_ms - worker.served_ms < kAwaitedMs;
-}
-
-// A worker from the saved roster may be of any size.
+// A worker from an old roster may be of any size.
 bool may_suit(const JobEntry& job, const WorkerEntry& worker) {
   return worker.memory_limit_bytes == 0 || worker.memory_limit_bytes >= job.failures.least_memory_bytes;
 }
-
-// A worker that is only a little larger is not worth a try.
-uint64_t next_size_bytes(const WorkerEntry& worker) { return worker.memory_limit_bytes / 8 * 9; }
 
 void charge(State& state, JobEntry& job, const WorkerEntry& worker, std::string why) {
   ++job.note.crashes;
@@ -31,16 +25,6 @@ void charge(State& state, JobEntry& job, const WorkerEntry& worker, std::string 
   job.failures.why = std::move(why);
   job.failures.result = {};
   state.unsaved.insert({Record::kNote, job.id()});
-}
-
-// What is left to do is one replay, which needs no group.
-void keep_outcome(State& state, JobEntry& job, const SearchOutcome& found) {
-  job.finding = fmt::format("a violation ({}) had been found at depth {}", name_of(found.violation->kind),
-                            found.violation->depth);
-  job.progress = {.closed_levels = found.depth + 1, .states = found.states};
-  job.found = found;
-  job.note.large = false;
-  state.remove_members(job);
 }
 
 // Nothing that the group made is kept. The members whose own checks failed share the blame with the leader.
@@ -53,33 +37,44 @@ void start_afresh(State& state, JobEntry& job, WorkerEntry& leader) {
   lose_member(state, job, leader, job.failures.why);
   state.remove_members(job);
   state.forget_holders(job);
-  job.found.reset();
+  state.note_outcome(job, std::nullopt);
+  job.note.finding.clear();
   job.progress = {};
 }
 
 }  // namespace
 
-void take_failure(State& state, WorkerEntry& worker, Failed failed) {
-  JobEntry* job = state.find(failed.job);
-  if (job != nullptr && worker.recruit.member == failed.member) state.add_member(*job, worker);
-  if (job == nullptr || job->member_on(worker) == nullptr || job->member_on(worker)->id != failed.member)
-    return;
-  // A first replay runs beside the search, so it does not show what the worker can hold.
-  const bool hemmed_in = failed.found.has_value() && !job->found;
+void take_failure(State& state, JobEntry& job, WorkerEntry& worker, const Failed& failed) {
+  // Beside the search, a child does not show what the worker can hold.
+  const bool hemmed_in = job.found && !job.describing;
   if (failed.cause == Failed::kSickWorker) {
     worker.complaint = failed.why;
+  } else if (failed.cause == Failed::kMachine) {
+    blame_machine(state, job, worker, failed.why);
   } else if (failed.cause == Failed::kUnknown) {
-    charge(state, *job, worker, failed.why);
+    charge(state, job, worker, failed.why);
   } else if (failed.cause == Failed::kUnsound) {
-    charge(state, *job, worker, failed.why);
-    job->failures.result = std::move(failed.result);
-    return start_afresh(state, *job, worker);
+    charge(state, job, worker, failed.why);
+    job.failures.result = failed.result;
+    return start_afresh(state, job, worker);
   } else if (!hemmed_in) {
-    job->failures.least_memory_bytes = std::max(job->failures.least_memory_bytes, next_size_bytes(worker));
-    job->failures.why = failed.why;
+    job.failures.least_memory_bytes =
+        std::max(job.failures.least_memory_bytes, next_size_bytes(worker.memory_limit_bytes));
+    job.failures.why = failed.why;
   }
-  lose_member(state, *job, worker, failed.why);
-  if (failed.found && failed.found->violation) keep_outcome(state, *job, *failed.found);
+  lose_member(state, job, worker, failed.why);
+}
+
+void note_trouble(State& state, JobEntry& job, const std::string& what) {
+  job.failures.hopeless = job.note.troubled_ms > state.options.roster_expiry_ms;
+  job.note.troubled_ms = std::max<int64_t>(job.note.troubled_ms, 1);
+  state.unsaved.insert({Record::kNote, job.id()});
+  job.failures.fault = what;
+}
+
+void blame_machine(State& state, JobEntry& job, const WorkerEntry& worker, const std::string& why) {
+  job.failures.faulty[worker.name].renew(state.now_ms, kFaultyMs);
+  note_trouble(state, job, fmt::format("on {}, {}", worker.name, why));
 }
 
 void charge_crash(State& state, JobEntry& job, const WorkerEntry& worker) {
@@ -96,31 +91,10 @@ void acquit(State& state, JobEntry& job) {
     worker.rest_reason = fmt::format("{} jobs in a row failed here and not elsewhere; for job {}, {}",
                                      worker.strikes, job.id(), job.failures.why);
   }
-  if (job.failures.least_memory_bytes == 0) job.failures = {};
+  job.failures = {.least_memory_bytes = job.failures.least_memory_bytes,
+                  .why = job.failures.least_memory_bytes > 0 ? job.failures.why : "",
+                  .faulty = std::move(job.failures.faulty)};
   if (std::exchange(job.note.crashes, 0) > 0) state.unsaved.insert({Record::kNote, job.id()});
-}
-
-bool try_better_workers(State& state, JobEntry& job) {
-  const uint32_t wanted = job.members.size();
-  uint64_t larger_bytes = UINT64_MAX;
-  bool avoids = false;
-  for (const MemberEntry& member : job.members) {
-    larger_bytes = std::min(larger_bytes, next_size_bytes(*member.worker));
-    if (!member.worker->disk_failing || job.usable <= wanted) continue;
-    job.failures.why = "a worker's disk refused its states";
-    job.failures.untried = true;
-    avoids |= job.failures.workers.insert(member.worker->name).second;
-  }
-  const auto is_larger = [&](const auto& entry) {
-    return entry.second.in_service() && entry.second.memory_limit_bytes >= larger_bytes;
-  };
-  if (avoids || larger_bytes <= job.failures.least_memory_bytes ||
-      std::ranges::count_if(state.workers, is_larger) < wanted) {
-    return avoids;
-  }
-  job.failures.least_memory_bytes = larger_bytes;
-  job.failures.why = "it does not fit in the memory of as many workers as --workers allows";
-  return true;
 }
 
 void check_health(State& state, WorkerEntry& worker) {
@@ -131,7 +105,7 @@ void check_health(State& state, WorkerEntry& worker) {
                                     : fmt::format("worker {} is sick: {}", worker.name, sickness));
   }
   worker.sickness = sickness;
-  if (worker.present && sickness.empty()) worker.served_ms = state.now_ms;
+  if (worker.in_service()) worker.served_ms = state.now_ms;
   if (sickness.empty()) return;
   state.dismiss_recruit(worker);
   for (JobEntry* job : worker.jobs()) lose_member(state, *job, worker, sickness);
@@ -139,21 +113,24 @@ void check_health(State& state, WorkerEntry& worker) {
 
 void check_failures(State& state, JobEntry& job) {
   Failures& failures = job.failures;
-  job.usable = state.in_service;
+  if (failures.hopeless) {
+    return state.give_up(
+        job, fmt::format(
+                 "Machines kept failing it for {} hours, in which it closed no new level; the last time, {}.",
+                 job.note.troubled_ms / 3'600'000, failures.fault));
+  }
   if (failures.why.empty()) return;
   const uint32_t limit = state.options.crash_limit;
   bool room = false;
   failures.untried = false;
   for (const auto& [name, worker] : state.workers) {
-    if (!is_expected(state, worker) || !may_suit(job, worker)) continue;
+    if (!is_awaited(state, job, worker) || !may_suit(job, worker)) continue;
     room = true;
     // While it has tries left, it takes them here rather than wait for a worker that is away.
     failures.untried |=
         !failures.workers.contains(name) && (worker.in_service() || job.note.crashes >= limit);
   }
-  for (const auto& [name, worker] : state.workers)
-    job.usable -= worker.in_service() && failures.bar(worker) ? 1 : 0;
-  if (failures.least_memory_bytes > 0 && !room && state.in_service > 0) {
+  if (failures.least_memory_bytes > 0 && !room && state.in_service > 0 && job.members.empty()) {
     state.give_up(job, fmt::format("{}, and no worker has more", failures.why));
   } else if (job.note.crashes >= limit && (failures.workers.size() >= limit || !failures.untried)) {
     if (!failures.result.json.empty()) return state.end(job, failures.result);

@@ -6,20 +6,20 @@
 
 namespace ringcheck::fleet {
 
-void take_failure(State& state, WorkerEntry& worker, Failed failed);
+void take_failure(State& state, JobEntry& job, WorkerEntry& worker, const Failed& failed);
+// A machine has failed the job. That ends it only once it has closed no new level for as long as an absent
+// worker stays registered.
+void note_trouble(State& state, JobEntry& job, const std::string& what);
+// The same, and the job keeps off that worker for a while.
+void blame_machine(State& state, JobEntry& job, const WorkerEntry& worker, const std::string& why);
 // The job's code ended the worker's previous process.
 void charge_crash(State& state, JobEntry& job, const WorkerEntry& worker);
 // The job has closed a new level or reached a result, so its failures were those of the workers.
 void acquit(State& state, JobEntry& job);
 
-// For a job of fixed size that is out of room: keeps it off its members with a failing disk or with less
-// memory than others have, if enough others are in service. False if that changes nothing.
-bool try_better_workers(State& state, JobEntry& job);
-
 // Takes all work off a worker that is sick.
 void check_health(State& state, WorkerEntry& worker);
-// Counts the workers that the job may use. Ends one that has failed, once no worker is left that could do
-// better.
+// Ends a job that has failed, once no worker is left that could do better.
 void check_failures(State& state, JobEntry& job);
 
 }  // namespace ringcheck::fleet

@@ -5,23 +5,17 @@
 #include <algorithm>
 #include <cmath>
 
+#include "scheduler/candidates.h"
 #include "scheduler/failures.h"
+#include "search/plan/sizing.h"
 
 namespace ringcheck::fleet {
 namespace {
 
-// The more workers are missing, the likelier it is that the job would fit with them.
-constexpr int64_t kPatienceMsPerAbsentWorker = 120'000;
-constexpr double kMemoryFill = 0.8;    // A search begins to overflow at 0.85.
-constexpr double kFullFill = 0.9;      // Of a disk.
-constexpr int64_t kDeletionMs = 3000;  // For deleted logs to show in a worker's reports.
-
-// Draining a worker that is away says that it will not come back.
-int64_t absent_workers(const State& state) {
-  return std::ranges::count_if(state.workers, [](const auto& entry) {
-    return entry.second.present ? !entry.second.in_service() : !entry.second.draining;
-  });
-}
+constexpr double kMemoryFill = 0.8;       // A search begins to overflow at 0.85.
+constexpr double kFullFill = 0.9;         // Of a disk.
+constexpr int64_t kDeletionMs = 3000;     // For deleted logs to show in a worker's reports.
+constexpr uint64_t kGrowthOnSmaller = 8;  // A drain moves a job to less room only if it could grow so much.
 
 // Of the jobs that are set aside there, the one that has had the least service loses its logs, unless that
 // is more than `most_served_ms`. False if none does.
@@ -38,67 +32,114 @@ bool drop_logs(State& state, WorkerEntry& worker, int64_t most_served_ms = INT64
   return true;
 }
 
-// A disk that something else has filled says nothing of the job's size, so it is waited for like a worker.
-bool awaits_disk(const State& state, JobEntry& job) {
-  const auto failing =
-      std::ranges::find_if(job.members, [](const auto& member) { return member.worker->disk_failing; });
-  if (failing == job.members.end()) return false;
-  job.failing_disk = failing->worker->name;
-  job.disk_failed_ms = job.disk_failed_ms.value_or(state.now_ms);
-  return state.now_ms - *job.disk_failed_ms < kPatienceMsPerAbsentWorker;
+// For a group that is reckoned with as in search::needed_members().
+double usual_room_bytes(const WorkerEntry& worker) {
+  return search::kWantedFill * static_cast<double>(worker.memory_limit_bytes + worker.room_bytes) / 2;
 }
 
-void end_as_too_large(State& state, JobEntry& job, std::string reason) {
-  if (job.disk_failed_ms)
-    reason += fmt::format(" The disk of {} kept refusing writes, so it may fit once that is mended.",
-                          job.failing_disk);
-  state.give_up(job, reason);
+bool is_on_drained(const MemberEntry& member) { return member.worker->draining; }
+
+// A group without room makes no plan, and so releases nobody: those that were to leave must stay and help.
+bool call_back(JobEntry& job) {
+  bool called = false;
+  for (MemberEntry& member : job.members) {
+    if (!member.guest || is_on_drained(member)) called |= std::exchange(member.leaving, false);
+  }
+  job.changed |= called;
+  return called;
+}
+
+// A disk that something else has filled says nothing of the job's size.
+bool leave_failing_disks(State& state, JobEntry& job) {
+  bool found = false;
+  for (const MemberEntry& member : job.members) {
+    if (!member.worker->disk_failing) continue;
+    state.host.log(fmt::format("job {} is out of room, as the disk of {} refuses writes", job.id(),
+                               member.worker->name));
+    blame_machine(state, job, *member.worker, "the disk refuses writes");
+    found = true;
+  }
+  return found;
+}
+
+// On the same workers, since the job could not get a draining one again.
+void try_once_more(State& state, JobEntry& job) {
+  std::vector<MemberEntry> members = job.members;
+  std::erase_if(members, [](const MemberEntry& member) { return member.leaving; });
+  state.host.log(
+      fmt::format("job {} is out of room on {} worker(s), and tries once more", job.id(), members.size()));
+  for (const MemberEntry& member : members) {
+    while (drop_logs(state, *member.worker)) {
+    }
+  }
+  state.remove_members(job);
+  for (const MemberEntry& member : members) {
+    state.add_member(job, *member.worker);
+    if (!member.guest) state.settle(job, *member.worker);
+  }
+}
+
+Shortage shortage_of(const JobEntry& job) {
+  Shortage shortage{.least_memory_bytes = UINT64_MAX, .held_bytes = job.peak_bytes};
+  for (const MemberEntry& member : job.members) {
+    if (member.leaving) continue;
+    shortage.room_bytes += member.worker->room_bytes;
+    shortage.least_memory_bytes = std::min(shortage.least_memory_bytes, member.worker->memory_limit_bytes);
+  }
+  return shortage;
 }
 
 void take_shortage(State& state, JobEntry& job) {
+  // A guest is about to get workers of its own, or to be set aside.
+  const auto visits = [](const auto& member) {
+    return member.guest && !member.leaving && !is_on_drained(member);
+  };
+  if (std::ranges::any_of(job.members, visits)) return;
   const auto size = static_cast<uint32_t>(std::ranges::count(job.members, false, &MemberEntry::leaving));
-  const uint32_t fixed = job.spec->workers;
-  if (std::ranges::any_of(job.members, [](const auto& member) { return member.guest && !member.leaving; }) &&
-      state.in_service > 0) {
-    return;
-  }
-  if (fixed > 0 && size >= fixed && try_better_workers(state, job)) return state.remove_members(job);
   job.note.too_few = std::max(job.note.too_few, size);
-  if (size < (fixed > 0 ? std::min(fixed, job.usable) : job.usable)) return;
-  if (awaits_disk(state, job) || !std::exchange(job.retried_room, true)) {
-    state.host.log(fmt::format("job {} is out of room on {} worker(s), and tries once more", job.id(), size));
-    for (const MemberEntry& member : job.members) {
-      while (drop_logs(state, *member.worker)) {
-      }
-    }
-  } else if (fixed > 0 && size >= fixed) {
-    end_as_too_large(
-        state, job,
-        fmt::format("It does not fit in the memory of the {} worker(s) that --workers allows.", fixed));
-  } else {
-    job.too_large_ms = state.now_ms;
-  }
+  job.cramped_bytes = std::max(job.cramped_bytes, shortage_of(job).room_bytes);
+  if (call_back(job) || job.size() < std::min(job.wish(), job.usable)) return;
+  if (leave_failing_disks(state, job)) return state.remove_members(job);
+  if (!std::exchange(job.retried_room, true)) return try_once_more(state, job);
+  job.note.shortages.push_back(shortage_of(job));
+  job.retried_room = false;
   state.remove_members(job);
 }
 
-void await_workers(State& state, JobEntry& job) {
-  if (job.usable > job.note.too_few) return job.too_large_ms.reset();
-  const int64_t absent = absent_workers(state);
-  const int64_t waited_ms = state.now_ms - *job.too_large_ms;
-  // While new names keep coming, a cluster is starting.
-  if (waited_ms < absent * kPatienceMsPerAbsentWorker ||
-      state.now_ms - state.registered_ms < state.options.silence_ms)
-    return;
-  end_as_too_large(
-      state, job,
-      absent == 0
-          ? fmt::format("It does not fit in the memory of the {} registered worker(s).", job.note.too_few)
-          : fmt::format("It does not fit in the memory of {} worker(s), and it waited {} minutes "
-                        "for the {} that are away, sick or drained.",
-                        job.note.too_few, waited_ms / 60'000, absent));
+std::string too_large_reason(const State& state, const JobEntry& job) {
+  const auto absent = std::ranges::count_if(
+      state.workers, [](const auto& entry) { return entry.second.present && !entry.second.in_service(); });
+  if (job.spec->workers > 0 && job.note.too_few >= job.spec->workers)
+    return fmt::format("It does not fit in the memory of the {} worker(s) that --workers allows.",
+                       job.spec->workers);
+  return absent == 0
+             ? fmt::format("It does not fit in the memory of the {} registered worker(s).", job.note.too_few)
+             : fmt::format("It does not fit in the memory of {} worker(s), with {} sick or drained.",
+                           job.note.too_few, absent);
 }
 
 }  // namespace
+
+bool can_leave_drained(const State& state, const JobEntry& job) {
+  uint64_t room_bytes = 0;
+  double usual_bytes = 0;
+  uint64_t largest_bytes = 0;  // Of those that would leave.
+  uint64_t leader_bytes = 0;
+  for (const MemberEntry& member : job.members) {
+    if (member.id == job.leader) leader_bytes = member.worker->room_bytes;
+    if (is_on_drained(member)) largest_bytes = std::max(largest_bytes, member.worker->memory_limit_bytes);
+    if (!member.stays()) continue;
+    room_bytes += member.worker->room_bytes;
+    usual_bytes += usual_room_bytes(*member.worker);
+  }
+  const uint64_t held_bytes = job.progress.group_memory_bytes;
+  const uint64_t reach_bytes = state.memory_bytes * (job.spec->workers > 0 ? job.need() : job.usable);
+  // The leader counts in workers of its own size.
+  return room_bytes >
+             std::max(job.cramped_bytes, (std::max(job.progress.needed_members, 1U) - 1) * leader_bytes) &&
+         usual_bytes >= static_cast<double>(held_bytes) &&
+         (4 * reach_bytes >= 3 * largest_bytes || kGrowthOnSmaller * held_bytes <= room_bytes);
+}
 
 void check_fit(State& state, JobEntry& job) {
   const double filled = static_cast<double>(job.progress.group_memory_bytes) /
@@ -108,8 +149,19 @@ void check_fit(State& state, JobEntry& job) {
   uint32_t& peak = job.note.peak_need;
   if (const uint32_t need = std::max(job.progress.needed_members, in_memory); need > peak)
     peak = std::max(need, peak + peak / 2);
-  if (job.is_in(MemberPhase::kNeedsRoom) && !job.suspending) take_shortage(state, job);
-  if (job.too_large_ms && !job.result) await_workers(state, job);
+  if (job.size() >= job.wish() && job.size() < job.usable &&
+      std::ranges::any_of(job.members, is_on_drained) && !can_leave_drained(state, job)) {
+    peak = job.size() + 1;
+  }
+  if (job.is_in(MemberPhase::kNeedsRoom) && !job.suspending) {
+    take_shortage(state, job);
+    find_candidates(state, job);
+  }
+  // While new names keep coming, a cluster is starting.
+  if (job.members.empty() && job.usable == 0 &&
+      state.now_ms - state.registered_ms >= state.options.silence_ms && is_too_large(state, job)) {
+    state.give_up(job, too_large_reason(state, job));
+  }
 }
 
 void check_disk(State& state, WorkerEntry& worker) {

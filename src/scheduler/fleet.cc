@@ -15,11 +15,7 @@ constexpr size_t kLongestNameBytes = 200;
 
 Fleet::Fleet(boost::asio::io_context& io, const FleetOptions& options)
     : options_{.silence_ms = options.silence_ms},
-      endpoint_(io,
-                {.tls = options.tls,
-                 .self = {std::string(build_id()), 0},
-                 .frame_limit_bytes = fleet::kControlFrameLimitBytes},
-                *this),
+      endpoint_(io, fleet::for_fragments({.tls = options.tls, .self = {std::string(build_id()), 0}}), *this),
       ticker_(io, kTickMs, [this] { tick(); }),
       beater_(io, fleet::kBeatMs, [this] { beat(); }) {
   net::raise_descriptor_limit();
@@ -46,17 +42,17 @@ void Fleet::tick() {
 }
 
 void Fleet::beat() {
-  for (const auto& [link, stage] : links_) {
-    if (stage == Stage::kNamed) send(link, fleet::Beat{token_});
+  for (const auto& [link, state] : links_) {
+    if (state.stage == Stage::kNamed) send(link, fleet::Beat{token_});
   }
 }
 
 void Fleet::on_open(net::LinkId link, const net::Identity& peer) {
-  links_[link] = peer.build == build_id() ? Stage::kUnnamed : Stage::kOtherBuild;
+  links_[link].stage = peer.build == build_id() ? Stage::kUnnamed : Stage::kOtherBuild;
 }
 
 void Fleet::on_frame(net::LinkId link, net::ByteView frame) {
-  Stage& stage = links_.at(link);
+  auto& [stage, reader] = links_.at(link);
   if (stage == Stage::kOtherBuild) {
     const net::ByteView name = frame.first(std::min(frame.size(), kLongestNameBytes));
     if (scheduler) scheduler->other_build(printable(std::string(name.begin(), name.end())));
@@ -64,8 +60,8 @@ void Fleet::on_frame(net::LinkId link, net::ByteView frame) {
   } else if (stage == Stage::kUnnamed) {
     stage = Stage::kNamed;
     send(link, fleet::Beat{token_});
-  } else if (scheduler) {
-    scheduler->receive(link, fleet::decode_from_worker(frame));
+  } else if (const auto message = reader.take(frame); scheduler) {
+    scheduler->receive(link, message ? fleet::decode_from_worker(*message) : fleet::Pulse{});
   }
 }
 
@@ -75,7 +71,7 @@ void Fleet::on_close(net::LinkId link, const std::string& /*why*/) {
 }
 
 void Fleet::send(fleet::LinkId link, const fleet::ToWorker& message) {
-  endpoint_.send(link, fleet::encode(message));
+  fleet::send_in_fragments(endpoint_, link, fleet::encode(message));
 }
 
 void Fleet::close(fleet::LinkId link) {

@@ -6,6 +6,7 @@
 
 #include "net/endpoint.h"
 #include "net/loop.h"
+#include "scheduler/fragments.h"
 #include "scheduler/scheduler.h"
 
 namespace ringcheck {
@@ -32,6 +33,10 @@ class Fleet final : private net::LinkHandler, private fleet::SchedulerHost {
  private:
   // A worker's first frame is its bare name, which is all that a worker of another build gets to say.
   enum class Stage : uint8_t { kOtherBuild, kUnnamed, kNamed };
+  struct WorkerLink {
+    Stage stage = Stage::kOtherBuild;
+    fleet::FragmentReader reader;
+  };
 
   void tick();
   void beat();
@@ -45,7 +50,7 @@ class Fleet final : private net::LinkHandler, private fleet::SchedulerHost {
 
   fleet::SchedulerOptions options_;
   uint32_t token_ = 0;
-  std::map<net::LinkId, Stage> links_;
+  std::map<net::LinkId, WorkerLink> links_;
   net::Endpoint endpoint_;
   net::Ticker ticker_;
   net::Ticker beater_;

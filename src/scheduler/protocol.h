@@ -1,8 +1,8 @@
 // What a worker and the scheduler say to each other, over a link that keeps order until it closes.
 //
 // A worker keeps a link to every coordinator, and each sends it a Beat every second. It answers the highest
-// token with a Hello, and from then on obeys only that link. A Hello tells all, so nothing is resent when a
-// link breaks.
+// token with a Hello, and from then on obeys only that link. Every Report tells all about the worker's
+// members. The other messages are facts about a job, which count whoever tells them, and follow every Hello.
 #pragma once
 
 #include <cstdint>
@@ -24,11 +24,24 @@ using LinkId = uint64_t;    // Never 0.
 
 inline constexpr int64_t kBeatMs = 1000;
 inline constexpr int64_t kLeaderBeatMs = 250;
-inline constexpr size_t kControlFrameLimitBytes = size_t{64} << 20;
 
 // A hash of a job's variant, limits and stage, and this build. A wiped cluster uses job ids again, so a
 // search or a result belongs to a job only if this matches too.
 std::string identity_of(const JobSpec& job);
+
+// A member cannot go on, for a reason that may be its machine's.
+struct Failed {
+  enum Cause : uint8_t {
+    kSickWorker,   // The worker then failed a test of its own.
+    kSmallWorker,  // A child needs more memory than it may have there.
+    kMachine,      // No job can do that: its children were killed, or its disk keeps damaging states.
+    kUnsound,      // The search failed its own checks, or its trace does not replay. Bad RAM does that.
+    kUnknown,
+  };
+  Cause cause = kUnknown;
+  std::string why;
+  JobResult result;  // For kUnsound: the incomplete result, which stands if other workers do no better.
+};
 
 // One member of one job, as its worker sees it.
 struct TaskReport {
@@ -42,10 +55,12 @@ struct TaskReport {
   bool guest = false;
   uint32_t recoveries = 0;
   int64_t elapsed_ms = 0;
-  int64_t idle_ms = 0;    // Since its member last had anything to do.
-  bool compiled = false;  // Until then, `status` is blank.
-  bool outgrown = false;  // A trial that has proved to be a large job.
+  int64_t idle_ms = 0;     // Since its member last had anything to do.
+  bool compiled = false;   // Until then, `status` is blank.
+  bool outgrown = false;   // A trial that has proved to be a large job.
+  bool describes = false;  // It was started with an outcome, and does not search.
   MemberStatus status;
+  std::optional<Failed> failure;
 };
 
 struct Report {
@@ -66,6 +81,7 @@ struct Hello {
   uint64_t disk_bytes = 0;
   std::vector<JobId> crashed_in;  // The job, if any, whose code ended this worker's previous process.
   Report report;
+  bool overflows = true;  // Its searches can move states to its disk.
 };
 
 // Sent again after each Hello, until a Forget.
@@ -75,20 +91,12 @@ struct Finished {
   JobResult result;
 };
 
-// A member cannot go on, for a reason that may be its machine's. Sent again after each Hello, until a Stop.
-struct Failed {
-  enum Cause : uint8_t {
-    kSickWorker,   // The worker then failed a test of its own.
-    kSmallWorker,  // Compiling or replaying needs more memory than it may have there.
-    kUnsound,      // The search failed its own checks, or its trace does not replay. Bad RAM does that.
-    kUnknown,
-  };
+// A search has ended, and what is left is to make its result. Sent again after each Hello.
+struct Searched {
   JobId job = 0;
-  MemberId member = 0;
-  Cause cause = kUnknown;
-  std::string why;
-  std::optional<SearchOutcome> found;  // A violation that has yet to be replayed, if there is one.
-  JobResult result;  // For kUnsound: the incomplete result, which stands if other workers do no better.
+  std::string identity;
+  SearchOutcome outcome;
+  std::string finding;  // As in MemberStatus.
 };
 
 // A violation that random runs have found, while the search goes on. Sent again after each Hello.
@@ -101,7 +109,10 @@ struct Sighted {
 // The process is alive, but its search has been in one step for a while.
 struct Pulse {};
 
-using FromWorker = std::variant<Hello, Report, Finished, Failed, Sighted, Pulse>;
+// The process has been told to stop, so no job is the cause of its end.
+struct Goodbye {};
+
+using FromWorker = std::variant<Hello, Report, Finished, Searched, Sighted, Pulse, Goodbye>;
 
 struct Beat {
   uint32_t token = 0;  // 0 from a coordinator that does not schedule.
@@ -111,7 +122,7 @@ struct Beat {
 struct Start {
   std::shared_ptr<const JobSpec> job;
   MemberId member = 0;
-  std::optional<SearchOutcome> found;  // From a Failed. The worker replays it, and does not search.
+  std::optional<SearchOutcome> found;  // From a Searched. The worker only makes the result.
   bool recruit = false;  // The Assign waits until it reports that it has compiled, and so it optimises first.
 };
 

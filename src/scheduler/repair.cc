@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "scheduler/failures.h"
+
 namespace ringcheck::fleet {
 namespace {
 
@@ -12,6 +14,7 @@ constexpr int64_t kSuspicionMs = 1200;  // For the other members' reports to arr
 constexpr int64_t kWarmUpMs = 2000;     // For suspicion of a member that was compiling or away to clear.
 constexpr int64_t kCalmExtraMs = 4600;  // Sits out 12 s, and still replaces a member within 15 s.
 constexpr int64_t kDeadlockMs = 20'000;
+constexpr size_t kMostWorkersWithRetired = 4000;  // The roster is one value in the store.
 constexpr int64_t kExclusionMs = 30'000;
 constexpr int64_t kLossesKeptMs = 600'000;
 
@@ -32,9 +35,12 @@ void charge_death(State& state, const WorkerEntry& worker) {
     auto& deaths = job.note.deaths;
     if (job.member_on(worker) == nullptr) {
       if (!std::exchange(deaths, {}).empty()) state.unsaved.insert({Record::kNote, id});
-    } else if (!job.changed && 4 * job.members.size() <= state.present) {
-      deaths[worker.name] = worker.id;
+      continue;
     }
+    Deaths& died = job.died[worker.name];
+    died = {died.times + 1, state.now_ms + kLossesKeptMs + state.elapsed_ms(job)};
+    note_trouble(state, job, fmt::format("{} died", worker.name));
+    if (!job.changed && 4 * job.members.size() <= state.present) deaths[worker.name] = worker.id;
     if (deaths.size() < state.options.death_limit) continue;
     state.give_up(job,
                   fmt::format("{} workers in a row died while they ran it, before it closed a new level, and "
@@ -109,8 +115,10 @@ void lose_member(State& state, JobEntry& job, WorkerEntry& worker, const std::st
 
 void lose_worker(State& state, WorkerEntry& worker, Loss loss, const std::string& cause) {
   state.host.log(fmt::format("worker {} is lost: {}", worker.name, cause));
-  if (loss == Loss::kDied) charge_death(state, worker);
+  if (loss == Loss::kDied && !worker.stopping) charge_death(state, worker);
   worker.present = false;
+  worker.last_job = state.last_job;
+  state.unsaved.insert({Record::kRoster});
   state.dismiss_recruit(worker);
   --state.present;
   if (worker.link != 0) state.host.close(std::exchange(worker.link, 0));
@@ -137,13 +145,15 @@ void check_workers(State& state) {
   for (auto entry = state.workers.begin(); entry != state.workers.end();) {
     WorkerEntry& worker = entry->second;
     const int64_t silent_ms = state.now_ms - worker.heard_ms;
-    if (!worker.present && silent_ms > state.options.roster_expiry_ms) {
+    // A drain lasts, however long the worker is off.
+    if (!worker.present && silent_ms > state.options.roster_expiry_ms &&
+        (!worker.draining || state.workers.size() > kMostWorkersWithRetired)) {
       entry = state.workers.erase(entry);
       state.unsaved.insert({Record::kRoster});
       continue;
     }
     if (worker.present && worker.link == 0 && state.now_ms - worker.closed_ms > state.options.reconnect_ms) {
-      lose_worker(state, worker, Loss::kDied, "its link closed");
+      lose_worker(state, worker, Loss::kDied, worker.stopping ? "it was stopped" : "its link closed");
     } else if (worker.present && silent_ms > state.options.silence_ms) {
       check_silence(state, worker, silent_ms);
     }
@@ -179,10 +189,7 @@ void check_suspects(State& state, JobEntry& job) {
     const MemberEntry& member = culprit(state, job, open);
     std::erase_if(open, [&](const Accusation& a) { return a.first == member.id || a.second == member.id; });
     // One that nobody hears has no link at fault, and is welcome back with its logs.
-    if (!state.silent(*member.worker)) {
-      Exclusion& exclusion = job.excluded[member.worker->name];
-      exclusion.until_ms = state.now_ms + (kExclusionMs << std::min(exclusion.times++, 5U));
-    }
+    if (!state.silent(*member.worker)) job.excluded[member.worker->name].renew(state.now_ms, kExclusionMs);
     lose_member(state, job, *member.worker, "it and other members could not reach each other");
   }
 }

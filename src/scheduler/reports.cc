@@ -11,6 +11,8 @@ namespace ringcheck::fleet {
 namespace {
 
 constexpr size_t kLevelSamples = 128;
+constexpr int64_t kLongestRegroupingMs = 60'000;
+constexpr int64_t kCrashLoopMs = 15'000;  // A worker that arrives twice in this time says nothing of others.
 
 void sample_level(JobEntry& job, const MemberStatus& status) {
   std::vector<LevelSample>& levels = job.levels;
@@ -28,13 +30,13 @@ void sample_level(JobEntry& job, const MemberStatus& status) {
 void take_progress(State& state, JobEntry& job, const MemberStatus& status) {
   JobNote& note = job.note;
   if (status.closed_levels > note.best_levels || status.traced_steps > note.best_traced) {
-    if (!note.deaths.empty()) state.unsaved.insert({Record::kNote, job.id()});
+    if (note.troubled_ms > 0) state.unsaved.insert({Record::kNote, job.id()});
     note.best_levels = std::max(note.best_levels, status.closed_levels);
     note.best_traced = std::max(note.best_traced, status.traced_steps);
     acquit(state, job);
     note.deaths.clear();
     job.retried_room = false;
-    job.disk_failed_ms.reset();
+    note.troubled_ms = 0;
     job.evictions = job.setbacks = 0;
     if (status.term == job.term && !job.changed) state.forget_holders(job);
   }
@@ -52,7 +54,6 @@ void take_progress(State& state, JobEntry& job, const MemberStatus& status) {
     job.progress.ahead_s = before.ahead_s;
     job.progress.useful_members = std::max(status.useful_members, before.useful_members);
   }
-  if (!status.finding.empty()) job.finding = status.finding;
   sample_level(job, status);
   if (job.progress_term != job.term || job.changed) return;
   for (const MemberId id : status.released) {
@@ -68,6 +69,7 @@ void take_member_report(State& state, JobEntry& job, MemberEntry& member, const 
   if (!member.report.compiled) member.compiled_ms = state.now_ms;
   state.urgent |= task.outgrown && !member.report.outgrown;
   member.report = task;
+  if (task.failure) return take_failure(state, job, *member.worker, *task.failure);
   if (!task.leader || member.id != job.leader || !task.compiled) return;
   job.progress_term = task.term;
   take_progress(state, job, task.status);
@@ -77,7 +79,11 @@ void take_task(State& state, WorkerEntry& worker, const TaskReport& task) {
   JobEntry* job = state.find(task.job);
   if (job == nullptr || job->identity != task.identity) {
     if (job == nullptr || job->member_on(worker) == nullptr) state.order(worker, Forget{task.job});
-  } else if (Recruit& recruit = worker.recruit; recruit.job == job) {
+    return;
+  }
+  if (task.leader) state.note_finding(*job, task.status.finding);
+  if (task.failure && worker.recruit.member == task.member) state.add_member(*job, worker);
+  if (Recruit& recruit = worker.recruit; recruit.job == job) {
     if (recruit.member != task.member || !task.compiled || recruit.ready_ms > 0) return;
     recruit.ready_ms = state.now_ms;
     state.urgent = true;
@@ -95,21 +101,34 @@ void take_task(State& state, WorkerEntry& worker, const TaskReport& task) {
 void resume_members(State& state, WorkerEntry& worker, const Report& report) {
   state.dismiss_recruit(worker);
   for (JobEntry* job : worker.jobs()) {
-    const MemberEntry& member = *job->member_on(worker);
-    const auto task = std::ranges::find(report.tasks, member.id, &TaskReport::member);
-    if (task == report.tasks.end() && member.started) {
-      lose_member(state, *job, worker, "its link broke before it had the job");
-    } else if (task == report.tasks.end() || task->term != job->term) {
-      job->changed = true;
-    }
+    const auto task = std::ranges::find(report.tasks, job->member_on(worker)->id, &TaskReport::member);
+    job->changed |= task == report.tasks.end() || task->term != job->term;
   }
 }
 
-void arrive(State& state, WorkerEntry& worker) {
-  // With many still away, this is a start or the end of an outage, and more are likely to follow.
-  if (4 * state.present < 3 * state.workers.size() || state.regrouping()) {
-    state.regrouping_until_ms = state.now_ms + state.options.gather_ms;
+void lose_missing_members(State& state, WorkerEntry& worker, const Report& report) {
+  for (JobEntry* job : worker.jobs()) {
+    const MemberEntry& member = *job->member_on(worker);
+    if (member.started && std::ranges::count(report.tasks, member.id, &TaskReport::member) == 0)
+      lose_member(state, *job, worker, "it does not have the job");
   }
+}
+
+// With many still away, this is a start or the end of an outage, and more are likely to follow. Jobs wait
+// for those, so a regrouping has an end, and a pause follows it.
+void expect_more(State& state) {
+  if (state.present >= 3 * state.missing() && !state.regrouping()) return;
+  const int64_t gather_ms = state.options.gather_ms;
+  if (state.now_ms > state.regrouping_until_ms + gather_ms) state.regrouping_since_ms = state.now_ms;
+  state.regrouping_until_ms =
+      std::min(state.now_ms + gather_ms, state.regrouping_since_ms + kLongestRegroupingMs);
+}
+
+void arrive(State& state, WorkerEntry& worker) {
+  const std::optional<int64_t> before_ms = std::exchange(worker.arrived_ms, state.now_ms);
+  if (!before_ms || state.now_ms - *before_ms > kCrashLoopMs) expect_more(state);
+  state.unsaved.insert({Record::kRoster});
+  worker.stopping = false;
   worker.present = true;
   ++state.present;
   state.host.log(fmt::format("worker {} is here, at {}", worker.name, worker.address));
@@ -128,12 +147,12 @@ WorkerEntry* take_hello(State& state, LinkId link, const Hello& hello) {
     lose_worker(state, worker, Loss::kDied, "it restarted");
   }
   if (worker.link != 0 && worker.link != link) state.host.close(worker.link);
-  if (added) state.registered_ms = state.now_ms;
-  if (added || worker.address != hello.address) state.unsaved.insert({Record::kRoster});
+  if (added) worker.served_ms = state.registered_ms = state.now_ms;
   worker.name = hello.name;
   worker.address = hello.address;
   worker.memory_limit_bytes = hello.memory_bytes;
   worker.disk_limit_bytes = hello.disk_bytes;
+  worker.room_bytes = hello.memory_bytes + (hello.overflows ? hello.disk_bytes : 0);
   worker.id = hello.id;
   worker.link = link;
   worker.orders_sent = 0;
@@ -162,6 +181,7 @@ void take_report(State& state, WorkerEntry& worker, const Report& report) {
   worker.disk_bytes = report.disk_bytes;
   worker.core_share = report.core_share;
   worker.disk_failing = report.disk_failing;
+  lose_missing_members(state, worker, report);
   for (const TaskReport& task : report.tasks) {
     worker.memory_bytes += task.status.memory_bytes;
     take_task(state, worker, task);
@@ -173,6 +193,15 @@ void take_report(State& state, WorkerEntry& worker, const Report& report) {
       state.add_holder(*job, worker);
     }
   }
+}
+
+void take_outcome(State& state, Searched searched) {
+  JobEntry* job = state.find(searched.job);
+  if (job == nullptr || job->identity != searched.identity || job->result || job->found) return;
+  state.note_finding(*job, searched.finding);
+  job->progress.closed_levels = searched.outcome.depth + 1;
+  job->progress.states = searched.outcome.states;
+  state.note_outcome(*job, std::move(searched.outcome));
 }
 
 void take_early_trace(State& state, Sighted sighted) {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "scheduler/fit.h"
 #include "scheduler/trials.h"
 
 namespace ringcheck::fleet {
@@ -21,7 +22,7 @@ uint32_t short_of(const JobEntry& job, uint32_t workers) {
 }
 
 // Whether a job that is gathering its holders counts on this one.
-bool is_awaited(const State& state, const WorkerEntry& worker) {
+bool is_counted_on(const State& state, const WorkerEntry& worker) {
   return std::ranges::any_of(worker.holds, [&](JobId id) {
     const JobEntry& job = state.jobs.at(id);
     return !job.result && (job.inherited || job.holders.at(worker.name).running);
@@ -60,18 +61,21 @@ class Resizer {
     }
     for (auto& [name, worker] : state.workers) {
       if (worker.resident == nullptr && worker.recruit.job == nullptr && state.ready(worker) &&
-          !is_awaited(state, worker)) {
+          !is_counted_on(state, worker)) {
         free_.push_back(&worker);
       }
     }
     std::ranges::sort(free_, {}, [&](const WorkerEntry* worker) {
       return std::tuple(!swift(*worker), !worker->holds.empty(), ~worker->memory_limit_bytes,
-                        std::string_view(worker->name));
+                        state.lot_of(*worker), std::string_view(worker->name));
     });
   }
 
   void run() {
-    for (const Allotment& share : running_) meet_need(share);
+    for (size_t place = 0; place < running_.size(); ++place) {
+      meet_need(running_[place]);
+      make_way(place);
+    }
     std::ranges::sort(running_, {}, [](const Allotment& s) {
       return std::pair(1.0 * s.job->size() / s.target, s.job->id());
     });
@@ -94,7 +98,7 @@ class Resizer {
   // Gives the job up to `count` free workers that suit.
   void take(JobEntry& job, uint32_t count, const auto& suits) {
     std::erase_if(free_, [&](WorkerEntry* worker) {
-      if (count == 0 || state_.excludes(job, *worker) || !suits(*worker)) return false;
+      if (count == 0 || !state_.suits(job, *worker) || !suits(*worker)) return false;
       is_forming(job) || has_part(job, *worker) ? state_.settle(job, *worker) : state_.recruit(job, *worker);
       --count;
       return true;
@@ -117,7 +121,7 @@ class Resizer {
 
   // A job that has nowhere else to go stays on draining workers.
   void set_aside(JobEntry& job) {
-    if (job.members.empty() || (!job.suspending && (state_.in_service == 0 || state_.regrouping()))) return;
+    if (job.members.empty() || (!job.suspending && (job.usable == 0 || state_.regrouping()))) return;
     if (!std::exchange(job.suspending, true)) {
       state_.host.log(fmt::format("job {} is set aside at {} states", job.id(), job.progress.states));
       state_.dismiss_recruits(job);
@@ -143,18 +147,8 @@ class Resizer {
   // Workers that are free are kept for a job until it can have all that it lacks, and so make one move.
   void meet_need(const Allotment& share) {
     JobEntry& job = *share.job;
-    // A group without room makes no plan, and so releases nobody: those that were to leave must stay and
-    // help.
-    const bool full = job.is_in(MemberPhase::kNeedsRoom);
-    for (MemberEntry& member : job.members) {
-      if (!member.leaving || member.guest || member.worker->draining) continue;
-      if (full) {
-        member.leaving = false;
-        job.changed = true;
-      } else {
-        ++coming_;
-      }
-    }
+    coming_ += std::ranges::count_if(
+        job.members, [](const auto& m) { return m.leaving && !m.guest && !m.worker->draining; });
     const uint32_t lack = short_of(job, share.need);
     if (lack == 0) return;
     if (lack <= spare() || (job.shaken && job.size() > 0)) {
@@ -167,6 +161,28 @@ class Resizer {
            [&](const WorkerEntry& worker) { return !borrows || !state_.slow(worker); });
     }
     lacking_ += short_of(job, share.need);
+  }
+
+  // Shares are counts. A job that needs particular workers gets them from the jobs behind it, the last first.
+  void make_way(size_t place) {
+    JobEntry& job = *running_[place].job;
+    if (job.usable == state_.in_service) return;
+    const auto suits = [&](const WorkerEntry* worker) {
+      return worker->in_service() && state_.suits(job, *worker);
+    };
+    const auto held_by = [&](const JobEntry& other) {
+      return std::ranges::count_if(other.members,
+                                   [&](const auto& member) { return !member.guest && suits(member.worker); });
+    };
+    int64_t lack = int64_t{short_of(job, running_[place].need)} - std::ranges::count_if(free_, suits);
+    for (const auto& [id, other] : state_.jobs) lack -= other.suspending ? held_by(other) : 0;
+    for (size_t last = running_.size() - 1; last > place && lack > 0; --last) {
+      JobEntry& other = *running_[last].job;
+      if (held_by(other) == 0) continue;
+      lack -= held_by(other);
+      set_aside(other);
+      if (other.suspending) running_.erase(running_.begin() + static_cast<ptrdiff_t>(last));
+    }
   }
 
   void grow(const Allotment& share) {
@@ -239,7 +255,7 @@ class Resizer {
     const bool all = is_forming(job) || std::ranges::all_of(job.recruits, is_ready);
     if (!all && std::ranges::none_of(job.recruits, is_late)) return;
     for (WorkerEntry* worker : std::vector(job.recruits)) {
-      if ((all || is_ready(worker)) && state_.ready(*worker) && !state_.excludes(job, *worker))
+      if ((all || is_ready(worker)) && state_.ready(*worker) && state_.suits(job, *worker))
         state_.settle(job, *worker);
     }
     state_.dismiss_recruits(job);
@@ -259,10 +275,9 @@ class Resizer {
       state_.remove_member(job, worker);
       state_.remove_holder(job, worker);
     }
+    const bool drains = can_leave_drained(state_, job);
     for (MemberEntry& member : job.members) {
-      const bool spared = member.worker->draining
-                              ? size >= std::max(job.progress.needed_members, job.note.too_few + 1)
-                              : member.guest && size >= share.need;
+      const bool spared = member.worker->draining ? drains : member.guest && size >= share.need;
       if (spared && !std::exchange(member.leaving, true)) job.changed = true;
     }
     const auto blocks = [](const MemberEntry& member) { return member.leaving && !member.guest; };

@@ -4,9 +4,11 @@
 
 namespace ringcheck::fleet {
 
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Shortage, room_bytes, least_memory_bytes, held_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobNote, large, admitted, group_size, peak_need, too_few,
                                                 best_levels, best_traced, crashes, deaths, recoveries,
-                                                served_ms, elapsed_ms, stage)
+                                                served_ms, elapsed_ms, stage, identity, shortages,
+                                                troubled_ms, finding, found)
 
 namespace {
 
@@ -15,6 +17,7 @@ constexpr uint32_t kWritesInFlight = 32;
 constexpr uint32_t kNotesInFlight = 4;
 constexpr int64_t kRetryMs = 250;
 constexpr int64_t kNoteGapMs = 1000;
+constexpr int64_t kWaitsGapMs = 60'000;
 constexpr size_t kSavedKept = 100'000;
 
 }  // namespace
@@ -36,7 +39,12 @@ void Saver::load_roster(const std::string& roster) {
     if (json.at("format") != kSavedFormat) return;
     for (const auto& row : json.at("workers")) {
       WorkerEntry worker{.name = row.at(0), .address = row.at(1), .draining = row.at(2)};
-      worker.heard_ms = worker.served_ms = state_.now_ms;
+      const auto more = row.size() > 3 ? row.at(3) : nlohmann::json::object();
+      worker.memory_limit_bytes = more.value("memory", uint64_t{0});
+      worker.room_bytes = more.value("room", uint64_t{0});
+      worker.last_job = more.value("last_job", JobId{0});
+      worker.heard_ms = state_.now_ms - more.value("away_ms", int64_t{0});
+      worker.served_ms = state_.now_ms - more.value("out_ms", int64_t{0});
       state_.workers[worker.name] = worker;
     }
   } catch (const nlohmann::json::exception& error) {
@@ -68,7 +76,15 @@ void Saver::write(Record record) {
   const JobEntry* job = state_.find(record.job);
   if (record.kind == Record::kRoster) {
     auto rows = nlohmann::json::array();
-    for (const auto& [name, worker] : state_.workers) rows.push_back({name, worker.address, worker.draining});
+    for (const auto& [name, worker] : state_.workers) {
+      // One that is present may stay so for any later job.
+      const nlohmann::json more = {{"memory", worker.memory_limit_bytes},
+                                   {"room", worker.room_bytes},
+                                   {"last_job", worker.present ? UINT64_MAX : worker.last_job},
+                                   {"away_ms", worker.present ? 0 : state_.now_ms - worker.heard_ms},
+                                   {"out_ms", worker.in_service() ? 0 : state_.now_ms - worker.served_ms}};
+      rows.push_back({name, worker.address, worker.draining, more});
+    }
     const nlohmann::json json = {{"format", kSavedFormat}, {"workers", rows}};
     store_.save_roster(json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace), track(record));
   } else if (record.kind == Record::kResult) {
@@ -79,14 +95,27 @@ void Saver::write(Record record) {
     nlohmann::json json = job->note;
     json["format"] = kSavedFormat;
     json["elapsed_ms"] = state_.elapsed_ms(*job);
-    store_.save_note(record.job, json.dump(), track(record));
+    store_.save_note(record.job, json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace),
+                     track(record));
+  }
+}
+
+// How long each has waited, so that no series of schedulers makes a wait endless.
+void Saver::save_waits() {
+  waits_due_ms_ = state_.now_ms + kWaitsGapMs;
+  if (state_.in_service < state_.workers.size()) state_.unsaved.insert({Record::kRoster});
+  for (const auto& [id, job] : state_.jobs) {
+    if (job.note.troubled_ms > 0) state_.unsaved.insert({Record::kNote, id});
   }
 }
 
 void Saver::flush() {
   if (deposed_ || state_.now_ms < paused_until_ms_) return;
   // Somebody is waiting to hear that a drain is saved.
-  const bool due = state_.now_ms >= due_ms_ || state_.saved_drain_changes < state_.drain_changes;
+  if (std::exchange(state_.notes_are_urgent, false) || state_.saved_drain_changes < state_.drain_changes)
+    due_ms_ = 0;
+  const bool due = state_.now_ms >= due_ms_;
+  if (state_.now_ms >= waits_due_ms_) save_waits();
   for (auto next = state_.unsaved.begin(); next != state_.unsaved.end();) {
     const Record record = *next++;
     if (in_flight_.size() >= (record.kind == Record::kNote ? kNotesInFlight : kWritesInFlight)) return;

@@ -27,6 +27,7 @@ class Saver {
  private:
   SchedulerStore::Done track(Record record);
   void write(Record record);
+  void save_waits();
 
   State& state_;
   SchedulerStore& store_;
@@ -34,7 +35,8 @@ class Saver {
   bool deposed_ = false;
   std::set<Record> in_flight_;
   int64_t paused_until_ms_ = 0;
-  int64_t due_ms_ = 0;     // For notes and the roster.
+  int64_t due_ms_ = 0;  // For notes and the roster.
+  int64_t waits_due_ms_ = state_.now_ms + kBeatMs;
   std::set<JobId> saved_;  // The newest jobs that ended here.
 };
 

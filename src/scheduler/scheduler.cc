@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "base/wire.h"
 #include "scheduler/adoption.h"
+#include "scheduler/candidates.h"
 #include "scheduler/failures.h"
 #include "scheduler/fit.h"
 #include "scheduler/repair.h"
@@ -19,6 +21,27 @@ constexpr int64_t kOwnPauseMs = 1000;
 constexpr int64_t kOtherBuildShownMs = 15'000;
 constexpr size_t kOtherBuildsKept = 10'000;
 
+// Another build searches other states, and another stage another program.
+JobNote note_for(const std::string& identity, JobNote saved) {
+  if (saved.identity == identity) return saved;
+  return {.large = saved.large,
+          .admitted = saved.admitted,
+          .group_size = saved.group_size,
+          .recoveries = saved.recoveries,
+          .served_ms = saved.served_ms,
+          .elapsed_ms = saved.elapsed_ms,
+          .stage = std::move(saved.stage),
+          .identity = identity};
+}
+
+// Once a job's search is over, it needs a group only while that is whole.
+void release_finished_group(State& state, JobEntry& job) {
+  if (job.found && job.shaken && !job.describing) state.remove_members(job);
+  if (!job.members.empty()) return;
+  job.describing = job.found.has_value();
+  if (job.describing) job.note.large = false;
+}
+
 }  // namespace
 
 Scheduler::Scheduler(StoredFleet stored, SchedulerStore& store, SchedulerHost& host, SchedulerOptions options)
@@ -29,7 +52,9 @@ Scheduler::Scheduler(StoredFleet stored, SchedulerStore& store, SchedulerHost& h
     saved.spec.stage = note.stage;
     add(saved.spec);
     JobEntry& job = state_.jobs.at(saved.spec.id);
-    job.note = note;
+    job.note = note_for(job.identity, note);
+    if (!job.note.found.empty())
+      job.found = wire::decode<SearchOutcome>(std::string(job.note.found.begin(), job.note.found.end()));
     job.inherited = true;
   }
 }
@@ -50,6 +75,12 @@ WorkerEntry* Scheduler::worker_on(LinkId link) {
   if (name == names_.end()) return nullptr;
   const auto worker = state_.workers.find(name->second);
   return worker != state_.workers.end() && worker->second.link == link ? &worker->second : nullptr;
+}
+
+// Under a new scheduler, the workers first get a moment to tell of a violation.
+void Scheduler::check_cancel(JobEntry& job) {
+  const bool known = !job.inherited || state_.now_ms - state_.started_ms >= kBeatMs;
+  if (!job.cancel_reason.empty() && job.note.finding.empty() && known) state_.give_up(job, job.cancel_reason);
 }
 
 void Scheduler::plan() {
@@ -73,18 +104,26 @@ void Scheduler::plan() {
   std::vector<JobEntry*> fresh;
   std::vector<JobEntry*> large;
   for (auto& [id, job] : state_.jobs) {
+    if (job.note.troubled_ms > 0) job.note.troubled_ms += passed_ms;
+    check_cancel(job);
     check_failures(state_, job);
     if (job.result) continue;
     check_suspects(state_, job);
     check_deadlock(state_, job);
+    release_finished_group(state_, job);
     if (job.members.empty() && !adopt(state_, job)) {
       job.waiting = "the workers that ran it to come back";
       continue;
     }
     const auto outgrown = [](const MemberEntry& member) { return member.report.outgrown; };
     if (!job.note.large && std::ranges::any_of(job.members, outgrown)) job.note.large = job.changed = true;
+    find_candidates(state_, job);
     check_fit(state_, job);
     if (job.result) continue;
+    if (!job.stalled.empty()) {
+      job.waiting = job.stalled;
+      continue;
+    }
     for (const MemberEntry& member : job.members)
       job.note.served_ms += passed_ms / (member.guest ? std::ssize(member.worker->guests) : 1);
     if (job.note.large) large.push_back(&job);
@@ -109,7 +148,8 @@ void Scheduler::receive(LinkId link, FromWorker message) {
   if (worker == nullptr) return;
   worker->heard_ms = state_.now_ms;
   if (const auto* report = std::get_if<Report>(&message)) take_report(state_, *worker, *report);
-  if (auto* failed = std::get_if<Failed>(&message)) take_failure(state_, *worker, std::move(*failed));
+  if (std::holds_alternative<Goodbye>(message)) worker->stopping = true;
+  if (auto* searched = std::get_if<Searched>(&message)) take_outcome(state_, std::move(*searched));
   if (auto* sighted = std::get_if<Sighted>(&message)) take_early_trace(state_, std::move(*sighted));
   if (auto* finished = std::get_if<Finished>(&message)) {
     take_result(state_, *worker, std::move(*finished));
@@ -143,20 +183,26 @@ void Scheduler::tick() {
 void Scheduler::add(JobSpec spec) {
   if (state_.jobs.contains(spec.id) || saver_.lately_saved(spec.id)) return;
   JobEntry& job = state_.jobs[spec.id];
-  job.identity = identity_of(spec);
+  job.note.identity = job.identity = identity_of(spec);
+  state_.last_job = std::max(state_.last_job, spec.id);
   job.arrived_ms = state_.host.now_ms();
   job.spec = std::make_shared<const JobSpec>(std::move(spec));
   state_.urgent = true;
 }
 
 void Scheduler::cancel(JobId id, const std::string& reason) {
-  if (JobEntry* job = state_.find(id)) state_.give_up(*job, reason);
+  JobEntry* job = state_.find(id);
+  if (job == nullptr) return;
+  job->cancel_reason = reason;
+  check_cancel(*job);
 }
 
 bool Scheduler::drain(const std::string& name, bool draining) {
   const auto worker = state_.workers.find(name);
   if (worker == state_.workers.end()) return false;
-  if (std::exchange(worker->second.draining, draining) == draining) return true;
+  // To drain one that is away is to say that it will not come back.
+  const bool retires = draining && !worker->second.present && std::exchange(worker->second.last_job, 0) != 0;
+  if (std::exchange(worker->second.draining, draining) == draining && !retires) return true;
   worker->second.drain_change = ++state_.drain_changes;
   state_.unsaved.insert({Record::kRoster});
   state_.urgent = true;

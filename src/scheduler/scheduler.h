@@ -27,7 +27,8 @@ class Scheduler {
 
   // Hands over a job that is saved and has no result. Repeating it is harmless, also after the job has ended.
   void add(JobSpec spec);
-  // Stops the job and saves `incomplete`, unless a result is already on its way. Repeating it is harmless.
+  // Stops the job and saves `incomplete`, unless a result is already on its way. One that has found a
+  // violation goes on until that has its trace. Repeating it is harmless.
   void cancel(JobId id, const std::string& reason);
   // Moves all work off the worker of this name and gives it no more, or ends that. False if there is none.
   bool drain(const std::string& name, bool draining);
@@ -40,6 +41,7 @@ class Scheduler {
  private:
   void read_clock();
   WorkerEntry* worker_on(LinkId link);
+  void check_cancel(JobEntry& job);
   void plan();
 
   State state_;

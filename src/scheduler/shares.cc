@@ -76,7 +76,7 @@ uint32_t most_useful(const State& state, const JobEntry& job, bool trials) {
     return job.size();
   // A few too many cost little, while a later move to add only those few would never pay.
   const uint32_t useful = job.progress.useful_members;
-  const uint32_t most = useful + useful / 2 >= state.in_service ? state.in_service : useful;
+  const uint32_t most = useful + useful / 2 >= state.in_service ? job.usable : std::min(useful, job.usable);
   if (!trials || state.now_ms - job.arrived_ms > kNewMs) return most;
   return std::min<uint32_t>(most, state.in_service / state.jobs.size());
 }
@@ -101,7 +101,7 @@ void choose_borrowers(const State& state, const std::vector<Allotment>& shares) 
     JobEntry& job = *share.job;
     if (std::exchange(job.borrows, false)) borrowed.insert(job.id());
     const bool fits = 2 * job.peak_bytes <= state.memory_bytes && (!job.members.empty() || job.need() == 1) &&
-                      !job.too_large_ms && !job.is_in(MemberPhase::kNeedsRoom);
+                      !job.is_in(MemberPhase::kNeedsRoom);
     const bool is_short = job.note.served_ms < kShortMs && state.now_ms - job.arrived_ms < 3 * kShortMs;
     if (share.need == 0 && !job.runs() && fits && is_short) jobs.push_back(&job);
   }
@@ -149,12 +149,12 @@ std::vector<Allotment> share_out(State& state, const std::vector<JobEntry*>& lar
     uint32_t granted = 0;
     if (job->runs()) {
       granted = grant_to_running(*job, need, left);
-    } else if (!job->too_large_ms) {
+    } else {
       if (need + promised <= left && !(blocked && usable >= state.in_service)) granted = need;
       blocked |= granted == 0;
     }
-    if (job->too_large_ms || state.in_service == 0) {
-      job->waiting = fmt::format("more than {} to be in service", counted(state.in_service, "worker"));
+    if (state.in_service == 0) {
+      job->waiting = "a worker to be in service";
     } else if (granted == 0) {
       job->waiting = fmt::format("{}, behind {}", counted(need, "worker"), counted(shares.size(), "job"));
     } else {

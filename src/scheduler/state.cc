@@ -1,10 +1,12 @@
 #include "scheduler/state.h"
 
 #include <fmt/core.h>
+#include <xxhash.h>
 
 #include <algorithm>
 
 #include "base/error.h"
+#include "base/wire.h"
 #include "report/result.h"
 #include "shard/shard.h"
 
@@ -15,6 +17,7 @@ constexpr int64_t kQuietMs = 2500;  // Over two of a worker's reports.
 constexpr int64_t kSlowMs = 5000;  // How long a slow worker is avoided. It doubles each time, up to 32 times.
 constexpr int64_t kSearchPerShrink = 10;
 constexpr int64_t kLeastLossWindowMs = 60'000;
+constexpr size_t kLongestNotedOutcomeBytes = 512 << 10;  // A note is one value in the store.
 
 }  // namespace
 
@@ -22,6 +25,12 @@ std::vector<JobEntry*> WorkerEntry::jobs() const {
   std::vector<JobEntry*> all = guests;
   if (resident != nullptr) all.push_back(resident);
   return all;
+}
+
+bool Failures::bar(const WorkerEntry& worker, int64_t now_ms) const {
+  const auto found = faulty.find(worker.name);
+  return worker.memory_limit_bytes < least_memory_bytes || (untried && workers.contains(worker.name)) ||
+         (found != faulty.end() && now_ms < found->second.until_ms);
 }
 
 MemberEntry* JobEntry::member_on(const WorkerEntry& worker) {
@@ -34,10 +43,11 @@ MemberEntry* JobEntry::member(MemberId id) {
   return found == members.end() ? nullptr : &*found;
 }
 
-uint32_t JobEntry::need() const {
-  return std::min(spec->workers > 0 ? spec->workers : std::max(note.peak_need, note.too_few + 1),
-                  std::max(usable, 1U));
+uint32_t JobEntry::wish() const {
+  return describing ? 1 : spec->workers > 0 ? spec->workers : std::max(note.peak_need, note.too_few + 1);
 }
+
+uint32_t JobEntry::need() const { return std::min(wish(), std::max(usable, 1U)); }
 
 uint32_t JobEntry::size() const { return std::ranges::count_if(members, &MemberEntry::stays); }
 
@@ -56,6 +66,8 @@ State::State(SchedulerHost& host, const SchedulerOptions& options, uint32_t toke
       options(options),
       token(token),
       now_ms(host.now_ms()),
+      started_ms(now_ms),
+      regrouping_since_ms(now_ms),
       registered_ms(now_ms),
       regrouping_until_ms(now_ms + options.gather_ms) {}
 
@@ -85,9 +97,28 @@ bool State::ready(const WorkerEntry& worker) const {
 }
 
 bool State::excludes(const JobEntry& job, const WorkerEntry& worker) const {
-  if (!worker.sickness.empty() || job.failures.bar(worker)) return true;
+  if (!worker.sickness.empty() || job.failures.bar(worker, now_ms)) return true;
   const auto found = job.excluded.find(worker.name);
   return found != job.excluded.end() && now_ms < found->second.until_ms;
+}
+
+bool State::suits(const JobEntry& job, const WorkerEntry& worker) const {
+  return !excludes(job, worker) && !job.passed_over.contains(&worker);
+}
+
+// For as long as a large job would sit out its silence.
+bool State::unheard(const WorkerEntry& worker) const {
+  return worker.id == 0 && now_ms - worker.heard_ms < 5 * options.silence_ms;
+}
+
+size_t State::missing() const {
+  return std::ranges::count_if(workers, [&](const auto& entry) {
+    return !entry.second.present && (!entry.second.draining || unheard(entry.second));
+  });
+}
+
+uint64_t State::lot_of(const WorkerEntry& worker) const {
+  return losses.empty() ? 0 : XXH3_64bits_withSeed(worker.name.data(), worker.name.size(), recoveries_total);
 }
 
 int64_t State::elapsed_ms(const JobEntry& job) const {
@@ -236,7 +267,8 @@ void State::publish(JobEntry& job) {
     group->peers.push_back({member.id, member.worker->id, member.worker->address});
   }
   for (MemberEntry& member : job.members) {
-    if (!std::exchange(member.started, true)) order(*member.worker, Start{job.spec, member.id, job.found});
+    if (!std::exchange(member.started, true))
+      order(*member.worker, Start{job.spec, member.id, job.describing ? job.found : std::nullopt});
     order(*member.worker, Assign{job.id(), group, member.guest});
   }
   job.peak_workers = std::max<uint32_t>(job.peak_workers, assignment.members.size());
@@ -246,6 +278,21 @@ void State::publish(JobEntry& job) {
   host.log(fmt::format("job {}: {} members, {} leaving, at {} states and {:.2f} s a level, led by {}",
                        job.id(), assignment.members.size(), assignment.leaving.size(), job.progress.states,
                        job.progress.level_work_s, job.member(job.leader)->worker->name));
+}
+
+void State::note_finding(JobEntry& job, const std::string& finding) {
+  if (finding.empty() || std::exchange(job.note.finding, finding) == finding) return;
+  unsaved.insert({Record::kNote, job.id()});
+  notes_are_urgent = true;
+}
+
+void State::note_outcome(JobEntry& job, std::optional<SearchOutcome> outcome) {
+  const std::string bytes = outcome ? wire::encode(*outcome) : "";
+  job.note.found.clear();
+  if (bytes.size() <= kLongestNotedOutcomeBytes) job.note.found.assign(bytes.begin(), bytes.end());
+  notes_are_urgent |= outcome && outcome->violation;
+  job.found = std::move(outcome);
+  unsaved.insert({Record::kNote, job.id()});
 }
 
 void State::end(JobEntry& job, JobResult result) {
@@ -266,7 +313,9 @@ void State::begin_stage(JobEntry& job, std::vector<uint8_t> stage) {
                   .recoveries = job.note.recoveries,
                   .served_ms = job.note.served_ms,
                   .elapsed_ms = job.note.elapsed_ms,
-                  .stage = std::move(stage)},
+                  .stage = std::move(stage),
+                  .identity = identity_of(spec)},
+         .cancel_reason = job.cancel_reason,
          .arrived_ms = job.arrived_ms,
          .peak_workers = job.peak_workers};
   unsaved.insert({Record::kNote, job.id()});
@@ -276,7 +325,8 @@ void State::begin_stage(JobEntry& job, std::vector<uint8_t> stage) {
 void State::give_up(JobEntry& job, const std::string& reason) {
   if (job.result) return;
   host.log(fmt::format("job {} is incomplete: {}", job.id(), reason));
-  Stopped stopped{.reason = job.finding.empty() ? reason : fmt::format("{} ({})", reason, job.finding),
+  const std::string& finding = job.note.finding;
+  Stopped stopped{.reason = finding.empty() ? reason : fmt::format("{} ({})", reason, finding),
                   .states = job.progress.states,
                   .depth = std::max(job.progress.closed_levels, 1U) - 1,
                   .seconds = static_cast<double>(elapsed_ms(job)) / 1000,
@@ -285,6 +335,7 @@ void State::give_up(JobEntry& job, const std::string& reason) {
                   .collision_probability = collision_probability(job.progress.states),
                   .fingerprint_bits = kFingerprintBits};
   for (const LevelSample& level : job.levels) stopped.level_samples.emplace_back(level.depth, level.width);
+  if (job.found && !finding.empty()) stopped.unreplayed = job.found->violation;
   Result result = make_result(job.spec->variant, stopped);
   end(job, {std::move(result.json), std::move(result.trace)});
 }

@@ -2,6 +2,7 @@
 // act on it are in the files beside this one.
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <map>
 #include <optional>
@@ -26,12 +27,13 @@ class SchedulerHost {
 };
 
 struct SchedulerOptions {
-  int64_t silence_ms = 8000;              // A silent worker is lost after this long,
-  int64_t reconnect_ms = 1500;            // and one whose link has closed after this long.
-  int64_t gather_ms = 4000;               // How long a job waits for more of the workers that hold its logs.
-  int64_t regroup_ms = 50;                // How long a change of a group stops its search, at least.
-  uint64_t moved_bytes_per_ms = 50'000;   // Of the memory of one member that sends or receives.
-  int64_t roster_expiry_ms = 86'400'000;  // A worker that is away for this long is no longer registered.
+  int64_t silence_ms = 8000;             // A silent worker is lost after this long,
+  int64_t reconnect_ms = 1500;           // and one whose link has closed after this long.
+  int64_t gather_ms = 4000;              // How long a job waits for more of the workers that hold its logs.
+  int64_t regroup_ms = 50;               // How long a change of a group stops its search, at least.
+  uint64_t moved_bytes_per_ms = 50'000;  // Of the memory of one member that sends or receives.
+  // A worker that is away for this long is no longer registered, and a job no longer waits for a fault's end.
+  int64_t roster_expiry_ms = 86'400'000;
   // So many of each end a job, if no new level closes meanwhile. See failures.h and repair.h.
   uint32_t crash_limit = 3;
   uint32_t death_limit = 13;
@@ -52,15 +54,19 @@ struct WorkerEntry {
   std::string address;
   uint64_t memory_limit_bytes = 0;
   uint64_t disk_limit_bytes = 0;
+  uint64_t room_bytes = 0;  // For states, in memory and on disk. 0 if its size is unknown.
   bool draining = false;
+  JobId last_job = 0;  // The newest when it was last present. Later ones do not await it if it is drained.
   uint64_t drain_change = 0;  // The number of the last change to `draining`.
 
   WorkerId id = 0;
-  bool present = false;  // It has said hello, and has not been declared lost since.
-  LinkId link = 0;       // 0 once closed, which a present worker has a moment to mend.
+  bool present = false;   // It has said hello, and has not been declared lost since.
+  bool stopping = false;  // It has said goodbye.
+  LinkId link = 0;        // 0 once closed, which a present worker has a moment to mend.
   int64_t heard_ms = 0;
-  int64_t reported_ms = 0;  // Older than heard_ms while its search is stuck in one step.
-  int64_t back_ms = 0;      // When it last reported after having been quiet.
+  int64_t reported_ms = 0;            // Older than heard_ms while its search is stuck in one step.
+  std::optional<int64_t> arrived_ms;  // When it last became present.
+  int64_t back_ms = 0;                // When it last reported after having been quiet.
   int64_t closed_ms = 0;
   int64_t slow_until_ms = 0;
   uint32_t times_slow = 0;
@@ -83,7 +89,7 @@ struct WorkerEntry {
   std::string rest_reason;  // What its jobs have shown.
   int64_t rest_until_ms = 0;
   uint32_t strikes = 0;   // Jobs that failed here and not elsewhere, since it last gave a result.
-  int64_t served_ms = 0;  // When it was last present and well.
+  int64_t served_ms = 0;  // When it was last in service.
 
   bool in_service() const { return present && !draining && sickness.empty(); }
   double disk_fill() const {
@@ -112,6 +118,13 @@ struct Holder {
   std::optional<TaskReport> running;
 };
 
+// A group that was too small for a job. See fit.h.
+struct Shortage {
+  uint64_t room_bytes = 0;
+  uint64_t least_memory_bytes = 0;  // Of its smallest member.
+  uint64_t held_bytes = 0;          // By the job, at most.
+};
+
 // What is saved about a job for the next scheduler.
 struct JobNote {
   bool large = false;     // It has outgrown its trial.
@@ -127,25 +140,39 @@ struct JobNote {
   int64_t served_ms = 0;       // The time that it has run, times its members.
   int64_t elapsed_ms = 0;      // Before its present group formed.
   std::vector<uint8_t> stage;  // As in JobSpec.
+  std::string identity;        // Of the search that all but `admitted` and the totals speak of.
+  std::vector<Shortage> shortages;
+  int64_t troubled_ms = 0;     // Since the first fault after it last closed a new level; 0 if there was none.
+  std::string finding;         // As in MemberStatus. It outlasts the group that reported it.
+  std::vector<uint8_t> found;  // JobEntry::found, unless that is too long.
 };
 
-// A worker is kept out of a job's group for a while after its links to the others failed.
+// A worker is kept out of a job's group for a while, which doubles each time.
 struct Exclusion {
   int64_t until_ms = 0;
   uint32_t times = 0;
+
+  void renew(int64_t now_ms, int64_t first_ms) { until_ms = now_ms + (first_ms << std::min(times++, 5U)); }
+};
+
+// How often a worker has died under a job, and how long that is held against it.
+struct Deaths {
+  uint32_t times = 0;
+  int64_t until_ms = 0;
 };
 
 // Where and how a job has failed. See failures.h.
 struct Failures {
-  std::set<std::string> workers;    // Since it last closed a new level.
-  bool untried = false;             // There are other workers, so it is kept off those.
-  uint64_t least_memory_bytes = 0;  // It is kept off workers with less.
-  std::string why;                  // The latest,
-  JobResult result;                 // and its Failed::result.
+  std::set<std::string> workers;            // Since it last closed a new level.
+  bool untried = false;                     // There are other workers, so it is kept off those.
+  uint64_t least_memory_bytes = 0;          // It is kept off workers with less.
+  std::string why;                          // The latest,
+  JobResult result;                         // and its Failed::result.
+  std::map<std::string, Exclusion> faulty;  // Machines whose disk or children failed it,
+  std::string fault;                        // and how the last one did.
+  bool hopeless = false;                    // That came after the job's time to wait for a repair was over.
 
-  bool bar(const WorkerEntry& worker) const {
-    return worker.memory_limit_bytes < least_memory_bytes || (untried && workers.contains(worker.name));
-  }
+  bool bar(const WorkerEntry& worker, int64_t now_ms) const;
 };
 
 struct JobEntry {
@@ -156,14 +183,19 @@ struct JobEntry {
   std::optional<JobResult> result;  // Set while it is being saved.
   JobResult early_trace;            // The latest.
   std::string waiting;
+  std::string cancel_reason;  // Set once it is cancelled. It goes on while it has a trace to finish.
 
   std::vector<MemberEntry> members;  // Empty while it is queued.
   std::vector<WorkerEntry*> recruits;
   std::map<std::string, Holder> holders;
-  std::map<std::string, Exclusion> excluded;
+  std::map<std::string, Exclusion> excluded;  // Their links to the others failed.
+  std::map<std::string, Deaths> died;
   Failures failures;
-  uint32_t usable = 0;                 // The workers in service, without those that its failures bar.
-  std::optional<SearchOutcome> found;  // Its search is over, and only the replay is left.
+  std::set<const WorkerEntry*> passed_over;  // These three are found anew for each plan: see candidates.h.
+  uint32_t usable = 0;                       // The workers in service that it may be given.
+  std::string stalled;                       // What it waits for, if they will not do and it has no group.
+  std::optional<SearchOutcome> found;        // Its search is over, and only its result is left to make.
+  bool describing = false;                   // Its one member was started for that alone.
   MemberId leader = 0;
   uint64_t term = 0;
   bool changed = false;     // The group has yet to be told.
@@ -181,13 +213,10 @@ struct JobEntry {
   uint32_t setbacks = 0;      // The same: its recoveries,
   int64_t setback_ms = 0;     // and when the last was.
   bool retried_room = false;  // The same: it ran out of room on all workers, and was given another try.
-  std::optional<int64_t> disk_failed_ms;  // The same: when it first did so beside a failing disk,
-  std::string failing_disk;               // and whose that was.
-  std::optional<int64_t> too_large_ms;    // Since when it has waited for more workers than are in service.
   uint32_t peak_workers = 0;
   uint64_t peak_bytes = 0;
+  uint64_t cramped_bytes = 0;  // The most room that it has run out of, even once.
 
-  std::string finding;         // As in MemberStatus. It outlasts the group that reported it.
   MemberStatus progress;       // The leader's latest,
   uint64_t progress_term = 0;  // and the latest term that it had been told of then.
   std::vector<LevelSample> levels;
@@ -195,7 +224,9 @@ struct JobEntry {
   JobId id() const { return spec->id; }
   MemberEntry* member_on(const WorkerEntry& worker);
   MemberEntry* member(MemberId id);
-  // The workers to hold it in memory, or the size that its user fixed. From 1 up to `usable`.
+  // The workers to hold it in memory, or the size that its user fixed.
+  uint32_t wish() const;
+  // The same, from 1 up to `usable`.
   uint32_t need() const;
   // The members that stay.
   uint32_t size() const;
@@ -237,13 +268,17 @@ struct State {
   std::map<std::string, WorkerEntry> workers;
   std::map<std::string, int64_t> other_builds;  // When each such worker last knocked.
   std::map<JobId, JobEntry> jobs;
-  uint32_t present = 0;         // Workers.
-  uint32_t in_service = 0;      // Those of them that were neither draining nor sick when this plan began.
-  uint64_t memory_bytes = 0;    // The mean of theirs.
-  JobId foremost = 0;           // The first in the line.
-  int64_t registered_ms;        // When a new name last joined the roster.
-  int64_t regrouping_until_ms;  // Until then, many workers may be about to come back.
-  bool urgent = true;           // Something has happened that the next tick should plan for.
+  uint32_t present = 0;       // Workers.
+  uint32_t in_service = 0;    // Those of them that were neither draining nor sick when this plan began.
+  uint64_t memory_bytes = 0;  // The mean of theirs.
+  JobId foremost = 0;         // The first in the line.
+  JobId last_job = 0;         // The newest that it has been given.
+  const int64_t started_ms;
+  int64_t regrouping_since_ms;
+  int64_t registered_ms;          // When a new name last joined the roster.
+  int64_t regrouping_until_ms;    // Until then, many workers may be about to come back.
+  bool notes_are_urgent = false;  // One has a violation that nothing else keeps.
+  bool urgent = true;             // Something has happened that the next tick should plan for.
   uint64_t drain_changes = 0;
   uint64_t saved_drain_changes = 0;
   std::set<Record> unsaved;
@@ -262,7 +297,16 @@ struct State {
   // Whether it can be given work now.
   bool ready(const WorkerEntry& worker) const;
   bool excludes(const JobEntry& job, const WorkerEntry& worker) const;
-  bool regrouping() const { return now_ms < regrouping_until_ms && present < workers.size(); }
+  // Whether the job may be given this worker. One that it passes over may still hand over its logs.
+  bool suits(const JobEntry& job, const WorkerEntry& worker) const;
+  // Whether it has not been heard yet, and may be running jobs for an earlier scheduler.
+  bool unheard(const WorkerEntry& worker) const;
+  // The registered workers that are not present, without those that were drained.
+  size_t missing() const;
+  bool regrouping() const { return now_ms < regrouping_until_ms && missing() > 0; }
+  // Orders workers that are otherwise as good. After a loss it is not by name, since an operator goes by
+  // name, and a job would follow a rolling reboot from one worker to the next.
+  uint64_t lot_of(const WorkerEntry& worker) const;
   int64_t elapsed_ms(const JobEntry& job) const;
   // How long the search would stop while its group changed to this size.
   int64_t move_ms(const JobEntry& job, uint32_t size) const;
@@ -292,6 +336,10 @@ struct State {
 
   // Tells a group that has changed what it is now.
   void publish(JobEntry& job);
+
+  // Keeps what a worker has found, for whoever goes on with the job. An empty `finding` says nothing.
+  void note_finding(JobEntry& job, const std::string& finding);
+  void note_outcome(JobEntry& job, std::optional<SearchOutcome> outcome);
 
   // Ends the search and queues the result to be saved. The logs stay until it is.
   void end(JobEntry& job, JobResult result);

@@ -37,7 +37,7 @@ class SchedulerStore {
   // Replaces a few bytes that the next scheduler gets with the job. No effect on a job that has a result.
   virtual void save_note(JobId job, const std::string& note, Done done) = 0;
 
-  // Replaces the list of registered workers: about 60 bytes a worker, once a second or for a drain.
+  // Replaces the list of registered workers: about 150 bytes a worker, once a second or for a drain.
   virtual void save_roster(const std::string& roster, Done done) = 0;
 };
 

@@ -26,7 +26,7 @@ auto cost_of_hosting(const State& state, const JobEntry& job, const WorkerEntry&
                           worker.resident->member_on(worker)->id == large->leader;
   return std::tuple(!worker.holds.contains(job.id()), state.slow(worker),
                     large != nullptr && large->id() == state.foremost, worker.disk_fill() > 0.5,
-                    worker.guests.size() + (group > 0 ? 1 : 0), has_thread, group);
+                    worker.guests.size() + (group > 0 ? 1 : 0), has_thread, group, state.lot_of(worker));
 }
 
 struct UserQueue {
@@ -39,7 +39,7 @@ struct UserQueue {
 bool add_guests(State& state, JobEntry& job, size_t wanted) {
   std::vector<WorkerEntry*> hosts;
   for (auto& [name, worker] : state.workers) {
-    if (state.ready(worker) && !state.excludes(job, worker)) hosts.push_back(&worker);
+    if (state.ready(worker) && state.suits(job, worker)) hosts.push_back(&worker);
   }
   wanted = std::min(wanted, hosts.size());
   std::erase_if(hosts, is_full);
@@ -71,7 +71,7 @@ void start_trials(State& state, const std::vector<JobEntry*>& fresh) {
     // A user's turns go to their oldest and newest job alternately, so a late job need not sit out a sweep.
     const bool newest = state.newest_next.contains(user);
     JobEntry& job = newest ? *queue.jobs.back() : *queue.jobs.front();
-    if (!add_guests(state, job, std::max(job.spec->workers, 1U))) return;
+    if (!add_guests(state, job, job.spec->workers > 0 ? job.wish() : 1)) return;
     newest ? queue.jobs.pop_back() : queue.jobs.pop_front();
     if (!state.newest_next.insert(user).second) state.newest_next.erase(user);
     queue.running += job.members.size();

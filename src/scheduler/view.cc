@@ -19,8 +19,10 @@ std::string delay_of(const State& state, const JobEntry& job) {
   const MemberStatus& progress = job.progress;
   const uint32_t levels = std::max(job.note.best_levels, 1U);
   if (job.result) return "";
+  if (!job.cancel_reason.empty() && !job.note.finding.empty() && !job.members.empty())
+    return fmt::format("its trace, though it was {}: {}", job.cancel_reason, job.note.finding);
   if (job.members.empty() || job.suspending) {
-    if (job.holders.empty() && !job.suspending) return job.waiting;
+    if ((job.holders.empty() || job.found) && !job.suspending) return job.waiting;
     return fmt::format("{}; it is set aside at depth {}", job.waiting, levels - 1);
   }
   for (const MemberEntry& member : job.members) {
@@ -46,7 +48,8 @@ WorkerStatus view_worker(const State& state, const WorkerEntry& worker) {
     status.disk_bytes = worker.disk_bytes;
   }
   if (worker.draining) {
-    status.state = status.jobs.empty() && worker.holds.empty() ? "drained" : "draining";
+    status.state =
+        status.jobs.empty() && worker.holds.empty() && !state.unheard(worker) ? "drained" : "draining";
   } else if (worker.present && !worker.sickness.empty()) {
     status.state = "sick";
     status.reason = worker.sickness;
@@ -83,7 +86,8 @@ FleetStatus view_fleet(const State& state) {
   FleetStatus status{.recoveries_total = state.recoveries_total};
   for (const auto& [id, job] : state.jobs) status.jobs.push_back(view_job(state, job));
   for (const auto& [name, worker] : state.workers) {
-    if (worker.present || !state.other_builds.contains(name))
+    const bool expired = state.now_ms - worker.heard_ms > state.options.roster_expiry_ms;
+    if (worker.present || !(expired || state.other_builds.contains(name)))
       status.workers.push_back(view_worker(state, worker));
   }
   for (const auto& [name, heard_ms] : state.other_builds) {

@@ -91,8 +91,7 @@ struct MemberStatus {
   // `traced_steps` has grown.
   uint32_t closed_levels = 0;
   uint32_t traced_steps = 0;
-  // Once a violation is found, its kind and depth, as a clause for the reason of a job that ends without its
-  // trace.
+  // Once a violation is found that will get a trace, its kind and depth, as a clause.
   std::string finding;
   uint32_t level = 0;                         // The open level, which is below closed_levels after a rewind.
   uint64_t states = 0;                        // In the closed levels.
@@ -109,8 +108,9 @@ struct MemberStatus {
 
   uint32_t recoveries = 0;
   uint32_t failed_checks =
-      0;                     // Levels or audits that did not add up. Faults cause none; bugs and bad RAM do.
-  std::string last_trouble;  // For the operator's log: why this member last gave up an epoch by itself.
+      0;                      // Levels or audits that did not add up. Faults cause none; bugs and bad RAM do.
+  std::string last_trouble;   // For the operator's log: why this member last gave up an epoch by itself.
+  bool disk_unsound = false;  // Damage to this member's overflow has kept it from a level again and again.
   // The search has passed SearchTuning::large_states or large_us, so Model::optimise() is worth calling, off
   // this thread.
   bool large = false;

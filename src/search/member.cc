@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "search/epoch/follower.h"
 #include "search/epoch/leader.h"
+#include "search/epoch/ledger_pieces.h"
 #include "search/plan/forecast.h"
 #include "search/plan/sizing.h"
 
@@ -35,12 +36,14 @@ search::MemberSetup make_setup(std::shared_ptr<const Model> model, MemberConfig 
 
 std::string finding_in(const search::Knowledge& knowledge) {
   const std::optional<search::Ending>& ending = knowledge.ending;
-  return ending && ending->trail ? fmt::format("a violation ({}) had been found at depth {}",
-                                               name_of(ending->trail->kind), ending->levels - 1)
-                                 : "";
+  return ending && ending->trail ? finding_text(ending->trail->kind, ending->levels - 1) : "";
 }
 
 }  // namespace
+
+std::string finding_text(ViolationKind kind, uint32_t depth) {
+  return fmt::format("a violation ({}) had been found at depth {}", name_of(kind), depth);
+}
 
 // Routes messages to their epoch, and decides when this member, as the leader, begins a new one.
 class Member::Parts {
@@ -177,6 +180,10 @@ bool Member::Parts::take_control_messages() {
       leader_->take_pause_notice(link->peer(), reader.rest());
     } else if (control == Control::kAlarm && leader_) {
       alarm_ = true;
+    } else if (control == Control::kAskRows) {
+      search::send_rows(knowledge.ledger, *link, reader.rest());
+    } else if (control == Control::kRows && leader_) {
+      leader_->take_rows(link->peer(), reader.rest());
     } else {
       follower.obey(link->peer(), control, reader.rest());
     }
@@ -239,7 +246,7 @@ MemberStatus Member::Parts::status() const {
       .term = effective_term_,
       .closed_levels = levels,
       .traced_steps = traces ? static_cast<uint32_t>(knowledge.ending->trail->steps.size()) : 0,
-      .finding = finding_in(knowledge),
+      .finding = setup.config.limits.traces ? finding_in(knowledge) : "",
       .level = statistics.progress.level,
       .states = knowledge.ledger.states_before(levels).count,
       .width = levels > 0 ? knowledge.ledger[levels - 1].states.count : 0,
@@ -254,6 +261,7 @@ MemberStatus Member::Parts::status() const {
       .recoveries = knowledge.history.recoveries,
       .failed_checks = knowledge.history.failed_checks,
       .last_trouble = follower.last_trouble(),
+      .disk_unsound = follower.disk_unsound(),
       .large = setup.is_large(knowledge)};
   const search::EpochWork* current = follower.epoch_work();
   const uint32_t partitions = current != nullptr ? current->epoch().plan.layout.partitions : 0;

@@ -20,6 +20,9 @@
 
 namespace ringcheck {
 
+// As in MemberStatus::finding.
+std::string finding_text(ViolationKind kind, uint32_t depth);
+
 class Member {
  public:
   // Reads the index of whatever log the disk holds.

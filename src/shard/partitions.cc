@@ -167,24 +167,30 @@ bool Partitions::make_room() {
   return moved != Overflow::Moved::kNothing;
 }
 
-void Partitions::erase_found() {
+bool Partitions::erase_found(size_t states) {
   ensure(!decided_claims_, "a level with claims cannot be taken back");
   std::vector<uint64_t> room(kRecordsPerRound * record_words_);
-  LevelReader reader;
-  for (Partition* partition : owned_) {
-    reader.open(partition->found);
-    for (auto records = reader.read(room); !records.empty(); records = reader.read(room)) {
-      for (; !records.empty(); records = records.subspan(record_words_)) {
-        const WordSums sums = fingerprinter_.sums_of(records.data());
-        const Fingerprint fingerprint = Fingerprinter::fingerprint(sums);
-        Slice* slice = at(fingerprinter_.partition(sums))
-                           .visited.slice_for(fingerprinter_.progress(records.data()), fingerprint);
-        ensure(slice != nullptr && slice->erase(fingerprint),
-               "a state to be forgotten is not in the visited set");
-      }
+  for (size_t erased = 0; erased_partitions_ < owned_.size();) {
+    if (erased >= states) return true;
+    LevelStates& found = owned_[erased_partitions_]->found;
+    if (!erasing_) erasing_.emplace().open(found);
+    std::span<const uint64_t> records = erasing_->read(room);
+    if (records.empty()) {
+      erasing_.reset();
+      found.clear();
+      ++erased_partitions_;
     }
-    partition->found.clear();
+    for (; !records.empty(); records = records.subspan(record_words_), ++erased) {
+      const WordSums sums = fingerprinter_.sums_of(records.data());
+      const Fingerprint fingerprint = Fingerprinter::fingerprint(sums);
+      Slice* slice = at(fingerprinter_.partition(sums))
+                         .visited.slice_for(fingerprinter_.progress(records.data()), fingerprint);
+      ensure(slice != nullptr && slice->erase(fingerprint),
+             "a state to be forgotten is not in the visited set");
+    }
   }
+  erased_partitions_ = 0;
+  return false;
 }
 
 // Each level begins under the partition after the last that the one before used, so that all get their share

@@ -7,6 +7,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -58,8 +59,9 @@ class Partitions {
   bool settle();
   bool settled() const { return candidates_.empty(); }
 
-  // Takes the open level's states out of the visited sets, and clears them.
-  void erase_found();
+  // Takes about so many of the open level's states out of the visited sets. False once it has cleared them
+  // all.
+  bool erase_found(size_t states);
 
   // Makes the open level the frontier.
   void advance();
@@ -109,6 +111,8 @@ class Partitions {
   bool decided_claims_ = false;  // In the open level. The tables then have states that `found` lacks.
   std::map<Route, std::deque<Answer>> answers_;  // To the claims of other members, oldest first.
   uint64_t probes_ = 0;
+  size_t erased_partitions_ = 0;  // These two are where erase_found() goes on.
+  std::optional<LevelReader> erasing_;
   // New states are filed in the order of their finding, which keeps relatives together: a stretch under one
   // partition, and then under the next.
   size_t least_stretch_;

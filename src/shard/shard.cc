@@ -272,11 +272,12 @@ void Shard::advance() {
   impl_->start_level();
 }
 
-void Shard::abandon_level() {
-  impl_->partitions.erase_found();
+bool Shard::abandon_level(size_t states) {
+  if (impl_->partitions.erase_found(states)) return true;
   impl_->partitions.outbox.clear();
   impl_->partitions.out_of_memory = false;
   impl_->start_level();
+  return false;
 }
 
 void Shard::retire(uint64_t min_progress) {

@@ -168,8 +168,9 @@ class Shard {
   void advance();
 
   // Forgets the open level's states, counters, findings and batches, and clears out_of_memory(). The frontier
-  // will be expanded again.
-  void abandon_level();
+  // will be expanded again. Each state may cost a read of the disk, so it stops after about `states`, and
+  // then returns true and must be called again before anything else.
+  bool abandon_level(size_t states = SIZE_MAX);
 
   // Between levels. Forgets visited states with less progress than `min_progress`, which must be at most the
   // least progress in the whole group's frontier. They stay in tally() and audit(). Meeting one again is an

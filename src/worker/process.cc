@@ -41,11 +41,10 @@ JobResult sound_result(const Stage& stage, const SearchOutcome& outcome, double 
                        const ChildControl& control) {
   auto [made, next] = stage.finish(outcome, seconds, control);
   if (!next.empty()) return {.next_stage = std::move(next)};
-  explain_limit(made, stage.program()->variant, {control.stop});  // It never waits long for memory.
+  if (!outcome.unsound) explain_limit(made, stage.program()->variant, control);
   JobResult result{std::move(made.json), std::move(made.trace)};
-  if (stage.gives_traces() && outcome.violation && result.trace.empty())
-    throw Unsound("its trace did not replay", result);
-  if (outcome.unsound && !outcome.violation) throw Unsound(outcome.reason, result);
+  if (made.rejected) throw Unsound("its trace did not replay", result);
+  if (outcome.unsound) throw Unsound(outcome.reason, result);
   if (outcome.verdict == Verdict::kSafe && !result.trace.empty())
     spdlog::error("the second search found a violation that the first missed, which is a bug in ringcheck");
   return result;
@@ -198,7 +197,7 @@ void run_worker(const WorkerOptions& options) {
                     "--dir on a disk, or say with --disk how much they may take",
                     std::string(options.dir)));
   }
-  // Nothing needs flushing. The first process of a container would ignore these without a handler.
+  // Until the uplink takes them. The first process of a container would ignore these without a handler.
   for (const int signal : {SIGTERM, SIGINT}) std::signal(signal, [](int) { std::_Exit(0); });
   net::raise_descriptor_limit();
   // Batches and small jobs' tables come and go all night; this keeps their pages instead of faulting new

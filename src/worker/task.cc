@@ -23,7 +23,7 @@ constexpr uint64_t kResidentStride = 16;
 
 Task::Task(const Start& start, const WorkerConfig& config, WorkerHost& host,
            std::function<void(Finished)> finish, std::function<void(const Failed&)> fail,
-           std::function<void(const Sighted&)> sight)
+           std::function<void(FromWorker)> tell)
     : job_(start.job),
       identity_(identity_of(*job_)),
       self_(start.member),
@@ -32,7 +32,7 @@ Task::Task(const Start& start, const WorkerConfig& config, WorkerHost& host,
       host_(host),
       finish_(std::move(finish)),
       fail_(std::move(fail)),
-      sight_(std::move(sight)),
+      tell_(std::move(tell)),
       found_(start.found),
       started_us_(host.now_us()) {}
 
@@ -48,7 +48,8 @@ void Task::offload(std::function<void()> work, std::function<void()> then) {
   });
 }
 
-void Task::attempt(std::function<Product()> work, std::optional<SearchOutcome> found) {
+void Task::attempt(std::function<Product()> work) {
+  ++attempts_;
   auto product = std::make_shared<Product>();
   offload(
       [product, work = std::move(work), job = job_, &host = host_, stop = stop_.get_token()] {
@@ -62,19 +63,23 @@ void Task::attempt(std::function<Product()> work, std::optional<SearchOutcome> f
           *product = Failed{.cause = Failed::kUnsound, .why = error.what(), .result = error.result};
         } catch (const std::exception& error) {
           const std::string sickness = stop.stop_requested() ? "" : host.test_machine();
-          *product = sickness.empty() ? Failed{.why = error.what()}
-                                      : Failed{.cause = Failed::kSickWorker, .why = sickness};
+          const bool killed = dynamic_cast<const ChildKilled*>(&error) != nullptr;
+          *product = sickness.empty() ? Failed{killed ? Failed::kMachine : Failed::kUnknown, error.what()}
+                                      : Failed{Failed::kSickWorker, sickness};
         }
       },
-      [this, product, found = std::move(found)] {
+      [this, product] {
+        --attempts_;
         if (std::holds_alternative<std::monostate>(*product)) return;
         if (auto* compiled = std::get_if<Compiled>(product.get())) return begin(std::move(*compiled));
         if (auto* result = std::get_if<JobResult>(product.get()))
           return finish_({job_->id, identity_, std::move(*result)});
-        const Failed& failed = std::get<Failed>(*product);
-        failure_ = {job_->id, self_, failed.cause, failed.why, found, failed.result};
-        fail_(*failure_);
+        fail(std::get<Failed>(std::move(*product)));
       });
+}
+
+void Task::fail(Failed failed) {
+  if (!failure_) fail_(failure_.emplace(std::move(failed)));
 }
 
 void Task::start() {
@@ -110,9 +115,10 @@ void Task::assign(const Assign& assign) {
   peers_.clear();
   for (const Peer& peer : group_->peers) peers_.emplace(peer.member, peer);
   if (found_.has_value() && !std::exchange(describing_, true)) {
-    attempt([&host = host_, job = job_, found = found_, seconds = elapsed_s(),
-             stop = stop_.get_token()] { return host.replay(*job, *found, seconds, stop); },
-            found_);
+    attempt([&host = host_, job = job_, found = found_, seconds = elapsed_s(), stop = stop_.get_token()] {
+      return host.replay(*job, *found, seconds, stop);
+    });
+    searched_ = {job_->id, identity_, *found_};
   }
   if (member_ == nullptr) return;
   member_->assign(group_->assignment);
@@ -166,7 +172,8 @@ bool Task::hunt() {
   const bool leads = group_ != nullptr && group_->assignment.leader == self_;
   if (compiled_.hunts && !hunt_ && (leads || outcome_)) hunt_.emplace(compiled_.model, limits(), host_);
   if (outcome_) {
-    if (hunt_ && !hunt_->finish(*outcome_)) return true;
+    // A violation would make a result of a search that a bad machine may have stopped.
+    if (hunt_ && !outcome_->unsound && !hunt_->finish(*outcome_)) return true;
     describe(*outcome_);
     return false;
   }
@@ -193,28 +200,33 @@ void Task::show(FoundViolation found) {
         if (result->trace.empty())
           return host_.log(fmt::format("job {} has no early trace: {}", job_->id, result->json));
         sighted_ = {job_->id, identity_, std::move(*result)};
-        sight_(*sighted_);
+        tell_(*sighted_);
       });
 }
 
 void Task::describe(SearchOutcome outcome) {
   describing_ = true;
   outcome.recoveries = std::max(outcome.recoveries, group_->recoveries);
-  const std::optional<SearchOutcome> found = outcome.violation ? std::optional(outcome) : std::nullopt;
+  if (!outcome.unsound) {
+    const bool traced = outcome.violation && compiled_.traces;
+    searched_ = {job_->id, identity_, outcome,
+                 traced ? finding_text(outcome.violation->kind, outcome.violation->depth) : ""};
+    tell_(*searched_);
+  }
   attempt(
-      [describe = compiled_.describe, outcome, seconds = elapsed_s()] { return describe(outcome, seconds); },
-      found);
+      [describe = compiled_.describe, outcome, seconds = elapsed_s()] { return describe(outcome, seconds); });
 }
 
 void Task::review() {
-  if (member_ == nullptr) return;
   // Time during which this process did not run is not time spent waiting.
   const uint64_t before_us = std::exchange(reviewed_us_, host_.now_us());
   idle_us_ += std::min<uint64_t>(reviewed_us_ - before_us, kBeatMs * 1000);
-  if (std::exchange(worked_, false) || describing_) idle_us_ = 0;
+  if (std::exchange(worked_, false) || attempts_ > 0) idle_us_ = 0;
+  if (member_ == nullptr) return;
   const MemberStatus before = std::exchange(status_, member_->status());
   if (status_.last_trouble != before.last_trouble)
     host_.log(fmt::format("job {}: {}", job_->id, status_.last_trouble));
+  if (status_.disk_unsound) fail({Failed::kMachine, "the disk keeps damaging states"});
   // Faster code is of no use to a member that only saves or hands over its states.
   const bool searches = group_ == nullptr ? recruit_
                                           : !group_->trial && !group_->assignment.suspend &&
@@ -238,6 +250,8 @@ TaskReport Task::report() const {
   TaskReport report{
       .job = job_->id, .identity = identity_, .member = self_, .trial = trial(), .guest = guest_};
   report.compiled = group_ == nullptr ? optimised_ : member_ != nullptr;
+  report.describes = found_.has_value();
+  report.failure = failure_;
   if (group_ == nullptr) return report;
   report.term = group_->assignment.term;
   report.group_size = group_->peers.size();

@@ -15,9 +15,10 @@ namespace ringcheck::fleet {
 
 class Task final : public MemberNetwork {
  public:
-  // One of `finish` and `fail` is called at most once, from a later turn of the worker.
+  // One of `finish` and `fail` is called at most once, from a later turn of the worker. `tell` gets each
+  // new sighted() and searched().
   Task(const Start& start, const WorkerConfig& config, WorkerHost& host, std::function<void(Finished)> finish,
-       std::function<void(const Failed&)> fail, std::function<void(const Sighted&)> sight);
+       std::function<void(const Failed&)> fail, std::function<void(FromWorker)> tell);
   ~Task() override;
 
   void start();
@@ -32,7 +33,7 @@ class Task final : public MemberNetwork {
   TaskReport report() const;
   // Whether a child process is compiling or replaying for it.
   bool has_child() const { return member_ == nullptr || optimising_ != optimised_ || describing_; }
-  const std::optional<Failed>& failure() const { return failure_; }
+  const std::optional<Searched>& searched() const { return searched_; }
   const std::optional<Sighted>& sighted() const { return sighted_; }
   bool searching() const { return member_ != nullptr; }
   bool takes_memory() const {
@@ -53,9 +54,10 @@ class Task final : public MemberNetwork {
   // `then` is not called once the task has ended.
   void offload(std::function<void()> work, std::function<void()> then);
   // Offloads work that may give a model or a result. This is the one place where an error becomes either a
-  // result or a failure. `found` is the violation that the work replays, if any.
+  // result or a failure.
   using Product = std::variant<std::monostate, Compiled, JobResult, Failed>;
-  void attempt(std::function<Product()> work, std::optional<SearchOutcome> found = {});
+  void attempt(std::function<Product()> work);
+  void fail(Failed failed);
   void begin(Compiled compiled);
   bool hunt();
   void show(FoundViolation found);
@@ -74,7 +76,7 @@ class Task final : public MemberNetwork {
   WorkerHost& host_;
   std::function<void(Finished)> finish_;
   std::function<void(const Failed&)> fail_;
-  std::function<void(const Sighted&)> sight_;
+  std::function<void(FromWorker)> tell_;
   const std::optional<SearchOutcome> found_;  // As in Start.
   std::optional<Failed> failure_;
   std::stop_source stop_;
@@ -97,6 +99,8 @@ class Task final : public MemberNetwork {
   std::optional<SearchOutcome> outcome_;  // The search's, while it waits for the hunt.
   std::optional<Hunt> hunt_;
   std::optional<Sighted> sighted_;
+  std::optional<Searched> searched_;
+  uint32_t attempts_ = 0;  // That are under way.
   bool showing_ = false;
   bool optimising_ = false;
   bool optimised_ = false;

@@ -17,11 +17,7 @@ constexpr int64_t kUplinkSilenceMs = 6000;
 constexpr int64_t kDialGapMs = 500;
 constexpr int64_t kPulseMs = 1500;
 constexpr int64_t kListGapMs = 2000;
-
-net::EndpointOptions for_control(net::EndpointOptions options) {
-  options.frame_limit_bytes = kControlFrameLimitBytes;
-  return options;
-}
+constexpr int64_t kGoodbyeMs = 20;
 
 }  // namespace
 
@@ -29,11 +25,14 @@ Uplink::Uplink(Listing listing, net::EndpointOptions options, std::string name, 
     : listing_(std::move(listing)),
       name_(std::move(name)),
       events_(std::move(events)),
-      endpoint_(loop_.io(), for_control(std::move(options)), *this),
+      endpoint_(loop_.io(), for_fragments(std::move(options)), *this),
       ticker_(loop_.io(), kUplinkTickMs, [this] { tick(); }),
       seconds_(loop_.io(), 1000, events_.second) {
   for (const net::Address& address : listing_())
     coordinators_.push_back({.address = address, .heard_ms = -kDialGapMs});
+  signals_.async_wait([this](const boost::system::error_code& error, int) {
+    if (!error) say_goodbye();
+  });
   thread_ = std::jthread([this](const std::stop_token& stop) {
     tick();
     while (!stop.stop_requested()) loop_.turn(kUplinkTickMs);
@@ -41,11 +40,17 @@ Uplink::Uplink(Listing listing, net::EndpointOptions options, std::string name, 
 }
 
 void Uplink::send(LinkId link, const FromWorker& message) {
-  loop_.post([this, link, frame = encode(message)]() mutable {
+  loop_.post([this, link, bytes = encode(message)] {
     spoken_link_ = link;
     spoken_ms_ = net::steady_ms();
-    endpoint_.send(link, std::move(frame));
+    send_in_fragments(endpoint_, link, bytes);
   });
+}
+
+// Nothing needs flushing.
+void Uplink::say_goodbye() {
+  send(spoken_link_, Goodbye{});
+  exit_.emplace(loop_.io(), kGoodbyeMs, [] { std::_Exit(0); });
 }
 
 void Uplink::tick() {
@@ -91,6 +96,7 @@ void Uplink::drop(Coordinator& coordinator, const std::string& why) {
   if (coordinator.complaint != why)
     spdlog::warn("coordinator {}: {}", coordinator.address.text(), printable(why));
   coordinator.complaint = why;
+  coordinator.reader = {};
   events_.closed(std::exchange(coordinator.link, 0));
 }
 
@@ -105,7 +111,7 @@ void Uplink::on_frame(net::LinkId link, net::ByteView frame) {
   if (coordinator.build != build_id()) return;
   coordinator.heard_ms = net::steady_ms();
   coordinator.complaint.clear();
-  events_.message(link, decode_to_worker(frame));
+  if (const auto message = coordinator.reader.take(frame)) events_.message(link, decode_to_worker(*message));
 }
 
 void Uplink::on_close(net::LinkId link, const std::string& why) {

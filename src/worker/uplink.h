@@ -1,13 +1,18 @@
 // A worker's links to the coordinators. They have a thread of their own, so the worker stays audible while
-// its search is in a long step or a slow write.
+// its search is in a long step or a slow write. SIGTERM and SIGINT end the process from that thread, once it
+// has told the scheduler.
 #pragma once
 
+#include <boost/asio/signal_set.hpp>
+#include <csignal>
 #include <functional>
+#include <optional>
 #include <thread>
 #include <vector>
 
 #include "net/endpoint.h"
 #include "net/loop.h"
+#include "scheduler/fragments.h"
 #include "scheduler/protocol.h"
 #include "worker/helper.h"
 
@@ -38,10 +43,12 @@ class Uplink final : private net::LinkHandler {
     std::string build;
     int64_t heard_ms = 0;  // Or when it was dialed.
     std::string complaint;
+    FragmentReader reader;
   };
 
   void tick();
   void relist();
+  void say_goodbye();
   void drop(Coordinator& coordinator, const std::string& why);
   Coordinator& behind(LinkId link);
   void on_open(net::LinkId link, const net::Identity& peer) override;
@@ -61,6 +68,8 @@ class Uplink final : private net::LinkHandler {
   net::Endpoint endpoint_;
   net::Ticker ticker_;
   net::Ticker seconds_;
+  boost::asio::signal_set signals_{loop_.io(), SIGTERM, SIGINT};
+  std::optional<net::Ticker> exit_;
   Helper lister_;  // The listing may be on a slow disk, which must not silence the worker.
   std::jthread thread_;
 };

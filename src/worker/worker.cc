@@ -26,9 +26,10 @@ bool is_news(const TaskReport& now, const TaskReport& before) {
     return std::tie(task.member, task.compiled, task.outgrown, task.status.suspects, task.status.released);
   };
   const auto leader_facts = [](const TaskReport& task) {
-    return std::tie(task.status.term, task.status.phase, task.status.needed_members);
+    return std::tie(task.status.term, task.status.phase, task.status.needed_members, task.status.finding);
   };
-  return facts(now) != facts(before) || (now.leader && leader_facts(now) != leader_facts(before));
+  return facts(now) != facts(before) || now.failure.has_value() != before.failure.has_value() ||
+         (now.leader && leader_facts(now) != leader_facts(before));
 }
 
 }  // namespace
@@ -65,12 +66,12 @@ void Worker::hear(LinkId link, const Beat& beat) {
   reported_ = report();
   reported_us_ = host_.now_us();
   host_.send(link_, Hello{config_.id, config_.name, config_.address, config_.memory_bytes, config_.disk_bytes,
-                          std::exchange(config_.crashed_in, {}), reported_});
-  for (const auto& [job, finished] : results_) host_.send(link_, finished);
+                          std::exchange(config_.crashed_in, {}), reported_, host_.scratch() != nullptr});
   for (const auto& [job, task] : tasks_) {
-    if (task->failure()) host_.send(link_, *task->failure());
     if (task->sighted()) host_.send(link_, *task->sighted());
+    if (task->searched()) host_.send(link_, *task->searched());
   }
+  for (const auto& [job, finished] : results_) host_.send(link_, finished);
 }
 
 void Worker::closed(LinkId link) {
@@ -85,9 +86,9 @@ void Worker::obey(const Start& start) {
   if (std::ranges::find(logs_, job) == logs_.end()) logs_.push_back(job);
   auto task = std::make_unique<Task>(
       start, config_, host_, [this](Finished finished) { hold(std::move(finished)); },
-      [this](const Failed& failed) { fail(failed); },
-      [this](const Sighted& sighted) {
-        if (link_ != 0) host_.send(link_, sighted);
+      [this, job](const Failed& failed) { fail(job, failed); },
+      [this](FromWorker news) {
+        if (link_ != 0) host_.send(link_, std::move(news));
       });
   task->turn = turn_;
   tasks_.emplace(job, std::move(task)).first->second->start();
@@ -111,10 +112,9 @@ void Worker::hold(Finished finished) {
   results_[job] = std::move(finished);
 }
 
-void Worker::fail(const Failed& failed) {
-  host_.log(fmt::format("job {} failed here: {}", failed.job, failed.why));
+void Worker::fail(JobId job, const Failed& failed) {
+  host_.log(fmt::format("job {} failed here: {}", job, failed.why));
   if (failed.cause == Failed::kSickWorker) health_.fall_sick(failed.why);
-  if (link_ != 0) host_.send(link_, failed);
 }
 
 bool Worker::searching() const {

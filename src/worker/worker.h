@@ -133,7 +133,7 @@ class Worker {
   bool search_in_turn();
   Task* first_to_memory() const;
   void hold(Finished finished);
-  void fail(const Failed& failed);
+  void fail(JobId job, const Failed& failed);
   void measure_core(uint64_t passed_us);
   void report_if_due();
   Report report() const;

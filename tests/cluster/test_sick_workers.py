@@ -18,6 +18,21 @@ process q on h { while (b < 39) { b = b + 1; } }
 process r on h { while (c < 39) { c = c + 1; } }
 invariant h.a + h.b + h.c < 117;
 """
+WIDE = """fabric { }
+host h { }
+stream s[6]: 19;
+process p[i in 6] on h { for (m in 1..19) { deliver(s[i], m); } }
+"""
+# 300,000 literal steps.
+LONG_RUN = """fabric { }
+host a { }
+host b { mem words[50]: bool; }
+qp link: a <-> b { placement = word; }
+process p on a {
+  for (n in 1..2000) { write(link, b.words[0], {1 for i in 0..49}); poll(link); }
+  assert(false);
+}
+"""
 
 
 def workers(cluster):
@@ -82,6 +97,37 @@ def test_a_violation_outlasts_a_worker_that_cannot_replay_it(start_cluster, tmp_
     [result] = cluster.jobs("wait", job["job"])
     assert (result["verdict"], result["violation"]["minimal"]) == ("violation", True)
     assert "begins" not in (cluster.dir / "logs" / "sound.log").read_text()
+
+
+def test_a_profile_outlasts_a_worker_that_cannot_take_it(start_cluster, tmp_path):
+    cluster = start_cluster(0)
+    start_worker(cluster, "frail", "--memory", "1G", env={**os.environ, "LD_LIBRARY_PATH": str(tmp_path)})
+    (tmp_path / "wide.ring").write_text(WIDE)
+    [job] = cluster.jobs("submit", tmp_path / "wide.ring", "--exhaustive", "--max-states", "20000000")
+    eventually(lambda: "begins" in (cluster.dir / "logs" / "frail.log").read_text())
+    (tmp_path / "libc.so.6").write_text("")
+    eventually(lambda: workers(cluster)["frail"]["state"] == "sick", 300)
+    start_worker(cluster, "sound", "--memory", "1G")
+    [result] = cluster.jobs("wait", job["job"])
+    assert "passed its limit" in result["reason"] and result["profile"]["sources"]
+    assert "begins" not in (cluster.dir / "logs" / "sound.log").read_text()
+
+
+def test_a_long_trace_replays_on_the_smallest_worker(start_cluster, tmp_path):
+    cluster = start_cluster(0)
+    start_worker(cluster, "least", "--memory", "256M")
+    (tmp_path / "long.ring").write_text(LONG_RUN)
+    [result] = cluster.jobs("submit", tmp_path / "long.ring", "--exhaustive", "--wait")
+    assert (result["verdict"], result["has_trace"]) == ("violation", True), result["reason"]
+
+
+def test_a_worker_says_that_it_was_stopped(start_cluster):
+    cluster = start_cluster(0)
+    start_worker(cluster, "orderly")
+    cluster.children[-1].terminate()
+    assert cluster.children[-1].wait() == 0
+    eventually(lambda: any("orderly is lost: it was stopped" in log.read_text()
+                           for log in cluster.dir.glob("logs/coord*")))
 
 
 @pytest.mark.parametrize("where", ["check", "worker"])

@@ -41,6 +41,11 @@ TEST_F(TraceFile, SurvivesReformatting) {
   EXPECT_EQ(write_trace(read_trace("\xEF\xBB\xBF" + nlohmann::json::parse(text_).dump(4) + "\r\n")), text_);
 }
 
+TEST_F(TraceFile, OneOfOver64MiBIsReadBack) {
+  trace_.violation.message.assign(65 << 20, 'x');
+  EXPECT_EQ(reading(write_trace(trace_)), "accepted");
+}
+
 TEST_F(TraceFile, NoChangedByteGivesAnotherTrace) {
   for (size_t at = 0; at < text_.size(); ++at) {
     std::string damaged = text_;
@@ -58,7 +63,7 @@ TEST_F(TraceFile, SaysWhyItIsRefused) {
   EXPECT_THAT(reading(text_.substr(0, 100)), testing::HasSubstr("not JSON"));
   EXPECT_THAT(reading("[1]"), testing::HasSubstr("`format`"));
   EXPECT_THAT(reading(std::string(1'000'000, '[')), testing::HasSubstr("nested"));
-  EXPECT_THAT(reading(std::string(kMaxTraceBytes + 1, ' ')), testing::HasSubstr("larger than 64 MiB"));
+  EXPECT_THAT(reading(std::string(kMaxTraceBytes + 1, ' ')), testing::HasSubstr("larger than 512 MiB"));
   EXPECT_THAT(with("version", 3), testing::HasSubstr("format version 3"));
   EXPECT_THAT(with("fabric", 99), testing::HasSubstr("version 99 of the fabric"));
   EXPECT_THAT(with("depth", 3), testing::HasSubstr("checksum"));

@@ -21,45 +21,74 @@ class Blame : public testing::Test, public SchedulerHost, public SchedulerStore 
   int64_t now_ms() override { return clock_ms; }
   void send(LinkId link, const ToWorker& message) override {
     ++reports[link].orders_seen;
-    if (const auto* start = std::get_if<Start>(&message)) placed.push_back({link, *start});
+    std::vector<TaskReport>& tasks = reports[link].tasks;
+    if (const auto* start = std::get_if<Start>(&message)) {
+      placed.push_back({link, *start});
+      tasks = {{.job = job, .identity = identity_of(*start->job), .member = start->member}};
+    } else if (const auto* assign = std::get_if<Assign>(&message)) {
+      tasks.at(0).term = assign->group->assignment.term;
+      tasks.at(0).group_size = 1;
+      tasks.at(0).leader = tasks.at(0).trial = tasks.at(0).guest = true;
+    } else {
+      tasks.clear();
+    }
   }
   void close(LinkId) override {}
   void log(const std::string&) override {}
   void save_result(JobId job, const JobResult& result, Done) override { saved[job] = result.json; }
   void save_early_trace(JobId, const JobResult&, Done) override {}
-  void save_note(JobId, const std::string&, Done) override {}
+  void save_note(JobId, const std::string& text, Done done) override {
+    note = text;
+    writes.push_back(std::move(done));
+  }
   void save_roster(const std::string&, Done) override {}
 
   void add_workers(const std::vector<uint64_t>& gibibytes) {
     for (const uint64_t size : gibibytes) {
       const LinkId link = reports.size() + 1;
       reports[link] = {};
-      scheduler.receive(link, Hello{link, std::to_string(link), std::to_string(link), size << 30});
+      sizes[link] = size << 30;
+      say_hello(link);
     }
+  }
+  void say_hello(LinkId link) {
+    reports[link].orders_seen = 0;
+    scheduler->receive(
+        link, Hello{link, std::to_string(link), std::to_string(link), sizes[link], 0, {}, reports[link]});
+  }
+  void change_scheduler() {
+    scheduler.emplace(StoredFleet{.token = ++token, .jobs = {{*placed.back().start.job, note}}}, *this,
+                      *this);
+    for (const auto& [link, size] : sizes) say_hello(link);
   }
   void run_for(int64_t ms) {
     for (const int64_t end_ms = clock_ms + ms; clock_ms < end_ms; clock_ms += 100) {
-      for (const auto& [link, report] : reports) scheduler.receive(link, report);
-      scheduler.tick();
+      for (const auto& [link, report] : std::map(reports)) scheduler->receive(link, report);
+      for (const Done& done : std::exchange(writes, {})) done(WriteFate::kSaved);
+      scheduler->tick();
     }
   }
   void submit() {
-    scheduler.add({.id = ++job, .variant = {{{"a.ring", ""}}}});
+    scheduler->add({.id = ++job, .variant = {{{"a.ring", ""}}}});
     run_for(300);
   }
-  void fail(Failed::Cause cause, std::optional<SearchOutcome> found = {}, JobResult result = {}) {
-    const Placed last = placed.back();
-    if (cause == Failed::kSickWorker) reports[last.worker].sickness = "it broke";
-    scheduler.receive(last.worker,
-                      Failed{job, last.start.member, cause, "it broke", std::move(found), std::move(result)});
+  TaskReport& task() { return reports[placed.back().worker].tasks.at(0); }
+  void find_violation() {
+    scheduler->receive(placed.back().worker,
+                       Searched{job, task().identity, *violation, "a violation was found"});
+    run_for(100);
+  }
+  void fail(Failed::Cause cause, JobResult result = {}) {
+    if (cause == Failed::kSickWorker) reports[placed.back().worker].sickness = "it broke";
+    task().failure = Failed{cause, "it broke", std::move(result)};
     run_for(300);
   }
   void finish() {
     const Placed last = placed.back();
-    scheduler.receive(last.worker, Finished{job, identity_of(*last.start.job), {"done", ""}});
+    scheduler->receive(last.worker, Finished{job, identity_of(*last.start.job), {"done", ""}});
     run_for(300);
   }
-  WorkerStatus worker(LinkId link) const { return scheduler.status().workers.at(link - 1); }
+  WorkerStatus worker(LinkId link) const { return scheduler->status().workers.at(link - 1); }
 
   const std::optional<SearchOutcome> violation = std::optional(
       SearchOutcome{.verdict = Verdict::kViolation, .violation = FoundViolation{.depth = 2, .path = {4, 5}}});
@@ -68,7 +97,11 @@ class Blame : public testing::Test, public SchedulerHost, public SchedulerStore 
   std::map<LinkId, Report> reports;
   std::deque<Placed> placed;
   std::map<JobId, std::string> saved;
-  Scheduler scheduler{{.token = 1}, *this, *this};
+  std::map<LinkId, uint64_t> sizes;
+  std::string note;
+  std::vector<Done> writes;
+  uint32_t token = 1;
+  std::optional<Scheduler> scheduler{std::in_place, StoredFleet{.token = 1}, *this, *this};
 };
 
 TEST_F(Blame, AJobOutlastsAnyNumberOfSickWorkers) {
@@ -114,29 +147,93 @@ TEST_F(Blame, AWorkerThatPassesItsOwnTestIsRestedForWhatItsJobsShow) {
 TEST_F(Blame, AViolationIsKeptUntilAWorkerIsLargeEnoughToReplayIt) {
   add_workers({1, 1, 4});
   submit();
-  fail(Failed::kSmallWorker, violation);
+  find_violation();
+  fail(Failed::kSmallWorker);
   EXPECT_EQ(placed.back().worker, 1);  // Without the search beside it.
-  fail(Failed::kSmallWorker, violation);
+  fail(Failed::kSmallWorker);
   EXPECT_EQ(placed.back().worker, 3);
   EXPECT_EQ(placed.back().start.found->violation->path, violation->violation->path);
   EXPECT_TRUE(saved.empty());
-  fail(Failed::kSmallWorker, violation);
+  fail(Failed::kSmallWorker);
   EXPECT_THAT(saved[job], HasSubstr("no worker has more (a violation"));
+  EXPECT_THAT(saved[job], HasSubstr(R"("path":["4","5"])"));
+}
+
+TEST_F(Blame, ANewSchedulerHearsOfAFailureThatTheLastOneMissed) {
+  add_workers({1, 4});
+  submit();
+  ASSERT_EQ(placed.back().worker, 1);
+  task().failure = Failed{Failed::kSmallWorker, "it broke"};
+  change_scheduler();
+  run_for(500);
+  EXPECT_EQ(placed.back().worker, 2);
+}
+
+TEST_F(Blame, AMemberThatItsWorkerDoesNotHaveIsStartedAgain) {
+  add_workers({4});
+  submit();
+  reports[1].tasks.clear();
+  run_for(300);
+  EXPECT_EQ(placed.size(), 2);
+}
+
+TEST_F(Blame, AFoundViolationOutlastsItsWorkerItsSchedulerAndACancel) {
+  add_workers({4});
+  submit();
+  find_violation();
+  reports[1].tasks.clear();
+  change_scheduler();
+  scheduler->cancel(job, "cancelled by ada");
+  run_for(5000);
+  ASSERT_TRUE(placed.back().start.found);
+  EXPECT_EQ(placed.back().start.found->violation->path, violation->violation->path);
+  EXPECT_THAT(scheduler->status(job)->waiting, HasSubstr("its trace, though it was cancelled by ada"));
+  finish();
+  EXPECT_EQ(saved[job], "done");
+}
+
+TEST_F(Blame, ACancelWaitsForTheWalkBackThatANewSchedulerHasYetToHearOf) {
+  add_workers({4});
+  submit();
+  task().status.finding = "a violation was found";
+  scheduler.emplace(StoredFleet{.token = 2, .jobs = {{*placed.back().start.job}}}, *this, *this);
+  scheduler->cancel(job, "cancelled by ada");
+  say_hello(1);
+  run_for(5000);
+  finish();
+  EXPECT_EQ(saved[job], "done");
+}
+
+TEST_F(Blame, MachinesThatKillChildrenMakeAJobWaitForADay) {
+  add_workers({4, 4, 4});
+  submit();
+  for (int failures = 0; failures < 3; ++failures) fail(Failed::kMachine);
+  EXPECT_THAT(scheduler->status(job)->waiting, HasSubstr("a machine to be mended: on 3, it broke"));
+  const int64_t began_ms = clock_ms;
+  while (saved.empty() && clock_ms - began_ms < 90'000'000) {
+    for (auto& [link, report] : reports) {
+      for (TaskReport& each : report.tasks) each.failure = Failed{Failed::kMachine, "it broke"};
+    }
+    run_for(10'000);
+  }
+  EXPECT_GT(clock_ms - began_ms, 86'400'000);
+  EXPECT_THAT(saved[job], HasSubstr("Machines kept failing it for 24 hours"));
 }
 
 TEST_F(Blame, AnUnsoundSearchStartsAfreshElsewhere) {
   add_workers({4, 4, 4});
   submit();
   for (const LinkId next : {2, 3}) {
-    fail(Failed::kUnsound, violation, {"unreplayed", ""});
+    find_violation();
+    fail(Failed::kUnsound, {"unreplayed", ""});
     EXPECT_EQ(placed.back().worker, next);
     EXPECT_FALSE(placed.back().start.found);
   }
-  fail(Failed::kUnsound, violation, {"unreplayed", ""});
+  fail(Failed::kUnsound, {"unreplayed", ""});
   EXPECT_EQ(saved[job], "unreplayed");
 }
 
-TEST(FailingDisk, AJobOfFixedSizeLeavesItOrElseNamesIt) {
+TEST(FailingDisk, AJobOfFixedSizeLeavesItOrElseWaitsForIt) {
   for (const size_t workers : {4, 3}) {
     ModelFleet fleet(workers);
     const JobId job = fleet.submit({.states = 5e8, .workers = 3, .levels = 1});
@@ -144,14 +241,20 @@ TEST(FailingDisk, AJobOfFixedSizeLeavesItOrElseNamesIt) {
     const size_t failing = fleet.group_of(job).at(0);
     fleet.nodes[failing].disk_failing = true;
     ModelFleet::Search& search = fleet.searches[job];
-    ASSERT_TRUE(fleet.run_until(
+    fleet.run_until(
         [&] {
           search.job.lopsided = fleet.nodes[failing].tasks.contains(job);
           return search.result.has_value();
         },
-        600));
-    EXPECT_THAT(*search.result,
-                HasSubstr(workers == 4 ? "safe" : "The disk of " + ModelFleet::name_of(failing)));
+        3600);
+    EXPECT_EQ(search.result.has_value(), workers == 4);
+    if (workers == 3) {
+      EXPECT_THAT(fleet.scheduler->status(job)->waiting,
+                  HasSubstr("on " + ModelFleet::name_of(failing) + ", the disk refuses writes"));
+    }
+    search.job.lopsided = fleet.nodes[failing].disk_failing = false;
+    ASSERT_TRUE(fleet.finish(1200));
+    EXPECT_EQ(search.result, "safe");
   }
 }
 

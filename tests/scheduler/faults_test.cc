@@ -339,12 +339,25 @@ TEST(Fit, AJobWaitsOutAPartitionLosesNoWorkAndLetsOthersRun) {
   EXPECT_NEAR(fleet.searches[big].searched, 7e8, 1);
 }
 
-TEST(Fit, OneDeadWorkerDoesNotKeepATooLargeJobForEver) {
+TEST(Fit, ATooLargeJobWaitsForADeadWorkerWhileThatIsRegistered) {
   ModelFleet fleet(4);
   const JobId big = submit_beyond_reach(fleet);
-  EXPECT_FALSE(fleet.finish(150));
-  ASSERT_TRUE(fleet.finish(150));
-  EXPECT_THAT(*fleet.searches[big].result, testing::HasSubstr("for the 1 that are away"));
+  for (int hours = 0; hours < 23; ++hours) {
+    ASSERT_FALSE(fleet.finish(3600));
+    fleet.start_scheduler();
+  }
+  ASSERT_TRUE(fleet.finish(2 * 3600));
+  EXPECT_THAT(*fleet.searches[big].result,
+              testing::HasSubstr("does not fit in the memory of the 3 registered"));
+}
+
+TEST(Fit, ATooLargeJobEndsOnceTheDeadWorkerIsDrained) {
+  ModelFleet fleet(4);
+  const JobId big = submit_beyond_reach(fleet);
+  ASSERT_FALSE(fleet.finish(600));
+  EXPECT_THAT(fleet.scheduler->status(big)->waiting, testing::HasSubstr("away, sick or drained: w3"));
+  fleet.scheduler->drain("w3", true);
+  EXPECT_TRUE(fleet.finish(1));
 }
 
 TEST(Fit, RunningOutOfRoomOnceDoesNotEndAJob) {
@@ -384,19 +397,6 @@ TEST(Fit, AJobThatIsOutOfRoomKeepsItsStatesWhileItWaitsForAnEarlierJobToEnd) {
   EXPECT_THAT(fleet.scheduler->status(job)->waiting, testing::HasSubstr("out of room"));
   ASSERT_TRUE(fleet.finish(200));
   EXPECT_EQ(fleet.searches[job].rewinds, 0);
-}
-
-TEST(Fit, ADiskThatIsFullEndsAJobOnlyIfItStaysSo) {
-  for (const int full_s : {100, 140}) {
-    ModelFleet fleet(3);
-    const JobId job = fleet.submit({.states = 5e8, .workers = 3, .levels = 1});
-    fleet.run_for(5);
-    fleet.nodes[0].disk_failing = true;
-    fleet.run_until([&] { return !(fleet.searches[job].job.lopsided = true); }, full_s);
-    fleet.searches[job].job.lopsided = fleet.nodes[0].disk_failing = false;
-    ASSERT_TRUE(fleet.finish(200));
-    EXPECT_THAT(*fleet.searches[job].result, testing::HasSubstr(full_s < 120 ? "safe" : "does not fit"));
-  }
 }
 
 void inject_fault(ModelFleet& fleet, std::mt19937& random) {

@@ -67,8 +67,8 @@ ModelFleet::ModelFleet(size_t workers, uint64_t disk_bytes) : disk_bytes(disk_by
   run_for(0.2);
 }
 
-void ModelFleet::add_node() {
-  nodes.emplace_back();
+void ModelFleet::add_node(double size) {
+  nodes.emplace_back().size = size;
   restart(nodes.size() - 1);
 }
 
@@ -108,6 +108,11 @@ void ModelFleet::kill(size_t node) {
   nodes[node].alive = false;
   nodes[node].tasks.clear();
   nodes[node].results.clear();
+}
+
+void ModelFleet::stop(size_t node) {
+  scheduler->receive(nodes[node].link, Goodbye{});
+  kill(node);
 }
 
 void ModelFleet::restart(size_t node) {
@@ -327,13 +332,14 @@ void ModelFleet::advance(JobId id, const Group& group, size_t leader) {
   const double paused_s = std::min(search.pause_s, kStepMs / 1000.0);
   search.pause_s -= paused_s;
   if (search.pause_s > 0) return;
-  if (!search.job.lopsided) status.released = group.assignment.leaving;
+  double sizes = 0;
+  for (const auto& [member, node] : search.members) sizes += nodes[node].size;
+  const bool full = search.job.lopsided || live_states(search) > overflow * kStatesPerWorker * sizes;
+  if (!full) status.released = group.assignment.leaving;
   if (group.assignment.suspend) {
     status.phase = MemberPhase::kSuspended;
     return;
   }
-  const bool full = search.job.lopsided ||
-                    live_states(search) > overflow * kStatesPerWorker * static_cast<double>(search.active);
   share *= pace_of(search);
   checkpoint(search, group.assignment);
   const double gained = full ? 0 : share * rate_of(search, drag) * (kStepMs / 1000.0 - paused_s);
@@ -363,8 +369,8 @@ void ModelFleet::advance(JobId id, const Group& group, size_t leader) {
                      (id % 3 == 0 ? 0.3 + 0.7 * search.states / search.job.states : 1);
     status.disk_bytes = static_cast<uint64_t>(search.states) / search.active;
   }
-  status.needed_members =
-      static_cast<uint32_t>(1 + live_states(search) / ((1 + overflow) / 2) / kStatesPerWorker / 0.65);
+  status.needed_members = static_cast<uint32_t>(1 + live_states(search) / ((1 + overflow) / 2) /
+                                                        kStatesPerWorker / nodes[leader].size / 0.65);
   status.useful_members = std::max(status.needed_members, search::useful_members(status.level_work_s, 512));
   if (search.states == search.job.states) {
     status.phase = MemberPhase::kFinished;
@@ -424,11 +430,15 @@ void ModelFleet::speak(size_t index) {
     return run.second.group == nullptr || run.second.group->assignment.leader == run.second.member;
   });
   if (node.link == 0) {
+    const auto scaled = [&](uint64_t bytes) {
+      return static_cast<uint64_t>(node.size * static_cast<double>(bytes));
+    };
     node.link = ++last_id_;
     node.orders_seen = 0;
     links_[node.link] = index;
-    scheduler->receive(node.link, Hello{node.id, name_of(index), name_of(index) + ":1", uint64_t{3} << 30,
-                                        disk_bytes, std::exchange(node.crashed_in, {}), report_of(index)});
+    scheduler->receive(node.link,
+                       Hello{node.id, name_of(index), name_of(index) + ":1", scaled(uint64_t{3} << 30),
+                             scaled(disk_bytes), std::exchange(node.crashed_in, {}), report_of(index)});
   } else if (now_ms_ - node.reported_ms >= (leads ? 250 : 1000)) {
     const std::vector<uint8_t> bytes = encode(FromWorker(report_of(index)));
     timed([&] { scheduler->receive(node.link, decode_from_worker(bytes)); });

@@ -48,6 +48,7 @@ class ModelFleet final : private SchedulerHost, private SchedulerStore {
     bool disk_failing = false;
     bool paused = false;
     double speed = 1;
+    double size = 1;  // Times the usual memory and disk. It counts from the next start.
     uint64_t orders_seen = 0;
     int64_t reported_ms = 0;
     std::map<JobId, Task> tasks;
@@ -87,7 +88,8 @@ class ModelFleet final : private SchedulerHost, private SchedulerStore {
   bool run_until(const std::function<bool()>& done, double limit_s);
   bool finish(double limit_s);
 
-  void add_node();
+  void add_node(double size = 1);
+  void stop(size_t node);  // As SIGTERM does.
   void kill(size_t node);
   void restart(size_t node);  // With its logs.
   void reset_link(size_t node);

@@ -104,7 +104,11 @@ class TestGroup {
     }
     for (auto& [id, node] : nodes_) {
       if (now_us >= node->asleep_until_us) {
+        const uint64_t reads = scratch ? scratch->reads.load() : 0;
+        const uint64_t sent = sent_bytes;
         const bool worked = node->member->work();
+        most_reads_in_a_step = std::max<uint64_t>(most_reads_in_a_step, scratch ? scratch->reads - reads : 0);
+        most_bytes_in_a_step = std::max(most_bytes_in_a_step, sent_bytes - sent);
         node->asleep_until_us = worked ? now_us + node->slowness * kTickUs : 0;
       }
     }
@@ -147,6 +151,8 @@ class TestGroup {
   std::set<std::pair<MemberId, MemberId>> cuts;
   uint64_t messages = 0;
   uint64_t sent_bytes = 0;
+  uint64_t most_reads_in_a_step = 0;  // Of `scratch`, in one call of Member::work().
+  uint64_t most_bytes_in_a_step = 0;  // Sent.
 
  private:
   struct Node : MemberNetwork, MemberClock {

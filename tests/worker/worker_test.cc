@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "support/lanes_model.h"
+#include "support/memory_scratch.h"
 
 namespace ringcheck::fleet {
 namespace {
@@ -16,6 +17,9 @@ using testing::ElementsAre;
 // One worker, with the test as its scheduler. A job's max_depth doubles as the length of its three lanes.
 class OneWorker : public testing::Test, public WorkerHost {
  protected:
+  explicit OneWorker(uint64_t memory_bytes = uint64_t{3} << 30)
+      : worker({.id = 1, .name = "w", .memory_bytes = memory_bytes, .trial_states = 5000}, *this) {}
+
   uint64_t now_us() override { return clock_us += 100; }
   void send(LinkId link, FromWorker message) override { sent.emplace_back(link, std::move(message)); }
   void send(const Peer&, const Envelope&, Message) override {}
@@ -39,6 +43,7 @@ class OneWorker : public testing::Test, public WorkerHost {
   std::string test_machine() override { return sickness; }
   std::string take_disk_fault() override { return std::exchange(disk_fault, {}); }
   bool memory_is_short() override { return short_of_memory; }
+  Scratch* scratch() override { return overflow.get(); }
   void entering(std::optional<JobId>) override {}
   void log(const std::string&) override {}
 
@@ -67,13 +72,35 @@ class OneWorker : public testing::Test, public WorkerHost {
 
   uint64_t clock_us = 0;
   bool short_of_memory = false;
+  std::unique_ptr<MemoryScratch> overflow;
   std::string sickness;
   std::string disk_fault;
   std::set<JobId> folders = {99};
   std::deque<std::function<void()>> tasks;
   std::vector<std::pair<LinkId, FromWorker>> sent;
-  Worker worker{{.id = 1, .name = "w", .trial_states = 5000}, *this};
+  Worker worker;
 };
+
+class SmallWorker : public OneWorker {
+ protected:
+  SmallWorker() : OneWorker(640 << 10) { overflow = std::make_unique<MemoryScratch>(); }
+};
+
+TEST_F(SmallWorker, ADiskThatKeepsDamagingStatesIsItsMachinesFault) {
+  worker.receive(1, Beat{1});
+  start(1, 7, 60);
+  const auto failure = [&] {
+    const auto* report = std::get_if<Report>(&sent.back().second);
+    return report != nullptr ? report->tasks.at(0).failure : std::nullopt;
+  };
+  for (int turn = 0; turn < 100'000 && !failure(); ++turn) {
+    overflow->damaged_read = overflow->reads + 1;
+    run(1);
+  }
+  ASSERT_TRUE(failure());
+  EXPECT_EQ(failure()->cause, Failed::kMachine);
+  EXPECT_TRUE(sent_on<Finished>(1).empty());
+}
 
 TEST_F(OneWorker, HoldsAResultUntilItIsToldToForget) {
   worker.receive(1, Beat{1});
@@ -90,6 +117,23 @@ TEST_F(OneWorker, HoldsAResultUntilItIsToldToForget) {
   EXPECT_TRUE(sent_on<Finished>(4).empty());
   EXPECT_THAT(sent_on<Hello>(4).at(0).report.logs, ElementsAre(99));
   EXPECT_THAT(folders, ElementsAre(99));
+}
+
+TEST_F(OneWorker, TellsEachSchedulerTheOutcomeOfItsSearch) {
+  worker.receive(1, Beat{1});
+  start(1, 7, 10);
+  run(1000);
+  worker.receive(2, Beat{2});
+  for (const LinkId link : {1, 2}) EXPECT_EQ(sent_on<Searched>(link).at(0).outcome.states, 1000);
+}
+
+TEST_F(OneWorker, AMemberThatWillDoNoMoreCountsAsIdle) {
+  worker.receive(1, Beat{1});
+  start(1, 7, 1);
+  start(1, 8, 10);
+  run(4000);
+  const Report last = sent_on<Report>(1).back();
+  for (const TaskReport& task : last.tasks) EXPECT_GT(task.idle_ms, 20'000);
 }
 
 TEST_F(OneWorker, IgnoresADeposedScheduler) {
@@ -156,9 +200,10 @@ TEST_F(OneWorker, ALocalErrorIsNoResultAndIsToldToEachScheduler) {
   start(1, 7, 1);
   run(10);
   worker.receive(2, Beat{2});
+  run(100);
   for (const LinkId link : {1, 2}) {
     EXPECT_TRUE(sent_on<Finished>(link).empty());
-    EXPECT_EQ(sent_on<Failed>(link).at(0).cause, Failed::kUnknown);
+    EXPECT_EQ(sent_on<Report>(link).back().tasks.at(0).failure->cause, Failed::kUnknown);
   }
 }
 
@@ -167,7 +212,7 @@ TEST_F(OneWorker, IsSickForAsLongAsItFailsItsOwnTest) {
   worker.receive(1, Beat{1});
   start(1, 7, 1);
   run(1000);
-  EXPECT_EQ(sent_on<Failed>(1).at(0).cause, Failed::kSickWorker);
+  EXPECT_EQ(sent_on<Report>(1).back().tasks.at(0).failure->cause, Failed::kSickWorker);
   EXPECT_EQ(sent_on<Report>(1).back().sickness, "no child starts");
   sickness.clear();
   run(2000);

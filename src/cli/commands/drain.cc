@@ -1,6 +1,7 @@
 // `ringcheck drain`: takes workers out of service without losing any work.
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 #include <thread>
 
@@ -18,12 +19,15 @@ struct DrainOptions {
   bool undo = false;
 };
 
-std::vector<std::string> not_yet_drained(Client& client, std::vector<std::string> names) {
+// One that is not listed has been away for too long to hold anything.
+std::vector<std::string> not_yet_drained(Client& client, const std::vector<std::string>& names) {
   const nlohmann::json fleet = client.get("/workers");
+  std::vector<std::string> left;
   for (const nlohmann::json& worker : fleet.at("workers")) {
-    if (worker.at("state") == "drained") std::erase(names, worker.at("name").get<std::string>());
+    const std::string name = worker.at("name");
+    if (worker.at("state") != "drained" && std::ranges::count(names, name) > 0) left.push_back(name);
   }
-  return names;
+  return left;
 }
 
 ExitStatus run_drain(const DrainOptions& options) {

@@ -22,8 +22,9 @@ State initial_state_of(const Fabric& fabric) {
 
 class Narrator {
  public:
-  explicit Narrator(const Program& program)
+  Narrator(const Program& program, bool keeps_events)
       : program_(program),
+        keeps_events_(keeps_events),
         fabric_(program, {.repaired_losses = true}),
         state_(initial_state_of(fabric_)),
         history_(fabric_),
@@ -41,14 +42,16 @@ class Narrator {
     tell_steps(trace.closing, told_.depth, false);
     if (told_.violation.kind == ViolationKind::kStuck) {
       tell_steps(continuation, told_.depth, true);
-    } else if (told_.violation.where.line == 0 && !told_.events.empty()) {
-      told_.violation.where = told_.events.back().where;  // A step of the fabric: blame its post.
+    } else if (told_.violation.where.line == 0 && events_ > 0) {
+      told_.violation.where = last_where_;  // A step of the fabric: blame its post.
     }
     history_.conclude(state_);
     told_.requests = history_.stories();
-    told_.cells = cells_.cells();
-    told_.summary = summary_.sentences(told_, state_, step_failed_);
-    arrange_lanes();
+    told_.summary = summary_.sentences(told_.violation, state_, step_failed_);
+    if (keeps_events_) {
+      told_.cells = cells_.cells();
+      arrange_lanes();
+    }
     return std::move(told_);
   }
 
@@ -65,7 +68,7 @@ class Narrator {
       Effects effects;
       const Outcome outcome = fabric_.apply(state_, step, &effects);
       step_failed_ = !outcome.ok();
-      const auto index = static_cast<uint32_t>(told_.events.size());
+      const uint32_t index = events_++;
       Event event{.step = step, .depth = depth, .continuation = continuation};
       if (step.kind == StepKind::kThread) {
         event.code = fabric_.instruction(before_, step.actor).code;
@@ -83,9 +86,12 @@ class Narrator {
                                                                  history_.story(event.request).notation);
       event.text = words.action + words.detail;
       locate(event);
-      event.updates = cells_.changes(before_, state_);
+      last_where_ = event.where;
       summary_.watch(before_, event, index, effects);
-      told_.events.push_back(std::move(event));
+      if (keeps_events_) {
+        event.updates = cells_.changes(before_, state_);
+        told_.events.push_back(std::move(event));
+      }
     }
   }
 
@@ -182,10 +188,13 @@ class Narrator {
   }
 
   const Program& program_;
+  const bool keeps_events_;
   Fabric fabric_;
   State state_;
   State before_;
   bool step_failed_ = false;
+  uint32_t events_ = 0;
+  Location last_where_;
   History history_;
   Cells cells_;
   Summary summary_;
@@ -206,6 +215,10 @@ std::string_view describe(Fate fate) {
   return kFates[static_cast<size_t>(fate)];
 }
 
-Narration narrate(const Program& program, const Trace& trace) { return Narrator(program).tell(trace); }
+Narration narrate(const Program& program, const Trace& trace) { return Narrator(program, true).tell(trace); }
+
+Narration summarize(const Program& program, const Trace& trace) {
+  return Narrator(program, false).tell(trace);
+}
 
 }  // namespace ringcheck

@@ -102,4 +102,7 @@ struct Narration {
 // build_program(trace.variant). Thread-safe.
 Narration narrate(const Program& program, const Trace& trace);
 
+// The same without `lanes`, `cells` and `events`, so that its memory does not grow with the literal steps.
+Narration summarize(const Program& program, const Trace& trace);
+
 }  // namespace ringcheck

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <array>
-#include <ranges>
 
 #include "language/frontend.h"
 #include "language/traverse.h"
@@ -51,41 +50,6 @@ std::string usual_cause_of_hang(const Fabric& fabric, const State& last) {
     }
   }
   return cause;
-}
-
-// Empty unless the run ends inside an `atomic` block, with something between its steps that could see or
-// change what it works on.
-std::string intrusion(const Fabric& fabric, const Narration& narration, const State& last) {
-  const Program& program = fabric.program();
-  for (const Array& lock : program.arrays) {
-    if (!lock.is_lock || last.memory[lock.first] == 0) {
-      continue;
-    }
-    const auto taken = std::ranges::find_if(narration.events | std::views::reverse, [&](const Event& event) {
-      return std::ranges::any_of(event.writes, [&](const Event::Write& write) {
-        return write.address == lock.first && write.before == 0;
-      });
-    });
-    const uint32_t holder = taken->step.actor;
-    const auto is_holders = [&](const Event& event) {
-      return is_of_thread(event.step.kind) && event.step.actor == holder;
-    };
-    const auto writes_here = [&](const Event& event) {
-      return !is_holders(event) && !event.writes.empty() &&
-             program.arrays[fabric.array_of(event.writes[0].address)].host == lock.host;
-    };
-    const Event& failing = narration.events.back();
-    const bool is_neighbours = failing.step.kind == StepKind::kThread &&
-                               program.threads[failing.step.actor].host == lock.host && !is_holders(failing);
-    if (narration.violation.kind == ViolationKind::kInvariant || is_neighbours ||
-        (is_holders(failing) && std::any_of(narration.events.rbegin(), taken, writes_here))) {
-      return fmt::format(
-          "{} held the lock of an `atomic` block, which keeps out only other such blocks, and not adapters, "
-          "properties or other code.",
-          program.threads[holder].name);
-    }
-  }
-  return "";
 }
 
 // Empty unless a service is in the middle of its work.
@@ -184,14 +148,52 @@ Summary::Summary(const Fabric& fabric, const History& history)
       why_in_error_(fabric.program().ends()),
       revoked_(fabric.program().regions.size()) {}
 
+void Summary::remember(const Event& event, uint32_t index) {
+  const std::vector<Array>& arrays = fabric_.program().arrays;
+  last_step_ = event.step;
+  if (!event.failed.empty()) {
+    failing_.emplace(index, event);
+  }
+  for (const Event::Write& write : event.writes) {
+    const Array& array = arrays[fabric_.array_of(write.address)];
+    for (auto& [lock, holding] : holdings_) {
+      holding.disturbed |= arrays[fabric_.array_of(lock)].host == array.host &&
+                           !(is_of_thread(event.step.kind) && event.step.actor == holding.holder);
+    }
+    if (array.is_lock && write.before == 0) {
+      holdings_[write.address] = {event.step.actor};
+    }
+  }
+}
+
+// Empty unless the run ends inside an `atomic` block, with something between its steps that could see or
+// change what it works on.
+std::string Summary::intrusion(ViolationKind kind, const State& last) const {
+  const Program& program = fabric_.program();
+  for (const auto& [lock, holding] : holdings_) {
+    const bool is_holders = is_of_thread(last_step_.kind) && last_step_.actor == holding.holder;
+    const bool is_neighbours =
+        last_step_.kind == StepKind::kThread && !is_holders &&
+        program.threads[last_step_.actor].host == program.arrays[fabric_.array_of(lock)].host;
+    if (last.memory[lock] != 0 &&
+        (kind == ViolationKind::kInvariant || is_neighbours || (is_holders && holding.disturbed))) {
+      return fmt::format(
+          "{} held the lock of an `atomic` block, which keeps out only other such blocks, and not adapters, "
+          "properties or other code.",
+          program.threads[holding.holder].name);
+    }
+  }
+  return "";
+}
+
 std::string Summary::named(uint32_t number) const {
   const RequestStory& story = history_.story(number);
   return fmt::format("{}'s #{} {}", fabric_.program().threads[story.thread].name, number, story.text);
 }
 
-std::string Summary::why_failed(const Narration& narration, uint32_t number) const {
+std::string Summary::why_failed(uint32_t number) const {
   const RequestStory& story = history_.story(number);
-  const Step step = narration.events[story.failed].step;
+  const Step step = failing_.at(story.failed).step;
   const std::string& queue_pair = fabric_.program().queue_pair_of(story.end).name;
   if (step.kind == StepKind::kKillAdapter) {
     return adapter_name(fabric_, step.actor) + " died";
@@ -208,7 +210,7 @@ std::string Summary::why_failed(const Narration& narration, uint32_t number) con
   if (story.failed == story.posted || step.kind == StepKind::kCommitStore) {
     return queue_pair + " was already in error";
   }
-  if (narration.events[story.failed].code == Code::kReset) {
+  if (failing_.at(story.failed).code == Code::kReset) {
     return queue_pair + " was reset, which gives no completion";
   }
   if (const auto why = why_timed_out_.find(story.failed);
@@ -220,25 +222,25 @@ std::string Summary::why_failed(const Narration& narration, uint32_t number) con
 
 // Tells of the retry that did most harm: an atomic or a notice that ran twice, or else a write. Without one,
 // tells of the first failure that has a sentence worth reading.
-void Summary::explain_failures(const Narration& narration) {
+void Summary::explain_failures() {
   const auto account = [&](uint32_t number) {
     const RequestStory& story = history_.story(number);
-    const bool refused = narration.events[story.failed].step.kind == StepKind::kCompleteAny;
+    const bool refused = failing_.at(story.failed).step.kind == StepKind::kCompleteAny;
     return fmt::format("{} {} ({}).", named(number), refused ? "found no receive" : what_happened(story.fate),
-                       why_failed(narration, number));
+                       why_failed(number));
   };
   bool counts_twice = false;
   uint32_t worst = kNone;
   for (uint32_t number = 1; number < facts_.size(); ++number) {
     const RequestStory& story = history_.story(number);
     if (story.failed != kNone &&
-        (worst == kNone || (!narration.events[story.failed].continuation && took_effect(story.fate) &&
+        (worst == kNone || (!failing_.at(story.failed).continuation && took_effect(story.fate) &&
                             !took_effect(history_.story(worst).fate)))) {
       worst = number;
     }
     if (story.repeats == kNone || facts_[number].ran == kNone || is_sampled(story.verb) ||
         !took_effect(history_.story(story.repeats).fate) ||
-        narration.events[history_.story(story.repeats).failed].continuation) {
+        failing_.at(history_.story(story.repeats).failed).continuation) {
       continue;
     }
     const bool counts = is_atomic(story.verb) || facts_[number].notifies;
@@ -270,17 +272,16 @@ void Summary::keep_causes_of_hang() {
 // A read that races with its word is commonplace, so it is told only if what failed had loaded its result.
 // A hang tells of an overwritten word only if it is among the `guarded` ones, and is no counter that
 // merely went up twice before it was read.
-void Summary::keep_what_was_used(const Narration& narration, bool step_failed,
-                                 const std::set<uint32_t>& guarded) {
-  if (narration.violation.kind == ViolationKind::kStuck) {
+void Summary::keep_what_was_used(ViolationKind kind, bool step_failed, const std::set<uint32_t>& guarded) {
+  if (kind == ViolationKind::kStuck) {
     std::erase_if(found_, [](const auto& entry) { return entry.second.result_of != kNone; });
     for (const uint32_t address : guarded) {
       if (const Word& word = words_[address]; !word.overran.empty() && (word.late || !word.acted_on)) {
         found_[Hazard::kOverwrote] = {word.written, word.overran};
       }
     }
-  } else if (step_failed && narration.events.back().step.kind == StepKind::kThread) {
-    const Reader& reader = readers_[narration.events.back().step.actor];
+  } else if (step_failed && last_step_.kind == StepKind::kThread) {
+    const Reader& reader = readers_[last_step_.actor];
     const bool too_soon = found_.contains(Hazard::kReadTooSoon);
     std::erase_if(found_, [&](const auto& entry) {
       return entry.second.result_of != kNone && !reader.used.contains(entry.second.result_of) &&
@@ -326,13 +327,12 @@ std::string Summary::two_sends() const {
                                      named(last));
 }
 
-std::vector<std::string> Summary::sentences(const Narration& narration, const State& last, bool step_failed) {
-  const Violation& violation = narration.violation;
+std::vector<std::string> Summary::sentences(const Violation& violation, const State& last, bool step_failed) {
   keep_causes_of_hang();
-  explain_failures(narration);
+  explain_failures();
   const FalseGuards guards =
       violation.kind == ViolationKind::kStuck ? false_guards(fabric_, last) : FalseGuards();
-  keep_what_was_used(narration, step_failed, guards.words);
+  keep_what_was_used(violation.kind, step_failed, guards.words);
   std::vector<std::string> texts = hazards();
   if (std::string sends = two_sends(); violation.kind == ViolationKind::kDuplicate && !sends.empty()) {
     texts.push_back(std::move(sends));
@@ -350,7 +350,7 @@ std::vector<std::string> Summary::sentences(const Narration& narration, const St
     texts.push_back("In the end " + stated);
   } else {
     std::string note = violation.kind == ViolationKind::kFinal ? busy_service(fabric_, last)
-                                                               : intrusion(fabric_, narration, last);
+                                                               : intrusion(violation.kind, last);
     if (!note.empty()) {
       texts.push_back(std::move(note));
     }

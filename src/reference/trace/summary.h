@@ -27,7 +27,7 @@ class Summary {
 
   // Call once the history has concluded, in the state `last`. Unless the last step failed, the violation is
   // that state's, even if it is a `range` violation: a property can fail to evaluate.
-  std::vector<std::string> sentences(const Narration& narration, const State& last, bool step_failed);
+  std::vector<std::string> sentences(const Violation& violation, const State& last, bool step_failed);
 
  private:
   // When there are too many sentences, the first of these are kept.
@@ -97,6 +97,10 @@ class Summary {
     Sentence overrun;
     std::map<uint32_t, std::pair<uint32_t, Sentence>> past_post;  // By word: a post that its load passed.
   };
+  struct Holding {
+    uint32_t holder = 0;
+    bool disturbed = false;  // Something else has since written to the lock's host.
+  };
 
   void watch_errors(const State& before, const Event& event, uint32_t index);
   void watch_denial(const State& before, const Event& event, uint32_t index);
@@ -119,13 +123,15 @@ class Summary {
   void note_copy(const State& before, EndId through, uint32_t number, uint32_t from, uint32_t to);
   void watch_arrival(const Event& event, uint32_t index, const Event::Write& write);
   void keep_causes_of_hang();
-  void keep_what_was_used(const Narration& narration, bool step_failed, const std::set<uint32_t>& guarded);
-  void explain_failures(const Narration& narration);
+  void keep_what_was_used(ViolationKind kind, bool step_failed, const std::set<uint32_t>& guarded);
+  void explain_failures();
+  void remember(const Event& event, uint32_t index);
+  std::string intrusion(ViolationKind kind, const State& last) const;
   std::vector<std::string> hazards() const;
   std::string two_sends() const;
   std::string origin_of(uint32_t address) const;
   std::string named(uint32_t number) const;
-  std::string why_failed(const Narration& narration, uint32_t number) const;
+  std::string why_failed(uint32_t number) const;
   std::string why_overtaken(uint32_t earlier, uint32_t later) const;
 
   const Fabric& fabric_;
@@ -133,6 +139,9 @@ class Summary {
   std::vector<Word> words_;
   std::vector<Facts> facts_;  // By request number.
   std::vector<Reader> readers_;
+  std::map<uint32_t, Event> failing_;     // By index, the events in which requests failed.
+  std::map<uint32_t, Holding> holdings_;  // By the address of a lock, since it was last taken.
+  Step last_step_;
   Carriers carriers_;
   std::map<Hazard, Sentence> found_;
   std::optional<std::map<Hazard, Sentence>> before_continuation_;

@@ -24,6 +24,7 @@ void Summary::watch(const State& before, const Event& event, uint32_t index, con
   if (event.continuation && !before_continuation_) {
     before_continuation_ = found_;
   }
+  remember(event, index);
   carriers_.watch(before, event, index, effects.result);
   watch_errors(before, event, index);
   if (step.kind == StepKind::kThread) {

@@ -18,7 +18,7 @@ namespace ringcheck {
 
 inline constexpr int kTraceFormatVersion =
     2;  // Version 1 has no `build` or `fabric`, and means the first fabric.
-inline constexpr size_t kMaxTraceBytes = size_t{64} << 20;
+inline constexpr size_t kMaxTraceBytes = size_t{512} << 20;
 
 struct Trace {
   Variant variant;

@@ -112,7 +112,8 @@ std::vector<Step> parse_steps(const Json& json) {
   return steps;
 }
 
-Trace parse_trace(const Json& json) {
+Trace parse_trace(std::string_view text) {
+  const Json json = Json::parse(text);
   if (!json.is_object() || json.value("format", Json()) != kTraceFormat) {
     reject(fmt::format("its `format` is not \"{}\"", kTraceFormat));
   }
@@ -139,7 +140,7 @@ Trace parse_trace(const Json& json) {
     trace.groups.push_back(parse_steps(group));
   }
   // This compares the checksum, and also finds anything that parsing passed over.
-  if (json != Json::parse(write_trace(trace))) {
+  if (const std::string written = write_trace(trace); written != text && json != Json::parse(written)) {
     reject("its checksum does not match, so it was damaged or edited");
   }
   return trace;
@@ -159,7 +160,7 @@ Trace read_trace(std::string_view text) {
   }
   if (const auto excess = json_excess(text, kMaxTraceNesting)) reject("it " + *excess);
   try {
-    return parse_trace(Json::parse(text));
+    return parse_trace(text);
   } catch (const Json::parse_error& error) {
     reject(fmt::format("it is not JSON from byte {} on", error.byte));
   } catch (const Json::exception& error) {

@@ -15,8 +15,9 @@ bool ran_to_its_end(const Ledger& ledger, std::span<const uint64_t> widths) {
 
 }  // namespace
 
-std::vector<Row> Ledger::rows_from(uint32_t level) const {
-  return {rows_.begin() + std::min(level, size()), rows_.end()};
+std::vector<Row> Ledger::rows_from(uint32_t level, uint32_t most) const {
+  level = std::min(level, size());
+  return {rows_.begin() + level, rows_.begin() + level + std::min(most, size() - level)};
 }
 
 uint64_t Ledger::chain_of(uint32_t level, const Row& row) const {

@@ -28,7 +28,7 @@ class Ledger {
 
   uint32_t size() const { return rows_.size(); }
   const Row& operator[](uint32_t level) const { return rows_[level]; }
-  std::vector<Row> rows_from(uint32_t level) const;
+  std::vector<Row> rows_from(uint32_t level, uint32_t most = UINT32_MAX) const;
 
   // All states of the levels before `level`, which is at most size().
   Tally states_before(uint32_t level) const { return totals_[level]; }

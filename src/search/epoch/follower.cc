@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "search/epoch/ledger_pieces.h"
+
 namespace ringcheck::search {
 namespace {
 
@@ -11,15 +13,6 @@ constexpr uint64_t kLeastMeasuredUs = 2'000;
 // often does it count as a failed check, which bounds the tries.
 constexpr uint32_t kDamagesPerLevel = 3;
 
-bool takes_back_open_level(Shard& shard) {
-  try {
-    shard.abandon_level();
-    return true;
-  } catch (const ScratchError&) {
-    return false;
-  }
-}
-
 }  // namespace
 
 void Follower::enter(Epoch epoch, MemberId leader) {
@@ -27,6 +20,7 @@ void Follower::enter(Epoch epoch, MemberId leader) {
                                    setup_.config.tuning);
   leader_ = leader;
   survey_.reset();
+  planned_.reset();
   answered_ = false;
   if (speed_test_.per_second() == 0) {
     speed_test_ = {};
@@ -43,6 +37,11 @@ void Follower::obey(MemberId from, Control control, std::string_view bytes) {
     halt();
   } else if (control == Control::kPlan && answered_) {
     take_plan(bytes);
+  } else if (control == Control::kRows && planned_) {
+    planned_->lacks_rows = false;
+    if (take_rows(knowledge_.ledger, links_->to(leader_, Lane::kControl), bytes)) {
+      ask_if_rows_lack();
+    }
   }
 }
 
@@ -80,7 +79,20 @@ void Follower::halt() {
                      trouble->kind == TroubleKind::kDamagedLog ||
                      (trouble->kind == TroubleKind::kOutOfMemory && share_ && share_->shard.out_of_memory());
   work_.reset();
-  if (share_ && !(sound && share_->resumable && takes_back_open_level(share_->shard))) {
+  taking_back_ = share_ && sound && share_->resumable;
+  if (taking_back_) {
+    take_back_some();
+  } else {
+    share_.reset();
+  }
+}
+
+// If the disk fails it after the inventory, the plan meets a missing piece.
+void Follower::take_back_some() {
+  try {
+    taking_back_ = share_->shard.abandon_level(setup_.config.tuning.slice_states / 4 + 1);
+  } catch (const ScratchError&) {
+    taking_back_ = false;
     share_.reset();
   }
 }
@@ -89,6 +101,7 @@ void Follower::give_up(Trouble trouble) {
   if (trouble.kind == TroubleKind::kDamagedOverflow &&
       ++damages_[knowledge_.ledger.size()] > kDamagesPerLevel) {
     trouble.kind = TroubleKind::kFailedCheck;
+    disk_unsound_ = true;
   }
   last_trouble_ = trouble.what;
   last_.trouble = std::move(trouble);
@@ -121,7 +134,7 @@ void Follower::send_inventory() {
     note_loads();
   }
   Inventory inventory = last_;
-  inventory.news = knowledge_.news_from(survey_->known_levels);
+  inventory.news = news_for(setup_, knowledge_, survey_->known_levels, survey_->listed.size());
   inventory.known_levels = knowledge_.ledger.size();
   inventory.group_size = last_members_.size();
   if (share_ && share_->resumable) {
@@ -142,15 +155,32 @@ void Follower::send_inventory() {
 }
 
 void Follower::take_plan(std::string_view bytes) {
-  EpochPlan plan;
-  News news;
+  Planned& planned = planned_.emplace();
   Reader reader(bytes);
-  reader(plan, news);
+  reader(planned.plan, planned.news);
+  planned.readable = reader.ok();
+  answered_ = false;
+  ask_if_rows_lack();
+}
+
+void Follower::ask_if_rows_lack() {
+  planned_->lacks_rows =
+      planned_->news.first_level > knowledge_.ledger.size() && !planned_->news.rows.empty();
+  if (planned_->lacks_rows) {
+    ask_for_rows(setup_, knowledge_.ledger, links_->to(leader_, Lane::kControl),
+                 planned_->plan.participants.size());
+  }
+}
+
+void Follower::begin_plan(Planned planned) {
+  EpochPlan& plan = planned.plan;
+  if (std::exchange(taking_back_, false)) {
+    share_.reset();
+  }
   work_.reset();
   last_ = {};
-  answered_ = false;
   const size_t state_words = setup_.model->state_words();
-  const bool sound = reader.ok() && plan.is_sound() && knowledge_.learn(news, state_words) &&
+  const bool sound = planned.readable && plan.is_sound() && knowledge_.learn(planned.news, state_words) &&
                      std::ranges::count(plan.participants, setup_.config.self) == 1 &&
                      (plan.level == 0 || plan.level < knowledge_.ledger.size());
   if (!sound) {
@@ -164,7 +194,15 @@ void Follower::take_plan(std::string_view bytes) {
 }
 
 bool Follower::work() {
-  bool worked = work_ && work_->work();
+  bool worked = taking_back_;
+  if (taking_back_) {
+    take_back_some();
+  }
+  if (planned_ && !planned_->lacks_rows && !(taking_back_ && uses_share(planned_->plan, *share_))) {
+    begin_plan(*std::exchange(planned_, {}));
+    worked = true;
+  }
+  worked = (work_ && work_->work()) || worked;
   if (work_ && work_->end().trouble) {
     give_up(*work_->end().trouble);
     worked = true;

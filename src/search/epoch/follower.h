@@ -2,7 +2,8 @@
 // the old one, says what it holds, and carries out the plan.
 //
 // If every member of the old epoch is still listed, they all pause between the same two levels and keep their
-// partitions. Otherwise each gives up at once, and takes the open level back out of its tables.
+// partitions. Otherwise each gives up at once, and takes the open level back out of its tables, a
+// little at a time, unless the plan turns out to have no use for them.
 #pragma once
 
 #include <cstdint>
@@ -30,9 +31,10 @@ class Follower {
   const std::vector<MemberId>& last_members() const { return last_members_; }
   uint64_t memory_bytes() const { return share_ ? share_->memory_bytes() : 0; }
   const std::string& last_trouble() const { return last_trouble_; }
+  bool disk_unsound() const { return disk_unsound_; }
 
   void enter(Epoch epoch, MemberId leader);
-  // A survey, a halt or a plan. Anything else, or from anyone but the leader, is ignored.
+  // A survey, a halt, a plan or rows. Anything else, or from anyone but the leader, is ignored.
   void obey(MemberId from, Control control, std::string_view bytes);
 
   // Calls `visit` with the newest links and, if they differ, those of the epoch at work.
@@ -50,8 +52,18 @@ class Follower {
   bool work();
 
  private:
+  struct Planned {
+    EpochPlan plan;
+    News news;
+    bool readable = false;
+    bool lacks_rows = false;  // The leader has been asked for some.
+  };
+
   void take_survey(Survey survey);
   void take_plan(std::string_view bytes);
+  void ask_if_rows_lack();
+  void take_back_some();
+  void begin_plan(Planned planned);
   void note_loads();
   void halt();
   void give_up(Trouble trouble);
@@ -64,13 +76,16 @@ class Follower {
   std::unique_ptr<Share> share_;
   std::shared_ptr<Links> links_;
   MemberId leader_ = 0;
-  std::optional<Survey> survey_;  // Until it is answered.
-  bool answered_ = false;         // And no plan has come yet.
+  std::optional<Survey> survey_;    // Until it is answered.
+  bool answered_ = false;           // And no plan has come yet.
+  std::optional<Planned> planned_;  // Until its work begins.
+  bool taking_back_ = false;        // The share still has some of the level that was open.
   std::unique_ptr<EpochWork> work_;
   SpeedTest speed_test_;
   Inventory last_;  // The fields that tell of the last epoch.
   std::vector<MemberId> last_members_;
   std::string last_trouble_;
+  bool disk_unsound_ = false;
   std::map<uint32_t, uint32_t> damages_;  // Of its overflow, by the number of levels that had closed.
 };
 

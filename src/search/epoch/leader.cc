@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "search/epoch/ledger_pieces.h"
 #include "search/epoch/speed_test.h"
 #include "search/plan/sizing.h"
 
@@ -215,11 +216,32 @@ std::string Leader::note_on(const EpochPlan& plan) const {
       plan.layout.partitions, reason_for(plan));
 }
 
+void Leader::take_rows(MemberId from, std::string_view bytes) {
+  if (std::exchange(asked_, {}) &&
+      !search::take_rows(knowledge_.ledger, links_.to(from, Lane::kControl), bytes)) {
+    unhelpful_.insert(from);
+  }
+}
+
+// False if no inventory leaves a gap.
+bool Leader::fetch_rows() {
+  for (uint32_t place = 0; place < survey_.participants.size(); ++place) {
+    const MemberId member = survey_.participants[place];
+    if (survey_.inventories[place].news.first_level > knowledge_.ledger.size() &&
+        !unhelpful_.contains(member)) {
+      ask_for_rows(setup_, knowledge_.ledger, links_.to(member, Lane::kControl), 1);
+      asked_ = member;
+      return true;
+    }
+  }
+  return false;
+}
+
 bool Leader::work() {
-  if (!awaited_.empty() || planned_ || wanted_members_ > 0 || knowledge_.settled()) {
+  if (!awaited_.empty() || asked_ || planned_ || wanted_members_ > 0 || knowledge_.settled()) {
     return false;
   }
-  if (!afresh_) {
+  if (!afresh_ && !fetch_rows()) {
     judge_survey();
   }
   if (afresh_) {
@@ -276,7 +298,8 @@ void Leader::send_plan(EpochPlan plan) {
   const std::string encoded = encode(Control::kPlan, plan);
   const std::vector<double> speeds = relative_speeds(survey_);
   for (uint32_t place = 0; place < survey_.participants.size(); ++place) {
-    const News news = knowledge_.news_from(survey_.inventories[place].known_levels);
+    const News news =
+        news_for(setup_, knowledge_, survey_.inventories[place].known_levels, survey_.participants.size());
     links_.to(survey_.participants[place], Lane::kControl).send(encoded, encode(news));
     if (place < survey_.members && speeds[place] < kSlowSpeed) {
       slow_.push_back(survey_.participants[place]);

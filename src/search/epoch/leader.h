@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -32,6 +33,7 @@ class Leader {
 
   void take_pause_notice(MemberId from, std::string_view bytes);
   void take_inventory(MemberId from, std::string_view bytes);
+  void take_rows(MemberId from, std::string_view bytes);
 
   // Plans once every inventory is in. Returns true if it did anything.
   bool work();
@@ -46,6 +48,7 @@ class Leader {
  private:
   bool gave_up(const Inventory& inventory) const;
   const Trouble* trouble_of_kind(TroubleKind kind) const;
+  bool fetch_rows();
   void judge_survey();
   void send_plan(EpochPlan plan);
   uint32_t members_to_fit();
@@ -68,6 +71,8 @@ class Leader {
   std::map<MemberId, PauseNotice> pausing_;  // Some of those awaited.
   std::map<Epoch, uint32_t> paused_;         // How many members have paused in each epoch.
   std::optional<bool> afresh_;               // Set once the survey has been judged.
+  std::optional<MemberId> asked_;            // For rows.
+  std::set<MemberId> unhelpful_;             // Their rows do not continue the ledger.
   bool planned_ = false;
   uint32_t wanted_members_ = 0;
   std::vector<MemberId> slow_;

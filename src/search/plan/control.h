@@ -20,7 +20,9 @@ enum class Control : uint8_t {
   kHalt,     // It never will: one of the group has given up or moved on.
   kInventory,
   kPlan,
-  kAlarm,  // The sender has given up the epoch.
+  kAlarm,    // The sender has given up the epoch.
+  kAskRows,  // A level and a count. See ledger_pieces.h.
+  kRows,     // A level, and the rows from there.
 };
 
 enum class TroubleKind : uint8_t {

@@ -10,6 +10,11 @@ constexpr const char* kLostPiece = "a piece of the log is missing or damaged";
 
 }  // namespace
 
+bool uses_share(const EpochPlan& plan, const Share& share) {
+  return plan.level > 0 && !plan.distrust_memory && share.layout == plan.layout &&
+         share.level == plan.level && share.origin == plan.origin;
+}
+
 Loader::Loader(const EpochView& epoch, EpochEnd& end, const Ledger& ledger, Log* log,
                std::unique_ptr<Share>& share)
     : epoch_(epoch), end_(end), log_(log), share_(share), plan_(epoch.plan) {
@@ -31,8 +36,7 @@ Loader::Loader(const EpochView& epoch, EpochEnd& end, const Ledger& ledger, Log*
 }
 
 void Loader::prepare_share(uint64_t floor) {
-  if (share_ && (plan_.level == 0 || plan_.distrust_memory || share_->layout != plan_.layout ||
-                 share_->level != plan_.level || share_->origin != plan_.origin)) {
+  if (share_ && !uses_share(plan_, *share_)) {
     share_.reset();
   }
   if (!share_) {

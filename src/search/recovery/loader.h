@@ -18,6 +18,9 @@
 
 namespace ringcheck::search {
 
+// Whether the plan goes on from what is in memory.
+bool uses_share(const EpochPlan& plan, const Share& share);
+
 class Loader {
  public:
   // Takes over the share if that is at the plan's level, and otherwise replaces it. From then on the share

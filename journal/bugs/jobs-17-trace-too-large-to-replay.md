@@ -1,0 +1,15 @@
+# `check` wrote a trace that `replay` refused
+
+State: fixed
+
+Found by a review of the code (a model). A run of 28,000 wide writes gave a file of over 64 MiB.
+
+**Cause.** The limit was checked only on reading.
+
+**Fix.** The limit is 512 MiB, which the store, the links and the clients all carry, and it is checked where a result is made.
+Past it the result is `incomplete`, says why, and has the path. A file with exactly the bytes that ringcheck writes is no longer
+parsed a second time.
+
+**Cost.** Showing a trace of that size still takes gigabytes, as `replay` narrates every step.
+
+**Test.** `TraceFile.OneOfOver64MiBIsReadBack`.

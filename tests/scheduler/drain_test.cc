@@ -1,0 +1,202 @@
+// Drains, stops and deaths, in fleets whose workers differ in size.
+#include <gmock/gmock.h>
+
+#include "scheduler/model_fleet.h"
+
+namespace ringcheck::fleet {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class Unequal : public testing::Test {
+ protected:
+  Unequal() { fleet.logs_every_level = false; }
+
+  void add(const std::vector<double>& sizes) {
+    for (const double size : sizes) fleet.add_node(size);
+    fleet.run_for(0.2);
+  }
+  std::string state_of(size_t node) const { return fleet.scheduler->status().workers.at(node).state; }
+  void run_to(JobId job, double states) {
+    ASSERT_TRUE(fleet.run_until([&] { return fleet.searches[job].states > states; }, 600));
+  }
+  void expect_safe(JobId job) {
+    ASSERT_TRUE(fleet.finish(1200));
+    EXPECT_EQ(fleet.searches[job].result, "safe");
+  }
+
+  ModelFleet fleet{0};
+};
+
+TEST_F(Unequal, AJobThatHasMovedToALargerWorkerStaysThereWhenThatIsDrained) {
+  add({0.1});
+  const JobId job = fleet.submit({.states = 1.5e8, .workers = 1});
+  fleet.run_for(1);
+  add({1});
+  run_to(job, 4e7);
+  ASSERT_THAT(fleet.group_of(job), ElementsAre(1));
+  fleet.scheduler->drain("w1", true);
+  expect_safe(job);
+}
+
+TEST_F(Unequal, ADrainMovesNoJobToAWorkerThatItWouldOutgrow) {
+  for (const double drained_at : {1e7, 6e7}) {
+    ModelFleet two(1);
+    const JobId job = two.submit({.states = 1.2e8});
+    ASSERT_TRUE(two.run_until([&] { return two.searches[job].states > drained_at; }, 60));
+    two.add_node(0.02);
+    two.scheduler->drain("w0", true);
+    ASSERT_TRUE(two.finish(600));
+    EXPECT_EQ(two.searches[job].result, "safe");
+    EXPECT_NEAR(two.searches[job].searched, 1.2e8, 1);
+  }
+}
+
+TEST_F(Unequal, ADrainMovesAJobToAsManySmallWorkersAsItNeeds) {
+  add({1});
+  const JobId job = fleet.submit({.states = 5e9, .live_share = 0.01});
+  run_to(job, 1e8);
+  add({0.2, 0.2, 0.2, 0.2, 0.2});
+  fleet.scheduler->drain("w0", true);
+  EXPECT_TRUE(fleet.run_until([&] { return state_of(0) == "drained"; }, 60));
+  expect_safe(job);
+  EXPECT_EQ(fleet.searches[job].rewinds, 0);
+}
+
+TEST_F(Unequal, AJobThatOutgrowsTheRestWaitsForAWorkerThatWasDrainedForAReboot) {
+  add({1, 1});
+  const JobId job = fleet.submit({.states = 3e8});
+  run_to(job, 1e7);
+  fleet.scheduler->drain("w1", true);
+  ASSERT_TRUE(fleet.run_until([&] { return state_of(1) == "drained"; }, 60));
+  fleet.stop(1);
+  ASSERT_FALSE(fleet.finish(3600));
+  fleet.restart(1);
+  fleet.scheduler->drain("w1", false);
+  expect_safe(job);
+}
+
+TEST_F(Unequal, AJobDoesNotWaitForAWorkerThatWasRetiredBeforeItCame) {
+  add({1, 1});
+  fleet.scheduler->drain("w1", true);
+  fleet.stop(1);
+  fleet.run_for(5);
+  const JobId job = fleet.submit({.states = 3e8});
+  ASSERT_TRUE(fleet.finish(200));
+  EXPECT_THAT(*fleet.searches[job].result, HasSubstr("does not fit"));
+}
+
+TEST_F(Unequal, AJobIsTriedOnALargerWorkerThatTakesTheSmallOnesPlace) {
+  add({0.1, 1});
+  fleet.kill(1);
+  fleet.run_for(5);
+  const JobId job = fleet.submit({.states = 1e8});
+  ASSERT_FALSE(fleet.finish(60));
+  fleet.kill(0);
+  fleet.run_for(5);
+  fleet.restart(1);
+  expect_safe(job);
+}
+
+TEST_F(Unequal, AJobOfFixedSizeGetsTheLargestWorkersEvenFromOtherJobs) {
+  add({0.1, 0.1});
+  const JobId job = fleet.submit({.states = 2e8, .workers = 2});
+  fleet.run_for(1);
+  add({1, 0.1});
+  const JobId other = fleet.submit({.states = 1e11, .user = "bob", .live_share = 1e-4, .workers = 2});
+  ASSERT_TRUE(fleet.run_until([&] { return fleet.searches[job].result.has_value(); }, 600));
+  EXPECT_EQ(fleet.searches[job].result, "safe");
+  EXPECT_FALSE(fleet.searches[other].result);
+}
+
+TEST_F(Unequal, AJobThatLeftItsTrialOnADrainedWorkerEndsWhenItIsTooLarge) {
+  add({1});
+  const JobId job = fleet.submit({.states = 2e9});
+  fleet.run_for(0.1);
+  fleet.scheduler->drain("w0", true);
+  run_to(job, 1.5e8);
+  add({1});
+  ASSERT_TRUE(fleet.finish(600));
+  EXPECT_THAT(*fleet.searches[job].result, HasSubstr("does not fit"));
+  fleet.run_for(2);
+  EXPECT_EQ(state_of(0), "drained");
+}
+
+TEST_F(Unequal, ANewSchedulerCallsNoWorkerDrainedBeforeItHasHeardFromIt) {
+  add({1});
+  const JobId job = fleet.submit({.states = 1e8});
+  run_to(job, 1e7);
+  fleet.scheduler->drain("w0", true);
+  fleet.run_for(1);
+  fleet.nodes[0].paused = true;
+  fleet.start_scheduler();
+  EXPECT_FALSE(fleet.run_until([&] { return state_of(0) == "drained"; }, 7));
+  fleet.nodes[0].paused = false;
+  expect_safe(job);
+}
+
+TEST_F(Unequal, ADrainOutlastsDaysOfAbsence) {
+  add({1});
+  fleet.scheduler->drain("w0", true);
+  fleet.stop(0);
+  fleet.run_for(90'000);
+  EXPECT_TRUE(fleet.scheduler->status().workers.empty());
+  fleet.restart(0);
+  fleet.run_for(1);
+  EXPECT_EQ(state_of(0), "drained");
+}
+
+TEST(Stops, OrderlyOnesEndNoJobEvenIfTheyFollowIt) {
+  ModelFleet fleet(30);
+  const JobId job = fleet.submit({.states = 5e8, .live_share = 0.1, .workers = 1, .levels = 1});
+  for (int stops = 0; stops < 20; ++stops) {
+    fleet.run_for(2.5);
+    fleet.stop(fleet.group_of(job).at(0));
+  }
+  ASSERT_TRUE(fleet.finish(300));
+  EXPECT_EQ(fleet.searches[job].result, "safe");
+}
+
+TEST(Stops, AJobDoesNotFollowPowerCutsInTheOrderOfNames) {
+  ModelFleet fleet(60);
+  const JobId job = fleet.submit({.states = 5e8, .live_share = 0.1, .workers = 1, .levels = 1});
+  const std::vector<WorkerStatus> by_name = fleet.scheduler->status().workers;
+  for (const WorkerStatus& worker : std::span(by_name).first(20)) {
+    fleet.run_for(2.5);
+    fleet.kill(std::stoul(worker.name.substr(1)));
+  }
+  ASSERT_TRUE(fleet.finish(300));
+  EXPECT_EQ(fleet.searches[job].result, "safe");
+  EXPECT_LT(fleet.scheduler->status().recoveries_total, 5);
+}
+
+TEST(CrashLoops, AJobLeavesAWorkerThatKeepsDyingUnderIt) {
+  ModelFleet fleet(4);
+  const JobId job = fleet.submit({.states = 1e8, .workers = 1});
+  fleet.run_for(1);
+  const size_t frail = fleet.group_of(job).at(0);
+  fleet.logs_every_level = false;
+  for (int turns = 0; turns < 20 && !fleet.searches[job].result; ++turns) {
+    fleet.run_for(3);
+    if (fleet.nodes[frail].tasks.contains(job)) fleet.restart(frail);
+  }
+  EXPECT_EQ(fleet.searches[job].result, "safe");
+}
+
+TEST(CrashLoops, OneKeepsNoJobQueuedHoweverManyWorkersAreAway) {
+  ModelFleet fleet(8);
+  for (const size_t node : {5, 6, 7}) fleet.kill(node);
+  fleet.run_for(3);
+  fleet.stop_scheduler();
+  const JobId job = fleet.submit({.states = 1e7, .workers = 1});
+  fleet.start_scheduler();
+  for (int turns = 0; turns < 10; ++turns) {
+    fleet.run_for(2.5);
+    fleet.restart(4);
+  }
+  EXPECT_EQ(fleet.searches[job].result, "safe");
+}
+
+}  // namespace
+}  // namespace ringcheck::fleet
