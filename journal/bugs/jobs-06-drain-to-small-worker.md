@@ -12,6 +12,9 @@ draining member back.
 for eightfold growth. A group that is out of room keeps all who were to leave. A job that outgrows the rest later waits for the
 drained worker, also while that is being rebooted.
 
+The first version still failed the script. The small worker joined as a spare and ran out of memory, the search went back to level 0,
+and so looked small enough to move. So a job is weighed by its peak, and much smaller workers join a group only if it needs them.
+
 **Cost.** A drain takes longer where the other workers are small: the job stays until it ends.
 
 **Test.** `Unequal.ADrainMovesNoJobToAWorkerThatItWouldOutgrow`, `ADrainMovesAJobToAsManySmallWorkersAsItNeeds` and

@@ -6,6 +6,7 @@
 #include <functional>
 
 #include "report/words.h"
+#include "search/plan/sizing.h"
 
 namespace ringcheck::fleet {
 namespace {
@@ -16,6 +17,8 @@ constexpr uint32_t kDeathsToShunAlone =
     2;  // As a job's only member, a worker takes the whole search with it.
 constexpr uint32_t kDeathsToShun = 4;
 constexpr size_t kNamesShown = 3;
+constexpr uint64_t kGrowthOnSmaller = 8;  // A drain moves a job to less memory only if it could grow so much.
+constexpr uint64_t kMuchSmaller = 4;
 
 Workers workers_where(const State& state, const auto& holds) {
   Workers found;
@@ -69,6 +72,26 @@ void shun_dying(const State& state, const JobEntry& job, Workers& workers) {
   while (workers.size() > job.wish() && deaths(workers.back()) >= limit) workers.pop_back();
 }
 
+// A group stops when its smallest member is full. So workers that are much smaller than a member, and add
+// little even together, join only if the job has run out of room or can be drained to them.
+void shun_small(const JobEntry& job, Workers& workers) {
+  uint64_t largest_bytes = 0;
+  bool drains = false;
+  for (const MemberEntry& member : job.members) {
+    largest_bytes = std::max(largest_bytes, member.worker->memory_limit_bytes);
+    drains |= member.worker->draining;
+  }
+  const auto is_small = [&](const auto* worker) {
+    return kMuchSmaller * worker->memory_limit_bytes < largest_bytes;
+  };
+  uint64_t small_bytes = 0;
+  for (const WorkerEntry* worker : workers) small_bytes += is_small(worker) ? worker->memory_limit_bytes : 0;
+  const bool lacks_members = job.spec->workers > job.members.size();
+  if (small_bytes < largest_bytes && job.note.cramped_bytes == 0 && !lacks_members &&
+      !(drains && can_take_over(job, workers)))
+    std::erase_if(workers, is_small);
+}
+
 std::string stall_of(const State& state, const JobEntry& job) {
   const bool faulty = std::ranges::any_of(
       job.failures.faulty, [&](const auto& entry) { return state.now_ms < entry.second.until_ms; });
@@ -89,7 +112,7 @@ std::string stall_of(const State& state, const JobEntry& job) {
 }  // namespace
 
 bool is_awaited(const State& state, const JobEntry& job, const WorkerEntry& worker) {
-  return state.now_ms - worker.served_ms < state.options.roster_expiry_ms &&
+  return state.now_ms - worker.served_ms < state.options.roster_expiry_ms && !worker.replaced &&
          (worker.present || !worker.draining || job.id() <= worker.last_job);
 }
 
@@ -98,12 +121,35 @@ uint32_t deaths_under(const State& state, const JobEntry& job, const WorkerEntry
   return found != job.died.end() && state.now_ms < found->second.until_ms ? found->second.times : 0;
 }
 
+// A search that has gone back will again be as large as it was.
+bool can_take_over(const JobEntry& job, const Workers& workers) {
+  uint64_t room_bytes = 0;
+  uint64_t memory_bytes = 0;
+  for (const WorkerEntry* worker : workers) {
+    room_bytes += worker->room_bytes;
+    memory_bytes += worker->memory_limit_bytes;
+  }
+  uint64_t largest_bytes = 0;  // Of those that would leave.
+  uint64_t leader_bytes = 0;
+  for (const MemberEntry& member : job.members) {
+    if (member.id == job.leader) leader_bytes = member.worker->room_bytes;
+    if (member.worker->draining) largest_bytes = std::max(largest_bytes, member.worker->memory_limit_bytes);
+  }
+  const uint64_t held_bytes = job.note.peak_bytes;
+  // As in search::needed_members(), which counts in workers of the leader's size.
+  const double usual_bytes = search::kWantedFill * static_cast<double>(memory_bytes + room_bytes) / 2;
+  const uint64_t too_little_bytes = (std::max(job.progress.needed_members, 1U) - 1) * leader_bytes;
+  return room_bytes > std::max(job.note.cramped_bytes, too_little_bytes) &&
+         usual_bytes >= static_cast<double>(held_bytes) &&
+         (4 * memory_bytes >= 3 * largest_bytes || kGrowthOnSmaller * held_bytes <= room_bytes);
+}
+
 void find_candidates(const State& state, JobEntry& job) {
   job.passed_over.clear();
   job.usable = state.in_service;
   job.stalled.clear();
   if (job.failures.why.empty() && job.failures.faulty.empty() && job.note.shortages.empty() &&
-      job.died.empty())
+      job.died.empty() && (job.members.empty() || !state.unequal))
     return;
   const Workers all = workers_where(state, [&](const WorkerEntry& worker) {
     return worker.in_service() && !job.failures.bar(worker, state.now_ms);
@@ -111,6 +157,7 @@ void find_candidates(const State& state, JobEntry& job) {
   Workers chosen = job.describing || job.note.shortages.empty() ? all : untried_group(job, all);
   // A group that is still searching makes do with what there is.
   if (chosen.empty() && !job.members.empty()) chosen = all;
+  shun_small(job, chosen);
   shun_dying(state, job, chosen);
   job.usable = chosen.size();
   job.passed_over.insert(all.begin(), all.end());

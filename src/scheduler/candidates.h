@@ -19,6 +19,9 @@ bool is_awaited(const State& state, const JobEntry& job, const WorkerEntry& work
 // How often the worker has lately died while it ran this job.
 uint32_t deaths_under(const State& state, const JobEntry& job, const WorkerEntry& worker);
 
+// Whether these workers could take over from the job's members on draining ones.
+bool can_take_over(const JobEntry& job, const std::vector<const WorkerEntry*>& workers);
+
 // Sets the job's `passed_over`, `usable` and `stalled`.
 void find_candidates(const State& state, JobEntry& job);
 

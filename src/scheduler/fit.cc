@@ -7,15 +7,13 @@
 
 #include "scheduler/candidates.h"
 #include "scheduler/failures.h"
-#include "search/plan/sizing.h"
 
 namespace ringcheck::fleet {
 namespace {
 
-constexpr double kMemoryFill = 0.8;       // A search begins to overflow at 0.85.
-constexpr double kFullFill = 0.9;         // Of a disk.
-constexpr int64_t kDeletionMs = 3000;     // For deleted logs to show in a worker's reports.
-constexpr uint64_t kGrowthOnSmaller = 8;  // A drain moves a job to less room only if it could grow so much.
+constexpr double kMemoryFill = 0.8;    // A search begins to overflow at 0.85.
+constexpr double kFullFill = 0.9;      // Of a disk.
+constexpr int64_t kDeletionMs = 3000;  // For deleted logs to show in a worker's reports.
 
 // Of the jobs that are set aside there, the one that has had the least service loses its logs, unless that
 // is more than `most_served_ms`. False if none does.
@@ -30,11 +28,6 @@ bool drop_logs(State& state, WorkerEntry& worker, int64_t most_served_ms = INT64
   state.forget(*least, worker);
   worker.cleared_ms = state.now_ms;
   return true;
-}
-
-// For a group that is reckoned with as in search::needed_members().
-double usual_room_bytes(const WorkerEntry& worker) {
-  return search::kWantedFill * static_cast<double>(worker.memory_limit_bytes + worker.room_bytes) / 2;
 }
 
 bool is_on_drained(const MemberEntry& member) { return member.worker->draining; }
@@ -80,7 +73,7 @@ void try_once_more(State& state, JobEntry& job) {
 }
 
 Shortage shortage_of(const JobEntry& job) {
-  Shortage shortage{.least_memory_bytes = UINT64_MAX, .held_bytes = job.peak_bytes};
+  Shortage shortage{.least_memory_bytes = UINT64_MAX, .held_bytes = job.note.peak_bytes};
   for (const MemberEntry& member : job.members) {
     if (member.leaving) continue;
     shortage.room_bytes += member.worker->room_bytes;
@@ -97,7 +90,8 @@ void take_shortage(State& state, JobEntry& job) {
   if (std::ranges::any_of(job.members, visits)) return;
   const auto size = static_cast<uint32_t>(std::ranges::count(job.members, false, &MemberEntry::leaving));
   job.note.too_few = std::max(job.note.too_few, size);
-  job.cramped_bytes = std::max(job.cramped_bytes, shortage_of(job).room_bytes);
+  job.note.cramped_bytes = std::max(job.note.cramped_bytes, shortage_of(job).room_bytes);
+  find_candidates(state, job);
   if (call_back(job) || job.size() < std::min(job.wish(), job.usable)) return;
   if (leave_failing_disks(state, job)) return state.remove_members(job);
   if (!std::exchange(job.retried_room, true)) return try_once_more(state, job);
@@ -120,25 +114,12 @@ std::string too_large_reason(const State& state, const JobEntry& job) {
 
 }  // namespace
 
-bool can_leave_drained(const State& state, const JobEntry& job) {
-  uint64_t room_bytes = 0;
-  double usual_bytes = 0;
-  uint64_t largest_bytes = 0;  // Of those that would leave.
-  uint64_t leader_bytes = 0;
+bool can_leave_drained(const JobEntry& job) {
+  std::vector<const WorkerEntry*> staying;
   for (const MemberEntry& member : job.members) {
-    if (member.id == job.leader) leader_bytes = member.worker->room_bytes;
-    if (is_on_drained(member)) largest_bytes = std::max(largest_bytes, member.worker->memory_limit_bytes);
-    if (!member.stays()) continue;
-    room_bytes += member.worker->room_bytes;
-    usual_bytes += usual_room_bytes(*member.worker);
+    if (member.stays()) staying.push_back(member.worker);
   }
-  const uint64_t held_bytes = job.progress.group_memory_bytes;
-  const uint64_t reach_bytes = state.memory_bytes * (job.spec->workers > 0 ? job.need() : job.usable);
-  // The leader counts in workers of its own size.
-  return room_bytes >
-             std::max(job.cramped_bytes, (std::max(job.progress.needed_members, 1U) - 1) * leader_bytes) &&
-         usual_bytes >= static_cast<double>(held_bytes) &&
-         (4 * reach_bytes >= 3 * largest_bytes || kGrowthOnSmaller * held_bytes <= room_bytes);
+  return can_take_over(job, staying);
 }
 
 void check_fit(State& state, JobEntry& job) {
@@ -150,7 +131,7 @@ void check_fit(State& state, JobEntry& job) {
   if (const uint32_t need = std::max(job.progress.needed_members, in_memory); need > peak)
     peak = std::max(need, peak + peak / 2);
   if (job.size() >= job.wish() && job.size() < job.usable &&
-      std::ranges::any_of(job.members, is_on_drained) && !can_leave_drained(state, job)) {
+      std::ranges::any_of(job.members, is_on_drained) && !can_leave_drained(job)) {
     peak = job.size() + 1;
   }
   if (job.is_in(MemberPhase::kNeedsRoom) && !job.suspending) {

@@ -14,7 +14,7 @@ namespace ringcheck::fleet {
 void check_fit(State& state, JobEntry& job);
 
 // Whether the job can do without its members on draining workers.
-bool can_leave_drained(const State& state, const JobEntry& job);
+bool can_leave_drained(const JobEntry& job);
 
 // If the worker's disk is nearly full and a job runs there, deletes the logs of one that is set aside.
 void check_disk(State& state, WorkerEntry& worker);

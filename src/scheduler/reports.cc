@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <bit>
 
 #include "scheduler/failures.h"
 #include "scheduler/repair.h"
@@ -48,7 +49,9 @@ void take_progress(State& state, JobEntry& job, const MemberStatus& status) {
     job.progress.closed_levels = before.closed_levels;
     job.progress.states = before.states;
   }
-  job.peak_bytes = std::max(job.peak_bytes, status.group_memory_bytes);
+  if (std::bit_width(status.group_memory_bytes) > std::bit_width(note.peak_bytes) && note.large)
+    state.unsaved.insert({Record::kNote, job.id()});
+  note.peak_bytes = std::max(note.peak_bytes, status.group_memory_bytes);
   if (status.level_work_s == 0) {
     job.progress.level_work_s = before.level_work_s;
     job.progress.ahead_s = before.ahead_s;
@@ -124,6 +127,17 @@ void expect_more(State& state) {
       std::min(state.now_ms + gather_ms, state.regrouping_since_ms + kLongestRegroupingMs);
 }
 
+void take_a_drained_place(State& state, const WorkerEntry& newcomer) {
+  WorkerEntry* largest = nullptr;
+  for (auto& [name, worker] : state.workers) {
+    if (worker.draining && !worker.replaced && worker.room_bytes / 8 * 7 <= newcomer.room_bytes &&
+        worker.memory_limit_bytes / 8 * 7 <= newcomer.memory_limit_bytes &&
+        (largest == nullptr || worker.room_bytes > largest->room_bytes))
+      largest = &worker;
+  }
+  if (largest != nullptr) largest->replaced = true;
+}
+
 void arrive(State& state, WorkerEntry& worker) {
   const std::optional<int64_t> before_ms = std::exchange(worker.arrived_ms, state.now_ms);
   if (!before_ms || state.now_ms - *before_ms > kCrashLoopMs) expect_more(state);
@@ -153,6 +167,7 @@ WorkerEntry* take_hello(State& state, LinkId link, const Hello& hello) {
   worker.memory_limit_bytes = hello.memory_bytes;
   worker.disk_limit_bytes = hello.disk_bytes;
   worker.room_bytes = hello.memory_bytes + (hello.overflows ? hello.disk_bytes : 0);
+  if (added) take_a_drained_place(state, worker);
   worker.id = hello.id;
   worker.link = link;
   worker.orders_sent = 0;

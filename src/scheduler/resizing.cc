@@ -275,7 +275,7 @@ class Resizer {
       state_.remove_member(job, worker);
       state_.remove_holder(job, worker);
     }
-    const bool drains = can_leave_drained(state_, job);
+    const bool drains = can_leave_drained(job);
     for (MemberEntry& member : job.members) {
       const bool spared = member.worker->draining ? drains : member.guest && size >= share.need;
       if (spared && !std::exchange(member.leaving, true)) job.changed = true;

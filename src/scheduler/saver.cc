@@ -7,8 +7,8 @@ namespace ringcheck::fleet {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Shortage, room_bytes, least_memory_bytes, held_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobNote, large, admitted, group_size, peak_need, too_few,
                                                 best_levels, best_traced, crashes, deaths, recoveries,
-                                                served_ms, elapsed_ms, stage, identity, shortages,
-                                                troubled_ms, finding, found)
+                                                served_ms, elapsed_ms, stage, identity, peak_bytes,
+                                                cramped_bytes, shortages, troubled_ms, finding, found)
 
 namespace {
 
@@ -42,6 +42,7 @@ void Saver::load_roster(const std::string& roster) {
       const auto more = row.size() > 3 ? row.at(3) : nlohmann::json::object();
       worker.memory_limit_bytes = more.value("memory", uint64_t{0});
       worker.room_bytes = more.value("room", uint64_t{0});
+      worker.replaced = more.value("replaced", false);
       worker.last_job = more.value("last_job", JobId{0});
       worker.heard_ms = state_.now_ms - more.value("away_ms", int64_t{0});
       worker.served_ms = state_.now_ms - more.value("out_ms", int64_t{0});
@@ -80,6 +81,7 @@ void Saver::write(Record record) {
       // One that is present may stay so for any later job.
       const nlohmann::json more = {{"memory", worker.memory_limit_bytes},
                                    {"room", worker.room_bytes},
+                                   {"replaced", worker.replaced},
                                    {"last_job", worker.present ? UINT64_MAX : worker.last_job},
                                    {"away_ms", worker.present ? 0 : state_.now_ms - worker.heard_ms},
                                    {"out_ms", worker.in_service() ? 0 : state_.now_ms - worker.served_ms}};

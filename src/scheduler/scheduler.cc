@@ -93,12 +93,18 @@ void Scheduler::plan() {
     std::erase_if(names_, [&](const auto& entry) { return worker_on(entry.first) == nullptr; });
   }
   state_.in_service = state_.memory_bytes = 0;
+  uint64_t least_bytes = UINT64_MAX;
+  uint64_t most_bytes = 0;
   for (auto& [name, worker] : state_.workers) {
     check_health(state_, worker);
+    if (!worker.present) continue;
+    least_bytes = std::min(least_bytes, worker.memory_limit_bytes);
+    most_bytes = std::max(most_bytes, worker.memory_limit_bytes);
     if (!worker.in_service()) continue;
     ++state_.in_service;
     state_.memory_bytes += worker.memory_limit_bytes;
   }
+  state_.unequal = most_bytes / 2 > least_bytes;
   state_.memory_bytes /= std::max(state_.in_service, 1U);
 
   std::vector<JobEntry*> fresh;
@@ -203,6 +209,7 @@ bool Scheduler::drain(const std::string& name, bool draining) {
   // To drain one that is away is to say that it will not come back.
   const bool retires = draining && !worker->second.present && std::exchange(worker->second.last_job, 0) != 0;
   if (std::exchange(worker->second.draining, draining) == draining && !retires) return true;
+  worker->second.replaced = false;
   worker->second.drain_change = ++state_.drain_changes;
   state_.unsaved.insert({Record::kRoster});
   state_.urgent = true;

@@ -100,8 +100,8 @@ void choose_borrowers(const State& state, const std::vector<Allotment>& shares) 
   for (const Allotment& share : shares) {
     JobEntry& job = *share.job;
     if (std::exchange(job.borrows, false)) borrowed.insert(job.id());
-    const bool fits = 2 * job.peak_bytes <= state.memory_bytes && (!job.members.empty() || job.need() == 1) &&
-                      !job.is_in(MemberPhase::kNeedsRoom);
+    const bool fits = 2 * job.note.peak_bytes <= state.memory_bytes &&
+                      (!job.members.empty() || job.need() == 1) && !job.is_in(MemberPhase::kNeedsRoom);
     const bool is_short = job.note.served_ms < kShortMs && state.now_ms - job.arrived_ms < 3 * kShortMs;
     if (share.need == 0 && !job.runs() && fits && is_short) jobs.push_back(&job);
   }

@@ -56,7 +56,8 @@ struct WorkerEntry {
   uint64_t disk_limit_bytes = 0;
   uint64_t room_bytes = 0;  // For states, in memory and on disk. 0 if its size is unknown.
   bool draining = false;
-  JobId last_job = 0;  // The newest when it was last present. Later ones do not await it if it is drained.
+  bool replaced = false;  // Since it was drained, one as large has been registered in its place.
+  JobId last_job = 0;     // The newest when it was last present. Later ones do not await it if it is drained.
   uint64_t drain_change = 0;  // The number of the last change to `draining`.
 
   WorkerId id = 0;
@@ -141,6 +142,8 @@ struct JobNote {
   int64_t elapsed_ms = 0;      // Before its present group formed.
   std::vector<uint8_t> stage;  // As in JobSpec.
   std::string identity;        // Of the search that all but `admitted` and the totals speak of.
+  uint64_t peak_bytes = 0;
+  uint64_t cramped_bytes = 0;  // The most room that it has run out of, even once.
   std::vector<Shortage> shortages;
   int64_t troubled_ms = 0;     // Since the first fault after it last closed a new level; 0 if there was none.
   std::string finding;         // As in MemberStatus. It outlasts the group that reported it.
@@ -214,8 +217,6 @@ struct JobEntry {
   int64_t setback_ms = 0;     // and when the last was.
   bool retried_room = false;  // The same: it ran out of room on all workers, and was given another try.
   uint32_t peak_workers = 0;
-  uint64_t peak_bytes = 0;
-  uint64_t cramped_bytes = 0;  // The most room that it has run out of, even once.
 
   MemberStatus progress;       // The leader's latest,
   uint64_t progress_term = 0;  // and the latest term that it had been told of then.
@@ -271,6 +272,7 @@ struct State {
   uint32_t present = 0;       // Workers.
   uint32_t in_service = 0;    // Those of them that were neither draining nor sick when this plan began.
   uint64_t memory_bytes = 0;  // The mean of theirs.
+  bool unequal = false;       // Some that are present have over twice the memory of others.
   JobId foremost = 0;         // The first in the line.
   JobId last_job = 0;         // The newest that it has been given.
   const int64_t started_ms;

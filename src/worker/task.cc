@@ -208,7 +208,7 @@ void Task::describe(SearchOutcome outcome) {
   describing_ = true;
   outcome.recoveries = std::max(outcome.recoveries, group_->recoveries);
   if (!outcome.unsound) {
-    const bool traced = outcome.violation && compiled_.traces;
+    const bool traced = outcome.violation && limits().traces;
     searched_ = {job_->id, identity_, outcome,
                  traced ? finding_text(outcome.violation->kind, outcome.violation->depth) : ""};
     tell_(*searched_);

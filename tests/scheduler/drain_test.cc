@@ -87,6 +87,27 @@ TEST_F(Unequal, AJobDoesNotWaitForAWorkerThatWasRetiredBeforeItCame) {
   EXPECT_THAT(*fleet.searches[job].result, HasSubstr("does not fit"));
 }
 
+TEST_F(Unequal, AJobDoesNotWaitForADrainedWorkerThatWasReplaced) {
+  add({1});
+  const JobId job = fleet.submit({.states = 3e8});
+  run_to(job, 1e7);
+  fleet.scheduler->drain("w0", true);
+  add({1});
+  ASSERT_TRUE(fleet.finish(300));
+  EXPECT_THAT(*fleet.searches[job].result, HasSubstr("does not fit"));
+}
+
+TEST_F(Unequal, ASearchThatHasGoneBackIsNotDrainedToWhereItDidNotFit) {
+  add({1});
+  const JobId job = fleet.submit({.states = 1.9e8});
+  run_to(job, 1.8e8);
+  add({0.3});
+  fleet.scheduler->drain("w0", true);
+  fleet.run_for(1);
+  fleet.searches[job].states = 1;
+  expect_safe(job);
+}
+
 TEST_F(Unequal, AJobIsTriedOnALargerWorkerThatTakesTheSmallOnesPlace) {
   add({0.1, 1});
   fleet.kill(1);
