@@ -8,6 +8,7 @@
 #include <atomic>
 #include <charconv>
 #include <map>
+#include <regex>
 
 #include "base/durable_file.h"
 #include "base/error.h"
@@ -19,6 +20,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr size_t kOpenFiles = 64;
+constexpr const char* kTestFile = "ringcheck-disk-test";
 
 std::vector<fs::path> entries_of(const fs::path& dir) {
   std::vector<fs::path> paths;
@@ -36,17 +38,52 @@ uint64_t size_of(const fs::path& file) {
   return error ? 0 : size;
 }
 
+// The folder that a worker is given may be somebody's, so it knows its own files by their names. A search's
+// log numbers them at random, with 64 bits. Up to 0.2.0 it kept pieces, next to a layout and a ledger.
+std::vector<fs::path> own_files(const fs::path& folder) {
+  static const std::regex kOwn("(run|catalog)-[0-9]{12,20}");
+  static const std::regex kEarlier("pieces-[0-9]+|layout|ledger");
+  std::vector<fs::path> files = entries_of(folder);
+  const auto named = [](const fs::path& file, const std::regex& pattern) {
+    return std::regex_match(file.filename().string(), pattern);
+  };
+  const bool earlier =
+      std::ranges::count(files, folder / "layout") == 1 &&
+      std::ranges::all_of(files, [&](const fs::path& file) { return named(file, kEarlier); });
+  if (!earlier) std::erase_if(files, [&](const fs::path& file) { return !named(file, kOwn); });
+  return files;
+}
+
+// The folders in `dir` that have a number for a name, and hold some of a worker's files or nothing at all.
+std::map<uint64_t, fs::path> own_folders(const fs::path& dir) {
+  std::map<uint64_t, fs::path> folders;
+  for (const fs::path& path : entries_of(dir)) {
+    const std::string name = path.filename();
+    uint64_t number = 0;
+    std::from_chars(name.data(), name.data() + name.size(), number);
+    std::error_code error;
+    if (std::to_string(number) == name && fs::is_directory(path, error) &&
+        (fs::is_empty(path, error) || !own_files(path).empty()))
+      folders.emplace(number, path);
+  }
+  return folders;
+}
+
 uint64_t size_of_files(const fs::path& folder) {
   uint64_t bytes = 0;
-  for (const fs::path& file : entries_of(folder)) bytes += size_of(file);
+  for (const fs::path& file : own_files(folder)) bytes += size_of(file);
   return bytes;
 }
 
-void delete_folder(const fs::path& folder, DiskQuota& quota) {
-  const uint64_t bytes = size_of_files(folder);
-  std::error_code ignored;
-  fs::remove_all(folder, ignored);
-  quota.give_back(bytes - size_of_files(folder));
+// The folder itself goes only if nothing else is in it. Gives the bytes that were freed.
+uint64_t delete_own_files(const fs::path& folder) {
+  uint64_t freed_bytes = 0;
+  for (const fs::path& file : own_files(folder)) {
+    const uint64_t bytes = size_of(file);
+    if (unlink(file.c_str()) == 0) freed_bytes += bytes;
+  }
+  rmdir(folder.c_str());
+  return freed_bytes;
 }
 
 // A checkpoint has hundreds of files. Once all are on their way to the device, one commit of the file
@@ -78,7 +115,7 @@ class FolderDisk final : public MemberDisk {
 
   std::vector<std::string> list() override {
     std::vector<std::string> names;
-    for (const fs::path& path : entries_of(dir_)) names.push_back(path.filename());
+    for (const fs::path& path : own_files(dir_)) names.push_back(path.filename());
     return names;
   }
 
@@ -175,9 +212,9 @@ LogFolder::LogFolder(const fs::path& dir, uint64_t limit_bytes) : logs_(dir / "l
     ::close(lock_);
     throw InputError(fmt::format("another worker is using {}", dir.string()));
   }
-  fs::remove_all(trash_, error);
+  for (const auto& [number, folder] : own_folders(trash_)) delete_own_files(folder);
   uint64_t used_bytes = 0;
-  for (const fs::path& folder : entries_of(logs_)) used_bytes += size_of_files(folder);
+  for (const auto& [job, folder] : own_folders(logs_)) used_bytes += size_of_files(folder);
   quota_.emplace(limit_bytes > 0 ? limit_bytes : (fs::space(logs_).available + used_bytes) / 10 * 9);
   quota_->count(used_bytes);
   scratch_ = scratch_in(dir, *quota_);
@@ -187,12 +224,7 @@ LogFolder::~LogFolder() { ::close(lock_); }
 
 std::vector<JobId> LogFolder::list() const {
   std::vector<JobId> jobs;
-  for (const fs::path& path : entries_of(logs_)) {
-    const std::string name = path.filename();
-    JobId job = 0;
-    std::from_chars(name.data(), name.data() + name.size(), job);
-    if (std::to_string(job) == name) jobs.push_back(job);
-  }
+  for (const auto& [job, folder] : own_folders(logs_)) jobs.push_back(job);
   return jobs;
 }
 
@@ -203,8 +235,8 @@ std::unique_ptr<MemberDisk> LogFolder::open(JobId job) {
 std::string LogFolder::test_disk() const {
   try {
     fs::create_directories(logs_);
-    write_durably(logs_ / "test", "test", 0600);
-    fs::remove(logs_ / "test");
+    write_durably(logs_ / kTestFile, "test", 0600);
+    fs::remove(logs_ / kTestFile);
     return "";
   } catch (const std::system_error& error) {
     return error.what();
@@ -216,10 +248,13 @@ void LogFolder::remove(JobId job) {
   const fs::path folder = logs_ / std::to_string(job);
   const fs::path doomed = trash_ / std::to_string(net::random_id());
   std::error_code error;
-  fs::create_directories(trash_, error);
-  fs::rename(folder, doomed, error);
-  if (error) return delete_folder(folder, *quota_);  // A full disk can refuse a rename.
-  helper_.add([doomed, &quota = *quota_] { delete_folder(doomed, quota); });
+  const bool all_own = own_files(folder).size() == entries_of(folder).size() &&
+                       !fs::is_symlink(folder, error) && fs::is_directory(folder, error);
+  if (all_own) fs::create_directories(trash_, error);
+  if (all_own) fs::rename(folder, doomed, error);
+  if (!all_own || error)
+    return quota_->give_back(delete_own_files(folder));  // A full disk can refuse a rename.
+  helper_.add([doomed, &quota = *quota_] { quota.give_back(delete_own_files(doomed)); });
 }
 
 }  // namespace ringcheck::fleet

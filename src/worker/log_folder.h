@@ -1,5 +1,6 @@
-// A worker's folder on a real disk: DIR/logs/JOB/ holds that job's files. Syncing and deleting happen on a
-// thread of their own. Not thread-safe, and it must outlive the disks that it gives out.
+// A worker's folder on a real disk: DIR/logs/JOB/ holds that job's files. It never moves or deletes a file
+// that is not named as a search's log names its own. Syncing and deleting happen on a thread of their own.
+// Not thread-safe, and it must outlive the disks that it gives out.
 #pragma once
 
 #include <filesystem>

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <fstream>
+
 #include "base/error.h"
 #include "net/secrets.h"
 
@@ -9,6 +11,8 @@ namespace ringcheck::fleet {
 namespace {
 
 using testing::ElementsAre;
+
+std::string run(int number) { return "run-" + std::to_string(1'000'000'000'000 + 2 * number); }
 
 class RealFolder : public testing::Test {
  protected:
@@ -21,29 +25,29 @@ TEST_F(RealFolder, KeepsFilesAcrossARestart) {
     LogFolder folder(dir);
     EXPECT_THROW(LogFolder{dir}, InputError);
     const auto disk = folder.open(7);
-    for (int i = 0; i < 200; ++i) ASSERT_TRUE(disk->append("f" + std::to_string(i % 100), "abc"));
-    disk->start_sync({"f0"});
+    for (int i = 0; i < 200; ++i) ASSERT_TRUE(disk->append(run(i % 100), "abc"));
+    disk->start_sync({run(0)});
     while (!disk->synced()) std::this_thread::yield();
   }
   LogFolder folder(dir);
   EXPECT_THAT(folder.list(), ElementsAre(7));
   const auto disk = folder.open(7);
   EXPECT_EQ(disk->list().size(), 100);
-  EXPECT_EQ(disk->size_bytes("f0"), 6);
-  EXPECT_EQ(disk->read("f0", 2, 3), "cab");
-  EXPECT_FALSE(disk->read("f0", 2, 5));
-  EXPECT_FALSE(disk->read("f0", 0, SIZE_MAX));
-  disk->remove("f0");
-  EXPECT_FALSE(disk->read("f0", 0, 0));
-  EXPECT_EQ(disk->size_bytes("f0"), 0);
+  EXPECT_EQ(disk->size_bytes(run(0)), 6);
+  EXPECT_EQ(disk->read(run(0), 2, 3), "cab");
+  EXPECT_FALSE(disk->read(run(0), 2, 5));
+  EXPECT_FALSE(disk->read(run(0), 0, SIZE_MAX));
+  disk->remove(run(0));
+  EXPECT_FALSE(disk->read(run(0), 0, 0));
+  EXPECT_EQ(disk->size_bytes(run(0)), 0);
 }
 
 TEST_F(RealFolder, AllJobsAndScratchKeepToOneLimit) {
   const std::string kilobyte(1000, 'x');
-  ASSERT_TRUE(LogFolder(dir).open(1)->append("a", kilobyte));
+  ASSERT_TRUE(LogFolder(dir).open(1)->append(run(1), kilobyte));
   LogFolder folder(dir, 8000);
   int appended = 0;
-  while (folder.open(2 + appended % 3)->append("a", kilobyte)) ++appended;
+  while (folder.open(2 + appended % 3)->append(run(1), kilobyte)) ++appended;
   EXPECT_EQ(appended, 6);  // The last eighth is kept for scratch.
   {
     const auto file = folder.scratch().create();
@@ -52,17 +56,18 @@ TEST_F(RealFolder, AllJobsAndScratchKeepToOneLimit) {
     EXPECT_TRUE(file->write(0, kilobyte));
   }
   folder.remove(1);
-  folder.open(2)->remove("a");
+  folder.open(2)->remove(run(1));
   while (folder.quota().used_bytes() != 4000) std::this_thread::yield();
-  EXPECT_TRUE(folder.open(5)->append("a", kilobyte));
+  EXPECT_TRUE(folder.open(5)->append(run(1), kilobyte));
 }
 
 TEST_F(RealFolder, AFailedSyncNeverCountsAsSynced) {
   LogFolder folder(dir);
   const auto disk = folder.open(7);
-  ASSERT_TRUE(disk->append("a", "x"));
-  std::filesystem::create_symlink("/dev/null", dir / "logs/7/b");  // It takes writes, and refuses fsync.
-  disk->start_sync({"b"});
+  ASSERT_TRUE(disk->append(run(1), "x"));
+  std::filesystem::create_symlink("/dev/null",
+                                  dir / "logs/7" / run(2));  // It takes writes, and refuses fsync.
+  disk->start_sync({run(2)});
   std::string fault;
   while (fault.empty() && !disk->synced()) fault = folder.take_fault();
   EXPECT_THAT(fault, testing::HasSubstr("cannot sync"));
@@ -72,12 +77,47 @@ TEST_F(RealFolder, AFailedSyncNeverCountsAsSynced) {
 
 TEST_F(RealFolder, ARemovedJobComesBackEmpty) {
   LogFolder folder(dir);
-  ASSERT_TRUE(folder.open(7)->append("a", "x"));
+  ASSERT_TRUE(folder.open(7)->append(run(1), "x"));
   folder.remove(7);
   folder.remove(8);
   EXPECT_TRUE(folder.list().empty());
-  ASSERT_TRUE(folder.open(7)->append("b", "y"));
-  EXPECT_THAT(folder.open(7)->list(), ElementsAre("b"));
+  ASSERT_TRUE(folder.open(7)->append(run(2), "y"));
+  EXPECT_THAT(folder.open(7)->list(), ElementsAre(run(2)));
+}
+
+void put_file(const std::filesystem::path& path) {
+  std::filesystem::create_directories(path.parent_path());
+  std::ofstream(path) << "text";
+}
+
+TEST_F(RealFolder, LeavesOtherPeoplesFilesAlone) {
+  const std::vector<std::string> foreign = {"trash/draft.txt", "trash/5/notes",    "logs/2026/run-2",
+                                            "logs/7/ledger",   "logs/7/deep/file", "logs/8",
+                                            "logs/test"};
+  for (const std::string& name : foreign) put_file(dir / name);
+  {
+    LogFolder folder(dir);
+    EXPECT_TRUE(folder.list().empty());
+    EXPECT_EQ(folder.quota().used_bytes(), 0);
+    EXPECT_EQ(folder.test_disk(), "");
+    ASSERT_TRUE(folder.open(7)->append(run(1), "x"));
+    EXPECT_THAT(folder.open(7)->list(), ElementsAre(run(1)));
+    EXPECT_THAT(folder.list(), ElementsAre(7));
+    for (const JobId job : {7, 8, 2026}) folder.remove(job);
+    EXPECT_TRUE(folder.list().empty());
+  }
+  for (const std::string& name : foreign) EXPECT_TRUE(std::filesystem::exists(dir / name)) << name;
+}
+
+TEST_F(RealFolder, ClearsAwayWhatAnEarlierWorkerLeft) {
+  for (const char* name : {"logs/3/layout", "logs/3/ledger", "logs/3/pieces-4"}) put_file(dir / name);
+  put_file(dir / "trash/99" / run(1));
+  LogFolder folder(dir);
+  EXPECT_TRUE(std::filesystem::is_empty(dir / "trash"));
+  EXPECT_THAT(folder.list(), ElementsAre(3));
+  folder.remove(3);
+  while (folder.quota().used_bytes() != 0) std::this_thread::yield();
+  EXPECT_TRUE(std::filesystem::is_empty(dir / "logs"));
 }
 
 }  // namespace
