@@ -76,15 +76,10 @@ void run_coordinator(const CoordinatorOptions& options) {
   spdlog::info("coordinator {} of build {} serves the API on {}:{}", options.index, build_id(),
                options.listen_host, address.api_port);
   peers.start([&] {
-    const bool running = process.running();
-    return PeerStatus{true,
-                      running,
-                      running && log.ready(),
-                      leadership.token(),
-                      gate.obstacle(),
-                      process.failing(),
-                      gate.disk_lost(),
-                      folder.path()};
+    PeerStatus status = gate.status();
+    status.ready = status.running && log.ready();
+    status.token = leadership.token();
+    return status;
   });
   port.start();
   log.start();

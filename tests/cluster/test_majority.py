@@ -88,7 +88,7 @@ def test_each_answer_under_faults_tells_the_truth(start_cluster):
             done.append(True)
     assert [client.result() for client in clients] == [None] * 3
 
-    saved, page = [], {"next": 10**9}
+    saved, page = [], {"next": 10**15}
     while page["next"]:
         page = cluster.call(0, f"/jobs?limit=1000&before={page['next']}")
         saved += [(job["key"], job["job"]) for job in page["jobs"]]

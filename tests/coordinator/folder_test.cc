@@ -7,6 +7,7 @@
 
 #include "base/durable_file.h"
 #include "base/error.h"
+#include "coordinator/etcd/high_water.h"
 
 namespace ringcheck::coordinator {
 namespace {
@@ -21,6 +22,27 @@ class OwnedFolder : public testing::Test {
 
   const std::filesystem::path dir = testing::TempDir() + "ringcheck-folder-" + std::to_string(getpid());
 };
+
+TEST_F(OwnedFolder, ACopyOfItsMarkIsBehindUntilItHasCaughtUp) {
+  namespace fs = std::filesystem;
+  for (const char* name : {"first", "copy"}) fs::create_directories(dir / name);
+  HighWater(dir / "first").reset({.entries = 5});
+  fs::rename(dir / "first", dir / "moved");
+  EXPECT_FALSE(HighWater(dir / "moved").on_disk().standing.behind);
+
+  fs::copy(dir / "moved", dir / "copy");
+  HighWater copy(dir / "copy");
+  copy.amend([](Standing& standing) { standing.benched = false; });
+  copy.reset(copy.on_disk());
+  EXPECT_TRUE(copy.on_disk().standing.behind);
+  copy.note_caught_up();
+  EXPECT_FALSE(copy.on_disk().standing.behind);
+  EXPECT_EQ(copy.on_disk().entries, 5);
+
+  // As when a backup is poured into the files that are there.
+  fs::last_write_time(dir / "moved/high-water", fs::file_time_type::clock::now() - std::chrono::hours(1));
+  EXPECT_TRUE(HighWater(dir / "moved").on_disk().standing.behind);
+}
 
 TEST_F(OwnedFolder, NoFlippedBitChangesItsOwner) {
   for (int owner = 0; owner < 3; ++owner) {

@@ -1,17 +1,22 @@
-// Explores every interleaving of the real GateRound with a small model of Raft and of the gatekeeper, within
-// bounds on terms and faults. Members crash, stop cleanly or lose only their etcd, disks go back to any
-// earlier log, rounds are dropped, and orders arrive late. The operator gives the word for a restore whenever
-// a round asks for it. The one fault left out is the loss of the last copy of a committed entry.
+// Explores every interleaving of the real GateRound and rejoin_bar() with a small model of Raft and of the
+// gatekeeper, within bounds on terms and faults. At any step a member may crash, stop cleanly or lose only
+// its etcd, a round may be dropped, and an order may arrive late. Each test adds some faults of disks. The
+// operator runs `rejoin` at any time on any disk that is no backup, and `restore` whenever a round asks for
+// it.
 #include "coordinator/gate/gate.h"
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
 #include <cstdlib>
+#include <deque>
 #include <map>
 #include <set>
 #include <string>
-#include <unordered_set>
+#include <unordered_map>
+
+#include "coordinator/gate/rejoin.h"
 
 namespace ringcheck::coordinator {
 namespace {
@@ -27,7 +32,28 @@ enum class Mutant {
   kReceiptAtBothPeers,
   kObeyBeforeReceipt,
   kColdKeepsProof,
-  kIgnoreRestores
+  kIgnoreRestores,
+  kRejoinDespiteReceipt,
+  kRejoinFromTheBench,
+  kRejoinWithoutWitness,
+  kSkipStamps,
+  kOverlookCopies,
+  kKeepIds,
+  kObeyCopiedWord,
+  kRestoreAtTimeOfWord
+};
+
+struct Scenario {
+  int terms = 3;
+  int faults = 2;
+  int provers = 0;  // A bit for each member that keeps proofs.
+  int bad_disks = 2;
+  bool rejoin = false;
+  bool images = false;       // A disk goes back to any earlier log, or none, and looks like the original.
+  bool copies = false;       // The same, with files that show that they are copies.
+  bool damage = false;       // A disk becomes unreadable.
+  bool last_copy = false;    // A fault may take the last copy of a committed entry.
+  bool early_words = false;  // `restore` is also run unasked, and backups hold its file.
 };
 
 // The terms of a log's entries, as the decimal digits of a number. 0 is the empty log.
@@ -36,35 +62,69 @@ uint64_t length(Log log) { return log == 0 ? 0 : 1 + length(log / 10); }
 bool extends(Log log, Log prefix) { return log == prefix || (log > prefix && extends(log / 10, prefix)); }
 auto position(Log log) { return std::pair<uint64_t, uint64_t>(log % 10, length(log)); }
 
-// Tickets are never drawn twice, so all that matters of one is whether it is still the member's.
-struct Member {
+// Only the equality of rounds matters, so visit() numbers the earlier ones anew.
+constexpr uint8_t kThisRound = 255;
+constexpr uint8_t kLastRound = 254;
+
+enum class Word : uint8_t { kNone, kGiven, kCopied };
+
+struct Disk {
   Log log = 0;
+  uint8_t term = 0;
+  uint8_t restores = 0;
+  uint8_t round = 0;
+  int8_t keeper = kNoMember;
+  bool benched = false;
+  bool behind = false;
+  bool damaged = false;
+  bool cold = false;    // It knows of a cold round since the last copy of an entry was lost.
+  bool backup = false;  // Only the operator knows this.
+  Word restore = Word::kNone;
+  uint16_t padding = 0;
+};
+
+// Tickets are never drawn twice, so all that matters of one is whether it is still the member's.
+struct Member : Disk {
   Log proof = 0;
   std::array<Log, 3> receipts{};  // That it keeps for the others.
   bool receipt_is_out = false;
-  uint8_t restores = 0;
-  uint8_t term = 0;
   bool running = false;
   bool leader = false;
   bool round_has_ticket = false;
-  uint16_t padding = 0;
+};
+
+struct LateOrder {
+  GateOrder::Kind kind = kSurvey;  // A survey that does not stamp stands for none.
+  uint8_t member = 0;
+  uint8_t restores = 0;
+  uint8_t round = 0;
+  bool warm = false;
+  bool stamp = false;
+  bool cold = false;
 };
 
 struct World {
   std::array<Member, 3> members;
+  Disk shelf;  // Of a machine that was replaced, and may return with it.
   Log committed = 0;
-  Log lost_disk = 0;                    // A log from before the restore, which may turn up again.
-  uint32_t round = 0;                   // Its number in Explorer::rounds_.
-  GateOrder::Kind late_kind = kSurvey;  // An order still on its way; kSurvey for none.
-  uint8_t late_member = 0;
-  uint8_t late_restores = 0;
-  bool late_warm = false;
+  uint32_t round = 0;  // Its number in Explorer::rounds_.
+  LateOrder late;
+  int8_t shelf_owner = kNoMember;
+  uint8_t restores = 0;  // The clock, which ticks at each restore.
   uint8_t faults = 0;
-  bool lost = false;
-  uint16_t padding = 0;
+  uint8_t bad_disks = 0;
+  bool wrong = false;
 
   std::string_view bytes() const { return {reinterpret_cast<const char*>(this), sizeof *this}; }
   bool operator==(const World& other) const { return bytes() == other.bytes(); }
+
+  bool is_whole(const Disk& disk) const { return disk.restores == restores && extends(disk.log, committed); }
+  bool holds_committed() const {
+    return std::ranges::any_of(members, [&](const Member& one) { return is_whole(one); });
+  }
+  std::array<uint8_t*, 5> rounds() {
+    return {&members[0].round, &members[1].round, &members[2].round, &shelf.round, &late.round};
+  }
 };
 static_assert(std::has_unique_object_representations_v<World>);
 
@@ -72,10 +132,33 @@ struct WorldHash {
   size_t operator()(const World& world) const { return std::hash<std::string_view>()(world.bytes()); }
 };
 
+std::string describe(const World& world) {
+  std::string text = fmt::format("committed {}, faults {}", world.committed, world.faults);
+  for (const Member& one : world.members) {
+    text += fmt::format(" | log {} restores {} round {} proof {}{}{}{}{}", one.log, one.restores, one.round,
+                        one.proof, one.running ? " running" : "", one.benched ? " benched" : "",
+                        one.behind ? " behind" : "", one.restore == Word::kNone ? "" : " word");
+  }
+  return text + "\n";
+}
+
+// A cluster in service.
+World running_with(Log log) {
+  World world{.committed = log};
+  for (Member& member : world.members) {
+    member.log = log;
+    member.term = log % 10;
+    member.running = true;
+  }
+  world.members[0].leader = true;
+  return world;
+}
+
 bool elect(World& world, int candidate, int voter) {
   Member& one = world.members.at(candidate);
   Member& other = world.members.at(voter);
   if (!one.running || !other.running || position(one.log) < position(other.log)) return false;
+  world.wrong = world.wrong || one.restores != other.restores;  // Raft would mix two histories.
   one.term = other.term = std::max(one.term, other.term) + 1;
   one.leader = true;
   other.leader = false;
@@ -92,31 +175,34 @@ bool replicate(World& world, int from, int to) {
     leader.leader = false;
     return true;
   }
-  follower.log = leader.log;
+  // Two images can take an entry away unnoticed. Its job's id must then not be given again.
+  const bool excused = !world.holds_committed() && leader.cold && follower.cold;
+  world.wrong = world.wrong || (!extends(leader.log, world.committed) && !excused);
+  world.committed = follower.log = leader.log;
   follower.term = leader.term;
   follower.leader = false;
-  world.lost = world.lost || !extends(leader.log, world.committed);
-  world.committed = leader.log;
+  leader.behind = follower.behind = false;
+  leader.restore = follower.restore = Word::kNone;
   return true;
 }
 
 class Explorer {
  public:
-  // `provers` has a bit for each member that keeps proofs.
-  Explorer(Mutant mutant, int max_term, int max_faults, int provers)
-      : mutant_(mutant), max_term_(max_term), max_faults_(max_faults), provers_(provers) {
-    number_of(GateRound());
+  explicit Explorer(const Scenario& scenario, Mutant mutant = Mutant::kNone)
+      : scenario_(scenario), mutant_(mutant) {
+    number_of(GateRound(1));
   }
 
-  // True if some run loses a committed entry.
+  // True if some run loses a committed entry that nobody gave up, or could use an id again.
   bool finds_loss(const World& first = {}) {
-    for (visit(first); !stack_.empty();) {
-      const World world = stack_.back();
-      stack_.pop_back();
-      if (world.lost) return true;
+    for (visit(first); !queue_.empty(); queue_.pop_front()) {
+      present_ = queue_.front();
+      const World& world = *present_;
+      if (world.wrong) return true;
       step_raft(world);
       step_gate(world);
       step_gatekeepers(world);
+      step_operator(world);
       step_faults(world);
     }
     return false;
@@ -124,9 +210,10 @@ class Explorer {
 
   // True if, once the faults end, a few rounds get every member running from every state.
   bool always_recovers() {
-    return std::ranges::all_of(seen_, [&](World world) {
+    return std::ranges::all_of(seen_, [&](const auto& entry) {
+      World world = entry.first;
       for (int i = 0; i < 9; ++i) collect_receipt(world, i / 3, i % 3);
-      for (int rounds = 0; rounds < 2; ++rounds) {
+      for (int rounds = 0; rounds < 3 && !std::ranges::all_of(world.members, &Member::running); ++rounds) {
         for (int i = 0; i < 3; ++i) world.members.at(i).leader = false;
         for (int i = 0; i < 6 && !elect(world, i % 3, (i % 3 + 1 + i / 3) % 3);) ++i;
         drop_round(world);
@@ -138,7 +225,17 @@ class Explorer {
     });
   }
 
+  // The shortest way to the loss that was found.
+  std::string trace() const {
+    std::string text;
+    for (const World* world = present_; world != nullptr; world = seen_.at(*world))
+      text.insert(0, describe(*world));
+    return text;
+  }
+
   size_t states() const { return seen_.size(); }
+  bool asked_for_a_restore() const { return asked_for_a_restore_; }
+  bool rejoined() const { return rejoined_; }
 
  private:
   uint32_t number_of(const GateRound& round) {
@@ -147,28 +244,32 @@ class Explorer {
     return entry->second;
   }
 
-  void visit(const World& world) {
-    const auto within = [&](const Member& member) {
-      return member.term <= max_term_ && member.restores <= 2;
-    };
-    if (world.faults > max_faults_ || !std::ranges::all_of(world.members, within)) return;
-    if (seen_.insert(world).second) stack_.push_back(world);
+  void visit(World world) {
+    const auto within = [&](const Member& member) { return member.term <= scenario_.terms; };
+    if (world.faults > scenario_.faults || world.bad_disks > scenario_.bad_disks || world.restores > 2 ||
+        !std::ranges::all_of(world.members, within))
+      return;
+    std::vector<uint8_t> names;
+    for (uint8_t* round : world.rounds()) {
+      if (*round == kThisRound) continue;
+      if (std::ranges::count(names, *round) == 0) names.push_back(*round);
+      *round = std::ranges::find(names, *round) - names.begin();
+    }
+    if (world.shelf_owner == kNoMember) world.shelf.round = 0;
+    if (world.late.kind == kSurvey && !world.late.stamp) world.late.round = 0;
+    if (const auto [entry, fresh] = seen_.try_emplace(world, present_); fresh)
+      queue_.push_back(&entry->first);
   }
 
   void draw_ticket(World& world, int member) const {
     world.members.at(member).round_has_ticket = false;
-    if (world.late_member != member || mutant_ == Mutant::kIgnoreTickets) return;
-    drop_late_order(world);
-  }
-
-  static void drop_late_order(World& world) {
-    world.late_kind = kSurvey;
-    world.late_member = world.late_restores = 0;
-    world.late_warm = false;
+    if (world.late.member == member && !world.late.stamp && mutant_ != Mutant::kIgnoreTickets)
+      world.late = {};
   }
 
   static void collect_receipt(World& world, int owner, int keeper) {
     Member& member = world.members.at(owner);
+    if (member.keeper == keeper) member.keeper = kNoMember;
     if (!member.receipt_is_out) return;
     const Log receipt = std::exchange(world.members.at(keeper).receipts.at(owner), 0);
     if (receipt == 0) return;
@@ -179,27 +280,63 @@ class Explorer {
   static void drop_round(World& world) {
     world.round = 0;
     for (Member& member : world.members) member.round_has_ticket = false;
+    for (uint8_t* round : world.rounds()) *round = std::min(*round, kLastRound);
   }
 
-  bool obey(World& world, const GateOrder& order) const {
+  // A restore gives up what its source lacks. Ids and tokens go by its time, so that must be new.
+  static void restore(World& world, const GateOrder& order) {
+    const Member& source = world.members.at(order.member);
+    world.wrong = world.wrong || source.restore != Word::kGiven || order.restored_ms <= world.restores;
+    world.restores = order.restored_ms;
+    while (!extends(source.log, world.committed)) world.committed /= 10;
+  }
+
+  void start_etcd(World& world, int index) const {
+    Member& member = world.members.at(index);
+    member.running = true;
+    member.benched = member.backup = member.leader = false;
+    member.keeper = kNoMember;
+    member.proof = 0;
+    draw_ticket(world, index);
+  }
+
+  void start_on_order(World& world, const GateOrder& order, uint8_t round) const {
+    Member& member = world.members.at(order.member);
+    if (order.kind == kStartRestore) restore(world, order);
+    const bool outdated = member.restores < order.restored_ms && order.kind != kStartRestore;
+    if (!outdated || member.log == 0 || mutant_ != Mutant::kIgnoreRestores) {
+      if (outdated || std::exchange(member.damaged, false)) member.log = member.term = 0;
+      member.damaged = false;
+      member.restores = order.restored_ms;
+    }
+    member.behind =
+        order.kind != kStartFirst && order.kind != kStartRestore && (member.behind || member.log == 0);
+    if (order.kind == kStartFirst && member.log == 0) member.log = member.term = 1;
+    if (scenario_.rejoin) member.round = round;
+    member.cold =
+        order.cold_ms != 0 && scenario_.images && scenario_.last_copy && mutant_ != Mutant::kKeepIds;
+    start_etcd(world, order.member);
+  }
+
+  bool obey(World& world, const GateOrder& order, uint8_t round) const {
     Member& member = world.members.at(order.member);
     if (member.receipt_is_out && mutant_ != Mutant::kObeyBeforeReceipt) return false;
-    if (order.kind == kSurvey) return true;
     if (order.kind == kBarrier) {
       return mutant_ == Mutant::kSkipBarrier ||
              (member.leader && world.members.at(order.partner).term <= member.term &&
               replicate(world, order.member, order.partner) && elect(world, order.partner, order.member) &&
               replicate(world, order.partner, order.member));
     }
-    member.running = order.kind != kStop;
-    member.leader = false;
-    if (member.running || !(order.warm || mutant_ == Mutant::kColdKeepsProof)) member.proof = 0;
-    if (member.running && member.restores < order.restored_ms && mutant_ != Mutant::kIgnoreRestores) {
-      member.restores = order.restored_ms;
-      if (order.kind != kStartRestore) member.log = member.term = 0;
+    if (order.kind == kSurvey) {
+      if (order.stamp && member.running && scenario_.rejoin) member.round = round;
+    } else if (order.kind == kStop) {
+      member.running = member.leader = false;
+      if (!order.warm && mutant_ != Mutant::kColdKeepsProof) member.proof = 0;
+      member.benched = member.benched || (!order.warm && scenario_.rejoin);
+      draw_ticket(world, order.member);
+    } else {
+      start_on_order(world, order, round);
     }
-    if (order.kind == kStartFirst && member.log == 0) member.log = member.term = 1;
-    draw_ticket(world, order.member);
     return true;
   }
 
@@ -208,25 +345,44 @@ class Explorer {
            order.applies_to(world.members.at(order.member).round_has_ticket ? 1 : 2);
   }
 
+  GateReport report_of(const World& world, const GateOrder& order) const {
+    const Member& member = world.members.at(order.member);
+    GateReport report{.ticket = 1, .running = member.running, .leader = member.leader};
+    report.disk.restored_ms = member.restores;
+    report.standing.cold_ms = member.cold ? 1 : 0;
+    if (order.kind != kStop) return report;
+    const Log told = mutant_ == Mutant::kIgnoreLogs ? std::min<Log>(member.log, 2) : member.log;
+    std::tie(report.disk.term, report.disk.index) = position(told);
+    report.disk.damaged = member.damaged;
+    report.standing.behind = member.behind;
+    if (member.restore == Word::kGiven ||
+        (member.restore == Word::kCopied && mutant_ == Mutant::kObeyCopiedWord))
+      report.restore_ms = mutant_ == Mutant::kRestoreAtTimeOfWord ? 1 : world.restores + 1;
+    return report;
+  }
+
   bool deliver_next(World& world) {
     GateRound round = rounds_[world.round];
     const GateOrder order = *round.order();
-    if (!has_ticket(world, order) || !obey(world, order)) return false;
-    Member& member = world.members.at(order.member);
-    GateReport report{.ticket = 1, .running = member.running, .leader = member.leader};
-    report.disk.restored_ms = member.restores;
-    if (order.kind == kStop) {
-      report.restore_ms = extends(member.log, world.committed) ? 1 : 0;
-      const Log told = mutant_ == Mutant::kIgnoreLogs ? std::min<Log>(member.log, 1) : member.log;
-      std::tie(report.disk.term, report.disk.index) = position(told);
-    }
-    member.round_has_ticket = true;
-    round.advance(report);
+    const bool skipped = order.stamp && mutant_ == Mutant::kSkipStamps;
+    if (!has_ticket(world, order) || !(skipped || obey(world, order, kThisRound))) return false;
+    world.members.at(order.member).round_has_ticket = true;
+    round.advance(report_of(world, order));
     if (round.order()) {
+      const auto is_whole = [&](const Member& one) { return one.round_has_ticket && world.is_whole(one); };
+      const bool wasteful = round.order()->kind == kStartRestore &&
+                            std::ranges::any_of(world.members, is_whole) &&
+                            world.members.at(round.order()->member).round_has_ticket &&
+                            !is_whole(world.members.at(round.order()->member));
+      world.wrong = world.wrong || wasteful;  // It would give up what it has seen on another disk.
       world.round = number_of(round);
-    } else {
-      drop_round(world);
+      return true;
     }
+    if (round.obstacle() == GateObstacle::kTwoDisksLost && round.source() != kNoMember) {
+      world.members.at(round.source()).restore = Word::kGiven;
+      asked_for_a_restore_ = true;
+    }
+    drop_round(world);
     return true;
   }
 
@@ -252,21 +408,27 @@ class Explorer {
 
     // A late barrier does only what Raft may do anyway.
     const GateOrder order = *rounds_[world.round].order();
-    if (order.kind != kSurvey && order.kind != kBarrier && has_ticket(world, order)) {
-      dropped.late_kind = order.kind;
-      dropped.late_member = order.member;
-      dropped.late_restores = order.restored_ms;
-      dropped.late_warm = order.warm;
+    const bool matters = order.kind == kSurvey ? order.stamp && scenario_.rejoin : order.kind != kBarrier;
+    if (matters && has_ticket(world, order)) {
+      dropped.late = {order.kind,
+                      static_cast<uint8_t>(order.member),
+                      static_cast<uint8_t>(order.restored_ms),
+                      kLastRound,
+                      order.warm,
+                      order.stamp,
+                      order.cold_ms != 0};
       ++dropped.faults;
       visit(dropped);
     }
     World next = world;
-    drop_late_order(next);
-    if (obey(next, {.kind = world.late_kind,
-                    .member = world.late_member,
-                    .warm = world.late_warm,
-                    .restored_ms = world.late_restores}))
-      visit(next);
+    const LateOrder late = std::exchange(next.late, {});
+    const GateOrder arrival{.kind = late.kind,
+                            .member = late.member,
+                            .warm = late.warm,
+                            .stamp = late.stamp,
+                            .restored_ms = late.restores,
+                            .cold_ms = late.cold ? 1 : 0};
+    if (obey(next, arrival, late.round)) visit(next);
   }
 
   void step_gatekeepers(const World& world) {
@@ -276,13 +438,44 @@ class Explorer {
         collect_receipt(next, owner, keeper);
         visit(next);
       }
+      if (world.members.at(owner).proof == 0) continue;
       World next = world;
-      Member& member = next.members.at(owner);
-      if (std::exchange(member.proof, 0) == 0) continue;
-      member.running = true;
-      draw_ticket(next, owner);
+      start_etcd(next, owner);
       visit(next);
     }
+  }
+
+  DiskView view_of(const Member& member) const {
+    return {member.running, member.log == 0, member.restores,
+            Standing{.round_ms = member.round,
+                     .keeper = mutant_ == Mutant::kRejoinDespiteReceipt ? kNoMember : member.keeper,
+                     .benched = member.benched && mutant_ != Mutant::kRejoinFromTheBench,
+                     .behind = member.behind}};
+  }
+
+  // The start may come long after the word, which covers a status that is out of date.
+  void rejoin(World world, int index, int witness) {
+    Member& member = world.members.at(index);
+    std::array<DiskView, 3> disks;
+    disks.at(index) = view_of(member);
+    disks.at(witness) =
+        view_of(mutant_ == Mutant::kRejoinWithoutWitness ? member : world.members.at(witness));
+    if (member.running || member.backup || rejoin_bar(index, disks) != RejoinBar::kNone) return;
+    member.proof = member.log;
+    member.receipt_is_out = false;
+    rejoined_ = true;
+    visit(world);
+  }
+
+  void step_operator(const World& world) {
+    for (int index = 0; index < 3; ++index) {
+      for (const int witness : {(index + 1) % 3, (index + 2) % 3}) {
+        if (scenario_.rejoin) rejoin(world, index, witness);
+      }
+    }
+    World next = world;
+    if (scenario_.early_words && !next.members[0].running) next.members[0].restore = Word::kGiven;
+    visit(next);
   }
 
   // A new process asks both peers. If neither has a receipt, asking only delays it, so the model leaves that
@@ -297,10 +490,12 @@ class Explorer {
   }
 
   void step_faults(const World& world) {
+    if (world.faults == scenario_.faults) return;
     for (int victim = 0; victim < 3; ++victim) {
       World next = world;
       Member& member = next.members.at(victim);
-      if (member.running && (provers_ & 1 << victim) != 0) member.proof = member.log;
+      const bool proves = (scenario_.provers & 1 << victim) != 0;
+      if (member.running && proves) member.proof = member.log;
       member.running = member.leader = false;
       draw_ticket(next, victim);
       ++next.faults;
@@ -311,8 +506,9 @@ class Explorer {
       note_receipts(next, victim);
       visit_with_any_disk(next, victim);  // A crash.
       for (const int keeper : {(victim + 1) % 3, (victim + 2) % 3}) {
-        if (proof == 0) break;
+        if (proof == 0 || !proves) break;
         World stopped = next;
+        if (scenario_.rejoin) stopped.members.at(victim).keeper = static_cast<int8_t>(keeper);
         stopped.members.at(keeper).receipts.at(victim) = proof;
         if (mutant_ == Mutant::kReceiptAtBothPeers)
           stopped.members.at(3 - victim - keeper).receipts.at(victim) = proof;
@@ -322,78 +518,201 @@ class Explorer {
     }
   }
 
-  void visit_with_any_disk(World world, int victim) {
+  // If no disk is left that has seen a leader, nothing tells the cluster from a new one.
+  void put_in(World world, int victim, const Disk& disk) {
     Member& member = world.members.at(victim);
-    const auto put_in = [&](Log log) {
-      member.log = log;
-      member.term = log % 10;
-      member.proof = mutant_ == Mutant::kMarkOnDisk ? log : 0;
-      const auto holds = [&](const Member& one) { return extends(one.log, world.committed); };
-      if (std::ranges::any_of(world.members, holds)) visit(world);
-    };
+    static_cast<Disk&>(member) = disk;
+    member.proof = mutant_ == Mutant::kMarkOnDisk ? disk.log : 0;
+    if (scenario_.bad_disks < scenario_.faults) ++world.bad_disks;
+    if (!world.holds_committed()) {
+      const auto has_seen_a_leader = [](const Member& one) { return one.log > 1; };
+      if (!scenario_.last_copy || std::ranges::none_of(world.members, has_seen_a_leader)) return;
+      for (Member& one : world.members) one.cold = false;
+      world.late.cold = false;
+    }
     visit(world);
-    while (member.log != 0) put_in(member.log / 10);
-    member.restores = 0;
-    // Until the restore has been made, such a disk is just a copy that was away.
-    const auto restored = [](const Member& one) { return one.log % 10 > 2; };
-    if (world.lost_disk != 0 && std::ranges::count_if(world.members, restored) == 2) put_in(world.lost_disk);
   }
 
+  void visit_with_any_disk(World world, int victim) {
+    visit(world);
+    const Disk disk = world.members.at(victim);
+    if (scenario_.images || scenario_.copies) put_in(world, victim, {});
+    // Its notes are the most trusting that a backup could have.
+    Disk backup{.restores = disk.restores, .round = disk.round, .backup = true};
+    backup.behind = scenario_.copies && mutant_ != Mutant::kOverlookCopies;
+    backup.restore = scenario_.early_words ? Word::kCopied : Word::kNone;
+    for (Log log = disk.log / 10; log != 0 && (scenario_.images || scenario_.copies); log /= 10) {
+      backup.log = log;
+      backup.term = log % 10;
+      put_in(world, victim, backup);
+    }
+    if (scenario_.damage && disk.log != 0)
+      put_in(world, victim, {.restores = disk.restores, .damaged = true});
+    if (world.shelf_owner == victim) {
+      world.shelf_owner = kNoMember;
+      put_in(world, victim, std::exchange(world.shelf, {}));
+    }
+  }
+
+  const Scenario scenario_;
   const Mutant mutant_;
-  const int max_term_;
-  const int max_faults_;
-  const int provers_;
   std::map<GateRound, uint32_t> numbers_;
   std::vector<GateRound> rounds_;
-  std::unordered_set<World, WorldHash> seen_;
-  std::vector<World> stack_;
+  std::unordered_map<World, const World*, WorldHash> seen_;  // Each with the one before it.
+  std::deque<const World*> queue_;
+  const World* present_ = nullptr;
+  bool asked_for_a_restore_ = false;
+  bool rejoined_ = false;
 };
 
-int bound(const char* name, int otherwise) {
-  const char* text = std::getenv(name);
-  return text == nullptr ? otherwise : std::stoi(text);
-}
-
-TEST(GateModel, LosesNothingAndAlwaysRecovers) {
-  Explorer explorer(Mutant::kNone, bound("GATE_TERMS", 3), bound("GATE_FAULTS", 2), bound("GATE_PROVERS", 2));
-  EXPECT_FALSE(explorer.finds_loss());
+// The design must hold, and each of the weakened ones must not. $GATE_MORE_TERMS and $GATE_MORE_FAULTS widen
+// the bounds.
+Explorer check(Scenario scenario, const World& first, std::initializer_list<Mutant> mutants) {
+  for (const Mutant mutant : mutants)
+    EXPECT_TRUE(Explorer(scenario, mutant).finds_loss(first)) << "mutant " << static_cast<int>(mutant);
+  const auto more = [](const char* name) {
+    return std::getenv(name) == nullptr ? 0 : std::stoi(std::getenv(name));
+  };
+  scenario.terms += more("GATE_MORE_TERMS");
+  scenario.faults += more("GATE_MORE_FAULTS");
+  Explorer explorer(scenario);
+  EXPECT_FALSE(explorer.finds_loss(first)) << explorer.trace();
   EXPECT_TRUE(explorer.always_recovers());
   std::cout << explorer.states() << " states\n";
+  return explorer;
 }
 
-// Member 0 holds a short log. The two lost disks held a later one, and one of them comes back after the
-// restore.
+TEST(GateModel, LosesNothingToOldDisks) {
+  check({.provers = 2, .images = true}, {},
+        {Mutant::kIgnoreLogs, Mutant::kIgnoreTickets, Mutant::kSkipBarrier, Mutant::kMarkOnDisk,
+         Mutant::kReceiptAtBothPeers, Mutant::kObeyBeforeReceipt, Mutant::kColdKeepsProof});
+}
+
+TEST(GateModel, RejoinLosesNothingNextToABackup) {
+  EXPECT_TRUE(check({.provers = 2, .rejoin = true, .images = true}, running_with(12),
+                    {Mutant::kRejoinDespiteReceipt, Mutant::kRejoinFromTheBench})
+                  .rejoined());
+}
+
+TEST(GateModel, RejoinLosesNothingWithAMachineThatWasReplaced) {
+  World first = running_with(12);
+  first.shelf = std::exchange(first.members[1], {});
+  first.shelf_owner = 1;
+  check({.terms = 4, .faults = 1, .rejoin = true}, first,
+        {Mutant::kRejoinWithoutWitness, Mutant::kSkipStamps});
+}
+
+TEST(GateModel, OneBadDiskNeedsNoOperator) {
+  const Scenario scenario{.bad_disks = 1, .copies = true, .damage = true};
+  EXPECT_FALSE(check(scenario, running_with(12), {}).asked_for_a_restore());
+}
+
+TEST(GateModel, TwoBadDisksLoseNothingWithoutARestore) {
+  const Scenario scenario{.copies = true, .damage = true, .last_copy = true};
+  EXPECT_TRUE(check(scenario, running_with(12), {Mutant::kOverlookCopies}).asked_for_a_restore());
+}
+
+TEST(GateModel, TwoImagesUseNoIdAgain) {
+  check({.images = true, .last_copy = true}, running_with(12), {Mutant::kKeepIds});
+}
+
+// Member 0 holds a short log. The two lost disks held a later one, and one of them comes back.
 TEST(GateModel, ARestoreOutlastsADiskFromBeforeIt) {
-  World first{.committed = 12, .lost_disk = 124};
-  first.members[0] = {.log = 12, .term = 2};
-  Explorer explorer(Mutant::kNone, 5, 2, 0);
-  EXPECT_FALSE(explorer.finds_loss(first));
-  EXPECT_TRUE(explorer.always_recovers());
-  std::cout << explorer.states() << " states\n";
-  EXPECT_TRUE(Explorer(Mutant::kIgnoreRestores, 5, 2, 0).finds_loss(first));
+  World first{.shelf = {.log = 124, .term = 4}, .committed = 124, .shelf_owner = 1};
+  first.members[0].log = 12;
+  first.members[0].term = 2;
+  check({.terms = 5, .rejoin = true}, first, {Mutant::kIgnoreRestores, Mutant::kRejoinWithoutWitness});
 }
 
-TEST(GateModel, NeedsEachOfItsParts) {
-  for (const Mutant mutant :
-       {Mutant::kIgnoreLogs, Mutant::kIgnoreTickets, Mutant::kSkipBarrier, Mutant::kMarkOnDisk,
-        Mutant::kReceiptAtBothPeers, Mutant::kObeyBeforeReceipt, Mutant::kColdKeepsProof}) {
-    EXPECT_TRUE(Explorer(mutant, 3, 2, 2).finds_loss()) << static_cast<int>(mutant);
-  }
+// The second restore is from a backup, which may have been made while the word for the first was there.
+TEST(GateModel, EachRestoreNeedsItsOwnWordAndHasItsOwnTime) {
+  World first{.committed = 122, .restores = 1};
+  first.members[0].log = 122;
+  first.members[0].term = 2;
+  check({.copies = true, .last_copy = true, .early_words = true}, first,
+        {Mutant::kObeyCopiedWord, Mutant::kRestoreAtTimeOfWord});
 }
 
-// The members that a round starts when all are stopped and have these disks.
-std::vector<int> started(const std::array<DiskReport, 3>& disks, GateObstacle obstacle = GateObstacle::kNone,
-                         const std::set<int>& failing = {}, uint64_t ticket = 0) {
-  std::vector<int> members;
-  GateRound round;
+// The orders that start members when all are stopped and give these reports.
+std::vector<GateOrder> starts(const std::array<GateReport, 3>& reports,
+                              GateObstacle obstacle = GateObstacle::kNone) {
+  std::vector<GateOrder> orders;
+  std::set<int> running;
+  GateRound round(1000);
   while (const auto order = round.order()) {
-    if (order->kind >= kStartFirst) members.push_back(order->member);
-    round.advance({.ticket = ticket,
-                   .disk = order->kind == kStop ? disks.at(order->member) : DiskReport(),
-                   .failing = failing.contains(order->member)});
+    if (order->kind >= kStartFirst) {
+      orders.push_back(*order);
+      running.insert(order->member);
+    }
+    GateReport report = reports.at(order->member);
+    report.running = running.contains(order->member);
+    if (order->kind != kStop) report.disk = {.restored_ms = report.disk.restored_ms};
+    round.advance(report);
   }
   EXPECT_EQ(round.obstacle(), obstacle);
+  return orders;
+}
+
+std::vector<int> started(const std::array<DiskReport, 3>& disks, GateObstacle obstacle = GateObstacle::kNone,
+                         const std::set<int>& failing = {}, uint64_t ticket = 0,
+                         const std::set<int>& copies = {}) {
+  std::array<GateReport, 3> reports;
+  for (int i = 0; i < 3; ++i) {
+    reports.at(i) = {.ticket = ticket,
+                     .disk = disks.at(i),
+                     .failing = failing.contains(i),
+                     .standing = {.behind = copies.contains(i)}};
+  }
+  std::vector<int> members;
+  for (const GateOrder& order : starts(reports, obstacle)) members.push_back(order.member);
   return members;
+}
+
+TEST(GateRound, StartsBesideOneCopyOrOnThreeButNotTwo) {
+  const std::array<DiskReport, 3> disks = {{{7, 2, 9}, {7, 2, 8}, {7, 2, 7}}};
+  EXPECT_EQ(started(disks, GateObstacle::kNone, {}, 0, {1}), (std::vector{0, 1}));
+  EXPECT_TRUE(started(disks, GateObstacle::kTwoDisksLost, {}, 0, {1, 2}).empty());
+  EXPECT_EQ(started(disks, GateObstacle::kNone, {}, 0, {0, 1, 2}), (std::vector{0, 1}));
+  EXPECT_TRUE(started({disks[0], disks[1], {}}, GateObstacle::kTwoDisksLost, {}, 0, {0, 1}).empty());
+}
+
+TEST(GateRound, RestoresOnlyFromTheBestDiskOfTheLatestHistory) {
+  const GateReport longer{.disk = {7, 9, 99}, .restore_ms = 900};
+  GateReport restored{.disk = {7, 3, 10, false, 500}};
+  EXPECT_TRUE(starts({longer, restored, {}}, GateObstacle::kTwoDisksLost).empty());
+  restored.restore_ms = 900;
+  restored.asked_ms = 800;
+  const std::vector<GateOrder> orders = starts({longer, restored, {}});
+  ASSERT_EQ(orders.size(), 2);
+  EXPECT_EQ(orders[0].member, 1);
+  for (const GateOrder& order : orders)
+    EXPECT_EQ(std::pair(order.restored_ms, order.asked_ms), std::pair(900L, 800L));
+}
+
+TEST(GateRound, StartsAnEmptyPartnerOnlyOnceTheSourceHasOpenedItsStore) {
+  GateRound round(1000);
+  while (round.order()->kind != kStartRestore)
+    round.advance(round.order()->member == 0 ? GateReport{.disk = {7, 2, 9}, .restore_ms = 900}
+                                             : GateReport());
+  for (int i = 0; i < 100; ++i) {
+    round.advance({.running = true, .opening = true});
+    ASSERT_EQ(round.order(), (GateOrder{.round_ms = 1000}));
+  }
+  GateRound failed = round;
+  failed.advance({});
+  EXPECT_FALSE(failed.order());
+  round.advance({.running = true});
+  EXPECT_EQ(round.order()->kind, kStartCold);
+}
+
+TEST(GateRound, JoinsNoRestoredDiskToTwoFromBeforeTheRestore) {
+  GateRound round(1000);
+  while (const auto order = round.order()) {
+    ASSERT_LE(order->kind, kStop);
+    round.advance(order->member == 0 ? GateReport{.disk = {.restored_ms = order->kind == kStop ? 500 : 0}}
+                                     : GateReport{.running = true, .leader = true});
+  }
+  EXPECT_EQ(round.obstacle(), GateObstacle::kMixedClusters);
 }
 
 TEST(GateRound, LeavesADamagedDiskOutUnlessItMayHoldTheOnlyCopy) {

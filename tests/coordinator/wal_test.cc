@@ -1,10 +1,13 @@
 #include "coordinator/gate/wal.h"
 
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <boost/crc.hpp>
 #include <fstream>
+
+#include "coordinator/etcd/high_water.h"
 
 namespace ringcheck::coordinator {
 namespace {
@@ -121,6 +124,28 @@ TEST_F(Wal, IsDamagedByAnyFlippedBitInAType) {
       files_[0][start + 9] ^= static_cast<char>(1 << bit);
     }
   }
+}
+
+TEST_F(Wal, IsNotDamagedByALackOfDescriptors) {
+  entry(2, 8);
+  ASSERT_FALSE(read().damaged);
+  rlimit limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &limit), 0);
+  const rlimit none{0, limit.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &none), 0);
+  const auto fails = [](const auto& call) {
+    try {
+      call();
+    } catch (const std::system_error&) {
+      return true;
+    }
+    return false;
+  };
+  const bool log_fails = fails([&] { read_wal(folder_); });
+  const bool mark_fails = fails([&] { HighWater(folder_).on_disk(); });
+  setrlimit(RLIMIT_NOFILE, &limit);
+  EXPECT_TRUE(log_fails);
+  EXPECT_TRUE(mark_fails);
 }
 
 TEST_F(Wal, IsDamagedByAFlippedBitOrATearInAnEarlierFile) {

@@ -1,15 +1,15 @@
 // `ringcheck rejoin` and `ringcheck restore`: the operator's word to a coordinator that waits at the start
-// gate. It is a file in the coordinator's folder, since no token can be checked while there is no majority.
+// gate.
 #include <fmt/format.h>
 
 #include <thread>
 
-#include "base/durable_file.h"
 #include "base/error.h"
+#include "base/printable.h"
 #include "cli/command.h"
 #include "cli/terminal.h"
 #include "coordinator/common/clock.h"
-#include "coordinator/common/folder.h"
+#include "coordinator/common/word.h"
 
 namespace ringcheck::cli {
 namespace {
@@ -21,7 +21,7 @@ bool leave_word(const std::filesystem::path& dir, const char* name) {
     throw InputError(
         fmt::format("{} holds no job store. Give the folder that the refusal names.", dir.string()));
   }
-  write_durably(dir / name, std::to_string(coordinator::unix_time_ms()), 0644);
+  coordinator::give_word(dir / name);
   const auto deadline = coordinator::Clock::now() + 5s;
   while (std::filesystem::exists(dir / name)) {
     if (coordinator::Clock::now() > deadline) return false;
@@ -39,25 +39,33 @@ std::shared_ptr<std::string> add_folder_option(CLI::App& app) {
 Action define_rejoin(CLI::App& app) {
   app.footer("Never do this for a folder that was put back from a backup: it could erase acknowledged jobs.");
   return [dir = add_folder_option(app)] {
+    const std::filesystem::path file = std::filesystem::path(*dir) / coordinator::kRejoinFile;
     if (!leave_word(*dir, coordinator::kRejoinFile)) {
-      std::filesystem::remove(std::filesystem::path(*dir) / coordinator::kRejoinFile);
+      std::filesystem::remove(file);
       throw InputError(fmt::format("No coordinator is running in {}. Start it first.", *dir));
     }
-    print_output("The coordinator takes its disk as current, and starts unless the disk is damaged.\n");
+    if (const std::string refusal = coordinator::take_answer(file); !refusal.empty()) {
+      throw InputError(
+          fmt::format("The coordinator cannot rejoin: {}. It needs no word once the others are back, or have "
+                      "been replaced.",
+                      printable(refusal)));
+    }
+    print_output("The coordinator takes its disk as current, and starts as soon as another confirms it.\n");
     return ExitStatus::kOk;
   };
 }
 
 Action define_restore(CLI::App& app) {
   app.footer(
-      "It has no effect unless the two other disks are damaged or empty. Jobs that only they held are lost.");
+      "It has no effect unless two disks are damaged, empty or copies, and this one has the longest log. "
+      "Jobs that it lacks are lost.");
   return [dir = add_folder_option(app)] {
     const bool taken = leave_word(*dir, coordinator::kRestoreFile);
     print_output(
         fmt::format("{}If the two other disks are lost, this one refills them. Job ids then jump ahead, and "
-                    "every token made until now is void:\n"
+                    "every token made until then is void:\n"
                     "delete credentials/token and run `ringcheck credentials` or `ringcheck up` for a new "
-                    "one, and `ringcheck token NAME` for each user.\n",
+                    "one, and `ringcheck token NAME` for each user once the cluster is ready.\n",
                     taken ? "" : "This takes effect once all three coordinators run.\n"));
     return ExitStatus::kOk;
   };

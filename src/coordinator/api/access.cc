@@ -12,6 +12,7 @@
 #include "base/printable.h"
 #include "coordinator/common/clock.h"
 #include "coordinator/common/encoding.h"
+#include "coordinator/store/records.h"
 #include "net/secrets.h"
 
 namespace ringcheck::coordinator {
@@ -70,7 +71,7 @@ void make_credentials(const std::filesystem::path& folder) {
   make("coordinator.key", to_hex(net::random_bytes(32)));
   make("worker.key", to_hex(net::random_bytes(32)));
   const std::string key = ClusterFile{.credentials = folder}.coordinator_key();
-  make("token", make_token(key, {.user = "admin", .role = Role::kAdmin, .issued_ms = unix_time_ms()}));
+  make("token", make_token(key, {.user = kAdministrator, .role = Role::kAdmin, .issued_ms = unix_time_ms()}));
 }
 
 }  // namespace ringcheck::coordinator

@@ -7,10 +7,6 @@
 
 namespace ringcheck::coordinator {
 
-// The operator's word, as files that `ringcheck rejoin` and `ringcheck restore` make. The gate deletes them.
-inline constexpr const char* kRejoinFile = "rejoin";
-inline constexpr const char* kRestoreFile = "restore";  // Holds the time, in milliseconds.
-
 class Folder {
  public:
   // Makes the folder if need be. Throws InputError if it is in use, or is another coordinator's.

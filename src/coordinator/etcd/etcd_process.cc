@@ -11,13 +11,16 @@
 #include <array>
 #include <csignal>
 #include <fstream>
+#include <nlohmann/json.hpp>
 #include <sstream>
 
+#include "base/cluster_file.h"
 #include "base/durable_file.h"
 #include "base/error.h"
 #include "base/printable.h"
 #include "coordinator/common/clock.h"
 #include "coordinator/etcd/etcd_client.h"
+#include "net/http_client.h"
 
 namespace ringcheck::coordinator {
 namespace {
@@ -136,6 +139,14 @@ void EtcdProcess::start(std::optional<uint64_t> seed) {
   supervisor_ = std::thread(&EtcdProcess::supervise, this, seed);
   const auto deadline = Clock::now() + 3s;
   while (running_ && !fs::exists(socket) && Clock::now() < deadline) std::this_thread::sleep_for(5ms);
+}
+
+bool EtcdProcess::names_all_members() const {
+  const net::HttpReply reply =
+      net::http_exchange({.socket_path = folder_.socket_path(Folder::member_socket(member_)),
+                          .target = "/members",
+                          .timeout = 200ms});
+  return reply.status == 200 && nlohmann::json::parse(reply.body, nullptr, false).size() == kCoordinatorCount;
 }
 
 void EtcdProcess::stop() {

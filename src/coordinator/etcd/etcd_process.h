@@ -34,6 +34,9 @@ class EtcdProcess {
 
   bool running() const { return running_; }
 
+  // Whether etcd has opened its data, and gives the answer without which an empty member cannot start.
+  bool names_all_members() const;
+
   // Whether etcd gave up soon after its last start, and whether its data is to blame.
   bool failing() const { return failing_; }
   bool fails_on_its_data() const { return failures_on_data_ >= 2; }

@@ -1,19 +1,20 @@
 // The file is a line with a hash, then JSON. It has one size and fits a sector, so it is overwritten in
-// place.
+// place, also on a full disk.
 #include "coordinator/etcd/high_water.h"
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <unistd.h>
 
-#include <fstream>
-#include <nlohmann/json.hpp>
+#include <sstream>
 
 #include "coordinator/common/encoding.h"
+#include "coordinator/common/small_file.h"
+#include "coordinator/common/standing_json.h"
 
 namespace ringcheck::coordinator {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HighWaterMark, entries, last_id, raft_term, raft_index, restored_ms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HighWaterMark, entries, last_id, raft_term, raft_index,
+                                                restored_ms, standing)
 
 HighWaterMark HighWater::mark() const {
   const std::lock_guard lock(mutex_);
@@ -22,16 +23,13 @@ HighWaterMark HighWater::mark() const {
 
 HighWaterMark HighWater::on_disk() const {
   const std::lock_guard lock(mutex_);
-  std::ifstream file(path_);
-  std::string hash;
-  std::string text;
-  if (!std::getline(std::getline(file, hash), text) || content_hash(text) != hash) return {};
-  return nlohmann::json::parse(text);
+  return load().value_or(HighWaterMark());
 }
 
 void HighWater::raise(HighWaterMark mark) {
   const std::lock_guard lock(mutex_);
   mark.restored_ms = mark_.restored_ms;
+  mark.standing = mark_.standing;
   if (mark.entries > mark_.entries) save(mark);
 }
 
@@ -40,14 +38,44 @@ void HighWater::reset(const HighWaterMark& mark) {
   save(mark);
 }
 
+void HighWater::note_caught_up() {
+  const std::lock_guard lock(mutex_);
+  HighWaterMark mark = mark_;
+  if (std::exchange(mark.standing.behind, false)) save(mark);
+}
+
+void HighWater::amend(const std::function<void(Standing&)>& change) {
+  const std::lock_guard lock(mutex_);
+  std::optional<HighWaterMark> mark = load();
+  if (!mark) return;
+  change(mark->standing);
+  change(mark_.standing);
+  store(*mark);
+}
+
+std::optional<HighWaterMark> HighWater::load() const {
+  const SmallFile file(path_, O_RDONLY);
+  std::istringstream lines(file.read());
+  std::string hash;
+  std::string text;
+  if (!std::getline(std::getline(lines, hash), text) || content_hash(text) != hash) return std::nullopt;
+  const auto json = nlohmann::json::parse(text);
+  HighWaterMark mark = json;
+  if (json.contains("birthmark") && (json.at("birthmark") != file.birthmark() || !file.was_last_written()))
+    mark.standing.behind = true;
+  return mark;
+}
+
+void HighWater::store(const HighWaterMark& mark) const {
+  const SmallFile file(path_, O_WRONLY | O_CREAT);
+  nlohmann::json json = mark;
+  json["birthmark"] = file.birthmark();
+  const std::string text = fmt::format("{:<400}", json.dump());
+  file.write(fmt::format("{}\n{}\n", content_hash(text), text));
+}
+
 void HighWater::save(const HighWaterMark& mark) {
-  const std::string text = fmt::format("{:<200}", nlohmann::json(mark).dump());
-  const std::string bytes = fmt::format("{}\n{}\n", content_hash(text), text);
-  const int file = open(path_.c_str(), O_WRONLY | O_CREAT | O_DSYNC | O_CLOEXEC, 0600);
-  const bool written = file >= 0 && write(file, bytes.data(), bytes.size()) == std::ssize(bytes);
-  const int error = errno;
-  close(file);
-  if (!written) throw std::system_error(error, std::generic_category(), "cannot write " + path_.string());
+  store(mark);
   mark_ = mark;
 }
 

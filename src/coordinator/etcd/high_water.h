@@ -1,4 +1,5 @@
-// The furthest that this member has told anyone that the job log goes, kept outside etcd's own files.
+// The furthest that this member has told anyone that the job log goes, kept outside etcd's own files,
+// together with the gate's notes.
 //
 // etcd's database has no checksums, and a damaged length makes its log look shorter than it was. So neither
 // can show that it has lost its end, and this mark can. It is on the disk before the answer that relies on it
@@ -7,7 +8,11 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <mutex>
+#include <optional>
+
+#include "coordinator/common/standing.h"
 
 namespace ringcheck::coordinator {
 
@@ -17,20 +22,32 @@ struct HighWaterMark {
   uint64_t raft_term = 0;  // Raft had got at least this far by then.
   uint64_t raft_index = 0;
   int64_t restored_ms = 0;  // The last restore of the cluster that this data comes after, or 0.
+  Standing standing;
 };
 
+// All but mark() throw std::system_error.
 class HighWater {
  public:
   explicit HighWater(const std::filesystem::path& data_dir) : path_(data_dir / "high-water") {}
 
   HighWaterMark mark() const;
+
+  // If the file is a copy, it stands as `behind`.
   HighWaterMark on_disk() const;
 
-  // Both throw std::system_error. raise() ignores a lower mark, and keeps restored_ms.
+  // raise() ignores a lower mark, and keeps restored_ms and the standing.
   void raise(HighWaterMark mark);
   void reset(const HighWaterMark& mark);
 
+  // Call it when this member's etcd has carried out a write, and so holds all that was committed before.
+  void note_caught_up();
+
+  // Changes the standing of the mark that is on the disk, if there is one.
+  void amend(const std::function<void(Standing&)>& change);
+
  private:
+  std::optional<HighWaterMark> load() const;
+  void store(const HighWaterMark& mark) const;
   void save(const HighWaterMark& mark);
 
   const std::filesystem::path path_;

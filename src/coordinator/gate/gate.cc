@@ -7,18 +7,29 @@ namespace ringcheck::coordinator {
 
 using enum GateOrder::Kind;
 
-GateRound::GateRound() : plan_{{kSurvey, 0}, {kSurvey, 1}, {kSurvey, 2}} {}
+GateRound::GateRound(int64_t now_ms) : now_ms_(now_ms), plan_{{kSurvey, 0}, {kSurvey, 1}, {kSurvey, 2}} {}
 
 std::optional<GateOrder> GateRound::order() const {
   if (plan_.empty()) return std::nullopt;
   GateOrder order = plan_.front();
   order.ticket = members_.at(order.member).ticket;
-  order.restored_ms = std::max(order.restored_ms, last_restore_ms());
+  order.round_ms = now_ms_;
+  for (const GateReport& one : members_) {
+    order.cold_ms = std::max(order.cold_ms, one.standing.cold_ms);
+    if (one.disk.restored_ms <= order.restored_ms) continue;
+    order.restored_ms = one.disk.restored_ms;
+    order.asked_ms = one.standing.asked_ms;
+  }
   return order;
 }
 
 void GateRound::advance(const GateReport& report) {
-  members_.at(plan_.front().member) = report;
+  const GateOrder done = plan_.front();
+  members_.at(done.member) = report;
+  if (phase_ == Phase::kLast && done.kind == kSurvey) {
+    if (!report.running) return plan_.clear();
+    if (report.opening && !done.stamp) return;
+  }
   plan_.erase(plan_.begin());
   if (clusters_are_mixed()) {
     obstacle_ = GateObstacle::kMixedClusters;
@@ -34,11 +45,17 @@ int64_t GateRound::last_restore_ms() const {
   return std::max({members_[0].disk.restored_ms, members_[1].disk.restored_ms, members_[2].disk.restored_ms});
 }
 
+// Two disks from before a restore that run together have a history of their own.
 bool GateRound::clusters_are_mixed() const {
   const uint64_t cluster =
       std::max({members_[0].disk.cluster, members_[1].disk.cluster, members_[2].disk.cluster});
-  return std::ranges::any_of(
-      members_, [&](const GateReport& one) { return one.disk.cluster != 0 && one.disk.cluster != cluster; });
+  const auto foreign = [&](const GateReport& one) {
+    return one.disk.cluster != 0 && one.disk.cluster != cluster;
+  };
+  const auto forked = [&](const GateReport& one) {
+    return one.running && one.disk.restored_ms < last_restore_ms();
+  };
+  return std::ranges::any_of(members_, foreign) || std::ranges::count_if(members_, forked) == 2;
 }
 
 void GateRound::plan_after_survey() {
@@ -49,7 +66,14 @@ void GateRound::plan_after_survey() {
     return;
   }
   phase_ = Phase::kLast;
-  if (running == kCoordinatorCount) return;
+  const auto stamp = [](int member) { return GateOrder{.member = member, .stamp = true}; };
+  if (running == kCoordinatorCount) {
+    const auto differs = [&](const GateReport& one) {
+      return !one.standing.benched && one.standing.round_ms != members_[0].standing.round_ms;
+    };
+    if (std::ranges::any_of(members_, differs)) plan_ = {stamp(0), stamp(1), stamp(2)};
+    return;
+  }
 
   const int absent = std::ranges::find(members_, false, &GateReport::running) - members_.begin();
   int leader = (absent + 1) % kCoordinatorCount;
@@ -61,6 +85,8 @@ void GateRound::plan_after_survey() {
   }
   plan_ = {{.kind = kStop, .member = absent, .warm = true},
            {.kind = kBarrier, .member = leader, .partner = partner},
+           stamp(leader),
+           stamp(partner),
            {kStartWarm, absent}};
 }
 
@@ -75,43 +101,56 @@ int GateRound::choose_partner(int preferred, int other) const {
 void GateRound::plan_cold_start() {
   phase_ = Phase::kLast;
   const auto disk = [&](int member) { return members_.at(member).disk; };
-  const auto failing = [&](int member) { return members_.at(member).failing; };
+  const auto usable = [&](int member) { return !disk(member).damaged && !disk(member).empty(); };
   const auto lost = [&](int member) {
-    return disk(member).damaged || disk(member).empty() || disk(member).restored_ms < last_restore_ms();
+    return !usable(member) || disk(member).restored_ms < last_restore_ms();
   };
+  const auto doubtful = [&](int member) { return lost(member) || members_.at(member).standing.behind; };
   std::array<int, kCoordinatorCount> ranking = {0, 1, 2};
   std::ranges::sort(ranking, std::greater(), [&](int member) {
-    return std::tuple(!lost(member), disk(member).term, disk(member).index, !failing(member), -member);
+    const GateReport& one = members_.at(member);
+    return std::tuple(usable(member), one.disk.restored_ms, one.disk.term, one.disk.index,
+                      one.restore_ms != 0, !one.failing, -member);
   });
   const auto [best, second, worst] = ranking;
-  const bool others_are_empty = disk(second).empty() && disk(worst).empty();
+  const auto doubts = std::ranges::count_if(ranking, doubtful);
+  const bool moved = doubts == kCoordinatorCount && !lost(worst);  // The whole cluster was copied.
+  // No leader has term 1, so the first round was cut short, and nothing has been saved.
+  const bool unborn = !lost(best) && disk(best).term == 1 && !disk(second).damaged && !disk(worst).damaged;
 
-  if (others_are_empty && disk(best).empty()) {
+  if (std::ranges::all_of(ranking, &DiskReport::empty, disk)) {
     for (const int member : ranking) {
       plan_.push_back({.kind = kStartFirst, .member = member, .seed = members_[0].ticket});
     }
-  } else if (!lost(second)) {
-    plan_ = {{kStartCold, best}, {kStartCold, disk(worst).damaged ? second : choose_partner(second, worst)}};
-  } else if (others_are_empty && !lost(best) && disk(best).term == 1) {
-    plan_ = {{kStartCold, best}, {kStartCold, second}};  // A first round was cut short: no leader has term 1.
+  } else if (doubts < 2 || moved || unborn) {
+    const int partner = disk(worst).damaged ? second : choose_partner(second, worst);
+    plan_pair({.kind = kStartCold, .member = best, .cold_ms = unborn ? 0 : now_ms_}, partner, lost(partner));
   } else {
-    plan_restore();
+    plan_restore(usable(best) ? best : kNoMember);
   }
 }
 
-void GateRound::plan_restore() {
-  const auto* source = std::ranges::find_if(members_, [](const GateReport& one) {
-    return one.restore_ms != 0 && !one.disk.damaged && !one.disk.empty();
-  });
-  if (source == members_.end()) {
+void GateRound::plan_restore(int source) {
+  source_ = source;
+  if (source == kNoMember || members_.at(source).restore_ms == 0) {
     obstacle_ = GateObstacle::kTwoDisksLost;
     return;
   }
-  const int member = static_cast<int>(source - members_.begin());
-  const int partner = choose_partner((member + 1) % kCoordinatorCount, (member + 2) % kCoordinatorCount);
-  const int64_t restored_ms = std::max(source->restore_ms, last_restore_ms() + 1);
-  plan_ = {{.kind = kStartRestore, .member = member, .restored_ms = restored_ms},
-           {.kind = kStartCold, .member = partner, .restored_ms = restored_ms}};
+  const GateReport& word = members_.at(source);
+  plan_pair({.kind = kStartRestore,
+             .member = source,
+             .restored_ms = std::max(word.restore_ms, last_restore_ms() + 1),
+             .asked_ms = word.asked_ms},
+            choose_partner((source + 1) % kCoordinatorCount, (source + 2) % kCoordinatorCount), true);
+}
+
+// An empty etcd asks the other for the members, and gives up after 10 s. A large store takes longer to open.
+void GateRound::plan_pair(GateOrder first, int partner, bool partner_is_refilled) {
+  plan_ = {first};
+  if (partner_is_refilled) plan_.push_back({kSurvey, first.member});
+  first.kind = kStartCold;
+  first.member = partner;
+  plan_.push_back(first);
 }
 
 }  // namespace ringcheck::coordinator

@@ -2,21 +2,23 @@
 //
 // Raft trusts a member's disk. One that comes back with an older disk can join a member that missed a job,
 // outvote the only other copy, and erase it. So a member starts etcd by itself only if it can prove that its
-// disk is as etcd left it (gatekeeper.h). Otherwise it waits for a round. Coordinator 0 runs those, and each
-// needs all three machines:
+// disk is as etcd left it (gatekeeper.h, rejoin.h). Otherwise it waits for a round. Coordinator 0 runs those,
+// and each needs all three machines:
 //
 //   warm     Two members run. With the third held down they change leader and commit a write, which only both
 //            together can do. Both then hold every entry, so no vote of the third can lose one. It starts.
 //   cold     Fewer than two run. All are stopped and their logs compared. The best log holds every entry that
-//            is left anywhere, and its member votes for no shorter one. It starts, with one other.
+//            is left anywhere, and its member votes for no shorter one. It starts, with one other. Two images
+//            of old disks would look the same, so job ids go on from the clock.
 //   first    As cold, but all three disks are empty. All start, as a new cluster.
-//   restore  As cold, but two disks are lost, and with them perhaps some jobs. The third starts only on the
-//            operator's word. From then on, a disk from before the restore counts as lost.
+//   restore  As cold, but two disks are lost or are copies, and with them perhaps some jobs. The best starts
+//   only
+//            on the operator's word. From then on, a disk from before the restore counts as lost.
 //
 // A member draws a new ticket whenever its process starts, its etcd starts or ends, or it is told to stop. It
 // obeys only an order that names its present ticket. So what a round has learnt of a stopped member is still
-// true when that member obeys, and a late order does nothing. A round stores nothing, and any failure ends
-// it.
+// true when that member obeys, and a late order does nothing. Any failure ends a round. All that it
+// leaves are notes on the members' disks (common/standing.h).
 #pragma once
 
 #include <array>
@@ -26,6 +28,7 @@
 #include <vector>
 
 #include "base/cluster_file.h"
+#include "coordinator/common/standing.h"
 
 namespace ringcheck::coordinator {
 
@@ -46,11 +49,15 @@ struct GateOrder {
   Kind kind = Kind::kSurvey;
   int member = 0;
   uint64_t ticket = 0;
-  int partner = 0;    // For kBarrier: the other running member.
-  uint64_t seed = 0;  // For kStartFirst: makes the new cluster's id.
-  bool warm = false;  // For kStop: the member may still start by itself, if it has a proof.
-  int64_t restored_ms =
-      0;  // For a start: data from before this restore is set aside, except by kStartRestore.
+  int partner = 0;     // For kBarrier: the other running member.
+  uint64_t seed = 0;   // For kStartFirst: makes the new cluster's id.
+  bool warm = false;   // For kStop: the member may still start by itself, if it has a proof.
+  bool stamp = false;  // For kSurvey: a running member notes this round.
+  int64_t round_ms = 0;
+  // For a start. Data from before `restored_ms` is set aside, except by kStartRestore.
+  int64_t restored_ms = 0;
+  int64_t asked_ms = 0;
+  int64_t cold_ms = 0;
 
   bool applies_to(uint64_t present_ticket) const { return kind == Kind::kSurvey || ticket == present_ticket; }
   auto operator<=>(const GateOrder&) const = default;
@@ -63,7 +70,10 @@ struct GateReport {
   bool leader = false;
   DiskReport disk;         // Whole after kStop. Otherwise only `cluster` and `restored_ms` are filled in.
   bool failing = false;    // Its etcd gave up soon after its last start.
-  int64_t restore_ms = 0;  // When the operator said to restore the cluster from this disk, or 0.
+  bool opening = false;    // Its etcd runs, and cannot yet name the members to an empty one.
+  int64_t restore_ms = 0;  // After kStop: the time, if the operator has said to restore from this disk.
+  int64_t asked_ms = 0;    // When the operator said so.
+  Standing standing;
 
   auto operator<=>(const GateReport&) const = default;
 };
@@ -75,11 +85,12 @@ enum class GateObstacle : uint8_t { kNone, kNoLeaderYet, kMixedClusters, kTwoDis
 // order fails or its answer is late, drop the round.
 class GateRound {
  public:
-  GateRound();
+  explicit GateRound(int64_t now_ms);
 
   std::optional<GateOrder> order() const;
   void advance(const GateReport& report);
   GateObstacle obstacle() const { return obstacle_; }
+  int source() const { return source_; }  // With kTwoDisksLost: the disk to restore from, if there is one.
 
   auto operator<=>(const GateRound&) const = default;
 
@@ -88,11 +99,14 @@ class GateRound {
 
   void plan_after_survey();
   void plan_cold_start();
-  void plan_restore();
+  void plan_restore(int source);
+  void plan_pair(GateOrder first, int partner, bool partner_is_refilled);
   int choose_partner(int preferred, int other) const;
   int64_t last_restore_ms() const;
   bool clusters_are_mixed() const;
 
+  int64_t now_ms_;
+  int source_ = kNoMember;
   Phase phase_ = Phase::kSurvey;
   GateObstacle obstacle_ = GateObstacle::kNone;
   std::vector<GateOrder> plan_;

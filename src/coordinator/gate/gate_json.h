@@ -3,14 +3,15 @@
 
 #include <nlohmann/json.hpp>
 
+#include "coordinator/common/standing_json.h"
 #include "coordinator/gate/gate.h"
 
 namespace ringcheck::coordinator {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DiskReport, cluster, term, index, damaged, restored_ms)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(GateOrder, kind, member, ticket, partner, seed, warm,
-                                                restored_ms)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(GateReport, ticket, running, leader, disk, failing,
-                                                restore_ms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(GateOrder, kind, member, ticket, partner, seed, warm, stamp,
+                                                round_ms, restored_ms, asked_ms, cold_ms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(GateReport, ticket, running, leader, disk, failing, opening,
+                                                restore_ms, asked_ms, standing)
 
 }  // namespace ringcheck::coordinator

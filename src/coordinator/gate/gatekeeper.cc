@@ -1,11 +1,11 @@
 #include "coordinator/gate/gatekeeper.h"
 
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
-
-#include <fstream>
 
 #include "base/durable_file.h"
 #include "base/error.h"
+#include "coordinator/common/word.h"
 #include "coordinator/gate/gate_json.h"
 #include "net/secrets.h"
 
@@ -15,11 +15,10 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Duration kBarrierStepTimeout = 2s;
+constexpr Duration kFirstStopTimeout = 20s;  // A stop reads the whole log, so this grows if it is too short.
 
-Duration timeout_for(const GateOrder& order) {
-  if (order.kind == GateOrder::Kind::kSurvey) return 2s;
-  return order.kind == GateOrder::Kind::kStop ? 20s : 10s;  // A stop reads the whole log.
-}
+// A restore spares the administrator's token that was made for it, but none that is older than this.
+constexpr Duration kOldestSparedToken = 1h;
 
 }  // namespace
 
@@ -32,10 +31,14 @@ Gatekeeper::Gatekeeper(int index, const Folder& folder, EtcdProcess& process, co
       high_water_(high_water),
       peers_(peers),
       port_(port),
-      self_{.ticket = net::random_id()} {
+      self_{.ticket = net::random_id()},
+      stop_timeout_(kFirstStopTimeout) {
   asked_for_receipt_.at(index) = true;
   disk_lost_ = !fs::exists(folder.data() / "member" / "wal");
-  fs::remove(folder.path() / kRejoinFile);  // It may have come with a backup.
+  show(high_water_.on_disk());
+  // It may have come with an image of a disk.
+  if (fs::exists(folder.path() / kRejoinFile))
+    answer_word(folder.path() / kRejoinFile, "it was only just starting, so run the command again");
   port_.handle("gate", [this](const nlohmann::json& order) { return obey(order.get<GateOrder>()); });
 }
 
@@ -43,25 +46,49 @@ void Gatekeeper::start() {
   keeper_ = std::jthread([this](const std::stop_token& stop) {
     while (rest(stop, 20ms)) {
       try {
+        drop_needless_restore();
         const std::lock_guard lock(mutex_);
         look_after_etcd();
+      } catch (const EtcdError& error) {
+        spdlog::debug("{}", error.what());
       } catch (const std::system_error& error) {
         spdlog::error("cannot start etcd: {}", error.what());
+        rest(stop, 1s);
       }
     }
   });
   if (index_ == 0) sequencer_ = std::jthread([this](const std::stop_token& stop) { run_rounds(stop); });
 }
 
+PeerStatus Gatekeeper::status() const {
+  const std::lock_guard lock(status_mutex_);
+  PeerStatus status = status_;
+  status.reachable = true;
+  status.running = process_.running();
+  status.failing = process_.failing() || unwritable_;
+  status.disk_lost = disk_lost_;
+  status.folder = folder_.path();
+  return status;
+}
+
+void Gatekeeper::show(const HighWaterMark& mark) {
+  const std::lock_guard lock(status_mutex_);
+  status_.restored_ms = mark.restored_ms;
+  status_.standing = mark.standing;
+  status_.standing.benched |= benched_;
+}
+
+void Gatekeeper::amend(const std::function<void(Standing&)>& change) {
+  high_water_.amend(change);
+  show(high_water_.on_disk());
+}
+
 void Gatekeeper::look_after_etcd() {
   if (self_.running && !process_.running()) keep_proof();
   collect_receipt();
-  // The word for a restore stands until it has worked, since an empty partner may take several rounds to
-  // start.
-  if (peers_.status(index_).ready) fs::remove(folder_.path() / kRestoreFile);
-  if (fs::remove(folder_.path() / kRejoinFile) && !self_.running) {
-    spdlog::warn("the operator says that this disk is current");
-    proof_ = read_disk();
+  if (fs::exists(folder_.path() / kRejoinFile)) hear_rejoin();
+  if (word_ && rejoin_bar(index_, peers_.disks()) == RejoinBar::kNone) {
+    proof_ = std::exchange(word_, std::nullopt);
     no_receipt_is_left_ = true;
   }
   if (!proof_ || Clock::now() - started_at_ < 1s) return;
@@ -73,28 +100,77 @@ void Gatekeeper::look_after_etcd() {
     return;
   }
   self_.disk = log.disk;
-  start_etcd("this disk is current");
+  start_etcd("this disk is current", status().standing);
+}
+
+void Gatekeeper::hear_rejoin() {
+  const fs::path file = folder_.path() / kRejoinFile;
+  if (self_.running) return answer_word(file, "");
+  if (!time_of_word_ms(file))
+    return answer_word(file, "its file `rejoin` is a copy, or of an earlier release");
+  const WalReport log = read_disk();
+  RejoinBar bar = rejoin_bar(index_, peers_.disks());
+  if (!disk_lost_ && !reaches_mark(log)) bar = RejoinBar::kOutdated;
+  const std::string refusal = rejoin_refusal(bar);
+  spdlog::warn("the operator says that this disk is current{}{}", refusal.empty() ? "" : ", but ", refusal);
+  if (refusal.empty()) word_ = log;
+  answer_word(file, refusal);
+}
+
+std::string Gatekeeper::rejoin_refusal(RejoinBar bar) const {
+  switch (bar) {
+    case RejoinBar::kDiskLost:
+      return "its disk is damaged or empty";
+    case RejoinBar::kBenched:
+      return "the others may have started without it on a disk that has not caught up";
+    case RejoinBar::kReceiptIsOut:
+      return fmt::format("coordinator {} holds the proof from its last stop, and must give that back",
+                         status().standing.keeper);
+    case RejoinBar::kOutdated:
+      return "another disk may have run in its place, or in the other coordinator's";
+    default:
+      return "";
+  }
+}
+
+// The word for a restore stands until a majority works, since an empty partner may take several rounds to
+// start. Being ready is not enough, since that outlasts a majority by seconds.
+void Gatekeeper::drop_needless_restore() {
+  const fs::path file = folder_.path() / kRestoreFile;
+  if (!fs::exists(file)) return;
+  if (!time_of_word_ms(file)) {
+    spdlog::error("{} is a copy or cannot be read, so it is ignored; run `ringcheck restore` again",
+                  file.string());
+    fs::remove(file);
+  } else if (peers_.status(index_).ready) {
+    etcd_.commit({}, kBarrierStepTimeout);
+    fs::remove(file);
+  }
 }
 
 void Gatekeeper::collect_receipt() {
   for (int member = 0; member < kCoordinatorCount; ++member) {
     if (asked_for_receipt_.at(member) || !peers_.status(member).reachable) continue;
     const std::optional<Receipt> receipt = peers_.swap_receipt(member);
-    asked_for_receipt_.at(member) = receipt.has_value();
-    if (!receipt || receipt->log.disk.empty() || std::exchange(no_receipt_is_left_, true)) continue;
-    proof_ = receipt->log;
+    if (!receipt) continue;
+    asked_for_receipt_.at(member) = true;
+    if (!receipt->log.disk.empty() && !std::exchange(no_receipt_is_left_, true)) proof_ = receipt->log;
+    if (status().standing.keeper == member) amend([](Standing& standing) { standing.keeper = kNoMember; });
   }
   if (std::ranges::all_of(asked_for_receipt_, std::identity())) no_receipt_is_left_ = true;
 }
 
-// Call it when etcd has just ended. The files may have been changed under it, so they must reach the mark.
+// The files may have been changed under this coordinator, which remembers how far they went.
+bool Gatekeeper::reaches_mark(const WalReport& log) const {
+  const HighWaterMark mark = high_water_.mark();
+  return log.disk.term >= mark.raft_term && log.disk.index >= mark.raft_index;
+}
+
+// Call it when etcd has just ended.
 void Gatekeeper::keep_proof() {
   const WalReport log = read_disk();
-  const HighWaterMark mark = high_water_.mark();
-  if (!disk_lost_ && log.disk.term >= mark.raft_term && log.disk.index >= mark.raft_index &&
-      (log.disk.cluster == self_.disk.cluster || self_.disk.cluster == 0)) {
+  if (!disk_lost_ && reaches_mark(log) && (log.disk.cluster == self_.disk.cluster || self_.disk.cluster == 0))
     proof_ = log;
-  }
   self_ = {.ticket = net::random_id()};
 }
 
@@ -106,20 +182,33 @@ WalReport Gatekeeper::read_disk() {
     log.disk.damaged = true;
   }
   disk_lost_ = log.disk.damaged || log.disk.empty();
+  show(mark);
   return log;
 }
 
 void Gatekeeper::stop_cleanly() {
   mutex_.lock();  // For good.
   process_.stop();
-  if (self_.running) keep_proof();
-  for (int member = 0; proof_ && member < kCoordinatorCount; ++member) {
-    if (member == index_ || !peers_.status(member).reachable) continue;
-    if (const auto last = peers_.swap_receipt(member)) {
-      peers_.swap_receipt(member, {last->ticket, *proof_});
-      return;
-    }
+  try {
+    if (self_.running) keep_proof();
+    if (proof_) leave_receipt();
+  } catch (const std::system_error& error) {
+    spdlog::error("cannot leave a proof: {}", error.what());
   }
+}
+
+// With both peers there, a round can start this member again. A receipt would only bar `rejoin` if its keeper
+// went away.
+void Gatekeeper::leave_receipt() {
+  std::vector<std::pair<int, uint64_t>> tickets;
+  for (int member = 0; member < kCoordinatorCount; ++member) {
+    if (member == index_ || !peers_.status(member).reachable) continue;
+    if (const auto last = peers_.swap_receipt(member)) tickets.emplace_back(member, last->ticket);
+  }
+  if (tickets.size() != 1) return;
+  const int keeper = tickets[0].first;
+  amend([&](Standing& standing) { standing.keeper = keeper; });
+  peers_.swap_receipt(keeper, {tickets[0].second, *proof_});
 }
 
 void Gatekeeper::note_failed_sync() {
@@ -159,23 +248,44 @@ GateReport Gatekeeper::obey(const GateOrder& order) {
     change_leader_and_write(order.partner);
   } else if (order.kind != GateOrder::Kind::kSurvey) {
     start_on_order(order);
+  } else if (self_.running && order.stamp) {
+    amend([&](Standing& standing) { standing.round_ms = order.round_ms; });
   } else if (self_.running) {
-    try {
-      const EtcdStatus status = etcd_.status(200ms);
-      self_.leader = status.leader;
-      self_.disk.cluster = status.cluster;
-    } catch (const EtcdError&) {
-      self_.leader = false;  // etcd answers nothing until it has first seen a majority.
-    }
+    survey_etcd();
   }
+  self_.standing = status().standing;
   return self_;
+}
+
+void Gatekeeper::survey_etcd() {
+  try {
+    const EtcdStatus status = etcd_.status(200ms);
+    self_.leader = status.leader;
+    self_.disk.cluster = status.cluster;
+    self_.opening = false;
+  } catch (const EtcdError&) {
+    self_.leader = false;  // etcd answers no client until it has first seen a majority.
+    self_.opening = !process_.names_all_members();
+  }
 }
 
 void Gatekeeper::stop_etcd(bool keeps_proof) {
   process_.stop();
-  if (!keeps_proof) proof_.reset();
-  self_ = {.ticket = net::random_id(), .disk = read_disk().disk, .failing = process_.failing()};
-  std::ifstream(folder_.path() / kRestoreFile) >> self_.restore_ms;
+  if (!keeps_proof) {
+    proof_.reset();
+    word_.reset();
+    benched_ = true;
+    try {
+      high_water_.amend([](Standing& standing) { standing.benched = true; });
+    } catch (const std::system_error& error) {
+      if (!unwritable_.exchange(true)) spdlog::error("{}", error.what());
+    }
+  }
+  self_ = {.ticket = net::random_id(), .disk = read_disk().disk, .failing = status().failing};
+  if (const std::optional<int64_t> asked_ms = time_of_word_ms(folder_.path() / kRestoreFile)) {
+    self_.restore_ms = unix_time_ms();
+    self_.asked_ms = std::max(*asked_ms, self_.restore_ms - kOldestSparedToken.count());
+  }
   // The others may start without a member whose etcd will not run, once they hold all that it has vouched
   // for.
   if (const HighWaterMark mark = high_water_.on_disk(); self_.failing && !disk_lost_ && mark.entries > 0) {
@@ -185,6 +295,7 @@ void Gatekeeper::stop_etcd(bool keeps_proof) {
 
 void Gatekeeper::start_on_order(const GateOrder& order) {
   using enum GateOrder::Kind;
+  unwritable_ = true;  // Until etcd has been started.
   const bool restored = self_.disk.restored_ms < order.restored_ms;
   const bool discard = self_.disk.damaged || (restored && order.kind != kStartRestore);
   // etcd would take a log without entries for that of a member with no peers, so that goes too.
@@ -204,24 +315,36 @@ void Gatekeeper::start_on_order(const GateOrder& order) {
     die("the cluster was restored from a disk that may lack jobs which this coordinator knew; start it "
         "again");
   }
+  const bool refilled = discard || self_.disk.empty();
+  const Standing standing{.round_ms = order.round_ms,
+                          .cold_ms = order.cold_ms,
+                          .asked_ms = order.asked_ms,
+                          .behind = order.kind != kStartFirst && order.kind != kStartRestore &&
+                                    (refilled || status().standing.behind)};
   if (discard || restored) {
     process_.make_folder();
-    high_water_.reset({.restored_ms = order.restored_ms});
+    high_water_.reset({.restored_ms = order.restored_ms, .standing = standing});
   }
   self_.disk.restored_ms = order.restored_ms;
   constexpr std::array kRounds = {"first", "cold", "warm", "restore"};
-  start_etcd(kRounds.at(static_cast<int>(order.kind) - static_cast<int>(kStartFirst)),
+  start_etcd(kRounds.at(static_cast<int>(order.kind) - static_cast<int>(kStartFirst)), standing,
              order.kind == kStartFirst ? std::optional(order.seed) : std::nullopt);
 }
 
-void Gatekeeper::start_etcd(const char* why, std::optional<uint64_t> seed) {
+void Gatekeeper::start_etcd(const char* why, Standing standing, std::optional<uint64_t> seed) {
   started_at_ = Clock::now();
   process_.make_folder();
   HighWaterMark mark =
       std::ranges::max({high_water_.mark(), high_water_.on_disk()}, {}, &HighWaterMark::entries);
   mark.restored_ms = self_.disk.restored_ms;
+  mark.standing = standing;
+  mark.standing.keeper = kNoMember;
+  mark.standing.benched = false;
   high_water_.reset(mark);
   sync_path(folder_.data());
+  benched_ = false;
+  unwritable_ = false;
+  show(mark);
 
   spdlog::info("the gate opens ({}); this disk's log ends at term {}, index {}", why, self_.disk.term,
                self_.disk.index);
@@ -229,6 +352,7 @@ void Gatekeeper::start_etcd(const char* why, std::optional<uint64_t> seed) {
            .running = true,
            .disk = {.cluster = self_.disk.cluster, .restored_ms = mark.restored_ms}};
   proof_.reset();
+  word_.reset();
   disk_lost_ = false;
   process_.start(seed);
 }
@@ -250,27 +374,43 @@ void Gatekeeper::run_rounds(const std::stop_token& stop) {
   while (rest(stop, pause)) {
     const std::array all = {peers_.status(0), peers_.status(1), peers_.status(2)};
     const bool all_reachable = std::ranges::all_of(all, &PeerStatus::reachable);
-    if (!all_reachable) obstacle_ = GateObstacle::kNone;
+    if (!all_reachable) {
+      const std::lock_guard lock(status_mutex_);
+      status_.obstacle = GateObstacle::kNone;
+    }
     if (!all_reachable || std::ranges::all_of(all, &PeerStatus::ready)) pause = 20ms;
-    if (!all_reachable || std::ranges::all_of(all, &PeerStatus::running)) continue;
-    run_round();
+    const auto settled = [&](const PeerStatus& one) {
+      return one.running && (one.standing.benched || one.standing.round_ms == all[0].standing.round_ms);
+    };
+    if (!all_reachable || std::ranges::all_of(all, settled)) continue;
+    run_round(stop);
     pause = std::min<Duration>(pause * 5 / 4, 3s);
   }
 }
 
-void Gatekeeper::run_round() {
-  GateRound round;
+void Gatekeeper::run_round(const std::stop_token& stop) {
+  GateRound round(unix_time_ms());
   while (const std::optional<GateOrder> order = round.order()) {
-    const auto answer = port_.call(order->member, "gate", *order, timeout_for(*order));
-    if (!answer) return;
+    const bool stops = order->kind == GateOrder::Kind::kStop;
+    const Duration timeout = stops ? stop_timeout_ : order->kind == GateOrder::Kind::kSurvey ? 2s : 10s;
+    const auto began = Clock::now();
+    const auto answer = port_.call(order->member, "gate", *order, timeout);
+    if (!answer) {
+      if (stops && Clock::now() - began >= timeout && peers_.status(order->member).reachable)
+        stop_timeout_ *= 2;
+      return;
+    }
     round.advance(answer->get<GateReport>());
+    if (round.order() == order && !rest(stop, 20ms)) return;
   }
-  if (obstacle_.exchange(round.obstacle()) != round.obstacle() &&
+  const std::lock_guard lock(status_mutex_);
+  status_.source = round.source();
+  if (std::exchange(status_.obstacle, round.obstacle()) != round.obstacle() &&
       round.obstacle() > GateObstacle::kNoLeaderYet) {
     spdlog::error("the gate stays shut: {}",
                   round.obstacle() == GateObstacle::kMixedClusters
                       ? "the coordinators' folders come from different clusters"
-                      : "two disks are damaged or empty; see `ringcheck restore --help`");
+                      : "two disks are damaged, empty or copies; see `ringcheck restore --help`");
   }
 }
 

@@ -3,11 +3,12 @@
 //
 // A member whose log is exactly as etcd left it has merely been away, which Raft allows, so it needs no
 // round. Its proof is a reading of the log, taken when etcd ended and kept in memory, where no backup can
-// bring an older one back. A coordinator that stops cleanly leaves the proof with one peer as a receipt, and
-// its next process takes it away again. No process obeys a stop, and so none starts etcd, until it has taken
-// the receipt or heard from both peers that there is none. So a receipt never outlives the log that it
-// describes. With a copy at each peer it could: a member that rejoins one of them cannot tell the other. A
-// cold round relies on its third member to stay down, so its stop voids the proof.
+// bring an older one back. A coordinator that stops cleanly while a peer is away leaves the proof with
+// the other as a receipt, and its next process takes it away again. It starts no etcd before it has taken the
+// receipt, or knows that there is none: from both peers, or from its disk and the operator's word (rejoin.h).
+// So a receipt never outlives the log that it describes. With a copy at each peer it could: a member that
+// rejoins one of them cannot tell the other. A cold round relies on its third member to stay down, so its
+// stop voids the proof and the word.
 //
 // Thread-safe.
 #pragma once
@@ -37,23 +38,31 @@ class Gatekeeper {
   // others are ready, its database is beyond repair: etcd is stopped, and the disk counts as damaged.
   void note_failed_sync();
 
-  GateObstacle obstacle() const { return obstacle_; }
-  bool disk_lost() const { return disk_lost_; }
+  // The gate's part of this coordinator's status.
+  PeerStatus status() const;
 
  private:
   void look_after_etcd();
   void collect_receipt();
   void keep_proof();
+  bool reaches_mark(const WalReport& log) const;
+  void hear_rejoin();
+  std::string rejoin_refusal(RejoinBar bar) const;
+  void drop_needless_restore();
   WalReport read_disk();
+  void amend(const std::function<void(Standing&)>& change);
+  void show(const HighWaterMark& mark);
+  void leave_receipt();
 
   GateReport obey(const GateOrder& order);
+  void survey_etcd();
   void stop_etcd(bool keeps_proof);
   void start_on_order(const GateOrder& order);
-  void start_etcd(const char* why, std::optional<uint64_t> seed = {});
+  void start_etcd(const char* why, Standing standing, std::optional<uint64_t> seed = {});
   void change_leader_and_write(int partner) const;
 
   void run_rounds(const std::stop_token& stop);
-  void run_round();
+  void run_round(const std::stop_token& stop);
 
   const int index_;
   const Folder& folder_;
@@ -66,8 +75,10 @@ class Gatekeeper {
   std::timed_mutex mutex_;
   GateReport self_;
   std::optional<WalReport> proof_;
+  std::optional<WalReport> word_;  // The log that the operator has vouched for, until a witness appears.
   std::array<bool, kCoordinatorCount> asked_for_receipt_{};
   bool no_receipt_is_left_ = false;
+  bool benched_ = false;  // As on the disk, which may have refused the note.
   bool condemned_ = false;
   Clock::time_point started_at_;
 
@@ -77,7 +88,11 @@ class Gatekeeper {
   int strikes_ = 0;
   int strikes_allowed_ = 5;
 
-  std::atomic<GateObstacle> obstacle_ = GateObstacle::kNone;
+  Duration stop_timeout_;  // Only the thread of the rounds uses it.
+
+  mutable std::mutex status_mutex_;  // Never held while the disk is awaited.
+  PeerStatus status_;
+  std::atomic<bool> unwritable_ = false;
   std::atomic<bool> disk_lost_ = false;
   std::jthread keeper_;
   std::jthread sequencer_;

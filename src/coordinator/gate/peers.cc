@@ -9,7 +9,7 @@
 namespace ringcheck::coordinator {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PeerStatus, reachable, running, ready, token, obstacle,
-                                                failing, disk_lost, folder)
+                                                failing, disk_lost, folder, source, restored_ms, standing)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WalReport, disk, crc)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Receipt, ticket, log)
 
@@ -64,6 +64,15 @@ bool Peers::majority_runs() const {
                                     status((index_ + 2) % kCoordinatorCount).running);
 }
 
+std::array<DiskView, kCoordinatorCount> Peers::disks() const {
+  std::array<DiskView, kCoordinatorCount> disks;
+  for (int member = 0; member < kCoordinatorCount; ++member) {
+    const PeerStatus peer = status(member);
+    if (peer.reachable) disks.at(member) = {peer.running, peer.disk_lost, peer.restored_ms, peer.standing};
+  }
+  return disks;
+}
+
 std::string Peers::problem() const {
   std::vector<std::string> missing;
   for (int member = 0; member < kCoordinatorCount; ++member) {
@@ -85,35 +94,48 @@ std::string Peers::problem() const {
   return fmt::format("no majority of coordinators: {}{}", fmt::join(missing, ", and "), advice());
 }
 
+std::string Peers::command(const char* name, int member) const {
+  return fmt::format("`ringcheck {} --dir {}` on {}", name, status(member).folder, address(member).host);
+}
+
+std::string Peers::advice_to_restore() const {
+  const int source = status(0).source;
+  if (source != kNoMember) {
+    return "; two disks are damaged or empty, or were put back from a copy, so bring one back, or give up "
+           "the "
+           "jobs that only they held with " +
+           command("restore", source);
+  }
+  if (std::ranges::all_of(disks(), &DiskView::lost))
+    return "; all three disks are damaged or empty, so put a backup on one";
+  return "; two disks are damaged or empty, and coordinator 0 names the way on";  // It is of an earlier
+                                                                                  // release.
+}
+
 std::string Peers::advice() const {
   const GateObstacle obstacle = status(0).obstacle;
-  const bool two_lost = obstacle == GateObstacle::kTwoDisksLost;
-  bool all_reachable = true;
-  bool one_is_lost = false;
-  std::vector<std::string> commands;
-  for (int member = 0; member < kCoordinatorCount; ++member) {
-    const PeerStatus peer = status(member);
-    all_reachable = all_reachable && peer.reachable;
-    one_is_lost = one_is_lost || peer.disk_lost;
-    if (!peer.reachable || peer.running || peer.disk_lost || peer.folder.empty()) continue;
-    commands.push_back(fmt::format("`ringcheck {} --dir {}` on {}", two_lost ? "restore" : "rejoin",
-                                   peer.folder, address(member).host));
-  }
   if (obstacle == GateObstacle::kMixedClusters) {
     return "; their folders come from different clusters, so empty the one that does not belong";
   }
-  if (two_lost && commands.empty()) return "; all three disks are damaged or empty, so put a backup on one";
-  if (two_lost) {
-    return fmt::format(
-        "; two disks are damaged or empty, so bring one back, or give up the jobs that only they held with "
-        "{}",
-        fmt::join(commands, " or "));
+  if (obstacle == GateObstacle::kTwoDisksLost) return advice_to_restore();
+  const int reachable = status(0).reachable + status(1).reachable + status(2).reachable;
+  if (reachable == kCoordinatorCount) return "";
+  if (reachable == 1) return "; bring the others back";
+
+  const std::array<DiskView, kCoordinatorCount> all = disks();
+  bool rejoining_helps = true;
+  std::vector<std::string> commands;
+  for (int member = 0; member < kCoordinatorCount; ++member) {
+    if (!status(member).reachable || all.at(member).running) continue;
+    rejoining_helps =
+        rejoining_helps && rejoin_bar(member, all) == RejoinBar::kNone && !all.at(member).standing.behind;
+    commands.push_back(command("rejoin", member));
   }
-  if (all_reachable) return "";
-  if (one_is_lost || commands.empty()) return "; bring back or replace each one that is unreachable";
+  if (!rejoining_helps || commands.empty()) return "; bring back or replace each one that is unreachable";
   return fmt::format(
-      "; after a crash a coordinator cannot prove that its disk is current, so bring back the unreachable, "
-      "or, if no backup was put in its place, run {}",
+      "; a coordinator cannot prove that its disk is current, so bring back the unreachable, or, if no "
+      "backup "
+      "was put in its place, run {}",
       fmt::join(commands, " and "));
 }
 

@@ -1,5 +1,5 @@
-// What each coordinator last said of itself, asked for a few times a second. It explains refusals and prompts
-// the gate and elections, and no promise rests on it. The same call carries receipts. Thread-safe.
+// What each coordinator last said of itself, asked for a few times a second. It explains refusals, prompts
+// the gate and elections, and shows which disks may rejoin. The same call carries receipts. Thread-safe.
 #pragma once
 
 #include <array>
@@ -9,6 +9,7 @@
 #include <thread>
 #include <vector>
 
+#include "coordinator/gate/rejoin.h"
 #include "coordinator/gate/wal.h"
 #include "coordinator/link/peer_port.h"
 
@@ -23,6 +24,9 @@ struct PeerStatus {
   bool failing = false;    // Its etcd gave up soon after its last start.
   bool disk_lost = false;  // Its disk was last found empty or damaged.
   std::string folder;
+  int source = kNoMember;  // As GateRound::source().
+  int64_t restored_ms = 0;
+  Standing standing;
 
   const char* state() const;
 };
@@ -42,6 +46,7 @@ class Peers {
   PeerStatus status(int member) const;
   CoordinatorAddress address(int member) const { return port_.address(member); }
   bool majority_runs() const;
+  std::array<DiskView, kCoordinatorCount> disks() const;
 
   // Takes the receipt that `member` keeps for this coordinator, and leaves `next` if that has the ticket of
   // the last swap. So a delayed call leaves nothing. Nothing, if there is no answer.
@@ -53,6 +58,8 @@ class Peers {
  private:
   void watch(const std::stop_token& stop, int member);
   std::string advice() const;
+  std::string command(const char* name, int member) const;
+  std::string advice_to_restore() const;
 
   const int index_;
   PeerPort& port_;

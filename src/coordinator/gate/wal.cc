@@ -14,6 +14,7 @@
 #include <string>
 
 #include "base/varint.h"
+#include "coordinator/common/small_file.h"
 
 namespace ringcheck::coordinator {
 namespace {
@@ -82,7 +83,7 @@ class WalReader {
   void read_file(const fs::path& path, bool is_last, bool check_crc) {
     check_crc_ = check_crc;
     std::ifstream file(path, std::ios::binary);
-    if (!file) throw std::runtime_error("unreadable log");
+    if (!file) throw std::system_error(errno, std::generic_category(), "unreadable log");
     std::string frame;
     uint64_t header = 0;
     for (size_t offset = 8; file.read(reinterpret_cast<char*>(&header), 8) && header != 0;
@@ -168,6 +169,9 @@ WalReport read_wal(const fs::path& data_dir) {
     for (size_t i = 0; i < files.size(); ++i)
       reader.read_file(files[i], i + 1 == files.size(), i + 2 >= files.size());
     return reader.report();
+  } catch (const std::system_error& error) {
+    throw_if_exhausted(error.code().value());
+    return {{.damaged = true}};
   } catch (const std::runtime_error&) {
     return {{.damaged = true}};
   }

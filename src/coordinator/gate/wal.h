@@ -15,7 +15,8 @@ struct WalReport {
 };
 
 // The last entry that etcd 3.4 would find in `data_dir`. A torn last record does not count, since etcd drops
-// it. Any other bad record makes the disk damaged.
+// it. Any other bad record makes the disk damaged. Throws std::system_error if this process lacks the means
+// to read it.
 WalReport read_wal(const std::filesystem::path& data_dir);
 
 }  // namespace ringcheck::coordinator

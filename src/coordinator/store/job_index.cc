@@ -32,7 +32,7 @@ void JobIndex::apply(Change change) {
     revoked_[revocation.user] = std::max(revoked_[revocation.user], revocation.before_ms);
   }
   for (const Restore& restore : change.restores) {
-    restored_ms_ = restore.at_ms;
+    last_restore_ = restore;
     last_id_ = std::max<JobId>(last_id_, restore.at_ms);
   }
 }
@@ -84,7 +84,9 @@ const SavedResult* JobIndex::reusable(const std::string& identity, std::string_v
 
 int64_t JobIndex::revoked_before_ms(const std::string& user) const {
   const auto found = revoked_.find(user);
-  return std::max(restored_ms_, found == revoked_.end() ? 0 : found->second);
+  const bool spared = user == kAdministrator && last_restore_.asked_ms != 0;
+  return std::max(spared ? last_restore_.asked_ms : last_restore_.at_ms,
+                  found == revoked_.end() ? 0 : found->second);
 }
 
 }  // namespace ringcheck::coordinator

@@ -28,7 +28,7 @@ class JobIndex {
   // The first ending of a job stands, and so does its first cancellation.
   void apply(Change change);
 
-  // By ascending id, from 1. Only a restore leaves a gap.
+  // By ascending id, from 1. Only a restore or a cold round leaves a gap.
   const std::deque<Job>& jobs() const { return jobs_; }
   JobId last_id() const { return last_id_; }
   const Job* find(JobId job) const;
@@ -46,7 +46,7 @@ class JobIndex {
 
   const Tenure& tenure() const { return tenure_; }
   int64_t revoked_before_ms(const std::string& user) const;
-  int64_t restored_ms() const { return restored_ms_; }
+  const Restore& last_restore() const { return last_restore_; }
 
  private:
   size_t place_of(JobId job) const;
@@ -63,7 +63,7 @@ class JobIndex {
   std::map<std::string, int64_t> revoked_;
   Tenure tenure_;
   JobId last_id_ = 0;
-  int64_t restored_ms_ = 0;
+  Restore last_restore_;
 };
 
 }  // namespace ringcheck::coordinator

@@ -23,6 +23,16 @@ constexpr std::array<Duration, 3> kTries = {500ms, 1s, 3s};
 // A restore sets the scheduler's token to the seconds since this time, which is above any that was lost.
 constexpr int64_t kTokenEpochMs = 1'700'000'000'000;
 
+Change restore_to_record(const JobIndex& index, const HighWaterMark& mark) {
+  const bool restored = index.last_restore().at_ms < mark.restored_ms;
+  const int64_t cold_ms = mark.standing.cold_ms;
+  if (!restored && index.last_id() >= static_cast<JobId>(cold_ms)) return {};
+  const Restore last = restored ? Restore{mark.restored_ms, mark.standing.asked_ms} : index.last_restore();
+  const auto token =
+      std::max<int64_t>(index.tenure().token + 1, (std::max(cold_ms, last.at_ms) - kTokenEpochMs) / 1000);
+  return {.tenures = {{.token = static_cast<uint32_t>(token)}}, .restores = {{cold_ms}, last}};
+}
+
 Transaction appending_after(uint64_t length, const LogEntry& entry) {
   Transaction transaction{.if_absent = {entry_key(length + 1)},
                           .puts = {{entry_key(length + 1), encode_entry(entry)}}};
@@ -131,14 +141,10 @@ void JobLog::apply(LogPosition from, std::span<StoredEntry> entries) {
   changed_.notify_all();
 }
 
-// Every member that starts after a restore knows of it, and answers nobody until the log does too.
+// Every member that starts after a restore or a cold round knows of it, and answers nobody until the log does
+// too.
 void JobLog::record_restore() {
-  const int64_t at_ms = replicas_.restored_ms();
-  const auto plan = [&](const JobIndex& index) {
-    if (index.restored_ms() >= at_ms) return Change();
-    const auto token = std::max<int64_t>(index.tenure().token + 1, (at_ms - kTokenEpochMs) / 1000);
-    return Change{.tenures = {{.token = static_cast<uint32_t>(token)}}, .restores = {{at_ms}}};
-  };
+  const auto plan = [&](const JobIndex& index) { return restore_to_record(index, replicas_.mark()); };
   if (!read(plan).empty()) append(plan);
 }
 
@@ -191,7 +197,7 @@ void JobLog::append(const std::function<Change(const JobIndex&)>& plan) {
     LogEntry entry{.id = net::random_id()};
     const uint64_t length = read([&](const JobIndex& index) {
       entry.change = plan(index);
-      if (entry.change.restores.empty() && index.restored_ms() < replicas_.restored_ms()) {
+      if (entry.change.restores.empty() && !restore_to_record(index, replicas_.mark()).empty()) {
         throw Refusal(kUnavailable, "the job store is being restored");
       }
       entry.previous = last_id_;

@@ -19,7 +19,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EarlyTrace, job, depth, violation, trace)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Cancellation, job, user)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tenure, token, coordinator, process)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Revocation, user, before_ms)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Restore, at_ms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Restore, at_ms, asked_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Change, submissions, endings, cancellations, tenures,
                                                 revocations, restores, early_traces)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogEntry, id, previous, change)

@@ -74,17 +74,21 @@ struct Tenure {
   uint64_t process = 0;
 };
 
+// The user of the token that is made together with a cluster's keys.
+inline constexpr const char* kAdministrator = "admin";
+
 // Voids the user's tokens that were issued before that time.
 struct Revocation {
   std::string user;
   int64_t before_ms = 0;
 };
 
-// The log was taken from one disk, and may have lost its end. Job ids go on from `at_ms`, which is above any
-// that the lost entries held, and all tokens from before it are void, since those entries may have revoked
-// some.
+// The log may have lost its end. Job ids go on from the greatest `at_ms`, which is above any that the lost
+// entries held. Tokens from before the last `at_ms` are void, since those entries may have revoked some. So
+// an entry that only moves the ids repeats the last restore after its own.
 struct Restore {
   int64_t at_ms = 0;
+  int64_t asked_ms = 0;  // If not 0, the administrator's own token is void only if it is older than this.
 };
 
 // One entry of the log. It takes effect as a whole.

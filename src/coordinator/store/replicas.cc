@@ -70,13 +70,15 @@ LogReading Replicas::vouch(LogPosition after, Duration timeout) const {
   } else if (after.length < mark.entries &&
              reading.entries[mark.entries - after.length - 1].entry.id != mark.last_id) {
     throw EtcdError(entry_key(mark.entries) + " has changed on this member");
-  } else if (length > mark.entries && !reading.entries.empty()) {
-    const EtcdStatus status = etcd_.status(timeout);
-    try {
+  }
+  try {
+    if (length > mark.entries && !reading.entries.empty()) {
+      const EtcdStatus status = etcd_.status(timeout);
       high_water_.raise({length, reading.entries.back().entry.id, status.term, status.applied});
-    } catch (const std::system_error& error) {
-      throw EtcdError(error.what());
     }
+    high_water_.note_caught_up();
+  } catch (const std::system_error& error) {
+    throw EtcdError(error.what());
   }
   return reading;
 }

@@ -73,7 +73,7 @@ class Replicas {
   // For a value that never changes. Raft takes it to every member, which repairs each damaged copy.
   void save_again(const KeyValue& pair, Duration timeout) const;
 
-  int64_t restored_ms() const { return high_water_.mark().restored_ms; }
+  HighWaterMark mark() const { return high_water_.mark(); }
 
  private:
   using PeerReading = std::future<std::optional<LogReading>>;

@@ -1,0 +1,46 @@
+// An open file of at most a sector, for the notes that a coordinator keeps outside etcd.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+namespace ringcheck::coordinator {
+
+// Throws std::system_error if `error`, an errno, says that this process lacks descriptors or memory. That
+// passes, and must not be taken for damage to a file.
+void throw_if_exhausted(int error);
+
+class SmallFile {
+ public:
+  // `flags` are those of open(2). Throws as throw_if_exhausted() does.
+  SmallFile(std::filesystem::path path, int flags);
+  ~SmallFile();
+  SmallFile(const SmallFile&) = delete;
+  SmallFile& operator=(const SmallFile&) = delete;
+
+  // Empty if it cannot be read.
+  std::string read() const;
+
+  // All these throw std::system_error.
+  void write(std::string_view bytes) const;
+  void let_all_read() const;
+
+  // Tells this file from its copies, which are made later and as other inodes. No program that copies files
+  // can choose either, but an image of a whole disk keeps both. It lasts through writes, renames and
+  // restarts.
+  uint64_t birthmark() const;
+
+  // Whether its last change was a write. A copy that is poured into an existing file is then given the time
+  // of its original.
+  bool was_last_written() const;
+
+ private:
+  void check(bool worked) const;
+
+  const std::filesystem::path path_;
+  const int file_;
+  const int open_error_;
+};
+
+}  // namespace ringcheck::coordinator

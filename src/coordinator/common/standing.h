@@ -1,0 +1,23 @@
+// What the start gate (gate/gate.h) notes on a member's disk.
+#pragma once
+
+#include <compare>
+#include <cstdint>
+
+namespace ringcheck::coordinator {
+
+inline constexpr int kNoMember = -1;
+
+// The defaults stand for a disk without notes: theirs is damaged, or a release up to 0.3.0 ran on it last.
+struct Standing {
+  int64_t round_ms = 0;    // Names the last round that started this disk, or found it running.
+  int64_t cold_ms = 0;     // The time of the last cold round. Job ids go on from there.
+  int64_t asked_ms = 0;    // When the operator asked for the last restore.
+  int keeper = kNoMember;  // The peer that may hold a receipt for this disk.
+  bool benched = true;     // A cold round has stopped it, and counts on it to stay down.
+  bool behind = false;     // It was empty or a copy when it came, and has not caught up since.
+
+  auto operator<=>(const Standing&) const = default;
+};
+
+}  // namespace ringcheck::coordinator

@@ -1,0 +1,28 @@
+// The operator's word to a coordinator, as a file in its folder. No token can be checked without a majority,
+// so it cannot go through the API. A copy of the file, as in a backup of the folder, is nobody's word.
+// All calls throw std::system_error.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+
+namespace ringcheck::coordinator {
+
+// The files that `ringcheck rejoin` and `ringcheck restore` make. The gate deletes them.
+inline constexpr const char* kRejoinFile = "rejoin";
+inline constexpr const char* kRestoreFile = "restore";
+
+void give_word(const std::filesystem::path& file);
+
+// When the word was given. Nothing, if there is no such file, or it is a copy or cannot be read.
+std::optional<int64_t> time_of_word_ms(const std::filesystem::path& file);
+
+// Deletes the file, and leaves the reason why the word was refused, or "" if it was taken.
+void answer_word(const std::filesystem::path& file, const std::string& refusal);
+
+// That reason, once the file is gone.
+std::string take_answer(const std::filesystem::path& file);
+
+}  // namespace ringcheck::coordinator

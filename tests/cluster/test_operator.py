@@ -1,0 +1,225 @@
+"""Nothing that was saved is lost to `rejoin`, `restore` or a backup, if the operator tells the truth."""
+import os
+import shutil
+import signal
+
+import pytest
+from local_cluster import COORDINATORS, eventually
+from test_gate import assert_everyone_has, obey, refusal, renew_token, save_job
+
+PORT = 26400
+NO_COMMAND = "bring back or replace each one that is unreachable"
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(0)
+
+
+def folder(cluster, index):
+    return cluster.dir / f"coordinator-{index}"
+
+
+def back_up(cluster, index, target):
+    shutil.copytree(folder(cluster, index), target, ignore=shutil.ignore_patterns("*.tmp", "sockets"))
+
+
+def put_in(cluster, index, source=None):
+    """Replaces a folder with `source`, or empties it."""
+    shutil.rmtree(folder(cluster, index), ignore_errors=True)
+    if source:
+        source.rename(folder(cluster, index))
+
+
+def start(cluster, *indices):
+    for index in indices:
+        cluster.start_coordinator(index)
+
+
+def etcd_after(path, command):
+    """An etcd program that runs a shell command before each start."""
+    path.write_text(f'#!/bin/sh\n[ "$1" = --version ] || {command}\nexec etcd "$@"\n')
+    path.chmod(0o755)
+    return path
+
+
+def assert_cannot_rejoin(cluster, index, reason):
+    refusal(cluster, index, NO_COMMAND)
+    done = cluster.run("rejoin", "--dir", folder(cluster, index))
+    assert done.returncode == 2 and reason in done.stderr
+    assert cluster.etcd_pids(index) == []
+
+
+def await_restore(cluster):
+    eventually(lambda: all(cluster.api(index, "/api/v1/jobs")[0] == 401 for index in COORDINATORS))
+    renew_token(cluster)
+
+
+def test_a_backup_is_not_vouched_for_by_a_peer_that_missed_a_rejoin(cluster, tmp_path):
+    cluster.stop(2)
+    back_up(cluster, 2, tmp_path / "backup")
+    cluster.signal("coordinator-0", signal.SIGSTOP)
+    try:
+        start(cluster, 2)
+        obey(cluster, refusal(cluster, 2, "ringcheck rejoin"))
+        job = save_job(cluster, 1, 2)
+        cluster.kill(1, 2)
+    finally:
+        cluster.signal("coordinator-0", signal.SIGCONT)
+    put_in(cluster, 2, tmp_path / "backup")
+    start(cluster, 2)
+    refusal(cluster, 2, NO_COMMAND)
+    cluster.up()
+    assert_everyone_has(cluster, job)
+
+
+def test_no_rejoin_while_a_silent_peer_holds_the_proof(cluster):
+    cluster.kill(1)
+    job = save_job(cluster, 0, 2)
+    cluster.stop(2)
+    cluster.signal("coordinator-0", signal.SIGSTOP)
+    try:
+        start(cluster, 1, 2)
+        assert_cannot_rejoin(cluster, 2, "coordinator 0 holds the proof")
+    finally:
+        cluster.signal("coordinator-0", signal.SIGCONT)
+    assert_everyone_has(cluster, job)
+
+
+def test_no_rejoin_beside_a_backup_that_has_not_caught_up(cluster, tmp_path):
+    cluster.kill(1)
+    save_job(cluster, 0, 2)
+    cluster.stop(2)
+    back_up(cluster, 2, tmp_path / "backup")
+    start(cluster, 2)
+    job = save_job(cluster, 0, 2)
+    cluster.kill(2)
+    put_in(cluster, 2, tmp_path / "backup")
+    held = etcd_after(tmp_path / "etcd", f"until [ -e {tmp_path}/go ]; do sleep 0.1; done")
+    cluster.start_coordinator(2, "--etcd", held)
+    start(cluster, 1)
+    eventually(lambda: cluster.call(1, "/cluster")["coordinators"][2]["state"] == "catching up")
+    cluster.kill(0)
+    (tmp_path / "go").touch()
+    assert_cannot_rejoin(cluster, 1, "a disk that has not caught up")
+    cluster.up()
+    assert_everyone_has(cluster, job)
+
+
+@pytest.mark.parametrize("restored", [False, True])
+def test_no_rejoin_for_a_machine_that_was_replaced_and_is_back(cluster, tmp_path, restored):
+    save_job(cluster, *COORDINATORS)
+    cluster.kill(1)
+    folder(cluster, 1).rename(tmp_path / "mended")
+    if restored:
+        cluster.kill(2)
+        put_in(cluster, 2)
+        start(cluster, 1, 2)
+        obey(cluster, refusal(cluster, 1, "ringcheck restore"))
+        await_restore(cluster)
+    cluster.up()
+    job = save_job(cluster, *COORDINATORS)
+    cluster.kill(1, 2)
+    put_in(cluster, 1, tmp_path / "mended")
+    start(cluster, 1)
+    assert_cannot_rejoin(cluster, 1, "another disk may have run in its place")
+    if restored:  # With the third disk lost too, only the restored one is worth restoring from.
+        put_in(cluster, 2)
+        start(cluster, 2)
+        message = refusal(cluster, 1, "ringcheck restore")
+        assert str(folder(cluster, 1)) not in message
+        obey(cluster, message)
+        await_restore(cluster)
+    cluster.up()
+    assert_everyone_has(cluster, job)
+
+
+def test_after_a_power_cut_two_may_rejoin_in_any_order(cluster):
+    job = save_job(cluster, *COORDINATORS)
+    cluster.kill(*COORDINATORS)
+    for index in (2, 1):
+        start(cluster, index)
+        assert cluster.run("rejoin", "--dir", folder(cluster, index)).returncode == 0
+    assert int(save_job(cluster, 1, 2)["job"]) == int(job["job"]) + 1
+
+
+def test_a_backup_of_the_word_to_restore_is_no_word(cluster, tmp_path):
+    cluster.kill(*COORDINATORS)
+    mask = os.umask(0o077)
+    try:
+        assert cluster.run("restore", "--dir", folder(cluster, 0)).returncode == 0
+    finally:
+        os.umask(mask)
+    assert (folder(cluster, 0) / "restore").stat().st_mode & 0o777 == 0o644  # For any user.
+    back_up(cluster, 0, tmp_path / "backup")
+    put_in(cluster, 0, tmp_path / "backup")
+    put_in(cluster, 1)
+    put_in(cluster, 2)
+    start(cluster, *COORDINATORS)
+    obey(cluster, refusal(cluster, 0, "ringcheck restore"))
+    await_restore(cluster)
+
+
+def test_a_restore_that_waited_voids_what_was_made_meanwhile(cluster):
+    cluster.stop(0)
+    assert cluster.run("restore", "--dir", folder(cluster, 0)).returncode == 0
+    ada = cluster.run("token", "ada").stdout.strip()
+    lost = save_job(cluster, 1, 2)
+    cluster.call(1, "/revoke", {"user": "ada"})
+    cluster.kill(1, 2)
+    put_in(cluster, 1)
+    put_in(cluster, 2)
+    renew_token(cluster)  # It is made before the restore takes effect, and must work after it.
+    assert [cluster.api(index, "/api/v1/jobs", token=ada)[0] for index in COORDINATORS] == [401] * 3
+    assert int(save_job(cluster, *COORDINATORS)["job"]) > int(lost["job"])
+
+
+def test_a_restore_waits_for_a_store_that_is_slow_to_open(cluster, tmp_path):
+    job = save_job(cluster, *COORDINATORS)
+    cluster.kill(*COORDINATORS)
+    put_in(cluster, 1)
+    put_in(cluster, 2)
+    cluster.start_coordinator(0, "--etcd", etcd_after(tmp_path / "etcd", "sleep 9"))
+    start(cluster, 1, 2)
+    obey(cluster, refusal(cluster, 0, "ringcheck restore"))
+    await_restore(cluster)
+    assert_everyone_has(cluster, job)
+
+
+@pytest.mark.parametrize("second", ["empty", "old"])
+def test_two_disks_that_went_back_need_a_restore(cluster, tmp_path, second):
+    cluster.kill(2)
+    kept = save_job(cluster, 0, 1)
+    for index in (0, 1):
+        cluster.stop(index)
+        back_up(cluster, index, tmp_path / str(index))
+        start(cluster, index)
+        cluster.await_ready(0, 1)
+    ada = cluster.run("token", "ada").stdout.strip()
+    lost = save_job(cluster, 0, 1)
+    cluster.call(0, "/revoke", {"user": "ada"})
+    cluster.kill(0, 1)
+    put_in(cluster, 0, tmp_path / "0")
+    put_in(cluster, 1, tmp_path / "1" if second == "old" else None)
+    start(cluster, *COORDINATORS)
+    obey(cluster, refusal(cluster, 2, "put back from a copy"))
+    await_restore(cluster)
+    assert_everyone_has(cluster, kept)
+    assert cluster.api(0, "/api/v1/jobs", token=ada)[0] == 401
+    assert int(save_job(cluster, *COORDINATORS)["job"]) > int(lost["job"])
+
+
+def test_a_copy_of_the_whole_cluster_starts_and_uses_no_id_again(cluster, tmp_path):
+    kept = save_job(cluster, *COORDINATORS)
+    cluster.down()
+    for index in COORDINATORS:
+        back_up(cluster, index, tmp_path / str(index))
+    ids = []
+    for copied in (False, True):
+        for index in COORDINATORS if copied else ():
+            put_in(cluster, index, tmp_path / str(index))
+        cluster.up()
+        assert_everyone_has(cluster, kept)
+        ids.append(int(save_job(cluster, *COORDINATORS)["job"]))
+        cluster.down()
+    assert ids[0] < ids[1]
