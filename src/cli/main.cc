@@ -47,6 +47,21 @@ std::string usage_message(const CLI::App& app, const CLI::ParseError& error) {
                      chosen.empty() ? "" : chosen[0]->get_name() + " ");
 }
 
+// A script's unset variable leaves an option without its value. It must not take the next option for one, nor
+// write no file.
+void require_values(const CLI::App& command) {
+  for (const CLI::Option* option : command.get_options()) {
+    if (!option->nonpositional() || option->get_items_expected_max() == 0) continue;
+    for (const std::string& value : option->results()) {
+      const std::string name = value.substr(0, value.starts_with("--") ? value.find('=') : 2);
+      if (value.empty() ? option->get_type_name() == "FILE"
+                        : name.size() > 1 && name[0] == '-' && command.get_option_no_throw(name) != nullptr) {
+        throw CLI::ValidationError(option->get_name(), "its value is missing");
+      }
+    }
+  }
+}
+
 ExitStatus run(int argc, char** argv) {
   CLI::App app("A model checker for RDMA ring protocols.", "ringcheck");
   app.set_version_flag("--version",
@@ -63,6 +78,7 @@ ExitStatus run(int argc, char** argv) {
   }
   try {
     app.parse(argc, argv);
+    for (const CLI::App* command : app.get_subcommands()) require_values(*command);
   } catch (const CLI::Success& request) {  // --help or --version.
     app.exit(request);
     return ExitStatus::kOk;

@@ -4,18 +4,21 @@
 
 #include <filesystem>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "base/error.h"
 #include "cli/terminal.h"
+#include "coordinator/common/clock.h"
+#include "coordinator/store/records.h"
 #include "language/frontend.h"
 
 namespace ringcheck::cli {
 
 std::string night_before(Client& client, const NightScope& scope, const std::string& date) {
   const nlohmann::json summary = client.get(fmt::format("/summary?by_tag={}{}", kRunTag, scope.filters()));
-  std::string before;
+  std::set<std::string> dates;
   const auto consider = [&](const std::string& night) {
-    if (is_date(night) && (night < date || !is_date(date))) before = std::max(before, night);
+    if (is_date(night) && (night < date || !is_date(date))) dates.insert(night);
   };
   if (scope.manifest.empty()) {
     for (const nlohmann::json& night : summary.at("nights")) consider(night.at("night"));
@@ -25,7 +28,11 @@ std::string night_before(Client& client, const NightScope& scope, const std::str
       if (run.key().starts_with(prefix)) consider(run.key().substr(prefix.size()));
     }
   }
-  return before;
+  if (dates.empty()) return "";
+  // A run that names a night yet to come, in every time zone, must not hide the real ones until then.
+  constexpr int64_t kDayMs = 86'400'000;
+  const auto future = dates.upper_bound(coordinator::night_of(coordinator::unix_time_ms() + kDayMs));
+  return scope.manifest.empty() || future == dates.begin() ? *dates.rbegin() : *std::prev(future);
 }
 
 std::string NightScope::filters() const { return filters(""); }

@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "language/excluded.h"
 #include "language/frontend.h"
+#include "language/syntax/imports.h"
 #include "report/words.h"
 
 namespace ringcheck::cli {
@@ -62,6 +63,19 @@ Defines parse_defines(const std::vector<std::string>& options) {
     defines[name] = values[0];
   }
   return defines;
+}
+
+std::set<std::string> parameter_names(const std::filesystem::path& path) {
+  std::set<std::string> names;
+  try {
+    Variant variant = load_variant(path);
+    for (const language::Declaration& declaration : language::gather_declarations(variant)) {
+      if (declaration.kind == language::Declaration::kParam) names.insert(declaration.bindings[0].name.text);
+    }
+  } catch (const InputError&) {
+    return {};
+  }
+  return names;
 }
 
 Program load_program(const std::filesystem::path& path, const Defines& defines) {

@@ -4,6 +4,7 @@
 
 #include <filesystem>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -27,5 +28,8 @@ Defines parse_defines(const std::vector<std::string>& options);
 
 // Reads, checks and lowers a variant.
 Program load_program(const std::filesystem::path& path, const Defines& defines);
+
+// Those that the file and its imports declare. None if it cannot be parsed, which load_program() explains.
+std::set<std::string> parameter_names(const std::filesystem::path& path);
 
 }  // namespace ringcheck::cli

@@ -10,6 +10,7 @@
 
 #include "base/error.h"
 #include "language/syntax/diagnostics.h"
+#include "language/syntax/imports.h"
 
 namespace ringcheck {
 namespace {
@@ -34,10 +35,14 @@ bool resembles_expectation(std::string comment) {
   // Text that was pasted from a page can have spaces that are not ASCII.
   std::ranges::transform(comment, comment.begin(),
                          [](unsigned char letter) { return letter < 0x80 ? std::tolower(letter) : ' '; });
-  const std::vector<std::string> words = words_of_line(comment.erase(0, comment.find_first_not_of("/*!")));
-  const auto colon = std::ranges::find(words, ":");
-  return words.end() - colon >= 2 && is_verdict(colon[1]) &&
-         (words[0].starts_with("expect") || !language::suggestion(words[0], {"expect"}).empty());
+  std::vector<std::string> words = words_of_line(comment.erase(0, comment.find_first_not_of("/*! \t")));
+  for (std::string& word : words) word.erase(word.find_last_not_of(".,;*/") + 1);
+  if (words.size() < 2 ||
+      (!words[0].starts_with("expect") && language::suggestion(words[0], {"expect"}).empty()))
+    return false;
+  const auto verdict = std::find_if(words.begin() + 1, words.end(), is_verdict);
+  return verdict != words.end() &&
+         (verdict == words.begin() + 1 || verdict[-1] == ":" || verdict[-1].find('=') != std::string::npos);
 }
 
 // Nothing if the comment is prose that happens to start with "expect".
@@ -73,15 +78,15 @@ std::optional<ExpectLine> parse_expect_comment(const std::string& comment) {
 }  // namespace
 
 std::vector<ExpectLine> parse_expect_lines(const std::string& file, const std::string& text) {
-  constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
   std::vector<ExpectLine> all;
-  std::istringstream lines(text.substr(text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0));
+  std::istringstream lines(language::normalized(text));
   size_t number = 1;
   for (std::string line; std::getline(lines, line); ++number) {
     const size_t start = std::min(line.find("//"), line.find("/*"));
-    if (start == std::string::npos) continue;
-    const bool is_whole_line = start == line.find_first_not_of(" \t") && line[start + 1] == '/';
-    const std::string comment = line.substr(start + 2);
+    const bool is_whole_line =
+        start != line.npos && start == line.find_first_not_of(" \t") && line[start + 1] == '/';
+    const std::string comment =
+        start == line.npos ? line : line.substr(start + 2);  // It may be within a block.
     try {
       if (std::optional<ExpectLine> expected = is_whole_line ? parse_expect_comment(comment) : std::nullopt) {
         all.push_back(std::move(*expected));
@@ -89,7 +94,8 @@ std::vector<ExpectLine> parse_expect_lines(const std::string& file, const std::s
         throw InputError(kForms);
       }
     } catch (const InputError& error) {
-      throw InputError(fmt::format("{}:{}:{}: error: {}", file, number, start + 1, error.what()));
+      throw InputError(
+          fmt::format("{}:{}:{}: error: {}", file, number, start == line.npos ? 1 : start + 1, error.what()));
     }
   }
   if (all.empty()) throw InputError(fmt::format("{}: error: it has no line such as `// expect: safe`", file));

@@ -13,7 +13,7 @@
 #include "reference/checker/reuse.h"
 #include "reference/fabric/names.h"
 
-#include "report/weakenings.h"
+#include "report/model_limits.h"
 #include "report/words.h"
 
 namespace ringcheck {
@@ -90,7 +90,7 @@ void add_mods(const Program& program, const std::vector<bool>& reached, json& co
   for (uint32_t index = 0; index < program.points.mods.size(); ++index) {
     const Points::Mod& mod = program.points.mods[index];
     const bool wrapped = reached[program.points.wrapped(index)];
-    if (mod.is_sink) continue;
+    if (mod.is_sink || (mod.is_reduced && !wrapped)) continue;
     any_wrapped = wrapped || any_wrapped == true;
     if (!wrapped && !mod.is_computed) continue;
     const bool has_twin = std::ranges::count(program.points.mods, mod.name, &Points::Mod::name) > 1;
@@ -99,6 +99,8 @@ void add_mods(const Program& program, const std::vector<bool>& reached, json& co
           has_twin ? fmt::format("{} ({})", mod.name, file_and_line(program.variant, mod.where)) : mod.name},
          {"wrapped", wrapped}});
   }
+  if (any_wrapped == false && std::ranges::any_of(program.points.mods, &Points::Mod::is_reduced))
+    any_wrapped = nullptr;
 }
 
 struct Assumed {
@@ -142,6 +144,7 @@ json bounds_json(const Program& program, const std::vector<bool>& reached) {
     const QueuePair& pair = program.queue_pairs[q];
     queue_pairs.push_back(settings_json(kQueuePairSettings, pair));
     queue_pairs.back()["name"] = pair.name;
+    if (pair.has_pieces()) queue_pairs.back()["transport"] = pair.is_srd() ? "srd" : "ud";
     for (const auto queue : {Points::kSendQueue, Points::kPlacementQueue, Points::kNoticeQueue}) {
       if (!reached[program.points.full(q, queue)]) continue;
       const bool placement = queue == Points::kPlacementQueue;
@@ -156,53 +159,7 @@ json bounds_json(const Program& program, const std::vector<bool>& reached) {
 }
 
 json assumptions_json(const Program& program, const std::vector<bool>& reached) {
-  std::vector<std::string> relaxed;
-  std::vector<std::string> reliable;
-  std::vector<std::string> waiting;
-  for (const QueuePair& pair : program.queue_pairs) {
-    if (pair.placement == Placement::kAny) relaxed.push_back(pair.name);
-    if (pair.reliable) reliable.push_back(pair.name);
-    if (!pair.overflows) waiting.push_back(pair.name);
-  }
-  json list = json::array();
-  if (relaxed.empty() || relaxed.size() < program.queue_pairs.size()) {
-    list.push_back("a queue pair's writes become visible in order" +
-                   (relaxed.empty() ? "" : fmt::format(" (except on {})", listed(relaxed, 8))));
-  }
-  list.push_back("no word is torn");
-  list.push_back(program.cpu == Cpu::kTso ? "the CPU orders like x86"
-                 : program.cpu == Cpu::kArm
-                     ? "the CPU orders like Arm, but no store passes a load"
-                     : "the CPU is sequentially consistent, which is stronger than x86");
-  const std::map<std::string, std::string> weakenings = weakenings_of(program);
-  const auto add_if_felt = [&](const auto& row) {
-    const bool is_felt = weakenings.contains(fmt::format("{}{}", kSettingPrefix, row.name));
-    if (is_felt && !row.weaker.assumed.empty()) list.push_back(row.weaker.assumed);
-  };
-  std::ranges::for_each(kFabricSettings, add_if_felt);
-  std::ranges::for_each(kQueuePairSettings, add_if_felt);
-  if (!reliable.empty())
-    list.push_back(fmt::format("with `reliable`, no fault ever touches {}", listed(reliable, 8)));
-  if (!waiting.empty())
-    list.push_back(fmt::format("with `when_full = wait`, a post on {} waits for room, where a real one fails",
-                               listed(waiting, 8)));
-  if (program.old.post_is_fence) list.push_back("a post drains the store buffer");
-  if (has_step(program, Code::kRecv) && !program.old.receives_are_endless) {
-    list.push_back("without a pool, an end starts with `depth` receives, and `recv` posts one again");
-  }
-  if (any_instruction(
-          program, [](const auto& step) { return step.code == Code::kPost && is_flush(step.post.verb); })) {
-    list.push_back("a flush covers all earlier writes of its queue pair");
-  }
-  if (has_step(program, Code::kReset) && std::ranges::any_of(program.queue_pairs, &QueuePair::reuses)) {
-    list.push_back("a stale packet does not take the place of a new one");
-  }
-  if (std::ranges::any_of(program.queue_pairs, &QueuePair::is_srd)) {
-    list.push_back("with `transport = srd`, a time-out fails the whole end");
-  }
-  if (has_step(program, Code::kQuiet)) {
-    list.push_back("a timer that waits for `quiet()` outlasts all that is under way");
-  }
+  json list = model_limits(program);
   for (const auto& [place, seen] : assumed(program, reached)) {
     list.push_back(fmt::format("`{}` at {}", statement_at(program.variant, seen.where),
                                file_and_line(program.variant, seen.where)));

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <chrono>
 #include <map>
 #include <nlohmann/json.hpp>
 #include <ranges>
@@ -125,9 +126,11 @@ uint64_t replaced_by(const json& job) {
   return std::min(id, id_of(job) - 1);
 }
 
-bool is_date(std::string text) {
-  std::ranges::replace_if(text, [](char c) { return c >= '0' && c <= '9'; }, '0');
-  return text == "0000-00-00";
+bool is_date(const std::string& text) {
+  std::string form = text;
+  std::ranges::replace_if(form, [](char c) { return c >= '0' && c <= '9'; }, '0');
+  const auto part = [&](size_t at) { return std::stoi(text.substr(at)); };
+  return form == "0000-00-00" && (std::chrono::year(part(0)) / part(5) / part(8)).ok();
 }
 
 bool is_expectation(std::string_view text) {

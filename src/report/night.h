@@ -31,8 +31,8 @@ inline constexpr uint64_t kMostJobsWithoutManifest = 1500;
 // Whether this is "safe", "incomplete", "violation", or "violation KIND|KIND...".
 bool is_expectation(std::string_view text);
 
-// Whether this has the form 2027-01-31. Any other name of a run is a label.
-bool is_date(std::string text);
+// Whether this is a date of the form 2027-01-31. Any other name of a run is a label.
+bool is_date(const std::string& text);
 
 // The night, or the label, that a job of a manifest was submitted under. Empty for any other job.
 std::string run_of(const nlohmann::json& job);

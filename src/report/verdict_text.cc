@@ -65,10 +65,9 @@ std::string cost_sentence(const json& job) {
   if (const uint64_t n = number_at(job, "recoveries"))
     text += fmt::format(", with {} {}", n, n == 1 ? "recovery" : "recoveries");
   text += '.';
-  if (job.at("verdict") == "safe" && !job.at("fingerprint_bits").is_null()) {
-    text += fmt::format(" Chance of a fingerprint collision: {:.0e}.",
-                        job.at("collision_probability").get<double>());
-  }
+  const double chance = job.value("collision_probability", 0.0);
+  text += fmt::format(" Chance of a fingerprint collision: {}.",
+                      chance > 0 ? fmt::format("{:.0e}", chance) : "0");
   if (const json& earlier = field(job, "reused_from"); !earlier.is_null()) {
     text += fmt::format(
         " This result is reused from job {}, which {}.", plain(earlier),
@@ -218,11 +217,12 @@ std::string verdict_text(const json& job, const TextStyle& style) {
   if (const std::string note = other_text_note(job); !note.empty())
     out += style.paragraph("  ! ", note, TextStyle::kYellow);
   if (field(violation, "minimal") == false) {
-    const char* why = field(job, "engine") == "simulate" ? "it comes from a random run"
-                      : job.at("state") != "finished" ? "it comes from a random run, and the search goes on"
-                      : !field(job, "reason").is_null()
-                          ? "it comes from a random run, and the search was cut short"
-                          : "an earlier state may or may not be stuck";
+    const char* why =
+        field(job, "engine") == "simulate" ? "it comes from a random run"
+        : job.at("state") != "finished"    ? "it comes from a random run, and the search goes on"
+        : plain(field(job, "reason")).ends_with("a bug in ringcheck") ? "the search did not find it"
+        : !field(job, "reason").is_null() ? "it comes from a random run, and the search was cut short"
+                                          : "an earlier state may or may not be stuck";
     out += style.paragraph("  ! ", fmt::format("This may not be the shortest violation: {}.", why),
                            TextStyle::kYellow);
   }

@@ -22,16 +22,16 @@ bool loads_or_stores(const Thread& thread) {
       thread.code, [](const Instruction& step) { return reads_word(step.code) || writes_word(step.code); });
 }
 
+// A result that lands is a write too, as far as `placement` goes.
 bool post_feels(const Post& post, Weaker::Needs needs) {
-  return needs == Weaker::kPosts || (needs == Weaker::kWrites && is_write(post.verb)) ||
+  return needs == Weaker::kPosts || (needs == Weaker::kRelaxedWrites && is_write(post.verb)) ||
+         (needs == Weaker::kWrites && (has_target(post.verb) || has_result(post.verb))) ||
          (needs == Weaker::kAtomics && is_atomic(post.verb)) ||
          (needs == Weaker::kNotices && post.notice != kNone);
 }
 
 bool pair_feels(const Program& program, const Usage& usage, uint32_t pair, Weaker::Needs needs) {
-  if (needs == Weaker::kRelaxedWrites && program.queue_pairs[pair].placement == Placement::kAny) {
-    needs = Weaker::kWrites;
-  }
+  if (needs == Weaker::kRelaxedWrites && program.queue_pairs[pair].placement != Placement::kAny) return false;
   if (needs == Weaker::kNotices && program.queue_pairs[pair].is_ud()) return false;
   if (needs == Weaker::kResets) return usage.resets_either_end(2 * pair);
   const auto feels = [&](const Post* post) { return post_feels(*post, needs); };

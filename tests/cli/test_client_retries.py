@@ -13,7 +13,7 @@ class Coordinators:
     """Three ports that share one store. Each request takes the next fault of `script`, and then `always`."""
 
     def __init__(self):
-        self.script, self.always, self.jobs = [], None, {}
+        self.script, self.always, self.jobs, self.pages = [], None, {}, {}
 
     def answer(self, path, body):
         fault = self.script.pop(0) if self.script else self.always
@@ -35,7 +35,12 @@ class Handler(BaseHTTPRequestHandler):
     def do_POST(self):
         self.server.posts += 1
         body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
-        status, answer = self.server.coordinators.answer(self.path, body)
+        self.reply(*self.server.coordinators.answer(self.path, body))
+
+    def do_GET(self):
+        self.reply(200, self.server.coordinators.pages.get(self.path.split("?")[0]))
+
+    def reply(self, status, answer):
         if status is not None:
             self.send_response(status)
             self.end_headers()
@@ -146,3 +151,20 @@ def test_a_weakened_job_that_is_unknown_does_not_shift_the_others(cluster):
     cluster.answer = answer
     job = json.loads(run("status", "1", "--json", cluster.option, status=0).stdout)
     assert [weakening.get("states") for weakening in job["weakenings"]] == [None, 333]
+
+
+def test_a_night_keeps_no_result_of_another_build(cluster, tmp_path):
+    saved = []
+
+    def answer(_, body):
+        entry, = body["jobs"]
+        saved.insert(0, {**RESULT, **entry, "job": str(len(saved) + 1), "build": "old", "fabric_version": 99})
+        return 200, {"jobs": saved[:1]}
+
+    cluster.answer = answer
+    (tmp_path / "m.json").write_text(json.dumps({"jobs": [{"file": str(LANES)}]}))
+    for build, job in ("old", "1"), ("old", "1"), ("new", "2"):
+        cluster.pages = {"/api/v1/cluster": {"build": build},
+                         "/api/v1/jobs": {"jobs": saved, "total": len(saved), "next": None}}
+        done = run("nightly", tmp_path / "m.json", "--user=ada", cluster.option, status=0)
+        assert done.stdout.strip() == job

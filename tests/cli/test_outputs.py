@@ -39,3 +39,9 @@ def test_a_manifest_of_expectations_keeps_the_options():
     manifest, = run_json("test", BLIND_RETRY, "--manifest", *options, status=0)
     del manifest["jobs"]
     assert manifest == {"require_covers": True, "exhaustive": True, "max_states": 7, "max_depth": 8}
+
+
+@pytest.mark.parametrize("options",
+                         [["--trace-out", "--require-covers"], ["--html", "-DX=1"], ["--junit", ""]])
+def test_an_option_without_its_value_is_refused(options, tmp_path):
+    assert "its value is missing" in run("check", BLIND_RETRY, *options, status=2, cwd=tmp_path).stderr

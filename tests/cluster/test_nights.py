@@ -163,3 +163,12 @@ def test_a_sweep_tells_files_apart_by_their_folders(cluster):
             for folder, more in (("old", ""), ("new", 'require BUG > 0, "never";'))]
     status, answer = cluster.api(0, "/api/v1/jobs", {"jobs": jobs, "sweep": True})
     assert (status, answer["error"]["index"]) == (400, 1)
+
+
+@pytest.mark.parametrize("slip", ["2001-31-01", "2999-01-01"])
+def test_a_mistyped_night_hides_no_real_one(cluster, tmp_path, slip):
+    manifest = manifest_of(tmp_path, f"slip-{slip}", "a.ring")
+    for night, bug in (slip, 0), ("2001-02-01", 1), ("commit", 0):
+        (tmp_path / "a.ring").write_text(VARIANT.replace("BUG = 0", f"BUG = {bug}"))
+        assert cluster.run("nightly", manifest, "--night", night, "--wait").returncode == bug
+    assert cluster.run("report", manifest).returncode == 1

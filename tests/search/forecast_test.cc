@@ -39,6 +39,17 @@ TEST(Forecast, HoldsTheSizeOfASearchThatWidensAndNarrows) {
   EXPECT_GT(shown, 200);
 }
 
+TEST(Forecast, IsAtMostAFactorOfFourWideAsItIsShown) {
+  for (uint32_t levels = 17; levels < 400; ++levels) {
+    for (const uint64_t messages : {100, 1000}) {
+      const auto widening = [](uint64_t level) { return 1000 + 7 * level; };
+      if (const auto range = expected_states(first_levels(levels, widening), messages)) {
+        EXPECT_LE(range->most, 4 * range->least) << levels;
+      }
+    }
+  }
+}
+
 TEST(Forecast, SaysNothingWithoutAPaceOrAnEnd) {
   EXPECT_FALSE(expected_states(first_levels(16, steady), 100));
   EXPECT_FALSE(expected_states(first_levels(101, steady), 0));

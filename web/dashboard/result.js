@@ -4,7 +4,7 @@ import { facts, jobLink, section, verdictBadge } from "./parts.js";
 import { linkTo } from "./route.js";
 import { assignments, commas, counted, sentence, weakeningLabel } from "./words.js";
 
-const FABRIC_VERSION = 3;
+const FABRIC_VERSION = 4;
 const olderFabric = (version) =>
   `This was found on version ${version} of the fabric, the rules of 0.${version}.0. ` +
   "A new search may end differently.";

@@ -2,7 +2,7 @@
 //
 // It keeps no state of its own. A job's key is a hash of all that the job is and of the night, followed by
 // the id of the job that it replaces, if any. So running it again adds only what is missing, has changed or
-// was searched on an older fabric, and a user's last job for each entry is always the one for the text that
+// was searched by another build, and a user's last job for each entry is always the one for the text that
 // they submitted last.
 #include <fmt/core.h>
 #include <xxhash.h>
@@ -80,7 +80,8 @@ using JobsByEntry = std::map<std::string, json>;
 bool compiles(const json& entry_or_job) { return !entry_or_job.contains("error"); }
 
 // What to submit so that each entry is the last job of its kind, and the newest job has none to follow.
-std::vector<json> changes(const std::vector<json>& entries, const JobsByEntry& last) {
+std::vector<json> changes(const std::vector<json>& entries, const JobsByEntry& last,
+                          const std::string& build) {
   std::vector<json> changed;
   const auto newest = std::ranges::max_element(last, {}, [](const auto& pair) { return id_of(pair.second); });
   const bool looks_cut_short = newest != last.end() && newest->second.at("tags").contains(kToFollowTag);
@@ -90,7 +91,7 @@ std::vector<json> changes(const std::vector<json>& entries, const JobsByEntry& l
     if (old == last.end()) {
       changed.push_back(entry);
     } else if (!old->second.at("key").get<std::string>().starts_with(key) ||
-               old->second.value("fabric_version", kFabricVersion) < kFabricVersion ||
+               old->second.value("build", build) != build ||
                (looks_cut_short && changed.empty() && &entry == &entries.back())) {
       changed.emplace_back(entry)["key"] = fmt::format("{}{}{}", key, kReplacesInKey, id_of(old->second));
     }
@@ -104,9 +105,10 @@ std::vector<json> changes(const std::vector<json>& entries, const JobsByEntry& l
 // An entry that the cluster refuses is still to follow, as an error, so the rest are counted anew.
 void submit_changes(Client& client, const std::string& user, std::vector<json> entries, JobsByEntry& last) {
   const auto saved = [&](const json& job) { last[job.at("tags").at(kEntryTag)] = job; };
+  const std::string build = client.get("/cluster").at("build");
   Submitter submitter(client, user);
   while (true) {
-    const std::vector<json> changed = changes(entries, last);
+    const std::vector<json> changed = changes(entries, last, build);
     const std::optional<RefusedEntry> refused = submitter.submit(changed, saved);
     if (!refused) return;
     const json& entry = refused->entry;

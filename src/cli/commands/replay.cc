@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/printable.h"
+#include "cli/local_check.h"
 #include "cli/options.h"
 #include "cli/terminal.h"
 #include "cli/variants.h"
@@ -19,6 +20,7 @@ namespace ringcheck::cli {
 namespace {
 
 constexpr size_t kEventsBeforeBlock = 6;
+constexpr uint64_t kStatesToCheck = 2'000'000;
 constexpr std::array<const char*, 3> kTransplantOutcomes = {"blocked", "harmless", "violates"};
 
 struct ReplayOptions {
@@ -36,25 +38,41 @@ Program changed_program(const Trace& trace, const ReplayOptions& options) {
     defines.insert(trace.variant.defines.begin(), trace.variant.defines.end());
     return build_program({trace.variant.files, defines});
   }
-  for (const auto& [name, value] : load_program(options.on, defines).params) {
-    if (const auto old = trace.variant.defines.find(name); old != trace.variant.defines.end())
-      defines.insert(*old);
-  }
+  const std::set<std::string> parameters = parameter_names(options.on);
   for (const auto& old : trace.variant.defines) {
-    if (old.first.starts_with(kSettingPrefix)) defines.insert(old);
+    if (old.first.starts_with(kSettingPrefix) || parameters.contains(old.first)) defines.insert(old);
   }
   return load_program(options.on, defines);
 }
 
+// The search on from the old execution has seen only a sample, so only a `safe` can vouch for the rest.
+bool check_whole(const Program& other, Transplant& tried) {
+  const CheckOptions options{.max_states = kStatesToCheck, .show = {.json = true}};
+  limit_memory_for(options);
+  return check_variant(
+             other, "", options,
+             [&](const nlohmann::json& job, const std::string&, const std::vector<Trace>&) {
+               const bool safe = job.at("verdict") == "safe";
+               tried.explanation +=
+                   safe ? " A check of the whole variant finds it safe."
+                        : fmt::format(
+                              " So one may still follow: a check of the whole variant, up to {}, gives {}.",
+                              counted(kStatesToCheck, "state"), verdict_label(job));
+               return safe ? ExitStatus::kOk : ExitStatus::kIncomplete;
+             }) == ExitStatus::kOk;
+}
+
 std::string transplant_text(const Program& program, const Narration& old, const Program& other,
-                            const Transplant& tried) {
+                            const Transplant& tried, bool decided) {
   const TextStyle style = output_style();
   const bool violates = tried.result == Transplant::kViolates;
-  std::string out = fmt::format(
-      "{}: {}\n",
-      style.paint(violates ? TextStyle::kRed : TextStyle::kGreen, kTransplantOutcomes.at(tried.result)),
-      printable(variant_label(
-          nlohmann::json{{"file", other.variant.files[0].name}, {"params", params_json(other)}})));
+  std::string out = fmt::format("{}: {}\n",
+                                style.paint(violates  ? TextStyle::kRed
+                                            : decided ? TextStyle::kGreen
+                                                      : TextStyle::kYellow,
+                                            kTransplantOutcomes.at(tried.result)),
+                                printable(variant_label(nlohmann::json{{"file", other.variant.files[0].name},
+                                                                       {"params", params_json(other)}})));
   if (program.variant.fabric != other.variant.fabric) {
     out += style.paragraph("  ! ",
                            fmt::format("The trace was found on version {} of the fabric, and is tried on "
@@ -79,7 +97,7 @@ std::string transplant_text(const Program& program, const Narration& old, const 
 ExitStatus replay_changed(const Program& program, const Trace& trace, const ReplayOptions& options) {
   const Program other = changed_program(trace, options);
   Transplant tried = transplant(program, trace, other);
-  search_on(other, tried);
+  const bool decided = search_on(other, tried) || check_whole(other, tried);
   const Narration old = narrate(program, trace);
   const std::string new_trace = tried.trace ? write_trace(*tried.trace) : "";
   if (options.show.json) {
@@ -90,6 +108,7 @@ ExitStatus replay_changed(const Program& program, const Trace& trace, const Repl
              {"params", params_json(other)},
              {"fabric_version", other.variant.fabric},
              {"outcome", kTransplantOutcomes.at(tried.result)},
+             {"decided", decided},
              {"event", tried.event < old.events.size() ? json(tried.event + 1) : json()},
              {"events", old.events.size()},
              {"where", tried.where.line == 0 ? json() : json(file_and_line(other.variant, tried.where))},
@@ -98,13 +117,15 @@ ExitStatus replay_changed(const Program& program, const Trace& trace, const Repl
               tried.trace ? json::parse(make_result(other, *tried.trace).json).at("violation") : json()}}) +
         '\n');
   }
-  if (!options.show.output_is_taken()) print_output(transplant_text(program, old, other, tried));
+  if (!options.show.output_is_taken()) print_output(transplant_text(program, old, other, tried, decided));
   if (tried.trace && !options.show.json) {
     show_trace(new_trace, options.show);
   } else {
     save_trace(new_trace, options.show);
   }
-  return tried.result == Transplant::kViolates ? ExitStatus::kViolation : ExitStatus::kOk;
+  return tried.result == Transplant::kViolates ? ExitStatus::kViolation
+         : decided                             ? ExitStatus::kOk
+                                               : ExitStatus::kIncomplete;
 }
 
 ExitStatus run_replay(const ReplayOptions& options) {

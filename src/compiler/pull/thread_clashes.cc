@@ -81,14 +81,16 @@ Puller::Pull Puller::list_for(uint32_t thread, Pc pc, uint32_t operand, bool is_
   }
   switch (at.code) {
     case Code::kClose:
-      // A link can fail only while both ends are out of error.
+      // A time-out is a fault only while both ends are out of error. A `loss` matters only to the coverage.
       if (!is_ready || tape_.read(table_.layout.directions[operand].error, state) != 0) {
         return Pull::kNothing;
       }
       events_.list_pending(events_.lanes(operand).fetches, list);
       events_.list_cut_off(operand, list);
       list_time_out(operand);
-      if (events_.lanes(peer_of(operand)).can_time_out(ActionKind::kTimeOutByLinkFailure)) {
+      if (const Lanes& peer = events_.lanes(peer_of(operand));
+          peer.can_time_out(ActionKind::kTimeOutByLinkFailure) ||
+          peer.can_time_out(ActionKind::kTimeOutByLoss)) {
         list_time_out(peer_of(operand));
       }
       return Pull::kEachChoice;

@@ -12,6 +12,7 @@
 #include "language/length/length.h"
 #include "report/caveats.h"
 #include "report/grounds.h"
+#include "shard/shard.h"
 
 namespace ringcheck {
 namespace {
@@ -119,6 +120,9 @@ class LengthRound final : public Round {
         {"from", std::min(progress.first_length.value_or(INT64_MAX), least_length(*program_))},
         {"searched", progress.length ? json(*progress.length) : json()},
         {"skipped", progress.skipped_lengths}};
+    // What it says of lower lengths rests on their searches too.
+    object["collision_probability"] =
+        object.at("collision_probability").get<double>() + collision_probability(progress.fixed_states);
     // An early trace is stored without the rest of its result.
     if (object.at("violation").is_object()) object["violation"]["with"] = due_.name;
     if (!progress.length) object["method"] = object.at("parts") > 1 ? "parts+forms" : "forms";

@@ -25,6 +25,16 @@ bool is_copy(const Program& program, const Thread& thread, ExprId id) {
   });
 }
 
+// As `n % M`, `n & (M - 1)` or `n == M - 1 ? 0 : n + 1`.
+bool is_remainder(const Program& program, ExprId id) {
+  const Expr& expr = program.exprs[id];
+  const auto is_zero = [&](ExprId arm) {
+    return program.exprs[arm].op == Op::kConst && program.exprs[arm].value == 0;
+  };
+  return expr.op == Op::kMod || expr.op == Op::kBitAnd ||
+         (expr.op == Op::kCond && is_zero(expr.b) != is_zero(expr.c));
+}
+
 }  // namespace
 
 void find_computed_mods(Program& program) {
@@ -37,6 +47,7 @@ void find_computed_mods(Program& program) {
       mods[type.mod].is_computed = true;
     }
   };
+  const auto reduces = [&](ExprId value) { return is_remainder(program, value); };
   for (const Thread& thread : program.threads) {
     const auto copies = [&](ExprId value) { return is_copy(program, thread, value); };
     for (const Instruction& at : thread.code) {
@@ -47,10 +58,14 @@ void find_computed_mods(Program& program) {
         give(post.remote, type_of(post.local).wraps);
       } else if (at.code == Code::kPost) {
         give(post.remote, post.verb != Verb::kFetchAdd && std::ranges::all_of(post.values, copies));
+        if (const Type type = type_of(post.remote); type.wraps && is_inline(post.verb)) {
+          mods[type.mod].is_reduced |= std::ranges::any_of(post.values, reduces);
+        }
         give(post.local, type_of(post.remote).wraps);
       } else if (at.value != kNone && program.exprs[at.value].op == Op::kWrap) {
         const Expr& wrap = program.exprs[at.value];
         mods[wrap.mod].is_computed = mods[wrap.mod].is_computed || !copies(wrap.a);
+        mods[wrap.mod].is_reduced |= reduces(wrap.a);
       }
     }
   }

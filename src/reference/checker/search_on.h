@@ -11,7 +11,8 @@ namespace ringcheck {
 inline constexpr uint64_t kSearchOnStates = 30'000;
 
 // Searches `other` from the end of `tried.run`, with the faults that are left, and adds what it finds to the
-// explanation. A violation of any kind makes the result kViolates. Does nothing unless `tried` is kBlocked.
-void search_on(const Program& other, Transplant& tried, uint64_t max_states = kSearchOnStates);
+// explanation. A violation of any kind makes the result kViolates. Returns false if it has
+// neither found one nor seen all the states.
+bool search_on(const Program& other, Transplant& tried, uint64_t max_states = kSearchOnStates);
 
 }  // namespace ringcheck

@@ -22,11 +22,12 @@ StepWords words_for_thread(const Fabric& fabric, const State& before, Step step,
     const std::string call = words_for_post(fabric, before, thread).call;
     const size_t values = std::min(call.find(',', call.find(',') + 1), call.size());
     const bool buffered = !before.threads[thread].stores.empty();
-    const bool flushed = before.ends[fabric.picked(before, thread)].error;
+    const EndState& end = before.ends[fabric.picked(before, thread)];
     return {fmt::format("{} {}{}", row.told, label, call.substr(0, values)),
-            call.substr(values) + (buffered  ? ", which waits in its store buffer"
-                                   : flushed ? ", which is FLUSHED at once"
-                                             : "")};
+            call.substr(values) + (buffered     ? ", which waits in its store buffer"
+                                   : end.silent ? ", which gets no completion from the dead adapter"
+                                   : end.error  ? ", which is FLUSHED at once"
+                                                : "")};
   }
   if (is_on_lock(program, at)) {
     return {at.code == Code::kStore ? "leaves its atomic block"

@@ -225,7 +225,8 @@ class Matcher {
         .event = nodes_[furthest_].matched,
         .explanation = fmt::format("Every event of the old execution is still possible, but {}.",
                                    open_.empty() ? "without further faults its violation cannot follow"
-                                                 : "its violation was not found in the states that follow")};
+                                                 : "its violation was not found in the states that follow"),
+        .run = steps_to(nodes_[furthest_])};
   }
 
   Transplant blocked() {

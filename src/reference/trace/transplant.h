@@ -15,7 +15,7 @@ namespace ringcheck {
 struct Transplant {
   enum Result : uint8_t {
     kBlocked,   // The event `event` cannot happen.
-    kHarmless,  // Every event can happen, and no violation follows.
+    kHarmless,  // Every event can happen, and the old violation does not follow.
     kViolates,  // The events before `event` still lead to a violation: `trace` shows it.
   };
   Result result = kHarmless;
@@ -23,7 +23,7 @@ struct Transplant {
   Location where;           // In the new variant: the statement that differs or waits. Line 0 if none.
   std::string explanation;  // Whole sentences, ready to print.
   std::optional<Trace> trace;  // Of the new variant.
-  std::vector<Step> run;       // If it is blocked, the new variant's steps up to there.
+  std::vector<Step> run;  // Unless it violates, the new variant's steps as far as the old execution goes.
 };
 
 // `program` is build_program(trace.variant). Throws ReplayError if the trace does not replay on it.

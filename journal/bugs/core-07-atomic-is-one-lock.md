@@ -1,0 +1,16 @@
+# Two locks that are written as `atomic` are one
+State: no fix possible
+
+Found by a reading of the journal and the documents (a model).
+
+**How it showed.** Races between two real locks are not searched if both are written as `atomic` blocks on one host, and no
+result said so.
+
+**Cause.** That is what the language defines: a block takes its host's lock.
+
+**Fix.** No checker can tell which blocks stand for different locks. `Assumes` now says that they share one, wherever a
+variant has a block. A second lock can be written with `cpu_compare_swap`.
+
+**Cost.** None.
+
+**Test.** `Grounds.EachLimitOfTheModelIsNamedWhereItApplies` in tests/report/grounds_test.cc.

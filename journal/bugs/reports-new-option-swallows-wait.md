@@ -1,0 +1,14 @@
+# An option without its value swallowed `--wait`
+State: fixed
+
+Found by a tester of the commands and the tools (a model).
+
+**How it showed.** `nightly --night $UNSET --wait` labelled the run `--wait`, and exited with 0.
+
+**Cause.** The parser takes the next word, whatever it is.
+
+**Fix.** A value that is an option of the command is refused, and so is an empty name of a file.
+
+**Cost.** None.
+
+**Test.** `test_an_option_without_its_value_is_refused` in tests/cli/test_outputs.py.

@@ -1,0 +1,151 @@
+#include "report/model_limits.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <functional>
+
+#include "language/tables/settings.h"
+#include "merge/usage.h"
+#include "report/weakenings.h"
+#include "report/words.h"
+
+namespace ringcheck {
+namespace {
+
+constexpr size_t kMostPairsNamed = 8;
+
+class ModelLimits {
+ public:
+  explicit ModelLimits(const Program& program)
+      : program_(program),
+        usage_(find_usage(program)),
+        but_devices_(std::ranges::any_of(program.arrays, &Array::device) ? ", but not in device memory"
+                                                                         : "") {}
+
+  std::vector<std::string> list() && {
+    add_memory();
+    add_settings();
+    add_queues();
+    add_faults();
+    add_if(std::ranges::any_of(program_.arrays, &Array::is_lock),
+           "all the `atomic` blocks of a host share one lock");
+    add_if(has_step(program_, Code::kQuiet),
+           "a timer that waits for `quiet()` outlasts all that is under way");
+    return std::move(phrases_);
+  }
+
+ private:
+  void add_if(bool applies, std::string phrase) {
+    if (applies) phrases_.push_back(std::move(phrase));
+  }
+
+  // The queue pairs that pass `test`, in words. Empty if there are none.
+  std::string pairs(const auto& test) const {
+    std::vector<std::string> names;
+    for (const QueuePair& pair : program_.queue_pairs) {
+      if (std::invoke(test, pair)) names.push_back(pair.name);
+    }
+    return names.empty() ? "" : listed(names, kMostPairsNamed);
+  }
+
+  // Whether some post passes `test`, which also gets its queue pair.
+  bool posts(const auto& test) const {
+    for (EndId end = 0; end < program_.ends(); ++end) {
+      for (const Post* post : usage_.ends[end].posts) {
+        if (test(*post, program_.queue_pair_of(end))) return true;
+      }
+    }
+    return false;
+  }
+
+  void add_memory() {
+    const auto is_relaxed = [](const QueuePair& pair) { return pair.placement == Placement::kAny; };
+    const std::string relaxed = pairs(is_relaxed);
+    add_if(relaxed.empty() || !std::ranges::all_of(program_.queue_pairs, is_relaxed),
+           fmt::format("a queue pair's writes become visible in order{}{}",
+                       relaxed.empty() ? "" : fmt::format(" (except on {})", relaxed), but_devices_));
+    phrases_.emplace_back("no word is torn");
+    phrases_.emplace_back(program_.cpu == Cpu::kTso ? "the CPU orders like x86"
+                          : program_.cpu == Cpu::kArm
+                              ? "the CPU orders like Arm, but no store passes a load"
+                              : "the CPU is sequentially consistent, which is stronger than x86");
+    add_if(program_.old.post_is_fence, "a post drains the store buffer");
+  }
+
+  // The settings that are stronger than some hardware is, less what other settings take from them.
+  void add_settings() {
+    const std::map<std::string, std::string> weakenings = weakenings_of(program_);
+    const auto add_row = [&](const auto& row) {
+      if (row.weaker.assumed.empty() || !weakenings.contains(fmt::format("{}{}", kSettingPrefix, row.name)))
+        return;
+      if (row.name == "notice") return add_notices(row.weaker.assumed);
+      const bool orders_requests = row.name == "atomics" || row.name == "landing";
+      const std::string loose =
+          pairs([](const QueuePair& pair) { return pair.any_arrival || pair.has_pieces(); });
+      phrases_.push_back(
+          fmt::format("{}{}", row.weaker.assumed,
+                      orders_requests && !loose.empty() ? ", but for what can overtake on " + loose : ""));
+    };
+    std::ranges::for_each(kFabricSettings, add_row);
+    std::ranges::for_each(kQueuePairSettings, add_row);
+  }
+
+  void add_notices(std::string_view on_connections) {
+    const auto is_ordered = [](const Post& post, const QueuePair& pair) {
+      return post.notice != kNone && !pair.early_notice;
+    };
+    const std::string unordered = pairs(&QueuePair::has_pieces);
+    add_if(posts([&](const Post& post, const QueuePair& pair) {
+             return is_ordered(post, pair) && !pair.has_pieces();
+           }),
+           fmt::format("{}{}{}", on_connections,
+                       unordered.empty() ? "" : fmt::format(" (except on {})", unordered), but_devices_));
+    add_if(posts([&](const Post& post, const QueuePair& pair) {
+             return is_ordered(post, pair) && pair.is_srd() && is_write(post.verb);
+           }),
+           fmt::format("with `transport = srd`, an `imm` comes after its own write's data, and after what "
+                       "had arrived for "
+                       "the same words{}",
+                       but_devices_));
+  }
+
+  void add_queues() {
+    const std::string waiting = pairs([](const QueuePair& pair) { return !pair.overflows; });
+    add_if(
+        !waiting.empty(),
+        fmt::format("with `when_full = wait`, a post on {} waits for room, where a real one fails", waiting));
+    add_if(has_step(program_, Code::kRecv) && !program_.old.receives_are_endless,
+           "without a pool, an end starts with `depth` receives, and `recv` posts one again");
+    add_if(has_step(program_, Code::kPostRecv), "a `post_recv` takes effect at once");
+    add_if(posts([](const Post& post, const QueuePair&) { return is_flush(post.verb); }),
+           fmt::format("a flush covers all earlier writes of its queue pair{}", but_devices_));
+    add_if(has_step(program_, Code::kBeginRevoke),
+           "`revoke` waits for all accepted words of its region, even those with the new key");
+  }
+
+  void add_faults() {
+    const std::string reliable = pairs(&QueuePair::reliable);
+    add_if(!reliable.empty(), fmt::format("with `reliable`, no fault ever touches {}", reliable));
+    add_if(!program_.queue_pairs.empty(), "no host crashes");
+    bool falls_silent = false;
+    for (EndId end = 0; end < program_.ends(); ++end) falls_silent |= can_fall_silent(program_, end);
+    add_if(falls_silent, "an adapter that falls silent does so as it dies, and completes no later post");
+    add_if(posts([](const Post& post, const QueuePair&) { return is_atomic(post.verb); }),
+           "an atomic that has not run when its responder goes into error never runs");
+    add_if(has_step(program_, Code::kReset) && !pairs(&QueuePair::reuses).empty(),
+           "a stale packet does not take the place of a new one");
+    add_if(!pairs(&QueuePair::is_srd).empty(), "with `transport = srd`, a time-out fails the whole end");
+  }
+
+  const Program& program_;
+  const Usage usage_;
+  const std::string_view but_devices_;
+  std::vector<std::string> phrases_;
+};
+
+}  // namespace
+
+std::vector<std::string> model_limits(const Program& program) { return ModelLimits(program).list(); }
+
+}  // namespace ringcheck

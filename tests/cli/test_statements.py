@@ -1,0 +1,67 @@
+"""What a result says of its runs is true of them."""
+import pytest
+from cli_support import BLIND_RETRY, LANES, one_line, run, run_json
+
+
+@pytest.fixture
+def variant(tmp_path):
+    def write(fabric, code, others="", pair=""):
+        (tmp_path / "a.ring").write_text(f"""
+            fabric {{ {fabric} }} host a {{ }} host b {{ mem x: mod 4; }} qp q: a <-> b {{ {pair} }}
+            {others} process p on a {{ {code} }}""")
+        return tmp_path / "a.ring"
+    return write
+
+
+def test_a_post_on_a_silent_adapter_is_not_flushed(variant):
+    file = variant("nic_failures = 1;", "if (failed(q)) { write(q, b.x, 1); poll(q); }")
+    text = one_line(run("check", file, status=1).stdout)
+    assert "gets no completion" in text and "FLUSHED" not in text
+
+
+def test_a_loss_before_the_peer_closes_counts(variant):
+    file = variant("loss = 1;", "write(q, b.x, 1);", "process r on b { close(q); }")
+    assert run_json("check", file, status=0)[0]["coverage"]["unfired_faults"] == []
+
+
+@pytest.mark.parametrize("step", ["n = (n + 1) % 4;", "n = (n + 1) & 3;", "write(q, b.x, i % 4); poll(q);"])
+def test_a_value_that_is_reduced_by_hand_is_not_said_never_to_wrap(variant, step):
+    declaration = "var n: mod 4;" if step.startswith("n") else ""
+    result, = run_json("check", variant("", f"{declaration} for (i in 1..6) {{ {step} }}"), status=0)
+    assert not any("wrapped" in caveat for caveat in result["caveats"])
+
+
+def test_every_verdict_gives_its_chance_of_a_collision():
+    for arguments, status in ([BLIND_RETRY], 1), ([LANES, "--max-states=5"], 3), ([LANES, "--reference"], 0):
+        assert "Chance of a fingerprint collision" in one_line(run("check", *arguments, status=status).stdout)
+
+
+def test_a_job_for_any_length_counts_the_collisions_of_each_length(variant):
+    file = variant("", "for (i in 1..N) { deliver(s, i); assert(i < 5); }", "param N = 1; stream s: N;")
+    any_length, fixed = (run_json("check", file, f"-DN={length}", status=1)[0] for length in ("any", 5))
+    assert any_length["collision_probability"] > fixed["collision_probability"]
+
+
+def replayed(variant, tmp_path, old, new, status):
+    run("check", variant("", *old), "--trace-out", tmp_path / "t", status=1)
+    return run_json("replay", tmp_path / "t", "--on", variant("", *new), status=status)[0]
+
+
+def test_a_fix_is_not_harmless_if_another_violation_follows(variant, tmp_path):
+    old, new = (f"write(q, b.x, 1); poll(q); {end}" for end in ("recv(q);", "assert(false);"))
+    assert replayed(variant, tmp_path, [old], [new], status=1)["violation"]["kind"] == "assertion"
+
+
+@pytest.mark.parametrize("last, status", [(0, 0), (1, 3)])
+def test_a_sample_does_not_pass_a_fix(variant, tmp_path, last, status):
+    code = f"for (i in 1..40000) {{ y = i % 2; mfence; }} await (y == {last});"
+    new = ["", f"host c {{ mem y: 0..1; }} process r on c {{ {code} }}"]
+    answer = replayed(variant, tmp_path, ["write(q, b.x, 1); assert(false);"], new, status=status)
+    assert (answer["outcome"], answer["decided"]) == ("blocked", status == 0)
+
+
+def test_a_replay_inherits_parameters_before_it_compiles(variant, tmp_path):
+    file = variant("", "write(q, b.x, 1); assert(A > 4);", 'param A = 1; param B = 1; require A <= B, "no";')
+    run("check", file, "-DA=4", "-DB=8", "--trace-out", tmp_path / "t", status=1)
+    answer, = run_json("replay", tmp_path / "t", "--on", file, "-DA=6", status=0)
+    assert answer["params"] == {"A": 6, "B": 8}

@@ -1,0 +1,69 @@
+// Each phrase of a result's grounds is there where it applies, and only where it is true.
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+
+#include "language/frontend.h"
+#include "report/grounds.h"
+#include "report/weakenings.h"
+
+namespace ringcheck {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+
+Program two_hosts_with(const std::string& fabric, const std::string& code,
+                       const std::string& kind_of_x = "") {
+  const std::string text = fmt::format(
+      "fabric {{ {} }} host a {{ mem y: 0..3; }} host b {{ mem x: 0..3 {}; }} qp q: a <-> b; process p on a "
+      "{{ {} }}",
+      fabric, kind_of_x, code);
+  return build_program(Variant{{{"t.ring", text}}, {}});
+}
+
+std::string assumed_of(const Program& program) {
+  return assumptions_json(program, std::vector<bool>(program.points.count)).dump();
+}
+
+TEST(Grounds, NoOrderIsAssumedThatTheModelDoesNotKeep) {
+  const std::string code = "write(q, b.x, 1, imm = 1); send(q, 0);";
+  EXPECT_THAT(assumed_of(two_hosts_with("", code)), HasSubstr("a notice comes after the data before it\""));
+  const std::string srd = assumed_of(two_hosts_with("transport = srd;", code));
+  EXPECT_THAT(srd, Not(HasSubstr("the data before it")));
+  EXPECT_THAT(srd, HasSubstr("after its own write's data"));
+  const std::string device = assumed_of(two_hosts_with("", code + "flush(q);", "device"));
+  for (const std::string order : {"visible in order", "the data before it", "writes of its queue pair"}) {
+    EXPECT_THAT(device, HasSubstr(order + ", but not in device memory"));
+  }
+  EXPECT_THAT(assumed_of(two_hosts_with("placement = any; atomics = ordered;", "fetch_add(q, b.x, 1, y);")),
+              HasSubstr("before later requests, but for what can overtake on q"));
+}
+
+TEST(Grounds, EachLimitOfTheModelIsNamedWhereItApplies) {
+  const std::string plain = assumed_of(two_hosts_with("", "write(q, b.x, 1);"));
+  for (const auto& [fabric, code, phrase] :
+       {std::array{"nic_failures = 1;", "write(q, b.x, 1);", "falls silent"},
+        std::array{"", "fetch_add(q, b.x, 1, y);", "never runs"},
+        std::array{"", "atomic { y = 1; }", "one lock"}}) {
+    EXPECT_THAT(assumed_of(two_hosts_with(fabric, code)), HasSubstr(phrase));
+    EXPECT_THAT(plain, Not(HasSubstr(phrase)));
+  }
+}
+
+TEST(Grounds, TheSettingsNameAnUnorderedTransport) {
+  const Program program = two_hosts_with("transport = srd;", "send(q, 0);");
+  EXPECT_EQ(bounds_json(program, std::vector<bool>(program.points.count))["queue_pairs"][0]["transport"],
+            "srd");
+}
+
+TEST(Grounds, PlacementIsWeakenedForResultsToo) {
+  for (const char* code : {"read(q, b.x, y);", "fetch_add(q, b.x, 1, y);"}) {
+    EXPECT_TRUE(weakenings_of(two_hosts_with("", code)).contains("fabric.placement")) << code;
+  }
+  EXPECT_FALSE(weakenings_of(two_hosts_with("", "send(q, 0);")).contains("fabric.placement"));
+}
+
+}  // namespace
+}  // namespace ringcheck
