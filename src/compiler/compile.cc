@@ -50,7 +50,9 @@ std::string NativeModel::code(CodeEffort effort) const {
 }
 
 std::unique_ptr<Expander> NativeModel::expander() const {
-  return options.pulls && pulls.has_events() ? pulled_expander(*this) : small_expander();
+  // Pulling is argued only for hangs that no step leaves.
+  return options.pulls && pulls.has_events() && !has_avoidable_end(program) ? pulled_expander(*this)
+                                                                            : small_expander();
 }
 
 void NativeModel::optimise() const {

@@ -43,6 +43,8 @@ Program build_loose_program(const Variant& variant) {
     simplify_flow(program, thread);
   }
   find_computed_mods(program);
+  exempt_endless_processes(program);
+  find_avoidable_ends(program);
   return program;
 }
 

@@ -238,6 +238,9 @@ struct Instruction {
   Pc other = kNone;
   std::vector<Pc> arms;
   bool in_guard = false;  // Part of an await's condition or a `when` guard, kRetry included.
+  // A kCut or kAbort that a run may put off for ever, so that it is no way out of a hang by itself. See
+  // merge/hang_graph.h.
+  bool is_avoidable = false;
   uint32_t variable = kNone;
   uint32_t id_variable = kNone;
   uint32_t which_variable = kNone;
@@ -277,6 +280,7 @@ struct Points {
   enum : uint32_t {
     kDone,
     kProgress,
+    kCountRaised,  // In the search for a way from a form, a count was raised for good.
     kAborted,
     kLoss,
     kLinkFailure,
@@ -309,7 +313,6 @@ struct Points {
   // An `assume`, once for each thread and call that has it.
   struct Assumption {
     Location where;
-    uint64_t bit = 0;  // If it stands in a loop, a bit that no other has. See merge/hang_graph.h.
   };
 
   uint32_t full(uint32_t queue_pair, Queue queue) const { return kFixed + queue_pair * kQueues + queue; }
@@ -319,11 +322,6 @@ struct Points {
   uint32_t wrapped(uint32_t mod) const { return first_wrapped + mod; }
   uint32_t assumed(uint32_t assumption, bool holds) const {
     return first_assumed + 2 * assumption + (holds ? 0 : 1);
-  }
-  // The bit of the assumption that holds at this point; or 0.
-  uint64_t bit_held_at(uint32_t point) const {
-    const uint32_t index = (point - first_assumed) / 2;
-    return index < assumptions.size() && point == assumed(index, true) ? assumptions[index].bit : 0;
   }
 
   uint32_t first_overwritten = 0;
@@ -357,8 +355,8 @@ struct Program {
   bool ownership = false;
   bool dead_adapters_flush = false;
 
-  // Some thread has a `progress` statement, even one that constants switch off. Then no state is done, and
-  // neither a delivery nor the end of a process is progress.
+  // Some thread has a `progress` statement, even one that constants switch off. Then no state is done. The
+  // statement is progress once all processes have ended and all streams are delivered.
   bool has_progress = false;
 
   std::vector<std::string> hosts;
@@ -409,9 +407,10 @@ inline bool can_excuse_aborts(const Program& program) {
   return program.loss + program.link_failures + program.nic_failures > 0 && has_step(program, Code::kAbort);
 }
 
-// If the instruction is the failure of an assumption that stands in a loop, that one's bit; else 0.
-inline uint64_t bit_cut_by(const Program& program, const Instruction& at) {
-  return at.code == Code::kCut ? program.points.assumptions[at.number].bit : 0;
+inline bool has_avoidable_end(const Program& program) {
+  return std::ranges::any_of(program.threads, [](const Thread& thread) {
+    return std::ranges::any_of(thread.code, &Instruction::is_avoidable);
+  });
 }
 
 inline bool is_on_lock(const Program& program, const Instruction& at) {

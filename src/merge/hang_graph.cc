@@ -1,39 +1,85 @@
 #include "merge/hang_graph.h"
 
 #include <algorithm>
-#include <bitset>
 #include <boost/graph/adjacency_list.hpp>
 #include <boost/graph/strong_components.hpp>
-
-#include "language/limits.h"
+#include <set>
 
 namespace ringcheck {
-namespace {
 
-struct ConnectedSet {
-  bool is_hang() const { return (can_fail & ~hold) == 0 && has_quiet_state && (leavers & ~movers).none(); }
+// The millions of values of an `any` often all lead to one state.
+void HangGraph::add_step(uint32_t from, uint32_t to, const Deed& deed) {
+  if (const Arc step{from, to, deed}; steps_.empty() || steps_.back() != step) {
+    steps_.push_back(step);
+  }
+}
 
-  // All that is known of another set `to` must have been added.
-  void add(const HangGraph::Deed& deed, const ConnectedSet& to) {
-    const bool stays = &to == this;
-    can_fail |= to.can_fail;
-    hold |= stays ? deed.held : 0;
-    leads_to_hang |= !stays && (to.leads_to_hang || to.is_hang());
-    if (deed.thread != kNone && (deed.moves || !stays)) {
-      (stays ? movers : leavers).set(deed.thread);
+// By state: the thread can move there, if need be after steps of its own that only try guards.
+std::vector<bool> HangGraph::can_move(uint32_t thread, uint32_t states) const {
+  std::vector<uint32_t> work;
+  std::vector<std::pair<uint32_t, uint32_t>> tries;  // To, and from.
+  for (const Arc& step : steps_) {
+    if (step.deed.thread == thread) {
+      step.deed.moves ? work.push_back(step.from) : tries.push_back({step.to, step.from});
     }
   }
+  for (const auto& [state, cutter] : cuts_) {
+    if (cutter == thread) {
+      work.push_back(state);
+    }
+  }
+  std::ranges::sort(tries);
+  std::vector<bool> able(states);
+  while (!work.empty()) {
+    const uint32_t state = work.back();
+    work.pop_back();
+    if (!able[state]) {
+      able[state] = true;
+      for (const auto& [to, from] :
+           std::ranges::equal_range(tries, state, {}, &std::pair<uint32_t, uint32_t>::first)) {
+        work.push_back(from);
+      }
+    }
+  }
+  return able;
+}
 
-  uint64_t can_fail = 0;
-  uint64_t hold = 0;
-  std::bitset<limits::kThreads> movers;
-  std::bitset<limits::kThreads> leavers;
-  uint32_t last_state = 0;
-  bool has_quiet_state = false;
-  bool leads_to_hang = false;  // To another.
-};
-
-}  // namespace
+std::vector<bool> HangGraph::fair_sets(const std::vector<uint32_t>& set_of, uint32_t sets) const {
+  std::vector<bool> is_quiet(set_of.size(), true);
+  std::set<uint32_t> threads;
+  for (const Arc& step : steps_) {
+    if (step.deed.thread == kNone) {
+      is_quiet[step.from] = false;
+    } else {
+      threads.insert(step.deed.thread);
+    }
+  }
+  for (const auto& [state, thread] : cuts_) {
+    threads.insert(thread);
+  }
+  std::vector<bool> fair(sets);
+  for (uint32_t state = 0; state < set_of.size(); ++state) {
+    fair[set_of[state]] = fair[set_of[state]] || is_quiet[state];
+  }
+  for (const uint32_t thread : threads) {
+    const std::vector<bool> able = can_move(thread, set_of.size());
+    std::vector<bool> starves(sets, true);
+    for (uint32_t state = 0; state < set_of.size(); ++state) {
+      if (is_quiet[state] && !able[state]) {
+        starves[set_of[state]] = false;
+      }
+    }
+    for (const Arc& step : steps_) {
+      if (step.deed == Deed{thread, true} && set_of[step.from] == set_of[step.to]) {
+        starves[set_of[step.from]] = false;
+      }
+    }
+    for (uint32_t set = 0; set < sets; ++set) {
+      fair[set] = fair[set] && !starves[set];
+    }
+  }
+  return fair;
+}
 
 std::vector<bool> HangGraph::find_hang(uint32_t states) const {
   boost::adjacency_list<> graph(states);
@@ -42,29 +88,28 @@ std::vector<bool> HangGraph::find_hang(uint32_t states) const {
   }
   // A step never leads to a set with a higher number.
   std::vector<uint32_t> set_of(states);
-  std::vector<ConnectedSet> sets(boost::strong_components(graph, set_of.data()));
-  for (const auto& [state, failed] : cuts_) {
-    sets[set_of[state]].can_fail |= failed;
-  }
-  std::vector<bool> is_busy(states);
+  const uint32_t sets = boost::strong_components(graph, set_of.data());
+  const std::vector<bool> is_hang = fair_sets(set_of, sets);
+
+  std::vector<std::pair<uint32_t, uint32_t>> links;
   for (const Arc& step : steps_) {
-    is_busy[step.from] = is_busy[step.from] || step.deed.thread == kNone;
+    if (set_of[step.from] != set_of[step.to]) {
+      links.emplace_back(set_of[step.from], set_of[step.to]);
+    }
   }
+  std::ranges::sort(links);
+  std::vector<bool> leads_to_hang(sets);  // To another.
+  for (const auto& [from, to] : links) {
+    leads_to_hang[from] = leads_to_hang[from] || leads_to_hang[to] || is_hang[to];
+  }
+  std::vector<uint32_t> last_state(sets);
   for (uint32_t state = 0; state < states; ++state) {
-    sets[set_of[state]].has_quiet_state |= !is_busy[state];
-    sets[set_of[state]].last_state = state;
-  }
-  std::vector<Arc> steps = steps_;
-  std::ranges::sort(steps, {}, [&](const Arc& step) { return set_of[step.from]; });
-  for (const Arc& step : steps) {
-    sets[set_of[step.from]].add(step.deed, sets[set_of[step.to]]);
+    last_state[set_of[state]] = state;
   }
   std::vector<bool> hang;
   for (uint32_t state = 0; state < states && hang.empty(); ++state) {
-    if (const ConnectedSet& set = sets[set_of[state]];
-        set.last_state == state && set.is_hang() && !set.leads_to_hang) {
-      std::ranges::transform(set_of, std::back_inserter(hang),
-                             [&](uint32_t other) { return other == set_of[state]; });
+    if (const uint32_t set = set_of[state]; last_state[set] == state && is_hang[set] && !leads_to_hang[set]) {
+      std::ranges::transform(set_of, std::back_inserter(hang), [&](uint32_t other) { return other == set; });
     }
   }
   return hang;

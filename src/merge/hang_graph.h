@@ -1,11 +1,12 @@
-// Decides `stuck` where an assumption in a loop can fail. Both engines fill one of these, with all that steps
-// without faults reach from a state, once they know that none of those steps is progress.
+// Decides `stuck` where runs can end at an avoidable `assume` or `abort`. Both engines fill one of these,
+// with all that steps without faults reach from a state, once they know that none of those steps is progress.
 //
-// A run that an assumption cuts is no hang. But a loop that could fail one in any round, and need not, must
-// not excuse every hang beside it. So a hang is a strongly connected set of states, in which each assumption
-// that can still fail also holds on some step. A run must be able to stay there without starving anyone: the
-// set has a quiet state, and each thread that can leave it also moves within it. Without assumptions, any set
-// that no step leaves is one.
+// Such an end excuses the state only if every fair run comes to one. A run is fair if it is quiet again and
+// again, and each thread either moves again and again, or again and again cannot move in a quiet state. To
+// try a guard is no move. So a hang is a strongly connected set of states with a quiet state, in which each
+// thread has a move, or a quiet state where it has none. More states or steps only make that more true, so
+// the largest sets are enough, and the answer does not depend on which alike states count as one. Without
+// such ends, any set that no step leaves is a hang.
 #pragma once
 
 #include <vector>
@@ -14,17 +15,18 @@
 
 namespace ringcheck {
 
-// States are numbered from 0, and a set of assumptions has their bits. Not thread-safe.
+// States are numbered from 0. Not thread-safe.
 class HangGraph {
  public:
   struct Deed {
     uint32_t thread = kNone;  // Whose step it is; kNone for the fabric and the store buffers.
     bool moves = false;       // It does more than try a guard.
-    uint64_t held = 0;
+    bool operator==(const Deed&) const = default;
   };
 
-  void add_step(uint32_t from, uint32_t to, const Deed& deed) { steps_.push_back({from, to, deed}); }
-  void add_cut(uint32_t from, uint64_t failed) { cuts_.emplace_back(from, failed); }
+  void add_step(uint32_t from, uint32_t to, const Deed& deed);
+  // The thread's step ends the run.
+  void add_cut(uint32_t from, uint32_t thread) { cuts_.emplace_back(from, thread); }
   bool has_cuts() const { return !cuts_.empty(); }
   size_t bytes() const { return (steps_.size() + cuts_.size()) * kBytesPerStep; }
 
@@ -39,9 +41,14 @@ class HangGraph {
     uint32_t from = 0;
     uint32_t to = 0;
     Deed deed;
+    bool operator==(const Arc&) const = default;
   };
+
+  std::vector<bool> can_move(uint32_t thread, uint32_t states) const;
+  std::vector<bool> fair_sets(const std::vector<uint32_t>& set_of, uint32_t sets) const;
+
   std::vector<Arc> steps_;
-  std::vector<std::pair<uint32_t, uint64_t>> cuts_;
+  std::vector<std::pair<uint32_t, uint32_t>> cuts_;
 };
 
 }  // namespace ringcheck

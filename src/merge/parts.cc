@@ -137,7 +137,7 @@ bool may_split(const Program& program) {
   const bool hides_failed_paths = resets && program.link_failures > 0;
   // A dead adapter's other ends would stay in error, with no thread to reset them, and excuse any `abort`.
   const bool excuses_aborts = resets && program.nic_failures > 0 && has_step(program, Code::kAbort);
-  return !program.has_progress && !hides_failed_paths && !excuses_aborts &&
+  return !program.has_progress && !has_avoidable_end(program) && !hides_failed_paths && !excuses_aborts &&
          std::ranges::all_of(program.threads, [](const Thread& thread) {
            return std::ranges::all_of(thread.code, is_understood);
          });

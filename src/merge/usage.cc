@@ -93,19 +93,17 @@ void note_end(const Instruction& instruction, uint32_t thread, const EndUse& use
 }
 
 // Another thread's `quiet()` can pass in such a state, and `final` is asked of it if the thread is a service.
-// With an assumption in a loop, it can be the only quiet state of a hang.
 void find_pauses(const Program& program, Usage& usage) {
   ThreadSet timed;
   for (uint32_t thread = 0; thread < program.threads.size(); ++thread) {
     for (const Instruction& at : program.threads[thread].code) {
-      usage.assumes_in_loop |= bit_cut_by(program, at) != 0;
       if (at.code == Code::kQuiet) {
         timed.insert(thread);
       }
     }
   }
   for (uint32_t thread = 0; thread < program.threads.size(); ++thread) {
-    usage.may_pause.push_back(has_other(timed, thread) || usage.assumes_in_loop ||
+    usage.may_pause.push_back(has_other(timed, thread) ||
                               (program.threads[thread].is_service && !program.finals.empty()));
   }
 }

@@ -61,7 +61,6 @@ struct Usage {
   // By thread and pc: a test that is the first step of its guard, and makes the guard fail if it is false.
   // Such a test only waits, so it can tell that something has happened but never that it has not.
   std::vector<std::vector<bool>> waits;
-  bool assumes_in_loop = false;  // An assumption that stands in a loop can fail.
   // By thread: it matters that the fabric can be quiet just before the thread sets it going.
   std::vector<bool> may_pause;
 

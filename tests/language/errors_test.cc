@@ -55,20 +55,18 @@ TEST(Errors, InTimersAssumptionsAndAtomicBlocks) {
     EXPECT_THAT(error_in(misuse), testing::ContainsRegex("^t.ring:3:.*'quiet' can only be waited for"))
         << misuse;
   }
-  for (const auto& [body, message] :
-       Cases{{"await (calm());", "'quiet' can only be waited for"},
-             {"await (quiet(1));", "'quiet' takes 0 arguments, not 1"},
-             {"quiet();", "'quiet' gives a value"},
-             {"assume();", "'assume' takes 1 argument, not 0"},
-             {"v = assume(true);", "'assume' gives no value"},
-             {"choose { when (i in 0..64: true) { loop { assume(w); } } }", "the limit of 64 in loops"},
-             {"await (locked());", "it can only load, test and compute"},
-             {"atomic w = 1;", "'atomic' takes only a block"},
-             {"atomic (w) { }", "'atomic' takes only a block"},
-             {"assume w;", "'assume' takes its condition in parentheses"},
-             {"forall (i in 0..1) { }", "to repeat statements, use `for"},
-             {"await (exists i in 0..1: w);", "as in `exists (i in 0..3) E`"},
-             {"atomc { }", "did you mean 'atomic'?"}}) {
+  for (const auto& [body, message] : Cases{{"await (calm());", "'quiet' can only be waited for"},
+                                           {"await (quiet(1));", "'quiet' takes 0 arguments, not 1"},
+                                           {"quiet();", "'quiet' gives a value"},
+                                           {"assume();", "'assume' takes 1 argument, not 0"},
+                                           {"v = assume(true);", "'assume' gives no value"},
+                                           {"await (locked());", "it can only load, test and compute"},
+                                           {"atomic w = 1;", "'atomic' takes only a block"},
+                                           {"atomic (w) { }", "'atomic' takes only a block"},
+                                           {"assume w;", "'assume' takes its condition in parentheses"},
+                                           {"forall (i in 0..1) { }", "to repeat statements, use `for"},
+                                           {"await (exists i in 0..1: w);", "as in `exists (i in 0..3) E`"},
+                                           {"atomc { }", "did you mean 'atomic'?"}}) {
     EXPECT_THAT(error_in(body), HasSubstr(message)) << body;
   }
 }

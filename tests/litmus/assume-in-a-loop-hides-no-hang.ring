@@ -4,6 +4,10 @@
 // expect with SHAPE=1: violation stuck
 // expect with SHAPE=2: violation stuck
 // expect with SHAPE=3: safe
+// expect with SHAPE=4: violation stuck
+// expect with SHAPE=5: violation stuck
+// expect with SHAPE=6: violation stuck
+// expect with SHAPE=7: violation stuck
 param SHAPE = 0;
 
 fabric { }
@@ -23,5 +27,12 @@ service chooser on a {
     if (SHAPE == 1) { assume(beat == 0); }
     if (SHAPE == 2) { write(q, a.beat, 0); assume(!has_completion(q)); poll(q); }
     if (SHAPE == 3) { mfence; assume(rounds < 3); rounds += 1; }
+    if (SHAPE == 4) { choose { when (true) { } when (true) { assume(false); } } }
+    if (SHAPE == 5) { choose { when (true) { } when (true) { rounds += 1; assume(rounds < 3); } } }
+    if (SHAPE == 6) { choose { when (true) { } when (true) { break; } } }
+    if (SHAPE == 7) { choose { when (true) { } when (true) { beat = 1; } } }
   }
+  assume(false);
 }
+
+service follower on a { if (SHAPE == 7) { await (beat == 1); assume(false); } }

@@ -36,7 +36,9 @@ struct Kernel {
   NativeFunction resume;
   // Blanks the dead values of a state that has no eager step left. Gives kTaken or kSpilled.
   NativeFunction forget;
-  // The messages delivered and the processes ended; 0 in a variant with `progress`.
+  // The messages delivered and the processes ended. In a variant with `progress`, kNothingOwed once those are
+  // all.
+  static constexpr int64_t kNothingOwed = -1;
   NativeFunction progress;
   NativeFunction check_finals;  // Gives a Status.
 };

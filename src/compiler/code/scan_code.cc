@@ -67,7 +67,8 @@ class ScanWriter {
           candidates(
               std::span(table.actions).subspan(first, std::min<size_t>(64, table.actions.size() - first))));
     }
-    const Value done = program_.has_progress ? 0 : is_done(codegen_);
+    // Under `progress` too, so that a form in which this is in doubt is split before it is judged.
+    const Value done = is_done(codegen_) && !program_.has_progress;
     code_.reach_if(done, Points::kDone);
     code_.leave(flags | select(done, kDone, 0) | select(is_busy(), 0, kMayBeQuiet));
   }
@@ -264,8 +265,10 @@ void define_checks(const Codegen& codegen, const std::vector<DirectionCode>& dir
   Codegen checks = codegen;
   checks.writing = Codegen::Writing::kScan;
   codegen.code.define("scan", [&] { ScanWriter(checks, directions).write(table); });
-  codegen.code.define("progress",
-                      [&] { codegen.code.leave(codegen.program.has_progress ? 0 : progress_made(codegen)); });
+  codegen.code.define("progress", [&] {
+    codegen.code.leave(select(codegen.program.has_progress ? is_done(checks) : 0, Kernel::kNothingOwed,
+                              progress_made(codegen)));
+  });
   checks.writing = Codegen::Writing::kFinals;
   codegen.code.define("check_finals",
                       [&] { check_properties(checks, codegen.program.finals, ViolationKind::kFinal); });

@@ -241,7 +241,7 @@ void ThreadWriter::write_instruction(Pc pc) {
   // clang-format on
   // No hang has such a step, so it ends the search for a way, which in a form could be as long as the length.
   if (raises_for_good(codegen_.program, thread_, pc)) {
-    code_.reach_if(codegen_.layout.paths_are_cut.get(code_), Points::kProgress);
+    code_.reach_if(codegen_.layout.paths_are_cut.get(code_), Points::kCountRaised);
   }
   code_.jump(arrive_[at.next]);
 }

@@ -24,8 +24,8 @@ RestJudge::RestJudge(const Plan& plan, const Layout& layout, const ActionTable& 
       actions_(table.actions),
       paths_are_cut_(layout.paths_are_cut),
       chain_(stepper_, actions_),
-      assumes_in_loop_(plan.usage.assumes_in_loop),
-      short_search_(stepper_, actions_, assumes_in_loop_ ? &plan.program : nullptr),
+      has_cuts_(has_avoidable_end(plan.program)),
+      short_search_(stepper_, actions_, has_cuts_ ? &plan.program : nullptr),
       rest_(layout.words),
       here_(layout.words),
       next_(layout.words) {
@@ -33,15 +33,12 @@ RestJudge::RestJudge(const Plan& plan, const Layout& layout, const ActionTable& 
   std::map<uint32_t, Deliverer> deliverers;
   for (uint32_t index = 0; index < actions_.size(); ++index) {
     const Action& action = actions_[index];
-    if (bit_cut_by(plan.program, action) != 0) {
-      continue;
-    }
     Tier tier = kFabric;
-    if (action.kind == ActionKind::kThread) {
-      const bool delivers = !plan.program.has_progress &&
-                            std::ranges::any_of(plan.usage.deliverers, [&](const ThreadSet& threads) {
-                              return threads.contains(action.actor);
-                            });
+    if (is_avoidable_end(plan.program, action)) {
+      tier = kCuts;
+    } else if (action.kind == ActionKind::kThread) {
+      const bool delivers = std::ranges::any_of(
+          plan.usage.deliverers, [&](const ThreadSet& threads) { return threads.contains(action.actor); });
       tier = delivers ? kDeliverers : plan.program.threads[action.actor].is_service ? kServices : kProcesses;
     }
     if (!is_fault(action.kind)) {
@@ -80,6 +77,11 @@ bool RestJudge::is_quiet() {
   stepper_.scan(here_.data());
   return !any_candidate(kFabric, kFabric,
                         [&](uint32_t action) { return is_enabled(take_first_choice(action)); });
+}
+
+// After is_quiet(). No fair run goes on from a state in which a thread has come to an avoidable end.
+bool RestJudge::must_be_cut() {
+  return any_candidate(kCuts, kCuts, [&](uint32_t action) { return is_enabled(take_first_choice(action)); });
 }
 
 int64_t RestJudge::take_first_choice(uint32_t action) {
@@ -175,7 +177,7 @@ void RestJudge::begin_search() {
   if (undecided_ || (suspect_ && suspect_->rank < StateHash(stored_).rank)) {
     return begin_short_search();
   }
-  assumes_in_loop_ ? short_search_.begin(rest_, UINT64_MAX) : chain_.begin(rest_);
+  has_cuts_ ? short_search_.begin(rest_, UINT64_MAX) : chain_.begin(rest_);
   phase_ = Phase::kChain;
 }
 
@@ -187,14 +189,14 @@ void RestJudge::begin_short_search() {
 
 // Gives false if it stopped short.
 bool RestJudge::take_phase(uint64_t stop_work) {
-  const Way way = phase_ == Phase::kWalk                         ? walk(stop_work)
-                  : phase_ == Phase::kChain && !assumes_in_loop_ ? chain_.resume(stop_work)
-                                                                 : short_search_.resume(stop_work);
+  const Way way = phase_ == Phase::kWalk                  ? walk(stop_work)
+                  : phase_ == Phase::kChain && !has_cuts_ ? chain_.resume(stop_work)
+                                                          : short_search_.resume(stop_work);
   if (way == Way::kUnfinished) {
     return false;
   }
   const Phase ended = std::exchange(phase_, Phase::kJudged);
-  if (ended == Phase::kWalk && way != Way::kProgress && is_quiet()) {
+  if (ended == Phase::kWalk && way != Way::kProgress && is_quiet() && !must_be_cut()) {
     begin_search();
   } else if (ended == Phase::kChain && way != Way::kProgress) {
     Suspect found{StateHash(stored_).rank, {stored_.begin(), stored_.end()}, way == Way::kNone};
@@ -224,8 +226,7 @@ void RestJudge::begin(const Kernel& kernel, const uint64_t* state, bool done, co
     }
     return;
   }
-  stepper_.coverage()[Points::kProgress] = 0;
-  progress_ = stepper_.run(kernel.progress, state);
+  progress_ = begin_way(stepper_, state);
   std::ranges::copy(state_, rest_.begin());
   // Only a quiet state's answer counts, and that has nothing under way on a failed path.
   paths_are_cut_.initialise(rest_, 1);

@@ -34,8 +34,8 @@ class RestJudge {
   enum class Phase : uint8_t { kWalk, kChain, kShortSearch, kJudged };
 
   // The order in which the walk tries actions: those likeliest to lead to a delivery first. Faults are in
-  // none.
-  enum Tier : uint8_t { kDeliverers, kFabric, kProcesses, kServices, kTiers };
+  // none, and it never takes those of kCuts.
+  enum Tier : uint8_t { kDeliverers, kFabric, kProcesses, kServices, kCuts, kTiers };
 
   // A thread that delivers, whose actions are worth trying before a whole scan.
   struct Deliverer {
@@ -54,6 +54,7 @@ class RestJudge {
   bool any_candidate(Tier first, Tier last, const Visit& visit) const;
   int64_t take_first_choice(uint32_t action);
   bool is_quiet();
+  bool must_be_cut();
   int64_t take_walking_step();
   Way walk(uint64_t stop_work);
   std::optional<int> steps_to_progress();
@@ -68,7 +69,7 @@ class RestJudge {
   std::array<std::vector<uint64_t>, kTiers> tiers_;  // A bit for each action.
   std::vector<Deliverer> deliverers_;
   WayChain chain_;
-  bool assumes_in_loop_;  // Then a whole search by `short_search_` stands in for the chain.
+  bool has_cuts_;  // Then a whole search by `short_search_` stands in for the chain.
   WaySearch short_search_;
   std::vector<Waymark> waymarks_;  // By hash. A newer one replaces an older.
   uint64_t counted_work_ = 0;

@@ -22,8 +22,8 @@ StateHash::StateHash(std::span<const uint64_t> state) {
   rest = hash.low64;
 }
 
-WaySearch::WaySearch(Stepper& stepper, std::span<const Action> actions, const Program* assuming)
-    : stepper_(stepper), actions_(actions), assuming_(assuming), next_(stepper.words) {}
+WaySearch::WaySearch(Stepper& stepper, std::span<const Action> actions, const Program* with_cuts)
+    : stepper_(stepper), actions_(actions), with_cuts_(with_cuts), next_(stepper.words) {}
 
 void WaySearch::begin(std::span<const uint64_t> root, uint64_t ceiling, uint64_t most_states) {
   release();
@@ -32,10 +32,9 @@ void WaySearch::begin(std::span<const uint64_t> root, uint64_t ceiling, uint64_t
       most_states, kMostBytes / (root.size_bytes() + sizeof(Frame) + kMostSlotsPerState * sizeof(uint32_t)));
   states_ = 0;
   slots_.assign(kFirstSlots, 0);
-  stepper_.coverage()[Points::kProgress] = 0;
-  progress_ = stepper_.run(stepper_.kernel->progress, root.data());
+  progress_ = begin_way(stepper_, root.data());
   std::ranges::copy(root, next_.begin());
-  if (assuming_ != nullptr) {
+  if (with_cuts_ != nullptr) {
     std::ranges::fill(stepper_.coverage(), 0);
   }
   way_ = enter(StateHash(root), {});
@@ -70,8 +69,8 @@ Way WaySearch::take_next_step() {
   if (!is_enabled(status)) {
     return Way::kUnfinished;
   }
-  if (const uint64_t cut = assuming_ == nullptr ? 0 : bit_cut_by(*assuming_, actions_[action]); cut != 0) {
-    graph_.add_cut(frame.state, cut);
+  if (status == kAborted && with_cuts_ != nullptr && is_avoidable_end(*with_cuts_, actions_[action])) {
+    graph_.add_cut(frame.state, actions_[action].actor);
     return Way::kUnfinished;
   }
   const Way way = way_after(stepper_, status, next_.data(), progress_);
@@ -81,19 +80,14 @@ Way WaySearch::take_next_step() {
 // The coverage tells what the action has just done, and is cleared for the next.
 HangGraph::Deed WaySearch::take_deed(const Action& action) {
   HangGraph::Deed deed;
-  if (assuming_ == nullptr) {
+  if (with_cuts_ == nullptr) {
     return deed;
   }
-  const Points& points = assuming_->points;
-  const auto take = [&](uint32_t point) { return std::exchange(stepper_.coverage()[point], 0) != 0; };
   if (action.kind == ActionKind::kThread) {
-    deed = {action.actor, !tries_guard(assuming_->threads[action.actor].code[action.pc])};
+    deed = {action.actor, !tries_guard(with_cuts_->threads[action.actor].code[action.pc])};
   }
-  for (const Points::Statement& statement : points.statements) {
-    deed.moves |= take(statement.point);
-  }
-  for (uint32_t index = 0; index < points.assumptions.size(); ++index) {
-    deed.held |= take(points.assumed(index, true)) ? points.assumptions[index].bit : 0;
+  for (const Points::Statement& statement : with_cuts_->points.statements) {
+    deed.moves |= std::exchange(stepper_.coverage()[statement.point], 0) != 0;
   }
   return deed;
 }
@@ -105,7 +99,7 @@ Way WaySearch::enter(const StateHash& hash, const HangGraph::Deed& deed) {
   }
   stepper_.count_work(kLookUpWork + 2 * next_.size());
   uint32_t& slot = slot_of(next_, hash);
-  if (assuming_ != nullptr && !path_.empty()) {
+  if (with_cuts_ != nullptr && !path_.empty()) {
     graph_.add_step(path_.back().state, slot != 0 ? slot - 1 : states_, deed);
   }
   if (graph_.bytes() > kMostBytes) {

@@ -28,22 +28,26 @@ enum class Way : uint8_t {
   kHigher,     // It reached a state above its ceiling.
 };
 
-// What the step that gave `status` and `state` settles, or kUnfinished. `before` is Kernel::progress before
-// it. The flag of Points::kProgress must have been clear.
+// Readies the stepper for way_after(), and gives its `before`.
+inline int64_t begin_way(Stepper& stepper, const uint64_t* root) {
+  stepper.coverage()[Points::kProgress] = stepper.coverage()[Points::kCountRaised] = 0;
+  return stepper.run(stepper.kernel->progress, root);
+}
+
+// What the step that gave `status` and `state` settles, or kUnfinished.
 inline Way way_after(Stepper& stepper, int64_t status, const uint64_t* state, int64_t before) {
-  if ((status & kStatusMask) == kOutOfRounds || (status & kStatusMask) == kTooManyValues) {
+  if ((status & kStatusMask) >= kOutOfRounds && (status & kStatusMask) < kFirstViolation) {
     return Way::kUndecided;
   }
-  const bool progress = status != kTaken || stepper.coverage()[Points::kProgress] != 0 ||
-                        stepper.run(stepper.kernel->progress, state) != before;
+  const bool progress =
+      status != kTaken || stepper.coverage()[Points::kCountRaised] != 0 ||
+      (before == Kernel::kNothingOwed ? stepper.coverage()[Points::kProgress] != 0
+                                      : stepper.run(stepper.kernel->progress, state) != before);
   return progress ? Way::kProgress : Way::kUnfinished;
 }
 
-// The bit of the assumption in a loop whose failure the action is, or 0.
-inline uint64_t bit_cut_by(const Program& program, const Action& action) {
-  return action.kind == ActionKind::kThread
-             ? bit_cut_by(program, program.threads[action.actor].code[action.pc])
-             : 0;
+inline bool is_avoidable_end(const Program& program, const Action& action) {
+  return action.kind == ActionKind::kThread && program.threads[action.actor].code[action.pc].is_avoidable;
 }
 
 class WaySearch {
@@ -51,9 +55,9 @@ class WaySearch {
   // A search that would take more than this is undecided.
   static constexpr size_t kMostBytes = size_t{128} << 20U;
 
-  // `assuming` is the program, if an assumption in one of its loops can fail. There can then be no ceiling,
-  // and kProgress also stands for a state from which assumptions cut every run.
-  WaySearch(Stepper& stepper, std::span<const Action> actions, const Program* assuming = nullptr);
+  // `with_cuts` is the program, if it has an avoidable end. There can then be no ceiling, and kProgress also
+  // stands for a state from which every fair run comes to such an end.
+  WaySearch(Stepper& stepper, std::span<const Action> actions, const Program* with_cuts = nullptr);
 
   void begin(std::span<const uint64_t> root, uint64_t ceiling, uint64_t most_states = UINT64_MAX);
   // Stops short once the stepper's work has reached `stop_work`.
@@ -83,7 +87,7 @@ class WaySearch {
 
   Stepper& stepper_;
   std::span<const Action> actions_;
-  const Program* assuming_;
+  const Program* with_cuts_;
   HangGraph graph_;  // Filled only then.
   uint64_t ceiling_ = 0;
   size_t most_states_ = 0;

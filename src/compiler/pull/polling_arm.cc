@@ -42,10 +42,6 @@ PollingArm::PollingArm(const Plan& plan, uint32_t id, Pc at, uint32_t index)
 std::vector<PollingArm> PollingArm::all_of(const Plan& plan, uint32_t thread) {
   const Thread& own = plan.program.threads[thread];
   std::vector<PollingArm> arms;
-  // A hang under an assumption need not stay one once the polls are taken.
-  if (plan.usage.assumes_in_loop) {
-    return arms;
-  }
   // Under `arm`, a poll ends old values. And a length of `any` has no exact arithmetic.
   for (Pc pc = 0; plan.stale.of(thread).empty() && plan.program.sequences.empty() && pc < own.code.size();
        ++pc) {

@@ -92,9 +92,9 @@ inline void Puller::take_steps(const uint64_t* state) {
   }
 }
 
-// `final` is asked of all. So is `stuck`, if a step can leave a hang by failing an assumption.
+// `final` is asked of all.
 bool Puller::needs_all_rests(int64_t flags) const {
-  return (flags & kDone) != 0 ? !table_.program.finals.empty() : table_.plan.usage.assumes_in_loop;
+  return (flags & kDone) != 0 && !table_.program.finals.empty();
 }
 
 // Unless it is never quiet.

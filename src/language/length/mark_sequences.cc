@@ -154,11 +154,16 @@ class Marking {
       case Code::kReset:
       case Code::kBeginRevoke:
       case Code::kFinishRevoke:
-      case Code::kAbort:
       case Code::kFence:
       case Code::kLoadFence:
       case Code::kStoreFence:
       case Code::kChoose:
+        return;
+      case Code::kAbort:
+        if (at.is_avoidable) {
+          shapes_.refuse(at.where,
+                         "a service can put off this 'abort' for ever, and a proof has no rule for that");
+        }
         return;
       default:
         shapes_.refuse(at.where, "a proof has no rule for this statement");

@@ -331,8 +331,7 @@ void Lowering::assertion(const Node& call) {
 void Lowering::assumption(const Node& call) {
   expect_arguments(call, 1, 1);
   const Location where = call.where;
-  const bool in_loop = std::ranges::any_of(frames_, [](const Frame& frame) { return !frame.loops.empty(); });
-  const uint32_t number = builder_.add_assumption(where, in_loop);
+  const uint32_t number = builder_.add_assumption(where);
   const Pc holds = out_.label(where);
   const Pc fails = out_.label(where);
   branch_on(call.children[0], holds, fails);

@@ -322,12 +322,8 @@ uint32_t ProgramBuilder::assumption_mark(uint32_t assumption, bool holds) {
   return marks.size() - 1;
 }
 
-uint32_t ProgramBuilder::add_assumption(Location where, bool in_loop) {
-  if (in_loop && next_assumption_bit_ == 0) {
-    refuse(where, "this 'assume' passes the limit of 64 in loops, where each thread and call counts anew");
-  }
-  program.points.assumptions.push_back({where, in_loop ? next_assumption_bit_ : 0});
-  next_assumption_bit_ <<= in_loop ? 1U : 0U;
+uint32_t ProgramBuilder::add_assumption(Location where) {
+  program.points.assumptions.push_back({where});
   return program.points.assumptions.size() - 1;
 }
 

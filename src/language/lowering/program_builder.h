@@ -67,7 +67,7 @@ class ProgramBuilder {
   uint32_t statement_mark(Location where);
   uint32_t goal_mark(const Name& name);
   uint32_t assumption_mark(uint32_t assumption, bool holds);
-  uint32_t add_assumption(Location where, bool in_loop);
+  uint32_t add_assumption(Location where);
   uint32_t lock_of(uint32_t host);  // The array, which is added at its first use.
 
   Program& program;
@@ -86,7 +86,6 @@ class ProgramBuilder {
 
   int64_t terms_ = 0;
   int64_t instructions_ = 0;
-  uint64_t next_assumption_bit_ = 1;
   std::map<std::tuple<uint32_t, uint32_t, uint32_t>, uint32_t> statement_marks_;
   std::map<std::tuple<uint32_t, uint32_t, uint32_t>, uint32_t> mods_;
   std::map<std::string, uint32_t> goal_marks_;

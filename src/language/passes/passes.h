@@ -18,6 +18,13 @@ void simplify_flow(const Program& program, Thread& thread);
 // Sets Points::Mod::is_computed. The flow must be simplified.
 void find_computed_mods(Program& program);
 
+// In a variant with `progress`, makes a service of each process that loops and has no way to end. The flow
+// must be simplified.
+void exempt_endless_processes(Program& program);
+
+// Sets Instruction::is_avoidable. The flow must be simplified.
+void find_avoidable_ends(Program& program);
+
 // Lowers, and runs all of the above. The result means what build_program()'s does, and owes nothing to range
 // analysis, so tests use it as the judge of the passes below. Throws InputError.
 Program build_loose_program(const Variant& variant);

@@ -47,7 +47,8 @@ class Fabric {
   // Takes an enabled step.
   Outcome apply(State& state, Step step, Observer* observer = nullptr) const;
 
-  bool done(const State& state) const;
+  bool owes_nothing(const State& state) const;  // All processes have ended, and all streams are delivered.
+  bool done(const State& state) const { return !program_.has_progress && owes_nothing(state); }
   bool quiet(const State& state) const;
   // The first `invariant`, or `final`, that is false or cannot be evaluated in the state's memory.
   std::optional<Violation> broken_invariant(const State& state) const;

@@ -85,14 +85,13 @@ Evaluation rules::evaluate_in(const Fabric& fabric, const State& state, uint32_t
   return evaluate(fabric.program(), expr, StateEnvironment(fabric, state, thread));
 }
 
-bool Fabric::done(const State& state) const {
+bool Fabric::owes_nothing(const State& state) const {
   for (uint32_t thread = 0; thread < program_.threads.size(); ++thread) {
     if (!program_.threads[thread].is_service && instruction(state, thread).code != Code::kEnd) {
       return false;
     }
   }
-  return !program_.has_progress &&
-         std::ranges::equal(state.streams, program_.streams, {}, &StreamState::delivered, &Stream::messages);
+  return std::ranges::equal(state.streams, program_.streams, {}, &StreamState::delivered, &Stream::messages);
 }
 
 bool Fabric::quiet(const State& state) const {

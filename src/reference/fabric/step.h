@@ -39,11 +39,10 @@ struct Violation {
 struct Outcome {
   enum Kind : uint8_t { kOk, kAborted, kViolation };
   Kind kind = kOk;        // Unless it is kOk the run is over, and the state is only good for showing.
-  bool progress = false;  // `progress` ran; in a variant without it, a delivery or a process's end.
+  bool progress = false;  // A delivery or a process's end; or `progress`, once no more of those are owed.
   bool retried = false;   // A thread found a guard false: it passed a kRetry.
   bool moved = false;     // A thread did more than try a guard.
-  uint64_t held = 0;      // The bits of the assumptions in loops that it passed.
-  uint64_t cut = 0;       // That of one which ended the run, as kAborted.
+  bool cut = false;       // It is kAborted, by an avoidable end.
   Violation violation;
   bool ok() const { return kind == kOk; }
 };

@@ -83,7 +83,14 @@ class ThreadRun {
   }
 
  private:
-  void come_nearer_to_done() { move_.outcome.progress |= !move_.program.has_progress; }
+  void come_nearer_to_done() {
+    move_.outcome.progress |= !move_.program.has_progress || !move_.program.old.progress_is_all;
+  }
+
+  void mark_progress() {
+    move_.reach(Points::kProgress);
+    move_.outcome.progress |= move_.program.old.progress_is_all || move_.fabric.owes_nothing(state_);
+  }
 
   // Gives the instruction that follows.
   Pc run(const Instruction& at, uint32_t which) {
@@ -100,7 +107,7 @@ class ThreadRun {
       case Code::kAssert: check(at); break;
       case Code::kFail: move_.violate(ViolationKind::kRange, at.text, at.where); break;
       case Code::kReach: reach(at.number); break;
-      case Code::kProgress: move_.reach(Points::kProgress); move_.outcome.progress = true; break;
+      case Code::kProgress: mark_progress(); break;
       case Code::kEnterLoop: rounds_[at.number] = 0; break;
       case Code::kRound: count_round(at); break;
       case Code::kLoad: give(at, load(address(at.word), which)); break;
@@ -121,7 +128,7 @@ class ThreadRun {
       case Code::kBeginRevoke: change_key(state_, at.number); break;
       case Code::kDeliver: deliver(at, id, value(at.value)); break;
       case Code::kAbort: abort_run(at); break;
-      case Code::kCut: move_.outcome = {.kind = Outcome::kAborted, .cut = bit_cut_by(move_.program, at)}; break;
+      case Code::kCut: move_.outcome = {.kind = Outcome::kAborted, .cut = at.is_avoidable}; break;
       case Code::kStoreFence: fence_stores(); break;
       case Code::kCpuFetchAdd: case Code::kCpuCompareSwap: run_cpu_atomic(at); break;
       case Code::kAny: give(at, value(at.value) + which); break;
@@ -136,7 +143,6 @@ class ThreadRun {
   void reach(uint32_t point) {
     move_.reach(point);
     move_.outcome.moved = true;
-    move_.outcome.held |= move_.program.points.bit_held_at(point);
   }
 
   void check(const Instruction& at) {
@@ -230,7 +236,7 @@ class ThreadRun {
   void abort_run(const Instruction& at) {
     const bool in_error = std::ranges::any_of(state_.ends, &EndState::error);
     if (in_error && state_.fault_fired) {
-      move_.outcome.kind = Outcome::kAborted;
+      move_.outcome = {.kind = Outcome::kAborted, .cut = at.is_avoidable};
       move_.reach(Points::kAborted);
     } else {
       const char* though = in_error ? "no fault has fired" : "no queue pair is in error";

@@ -37,11 +37,9 @@ bool StepBuilder::take(Step step) {
   }
   steps.push_back(step);
   const bool progress = outcome.progress;
-  const uint64_t held = outcome.held;
   const bool moved = outcome.moved;
   outcome = fabric.apply(state, step, observer);
   outcome.progress = outcome.progress || progress;
-  outcome.held |= held;
   outcome.moved |= moved;
   return true;
 }

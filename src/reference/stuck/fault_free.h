@@ -2,7 +2,8 @@
 //
 // Progress is what Outcome::progress says, an abort, or a violation of another kind. A state is stuck if it
 // is quiet, not done, and no run without faults makes progress from it. In those runs nothing crosses a path
-// that has failed. A false assumption counts as an abort, unless it stands in a loop: see merge/hang_graph.h.
+// that has failed. A false assumption counts as an abort, but neither counts if it is avoidable: see
+// merge/hang_graph.h.
 #pragma once
 
 #include <algorithm>
@@ -22,17 +23,16 @@ inline State without_faults(const Program& program, State state) {
 }
 
 inline bool is_progress(const Outcome& outcome) {
-  return outcome.cut == 0 && (!outcome.ok() || outcome.progress);
+  return !outcome.cut && (!outcome.ok() || outcome.progress);
 }
 
 inline HangGraph::Deed deed_of(const Transition& transition) {
   const Step first = transition.steps[0];
-  return {first.kind == StepKind::kThread ? first.actor : kNone, transition.outcome.moved,
-          transition.outcome.held};
+  return {first.kind == StepKind::kThread ? first.actor : kNone, transition.outcome.moved};
 }
 
 // Whether the state breaks an invariant or has a step that is progress. Until that shows, `visit` gets its
-// steps, and `cut` the bit of each assumption in a loop that ends the run instead.
+// steps, and `cut` each thread that comes to an avoidable end instead.
 template <typename Visit, typename Cut>
 bool any_progress(const Semantics& semantics, const State& state, const Visit& visit, const Cut& cut) {
   if (semantics.fabric().broken_invariant(state)) {
@@ -42,7 +42,7 @@ bool any_progress(const Semantics& semantics, const State& state, const Visit& v
   semantics.expand(state, nullptr, [&](const Transition& transition) {
     progress = progress || is_progress(transition.outcome);
     if (!progress) {
-      transition.outcome.cut != 0 ? cut(transition.outcome.cut) : visit(transition);
+      transition.outcome.cut ? cut(transition.steps[0].actor) : visit(transition);
     }
   });
   return progress;

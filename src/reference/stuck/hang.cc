@@ -7,7 +7,6 @@
 
 #include "base/error.h"
 #include "merge/hang_graph.h"
-#include "merge/usage.h"
 #include "reference/merged/merged.h"
 #include "reference/stuck/fault_free.h"
 #include "reference/stuck/hang_message.h"
@@ -51,7 +50,7 @@ struct LiteralClosure {
         graph.add_step(node, index, deed_of(transition));
         bytes += 2 * sizeof(index) + (is_new ? next.size() + kBytesPerState : 0);
       };
-      if (any_progress(literal, state, add, [&](uint64_t failed) { graph.add_cut(node, failed); })) {
+      if (any_progress(literal, state, add, [&](uint32_t thread) { graph.add_cut(node, thread); })) {
         return false;
       }
     }
@@ -110,7 +109,7 @@ std::optional<Hang> find_hang(const Fabric& fabric, const State& state, std::str
   if (!closure.is_too_large()) {
     return nearest_hang(fabric, closure);
   }
-  if (find_usage(fabric.program()).assumes_in_loop) {
+  if (has_avoidable_end(fabric.program())) {
     return hang_under_assumptions(fabric, start);
   }
   if (!told.empty()) {

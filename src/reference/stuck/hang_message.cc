@@ -125,8 +125,10 @@ Violation HangMessage::violation(const State& rest) const {
                                     rest.streams[stream].delivered, program.streams[stream].messages));
     }
   }
+  const bool needs_statement =
+      program.has_progress && (program.old.progress_is_all || fabric_.owes_nothing(rest));
   violation.message =
-      fmt::format("{}: {}", program.has_progress ? "no run reaches `progress`" : "no progress is possible",
+      fmt::format("{}: {}", needs_statement ? "no run reaches `progress`" : "no progress is possible",
                   fmt::join(clauses, "; "));
   return violation;
 }

@@ -38,8 +38,7 @@ class MergedClosure {
       const auto follow = [&](const Transition& step) {
         if (!stands_still(step.id)) add(node, step.steps, step.state);
       };
-      if (any_progress(*merged_, state, follow,
-                       [](uint64_t /*failed*/) { die("no assumption stands in a loop"); })) {
+      if (any_progress(*merged_, state, follow, [](uint32_t /*thread*/) { die("no end is avoidable"); })) {
         return std::nullopt;
       }
     }

@@ -26,7 +26,7 @@ ProgressSearch::Answer ProgressSearch::from(const State& start, uint64_t max_sta
       encode(state, stack.emplace_back(parents.size(), "").second);
       parents.push_back(node);
     }
-    if (node != kNone && !semantics_.fabric().program().points.assumptions.empty()) {
+    if (node != kNone && has_cuts_) {
       graph.add_step(node, index, deed);
     }
   };
@@ -38,7 +38,7 @@ ProgressSearch::Answer ProgressSearch::from(const State& start, uint64_t max_sta
     const size_t before = stack.size();
     possible = any_progress(
                    semantics_, state, [&](const Transition& step) { push(step.state, deed_of(step)); },
-                   [&](uint64_t failed) { graph.add_cut(node, failed); }) ||
+                   [&](uint32_t thread) { graph.add_cut(node, thread); }) ||
                possible;
     if (!possible && seen.size() > max_states) {
       return kUndecided;

@@ -11,13 +11,15 @@ class ProgressSearch {
  public:
   enum Answer : uint8_t { kPossible, kImpossible, kUndecided };
 
-  explicit ProgressSearch(const Semantics& semantics) : semantics_(semantics) {}
+  explicit ProgressSearch(const Semantics& semantics)
+      : semantics_(semantics), has_cuts_(has_avoidable_end(semantics.fabric().program())) {}
 
   // `start` is any quiet state that literal steps reach.
   Answer from(const State& start, uint64_t max_states);
 
  private:
   const Semantics& semantics_;
+  bool has_cuts_;
   StateSet hopeful_;  // Keys.
 };
 

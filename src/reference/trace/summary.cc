@@ -27,7 +27,7 @@ bool code_can_end(const Thread& thread) {
 std::string usual_cause_of_hang(const Fabric& fabric, const State& last) {
   const Program& program = fabric.program();
   const bool all_delivered =
-      !program.has_progress && !program.streams.empty() &&
+      !program.streams.empty() &&
       std::ranges::equal(last.streams, program.streams, {}, &StreamState::delivered, &Stream::messages);
   std::string cause;
   for (uint32_t thread = 0; thread < program.threads.size(); ++thread) {

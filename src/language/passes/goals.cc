@@ -1,0 +1,138 @@
+// The passes that say what keeps a state from being `stuck`. docs/language.md, "Hangs", has the rules.
+#include <algorithm>
+
+#include "language/evaluate.h"
+#include "language/passes/passes.h"
+#include "language/traverse.h"
+
+namespace ringcheck::language {
+namespace {
+
+bool thread_has(const Thread& thread, Code code) {
+  return std::ranges::count(thread.code, code, &Instruction::code) != 0;
+}
+
+// By pc: control can come there from an instruction that `is_source`.
+template <typename IsSource>
+std::vector<bool> reached_from(const Thread& thread, const IsSource& is_source) {
+  std::vector<bool> reached(thread.code.size());
+  for (Pc source = 0; source < thread.code.size(); ++source) {
+    if (!reached[source] && is_source(source)) {
+      walk(thread, source, [&](Pc pc) {
+        const bool is_new = !reached[pc];
+        reached[pc] = true;
+        return is_new;
+      });
+    }
+  }
+  return reached;
+}
+
+// Whether it sets a flag that keeps the thread from ever coming back, as in `when (!told) { told = true; }`.
+bool runs_once(const Program& program, const Thread& thread, const Instruction& set) {
+  if (set.code != Code::kAssign || thread.variables[set.variable].size != 1) {
+    return false;
+  }
+  const std::optional<int64_t> flag = known_value(program, set.value, [](uint32_t) { return std::nullopt; });
+  const auto known = [&](uint32_t variable) { return variable == set.variable ? flag : std::nullopt; };
+  std::set<Pc> seen;
+  for (std::vector<Pc> work = {set.next}; flag && !work.empty();) {
+    const Pc pc = work.back();
+    work.pop_back();
+    const Instruction& at = thread.code[pc];
+    if (at.variable == set.variable || at.id_variable == set.variable || at.which_variable == set.variable) {
+      return false;
+    }
+    if (!seen.insert(pc).second) {
+      continue;
+    }
+    if (const auto holds = at.code == Code::kBranch ? known_value(program, at.value, known) : std::nullopt) {
+      work.push_back(*holds != 0 ? at.next : at.other);
+    } else {
+      for_each_target(at, [&](Pc next) { work.push_back(next); });
+    }
+  }
+  return flag.has_value();
+}
+
+// By pc: a `choose` or an `any` that the thread may come back to for ever, without receiving a notice.
+std::vector<bool> find_idle_choices(const Program& program, const Thread& thread) {
+  std::vector<bool> ends_idling;
+  for (const Instruction& at : thread.code) {
+    ends_idling.push_back(at.code == Code::kRecv || at.code == Code::kRetry ||
+                          runs_once(program, thread, at));
+  }
+  std::vector<bool> idles(thread.code.size());
+  for (Pc choice = 0; choice < idles.size(); ++choice) {
+    if (thread.code[choice].code == Code::kChoose || thread.code[choice].code == Code::kAny) {
+      walk(thread, choice, [&](Pc pc) {
+        for_each_target(thread.code[pc], [&](Pc next) {
+          idles[choice] = idles[choice] || (next == choice && !ends_idling[pc]);
+        });
+        return !ends_idling[pc] && !idles[choice];
+      });
+    }
+  }
+  return idles;
+}
+
+// A thread with work of its own gives that up when it aborts.
+bool is_bystander(const Thread& thread) {
+  return thread.is_service && !thread_has(thread, Code::kDeliver) && !thread_has(thread, Code::kProgress);
+}
+
+void mark_avoidable(Thread& thread, Code code, const std::vector<bool>& where) {
+  for (Pc pc = 0; pc < thread.code.size(); ++pc) {
+    thread.code[pc].is_avoidable |= thread.code[pc].code == code && where[pc];
+  }
+}
+
+void find_avoidable_aborts(Program& program) {
+  const auto aborts = [](const Thread& thread) {
+    return is_bystander(thread) && thread_has(thread, Code::kAbort);
+  };
+  if (!can_excuse_aborts(program) || std::ranges::none_of(program.threads, aborts)) {
+    return;
+  }
+  std::vector<std::vector<bool>> idles;
+  bool some_idles = false;
+  for (const Thread& thread : program.threads) {
+    idles.push_back(is_bystander(thread) ? find_idle_choices(program, thread) : std::vector<bool>());
+    some_idles = some_idles || std::ranges::count(idles.back(), true) != 0;
+  }
+  for (uint32_t id = 0; id < program.threads.size(); ++id) {
+    if (Thread& thread = program.threads[id]; aborts(thread)) {
+      // Through a word, it can wait for the choice of another.
+      const auto puts_off = [&](Pc pc) {
+        return idles[id][pc] || (some_idles && reads_word(thread.code[pc].code));
+      };
+      mark_avoidable(thread, Code::kAbort, reached_from(thread, puts_off));
+    }
+  }
+}
+
+}  // namespace
+
+void exempt_endless_processes(Program& program) {
+  for (Thread& thread : program.threads) {
+    thread.is_service |=
+        program.has_progress && thread_has(thread, Code::kRound) && !thread_has(thread, Code::kEnd);
+  }
+}
+
+void find_avoidable_ends(Program& program) {
+  // A thread that neither loops nor waits on its way to an assumption comes to it in every fair run.
+  for (Thread& thread : program.threads) {
+    const auto may_stay = [&](Pc pc) {
+      const Code code = thread.code[pc].code;
+      return code == Code::kRound || code == Code::kRetry ||
+             (is_step(code) && kInstructions[code].waits_for != 0);
+    };
+    if (thread_has(thread, Code::kCut)) {
+      mark_avoidable(thread, Code::kCut, reached_from(thread, may_stay));
+    }
+  }
+  find_avoidable_aborts(program);
+}
+
+}  // namespace ringcheck::language
