@@ -3,6 +3,9 @@ include(GNUInstallDirs)
 
 set(data_folder ${CMAKE_INSTALL_DATADIR}/ringcheck)
 install(TARGETS ringcheck)
+# Named by themselves, these get their modes whatever the umask.
+install(DIRECTORY DESTINATION ${data_folder})
+install(DIRECTORY DESTINATION ${CMAKE_INSTALL_DOCDIR})
 install(DIRECTORY examples editors DESTINATION ${data_folder})
 install(FILES README.md CHANGELOG.md TYPE DOC)
 install(DIRECTORY docs TYPE DOC)
@@ -32,5 +35,6 @@ set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "etcd-server (>= 3.4.22)")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/packaging/debian/postinst
                                        ${PROJECT_SOURCE_DIR}/packaging/debian/prerm)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
+set(CPACK_PRE_BUILD_SCRIPTS ${PROJECT_SOURCE_DIR}/cmake/open_folders.cmake)
 set(CPACK_STRIP_FILES ON)
 include(CPack)

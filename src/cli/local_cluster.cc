@@ -36,6 +36,19 @@ bool has_ended(pid_t pid) {
   return line.empty() || (line.find(") Z ") != std::string::npos && (error || one_thread));
 }
 
+// A copy of a cluster's folder lists the original's nodes. One that was moved has no original any more.
+void disown_others(std::vector<LocalNode>& nodes, const fs::path& file) {
+  for (LocalNode& node : nodes) {
+    const fs::path original = fs::path(node.dir).parent_path() / file.filename();
+    std::error_code error;
+    if (fs::equivalent(original, file, error)) continue;
+    const auto json = nlohmann::json::parse(std::ifstream(original), nullptr, false);
+    if (!json.contains("nodes")) continue;
+    const auto is_it = [&](const nlohmann::json& other) { return other.value("pid", 0) == node.pid; };
+    if (std::ranges::any_of(json.at("nodes"), is_it)) node.pid = 0;
+  }
+}
+
 }  // namespace
 
 bool LocalNode::running() const {
@@ -61,6 +74,7 @@ LocalCluster::LocalCluster(const fs::path& dir)
   try {
     const auto json = nlohmann::json::parse(std::ifstream(file()));
     nodes = json.at("nodes");
+    disown_others(nodes, file());
     worker_memory = json.value("worker_memory", "");
     memory_bytes = json.value("memory_bytes", memory_bytes);
     disk_bytes = json.value("disk_bytes", disk_bytes);

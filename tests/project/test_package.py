@@ -18,7 +18,8 @@ def output(*command, **options):
 @pytest.fixture(scope="module")
 def package(tmp_path_factory):
     folder = tmp_path_factory.mktemp("package")
-    output("cpack", "--config", Path(local.RINGCHECK).resolve().parent / "CPackConfig.cmake", "-B", folder)
+    output("cpack", "--config", Path(local.RINGCHECK).resolve().parent / "CPackConfig.cmake", "-B", folder,
+           umask=0o077)
     [deb] = folder.glob("*.deb")
     return deb
 
@@ -33,6 +34,11 @@ def test_it_depends_on_no_build_tool(package):
     depends = output("dpkg-deb", "--field", package, "Depends")
     assert "libstdc++6" in depends
     assert not re.search(r"-dev\b|g\+\+|clang", depends)
+
+
+def test_every_user_may_read_it_whatever_the_builders_umask(package):
+    modes = {line.split()[0] for line in output("dpkg-deb", "--contents", package).splitlines()}
+    assert modes == {"drwxr-xr-x", "-rw-r--r--", "-rwxr-xr-x"}
 
 
 def test_it_runs_a_night(usr, tmp_path):

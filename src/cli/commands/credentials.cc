@@ -18,31 +18,47 @@
 namespace ringcheck::cli {
 namespace {
 
+constexpr int kDefaultPort = 7400;
+
 struct CredentialsOptions {
   std::filesystem::path dir;
   std::vector<std::string> coordinators;
-  int port = 7400;
+  int port = 0;
   std::string api_ca;
 };
 
-std::vector<CoordinatorAddress> planned_addresses(const CredentialsOptions& options) {
+// A coordinator that is given no port keeps the ports of its place in the file.
+CoordinatorAddress planned_address(std::string text, int port, const CoordinatorAddress* before) {
+  if (std::ranges::count(text, ':') > 1 && !text.starts_with('[')) text = "[" + text + "]";
+  const bool has_port = text.find(':') != std::string::npos && !text.ends_with(']');
+  const int usual_port = before != nullptr ? before->api_port : kDefaultPort;
+  const net::Address address =
+      net::parse_address(has_port ? text : fmt::format("{}:{}", text, port != 0 ? port : usual_port));
+  if (before != nullptr && address.port == before->api_port)
+    return {address.host, before->api_port, before->worker_port, before->peer_port};
+  if (address.port + kPortsOfCoordinator - 1 > UINT16_MAX) {
+    throw InputError(fmt::format("Each coordinator needs {} ports of its own, and {} cannot have port {}.",
+                                 kPortsOfCoordinator, text, UINT16_MAX + 1));
+  }
+  return coordinator_at(address.host, address.port);
+}
+
+std::vector<CoordinatorAddress> planned_addresses(const CredentialsOptions& options,
+                                                  const std::vector<CoordinatorAddress>& before) {
   if (options.coordinators.size() != kCoordinatorCount) {
     throw InputError(fmt::format("--coordinators takes {} hosts, as a,b,c.", kCoordinatorCount));
   }
   std::vector<CoordinatorAddress> addresses;
   std::set<std::pair<std::string, int>> taken;
   for (const std::string& text : options.coordinators) {
-    const bool has_port = text.find(':') != std::string::npos && !text.ends_with(']');
-    const net::Address address =
-        net::parse_address(has_port ? text : fmt::format("{}:{}", text, options.port));
-    for (int port = address.port; port < address.port + kPortsOfCoordinator; ++port) {
-      if (port > UINT16_MAX || !taken.emplace(address.host, port).second) {
-        throw InputError(
-            fmt::format("Each coordinator needs {} ports of its own, and {} cannot have port {}.",
-                        kPortsOfCoordinator, text, port));
-      }
+    const CoordinatorAddress address =
+        planned_address(text, options.port, before.empty() ? nullptr : &before.at(addresses.size()));
+    for (const int port : {address.api_port, address.worker_port, address.peer_port}) {
+      if (taken.emplace(address.host, port).second) continue;
+      throw InputError(fmt::format("Each coordinator needs {} ports of its own, and {} cannot have port {}.",
+                                   kPortsOfCoordinator, text, port));
     }
-    addresses.push_back(coordinator_at(address.host, address.port));
+    addresses.push_back(address);
   }
   return addresses;
 }
@@ -61,7 +77,8 @@ ExitStatus run_credentials(const CredentialsOptions& options) {
   const bool fresh = !std::filesystem::exists(file);
   ClusterFile cluster =
       fresh ? ClusterFile{.credentials = options.dir / "credentials"} : read_cluster_file(file);
-  if (fresh || !options.coordinators.empty()) cluster.coordinators = planned_addresses(options);
+  if (fresh || !options.coordinators.empty())
+    cluster.coordinators = planned_addresses(options, cluster.coordinators);
   if (!options.api_ca.empty()) cluster.api_ca = certificates_of(options.api_ca);
   // New keys on a machine that was given only some of the files would make a second cluster, silently.
   if (options.coordinators.empty()) std::ignore = cluster.coordinator_key();
@@ -94,11 +111,15 @@ Action define_credentials(CLI::App& app) {
          "Where to write cluster.json, ca.crt and credentials/; keys and addresses found there are kept")
       ->type_name("DIR")
       ->required();
-  CLI::Option* coordinators = app.add_option("--coordinators", options->coordinators,
-                                             "The three coordinators, each as HOST or HOST:PORT")
-                                  ->type_name("A,B,C")
-                                  ->delimiter(',');
-  app.add_option("--port", options->port, "The first of each coordinator's three ports (default 7400)")
+  CLI::Option* coordinators =
+      app.add_option("--coordinators", options->coordinators,
+                     "The three coordinators, each as HOST or HOST:PORT")
+          ->type_name("A,B,C")
+          ->delimiter(',')
+          ->expected(1, 2 * kCoordinatorCount)
+          ->allow_extra_args(false);  // Or CLI11 takes "[::1],[::2]" for a list in brackets.
+  app.add_option("--port", options->port,
+                 "The first of each coordinator's three ports (default: as in cluster.json, or 7400)")
       ->type_name("P")
       ->needs(coordinators)
       ->check(CLI::Range(1, 65533).description(""));

@@ -23,6 +23,7 @@ namespace {
 
 constexpr int kFirstWorkerPort = kCoordinatorCount * kPortsOfCoordinator;
 constexpr double kUpTimeoutS = 120;
+constexpr double kPortTimeoutS = 3;
 
 struct UpOptions {
   std::string dir;
@@ -63,7 +64,14 @@ void plan_nodes(LocalCluster& cluster, const UpOptions& options) {
     LocalNode& node = cluster.nodes[i];
     node.role = i < kCoordinatorCount ? "coordinator" : "worker";
     node.name = fmt::format("{}-{}", node.role, i < kCoordinatorCount ? i : i - kCoordinatorCount);
-    node.dir = cluster.dir / node.name;
+    std::error_code error;
+    if (!node.running()) {
+      node.dir = cluster.dir / node.name;
+    } else if (!std::filesystem::equivalent(node.dir, cluster.dir / node.name, error)) {
+      throw InputError(
+          fmt::format("{} was started in {} and still runs; run `ringcheck down --dir {}` first.", node.name,
+                      node.dir, cluster.dir.string()));
+    }
   }
 
   const int ports = kFirstWorkerPort + static_cast<int>(count) - kCoordinatorCount;
@@ -90,6 +98,23 @@ std::vector<std::string> node_arguments(const LocalCluster& cluster, size_t i, c
           "--port",   std::to_string(cluster.port + kFirstWorkerPort + worker),
           "--memory", cluster.worker_memory.empty() ? share(cluster.memory_bytes) : cluster.worker_memory,
           "--disk",   share(cluster.disk_bytes)};
+}
+
+// Whoever else holds a node's ports would answer in its place, and a copy of this cluster even with its keys.
+void await_ports(const LocalCluster& cluster, size_t i) {
+  const int index = static_cast<int>(i);
+  const bool is_worker = index >= kCoordinatorCount;
+  const int first =
+      cluster.port + (is_worker ? kFirstWorkerPort + index - kCoordinatorCount : index * kPortsOfCoordinator);
+  const Stopwatch watch;
+  for (int port = first; port < first + (is_worker ? 1 : kPortsOfCoordinator); ++port) {
+    for (; !port_is_free(port); std::this_thread::sleep_for(std::chrono::milliseconds(20))) {
+      if (watch.seconds() < kPortTimeoutS) continue;
+      throw InputError(
+          fmt::format("Port {} of {} is in use; stop what holds it, or give other ports with --port.", port,
+                      cluster.nodes[i].name));
+    }
+  }
 }
 
 // Left alone, each worker would take the whole machine for its own. What searches hold now is not free, so a
@@ -159,6 +184,8 @@ void start_and_await(LocalCluster& cluster, const UpOptions& options, std::set<s
       }
       if (started.contains(i) || node.running()) continue;
       await_end(node);
+      await_ports(cluster, i);
+      node.dir = cluster.dir / node.name;
       cluster.start(node, node_arguments(cluster, i, options));
       started.insert(i);
     }
@@ -187,6 +214,7 @@ ExitStatus run_up(const UpOptions& options) {
     start_and_await(cluster, options, started);
   } catch (const std::exception&) {
     if (was_down) stop_nodes(cluster.nodes);
+    if (!was_down) cluster.save();  // So that `down` finds those that were started.
     throw;
   }
   print_output(

@@ -1,0 +1,57 @@
+"""`credentials`, `up` and `down` on folders that are already in use."""
+import json
+import shutil
+
+import pytest
+from local_cluster import LocalCluster, is_alive
+
+PORT = 26500
+
+
+def make(folder, *arguments):
+    """The coordinators in the file, after `credentials` has run."""
+    cluster = LocalCluster(folder, PORT)
+    done = cluster.run("credentials", "--dir", folder, *arguments)
+    assert done.returncode == 0, done.stderr
+    return [tuple(one[key] for key in ("host", "api_port", "worker_port", "peer_port"))
+            for one in json.loads(cluster.file.read_text())["coordinators"]]
+
+
+def test_coordinators_keep_their_ports_unless_others_are_given(tmp_path):
+    make(tmp_path, "--coordinators", "a,b:9000,c", "--port", 8000)
+    listing = json.loads((tmp_path / "cluster.json").read_text())
+    listing["coordinators"][0]["peer_port"] = 8100
+    (tmp_path / "cluster.json").write_text(json.dumps(listing))
+    assert make(tmp_path, "--coordinators", "a,b,new") == [
+        ("a", 8000, 8001, 8100), ("b", 9000, 9001, 9002), ("new", 8000, 8001, 8002)]
+    moved = make(tmp_path, "--coordinators", "a,b,c:6000", "--port", 7000)
+    assert [one[1] for one in moved] == [7000, 7000, 6000]
+
+
+@pytest.mark.parametrize("hosts", ["[fd00::1],[fd00::2],[fd00::3]", "[fd00::1] [fd00::2]:7400 [fd00::3]",
+                                   "fd00::1,fd00::2,fd00::3"])
+def test_ipv6_addresses_need_no_port(tmp_path, hosts):
+    listed = make(tmp_path, "--coordinators", *hosts.split())
+    assert listed == [(f"fd00::{i}", 7400, 7401, 7402) for i in (1, 2, 3)]
+
+
+def test_a_copy_of_a_running_clusters_folder_has_no_nodes(start_cluster, tmp_path):
+    cluster = start_cluster(1, "--worker-memory", "256M")
+    copy = tmp_path / "copy"
+    shutil.copytree(cluster.dir, copy, ignore=shutil.ignore_patterns("coordinator-?"))
+    assert "Stopped 0 of 4" in cluster.run("down", "--dir", copy).stdout
+    done = cluster.run("up", "--dir", copy)
+    assert done.returncode == 2 and f"Port {PORT} of coordinator-0 is in use" in done.stderr
+    assert all(is_alive(node["pid"]) for node in cluster.nodes().values())
+
+
+def test_nodes_whose_folder_was_moved_can_be_stopped(start_cluster, tmp_path):
+    cluster = start_cluster(1, "--worker-memory", "256M")
+    pids = [node["pid"] for node in cluster.nodes().values()]
+    cluster.dir = cluster.dir.rename(tmp_path / "moved")
+    cluster.file = cluster.dir / "cluster.json"
+    done = cluster.run("up", "--dir", cluster.dir)
+    assert done.returncode == 2 and "ringcheck down" in done.stderr
+    cluster.down()
+    assert not any(map(is_alive, pids))
+    cluster.up()
