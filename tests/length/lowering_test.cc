@@ -145,6 +145,16 @@ TEST(AnyLength, RefusesALargeNumberWhereverItCanMeetACount) {
   }
 }
 
+TEST(AnyLength, RefusesChoicesOfModuliWhoseCodeWouldDoubleWithEach) {
+  const auto nested = [](int depth) {
+    std::string sum = "s";
+    while (depth-- > 0) sum = "(s + " + sum + " % (small == 0 ? 2 : 3))";
+    return "t = " + sum + ";";
+  };
+  EXPECT_EQ(refusal("", nested(3)), "accepted");
+  EXPECT_THAT(refusal("", nested(22)), testing::AllOf(HasSubstr("a.ring:5:"), HasSubstr("choice of moduli")));
+}
+
 TEST(AnyLength, RefusesADatagram) {
   EXPECT_EQ(refusal("", "send(q, s);", "rc"), "accepted");
   EXPECT_THAT(refusal("", "send(q, s);", "ud"),

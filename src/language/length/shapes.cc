@@ -9,11 +9,13 @@
 #include "language/length/length.h"
 #include "language/sequences.h"
 #include "language/syntax/diagnostics.h"
+#include "language/traverse.h"
 
 namespace ringcheck::language {
 namespace {
 
 constexpr Type kNearValues{-kMostPlain / 2, kMostPlain / 2};
+constexpr size_t kMostRepeatedParts = 256;
 
 Shape negated(Shape shape) {
   std::swap(shape.added, shape.subtracted);
@@ -216,7 +218,12 @@ Shape Shapes::reduction(Expr expr) {
   }
   Shape a = shape_of(expr.a);
   if (a.is_wide() && expr.op == Op::kMod && old_[expr.b].op == Op::kCond) {
-    // A choice of moduli becomes a choice of remainders.
+    // A choice of moduli becomes a choice of remainders. Each repeats the operand, so nested ones multiply.
+    size_t parts = 0;
+    for_each_part(program_, a.id, [&](const Expr&) { ++parts; });
+    if (parts > kMostRepeatedParts) {
+      refuse(expr.where, "this is too long for a choice of moduli; keep a part of it in a variable");
+    }
     Expr choice = old_[expr.b];
     for (ExprId* arm : {&choice.b, &choice.c}) {
       Expr remainder = expr;
