@@ -3,9 +3,10 @@
 // those aimed at dead values; --pending, for those aimed at pulled steps; --loops, at deferred polls;
 // --tickets, at outrun values; --rests, at quiet states and the edges of ranges; --timed, for those with
 // timers, datagrams, assumptions and atomic blocks;
-// --protocols, for mutants of the coupled night; or --litmus, for `expect` lines. With --pulled before
-// SOURCE, it compares only pulled steps with small ones, which is much quicker. compare_variants SEED
-// [SOURCE]: prints that variant. compare_variants FILE.ring [NAME=VALUE]...: compares them on a file.
+// --protocols, for mutants of the coupled night; --triggers, for mutants of variants that once lost a run; or
+// --litmus, for `expect` lines. With --pulled before SOURCE, it compares only pulled steps with small ones,
+// which is much quicker. compare_variants SEED [SOURCE]: prints that variant. compare_variants FILE.ring
+// [NAME=VALUE]...: compares them on a file.
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -105,6 +106,7 @@ int main(int argc, char** argv) try {
                           : arguments.back() == "--leftovers" ? ringcheck::leftovers_file
                           : arguments.back() == "--pending"   ? ringcheck::pending_file
                           : arguments.back() == "--tickets"   ? ringcheck::tickets_file
+                          : arguments.back() == "--triggers"  ? ringcheck::mutant_of_trigger
                           : arguments.back() == "--rests"     ? ringcheck::rests_file
                           : arguments.back() == "--loops"     ? ringcheck::loops_file
                           : arguments.back() == "--timed"     ? ringcheck::timed_file

@@ -116,6 +116,20 @@ TEST(Forms, KeepANoticeAboveItsLowerBoundAmongLowerWords) {
                0);
 }
 
+TEST(Forms, TakeNoMessageInASmallWordForDelivered) {
+  const Variant variant = of_any_length(R"(
+      host a { mem number: 0..2 = 2; } host b { mem copy: 0..2; mem go: bool; } qp q: a <-> b; stream m: MESSAGES;
+      process starter on a { write(q, b.go, true); }
+      process p on b {
+        read(q, a.number, copy); poll(q);
+        for (n in 0..MESSAGES - 1) {
+          await (go);
+          if (1 - n > 0) { deliver(m, copy); } else { deliver(m, n + 1); }
+        }
+      })");
+  EXPECT_NE(search(variant).violation, std::nullopt);
+}
+
 TEST(Forms, NeverMakeTheLengthShorterThanItsLeast) {
   EXPECT_EQ(alarm_of("for (n in 1..MESSAGES) { a = n; } var few: 1..3 = min(MESSAGES, 3); "
                      "var pick: 0..1 = any(0, 1); assert(few + pick != 3 || MESSAGES > 1);"),

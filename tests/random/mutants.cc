@@ -38,6 +38,19 @@ constexpr auto kProtocolEdits = std::to_array<Change>({
     {"reuse = fresh", "reuse = same"}, {"rnr = fail", "rnr = wait"}, {"reliable = true", "reliable = false"}});
 // clang-format on
 
+constexpr auto kTriggers = std::to_array<std::string_view>(
+    {"arm-recv-orders-no-write-before-its-post-recv", "record-id-of-an-error-fits-its-variable",
+     "record-notice-keeps-a-value-that-was-sent", "srd-values-at-the-top-of-64-bits",
+     "stuck-once-a-count-closes-the-guard-behind-its-test", "ticket-wraps-at-64-bits",
+     "time-out-flushes-a-pool-under-a-notice", "watched-write-waits-for-ever"});
+
+bool is_valid(const Variant& variant) try {
+  build_program(variant);
+  return true;
+} catch (const InputError&) {
+  return false;
+}
+
 void edit_a_line(std::string& text, std::mt19937_64& dice) {
   std::vector<std::string> lines;
   boost::split(lines, text, [](char c) { return c == '\n'; });
@@ -86,11 +99,18 @@ Variant mutant_of_protocol(uint64_t seed) {
     variant.defines["BUG"] = std::to_string(dice() % 4 == 0 ? dice() % 4 : 0);
     const auto [from, to] = kProtocolEdits[dice() % kProtocolEdits.size()];
     boost::replace_first(variant.files[0].text, from, to);
-    try {
-      build_program(variant);
+    if (is_valid(variant)) {
       return variant;
-    } catch (const InputError&) {
-      continue;  // The change broke the variant.
+    }
+  }
+}
+
+Variant mutant_of_trigger(uint64_t seed) {
+  const Variant original = load_variant(RINGCHECK_SOURCE_DIR "/tests/litmus/" +
+                                        std::string(kTriggers[seed % kTriggers.size()]) + ".ring");
+  for (std::mt19937_64 dice(seed);;) {
+    if (Variant variant = mutated(mutated(original, dice), dice); is_valid(variant)) {
+      return variant;
     }
   }
 }

@@ -14,7 +14,11 @@ using generator::fill;
 class Rests {
  public:
   explicit Rests(Dice& dice)
-      : dice_(dice), is_srd_(dice.chance(12)), has_pools_(dice.chance(50)), refuses_(dice.chance(25)) {}
+      : dice_(dice),
+        is_srd_(dice.chance(12)),
+        has_pools_(dice.chance(50)),
+        refuses_(dice.chance(25)),
+        is_aimed_(!is_srd_ && dice.chance(50)) {}
 
   std::string text() {
     return fill(
@@ -62,10 +66,31 @@ class Rests {
                 {end(), gives_back, word()});
   }
 
+  // Each leaves a state that one rule of pulling must not lose, and what else the variant has then varies it.
+  std::string aimed(int host) {
+    const std::string pattern = dice_.one_of(
+        {"write(p, $1.y, $2); write(p, $1.x, LOW + 1, signaled = false); var polled: 0..2;\n"
+         "  loop { choose { when (has_completion(p) && polled < $3) { if (poll(p) != OK) { break; } polled "
+         "+= 1; } } }\n"
+         "  write(q, $1.x, LOW + 1);",
+         "for (n in 0..$3) { send(q, 1); } write(q, $1.y, LOW + 1); write(q, $1.x, LOW + 2, imm = 1);\n"
+         "  send(p, 1); write(p, $1.y, $2);",
+         "send(p, 1); poll(p); write(p, $1.x, LOW + 1); poll(p); read(p, $1.y, s[0]); poll(p); send(p, 1);\n"
+         "  seen = poll(p) != OK;",
+         "write(p, $1.x, $2, imm = 1);"});
+    return fill(pattern, {fill("h[$1]", {std::to_string(1 - host)}), value(), dice_.one_of({"1", "1", "2"})});
+  }
+
   std::string thread(int host) {
     std::string steps;
-    for (int left = dice_.between(1, 4); left > 0; --left) {
-      steps += "  " + (dice_.chance(70) ? post(host) : look(host)) + "\n";
+    for (int left = is_aimed_ ? dice_.between(0, 1) : dice_.between(1, 4); left > 0; --left) {
+      steps += "  " + (dice_.chance(is_aimed_ ? 30 : 70) ? post(host) : look(host)) + "\n";
+    }
+    if (is_aimed_ && host == 0) {
+      steps += "  " + aimed(host) + "\n";
+    } else if (is_aimed_ && has_pools_) {
+      steps += dice_.one_of({"  write(p, h[0].x, LOW + 1, imm = 1);\n",
+                             "  await (has_notice(p)); recv(p); post_recv(pool[1]); seen = x == LOW;\n"});
     }
     return fill("service side$1 on h[$1] {\n  var k: 1..4 = 4;\n  k = $2;\n  var tag: 0..3 = 1;\n$3}\n",
                 {std::to_string(host), dice_.one_of({"1", "3", "any(2, 3)"}), steps});
@@ -90,6 +115,7 @@ class Rests {
   bool is_srd_;
   bool has_pools_;
   bool refuses_;
+  bool is_aimed_;
 };
 
 }  // namespace

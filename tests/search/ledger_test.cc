@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <malloc.h>
 
 #include "search/rounds/round_report.h"
 
@@ -43,6 +44,45 @@ TEST(Ledger, OnlyLevelsFromOneInitialStateToAnEmptyOneAreSafe) {
     EXPECT_THAT(outcome.reason, testing::HasSubstr("failed its own checks"));
     EXPECT_TRUE(outcome.unsound);
   }
+}
+
+TEST(Ledger, PackedRowsAreThoseThatWereRecorded) {
+  constexpr uint32_t kLevels = 10'000;
+  const auto row_of = [](uint64_t level) {
+    return search::Row{
+        {level * level + 1, level * 0x9e3779b97f4a7c15}, level / 3 % 1000, level % 7 == 0, 5 * level};
+  };
+  search::Ledger ledger(1);
+  search::Ledger copy(1);
+  for (uint32_t level = 0; level < kLevels; ++level) {
+    ASSERT_TRUE(ledger.record(level, row_of(level)));
+  }
+  Tally before;
+  for (uint32_t level = 0; level < kLevels; before += row_of(level++).states) {
+    search::Row expected = row_of(level);
+    expected.chain = ledger[level].chain;
+    ASSERT_EQ(search::encode(ledger[level]), search::encode(expected)) << level;
+    ASSERT_EQ(ledger.states_before(level), before) << level;
+  }
+  for (uint32_t level = 0; level < kLevels; level += 101) {
+    ASSERT_TRUE(copy.extend(level, ledger.rows_from(level, 150))) << level;
+  }
+  EXPECT_EQ(search::encode(copy.rows_from(0)), search::encode(ledger.rows_from(0)));
+  EXPECT_EQ(copy.states_before(kLevels), before);
+  EXPECT_FALSE(copy.record(70, row_of(71)));
+  EXPECT_FALSE(copy.extend(71, ledger.rows_from(70, 1)));
+  EXPECT_FALSE(search::Ledger(2).extend(0, ledger.rows_from(0, 1)));
+}
+
+TEST(Ledger, ANarrowLevelTakesFewBytes) {
+  constexpr uint32_t kLevels = 200'000;
+  const auto bytes_in_use = [] { return mallinfo2().uordblks + mallinfo2().hblkhd; };
+  const size_t before = bytes_in_use();
+  search::Ledger ledger(1);
+  for (uint32_t level = 0; level < kLevels; ++level) {
+    ledger.record(level, {{3, level * 0x9e3779b97f4a7c15}, level / 3, false, 5});
+  }
+  EXPECT_LE(bytes_in_use(), before + size_t{16} * kLevels);
 }
 
 TEST(Roll, AReportThatIsMissingOrCountedTwiceShows) {

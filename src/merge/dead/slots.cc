@@ -27,6 +27,10 @@ std::optional<Delivery> delivered_after(const Plan& plan, uint32_t id, Pc load, 
       number > program.streams[at.pick.ids[index]].messages) {
     return std::nullopt;
   }
+  // A form does not know how many messages such a stream has delivered.
+  if (program.streams[at.pick.ids[index]].sequence != kNone) {
+    return std::nullopt;
+  }
   return Delivery{at.pick.ids[index], static_cast<uint32_t>(number)};
 }
 

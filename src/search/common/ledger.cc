@@ -3,6 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cstring>
+
+#include "base/varint.h"
 
 namespace ringcheck::search {
 namespace {
@@ -13,37 +16,102 @@ bool ran_to_its_end(const Ledger& ledger, std::span<const uint64_t> widths) {
          ledger.size() == widths.size() + 1 && ledger[widths.size()].states == Tally{};
 }
 
+uint64_t chain_after(uint64_t chain, const Row& row) {
+  return checksum(encode(row.states, row.min_progress, row.undecided), chain);
+}
+
+bool is_same_level(const Row& one, const Row& other) {
+  return one.states == other.states && one.undecided == other.undecided;
+}
+
+// Progress is packed as its rise from the row before, which is 0 for a block's first.
+void pack(const Row& row, uint64_t progress_before, std::string& bytes) {
+  write_varint(row.states.count, bytes);
+  write_varint(row.min_progress - progress_before, bytes);
+  write_varint(row.transitions, bytes);
+  bytes.push_back(row.undecided ? 1 : 0);
+  bytes.append(reinterpret_cast<const char*>(&row.states.digest), sizeof(row.states.digest));
+}
+
+// Takes the row that follows `before` from the front of `bytes`, without its chain.
+Row unpack(const Row& before, std::string_view& bytes) {
+  Row row;
+  row.states.count = read_varint(bytes).value();
+  row.min_progress = before.min_progress + read_varint(bytes).value();
+  row.transitions = read_varint(bytes).value();
+  row.undecided = bytes.front() != 0;
+  std::memcpy(&row.states.digest, bytes.data() + 1, sizeof(row.states.digest));
+  bytes.remove_prefix(1 + sizeof(row.states.digest));
+  return row;
+}
+
 }  // namespace
+
+Ledger::Entry Ledger::entry(uint32_t level) const {
+  if (level >= packed_rows()) return latest_[level - packed_rows()];
+  const Block& block = blocks_[level / kRowsOfABlock];
+  Entry found{.before = block.before};
+  std::string_view bytes = block.rows;
+  for (uint32_t index = 0; index <= level % kRowsOfABlock; ++index) {
+    found = {unpack(found.row, bytes), found.before + found.row.states};
+  }
+  return found;
+}
+
+void Ledger::pack_oldest_rows() {
+  Block block{latest_.front().before, chain_before_latest_};
+  for (uint32_t index = 0; index < kRowsOfABlock; ++index) {
+    pack(latest_[index].row, index == 0 ? 0 : latest_[index - 1].row.min_progress, block.rows);
+  }
+  block.rows.shrink_to_fit();
+  blocks_.push_back(std::move(block));
+  chain_before_latest_ = latest_[kRowsOfABlock - 1].row.chain;
+  latest_.erase(latest_.begin(), latest_.begin() + kRowsOfABlock);
+}
 
 std::vector<Row> Ledger::rows_from(uint32_t level, uint32_t most) const {
   level = std::min(level, size());
-  return {rows_.begin() + level, rows_.begin() + level + std::min(most, size() - level)};
-}
-
-uint64_t Ledger::chain_of(uint32_t level, const Row& row) const {
-  return checksum(encode(row.states, row.min_progress, row.undecided),
-                  level == 0 ? job_ : rows_[level - 1].chain);
+  const uint32_t end = level + std::min(most, size() - level);
+  std::vector<Row> rows;
+  rows.reserve(end - level);
+  while (level < std::min(end, packed_rows())) {
+    const Block& block = blocks_[level / kRowsOfABlock];
+    std::string_view bytes = block.rows;
+    Row row{.chain = block.chain_before};
+    for (uint32_t at = level - level % kRowsOfABlock; at < end && !bytes.empty(); ++at) {
+      const uint64_t chain = row.chain;
+      row = unpack(row, bytes);
+      row.chain = chain_after(chain, row);
+      if (at == level) {
+        rows.push_back(row);
+        ++level;
+      }
+    }
+  }
+  for (; level < end; ++level) rows.push_back(entry(level).row);
+  return rows;
 }
 
 bool Ledger::record(uint32_t level, Row row) {
-  if (level != size()) {
-    return level < size() && rows_[level].states == row.states && rows_[level].undecided == row.undecided;
-  }
-  row.chain = chain_of(level, row);
-  rows_.push_back(row);
-  totals_.push_back(totals_.back() + row.states);
+  if (level != size()) return level < size() && is_same_level(entry(level).row, row);
+  row.chain = chain_after(chain_, row);
+  latest_.push_back({row, total_});
+  chain_ = row.chain;
+  total_ += row.states;
+  if (latest_.size() == kMostLatestRows) pack_oldest_rows();
   return true;
 }
 
 bool Ledger::extend(uint32_t first_level, std::span<const Row> rows) {
-  uint32_t level = first_level;
-  for (const Row& row : rows) {
-    if (level > size() || row.chain != chain_of(level, row) || !record(level, row)) {
-      return false;
-    }
-    ++level;
-  }
-  return true;
+  if (first_level > size()) return rows.empty();
+  const std::vector<Row> known = rows_from(first_level, rows.size());
+  const auto agree = [](const Row& own, const Row& row) {
+    return own.chain == row.chain && is_same_level(own, row);
+  };
+  return std::ranges::equal(known, rows.first(known.size()), agree) &&
+         std::ranges::all_of(rows.subspan(known.size()), [&](const Row& row) {
+           return row.chain == chain_after(chain_, row) && record(size(), row);
+         });
 }
 
 void merge_coverage(std::vector<uint8_t>& into, const std::vector<uint8_t>& from) {

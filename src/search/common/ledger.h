@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <optional>
 #include <span>
 #include <string>
@@ -19,21 +20,23 @@ struct Row {
   uint64_t min_progress = 0;
   bool undecided = false;    // The suspect of some level before this one was undecided.
   uint64_t transitions = 0;  // Out of the level before. Not in the chain: it varies with arrival order.
-  uint64_t chain = 0;        // A hash of the job's identity and the rows up to this one.
+  // A hash of the job's identity and the rows up to this one. Only Ledger::rows_from() is sure to give it.
+  uint64_t chain = 0;
 };
 
+// A search can have millions of narrow levels, so all but the latest rows are packed, in about 13 bytes each.
 class Ledger {
  public:
-  explicit Ledger(uint64_t job) : job_(job) {}
+  explicit Ledger(uint64_t job) : chain_(job), chain_before_latest_(job) {}
 
-  uint32_t size() const { return rows_.size(); }
-  const Row& operator[](uint32_t level) const { return rows_[level]; }
+  uint32_t size() const { return packed_rows() + latest_.size(); }
+  Row operator[](uint32_t level) const { return entry(level).row; }
   std::vector<Row> rows_from(uint32_t level, uint32_t most = UINT32_MAX) const;
 
   // All states of the levels before `level`, which is at most size().
-  Tally states_before(uint32_t level) const { return totals_[level]; }
+  Tally states_before(uint32_t level) const { return level == size() ? total_ : entry(level).before; }
   // Visited states with less progress are not met again once `level` is the frontier.
-  uint64_t floor_at(uint32_t level) const { return level == 0 ? 0 : rows_[level - 1].min_progress; }
+  uint64_t floor_at(uint32_t level) const { return level == 0 ? 0 : entry(level - 1).row.min_progress; }
 
   // Appends the row if `level` is size(). Otherwise says whether its states are those on record.
   bool record(uint32_t level, Row row);
@@ -41,11 +44,28 @@ class Ledger {
   bool extend(uint32_t first_level, std::span<const Row> rows);
 
  private:
-  uint64_t chain_of(uint32_t level, const Row& row) const;
+  static constexpr uint32_t kRowsOfABlock = 64;
+  static constexpr uint32_t kMostLatestRows = 64 * kRowsOfABlock;
 
-  uint64_t job_;
-  std::vector<Row> rows_;
-  std::vector<Tally> totals_{Tally{}};
+  struct Entry {
+    Row row;
+    Tally before;
+  };
+  struct Block {
+    Tally before;
+    uint64_t chain_before = 0;
+    std::string rows;
+  };
+
+  uint32_t packed_rows() const { return blocks_.size() * kRowsOfABlock; }
+  Entry entry(uint32_t level) const;
+  void pack_oldest_rows();
+
+  std::deque<Block> blocks_;
+  std::deque<Entry> latest_;
+  Tally total_;
+  uint64_t chain_;
+  uint64_t chain_before_latest_;
 };
 
 // The part of a violation's path that has been walked back so far.
