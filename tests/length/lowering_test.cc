@@ -148,7 +148,7 @@ TEST(AnyLength, RefusesALargeNumberWhereverItCanMeetACount) {
 TEST(AnyLength, RefusesChoicesOfModuliWhoseCodeWouldDoubleWithEach) {
   const auto nested = [](int depth) {
     std::string sum = "s";
-    while (depth-- > 0) sum = "(s + " + sum + " % (small == 0 ? 2 : 3))";
+    while (depth-- > 0) sum.insert(0, "(s + ").append(" % (small == 0 ? 2 : 3))");
     return "t = " + sum + ";";
   };
   EXPECT_EQ(refusal("", nested(3)), "accepted");
