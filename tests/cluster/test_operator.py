@@ -2,9 +2,10 @@
 import os
 import shutil
 import signal
+import subprocess
 
 import pytest
-from local_cluster import COORDINATORS, eventually
+from local_cluster import COORDINATORS, RINGCHECK, eventually
 from test_gate import assert_everyone_has, obey, refusal, renew_token, save_job
 
 PORT = 26400
@@ -141,6 +142,18 @@ def test_after_a_power_cut_two_may_rejoin_in_any_order(cluster):
         start(cluster, index)
         assert cluster.run("rejoin", "--dir", folder(cluster, index)).returncode == 0
     assert int(save_job(cluster, 1, 2)["job"]) == int(job["job"]) + 1
+
+
+def test_a_disk_that_takes_no_writes_is_left_out_of_a_cold_round(cluster):
+    cluster.kill(2)
+    job = save_job(cluster, 0, 1)  # So that 0 is one of the best two.
+    cluster.kill(0, 1)
+    script = 'mount --bind -o ro "$1/etcd" "$1/etcd" && exec "$0" coordinator --index 0 --dir "$@"'
+    cluster.children.append(subprocess.Popen(["unshare", "--map-root-user", "--mount", "sh", "-c", script,
+                                              RINGCHECK, folder(cluster, 0), "--cluster", cluster.file]))
+    start(cluster, 1, 2)
+    cluster.await_ready(1, 2)
+    assert cluster.call(2, f"/jobs/{job['job']}")["key"] == job["key"]
 
 
 def test_a_backup_of_the_word_to_restore_is_no_word(cluster, tmp_path):

@@ -61,12 +61,12 @@ Action define_restore(CLI::App& app) {
       "Jobs that it lacks are lost.");
   return [dir = add_folder_option(app)] {
     const bool taken = leave_word(*dir, coordinator::kRestoreFile);
-    print_output(
-        fmt::format("{}If the two other disks are lost, this one refills them. Job ids then jump ahead, and "
-                    "every token made until then is void:\n"
-                    "delete credentials/token and run `ringcheck credentials` or `ringcheck up` for a new "
-                    "one, and `ringcheck token NAME` for each user once the cluster is ready.\n",
-                    taken ? "" : "This takes effect once all three coordinators run.\n"));
+    print_output(fmt::format(
+        "{}If the two other disks are lost, this one refills them. Job ids then jump ahead, and "
+        "every token made until then is void:\n"
+        "delete credentials/token and run `ringcheck credentials` or `ringcheck up` for a new "
+        "one, and `ringcheck token NAME` for each user once the cluster is ready.\n",
+        taken ? "" : "This takes effect once all three coordinators run, unless another disk holds more.\n"));
     return ExitStatus::kOk;
   };
 }

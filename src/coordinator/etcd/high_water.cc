@@ -46,10 +46,10 @@ void HighWater::note_caught_up() {
 
 void HighWater::amend(const std::function<void(Standing&)>& change) {
   const std::lock_guard lock(mutex_);
+  change(mark_.standing);
   std::optional<HighWaterMark> mark = load();
   if (!mark) return;
   change(mark->standing);
-  change(mark_.standing);
   store(*mark);
 }
 

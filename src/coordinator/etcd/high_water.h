@@ -42,7 +42,7 @@ class HighWater {
   // Call it when this member's etcd has carried out a write, and so holds all that was committed before.
   void note_caught_up();
 
-  // Changes the standing of the mark that is on the disk, if there is one.
+  // Changes the standing, also of the mark that is on the disk, if there is one.
   void amend(const std::function<void(Standing&)>& change);
 
  private:

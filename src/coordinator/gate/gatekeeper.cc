@@ -46,9 +46,10 @@ void Gatekeeper::start() {
   keeper_ = std::jthread([this](const std::stop_token& stop) {
     while (rest(stop, 20ms)) {
       try {
-        drop_needless_restore();
-        const std::lock_guard lock(mutex_);
+        std::unique_lock lock(mutex_);
         look_after_etcd();
+        lock.unlock();
+        drop_needless_restore();
       } catch (const EtcdError& error) {
         spdlog::debug("{}", error.what());
       } catch (const std::system_error& error) {
@@ -380,7 +381,8 @@ void Gatekeeper::run_rounds(const std::stop_token& stop) {
     }
     if (!all_reachable || std::ranges::all_of(all, &PeerStatus::ready)) pause = 20ms;
     const auto settled = [&](const PeerStatus& one) {
-      return one.running && (one.standing.benched || one.standing.round_ms == all[0].standing.round_ms);
+      const bool has_notes = !one.standing.benched && !all[0].standing.benched;
+      return one.running && (!has_notes || one.standing.round_ms == all[0].standing.round_ms);
     };
     if (!all_reachable || std::ranges::all_of(all, settled)) continue;
     run_round(stop);
