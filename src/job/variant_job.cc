@@ -128,7 +128,8 @@ Result with_larger_bounds(Result result, const Variant& variant, const ChildCont
       const ChildRequest request = BoundsRequest{variant, larger};
       found = nlohmann::json::parse(call_child("trying larger bounds", wire::encode(request), control));
     } catch (const ChildTooLarge&) {
-      found = nullptr;  // The verdict does not rest on this search, and the caveat stays.
+      if (!control.alone) throw;  // It is tried again once the search has given back its memory.
+      found = nullptr;            // The verdict does not rest on this search, and the caveat stays.
     } catch (const ChildFailed&) {
       if (!control.stop.stop_requested()) throw;  // A failing machine must not shape the result.
     }

@@ -61,6 +61,7 @@ Program build_program(const Variant& variant) {
     language::drop_needless_counters(thread);
     language::simplify_flow(program, thread);
   }
+  language::find_private_stores(program);
   try {
     if (has_any_length(program)) {
       language::mark_sequences(program);

@@ -265,6 +265,7 @@ struct Thread {
   std::vector<Variable> variables;
   std::vector<Instruction> code;  // Starts at 0.
   uint32_t loops = 0;             // How many loops count their rounds: those with a round that takes no step.
+  bool stores_privately = false;  // Nothing can tell how large its store buffer is.
 };
 
 // An `invariant`, a `final`, or a `cover "name": E;`.

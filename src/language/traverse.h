@@ -23,6 +23,17 @@ void for_each_operand(AnInstruction& instruction, Visit visit) {
   }
 }
 
+// The first and the last address that a span of so many words can touch.
+inline std::pair<uint32_t, uint32_t> addresses_of(const Program& program, const WordRef& word,
+                                                  uint32_t words) {
+  const Array& array = program.arrays[word.array];
+  const Type starts = word.index == kNone ? Type{} : program.exprs[word.index].range;
+  const auto address = [&](int64_t element) {
+    return static_cast<uint32_t>(array.first + std::clamp<int64_t>(element, 0, array.size - 1));
+  };
+  return {address(starts.low), address(std::min<int64_t>(starts.high, array.size) + words - 1)};
+}
+
 // Each Pc that can follow it.
 template <typename AnInstruction, typename Visit>
 void for_each_target(AnInstruction& instruction, Visit visit) {

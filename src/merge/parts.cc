@@ -67,7 +67,7 @@ class Groups {
   Thing anchor_of(const Property& property) const {
     Thing anchor{kThread, 0};
     for_each_part(program_, property.holds, [&](const Expr& part) {
-      if (part.op == Op::kWord) anchor = {kWord, addresses_of(word_of(part), 1).first};
+      if (part.op == Op::kWord) anchor = {kWord, addresses_of(program_, word_of(part), 1).first};
     });
     return anchor;
   }
@@ -76,16 +76,6 @@ class Groups {
 
  private:
   static WordRef word_of(const Expr& read) { return {static_cast<uint32_t>(read.value), read.a}; }
-
-  // The first and the last that a span can touch.
-  std::pair<uint32_t, uint32_t> addresses_of(const WordRef& word, uint32_t words) const {
-    const Array& array = program_.arrays[word.array];
-    const Type starts = word.index == kNone ? Type{} : program_.exprs[word.index].range;
-    const auto address = [&](int64_t element) {
-      return static_cast<uint32_t>(array.first + std::clamp<int64_t>(element, 0, array.size - 1));
-    };
-    return {address(starts.low), address(std::min<int64_t>(starts.high, array.size) + words - 1)};
-  }
 
   // The lesser root stays, so a group with a thread has its first thread as its root.
   void join_if_any(Thing one, Thing other) {
@@ -99,7 +89,7 @@ class Groups {
     const Array& array = program_.arrays[word.array];
     join_if_any(user, {kRegion, array.region});
     join_if_any(user, {kDevice, array.device ? array.host : kNone});
-    const auto [first, last] = addresses_of(word, words);
+    const auto [first, last] = addresses_of(program_, word, words);
     for (uint32_t address = first; address <= last; ++address) join_if_any(user, {kWord, address});
   }
 

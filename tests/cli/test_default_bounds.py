@@ -114,6 +114,16 @@ def test_endless_waiting_is_undecided_until_the_bound_is_stated(tmp_path):
     check(variant(tmp_path, HEARTBEAT % "unplaced = 5;"), status=0)
 
 
+@pytest.mark.parametrize("more, status", [
+    ("", 0), ("final h.ticks[0] < 2;", 0), ("invariant h.ticks[0] + h.other < 2;", 3),
+    ("process watcher on h { await (ticks[1] == 1); }", 3)])
+def test_a_clock_that_nothing_reads_needs_no_bound(tmp_path, more, status):
+    text = """fabric { } host h { mem ticks[2]: mod 2; mem other: 0..1; } process p on h { }
+        service clock[i in 2] on h { loop { ticks[i] += 1; } }"""
+    result = check(variant(tmp_path, text + more), status=status)
+    assert ("raised" in result) == (status != 0)
+
+
 def test_a_search_that_outgrows_its_budget_is_undecided(tmp_path):
     text = (HEARTBEAT % "").replace("n += 1;", "n = any(0, 1);").replace("await (beat == 1);", """
         var seen: 0..1 = 0; while (beat == 0) { seen = beat; }""")
@@ -123,7 +133,7 @@ def test_a_search_that_outgrows_its_budget_is_undecided(tmp_path):
 
 def test_a_state_that_would_be_too_wide_is_undecided(tmp_path):
     file = variant(tmp_path, """fabric { } host h { mem m[1011]: 0..1000000000; }
-        process p on h { for (i in 0..1010) { m[i] = m[1010 - i] + 1; } }""")
+        process p on h { for (i in 0..1010) { m[i] = m[1010 - i] + 1; } } invariant h.m[0] != 7;""")
     assert "bytes" in run("check", file, "-Dfabric.stores=8", status=2).stderr
     assert "`stores = 2`" in check(file, status=3)["reason"]
 

@@ -97,7 +97,7 @@ def test_the_caveat_stays_if_the_work_runs_out():
 
 def test_the_caveat_stays_if_the_larger_state_is_too_wide(tmp_path):
     file = variant(tmp_path, """fabric { stores = 1; } host h { mem m[1012]: 0..1000000000; }
-        process p on h { for (i in 0..1011) { m[i] = m[1011 - i] + 1; } }""")
+        process p on h { for (i in 0..1011) { m[i] = m[1011 - i] + 1; } } invariant h.m[0] != 7;""")
     assert "bytes" in run("check", file, "-Dfabric.stores=8", status=2).stderr
     done = run("check", file, status=0)
     assert "`stores = 1` made a step wait" in done.stdout and done.stderr == ""

@@ -42,4 +42,7 @@ void narrow_picks(Program& program, Thread& thread);
 // Turns the counters of the loops that take a step in every round into jumps. The flow must be simplified.
 void drop_needless_counters(Thread& thread);
 
+// Sets Thread::stores_privately.
+void find_private_stores(Program& program);
+
 }  // namespace ringcheck::language

@@ -135,7 +135,7 @@ void Fabric::observe(const State& state, Observer& observer) const {
   }
   for (uint32_t thread = 0; thread < program_.threads.size(); ++thread) {
     const Wait wait = rules::thread_wait(*this, state, thread);
-    if (wait == Wait::kForStoreRoom) {
+    if (wait == Wait::kForStoreRoom && !program_.threads[thread].stores_privately) {
       observer.reached(Points::kStoresFull);
     } else if (wait == Wait::kForSendRoom) {
       observer.reached(program_.points.full(picked(state, thread) / 2, Points::kSendQueue));
