@@ -20,10 +20,10 @@ the last round's, so a cover or an `abort` that only more room reaches is report
   had not ended after 40 s: a state costs more as the queue grows. Transitions would measure that, but they depend on the order of arrival. So the budget halves with each round.
 
 - The fixer of `progress` (a model) then found a plain clock, `loop { ticks += 1; }`, undecided, since its buffer fills at any size. Nobody else reads that word, so nothing can tell. Such a thread's
-  waiting no longer counts (`src/language/passes/private_stores.cc`).
+  waiting no longer counts (`src/language/passes/private_stores.cc`), and nor does that of a probe which writes to a word that nothing reads.
 
-**Cost.** Each round is one more whole search. Of the examples, benchmarks and litmus files, 11 needed one more round and stayed safe. `srd-reorder` and three litmus files with an endless
-writer never stop waiting, and now state `unplaced = 5`. The nights' times are in [the cost of 0.4.0](../cost-of-0.4.0.md).
+**Cost.** Each round is one more whole search. Of the examples, benchmarks and litmus files, 11 needed one more round and stayed safe. `srd-reorder` never stops waiting,
+and now states `unplaced = 5`. The nights' times are in [the cost of 0.4.0](../cost-of-0.4.0.md).
 
 **What remains.** The trace is the shortest at the bounds that it names. A violation that needs a bound beyond the budget leaves the job `incomplete`.
 

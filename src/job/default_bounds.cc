@@ -9,6 +9,7 @@
 #include "compiler/compile.h"
 #include "language/frontend.h"
 #include "language/tables/settings.h"
+#include "merge/usage.h"
 
 namespace ringcheck {
 namespace {
@@ -17,6 +18,22 @@ constexpr std::string_view kStoresName = "stores";
 constexpr uint32_t kLeastRaisedBound = 8;
 
 std::string unplaced_of(const QueuePair& pair) { return fmt::format("{}{}", kUnplacedOfPair, pair.name); }
+
+// Whether it carries only plain writes to words that nothing reads, as a probe does. A run can then place
+// each of them just before the next is accepted, and nothing can tell, so one place in the queue is as good
+// as any number.
+bool is_unwatched(const Program& program, const Usage& usage, uint32_t pair) {
+  const auto is_unread_write = [&](const Post* post) {
+    const Array& target = program.arrays[post->remote.array];
+    return !usage.arrays[post->remote.array].read && !target.device && target.region == kNone;
+  };
+  const auto is_harmless = [&](const Post* post) {
+    return is_write(post->verb) && post->notice == kNone && is_unread_write(post);
+  };
+  return !program.queue_pairs[pair].has_pieces() && !program.queue_pairs[pair].any_arrival &&
+         std::ranges::all_of(usage.ends[2 * pair].posts, is_harmless) &&
+         std::ranges::all_of(usage.ends[2 * pair + 1].posts, is_harmless);
+}
 
 bool can_be_searched(const Variant& variant) {
   try {
@@ -36,13 +53,15 @@ Variant with_bounds(Variant variant, const Bounds& bounds) {
 }
 
 Bounds waiting_defaults(const Program& job, const nlohmann::json& result) {
+  const Usage usage = find_usage(job);
   Bounds waiting;
   for (const nlohmann::json& wait : result.at("bounds").at("waited")) {
     if (wait.at("bound") == "stores" && !job.states_stores) waiting.emplace(kStoresName, wait.at("value"));
     if (wait.at("bound") != "unplaced") continue;
     const auto pair =
         std::ranges::find(job.queue_pairs, wait.at("queue_pair").get<std::string>(), &QueuePair::name);
-    if (!pair->states_unplaced) waiting.emplace(unplaced_of(*pair), wait.at("value"));
+    if (!pair->states_unplaced && !is_unwatched(job, usage, pair - job.queue_pairs.begin()))
+      waiting.emplace(unplaced_of(*pair), wait.at("value"));
   }
   return waiting;
 }

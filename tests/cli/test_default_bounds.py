@@ -124,6 +124,11 @@ def test_a_clock_that_nothing_reads_needs_no_bound(tmp_path, more, status):
     assert ("raised" in result) == (status != 0)
 
 
+def test_a_probe_that_nothing_reads_needs_no_bound(tmp_path):
+    text = (HEARTBEAT % "").replace("await (beat == 1);", "")
+    assert "raised" not in check(variant(tmp_path, text), status=0)
+
+
 def test_a_search_that_outgrows_its_budget_is_undecided(tmp_path):
     text = (HEARTBEAT % "").replace("n += 1;", "n = any(0, 1);").replace("await (beat == 1);", """
         var seen: 0..1 = 0; while (beat == 0) { seen = beat; }""")

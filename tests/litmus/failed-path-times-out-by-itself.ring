@@ -1,7 +1,7 @@
 // Once a path has failed, progress may count on a time-out there: the probe cannot succeed for ever.
 // expect: safe
 
-fabric { link_failures = 1; unplaced = 5; }
+fabric { link_failures = 1; }
 
 host tx { }
 host rx { mem x: 0..1; }

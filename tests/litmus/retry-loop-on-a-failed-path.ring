@@ -5,7 +5,7 @@
 param LASTS: 0..1 = 1;
 param FRESH = false;  // The peer never resets, so the queue pair then stays disconnected.
 
-fabric { link_failures = LASTS; loss = 1 - LASTS; unplaced = 5; }
+fabric { link_failures = LASTS; loss = 1 - LASTS; }
 
 host tx { }
 host rx { mem x: bool; }
