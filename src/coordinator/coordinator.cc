@@ -9,6 +9,7 @@
 #include "base/build_id.h"
 #include "coordinator/api/api.h"
 #include "coordinator/gate/gatekeeper.h"
+#include "coordinator/store/scrubber.h"
 #include "net/address.h"
 #include "net/endpoint.h"
 
@@ -56,16 +57,24 @@ void run_coordinator(const CoordinatorOptions& options) {
   Peers peers(options.index, port);
   HighWater high_water(folder.data());
   Gatekeeper gate(options.index, folder, process, etcd, high_water, peers, port);
+  const KeptDatabases kept(folder);
   Replicas replicas(options.index, etcd, high_water,
                     {[&](int member) { return peers.status(member).running; },
                      [&](int member, const nlohmann::json& request, Duration timeout) {
                        return port.call(member, "copy", request, timeout);
-                     }});
+                     },
+                     [&] { return !kept.replaced().empty(); }});
   port.handle("copy", [&](const nlohmann::json& request) { return replicas.answer(request); });
   JobLog log(etcd, replicas,
              {[&] { return peers.majority_runs(); }, [&] { return peers.problem(); },
-              [&] { gate.note_failed_sync(); }});
+              [&] { gate.note_failed_sync(); },
+              [&](int member) {
+                if (member == options.index) return std::optional(own_release());
+                const PeerStatus status = peers.status(member);
+                return status.reachable ? std::optional(status.release) : std::nullopt;
+              }});
   JobStore store(etcd, replicas, log, options.store_quota_bytes);
+  Scrubber scrubber(folder, kept, replicas, log, store.blobs());
   const FleetOptions fleet{.listen = net::Address{options.listen_host, address.worker_port}.text(),
                            .tls = net::tls_of_coordinator(cluster),
                            .silence_ms = static_cast<int64_t>(options.worker_silence_s * 1000)};
@@ -79,19 +88,21 @@ void run_coordinator(const CoordinatorOptions& options) {
     PeerStatus status = gate.status();
     status.ready = status.running && log.ready();
     status.token = leadership.token();
+    status.release = own_release();
     return status;
   });
+  scrubber.start();
   port.start();
   log.start();
   leadership.start();
   server.start();
   gate.start();
-  const std::jthread scrubber([&](const std::stop_token& stop) { store.scrub(stop); });
 
   int received = 0;
   sigwait(&endings, &received);
   spdlog::info("stopping on signal {}", received);
   gate.stop_cleanly();
+  kept.release();
   std::_Exit(0);
 }
 

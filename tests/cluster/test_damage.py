@@ -2,11 +2,17 @@
 
 DAMAGE_ROUNDS and DAMAGE_SEED make the random test longer, or different.
 """
+import base64
+import http.client
+import json
 import os
 import random
 import re
+import signal
+import socket
 import struct
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from local_cluster import COORDINATORS, eventually, litmus_job
@@ -155,6 +161,106 @@ def test_a_damaged_text_that_nobody_asks_for_is_found_and_repaired(start_cluster
     flip(database(cluster, victim), every_copy(database(cluster, victim).read_bytes(), b"blob/", 80), 0)
     log = cluster.dir / "logs" / f"coordinator-{victim}.log"
     eventually(lambda: re.search("blob/.* is saved again", log.read_text()))
+
+
+def damage_value(cluster, key, *indices):
+    """Flips one bit of the value whose key matches, on each of these disks."""
+    time.sleep(0.3)
+    for index in indices:
+        frames = re.finditer(b"(?s)" + key + rb".{1,16}?\x28\xb5\x2f\xfd", database(cluster, index).read_bytes())
+        offsets = [found.end() + 30 for found in frames]
+        assert offsets
+        flip(database(cluster, index), offsets, 0)
+
+
+def log_of(cluster, index):
+    return (cluster.dir / "logs" / f"coordinator-{index}.log").read_text()
+
+
+def test_a_damaged_entry_that_all_have_read_is_found_and_repaired(start_cluster):
+    witness = Witness(start_cluster(0, port_offset=20))
+    for _ in range(3):
+        witness.add_history("submission", 0)
+    damage_value(witness.cluster, b"log/%012d" % 3, 1)
+    eventually(lambda: re.search("log/0+3 .* is saved again", log_of(witness.cluster, 1)))
+
+
+def write_until_a_snapshot(cluster, index):
+    """etcd then drops the start of its log, so a member that has missed it all gets the whole database."""
+    folder = cluster.dir / f"coordinator-{index}"
+    sockets = os.open(folder / "sockets", os.O_RDONLY)
+
+    def write(_):
+        link = http.client.HTTPConnection("localhost")
+        link.sock = socket.socket(socket.AF_UNIX)
+        link.sock.connect(f"/proc/self/fd/{sockets}/client:0")
+        while not any(folder.glob("etcd/member/snap/*.snap")):
+            link.request("POST", "/v3/kv/deleterange", json.dumps({"key": base64.b64encode(b"none").decode()}))
+            link.getresponse().read()
+        link.close()
+
+    with ThreadPoolExecutor(32) as pool:
+        list(pool.map(write, range(32)))
+    os.close(sockets)
+
+
+@pytest.mark.parametrize("restarted", [False, True])
+def test_a_snapshot_does_not_destroy_the_last_sound_copy(start_cluster, restarted):
+    """As after a first snapshot has spread the damage of one disk. A restarted member must read the log anew."""
+    witness = Witness(start_cluster(0, port_offset=20))
+    cluster = witness.cluster
+    away = (cluster.await_ready() + 1) % 3
+    others = [index for index in COORDINATORS if index != away]
+    for last in "submission", "result", "submission":
+        witness.add_history(last, away)
+    eventually(lambda: (cluster.dir / f"coordinator-{away}" / "etcd.kept").exists())
+    time.sleep(0.3)
+    if restarted:
+        cluster.kill(away)
+    else:
+        cluster.signal(f"coordinator-{away}", signal.SIGSTOP)
+    for index in others:
+        write_until_a_snapshot(cluster, index)
+    for index in others:  # Or one would mend the other.
+        cluster.signal(f"coordinator-{index}", signal.SIGSTOP)
+    damage_value(cluster, rb"(log/0{11}[23]|blob/[0-9a-f]{32}/0000)", *others)
+    for index in others:
+        cluster.signal(f"coordinator-{index}", signal.SIGCONT)
+    eventually(lambda: any("is damaged" in trouble for trouble in cluster.call(others[0], "/cluster")["troubles"]))
+    if restarted:
+        cluster.start_coordinator(away)
+    else:
+        cluster.signal(f"coordinator-{away}", signal.SIGCONT)
+    eventually(lambda: "the new database is checked" in log_of(cluster, away), 120)
+    cluster.down()
+    cluster.up()
+    for index in COORDINATORS:
+        assert witness.check(index)
+
+
+def test_texts_and_results_that_no_disk_has_cost_only_their_own_jobs(start_cluster):
+    cluster = start_cluster(1, port_offset=20)
+    (done,) = cluster.submit(0, litmus_job(note="done"))
+    (done,) = cluster.call(0, "/wait", {"jobs": [done["job"]], "timeout_s": 60})["jobs"]
+    cluster.kill("worker-0")
+    (victim,) = cluster.submit(0, litmus_job(note="victim"))
+    cluster.down()
+    damage_value(cluster, rb"blob/[0-9a-f]{32}/0000", *COORDINATORS)
+    cluster.up()
+
+    (healthy,) = cluster.submit(0, litmus_job(note="done"))
+    assert healthy["reused_from"] is None
+    victim, healthy = cluster.jobs("wait", victim["job"], healthy["job"])
+    assert healthy["verdict"] == done["verdict"]
+    assert victim["verdict"] == "incomplete" and "text is damaged" in victim["reason"]
+    # The new job has saved the same trace again, and that gives the violation back.
+    listed = {job["job"]: job for job in cluster.call(1, "/jobs")["jobs"]}[done["job"]]
+    assert listed["damaged"] and listed["violation"]["kind"] == done["violation"]["kind"]
+    for command in ["status"], ["status", done["job"]], ["status", victim["job"]], ["report"]:
+        assert cluster.run(*command).returncode in (0, 1, 3), command
+    assert cluster.api(2, f"/api/v1/jobs/{victim['job']}/variant")[0] == 500
+    cluster.submit(0, litmus_job(note="victim"))
+    assert "victim" in cluster.call(2, f"/jobs/{victim['job']}/variant")["files"][0]["text"]
 
 
 def live_pages(content):

@@ -5,11 +5,19 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <fstream>
+#include <future>
 #include <nlohmann/json.hpp>
 
+#include "coordinator/common/encoding.h"
 #include "coordinator/common/refusal.h"
 #include "coordinator/etcd/etcd_process.h"
+#include "coordinator/leader/scheduler_writes.h"
+#include "coordinator/store/results.h"
+#include "coordinator/store/scrubber.h"
+#include "language/frontend.h"
 #include "net/secrets.h"
+#include "report/weakenings.h"
 
 namespace ringcheck::coordinator {
 namespace {
@@ -19,10 +27,11 @@ namespace fs = std::filesystem;
 constexpr uint64_t kQuotaBytes = uint64_t{1} << 30;
 
 struct Replica {
-  Replica(const fs::path& root, int index, Replicas::Links links)
+  Replica(const fs::path& root, int index, const Replicas::Links& links)
       : folder(root / std::to_string(index), index),
         process("etcd", folder, index),
-        replicas(index, etcd, high_water, std::move(links)) {
+        replicas(index, etcd, high_water,
+                 {links.runs, links.call, [this] { return !kept.replaced().empty(); }}) {
     for (const int peer : {(index + 1) % 3, (index + 2) % 3}) {
       const std::string name = Folder::member_socket(peer);
       fs::create_symlink(root / std::to_string(peer) / "sockets" / name, folder.socket_path(name));
@@ -35,8 +44,13 @@ struct Replica {
   EtcdProcess process;
   EtcdClient etcd{folder.socket_path(Folder::client_socket())};
   HighWater high_water{folder.data()};
+  KeptDatabases kept{folder};
   Replicas replicas;
-  JobLog log{etcd, replicas, {[] { return true; }, [] { return "no majority"; }, [] {}}};
+  std::atomic<bool> third_is_older = false;
+  JobLog log{etcd,
+             replicas,
+             {[] { return true; }, [] { return "no majority"; }, [] {},
+              [this](int member) { return member == 2 && third_is_older ? Release() : own_release(); }}};
   JobStore store{etcd, replicas, log, kQuotaBytes};
 };
 
@@ -80,6 +94,21 @@ class Store : public testing::Test {
     replicas_[1]->log.sync();
     return replicas_[1]->log.read([&](const JobIndex& index) { return index.find(job)->ending; });
   }
+
+  Job record(JobId job) {
+    replicas_[0]->log.sync();
+    return replicas_[0]->log.read([&](const JobIndex& index) { return *index.find(job); });
+  }
+  nlohmann::json shown(JobId job) {
+    nlohmann::json result;
+    read_results(store(0).blobs(), {record(job)},
+                 [&](size_t, nlohmann::json stored) { result = std::move(stored); });
+    return result;
+  }
+  void damage_everywhere(const std::string& key) {
+    replicas_[0]->etcd.commit({.puts = {{key, "damaged"}}}, 10s);
+  }
+  static std::string first_chunk(const std::string& blob) { return "blob/" + blob + "/0000"; }
 
   const fs::path root_ = fs::temp_directory_path() / ("ringcheck-store-" + std::to_string(getpid()));
   std::shared_mutex mutex_;
@@ -170,9 +199,216 @@ TEST_F(Store, TheFirstResultStandsWithATraceLargerThanARequest) {
   store(0).save_results({{job, violation}}, 1);
   store(0).save_results({{job, kSafeResult}}, 1);
   const SavedResult saved = ending(job).value();
-  EXPECT_TRUE(store(1).blobs().load({saved.result, saved.trace}) ==
-              (std::vector{violation.json, violation.trace}));
+  EXPECT_EQ(store(1).blobs().load_one(saved.result), violation.json);
+  EXPECT_TRUE(store(1).blobs().load_one(saved.trace) == violation.trace);
   EXPECT_TRUE(store(0).load_fleet(1).jobs.empty());
+}
+
+TEST_F(Store, AnAnswerAboutTheLogIsBoundedByItsBytesCompressedOrNot) {
+  constexpr int kEach = 6;
+  for (int i = 0; i < 2 * kEach; ++i) {
+    const std::string tag = i < kEach ? to_base64(net::random_bytes(700'000)) : std::string(6 << 20, 'x');
+    store(0).submit(
+        {{{.user = "ada", .key = std::to_string(i), .tags = {{"t", tag}}}, {{{"a.ring", ""}}, {}}}});
+  }
+  for (const uint64_t length : {0, kEach}) {
+    const LogReading reading =
+        replicas_[2]->replicas.read_two({length, replicas_[0]->log.id_of(length)}, 60s)[1];
+    EXPECT_THAT(reading.entries.size(), testing::AllOf(testing::Gt(0), testing::Lt(4)));
+    EXPECT_TRUE(reading.more);
+  }
+  EXPECT_GT(replicas_[0]->log.used_bytes(), uint64_t{kEach} * 3 * (6 << 20));
+}
+
+// Together they are more than one answer of etcd may be.
+TEST_F(Store, BlobsAreReadInBoundedAnswers) {
+  const std::string bytes = net::random_bytes(500'000);
+  BlobBatch batch;
+  const std::vector names(420, batch.add(bytes));
+  store(0).blobs().save(batch);
+  size_t sound = 0;
+  store(0).blobs().load_each(names,
+                             [&](size_t, const std::optional<std::string>& blob) { sound += blob == bytes; });
+  EXPECT_EQ(sound, names.size());
+}
+
+TEST(PageSize, NeverRepeatsARequestThatFailedAndShrinksForLargeValues) {
+  PageSize page;
+  const auto asked = [&](size_t value_bytes) {
+    return page
+        .read([&](size_t count) { return std::vector(count, KeyValue{"", std::string(value_bytes, 'x')}); })
+        .size();
+  };
+  for (int i = 0; i < 10; ++i) asked(100);
+  EXPECT_EQ(asked(1 << 19), PageSize::kMost);
+  EXPECT_EQ(asked(1 << 19), PageSize::kMost / 2);
+  EXPECT_THROW(page.read([](size_t) -> std::vector<KeyValue> { throw EtcdError("late"); }), EtcdError);
+  EXPECT_EQ(asked(100), 1U);
+}
+
+TEST_F(Store, ANewSchedulerGetsEveryNoteButOneThatIsTooLarge) {
+  constexpr JobId kJobs = 150;
+  std::vector<JobStore::NewJob> jobs;
+  for (JobId job = 1; job <= kJobs; ++job)
+    jobs.push_back({{.user = "ada", .key = std::to_string(job)}, {{{"a.ring", std::to_string(job)}}, {}}});
+  store(0).submit(jobs);
+  ASSERT_TRUE(store(0).claim({1, 0, 11}));
+  for (JobId job = 1; job <= kJobs; ++job) store(0).save_note(job, std::to_string(job), 1);
+  store(0).save_note(1, net::random_bytes(2 << 20), 1);
+  store(0).save_roster("roster", 1);
+  const StoredFleet fleet = store(0).load_fleet(1);
+  EXPECT_EQ(fleet.roster, "roster");
+  ASSERT_EQ(fleet.jobs.size(), kJobs);
+  for (const auto& [spec, note] : fleet.jobs) {
+    EXPECT_EQ(note, std::to_string(spec.id));
+    EXPECT_EQ(spec.variant.files.at(0).text, note);
+  }
+}
+
+TEST_F(Store, AResultThatCannotBeSavedHoldsUpNoOther) {
+  const std::array jobs = {submit("first"), submit("bad"), submit("good")};
+  ASSERT_TRUE(store(0).claim({1, 0, 11}));
+  std::promise<void> queued;
+  std::array<std::promise<WriteFate>, 3> fates;
+  SchedulerWrites writes(store(0), 1, [all = queued.get_future().share()](const std::function<void()>& call) {
+    call();
+    all.wait();
+  });
+  const auto save = [&](size_t i, const JobResult& result) {
+    writes.save_result(jobs.at(i), result, [&, i](WriteFate fate) { fates.at(i).set_value(fate); });
+  };
+  save(0, kSafeResult);
+  fates[0].get_future().wait();  // The writer now waits, so the next two share a write.
+  save(1, {"{}", ""});
+  save(2, kSafeResult);
+  queued.set_value();
+  EXPECT_EQ(fates[1].get_future().get(), WriteFate::kUnknown);
+  EXPECT_EQ(fates[2].get_future().get(), WriteFate::kSaved);
+}
+
+TEST_F(Store, AJobIsRefusedIfItsWeakenedJobsWouldNotFitAnEntry) {
+  JobStore::NewJob job{
+      {.user = "ada", .key = "k", .assumptions = true, .weakenings = {{"fabric.cpu", "arm"}}},
+      {{{"a.ring", ""}}, {}}};
+  job.submission.params = nlohmann::json{{"N", to_base64(net::random_bytes(600'000))}}.dump();
+  EXPECT_THAT([&] { store(0).submit({job}); },
+              testing::ThrowsMessage<Refusal>(testing::HasSubstr("for each weakening")));
+}
+
+TEST_F(Store, ALostTextEndsOnlyItsOwnJobAndIsMendedByTheSameText) {
+  const JobId victim = submit("victim");
+  const JobId healthy = submit("healthy");
+  ASSERT_TRUE(store(0).claim({1, 0, 11}));
+  damage_everywhere(first_chunk(record(victim).submission.text));
+  ASSERT_EQ(store(0).load_fleet(1).jobs.size(), 1U);
+  EXPECT_EQ(store(0).load_fleet(1).jobs[0].spec.id, healthy);
+  EXPECT_THAT(store(0).troubles().lasting(), testing::ElementsAre(testing::HasSubstr("is damaged")));
+
+  // A database that is not yet checked may hold it.
+  fs::create_directory(replicas_[2]->folder.path() / "etcd.kept");
+  std::ofstream(replicas_[2]->folder.path() / "etcd.kept" / "1") << "old";
+  EXPECT_FALSE(store(0).end_unreadable(victim, 1));
+  fs::remove_all(replicas_[2]->folder.path() / "etcd.kept");
+  EXPECT_TRUE(store(0).end_unreadable(victim, 1));
+  EXPECT_THAT(shown(victim).at("reason").get<std::string>(), testing::HasSubstr("text is damaged"));
+
+  EXPECT_EQ(submit("victim"), victim);
+  EXPECT_EQ(store(0).load_variant(victim).files.at(0).text, "victim");
+  EXPECT_THAT(store(0).troubles().lasting(), testing::IsEmpty());
+}
+
+TEST_F(Store, ALostResultIsNotReusedAndIsNeverShownAsSafe) {
+  const auto submit_as = [&](const std::string& key) {
+    return store(0).submit({{{.user = "ada", .key = key}, {{{"a.ring", "same"}}, {}}}}).at(0);
+  };
+  const JobId job = submit_as("first");
+  ASSERT_TRUE(store(0).claim({1, 0, 11}));
+  store(0).save_results({{job, kSafeResult}}, 1);
+  ASSERT_TRUE(ending(submit_as("reused")));
+  damage_everywhere(first_chunk(ending(job)->result));
+  EXPECT_FALSE(ending(submit_as("searched")));
+  EXPECT_EQ(shown(job).at("verdict"), "incomplete");
+  EXPECT_EQ(shown(job).at("damaged"), true);
+}
+
+TEST_F(Store, AnEarlyTraceOfAnotherBuildKeepsItsBuildAndFabric) {
+  const JobId job = submit("k");
+  ASSERT_TRUE(store(0).claim({1, 0, 11}));
+  store(0).save_early_trace(job, {early_result(5).json, R"({"build": "old", "fabric": 3})"}, 1);
+  store(0).save_results({{job, {R"({"verdict": "safe", "states": 1, "build": "new", "fabric_version": 4})"}}},
+                        1);
+  const nlohmann::json result = shown(job);
+  EXPECT_EQ(result.at("verdict"), "violation");
+  EXPECT_EQ(result.at("fabric_version"), 3);
+  EXPECT_EQ(ending(job)->build, "old");
+  EXPECT_THAT(result.at("reason").get<std::string>(), testing::HasSubstr("another build showed"));
+}
+
+TEST_F(Store, AJobThatAnotherBuildAcceptedGetsThisBuildsWeakenings) {
+  const Variant variant{{{"a.ring", R"(fabric { } host a { } host b { mem y: 0..1; } qp q: a <-> b;
+                                       process p on a { write(q, b.y, 1); poll(q); })"}},
+                        {}};
+  BlobBatch batch;
+  const Submission old{.job = 1,
+                       .text = batch.add(nlohmann::json(variant).dump()),
+                       .params = "{}",
+                       .assumptions = true,
+                       .weakenings = {{"fabric.gone", "1"}}};
+  store(0).blobs().save(batch);
+  replicas_[0]->log.append(
+      [&](const JobIndex& index) { return index.last_id() == 0 ? Change{{old}} : Change(); });
+  ASSERT_TRUE(store(0).claim({1, 0, 11}));
+  store(0).save_results({{1, kSafeResult}}, 1);
+  const Job job = record(1);
+  EXPECT_EQ(job.weakenings(), weakenings_of(build_program(variant)));
+  ASSERT_EQ(job.ending->weakened.size(), job.weakenings().size());
+  EXPECT_FALSE(record(job.ending->weakened.at(0)).submission.defines.contains("fabric.gone"));
+}
+
+TEST_F(Store, NoJobIsSavedBesideAnOlderCoordinatorNorAnythingElseThatWouldStopIt) {
+  const auto format_of = [&](uint64_t number) {
+    const std::string bytes = replicas_[0]->replicas.own_values({entry_key(number)}, 10s).at(0);
+    return nlohmann::json::parse(expand(bytes)).at("format");
+  };
+  replicas_[0]->third_is_older = true;
+  EXPECT_THROW(submit("k"), Upgrading);
+  ASSERT_TRUE(store(0).claim({1, 0, 11}));
+  EXPECT_EQ(format_of(1), 1);
+  replicas_[0]->third_is_older = false;
+  submit("k");
+  EXPECT_EQ(format_of(2), 2);
+}
+
+TEST_F(Store, TheScrubberGoesOnWhereItWasAfterARestart) {
+  constexpr uint64_t kEntries = PageSize::kMost + 8;
+  for (uint64_t i = 0; i < kEntries; ++i) submit(std::to_string(i));
+  damage_everywhere(entry_key(kEntries - 1));
+  Replica& own = *replicas_[0];
+  for (uint64_t starts = 0; starts < kEntries && own.log.troubles().lasting().empty(); ++starts) {
+    own.log.sync();
+    Scrubber(own.folder, own.kept, own.replicas, own.log, own.store.blobs()).step();
+  }
+  EXPECT_THAT(own.log.troubles().lasting(),
+              testing::ElementsAre(testing::StartsWith(entry_key(kEntries - 1))));
+}
+
+TEST(KeptDatabases, FindAValueThatCrossesABlockAndKeepTheOldestAndTheNewest) {
+  const fs::path root = fs::temp_directory_path() / ("ringcheck-kept-" + std::to_string(getpid()));
+  const Folder folder(root, 0);
+  const KeptDatabases kept(folder);
+  const fs::path database = folder.data() / "member" / "snap" / "db";
+  fs::create_directories(database.parent_path());
+  for (const char* value : {"one", "two", "six", "ten"}) {
+    fs::remove(database);
+    std::ofstream(database).seekp((16 << 20) - 4)
+        << "\x0a\x05log/1\x10\x81\x01\x18\x02\x20\x01\x2a\x03" << value;
+    kept.keep();
+    kept.keep();
+  }
+  EXPECT_THAT(kept.salvage("log/")["log/1"], testing::ElementsAre("one", "six"));
+  kept.release();
+  EXPECT_EQ(fs::hard_link_count(database), 1U);
+  fs::remove_all(root);
 }
 
 // What a snapshot from a damaged leader does: the same entry is missing in every database that is asked.

@@ -20,28 +20,47 @@ constexpr const char* kSavedEntry = R"({"format": 1, "id": 18446744073709551615,
   "revocations": [{"user": "bob", "before_ms": 10}]}})";
 
 TEST(Records, KeepTheirStoredForm) {
-  const LogEntry entry = decode_entry(compress(kSavedEntry)).value();
+  const LogEntry entry = decode_entry(compress(kSavedEntry));
   nlohmann::json saved = nlohmann::json::parse(kSavedEntry);
   saved["change"]["restores"] = nlohmann::json::array();
   saved["change"]["early_traces"] = nlohmann::json::array();
   saved["change"]["endings"][0]["cut_short"] = false;
   saved["change"]["endings"][0]["other_text"] = false;
   saved["change"]["endings"][0]["weakened"] = nlohmann::json::array();
+  saved["change"]["endings"][0]["weakenings"] = nlohmann::json::object();
   saved["change"]["submissions"][0].update({{"assumptions", false},
+                                            {"build", ""},
                                             {"weakenings", nlohmann::json::object()},
                                             {"weakens", 0},
                                             {"meaning", ""},
                                             {"exhaustive", false}});
-  EXPECT_EQ(nlohmann::json::parse(expand(encode_entry(entry))), saved);
+  EXPECT_EQ(nlohmann::json::parse(expand(encode_entry(entry).value())), saved);
 }
 
-TEST(Records, RefuseAnotherFormatAndDamage) {
+TEST(Records, RefuseALaterFormatOrRelease) {
   nlohmann::json newer = nlohmann::json::parse(kSavedEntry);
-  newer["format"] = 2;
-  EXPECT_DEATH(decode_entry(compress(newer.dump())), "is in format 2");
-  std::string bytes = compress(kSavedEntry);
+  newer["format"] = 3;
+  EXPECT_EQ(head_of_entry(compress(newer.dump())).value().previous, 3U);
+  EXPECT_DEATH(decode_entry(compress(newer.dump())), "is in format 3");
+  EXPECT_DEATH(decode_entry(encode_entry({.release = {own_release()[0] + 1, 0, 0}}).value()),
+               "in use by ringcheck");
+  const std::string own = encode_entry({.release = own_release()}).value();
+  EXPECT_EQ(nlohmann::json::parse(expand(own)).at("format"), 2);
+  EXPECT_EQ(decode_entry(own).release, own_release());
+}
+
+TEST(Records, HaveAHeadUnlessTheyAreDamaged) {
+  std::string bytes =
+      encode_entry({7, 6, {.submissions = {{.tags = {{"format", "x"}, {"id", "y"}}}}}}).value();
+  const EntryHead head = head_of_entry(bytes).value();
+  EXPECT_EQ(std::tuple(head.id, head.previous, head.expanded_bytes), std::tuple(7, 6, expand(bytes).size()));
   bytes[bytes.size() / 2] ^= 4;
-  EXPECT_FALSE(decode_entry(bytes));
+  EXPECT_FALSE(head_of_entry(bytes));
+  EXPECT_FALSE(head_of_entry(compress(R"({"format":1,"verdict":"safe"})")));
+}
+
+TEST(Records, AreBoundedHoweverWellTheyCompress) {
+  EXPECT_FALSE(encode_entry({.change = {.submissions = {{.params = std::string(33 << 20, 'x')}}}}));
 }
 
 TEST(Records, ANightRunsFromNoonToNoon) {
@@ -63,6 +82,16 @@ TEST(JobIndex, KeepsTheFirstResultAndReusesOnlyVerdictsOfTheSameBuild) {
   index.apply({.endings = {{.job = 2, .verdict = "safe", .build = "b"}}});
   EXPECT_EQ(index.reusable("x", "b")->job, 2U);
   EXPECT_EQ(index.reusable("x", "other"), nullptr);
+}
+
+// A scheduler of 0.2.0 knows nothing of early traces.
+TEST(JobIndex, NoEndingDropsAViolationThatWasShown) {
+  JobIndex index;
+  index.apply({.submissions = {{.job = 1, .identity = "x"}}, .early_traces = {{1, 5, "violation", "trace"}}});
+  index.apply({.endings = {{.job = 1, .verdict = "safe", .build = "b"}}});
+  EXPECT_EQ(index.find(1)->ending->verdict, "violation");
+  EXPECT_EQ(index.find(1)->trace(), "trace");
+  EXPECT_EQ(index.reusable("x", "b"), nullptr);
 }
 
 TEST(Tokens, FailAfterAnyChange) {

@@ -180,6 +180,7 @@ json Api::cluster_object() const {
   json object = {{"coordinator", index_},
                  {"ready", ready},
                  {"problem", ready ? json() : json(peers_.problem())},
+                 {"troubles", log_.troubles().lasting()},
                  {"leader", ready && leader ? json(*leader) : json()},
                  {"token", log_.read([](const JobIndex& index) { return index.tenure().token; })},
                  {"build", build_id()},

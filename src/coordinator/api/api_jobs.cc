@@ -98,7 +98,7 @@ Response Api::list(const Request& request) {
     for (const JobId id : found.jobs) jobs.push_back(*index.find(id));
     return found;
   });
-  json objects = views_.objects(jobs, live);
+  json objects = views_.listed(jobs, live);
   for (json& object : objects) object.erase("levels");
   if (query.judged()) {
     add_standings(objects);
@@ -180,7 +180,7 @@ Response Api::about_job(const std::string& rest_of_path) {
   const LiveJobs live = part.empty() ? views_.live() : nullptr;
   const Job job = views_.fresh({id})[0];
   if (part.empty()) return json_response(views_.objects({job}, live)[0]);
-  if (part == "/variant") return json_response(store_.load_specs({id})[0].variant);
+  if (part == "/variant") return json_response(store_.load_variant(id));
   if (part != "/trace" && part != "/trace.html") {
     throw Refusal(kNotFound, fmt::format("a job has no {}", printable(part.substr(0, 64))));
   }

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "coordinator/common/refusal.h"
+#include "coordinator/store/results.h"
 #include "report/weakenings.h"
 
 namespace ringcheck::coordinator {
@@ -13,6 +14,8 @@ namespace {
 using nlohmann::json;
 
 constexpr Duration kLiveFor = 100ms;
+constexpr const char* kResultUnreadable =
+    "its result is damaged here, and no other coordinator has given a sound copy yet";
 
 json unfinished_object(const json& status) {
   json object = {{"state", "queued"},
@@ -44,7 +47,7 @@ json id_or_null(JobId job) { return job == 0 ? json() : json(std::to_string(job)
 json weakenings_json(const Job& job) {
   const std::vector<JobId>& ids = job.ending->weakened;
   json list = json::array();
-  for (const auto& [name, value] : job.submission.weakenings) {
+  for (const auto& [name, value] : job.weakenings()) {
     list.push_back(weakening_json(name, value, id_or_null(ids.empty() ? 0 : ids.at(list.size()))));
   }
   return list;
@@ -65,10 +68,10 @@ void add_record(json& object, const Job& job) {
   if (job.ending && job.ending->other_text) object["other_text"] = true;
   object["has_trace"] = !job.trace().empty();
   object["weakens"] = id_or_null(submission.weakens);
-  if (!job.ending) return;
-  if (submission.assumptions && job.ending->verdict == "safe") object["weakenings"] = weakenings_json(job);
+  if (!job.ending || object.at("verdict").is_null()) return;
+  if (submission.assumptions && object.at("verdict") == "safe") object["weakenings"] = weakenings_json(job);
   object["state"] = "finished";
-  object["build"] = job.ending->build;
+  if (!job.early || !object.contains("build")) object["build"] = job.ending->build;
   object.emplace("fabric_version", kFirstFabric);  // Results of 0.1.0 do not name it.
 }
 
@@ -121,21 +124,27 @@ std::vector<Job> JobViews::known(const std::vector<JobId>& jobs) const {
   });
 }
 
-json JobViews::objects(const std::vector<Job>& jobs, const LiveJobs& live) const {
-  std::vector<std::string> names;
-  for (const Job& job : jobs) {
-    if (job.ending) names.push_back(job.ending->result);
-    if (job.early) names.push_back(job.early->violation);
-  }
-  const std::vector<std::string> results = store_.blobs().load(names);
-  auto result = results.begin();
+json JobViews::listed(const std::vector<Job>& jobs, const LiveJobs& live) const {
   json objects = json::array();
-  for (const Job& job : jobs) {
-    objects.push_back(job.ending
-                          ? json::parse(*result++)
-                          : unfinished_object(live->value(std::to_string(job.submission.job), json())));
-    if (job.early) objects.back()["violation"] = json::parse(*result++);
+  read_results(store_.blobs(), jobs, [&](size_t place, json stored) {
+    const Job& job = jobs[place];
+    if (job.ending && !stored.is_null()) {
+      objects.push_back(std::move(stored));
+    } else {
+      objects.push_back(unfinished_object(live->value(std::to_string(job.submission.job), json())));
+      objects.back()["violation"] = std::move(stored);
+      if (job.ending) objects.back()["waiting"] = kResultUnreadable;
+    }
     add_record(objects.back(), job);
+  });
+  return objects;
+}
+
+json JobViews::objects(const std::vector<Job>& jobs, const LiveJobs& live) const {
+  json objects = listed(jobs, live);
+  for (size_t place = 0; place < jobs.size(); ++place) {
+    if (jobs[place].ending && objects[place].at("verdict").is_null())
+      throw Refusal(kUnavailable, fmt::format("job {}: {}", jobs[place].submission.job, kResultUnreadable));
   }
   return objects;
 }
@@ -146,7 +155,7 @@ json JobViews::progress(JobId id) const {
   json source = unfinished_object(status);
   json levels = status.is_null() ? json::array() : status.at("levels");
   if (job.ending) {
-    source = json::parse(store_.blobs().load_one(job.ending->result));
+    source = std::move(objects({job}, last_live())[0]);
     const double seconds = source.at("seconds");
     source["states_per_second"] = seconds > 0 ? static_cast<uint64_t>(job.ending->states / seconds) : 0;
     source["state"] = "finished";

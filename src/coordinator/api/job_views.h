@@ -33,7 +33,9 @@ class JobViews {
   // The records as this coordinator has them now. Throws kNotFound.
   std::vector<Job> known(const std::vector<JobId>& jobs) const;
 
+  // Throws kUnavailable if a result is unreadable for now. listed() shows that job as waiting for it.
   nlohmann::json objects(const std::vector<Job>& jobs, const LiveJobs& live) const;
+  nlohmann::json listed(const std::vector<Job>& jobs, const LiveJobs& live) const;
   nlohmann::json progress(JobId id) const;
 
  private:

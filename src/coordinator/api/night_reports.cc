@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/error.h"
 #include "base/printable.h"
 #include "coordinator/common/refusal.h"
 #include "report/night.h"
@@ -46,7 +47,7 @@ json NightReports::judge(const JobQuery& query) const {
   const JobQuery::Nights nights =
       log_.read([&](const JobIndex& index) { return query.nights(index, kMostJobsWithoutManifest); });
   const auto objects = [&](const JobQuery::Page& page) {
-    json all = views_.objects(views_.known({page.jobs.rbegin(), page.jobs.rend()}), views_.last_live());
+    json all = views_.listed(views_.known({page.jobs.rbegin(), page.jobs.rend()}), views_.last_live());
     return std::move(all.get_ref<json::array_t&>());
   };
   const std::vector<json> jobs = objects(nights.jobs);
@@ -54,8 +55,11 @@ json NightReports::judge(const JobQuery& query) const {
               .date_before = nights.date_before,
               .unread = nights.jobs.total - jobs.size(),
               .unread_before = nights.before.total - nights.before.jobs.size()};
-  judge_night(night, jobs, objects(nights.before), false,
-              [&](const std::string& job) { return store_.load_specs({std::stoull(job)})[0].variant; });
+  judge_night(night, jobs, objects(nights.before), false, [&](const std::string& job) {
+    std::vector<JobSpec> specs = store_.load_specs({std::stoull(job)});
+    if (specs.empty()) throw InputError("its text is damaged");
+    return std::move(specs[0].variant);
+  });
   add_unfinished_submissions(night, jobs, [&](const std::string& user, const std::string& run) {
     const JobQuery newest({{"user", user}, {"tag", fmt::format("{}:{}", kRunTag, run)}, {"limit", "1"}});
     return log_.read([&](const JobIndex& index) {

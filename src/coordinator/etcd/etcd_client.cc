@@ -24,9 +24,11 @@ const json& gateway_list(const json& object, const char* name) {
 json range_operations(const std::vector<KeyRange>& ranges) {
   json operations = json::array();
   for (const KeyRange& range : ranges) {
-    operations.push_back(
-        {{"request_range",
-          {{"key", to_base64(range.first)}, {"range_end", to_base64(range.end)}, {"serializable", true}}}});
+    operations.push_back({{"request_range",
+                           {{"key", to_base64(range.first)},
+                            {"range_end", to_base64(range.end)},
+                            {"limit", range.limit},
+                            {"serializable", true}}}});
   }
   return operations;
 }

@@ -28,6 +28,7 @@ struct KeyValue {
 struct KeyRange {
   std::string first;
   std::string end;
+  size_t limit = 0;  // If not 0, only the first so many.
 };
 
 // etcd refuses a request of over 1.5 MiB, so callers keep a transaction's values under this.

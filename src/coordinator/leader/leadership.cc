@@ -16,6 +16,7 @@ namespace {
 using nlohmann::json;
 
 constexpr Duration kHolderGrace = 1s;
+constexpr const char* kNotScheduling = "this coordinator cannot schedule";
 
 Tenure newest_tenure(const JobLog& log) {
   return log.read([](const JobIndex& index) { return index.tenure(); });
@@ -64,8 +65,10 @@ void Leadership::run(const std::stop_token& stop) {
       if (writes_ && (tenure.token != token_ || writes_->deposed() || !log_.ready())) leave_office();
       if (!writes_ && should_claim(tenure)) take_office({tenure.token + 1, index_, process_});
       if (writes_) feed();
-    } catch (const std::runtime_error& error) {
-      spdlog::debug("election: {}", error.what());
+      if (writes_) try_unreadable();
+      if (writes_ || leader()) log_.troubles().clear(kNotScheduling);
+    } catch (const std::exception& error) {
+      log_.troubles().note(kNotScheduling, error.what());
     }
     if (!writes_) token_ = 0;
     log_.await_change(length, 50ms);
@@ -83,9 +86,13 @@ bool Leadership::should_claim(const Tenure& tenure) {
 void Leadership::take_office(const Tenure& tenure) {
   token_ = tenure.token;
   if (!store_.claim(tenure)) return;
-  fed_up_to_ = log_.read([](const JobIndex& index) { return index.last_id(); });
+  log_.read([&](const JobIndex& index) {
+    fed_up_to_ = index.last_id();
+    unreadable_ = index.unfinished();
+  });
   cancels_fed_.clear();
   StoredFleet stored = store_.load_fleet(tenure.token);
+  for (const StoredJob& job : stored.jobs) unreadable_.erase(job.spec.id);
   spdlog::info("scheduling under token {}, with {} unfinished jobs", tenure.token, stored.jobs.size());
   writes_ = std::make_unique<SchedulerWrites>(
       store_, tenure.token, [this](std::function<void()> call) { boost::asio::post(*io_, std::move(call)); });
@@ -112,6 +119,8 @@ void Leadership::feed() {
   if (added.empty() && cancelled.empty()) return;
 
   std::vector<JobSpec> specs = store_.load_specs(added);
+  unreadable_.insert(added.begin(), added.end());
+  for (const JobSpec& spec : specs) unreadable_.erase(spec.id);
   on_fleet([&] {
     if (!fleet_.scheduler) return;
     for (JobSpec& spec : specs) fleet_.scheduler->add(std::move(spec));
@@ -119,6 +128,21 @@ void Leadership::feed() {
   });
   if (!added.empty()) fed_up_to_ = added.back();
   for (const auto& cancel : cancelled) cancels_fed_.insert(cancel.first);
+}
+
+// Such a job waits for a coordinator that has its text, and holds up no other.
+void Leadership::try_unreadable() {
+  if (unreadable_.empty() || Clock::now() - unreadable_tried_at_ < 1s) return;
+  unreadable_tried_at_ = Clock::now();
+  for (JobSpec& spec : store_.load_specs({unreadable_.begin(), unreadable_.end()})) {
+    unreadable_.erase(spec.id);
+    cancels_fed_.erase(spec.id);
+    on_fleet([&] {
+      if (fleet_.scheduler) fleet_.scheduler->add(std::move(spec));
+    });
+  }
+  std::erase_if(unreadable_, [&](JobId job) { return store_.end_unreadable(job, token_); });
+  unreadable_tried_at_ = Clock::now();
 }
 
 std::optional<int> Leadership::leader() const {

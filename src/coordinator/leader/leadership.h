@@ -50,6 +50,7 @@ class Leadership {
   void take_office(const Tenure& tenure);
   void leave_office();
   void feed();
+  void try_unreadable();
   nlohmann::json answer(const nlohmann::json& question);
 
   // Runs `call` on the scheduler's thread, and waits for it.
@@ -72,6 +73,8 @@ class Leadership {
   std::unique_ptr<SchedulerWrites> writes_;
   JobId fed_up_to_ = 0;
   std::set<JobId> cancels_fed_;
+  std::set<JobId> unreadable_;  // Unfinished jobs that the scheduler lacks, for want of their text.
+  Clock::time_point unreadable_tried_at_;
   uint32_t watched_token_ = 0;
   Clock::time_point holder_seen_at_;
 

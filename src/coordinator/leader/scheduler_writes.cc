@@ -1,6 +1,6 @@
 #include "coordinator/leader/scheduler_writes.h"
 
-#include <spdlog/spdlog.h>
+#include <fmt/format.h>
 
 namespace ringcheck::coordinator {
 namespace {
@@ -15,6 +15,12 @@ SchedulerWrites::SchedulerWrites(JobStore& store, uint32_t token, Post post)
       post_(std::move(post)),
       writer_([this](const std::stop_token& stop) { run(stop); }) {}
 
+SchedulerWrites::~SchedulerWrites() {
+  writer_.request_stop();
+  writer_.join();
+  for (const std::string& trouble : failing_) store_.troubles().clear(trouble);
+}
+
 void SchedulerWrites::save_result(JobId job, const JobResult& result, Done done) {
   const std::lock_guard lock(mutex_);
   results_.push_back({{job, result}, std::move(done)});
@@ -22,15 +28,15 @@ void SchedulerWrites::save_result(JobId job, const JobResult& result, Done done)
 }
 
 void SchedulerWrites::save_early_trace(JobId job, const JobResult& result, Done done) {
-  enqueue({[=, this] { store_.save_early_trace(job, result, token_); }, std::move(done)});
+  enqueue({"early traces", [=, this] { store_.save_early_trace(job, result, token_); }, std::move(done)});
 }
 
 void SchedulerWrites::save_note(JobId job, const std::string& note, Done done) {
-  enqueue({[=, this] { store_.save_note(job, note, token_); }, std::move(done)});
+  enqueue({"the scheduler's notes", [=, this] { store_.save_note(job, note, token_); }, std::move(done)});
 }
 
 void SchedulerWrites::save_roster(const std::string& roster, Done done) {
-  enqueue({[=, this] { store_.save_roster(roster, token_); }, std::move(done)});
+  enqueue({"the list of workers", [=, this] { store_.save_roster(roster, token_); }, std::move(done)});
 }
 
 void SchedulerWrites::enqueue(QueuedHint hint) {
@@ -43,7 +49,7 @@ void SchedulerWrites::run(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
   while (queued_.wait(lock, stop, [&] { return !results_.empty() || !hints_.empty(); }) &&
          !stop.stop_requested()) {
-    std::vector<std::pair<JobId, JobResult>> results;
+    Results results;
     std::vector<Done> dones;
     for (; !results_.empty() && results.size() < kResultsAtOnce; results_.pop_front()) {
       results.push_back(std::move(results_.front().result));
@@ -55,26 +61,52 @@ void SchedulerWrites::run(const std::stop_token& stop) {
       hints_.pop_front();
     }
     lock.unlock();
-    if (!results.empty()) carry_out([&] { store_.save_results(results, token_); }, std::move(dones));
-    if (hint) carry_out(hint->write, {std::move(hint->done)});
+    if (!results.empty()) save_results(std::move(results), std::move(dones));
+    if (hint) carry_out(hint->what, hint->write, std::move(hint->done));
     lock.lock();
   }
 }
 
-void SchedulerWrites::carry_out(const std::function<void()>& write, std::vector<Done> dones) {
+// Unless the store itself is at fault, each is then tried alone.
+void SchedulerWrites::save_results(Results results, std::vector<Done> dones) {
+  std::exception_ptr failure;
+  bool alone = false;
+  try {
+    store_.save_results(results, token_);
+  } catch (const Refusal& refusal) {
+    failure = std::current_exception();
+    alone = (refusal.kind != kUnavailable && refusal.kind != kFateUnknown) ||
+            dynamic_cast<const Upgrading*>(&refusal) != nullptr;
+  } catch (const std::exception&) {
+    failure = std::current_exception();
+    alone = true;
+  }
+  alone = alone && results.size() > 1;
+  for (size_t i = 0; i < results.size(); ++i) {
+    carry_out(
+        fmt::format("the result of job {}", results[i].first),
+        [&] {
+          if (alone) return store_.save_results({std::move(results[i])}, token_);
+          if (failure) std::rethrow_exception(failure);
+        },
+        std::move(dones[i]));
+  }
+}
+
+void SchedulerWrites::carry_out(const std::string& what, const std::function<void()>& write, Done done) {
+  const std::string trouble = what + " cannot be saved";
   WriteFate fate = WriteFate::kSaved;
   try {
     write();
+    if (failing_.erase(trouble) > 0) store_.troubles().clear(trouble);
   } catch (const Deposed&) {
     fate = WriteFate::kDeposed;
     deposed_ = true;
   } catch (const std::exception& error) {
-    spdlog::warn("the scheduler's write will be tried again: {}", error.what());
+    store_.troubles().note(*failing_.insert(trouble).first, error.what());
     fate = WriteFate::kUnknown;
   }
-  post_([fate, dones = std::move(dones)] {
-    for (const Done& done : dones) done(fate);
-  });
+  post_([fate, done = std::move(done)] { done(fate); });
 }
 
 }  // namespace ringcheck::coordinator

@@ -1,10 +1,11 @@
 // The store as one scheduler sees it: its writes, made under its token on a thread of their own. Results that
-// arrive while a write is under way share the next one.
+// arrive while a write is under way share the next one. One that cannot be saved holds up no other.
 #pragma once
 
 #include <condition_variable>
 #include <deque>
 #include <mutex>
+#include <set>
 #include <thread>
 
 #include "coordinator/store/job_store.h"
@@ -17,6 +18,7 @@ class SchedulerWrites final : public SchedulerStore {
   // most one write of each kind under way for a job.
   using Post = std::function<void(std::function<void()>)>;
   SchedulerWrites(JobStore& store, uint32_t token, Post post);
+  ~SchedulerWrites() override;
 
   void save_result(JobId job, const JobResult& result, Done done) override;
   void save_early_trace(JobId job, const JobResult& result, Done done) override;
@@ -27,18 +29,21 @@ class SchedulerWrites final : public SchedulerStore {
   bool deposed() const { return deposed_; }
 
  private:
+  using Results = std::vector<std::pair<JobId, JobResult>>;
   struct QueuedResult {
     std::pair<JobId, JobResult> result;
     Done done;
   };
   struct QueuedHint {
+    std::string what;
     std::function<void()> write;
     Done done;
   };
 
   void run(const std::stop_token& stop);
   void enqueue(QueuedHint hint);
-  void carry_out(const std::function<void()>& write, std::vector<Done> dones);
+  void save_results(Results results, std::vector<Done> dones);
+  void carry_out(const std::string& what, const std::function<void()>& write, Done done);
 
   JobStore& store_;
   const uint32_t token_;
@@ -48,6 +53,7 @@ class SchedulerWrites final : public SchedulerStore {
   std::condition_variable_any queued_;
   std::deque<QueuedResult> results_;
   std::deque<QueuedHint> hints_;
+  std::set<std::string> failing_;  // The writer's thread alone uses it.
   std::jthread writer_;
 };
 

@@ -12,6 +12,17 @@ std::string paired(const std::string& first, std::string_view second) {
   return (first + '\n').append(second);
 }
 
+// With its ending, and its places in the look-ups.
+uint64_t memory_of(const Submission& job) {
+  constexpr uint64_t kJobBytes = 1600;
+  constexpr uint64_t kPairBytes = 128;
+  uint64_t bytes = kJobBytes + 2 * (job.user.size() + job.key.size()) + job.file.size() + job.params.size();
+  for (const auto* pairs : {&job.defines, &job.tags, &job.weakenings}) {
+    for (const auto& [name, value] : *pairs) bytes += kPairBytes + name.size() + value.size();
+  }
+  return bytes;
+}
+
 }  // namespace
 
 void JobIndex::apply(Change change) {
@@ -43,6 +54,7 @@ void JobIndex::add(Submission submission) {
   blobs_.insert(submission.text);
   unfinished_.insert(submission.job);
   unfinished_text_bytes_ += submission.text_bytes;
+  memory_bytes_ += memory_of(submission);
   jobs_.push_back({std::move(submission)});
 }
 
@@ -51,6 +63,11 @@ void JobIndex::end(SavedResult ending) {
   cancelled_.erase(ending.job);
   Job& job = jobs_[place_of(ending.job)];
   unfinished_text_bytes_ -= job.submission.text_bytes;
+  if (job.early && ending.verdict != "violation") {
+    ending.verdict = "violation";
+    ending.trace = job.early->trace;
+    ending.cut_short = true;
+  }
   const bool decided = ending.verdict == "safe" || (ending.verdict == "violation" && !ending.cut_short);
   if (decided && !ending.other_text) {
     for (const std::string& hash : {job.submission.identity, job.submission.meaning}) {
@@ -58,8 +75,8 @@ void JobIndex::end(SavedResult ending) {
     }
   }
   if (!ending.trace.empty()) blobs_.insert(ending.trace);
+  if (!ending.cut_short) job.early.reset();
   job.ending = std::move(ending);
-  job.early.reset();
 }
 
 size_t JobIndex::place_of(JobId job) const {

@@ -17,7 +17,11 @@ namespace ringcheck::coordinator {
 struct Job {
   Submission submission;
   std::optional<SavedResult> ending;
-  std::optional<EarlyTrace> early;  // The shortest, until it ends.
+  std::optional<EarlyTrace> early;  // The shortest, unless it has ended with a violation of its own.
+
+  const std::map<std::string, std::string>& weakenings() const {
+    return ending && !ending->weakenings.empty() ? ending->weakenings : submission.weakenings;
+  }
 
   // The blob of its trace; empty if it has none so far.
   std::string trace() const { return ending ? ending->trace : early ? early->trace : ""; }
@@ -25,7 +29,8 @@ struct Job {
 
 class JobIndex {
  public:
-  // The first ending of a job stands, and so does its first cancellation.
+  // The first ending of a job stands, and so does its first cancellation. A job with an early trace ends as a
+  // violation, whatever its ending says.
   void apply(Change change);
 
   // By ascending id, from 1. Only a restore or a cold round leaves a gap.
@@ -39,6 +44,7 @@ class JobIndex {
 
   bool has_blob(const std::string& name) const { return blobs_.contains(name); }
   const std::set<JobId>& unfinished() const { return unfinished_; }
+  uint64_t memory_bytes() const { return memory_bytes_; }  // Roughly.
   uint64_t unfinished_text_bytes() const { return unfinished_text_bytes_; }
 
   // The unfinished jobs that were cancelled, and by whom.
@@ -59,6 +65,7 @@ class JobIndex {
   std::unordered_set<std::string> blobs_;  // Texts and traces, which many jobs share.
   std::set<JobId> unfinished_;
   uint64_t unfinished_text_bytes_ = 0;
+  uint64_t memory_bytes_ = 0;
   std::map<JobId, std::string> cancelled_;
   std::map<std::string, int64_t> revoked_;
   Tenure tenure_;

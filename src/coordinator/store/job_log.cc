@@ -6,7 +6,6 @@
 #include <array>
 #include <utility>
 
-#include "coordinator/common/refusal.h"
 #include "net/secrets.h"
 
 namespace ringcheck::coordinator {
@@ -15,6 +14,8 @@ namespace {
 constexpr Duration kPollInterval = 30ms;
 constexpr Duration kHeartbeatInterval = 500ms;
 constexpr Duration kPatience = 3s;
+constexpr Duration kWaitForOlder = 10s;
+constexpr const char* kLogUnreadable = "the job log cannot be read";
 
 // A proposal that was sent to a dying leader vanishes, so the first try is short. A slow disk needs a long
 // one.
@@ -34,11 +35,11 @@ Change restore_to_record(const JobIndex& index, const HighWaterMark& mark) {
 }
 
 Transaction appending_after(uint64_t length, const LogEntry& entry) {
-  Transaction transaction{.if_absent = {entry_key(length + 1)},
-                          .puts = {{entry_key(length + 1), encode_entry(entry)}}};
-  if (transaction.puts[0].value.size() > kMaxTransactionBytes) {
+  std::optional<std::string> bytes = encode_entry(entry);
+  if (!bytes)
     throw Refusal(kTooLarge, "these jobs' names, parameters and tags are too large to save at once");
-  }
+  Transaction transaction{.if_absent = {entry_key(length + 1)},
+                          .puts = {{entry_key(length + 1), std::move(*bytes)}}};
   for (const Tenure& tenure : entry.change.tenures) {
     transaction.puts.push_back({kTokenKey, std::to_string(tenure.token)});
     transaction.puts.push_back({kSerialKey, serial_text(0)});
@@ -72,6 +73,7 @@ void JobLog::follow(const std::stop_token& stop) {
     lock.unlock();
     const auto began = Clock::now();
     try {
+      count_upgraded();
       if (!asked && !failing_ && began - synced_at_.load() < kHeartbeatInterval &&
           !replicas_.has_news(end(), kTries[0])) {
         continue;
@@ -80,6 +82,7 @@ void JobLog::follow(const std::stop_token& stop) {
       record_restore();
       timeouts = 0;
       failing_ = false;
+      troubles_.clear(kLogUnreadable);
       synced_at_ = Clock::now();
       if (!caught_up_.exchange(true)) spdlog::info("caught up, at entry {} of the job log", length());
       lock.lock();
@@ -87,8 +90,12 @@ void JobLog::follow(const std::stop_token& stop) {
       lock.unlock();
       changed_.notify_all();
       look_after_space();
-    } catch (const std::runtime_error& error) {
-      spdlog::debug("no sync: {}", error.what());
+    } catch (const std::exception& error) {
+      if (outlook_.majority_runs()) {
+        troubles_.note(kLogUnreadable, error.what());
+      } else {
+        troubles_.clear(kLogUnreadable);
+      }
       if (Clock::now() - began >= kTries[0]) ++timeouts;
       failing_ = true;
       outlook_.sync_failed();
@@ -98,7 +105,43 @@ void JobLog::follow(const std::stop_token& stop) {
 }
 
 LogPosition JobLog::end() const {
-  return read([&](const JobIndex&) { return LogPosition{length_, last_id_}; });
+  return read([&](const JobIndex&) { return LogPosition{length_, ids_.back()}; });
+}
+
+uint64_t JobLog::id_of(uint64_t number) const {
+  return read([&](const JobIndex&) { return ids_.at(number); });
+}
+
+bool JobLog::is_stuck() const { return troubles_.shown(kLogUnreadable).has_value(); }
+
+std::string JobLog::problem() const { return troubles_.shown(kLogUnreadable).value_or(outlook_.problem()); }
+
+uint64_t JobLog::used_bytes(uint64_t database_bytes) const {
+  return std::max(database_bytes, 3 * read([](const JobIndex& index) { return index.memory_bytes(); }));
+}
+
+// Those in reach. Nothing, if one of them is older than this one.
+std::optional<int> JobLog::count_upgraded() {
+  int count = 0;
+  for (int member = 0; member < kCoordinatorCount; ++member) {
+    const std::optional<Release> release = outlook_.release_of(member);
+    if (release && *release < own_release()) {
+      older_seen_at_ = Clock::now();
+      return std::nullopt;
+    }
+    if (release) ++count;
+  }
+  return count;
+}
+
+// Two coordinators must be able to take jobs, so one that stays away is left to stop when it returns.
+Release JobLog::release_for(const Change& change) {
+  if (release_ == own_release()) return release_;
+  const std::optional<int> upgraded = count_upgraded();
+  if (upgraded == kCoordinatorCount) return own_release();
+  if (change.submissions.empty()) return release_;
+  if (!upgraded || Clock::now() - older_seen_at_.load() < kWaitForOlder) throw Upgrading();
+  return own_release();
 }
 
 // An entry that was acknowledged before the call is held by two members, so one of any two names it. Reading
@@ -131,10 +174,12 @@ void JobLog::catch_up(Duration timeout, std::optional<uint64_t> target) {
 
 void JobLog::apply(LogPosition from, std::span<StoredEntry> entries) {
   for (StoredEntry& next : entries) {
+    LogEntry entry = decode_entry(next.stored.value);
     const std::unique_lock lock(index_mutex_);
     if (from.length++ != length_) continue;  // Another thread was first.
-    index_.apply(std::move(next.entry.change));
-    last_id_ = next.entry.id;
+    index_.apply(std::move(entry.change));
+    ids_.push_back(entry.id);
+    release_ = std::move(entry.release);
     ++length_;
   }
   const std::lock_guard lock(sync_mutex_);
@@ -152,7 +197,7 @@ void JobLog::look_after_space() {
   if (Clock::now() - space_checked_at_ < 2s) return;
   space_checked_at_ = Clock::now();
   const EtcdStatus status = etcd_.status(kTries[1]);
-  used_bytes_ = status.used_bytes;
+  database_bytes_ = status.used_bytes;
   if (status.alarmed) etcd_.clear_space_alarms(kTries[1]);
 }
 
@@ -169,30 +214,32 @@ void JobLog::sync() {
   while (!changed_.wait_for(lock, 50ms, [&] { return syncs_done_ >= mine; })) {
     lock.unlock();
     if (Clock::now() - began > kPatience || (failing_ && !outlook_.majority_runs())) {
-      throw Refusal(kUnavailable, outlook_.problem());
+      throw Refusal(kUnavailable, problem());
     }
     lock.lock();
   }
 }
 
 void JobLog::persist(const std::function<void(Duration)>& call) const {
+  std::string cause;
   for (const Duration timeout : kTries) {
     try {
       return call(timeout);
     } catch (const EtcdError& error) {
-      spdlog::debug("{}", error.what());
+      cause = error.what();
       if (!outlook_.majority_runs()) break;
       std::this_thread::sleep_for(timeout / 10);
     }
   }
-  throw Refusal(kUnavailable, outlook_.problem());
+  throw Refusal(kUnavailable,
+                outlook_.majority_runs() ? fmt::format("{} ({})", problem(), cause) : problem());
 }
 
 void JobLog::append(const std::function<Change(const JobIndex&)>& plan) {
   const auto deadline = Clock::now() + 2 * kPatience;
   // Writers on one coordinator take turns, since all but one would only lose the race for the next entry.
   const std::unique_lock turn(append_mutex_, std::chrono::system_clock::now() + kPatience);
-  if (!turn) throw Refusal(kUnavailable, ready() ? "the job log is too busy" : outlook_.problem());
+  if (!turn) throw Refusal(kUnavailable, ready() ? "the job log is too busy" : problem());
   for (;;) {
     LogEntry entry{.id = net::random_id()};
     const uint64_t length = read([&](const JobIndex& index) {
@@ -200,7 +247,8 @@ void JobLog::append(const std::function<Change(const JobIndex&)>& plan) {
       if (entry.change.restores.empty() && !restore_to_record(index, replicas_.mark()).empty()) {
         throw Refusal(kUnavailable, "the job store is being restored");
       }
-      entry.previous = last_id_;
+      entry.previous = ids_.back();
+      if (!entry.change.empty()) entry.release = release_for(entry.change);
       return length_.load();
     });
     if (entry.change.empty()) return;
@@ -212,8 +260,8 @@ void JobLog::append(const std::function<Change(const JobIndex&)>& plan) {
         etcd_.commit(transaction, timeout);
         catch_up(timeout, length + 1);
       });
-    } catch (const Refusal& refusal) {
-      throw Refusal(kFateUnknown, refusal.what());
+    } catch (const std::exception& error) {
+      throw Refusal(kFateUnknown, error.what());
     }
   }
 }

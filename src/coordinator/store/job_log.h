@@ -10,6 +10,10 @@
 // and the log ends only where two members say so (replicas.h). One of the two is sound, so both facts are
 // true.
 //
+// No job may get its result from a release older than the one that accepted it, and any coordinator may
+// become the scheduler. So a job is saved only in an entry at which older releases stop. That is not written
+// while an older coordinator is in reach, or has just been; meanwhile that one takes the jobs.
+//
 // The index never goes back. Thread-safe.
 #pragma once
 
@@ -21,9 +25,12 @@
 #include <span>
 #include <thread>
 
+#include "base/cluster_file.h"
+#include "coordinator/common/refusal.h"
 #include "coordinator/etcd/etcd_client.h"
 #include "coordinator/store/job_index.h"
 #include "coordinator/store/replicas.h"
+#include "coordinator/store/troubles.h"
 
 namespace ringcheck::coordinator {
 
@@ -34,12 +41,20 @@ inline constexpr std::string_view kNotePrefix = "note/";
 std::string note_key(JobId job);
 std::string serial_text(uint64_t serial);  // Sorts as the numbers do.
 
+// The change adds a job, and must wait until the older coordinators are upgraded.
+struct Upgrading : Refusal {
+  Upgrading()
+      : Refusal(kUnavailable,
+                "the coordinators are being upgraded; until all three are, only the older ones take jobs") {}
+};
+
 class JobLog {
  public:
   struct Outlook {
     std::function<bool()> majority_runs;
     std::function<std::string()> problem;
     std::function<void()> sync_failed;
+    std::function<std::optional<Release>(int member)> release_of;  // Nothing, if it is out of reach.
   };
 
   JobLog(const EtcdClient& etcd, Replicas& replicas, Outlook outlook)
@@ -53,7 +68,7 @@ class JobLog {
 
   // Saves what `plan` makes of the index, unless that is empty. `plan` runs again each time that the log has
   // moved on, also by an earlier try of its own, so it must ask only for what is still missing. It may throw.
-  // Throws Refusal: kUnavailable, kFateUnknown or kTooLarge.
+  // Throws Refusal: kUnavailable, kFateUnknown or kTooLarge; or Upgrading.
   void append(const std::function<Change(const JobIndex&)>& plan);
 
   template <typename Reader>
@@ -65,6 +80,9 @@ class JobLog {
   // The number of entries applied. Cheap.
   uint64_t length() const { return length_; }
 
+  // Of an entry that has been applied, or 0 for the number 0.
+  uint64_t id_of(uint64_t number) const;
+
   // Waits for an entry after the first `length`.
   void await_change(uint64_t length, Duration timeout) const;
 
@@ -73,7 +91,15 @@ class JobLog {
   bool ready() const;
   bool synced_within(Duration time) const { return Clock::now() - synced_at_.load() < time; }
 
-  uint64_t used_bytes() const { return used_bytes_; }
+  // What counts against the quota: the database, or three times the index if that is more. So memory is
+  // bounded too, however well the entries compress.
+  uint64_t used_bytes() const { return used_bytes(database_bytes_); }
+  uint64_t used_bytes(uint64_t database_bytes) const;
+
+  Troubles& troubles() const { return troubles_; }
+
+  // Whether reading the log has kept failing though a majority runs.
+  bool is_stuck() const;
 
   // Runs a call to etcd until it succeeds, with rising time-outs. Throws Refusal (kUnavailable) in the end.
   void persist(const std::function<void(Duration timeout)>& call) const;
@@ -83,6 +109,9 @@ class JobLog {
   LogPosition end() const;
   void catch_up(Duration timeout, std::optional<uint64_t> target = {});
   void apply(LogPosition from, std::span<StoredEntry> entries);
+  std::string problem() const;
+  std::optional<int> count_upgraded();
+  Release release_for(const Change& change);
   void record_restore();
   void look_after_space();
 
@@ -92,7 +121,8 @@ class JobLog {
 
   mutable std::shared_mutex index_mutex_;
   JobIndex index_;
-  uint64_t last_id_ = 0;
+  std::deque<uint64_t> ids_ = {0};
+  Release release_;  // Of the last entry.
   std::atomic<uint64_t> length_ = 0;
 
   std::timed_mutex append_mutex_;
@@ -106,7 +136,9 @@ class JobLog {
   std::atomic<bool> caught_up_ = false;
 
   Clock::time_point space_checked_at_;
-  std::atomic<uint64_t> used_bytes_ = 0;
+  std::atomic<uint64_t> database_bytes_ = 0;
+  std::atomic<Clock::time_point> older_seen_at_ = Clock::now();
+  mutable Troubles troubles_;
   std::jthread follower_;
 };
 

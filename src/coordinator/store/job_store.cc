@@ -9,6 +9,7 @@
 #include "base/build_id.h"
 #include "coordinator/common/encoding.h"
 #include "coordinator/common/refusal.h"
+#include "coordinator/store/results.h"
 #include "language/frontend.h"
 #include "report/result.h"
 #include "report/weakenings.h"
@@ -18,7 +19,6 @@ namespace {
 
 using nlohmann::json;
 
-constexpr size_t kBlobsScrubbedPerSecond = 12;
 constexpr size_t kBatchBytes = kMaxTransactionBytes / 2;
 constexpr Duration kSyncLastsFor = 100ms;
 
@@ -34,16 +34,18 @@ Submission add_job(const JobIndex& index, Submission job, Change& change) {
 }
 
 // A build has one fabric, so no result is reused from another fabric.
-std::optional<SavedResult> reused_ending(const JobIndex& index, const Submission& job) {
+std::optional<SavedResult> reused_ending(const JobIndex& index, const Blobs& blobs, const Submission& job) {
   if (!job.reuse) return std::nullopt;
   const SavedResult* same = index.reusable(job.identity, build_id());
   const SavedResult* known = same != nullptr ? same : index.reusable(job.meaning, build_id());
-  if (known == nullptr) return std::nullopt;
+  if (known == nullptr || blobs.was_unreadable(known->result) || blobs.was_unreadable(known->trace))
+    return std::nullopt;
   SavedResult ending = *known;
   ending.other_text = same == nullptr;
   ending.reused_from = std::exchange(ending.job, job.job);
   ending.finished_ms = job.submitted_ms;
   ending.weakened.clear();
+  ending.weakenings.clear();
   return ending;
 }
 
@@ -64,16 +66,18 @@ Submission weakened_job(const Submission& safe, const std::string& name, const s
   job.assumptions = false;
   job.weakenings.clear();
   job.weakens = safe.job;
+  job.build = build_id();
   return job;
 }
 
 // A `safe` and the jobs that weaken it are one entry of the log, so no fault can lose or repeat them.
-void add_ending(const JobIndex& index, const Submission& job, SavedResult ending, Change& change) {
+void add_ending(const JobIndex& index, const Blobs& blobs, const Submission& job, SavedResult ending,
+                Change& change) {
   if (ending.verdict == "safe" && !index.cancelled().contains(job.job)) {
-    for (const auto& [name, value] : job.weakenings) {
+    for (const auto& [name, value] : ending.weakenings.empty() ? job.weakenings : ending.weakenings) {
       const Submission added = add_job(index, weakened_job(job, name, value, ending.finished_ms), change);
       ending.weakened.push_back(added.job);
-      if (const std::optional<SavedResult> known = reused_ending(index, added))
+      if (const std::optional<SavedResult> known = reused_ending(index, blobs, added))
         change.endings.push_back(*known);
     }
   }
@@ -81,7 +85,8 @@ void add_ending(const JobIndex& index, const Submission& job, SavedResult ending
 }
 
 // Adds the jobs of a submission that the log does not hold yet, each finished at once if its result is known.
-void plan_submission(const JobIndex& index, const std::vector<JobStore::NewJob>& jobs, Change& change) {
+void plan_submission(const JobIndex& index, const Blobs& blobs, const std::vector<JobStore::NewJob>& jobs,
+                     Change& change) {
   std::map<std::string_view, const Submission*> in_request;
   for (size_t i = 0; i < jobs.size(); ++i) {
     const Submission& job = jobs[i].submission;
@@ -106,8 +111,8 @@ void plan_submission(const JobIndex& index, const std::vector<JobStore::NewJob>&
                                 .result = jobs[i].result,
                                 .build = std::string(build_id()),
                                 .finished_ms = job.submitted_ms});
-    } else if (const std::optional<SavedResult> known = reused_ending(index, added)) {
-      add_ending(index, added, *known, change);
+    } else if (const std::optional<SavedResult> known = reused_ending(index, blobs, added)) {
+      add_ending(index, blobs, added, *known, change);
     }
   }
 }
@@ -120,6 +125,17 @@ size_t most_entry_bytes(const Submission& job) {
                         .dump(-1, ' ', false, json::error_handler_t::replace)
                         .size();
   return bytes * (1 + job.weakenings.size());
+}
+
+// They will share an entry with its result. Half of one is left for a later release's.
+void check_weakened_jobs_fit(const Submission& job, size_t place) {
+  if (job.weakenings.empty() || most_entry_bytes(job) < kBatchBytes) return;
+  LogEntry entry;
+  for (const auto& [name, value] : job.weakenings)
+    entry.change.submissions.push_back(weakened_job(job, name, value, 0));
+  const std::optional<std::string> bytes = encode_entry(entry);
+  if (!bytes || bytes->size() > kBatchBytes)
+    throw Refusal(kTooLarge, "this job's parameters are too large to save once for each weakening", place);
 }
 
 void check_queue(const JobIndex& index, const Change& change) {
@@ -137,11 +153,11 @@ void check_queue(const JobIndex& index, const Change& change) {
 
 struct JobStore::Pending {
   // Adds what the log still lacks, or sets `refusal` and adds nothing.
-  void plan(const JobIndex& index, Change& change) {
+  void plan(const JobIndex& index, const Blobs& blobs, Change& change) {
     const size_t submissions = change.submissions.size();
     const size_t endings = change.endings.size();
     try {
-      if (!refusal) plan_submission(index, jobs, change);
+      if (!refusal) plan_submission(index, blobs, jobs, change);
       if (change.submissions.size() > submissions) check_queue(index, change);
     } catch (const Refusal&) {
       refusal = std::current_exception();
@@ -176,18 +192,27 @@ std::vector<JobId> JobStore::submit(std::vector<NewJob> jobs) {
     if (!tokens.empty()) job.meaning = content_hash(question.dump());
     job.submitted_ms = now_ms;
     job.night = night_of(now_ms);
+    job.build = build_id();
   }
+  for (size_t place = 0; place < jobs.size(); ++place) check_weakened_jobs_fit(jobs[place].submission, place);
   Pending mine{.jobs = std::move(jobs)};
   for (const NewJob& job : mine.jobs) mine.entry_bytes += most_entry_bytes(job.submission);
   ensure_majority(log_);
   log_.read([&](const JobIndex& index) {
     Change change;
-    mine.plan(index, change);
+    mine.plan(index, blobs_, change);
   });
   if (mine.missing) {
     check_space(texts);
     blobs_.save(texts);
+    read_reusable(mine.jobs);
     await_append(mine);
+  } else if (!mine.refusal) {
+    try {
+      blobs_.save(texts);  // It mends a damaged text.
+    } catch (const Refusal& refusal) {
+      spdlog::debug("a text that was sent again is not checked: {}", refusal.what());
+    }
   }
   if (mine.refusal) std::rethrow_exception(mine.refusal);
   return log_.read([&](const JobIndex& index) {
@@ -198,6 +223,18 @@ std::vector<JobId> JobStore::submit(std::vector<NewJob> jobs) {
     }
     return ids;
   });
+}
+
+// So that one which is unreadable is known, and not reused.
+void JobStore::read_reusable(const std::vector<NewJob>& jobs) const {
+  Change reused;
+  log_.read([&](const JobIndex& index) {
+    for (const NewJob& job : jobs) {
+      if (auto known = reused_ending(index, blobs_, job.submission))
+        reused.endings.push_back(std::move(*known));
+    }
+  });
+  blobs_.check(blobs_named_by(reused));
 }
 
 // One waiting caller at a time writes for all.
@@ -225,11 +262,11 @@ std::vector<JobStore::Pending*> JobStore::append_pending() {
     ensure_majority(log_);
     log_.append([&](const JobIndex& index) {
       Change change;
-      for (Pending* request : batch) request->plan(index, change);
+      for (Pending* request : batch) request->plan(index, blobs_, change);
       // If another writer was first, those that have come since can join the next try.
       const size_t planned = batch.size();
       if (!change.empty()) top_up(batch);
-      for (Pending* request : std::span(batch).subspan(planned)) request->plan(index, change);
+      for (Pending* request : std::span(batch).subspan(planned)) request->plan(index, blobs_, change);
       return change;
     });
   } catch (...) {
@@ -265,7 +302,7 @@ void JobStore::top_up(std::vector<Pending*>& batch) {
 // The last quarter of the quota is kept for the results of jobs that were acknowledged.
 void JobStore::check_space(const BlobBatch& texts) const {
   uint64_t used_bytes = 0;
-  log_.persist([&](Duration timeout) { used_bytes = etcd_.status(timeout).used_bytes; });
+  log_.persist([&](Duration timeout) { used_bytes = log_.used_bytes(etcd_.status(timeout).used_bytes); });
   uint64_t new_bytes = 0;
   for (const auto& text : texts.frames()) new_bytes += text.second.size();
   if (used_bytes + new_bytes > quota_bytes_ / 4 * 3) {
@@ -320,14 +357,18 @@ SavedResult JobStore::ending_of(JobId job, const JobResult& result, BlobBatch& b
                      .trace = result.trace.empty() ? "" : batch.add(result.trace),
                      .build = std::string(build_id()),
                      .finished_ms = unix_time_ms()};
-  const auto early = log_.read([&](const JobIndex& index) {
-    return index.unfinished().contains(job) ? index.find(job)->early : std::nullopt;
-  });
-  ending.cut_short = early && ending.verdict != "violation";
+  const Job record = log_.read([&](const JobIndex& index) { return *index.find(job); });
+  ending.cut_short = !record.ending && record.early && ending.verdict != "violation";
   if (ending.cut_short) {
-    fall_back_on(object, json::parse(blobs_.load_one(early->violation)));
-    ending.verdict = object.at("verdict");
-    ending.trace = early->trace;
+    // If it cannot be read now, it is added when the result is.
+    if (add_early_violation(blobs_, *record.early, object))
+      ending.build = object.value("build", ending.build);
+    ending.verdict = "violation";
+    ending.trace = record.early->trace;
+  }
+  if (ending.verdict == "safe" && record.submission.assumptions && record.submission.build != build_id()) {
+    for (const JobSpec& spec : load_specs({job}))
+      ending.weakenings = weakenings_of(build_program(spec.variant));
   }
   ending.result = batch.add(ending.cut_short ? json_line(object) : result.json);
   return ending;
@@ -339,18 +380,42 @@ void JobStore::save_results(const std::vector<std::pair<JobId, JobResult>>& resu
   endings.reserve(results.size());
   for (const auto& [job, result] : results) endings.push_back(ending_of(job, result, batch));
   blobs_.save(batch);
-  log_.append([&](const JobIndex& index) {
+  bool weakens = true;
+  const auto plan = [&](const JobIndex& index) {
     Change change;
     for (const SavedResult& ending : endings) {
       if (!index.unfinished().contains(ending.job)) continue;
       const Job& job = *index.find(ending.job);
       if (job.early && ending.verdict != "violation")
         throw Refusal(kUnavailable, fmt::format("a trace of job {} has just been saved", ending.job));
-      add_ending(index, job.submission, ending, change);
+      if (weakens) add_ending(index, blobs_, job.submission, ending, change);
+      if (!weakens) change.endings.push_back(ending);
     }
     if (!change.empty() && index.tenure().token != token) throw Deposed();
     return change;
+  };
+  try {
+    log_.append(plan);
+  } catch (const Refusal& refusal) {
+    if (refusal.kind != kTooLarge || results.size() > 1) throw;
+    weakens = false;  // An older release accepted it. Its weakenings are shown as unknown.
+    log_.append(plan);
+  }
+}
+
+bool JobStore::end_unreadable(JobId job, uint32_t token) {
+  std::string reason;
+  const Job record = log_.read([&](const JobIndex& index) {
+    if (index.cancelled().contains(job)) reason = "cancelled by " + index.cancelled().at(job);
+    return *index.find(job);
   });
+  if (record.ending) return true;
+  if (reason.empty()) {
+    if (!blobs_.is_lost(record.submission.text)) return false;
+    reason = "its text is damaged on all three coordinators; submit it again";
+  }
+  save_results({{job, {json_line(bare_result(record.submission, reason))}}}, token);
+  return true;
 }
 
 void JobStore::save_early_trace(JobId job, const JobResult& result, uint32_t token) {
@@ -376,61 +441,48 @@ void JobStore::save_for_scheduler(const std::string& key, const std::string& val
   const uint64_t serial = ++serial_;
   const Transaction transaction{.if_equal = {{kTokenKey, std::to_string(token)}},
                                 .if_below = {{kSerialKey, serial_text(serial + 1)}},
-                                .puts = {{key, compress(value)}, {kSerialKey, serial_text(serial)}}};
+                                .puts = {{key, value}, {kSerialKey, serial_text(serial)}}};
   log_.persist([&](Duration timeout) {
     if (!etcd_.commit(transaction, timeout).succeeded) throw Deposed();
   });
 }
 
+// The next scheduler can go on from an earlier note, so one that etcd would refuse is not tried.
 void JobStore::save_note(JobId job, const std::string& note, uint32_t token) {
-  if (log_.read([&](const JobIndex& index) { return index.unfinished().contains(job); })) {
-    save_for_scheduler(note_key(job), note, token);
-  }
+  if (!log_.read([&](const JobIndex& index) { return index.unfinished().contains(job); })) return;
+  const std::string frame = compress(note);
+  if (frame.size() > kMaxTransactionBytes)
+    return spdlog::debug("the note on job {} is too large to save", job);
+  save_for_scheduler(note_key(job), frame, token);
 }
 
 void JobStore::save_roster(const std::string& roster, uint32_t token) {
-  save_for_scheduler(kRosterKey, roster, token);
+  save_for_scheduler(kRosterKey, compress(roster), token);
 }
 
 StoredFleet JobStore::load_fleet(uint32_t token) const {
   std::map<std::string, std::string> values;
-  log_.persist([&](Duration timeout) {
-    // The range holds the notes and the roster. One that is missing costs time only: the workers know the
-    // rest.
-    for (const auto& [key, value] : replicas_.agreed_values({std::string(kNotePrefix), "s"}, timeout)) {
-      values[key] = try_expand(value).value_or("");
-    }
-  });
+  // The range holds the notes and the roster. One that is missing costs time only: the workers know the rest.
+  for (KeyRange range = {std::string(kNotePrefix), "s"}; range.first != range.end;) {
+    log_.persist([&](Duration timeout) {
+      for (const auto& [key, value] : replicas_.agreed_values(range, timeout))
+        values[key] = try_expand(value).value_or("");
+    });
+  }
   const auto unfinished = log_.read([](const JobIndex& index) {
     return std::vector<JobId>(index.unfinished().begin(), index.unfinished().end());
   });
   StoredFleet fleet{.token = token, .roster = values[kRosterKey]};
   for (JobSpec& spec : load_specs(unfinished)) {
-    std::string note = values[note_key(spec.id)];
+    std::string note = std::move(values[note_key(spec.id)]);
     fleet.jobs.push_back({std::move(spec), std::move(note)});
   }
   return fleet;
 }
 
-void JobStore::scrub(const std::stop_token& stop) const {
-  for (size_t next = 0; rest(stop, 1s);) {
-    std::vector<std::string> names;
-    log_.read([&](const JobIndex& index) {
-      if (next >= index.jobs().size()) next = 0;
-      for (; next < index.jobs().size() && names.size() < kBlobsScrubbedPerSecond; ++next) {
-        const Job& job = index.jobs()[next];
-        names.push_back(job.submission.text);
-        if (job.ending) names.insert(names.end(), {job.ending->result, job.ending->trace});
-        if (job.early) names.insert(names.end(), {job.early->violation, job.early->trace});
-      }
-    });
-    std::erase(names, "");
-    try {
-      if (log_.ready()) blobs_.load(names);
-    } catch (const Refusal& refusal) {
-      spdlog::warn("some stored results could not be checked: {}", refusal.what());
-    }
-  }
+Variant JobStore::load_variant(JobId job) const {
+  Submission record = log_.read([&](const JobIndex& index) { return index.find(job)->submission; });
+  return {json::parse(blobs_.load_one(record.text)).get<Variant>().files, std::move(record.defines)};
 }
 
 std::vector<JobSpec> JobStore::load_specs(const std::vector<JobId>& jobs) const {
@@ -447,11 +499,12 @@ std::vector<JobSpec> JobStore::load_specs(const std::vector<JobId>& jobs) const 
   std::vector<std::string> names;
   names.reserve(users_of_text.size());
   for (const auto& text : users_of_text) names.push_back(text.first);
-  const std::vector<std::string> texts = blobs_.load(names);
-  for (size_t i = 0; i < names.size(); ++i) {
-    const auto files = json::parse(texts[i]).get<Variant>().files;
-    for (const size_t spec : users_of_text[names[i]]) specs[spec].variant.files = files;
-  }
+  blobs_.load_each(names, [&](size_t place, const std::optional<std::string>& text) {
+    if (!text) return;
+    const auto files = json::parse(*text).get<Variant>().files;
+    for (const size_t spec : users_of_text[names[place]]) specs[spec].variant.files = files;
+  });
+  std::erase_if(specs, [](const JobSpec& spec) { return spec.variant.files.empty(); });
   return specs;
 }
 

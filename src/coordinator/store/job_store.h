@@ -50,27 +50,29 @@ class JobStore {
   bool claim(const Tenure& tenure);
 
   // These four also throw Deposed. One thread at a time may call them. A job that has an early trace ends as
-  // a violation, whatever its result says.
+  // a violation, whatever its result says. A note of over 1 MiB, compressed, is dropped.
   void save_results(const std::vector<std::pair<JobId, JobResult>>& results, uint32_t token);
   void save_early_trace(JobId job, const JobResult& result, uint32_t token);
   void save_note(JobId job, const std::string& note, uint32_t token);
   void save_roster(const std::string& roster, uint32_t token);
 
-  // Call it once claim() has succeeded.
+  // Ends a job whose text cannot be read, if it is cancelled or the text is lost. False if it must wait.
+  bool end_unreadable(JobId job, uint32_t token);
+
+  // Call it once claim() has succeeded. Like load_specs(), it leaves out jobs whose text is unreadable.
   StoredFleet load_fleet(uint32_t token) const;
   std::vector<JobSpec> load_specs(const std::vector<JobId>& jobs) const;
-
-  // Reads every job's blobs, slowly and for ever, so that a damaged one is repaired before its other copies
-  // go.
-  void scrub(const std::stop_token& stop) const;
+  Variant load_variant(JobId job) const;
 
   const Blobs& blobs() const { return blobs_; }
+  Troubles& troubles() const { return log_.troubles(); }
   uint64_t quota_bytes() const { return quota_bytes_; }
 
  private:
   struct Pending;
 
   SavedResult ending_of(JobId job, const JobResult& result, BlobBatch& batch) const;
+  void read_reusable(const std::vector<NewJob>& jobs) const;
   void await_append(Pending& mine);
   std::vector<Pending*> append_pending();
   void top_up(std::vector<Pending*>& batch);

@@ -1,20 +1,23 @@
 #include "coordinator/store/records.h"
 
 #include <fmt/chrono.h>
+#include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
 #include "coordinator/common/encoding.h"
+#include "coordinator/etcd/etcd_client.h"
 
 namespace ringcheck::coordinator {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Submission, job, user, key, file, text, text_bytes, defines,
                                                 params, tags, max_states, max_depth, workers, exhaustive,
                                                 reuse, identity, submitted_ms, night, assumptions, weakenings,
-                                                weakens, meaning)
+                                                weakens, meaning, build)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SavedResult, job, verdict, states, result, trace, build,
-                                                reused_from, finished_ms, weakened, cut_short, other_text)
+                                                reused_from, finished_ms, weakened, cut_short, other_text,
+                                                weakenings)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EarlyTrace, job, depth, violation, trace)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Cancellation, job, user)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tenure, token, coordinator, process)
@@ -24,20 +27,64 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Change, submissions, endings, ca
                                                 revocations, restores, early_traces)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogEntry, id, previous, change)
 
-std::string encode_entry(const LogEntry& entry) {
-  nlohmann::json json = entry;
-  json["format"] = kStoreFormat;
-  return compress(json.dump());
+namespace {
+
+constexpr int kNewestFormat = 2;
+constexpr size_t kMaxExpandedEntryBytes = 32 << 20;
+
+}  // namespace
+
+const Release& own_release() {
+  static const Release kRelease = {RINGCHECK_RELEASE};
+  return kRelease;
 }
 
-std::optional<LogEntry> decode_entry(const std::string& bytes) {
-  const auto json = nlohmann::json::parse(try_expand(bytes).value_or(""), nullptr, false);
-  if (!json.contains("previous")) return std::nullopt;
-  if (json.at("format") != kStoreFormat) {
-    die(fmt::format("the job log is in format {}, and this program reads format {}", json.at("format").dump(),
-                    kStoreFormat));
+std::vector<std::string> blobs_named_by(const Change& change) {
+  std::vector<std::string> names;
+  names.reserve(change.submissions.size());
+  for (const Submission& job : change.submissions) names.push_back(job.text);
+  for (const EarlyTrace& early : change.early_traces)
+    names.insert(names.end(), {early.violation, early.trace});
+  for (const SavedResult& ending : change.endings) names.insert(names.end(), {ending.result, ending.trace});
+  std::erase(names, "");
+  return names;
+}
+
+std::optional<std::string> encode_entry(const LogEntry& entry) {
+  nlohmann::json json = entry;
+  json["format"] = entry.release.empty() ? 1 : kNewestFormat;
+  if (!entry.release.empty()) json["release"] = entry.release;
+  const std::string text = json.dump();
+  if (text.size() > kMaxExpandedEntryBytes) return std::nullopt;
+  std::string bytes = compress(text);
+  if (bytes.size() > kMaxTransactionBytes) return std::nullopt;
+  return bytes;
+}
+
+// An entry's keys are sorted, so all but `change` are at its end.
+std::optional<EntryHead> head_of_entry(const std::string& bytes) {
+  const std::string text = try_expand(bytes).value_or("");
+  const size_t start = text.rfind(R"("format":)");
+  if (start == std::string::npos) return std::nullopt;
+  const auto head = nlohmann::json::parse('{' + text.substr(start), nullptr, false);
+  if (!head.contains("id") || !head.contains("previous")) return std::nullopt;
+  return EntryHead{head.at("id"), head.at("previous"), text.size()};
+}
+
+LogEntry decode_entry(const std::string& bytes) {
+  const auto json = nlohmann::json::parse(expand(bytes));
+  if (json.at("format") != 1 && json.at("format") != kNewestFormat) {
+    die(fmt::format("the job log is in format {}, and this program reads up to format {}",
+                    json.at("format").dump(), kNewestFormat));
   }
-  return json.get<LogEntry>();
+  const Release release = json.value("release", Release());
+  if (release > own_release()) {
+    die(fmt::format("the job log is in use by ringcheck {}, and this is {}; upgrade this coordinator",
+                    fmt::join(release, "."), fmt::join(own_release(), ".")));
+  }
+  LogEntry entry = json;
+  entry.release = release;
+  return entry;
 }
 
 std::string night_of(int64_t time_ms) {

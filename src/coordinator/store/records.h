@@ -12,7 +12,9 @@
 
 namespace ringcheck::coordinator {
 
-inline constexpr int kStoreFormat = 1;
+// The three numbers of a version. Empty for those before 0.4.0.
+using Release = std::vector<int>;
+const Release& own_release();
 
 // A job as it was submitted.
 struct Submission {
@@ -37,6 +39,7 @@ struct Submission {
   bool assumptions = false;  // If it ends `safe`, each of `weakenings` is added to the defines of a new job.
   std::map<std::string, std::string> weakenings;
   JobId weakens = 0;  // The job from which this one came in that way.
+  std::string build;  // That accepted it, and so listed `weakenings`. Empty before 0.4.0.
 };
 
 // How a job ended.
@@ -52,6 +55,8 @@ struct SavedResult {
   std::vector<JobId> weakened;  // The new job for each of the submission's `weakenings`.
   bool cut_short = false;       // A cancel or a failure ended it, and the violation is from an EarlyTrace.
   bool other_text = false;      // `reused_from` has other comments or spacing, and the result has its lines.
+  // If not empty, these stand for the submission's, which another build listed.
+  std::map<std::string, std::string> weakenings;
 };
 
 // A violation of a job that goes on, to find a shorter one.
@@ -107,16 +112,31 @@ struct Change {
   }
 };
 
+// In the order of first use, some perhaps twice.
+std::vector<std::string> blobs_named_by(const Change& change);
+
 struct LogEntry {
   uint64_t id = 0;        // Random.
   uint64_t previous = 0;  // The id of the entry before it.
   Change change;
+  Release release;  // An older program stops at this entry. If it is empty, the entry is of format 1.
 };
 
-std::string encode_entry(const LogEntry& entry);
+// Nothing, if it is too large to be saved, or to be read back in good time.
+std::optional<std::string> encode_entry(const LogEntry& entry);
 
-// Nothing, if the bytes are damaged or are not an entry. Ends the process if the entry is in another format.
-std::optional<LogEntry> decode_entry(const std::string& bytes);
+// What places an entry in the log, in any format.
+struct EntryHead {
+  uint64_t id = 0;
+  uint64_t previous = 0;
+  size_t expanded_bytes = 0;
+};
+
+// Nothing, if the bytes are damaged or are not an entry. Far cheaper than decoding them.
+std::optional<EntryHead> head_of_entry(const std::string& bytes);
+
+// The bytes have a head. Ends the process if the entry is of a later format or release.
+LogEntry decode_entry(const std::string& bytes);
 
 // The night that a moment belongs to, as the local date on which it began at noon.
 std::string night_of(int64_t time_ms);

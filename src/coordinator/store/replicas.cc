@@ -1,5 +1,6 @@
-// A request is {"first", "end", "timeout_ms"}, and for the job log also {"length", "last_id"}. The answer
-// maps keys to values, both in base64. An empty entry at its end says that the log goes on.
+// A request is {"first", "end", "timeout_ms"}, perhaps with "final", or for the job log with {"length",
+// "last_id"}. The answer maps keys to values, both in base64. An empty entry at its end says that the log
+// goes on.
 #include "coordinator/store/replicas.h"
 
 #include <fmt/format.h>
@@ -19,28 +20,43 @@ namespace {
 using nlohmann::json;
 
 constexpr Duration kAskOtherPeerAfter = 200ms;
+
+// An answer about the job log ends with the entry that passes one of these.
 constexpr uint64_t kEntriesAtOnce = 512;
-constexpr size_t kEntryBytesAtOnce = 8 << 20;
+constexpr size_t kEntryBytesAtOnce = 2 << 20;
+constexpr size_t kExpandedBytesAtOnce = 16 << 20;
 
 // A range with no end would make etcd walk all later keys.
 KeyRange entries_after(uint64_t length, uint64_t count = kEntriesAtOnce) {
   return {entry_key(length + 1), entry_key(length + 1 + count)};
 }
 
-// The sound entries that follow the position, up to the first that does not.
-LogReading chain_after(LogPosition end, std::vector<KeyValue> pairs) {
+// The sound entries that follow a position, up to the first that does not.
+struct EntryChain {
+  void add(std::vector<KeyValue> pairs) {
+    for (KeyValue& pair : pairs) {
+      if (pair.key != entry_key(end.length + 1)) continue;  // Perhaps a damaged key, which sorts anywhere.
+      reading.more = pair.value.empty() || bytes > kEntryBytesAtOnce || expanded_bytes > kExpandedBytesAtOnce;
+      if (reading.more) return;
+      const std::optional<EntryHead> head = head_of_entry(pair.value);
+      if (!head || head->previous != end.last_id) return;
+      bytes += pair.value.size();
+      expanded_bytes += head->expanded_bytes;
+      end = {end.length + 1, head->id};
+      reading.entries.push_back({std::move(pair), head->id});
+    }
+  }
+
+  LogPosition end;
   LogReading reading;
   size_t bytes = 0;
-  for (KeyValue& pair : pairs) {
-    if (pair.key != entry_key(end.length + 1)) continue;  // Perhaps a damaged key, which sorts anywhere.
-    std::optional<LogEntry> entry = decode_entry(pair.value);
-    reading.more = pair.value.empty() || (bytes += pair.value.size()) > kEntryBytesAtOnce;
-    if (reading.more || !entry || entry->previous != end.last_id) break;
-    end = {end.length + 1, entry->id};
-    reading.entries.push_back({std::move(pair), std::move(*entry)});
-  }
-  reading.more = reading.more || reading.entries.size() == kEntriesAtOnce;
-  return reading;
+  size_t expanded_bytes = 0;
+};
+
+LogReading chain_after(LogPosition end, std::vector<KeyValue> pairs) {
+  EntryChain chain{end};
+  chain.add(std::move(pairs));
+  return std::move(chain.reading);
 }
 
 }  // namespace
@@ -54,27 +70,44 @@ Replicas::Replicas(int index, const EtcdClient& etcd, HighWater& high_water, Lin
       links_(std::move(links)),
       peer_((index + 1) % kCoordinatorCount) {}
 
+// Only the first page goes through Raft. This member has then applied all that came before.
+LogReading Replicas::read_own(LogPosition after, Duration timeout) const {
+  const auto enough_at = Clock::now() + timeout / 4;
+  EntryChain chain{after};
+  for (uint64_t asked = after.length; chain.end.length == asked && !chain.reading.more;) {
+    const bool is_first = asked == after.length;
+    chain.reading.more = !is_first && (asked - after.length >= kEntriesAtOnce || Clock::now() > enough_at);
+    if (chain.reading.more) break;
+    chain.add(entries_page_.read([&](size_t count) {
+      Transaction transaction{.reads = {entries_after(asked, count)}};
+      asked += count;
+      if (!is_first) return std::move(etcd_.read_local(transaction.reads, timeout).at(0));
+      if (after.length > 0) transaction.if_present = {entry_key(after.length)};
+      TransactionResult result = etcd_.commit(transaction, timeout);
+      if (!result.succeeded) throw EtcdError(entry_key(after.length) + " is missing on this member");
+      return std::move(result.reads.at(0));
+    }));
+  }
+  return std::move(chain.reading);
+}
+
 LogReading Replicas::vouch(LogPosition after, Duration timeout) const {
   const HighWaterMark mark = high_water_.mark();
-  Transaction transaction{.reads = {entries_after(after.length)}};
-  if (after.length > 0) transaction.if_present = {entry_key(after.length)};
-  TransactionResult result = etcd_.commit(transaction, timeout);
+  LogReading reading = read_own(after, timeout);
   // The asker may also be a coordinator that went on running while two disks were put back.
-  if (!result.succeeded || (after.length == mark.entries && after.last_id != mark.last_id)) {
-    throw EtcdError(entry_key(after.length) + " is missing on this member, or is not the asker's");
-  }
-  LogReading reading = chain_after(after, std::move(result.reads.at(0)));
+  if (after.length == mark.entries && after.last_id != mark.last_id)
+    throw EtcdError(entry_key(after.length) + " on this member is not the asker's");
   const uint64_t length = after.length + reading.entries.size();
   if (length < mark.entries) {
     reading.more = true;
   } else if (after.length < mark.entries &&
-             reading.entries[mark.entries - after.length - 1].entry.id != mark.last_id) {
+             reading.entries[mark.entries - after.length - 1].id != mark.last_id) {
     throw EtcdError(entry_key(mark.entries) + " has changed on this member");
   }
   try {
     if (length > mark.entries && !reading.entries.empty()) {
       const EtcdStatus status = etcd_.status(timeout);
-      high_water_.raise({length, reading.entries.back().entry.id, status.term, status.applied});
+      high_water_.raise({length, reading.entries.back().id, status.term, status.applied});
     }
     high_water_.note_caught_up();
   } catch (const std::system_error& error) {
@@ -93,6 +126,8 @@ json Replicas::answer(const json& request) const {
     for (const StoredEntry& entry : reading.entries) add(entry.stored);
     if (reading.more) add({entry_key(after.length + reading.entries.size() + 1), ""});
   } else {
+    if (request.value("final", false) && links_.keeps_a_replaced_database())
+      throw EtcdError("this member has not yet checked its database against the last");
     std::ranges::for_each(
         etcd_.commit({.reads = {{request.at("first"), request.at("end")}}}, timeout).reads.at(0), add);
   }
@@ -112,9 +147,30 @@ std::optional<std::vector<KeyValue>> Replicas::ask(int member, const KeyRange& r
   return pairs;
 }
 
-std::optional<std::vector<KeyValue>> Replicas::peer_values(int member, const KeyRange& range,
-                                                           Duration timeout) const {
-  return ask(member, range, json::object(), timeout);
+std::optional<std::string> Replicas::value_on(int member, const std::string& key, Duration timeout,
+                                              bool is_final) const {
+  auto pairs = links_.runs(member) ? ask(member, {key}, {{"final", is_final}}, timeout) : std::nullopt;
+  if (!pairs) return std::nullopt;
+  return pairs->empty() ? "" : std::move(pairs->front().value);
+}
+
+// etcd finds a key by an index in memory, and then gives the key that it has stored. If that is damaged, the
+// value would be lost at the next start.
+std::vector<std::string> Replicas::own_values(const std::vector<std::string>& keys, Duration timeout) const {
+  std::vector<KeyValue> pairs = values_page_.read([&](size_t count) {
+    std::vector<KeyRange> ranges;
+    for (size_t i = 0; i < std::min(count, keys.size()); ++i) ranges.push_back({keys[i]});
+    std::vector<KeyValue> found;
+    for (std::vector<KeyValue>& one : etcd_.read_local(ranges, timeout))
+      found.push_back(one.empty() ? KeyValue() : std::move(one[0]));
+    if (found.size() != ranges.size()) throw EtcdError("etcd left out a part of its answer");
+    return found;
+  });
+  std::vector<std::string> values(pairs.size());
+  for (size_t i = 0; i < pairs.size(); ++i) {
+    if (pairs[i].key == keys[i]) values[i] = std::move(pairs[i].value);
+  }
+  return values;
 }
 
 std::array<int, 2> Replicas::peers() const {
@@ -151,7 +207,7 @@ std::array<LogReading, 2> Replicas::read_two(LogPosition after, Duration timeout
     if (!theirs) continue;
     // Each entry names the one before it, so it is enough to compare the last that both have.
     const size_t common = std::min(ours.entries.size(), theirs->entries.size());
-    if (common > 0 && ours.entries[common - 1].entry.id != theirs->entries[common - 1].entry.id) continue;
+    if (common > 0 && ours.entries[common - 1].id != theirs->entries[common - 1].id) continue;
     peer_ = asked.at(i);
     if (ours.entries.size() > common) std::swap(ours, *theirs);
     return {std::move(ours), std::move(*theirs)};
@@ -163,21 +219,29 @@ bool Replicas::has_news(LogPosition after, Duration timeout) const {
               .entries.empty();
 }
 
-std::vector<KeyValue> Replicas::agreed_values(const KeyRange& range, Duration timeout) const {
+std::vector<KeyValue> Replicas::agreed_values(KeyRange& range, Duration timeout) const {
   std::map<KeyValue, std::set<int>> holders;
   const auto count = [&](int member, const std::vector<KeyValue>& pairs) {
     for (const KeyValue& pair : pairs) holders[pair].insert(member);
   };
-  std::vector<KeyValue> own = etcd_.commit({.reads = {range}}, timeout).reads.at(0);
+  KeyRange page = range;
+  const std::vector<KeyValue> own = values_page_.read([&](size_t most) {
+    std::vector<KeyValue> pairs =
+        etcd_.commit({.reads = {{range.first, range.end, most}}}, timeout).reads.at(0);
+    if (pairs.size() == most && pairs.back().key >= range.first)
+      page.end = std::min(range.end, pairs.back().key + '\0');
+    return pairs;
+  });
   count(index_, own);
   bool answered = false;
   for (const int peer : peers()) {
-    const auto theirs = peer_values(peer, range, timeout);
-    if (theirs == own) return own;
+    const auto theirs = ask(peer, page, json::object(), timeout);
     if (theirs) count(peer, *theirs);
     answered = answered || theirs;
+    if (theirs == own) break;
   }
   if (!answered) throw EtcdError("no other coordinator gave its copy of " + range.first);
+  range.first = page.end;
   std::vector<KeyValue> agreed;
   for (const auto& [pair, members] : holders) {
     if (members.size() >= 2) agreed.push_back(pair);

@@ -19,6 +19,7 @@
 
 #include "coordinator/etcd/etcd_client.h"
 #include "coordinator/etcd/high_water.h"
+#include "coordinator/store/page_size.h"
 #include "coordinator/store/records.h"
 
 namespace ringcheck::coordinator {
@@ -33,7 +34,7 @@ struct LogPosition {
 
 struct StoredEntry {
   KeyValue stored;
-  LogEntry entry;
+  uint64_t id = 0;
 };
 
 // What one member holds after some position.
@@ -50,6 +51,7 @@ class Replicas {
     // Passes a request to that member's answer().
     std::function<std::optional<nlohmann::json>(int member, const nlohmann::json& request, Duration timeout)>
         call;
+    std::function<bool()> keeps_a_replaced_database;
   };
 
   Replicas(int index, const EtcdClient& etcd, HighWater& high_water, Links links);
@@ -63,12 +65,20 @@ class Replicas {
   // Whether this member holds the next entry. Cheap, and no more than a hint.
   bool has_news(LogPosition after, Duration timeout) const;
 
-  // The keys on whose values two members agree, through Raft. Nobody may be writing them.
-  std::vector<KeyValue> agreed_values(const KeyRange& range, Duration timeout) const;
+  // The values of the first few keys, as this member has applied them so far. Empty for one that it lacks.
+  std::vector<std::string> own_values(const std::vector<std::string>& keys, Duration timeout) const;
+
+  // The keys on whose values two members agree, through Raft. Nobody may be writing them. It reads the first
+  // few, and moves `range.first` past them.
+  std::vector<KeyValue> agreed_values(KeyRange& range, Duration timeout) const;
 
   // The one to ask first, then the other.
   std::array<int, 2> peers() const;
-  std::optional<std::vector<KeyValue>> peer_values(int member, const KeyRange& range, Duration timeout) const;
+
+  // Through Raft. Empty if that member lacks the key, and nothing if it gives no answer. It gives no final
+  // one while it keeps a database that might hold another value.
+  std::optional<std::string> value_on(int member, const std::string& key, Duration timeout,
+                                      bool is_final = false) const;
 
   // For a value that never changes. Raft takes it to every member, which repairs each damaged copy.
   void save_again(const KeyValue& pair, Duration timeout) const;
@@ -79,6 +89,7 @@ class Replicas {
   using PeerReading = std::future<std::optional<LogReading>>;
 
   PeerReading begin_reading(int peer, LogPosition after, Duration timeout);
+  LogReading read_own(LogPosition after, Duration timeout) const;
   LogReading vouch(LogPosition after, Duration timeout) const;
   std::optional<std::vector<KeyValue>> ask(int member, const KeyRange& range, nlohmann::json request,
                                            Duration timeout) const;
@@ -88,6 +99,8 @@ class Replicas {
   HighWater& high_water_;
   const Links links_;
   std::atomic<int> peer_;
+  mutable PageSize entries_page_;
+  mutable PageSize values_page_;
   boost::asio::thread_pool callers_{16};  // A call to a silent peer holds a thread until it times out.
 };
 

@@ -1,0 +1,47 @@
+// The databases that this member had before etcd replaced them, kept until the new one has been checked.
+//
+// A member that lags or is refilled gets the leader's whole database, with any damage that it has, and etcd
+// renames that over its own. So the present database always has a second name in `etcd.kept/`, which takes no
+// room, and under which it outlives that. The scrubber deletes it (scrubber.h).
+//
+// Calls throw std::system_error. Thread-safe, but only one thread at a time may call keep().
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "coordinator/common/folder.h"
+
+namespace ringcheck::coordinator {
+
+class KeptDatabases {
+ public:
+  using Paths = std::vector<std::filesystem::path>;
+
+  explicit KeptDatabases(const Folder& folder)
+      : database_(folder.data() / "member" / "snap" / "db"), folder_(folder.path() / "etcd.kept") {}
+
+  // Call it before etcd starts, and then every second or so.
+  void keep() const;
+
+  // Call it once etcd has ended, so that a backup does not hold the database twice. It throws nothing.
+  void release() const;
+
+  // Oldest first.
+  Paths replaced() const;
+
+  // Every distinct value that those hold, sound or not, under each key that begins with `prefix`. Reads them
+  // whole.
+  std::map<std::string, std::vector<std::string>> salvage(const std::string& prefix) const;
+
+ private:
+  Paths names() const;
+  bool is_present(const std::filesystem::path& name) const;
+
+  const std::filesystem::path database_;
+  const std::filesystem::path folder_;
+};
+
+}  // namespace ringcheck::coordinator

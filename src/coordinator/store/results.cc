@@ -1,0 +1,105 @@
+#include "coordinator/store/results.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/error.h"
+#include "language/frontend.h"
+#include "reference/trace/trace.h"
+#include "report/result.h"
+
+namespace ringcheck::coordinator {
+namespace {
+
+using nlohmann::json;
+
+// Null if there is no trace, or it does not replay.
+json replayed_result(const std::optional<std::string>& text) {
+  try {
+    if (!text) return nullptr;
+    const Trace trace = read_trace(*text);
+    return json::parse(make_result(build_program(trace.variant), trace).json);
+  } catch (const InputError&) {
+    return nullptr;
+  }
+}
+
+// Null unless the blob is lost, since a verdict may be late but must not change.
+json stand_in(const Blobs& blobs, const Job& job, const std::string& unreadable) {
+  if (!blobs.is_lost(unreadable)) return nullptr;
+  const std::string trace = job.trace();
+  json result = replayed_result(trace.empty() ? std::nullopt : blobs.try_load(trace));
+  if (result.is_null() && !trace.empty() && blobs.was_unreadable(trace) && !blobs.is_lost(trace))
+    return nullptr;
+  const std::string reason =
+      fmt::format("it ended as `{}`, but its result is damaged on all three coordinators; submit it again",
+                  job.ending->verdict);
+  if (result.is_null()) result = bare_result(job.submission, reason);
+  result.update({{"reason", reason}, {"states", job.ending->states}, {"damaged", true}});
+  return result;
+}
+
+json result_of(const Blobs& blobs, const Job& job, const std::optional<std::string>& stored) {
+  if (!stored) return stand_in(blobs, job, job.ending->result);
+  json result = json::parse(*stored);
+  // Its scheduler could not read the early trace, or was of a release that has none.
+  if (job.early && result.at("verdict") != "violation" && !add_early_violation(blobs, *job.early, result))
+    return stand_in(blobs, job, job.early->violation);
+  return result;
+}
+
+}  // namespace
+
+json bare_result(const Submission& job, const std::string& reason) {
+  json result =
+      json::parse(make_result(Variant{{{job.file, ""}}, job.defines}, Stopped{.reason = reason}).json);
+  result.erase("error");
+  result.update({{"bounds", nullptr}, {"assumptions", json::array()}});
+  return result;
+}
+
+bool add_early_violation(const Blobs& blobs, const EarlyTrace& early, json& result) {
+  const std::optional<std::string> violation = blobs.try_load(early.violation);
+  const std::optional<std::string> trace = blobs.try_load(early.trace);
+  const json replayed = violation ? json() : replayed_result(trace);
+  if (!violation && replayed.is_null()) return false;
+  const bool was_safe = result.at("verdict") == "safe";
+  fall_back_on(result, violation ? json::parse(*violation) : replayed.at("violation"));
+
+  const auto is_wanted = [](int, json::parse_event_t event, const json& key) {
+    return event != json::parse_event_t::key || key == "build" || key == "fabric";
+  };
+  const json file = trace ? json::parse(*trace, is_wanted, false) : json();
+  if (!file.contains("build") || file.at("build") == result.value("build", json())) return true;
+  if (was_safe) {
+    result["reason"] = fmt::format(
+        "another build showed this violation, and a later search on version {} of the fabric found none; "
+        "submit "
+        "it again for the present build's verdict",
+        result.value("fabric_version", kFirstFabric));
+  }
+  result.update({{"build", file.at("build")}, {"fabric_version", file.at("fabric")}});
+  return true;
+}
+
+void read_results(const Blobs& blobs, const std::vector<Job>& jobs,
+                  const std::function<void(size_t place, json stored)>& visit) {
+  std::vector<std::string> names;
+  std::vector<size_t> places;
+  for (size_t place = 0; place < jobs.size(); ++place) {
+    const Job& job = jobs[place];
+    if (!job.ending && !job.early) continue;
+    names.push_back(job.ending ? job.ending->result : job.early->violation);
+    places.push_back(place);
+  }
+  size_t next = 0;
+  blobs.load_each(names, [&](size_t i, const std::optional<std::string>& stored) {
+    while (next < places[i]) visit(next++, nullptr);
+    const Job& job = jobs[next];
+    visit(next++, job.ending ? result_of(blobs, job, stored) : json::parse(stored.value_or("null")));
+  });
+  while (next < jobs.size()) visit(next++, nullptr);
+}
+
+}  // namespace ringcheck::coordinator
