@@ -11,6 +11,9 @@ got the same job 25 times.
 group, as long as the others are enough. The first version used two for both, which took a spare from a group after ordinary
 restarts.
 
+The simulator's endless crash loops then showed that a job which wished for every worker, by `--workers` or for its checkpoints,
+still took the dying one back. Only running out of room now brings it back.
+
 **Cost.** Such a worker is left out for ten minutes plus the job's time so far.
 
 **Test.** `CrashLoops.AJobLeavesAWorkerThatKeepsDyingUnderIt`.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "scheduler/candidates.h"
+#include "scheduler/repair.h"
 
 namespace ringcheck::fleet {
 namespace {
@@ -20,20 +21,28 @@ std::optional<TaskReport> newest_task(const JobEntry& job) {
   return newest == nullptr ? std::nullopt : std::optional(*newest);
 }
 
+// A member may have been paused as the scheduler changed.
+bool sits_out(const State& state, const JobEntry& job) {
+  return state.now_ms - state.started_ms < patience_ms(state, job) &&
+         std::ranges::any_of(state.workers, [&](const auto& entry) { return state.unheard(entry.second); });
+}
+
 bool gathered(const State& state, const JobEntry& job, const std::optional<TaskReport>& newest) {
   const auto here = std::ranges::count_if(job.holders, [&](const auto& entry) {
     return !newest || (entry.second.running && entry.second.running->term == newest->term);
   });
   return here >= (newest ? newest->group_size : job.note.group_size) ||
          (state.missing() == 0 && state.now_ms - state.registered_ms > kBeatMs) ||
-         (state.now_ms - job.gathering_ms > state.options.gather_ms && !state.regrouping());
+         (state.now_ms - job.gathering_ms > state.options.gather_ms && !state.regrouping() &&
+          !sits_out(state, job));
 }
 
 }  // namespace
 
 bool adopt(State& state, JobEntry& job) {
   const std::optional<TaskReport> newest = newest_task(job);
-  if (job.holders.empty()) return !job.inherited || !state.regrouping();
+  if (job.holders.empty()) return !job.inherited || !(state.regrouping() || sits_out(state, job));
+  if (newest) job.progress.redo_s = newest->status.redo_s;
   if ((newest || job.inherited) && !gathered(state, job, newest)) return false;
   job.inherited = false;
   if (!newest) return true;

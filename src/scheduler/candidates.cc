@@ -64,12 +64,13 @@ Workers untried_group(const JobEntry& job, Workers workers) {
   return workers;
 }
 
-// Those that died most often go first, while the rest are enough.
+// Those that died most often go first, unless the job has run out of room on as many as would be left.
 void shun_dying(const State& state, const JobEntry& job, Workers& workers) {
   const auto deaths = [&](const WorkerEntry* worker) { return deaths_under(state, job, *worker); };
   std::ranges::stable_sort(workers, {}, deaths);
   const uint32_t limit = job.members.empty() ? kDeathsToShunAlone : kDeathsToShun;
-  while (workers.size() > job.wish() && deaths(workers.back()) >= limit) workers.pop_back();
+  const uint32_t enough = std::min(job.wish(), job.note.too_few + 1);
+  while (workers.size() > enough && deaths(workers.back()) >= limit) workers.pop_back();
 }
 
 // A group stops when its smallest member is full. So workers that are much smaller than a member, and add
@@ -86,10 +87,11 @@ void shun_small(const JobEntry& job, Workers& workers) {
   };
   uint64_t small_bytes = 0;
   for (const WorkerEntry* worker : workers) small_bytes += is_small(worker) ? worker->memory_limit_bytes : 0;
-  const bool lacks_members = job.spec->workers > job.members.size();
-  if (small_bytes < largest_bytes && job.note.cramped_bytes == 0 && !lacks_members &&
-      !(drains && can_take_over(job, workers)))
-    std::erase_if(workers, is_small);
+  if (small_bytes >= largest_bytes || job.note.cramped_bytes > 0 ||
+      (drains ? can_take_over(job, workers) : job.spec->workers > 0))
+    return;
+  std::erase_if(workers,
+                [&](const WorkerEntry* worker) { return is_small(worker) && worker->resident != &job; });
 }
 
 std::string stall_of(const State& state, const JobEntry& job) {

@@ -97,6 +97,14 @@ void acquit(State& state, JobEntry& job) {
   if (std::exchange(job.note.crashes, 0) > 0) state.unsaved.insert({Record::kNote, job.id()});
 }
 
+void check_stall(State& state, JobEntry& job) {
+  job.waiting = job.stalled;
+  job.note.troubled_ms = std::max<int64_t>(job.note.troubled_ms, 1);
+  if (job.note.troubled_ms > 2 * state.options.roster_expiry_ms)
+    state.give_up(job,
+                  fmt::format("It waited {} hours for {}.", job.note.troubled_ms / 3'600'000, job.stalled));
+}
+
 void check_health(State& state, WorkerEntry& worker) {
   if (state.now_ms >= worker.rest_until_ms) worker.rest_reason.clear();
   const std::string& sickness = worker.complaint.empty() ? worker.rest_reason : worker.complaint;
@@ -126,9 +134,10 @@ void check_failures(State& state, JobEntry& job) {
   for (const auto& [name, worker] : state.workers) {
     if (!is_awaited(state, job, worker) || !may_suit(job, worker)) continue;
     room = true;
-    // While it has tries left, it takes them here rather than wait for a worker that is away.
-    failures.untried |=
-        !failures.workers.contains(name) && (worker.in_service() || job.note.crashes >= limit);
+    // While it has tries left, it takes them here rather than wait for a worker that is away, or do without
+    // room that it needs.
+    failures.untried |= !failures.workers.contains(name) &&
+                        ((worker.in_service() && job.note.shortages.empty()) || job.note.crashes >= limit);
   }
   if (failures.least_memory_bytes > 0 && !room && state.in_service > 0 && job.members.empty()) {
     state.give_up(job, fmt::format("{}, and no worker has more", failures.why));

@@ -17,6 +17,10 @@ void charge_crash(State& state, JobEntry& job, const WorkerEntry& worker);
 // The job has closed a new level or reached a result, so its failures were those of the workers.
 void acquit(State& state, JobEntry& job);
 
+// For a job that no worker in service will do for. Each such wait has an end of its own, but they may follow
+// each other for ever, so this ends the job after two of them.
+void check_stall(State& state, JobEntry& job);
+
 // Takes all work off a worker that is sick.
 void check_health(State& state, WorkerEntry& worker);
 // Ends a job that has failed, once no worker is left that could do better.

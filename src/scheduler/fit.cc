@@ -11,8 +11,11 @@
 namespace ringcheck::fleet {
 namespace {
 
-constexpr double kMemoryFill = 0.8;    // A search begins to overflow at 0.85.
-constexpr double kFullFill = 0.9;      // Of a disk.
+constexpr double kMemoryFill = 0.8;  // A search begins to overflow at 0.85.
+constexpr double kFullFill = 0.9;    // Of a disk.
+constexpr int64_t kCrowdedMs = 10'000;
+// Guests leave sooner, unless they are on a drained worker with nowhere to go.
+constexpr int64_t kLongestVisitMs = 300'000;
 constexpr int64_t kDeletionMs = 3000;  // For deleted logs to show in a worker's reports.
 
 // Of the jobs that are set aside there, the one that has had the least service loses its logs, unless that
@@ -34,9 +37,10 @@ bool is_on_drained(const MemberEntry& member) { return member.worker->draining; 
 
 // A group without room makes no plan, and so releases nobody: those that were to leave must stay and help.
 bool call_back(JobEntry& job) {
+  const bool may_grow = job.size() < std::min(job.wish(), job.usable);
   bool called = false;
   for (MemberEntry& member : job.members) {
-    if (!member.guest || is_on_drained(member)) called |= std::exchange(member.leaving, false);
+    if ((may_grow && !member.guest) || is_on_drained(member)) called |= std::exchange(member.leaving, false);
   }
   job.changed |= called;
   return called;
@@ -94,7 +98,11 @@ void take_shortage(State& state, JobEntry& job) {
   find_candidates(state, job);
   if (call_back(job) || job.size() < std::min(job.wish(), job.usable)) return;
   if (leave_failing_disks(state, job)) return state.remove_members(job);
-  if (!std::exchange(job.retried_room, true)) return try_once_more(state, job);
+  const bool crowded = state.now_ms < job.crowded_until_ms &&
+                       state.now_ms - job.exclusive_ms.value_or(state.now_ms) < kLongestVisitMs;
+  if (crowded && job.exclusive_ms && state.now_ms - job.assigned_ms < kCrowdedMs) return;
+  if (crowded && !job.exclusive_ms) job.exclusive_ms = state.now_ms;
+  if (!std::exchange(job.retried_room, true) || crowded) return try_once_more(state, job);
   job.note.shortages.push_back(shortage_of(job));
   job.retried_room = false;
   state.remove_members(job);
@@ -134,6 +142,10 @@ void check_fit(State& state, JobEntry& job) {
       std::ranges::any_of(job.members, is_on_drained) && !can_leave_drained(job)) {
     peak = job.size() + 1;
   }
+  const auto is_crowded = [](const MemberEntry& member) {
+    return !member.leaving && member.worker->guests.size() + (member.worker->resident != nullptr ? 1 : 0) > 1;
+  };
+  if (std::ranges::any_of(job.members, is_crowded)) job.crowded_until_ms = state.now_ms + kCrowdedMs;
   if (job.is_in(MemberPhase::kNeedsRoom) && !job.suspending) {
     take_shortage(state, job);
     find_candidates(state, job);

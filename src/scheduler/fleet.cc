@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "base/build_id.h"
 #include "base/printable.h"
 
@@ -36,6 +38,12 @@ void Fleet::follow() {
   while (!links_.empty()) close(links_.begin()->first);
 }
 
+size_t Fleet::orphans() const {
+  const int64_t time_ms = net::steady_ms();
+  return std::ranges::count_if(links_,
+                               [&](const auto& entry) { return time_ms < entry.second.orphan_until_ms; });
+}
+
 void Fleet::tick() {
   if (scheduler) scheduler->tick();
   if (scheduler && scheduler->deposed()) follow();
@@ -52,7 +60,7 @@ void Fleet::on_open(net::LinkId link, const net::Identity& peer) {
 }
 
 void Fleet::on_frame(net::LinkId link, net::ByteView frame) {
-  auto& [stage, reader] = links_.at(link);
+  auto& [stage, reader, orphan_until_ms] = links_.at(link);
   if (stage == Stage::kOtherBuild) {
     const net::ByteView name = frame.first(std::min(frame.size(), kLongestNameBytes));
     if (scheduler) scheduler->other_build(printable(std::string(name.begin(), name.end())));
@@ -62,6 +70,8 @@ void Fleet::on_frame(net::LinkId link, net::ByteView frame) {
     send(link, fleet::Beat{token_});
   } else if (const auto message = reader.take(frame); scheduler) {
     scheduler->receive(link, message ? fleet::decode_from_worker(*message) : fleet::Pulse{});
+  } else {
+    orphan_until_ms = now_ms() + 2 * fleet::kBeatMs;
   }
 }
 

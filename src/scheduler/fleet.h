@@ -28,6 +28,9 @@ class Fleet final : private net::LinkHandler, private fleet::SchedulerHost {
   // happens by itself once a write is answered kDeposed.
   void follow();
 
+  // While it does not lead: how many workers say that they reach this coordinator and no scheduler.
+  size_t orphans() const;
+
   std::optional<fleet::Scheduler> scheduler;  // While it leads.
 
  private:
@@ -36,6 +39,7 @@ class Fleet final : private net::LinkHandler, private fleet::SchedulerHost {
   struct WorkerLink {
     Stage stage = Stage::kOtherBuild;
     fleet::FragmentReader reader;
+    int64_t orphan_until_ms = 0;
   };
 
   void tick();

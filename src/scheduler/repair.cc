@@ -18,16 +18,6 @@ constexpr size_t kMostWorkersWithRetired = 4000;  // The roster is one value in 
 constexpr int64_t kExclusionMs = 30'000;
 constexpr int64_t kLossesKeptMs = 600'000;
 
-// How long a job sits out a member's absence, or 0 if only the usual time-outs apply. A group that waits
-// loses only the wait, while one that goes on without the member loses the work since its checkpoint. So a
-// large job waits longer with much at stake, and in a fleet whose workers have lately all come back.
-int64_t patience_ms(const State& state, const JobEntry& job) {
-  const int64_t usual_ms = state.options.silence_ms;
-  const auto for_work_ms = static_cast<int64_t>(std::min(job.progress.redo_s * 1000 / 4, 4.0 * usual_ms));
-  const int64_t longer_ms = std::max(for_work_ms, state.losses.empty() ? usual_ms + kCalmExtraMs : 0);
-  return job.note.large && longer_ms > usual_ms ? longer_ms : 0;
-}
-
 // By chance, a death strikes a group of a quarter of the fleet one time in four, and 13 in a row do so less
 // than one time in ten million. Workers that die together count once.
 void charge_death(State& state, const WorkerEntry& worker) {
@@ -97,6 +87,16 @@ MemberEntry& culprit(const State& state, JobEntry& job, const std::vector<Accusa
 }
 
 }  // namespace
+
+// A group that waits loses only the wait, while one that goes on without the member loses the work since its
+// checkpoint. So a large job waits longer with much at stake, and in a fleet whose workers have lately all
+// come back.
+int64_t patience_ms(const State& state, const JobEntry& job) {
+  const int64_t usual_ms = state.options.silence_ms;
+  const auto for_work_ms = static_cast<int64_t>(std::min(job.progress.redo_s * 1000 / 4, 4.0 * usual_ms));
+  const int64_t longer_ms = std::max(for_work_ms, state.losses.empty() ? usual_ms + kCalmExtraMs : 0);
+  return job.note.large && longer_ms > usual_ms ? longer_ms : 0;
+}
 
 void lose_member(State& state, JobEntry& job, WorkerEntry& worker, const std::string& cause) {
   state.host.log(fmt::format("job {} lost {}: {}", job.id(), worker.name, cause));

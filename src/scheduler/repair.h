@@ -11,6 +11,9 @@ namespace ringcheck::fleet {
 
 enum class Loss : uint8_t { kDied, kSilent };
 
+// How long a job sits out a member's absence, or 0 if only the usual time-outs apply.
+int64_t patience_ms(const State& state, const JobEntry& job);
+
 // The worker is no longer present, and its groups go on without it.
 void lose_worker(State& state, WorkerEntry& worker, Loss loss, const std::string& cause);
 // The job's search goes back to a checkpoint, without this member.

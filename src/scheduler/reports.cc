@@ -92,7 +92,8 @@ void take_task(State& state, WorkerEntry& worker, const TaskReport& task) {
     state.urgent = true;
   } else if (MemberEntry* member = job->member_on(worker)) {
     if (member->id == task.member) take_member_report(state, *job, *member, task);
-  } else if (job->members.empty() && !job->result && task.term != 0) {
+  } else if (job->members.empty() && !job->result && task.term != 0 && task.term >> 32 <= state.token) {
+    // A member with a later token, from before the cluster was wiped, would ignore every assignment.
     state.add_holder(*job, worker, task);
   } else {
     state.order(worker, Stop{task.job});

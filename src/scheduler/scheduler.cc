@@ -127,7 +127,7 @@ void Scheduler::plan() {
     check_fit(state_, job);
     if (job.result) continue;
     if (!job.stalled.empty()) {
-      job.waiting = job.stalled;
+      check_stall(state_, job);
       continue;
     }
     for (const MemberEntry& member : job.members)

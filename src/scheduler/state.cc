@@ -17,7 +17,7 @@ constexpr int64_t kQuietMs = 2500;  // Over two of a worker's reports.
 constexpr int64_t kSlowMs = 5000;  // How long a slow worker is avoided. It doubles each time, up to 32 times.
 constexpr int64_t kSearchPerShrink = 10;
 constexpr int64_t kLeastLossWindowMs = 60'000;
-constexpr size_t kLongestNotedOutcomeBytes = 512 << 10;  // A note is one value in the store.
+constexpr size_t kLongestNotedOutcomeBytes = 128 << 10;  // A note is one value in the store.
 
 }  // namespace
 
@@ -258,6 +258,7 @@ void State::publish(JobEntry& job) {
   auto group = std::make_shared<Group>();
   Assignment& assignment = group->assignment = {.term = job.term, .leader = job.leader};
   assignment.suspend = job.suspending;
+  assignment.last_try = job.retried_room;
   assignment.losses_per_worker_s = job.told_losses = losses;
   group->trial = !job.note.large;
   group->recoveries = job.note.recoveries;

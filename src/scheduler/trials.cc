@@ -1,5 +1,7 @@
 #include "scheduler/trials.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
 namespace ringcheck::fleet {
@@ -38,9 +40,17 @@ struct UserQueue {
 
 bool add_guests(State& state, JobEntry& job, size_t wanted) {
   std::vector<WorkerEntry*> hosts;
+  const JobEntry* keeper = nullptr;
   for (auto& [name, worker] : state.workers) {
-    if (state.ready(worker) && state.suits(job, worker)) hosts.push_back(&worker);
+    if (!state.ready(worker) || !state.suits(job, worker)) continue;
+    if (worker.resident == nullptr || !worker.resident->exclusive_ms) {
+      hosts.push_back(&worker);
+    } else {
+      keeper = worker.resident;
+    }
   }
+  if (hosts.empty() && keeper != nullptr)
+    job.waiting = fmt::format("job {}, which needs all the memory of its workers", keeper->id());
   wanted = std::min(wanted, hosts.size());
   std::erase_if(hosts, is_full);
   if (hosts.size() < wanted) return false;

@@ -46,6 +46,7 @@ struct MemberConfig {
   uint64_t disk_bytes = uint64_t{7} << 30;
   SearchTuning tuning;
   uint64_t final_progress = 0;  // The messages of all streams, or 0 if unknown. Only guesses rest on it.
+  uint64_t program_bytes = 0;   // About so much of `memory_bytes` is not for states.
 };
 
 // A job's group. Send it to every worker that it lists, in any order; only the leader acts on the list.
@@ -66,6 +67,7 @@ struct Assignment {
   // How often the fleet has lately lost a worker for good, which decides when checkpoints pay. An assignment
   // that changes nothing else costs the search nothing.
   double losses_per_worker_s = 0;
+  bool last_try = false;  // If the group runs out of room, it will get no more members.
 };
 
 enum class MemberPhase : uint8_t {

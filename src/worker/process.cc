@@ -28,6 +28,7 @@ namespace {
 constexpr int64_t kBusyWaitMs = 10;
 constexpr int64_t kIdleWaitMs = 200;
 constexpr int64_t kTidyMs = 500;
+constexpr uint64_t kProgramBytes = 100 << 20;
 
 Stage stage_of(const JobSpec& job) {
   Program program = build_program(job.variant);
@@ -72,7 +73,8 @@ class Process final : public WorkerHost {
                         .address = advertised.text(),
                         .memory_bytes = memory_limit_bytes(),
                         .disk_bytes = logs_.quota().limit_bytes(),
-                        .crashed_in = std::move(crashed_in)};
+                        .crashed_in = std::move(crashed_in),
+                        .program_bytes = kProgramBytes};
     if (options.lifetime_s > 0) config.tuning.least_losses_per_worker_s = 1.0 / options.lifetime_s;
     spdlog::info("worker {} of build {} at {}, with {} MiB of memory and {} MiB of disk", config.name,
                  build_id(), config.address, config.memory_bytes >> 20, config.disk_bytes >> 20);

@@ -99,7 +99,8 @@ void Task::begin(Compiled compiled) {
                    .memory_bytes = config_.memory_bytes - 2 * (config_.memory_bytes / kTrialShare),
                    .disk_bytes = config_.disk_bytes,
                    .tuning = config_.tuning,
-                   .final_progress = compiled_.final_progress},
+                   .final_progress = compiled_.final_progress,
+                   .program_bytes = config_.program_bytes},
       MemberEnvironment{this, disk_.get(), &host_, host_.scratch(), &yields_memory});
   if (group_ != nullptr) member_->assign(group_->assignment);
   for (const auto& [from, message] : std::exchange(early_, {})) member_->receive(from, message);
@@ -221,7 +222,7 @@ void Task::review() {
   // Time during which this process did not run is not time spent waiting.
   const uint64_t before_us = std::exchange(reviewed_us_, host_.now_us());
   idle_us_ += std::min<uint64_t>(reviewed_us_ - before_us, kBeatMs * 1000);
-  if (std::exchange(worked_, false) || attempts_ > 0) idle_us_ = 0;
+  if (std::exchange(worked_, false) || attempts_ > 0 || yields_memory) idle_us_ = 0;
   if (member_ == nullptr) return;
   const MemberStatus before = std::exchange(status_, member_->status());
   if (status_.last_trouble != before.last_trouble)

@@ -17,6 +17,7 @@ constexpr int64_t kUplinkSilenceMs = 6000;
 constexpr int64_t kDialGapMs = 500;
 constexpr int64_t kPulseMs = 1500;
 constexpr int64_t kListGapMs = 2000;
+constexpr int64_t kOrphanMs = 7000;
 constexpr int64_t kGoodbyeMs = 20;
 
 }  // namespace
@@ -111,7 +112,16 @@ void Uplink::on_frame(net::LinkId link, net::ByteView frame) {
   if (coordinator.build != build_id()) return;
   coordinator.heard_ms = net::steady_ms();
   coordinator.complaint.clear();
-  if (const auto message = coordinator.reader.take(frame)) events_.message(link, decode_to_worker(*message));
+  const auto bytes = coordinator.reader.take(frame);
+  if (!bytes) return;
+  ToWorker message = decode_to_worker(*bytes);
+  // An answer to one that does not schedule says that it might do better: see Fleet::orphans().
+  if (const auto* beat = std::get_if<Beat>(&message); beat == nullptr || beat->token != 0) {
+    led_ms_ = coordinator.heard_ms;
+  } else if (coordinator.heard_ms - led_ms_ > kOrphanMs) {
+    send_in_fragments(endpoint_, link, encode(Pulse{}));
+  }
+  events_.message(link, std::move(message));
 }
 
 void Uplink::on_close(net::LinkId link, const std::string& why) {

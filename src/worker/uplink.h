@@ -62,6 +62,7 @@ class Uplink final : private net::LinkHandler {
   LinkId spoken_link_ = 0;
   int64_t spoken_ms_ = 0;
   int64_t ticked_ms_ = net::steady_ms();
+  int64_t led_ms_ = ticked_ms_;  // When a scheduler was last heard.
   int64_t listed_ms_ = ticked_ms_;
   bool relisting_ = false;
   net::Loop loop_;

@@ -15,8 +15,10 @@ constexpr uint64_t kReportUs = kBeatMs * 1000;
 constexpr uint64_t kFenceUs = 15'000'000;
 // Long enough for the scheduler to hear of a shortage that followed from a failed write.
 constexpr uint64_t kDiskFailingUs = 10'000'000;
-// Under the time after which the scheduler takes a group for stuck.
-constexpr uint64_t kLongestYieldUs = 10'000'000;
+// Jobs wait for one that gets on, but not for one that may be waiting for them on another worker. Neither
+// wait is endless, since the one that goes first may be a search that stays at one size for hours.
+constexpr uint64_t kLongestVainYieldUs = 10'000'000;
+constexpr uint64_t kLongestYieldUs = 300'000'000;
 
 constexpr auto kHasChild = [](const auto& entry) { return entry.second->has_child(); };
 
@@ -137,13 +139,16 @@ bool Worker::search() {
   const bool shared = tasks_.size() > 1 || std::ranges::any_of(tasks_, kHasChild);
   const bool is_short = shared && host_.memory_is_short();
   if (!is_short) roomy_us_ = checked_us_;
-  const bool yields = is_short && checked_us_ - roomy_us_ < kLongestYieldUs;
+  const bool yields = is_short && checked_us_ - roomy_us_ < kLongestYieldUs &&
+                      checked_us_ - std::max(roomy_us_, served_us_) < kLongestVainYieldUs;
   for (const auto& [job, task] : tasks_) task->yields_memory = yields;
   if (search_in_turn()) return true;
   Task* first = yields ? first_to_memory() : nullptr;
   if (first == nullptr) return false;
   first->yields_memory = false;
-  return first->work();
+  if (!first->work()) return false;
+  served_us_ = checked_us_;
+  return true;
 }
 
 // A child ends soonest, and then the smallest search. But one that has filled the disk will run out whatever

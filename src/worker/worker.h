@@ -97,6 +97,7 @@ struct WorkerConfig {
   uint64_t trial_states = 1'000'000;
   uint64_t trial_us = 1'000'000;
   SearchTuning tuning;
+  uint64_t program_bytes = 0;  // As in MemberConfig.
 };
 
 class Task;
@@ -158,8 +159,9 @@ class Worker {
   uint64_t busy_us_ = 0;      // Between reviews in which it never waited: the time on the clock,
   uint64_t busy_cpu_us_ = 0;  // and on the processor.
   double core_share_ = 0;
-  uint64_t roomy_us_ = 0;  // When no job was last short of memory because of another.
-  uint64_t turn_ = 0;      // Of the task that worked last.
+  uint64_t roomy_us_ = 0;   // When no job was last short of memory because of another.
+  uint64_t served_us_ = 0;  // When the one that the others waited for last worked.
+  uint64_t turn_ = 0;       // Of the task that worked last.
 };
 
 }  // namespace ringcheck::fleet

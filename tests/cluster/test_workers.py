@@ -231,6 +231,17 @@ def test_a_running_worker_follows_coordinators_to_new_addresses(cluster, tmp_pat
     eventually(lambda: workers(cluster).get("late", {}).get("state") != "idle")
 
 
+def test_a_scheduler_that_no_worker_reaches_is_replaced(start_cluster, tmp_path):
+    small = start_cluster(0, port_offset=20)
+    eventually(lambda: small.call(0, "/cluster")["leader"] is not None)
+    listing = {**json.loads(small.file.read_text()), "credentials": str(small.dir / "credentials")}
+    listing["coordinators"][small.call(0, "/cluster")["leader"]]["worker_port"] = PORT + 60
+    file = tmp_path / "cluster.json"
+    file.write_text(json.dumps(listing))
+    start_worker(small, RINGCHECK, "--dir", tmp_path / "dir", "--name", "cut", file=file)
+    eventually(lambda: workers(small).get("cut", {}).get("state") == "idle")
+
+
 def peak_bytes(pid):
     return 1024 * int(Path(f"/proc/{pid}/status").read_text().split("VmHWM:")[1].split()[0])
 

@@ -108,6 +108,14 @@ TEST_F(Unequal, ASearchThatHasGoneBackIsNotDrainedToWhereItDidNotFit) {
   expect_safe(job);
 }
 
+TEST_F(Unequal, AJobOfFixedSizeKeepsItsSmallMembers) {
+  add({1, 0.1, 0.1});
+  const JobId job = fleet.submit({.states = 1e8, .workers = 3});
+  fleet.submit({.states = 1e8, .workers = 2});
+  expect_safe(job);
+  EXPECT_LE(fleet.searches[job].moves, 1);
+}
+
 TEST_F(Unequal, AJobIsTriedOnALargerWorkerThatTakesTheSmallOnesPlace) {
   add({0.1, 1});
   fleet.kill(1);

@@ -169,6 +169,15 @@ TEST_F(Blame, ANewSchedulerHearsOfAFailureThatTheLastOneMissed) {
   EXPECT_EQ(placed.back().worker, 2);
 }
 
+TEST_F(Blame, AMemberFromBeforeAWipeIsNotAdopted) {
+  add_workers({4});
+  submit();
+  task().term = uint64_t{9} << 32;
+  change_scheduler();
+  run_for(2000);
+  EXPECT_EQ(placed.size(), 2);
+}
+
 TEST_F(Blame, AMemberThatItsWorkerDoesNotHaveIsStartedAgain) {
   add_workers({4});
   submit();

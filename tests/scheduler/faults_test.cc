@@ -211,6 +211,18 @@ TEST_F(Faults, ANewSchedulerAdoptsTheSearch) {
   EXPECT_EQ(search().rewinds, 0);
 }
 
+TEST_F(Faults, APauseCostsNoSearchEvenIfTheSchedulerChangesMeanwhile) {
+  for (const size_t paused : {size_t{1}, group.size()}) {
+    for (size_t place = 0; place < paused; ++place) fleet.nodes[group[place]].paused = true;
+    fleet.start_scheduler();
+    fleet.run_for(12);
+    for (auto& node : fleet.nodes) node.paused = false;
+    fleet.run_for(3);
+  }
+  expect_safe_with_no_work_repeated();
+  EXPECT_EQ(search().rewinds, 0);
+}
+
 TEST_F(Faults, ASchedulerThatWasCutOffAdoptsTheSearchAgain) {
   for (auto& node : fleet.nodes) node.audible = false;
   fleet.run_for(20);
@@ -360,6 +372,16 @@ TEST(Fit, ATooLargeJobEndsOnceTheDeadWorkerIsDrained) {
   EXPECT_TRUE(fleet.finish(1));
 }
 
+TEST(Fit, AJobThatNeedsEveryWorkerGetsTheOneThatItOnceCrashed) {
+  ModelFleet fleet(3);
+  const JobId job = fleet.submit({.states = 5e8, .levels = 1});
+  fleet.run_for(20);
+  fleet.restart(0);
+  fleet.nodes[0].crashed_in = {job};
+  ASSERT_TRUE(fleet.finish(600));
+  EXPECT_EQ(fleet.searches[job].result, "safe");
+}
+
 TEST(Fit, RunningOutOfRoomOnceDoesNotEndAJob) {
   ModelFleet fleet(3);
   const JobId job = fleet.submit({.states = 5e8});
@@ -397,6 +419,19 @@ TEST(Fit, AJobThatIsOutOfRoomKeepsItsStatesWhileItWaitsForAnEarlierJobToEnd) {
   EXPECT_THAT(fleet.scheduler->status(job)->waiting, testing::HasSubstr("out of room"));
   ASSERT_TRUE(fleet.finish(200));
   EXPECT_EQ(fleet.searches[job].rewinds, 0);
+}
+
+TEST(Fit, AJobThatRunsOutOfRoomBesideOthersGetsItsWorkersToItself) {
+  ModelFleet fleet(1);
+  const JobId job = fleet.submit({.states = 1e8, .levels = 1});
+  fleet.run_for(3);
+  for (int turns = 0; turns < 1000 && !fleet.searches[job].result; ++turns) {
+    if (turns % 10 == 0) fleet.submit({.states = 3e6, .user = "bob"});
+    fleet.searches[job].job.lopsided = fleet.nodes[0].tasks.size() > 1;
+    fleet.run_for(0.05);
+  }
+  ASSERT_TRUE(fleet.finish(300));
+  for (const auto& [id, search] : fleet.searches) EXPECT_EQ(search.result, "safe") << id;
 }
 
 void inject_fault(ModelFleet& fleet, std::mt19937& random) {

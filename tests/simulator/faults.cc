@@ -9,6 +9,9 @@ std::span<const Storm::Fault> Storm::all_faults() {
   static constexpr auto kFaults = std::to_array<Fault>({
       {"fault: a worker crashes", 6, &Storm::crash},
       {"fault: a job crashes its worker", 1, &Storm::crash_by_job},
+      {"fault: a worker crashes again and again", 1, &Storm::crash_loop},
+      {"fault: all workers are rebooted in turn", 1, &Storm::reboot_in_turn},
+      {"fault: a worker is drained for good", 1, &Storm::retire},
       {"fault: several workers crash", 2, &Storm::crash_several},
       {"fault: a machine loses power", 3, &Storm::cut_power},
       {"fault: the cluster loses power", 2, &Storm::cut_all_power},
@@ -54,6 +57,33 @@ void Storm::crash_by_job(const Target& target) {
   if (blamed) target.machine.boot({target.job});
 }
 
+// In a roomy fleet with others to go to, it never ends.
+void Storm::crash_loop(const Target& target) {
+  const bool endless = may_lose(target.machine);
+  world_.every(dice_.between(1500 * kMs, 6 * kSecond), [this, &machine = target.machine, endless] {
+    if (!machine.up() || cluster_.judge.all_saved() || (over() && !endless)) return;
+    machine.crash();
+    world_.after(kSecond, [&machine] { machine.boot(); });
+  });
+}
+
+void Storm::reboot_in_turn(const Target& /*target*/) {
+  const int gap_us = spread(dice_, 100 * kMs, 3 * kSecond);
+  for (Machine& machine : cluster_.machines) {
+    world_.after(uint64_t{machine.node} * gap_us, [this, &machine] {
+      if (over() || !machine.up()) return;
+      machine.stop_in_order();
+      take_down(machine, false, duration_us());
+    });
+  }
+}
+
+void Storm::retire(const Target& target) {
+  if (!may_lose(target.machine)) return;
+  cluster_.coordinators.back().order(
+      [&name = target.machine.name](fleet::Scheduler& to) { to.drain(name, true); });
+}
+
 void Storm::crash_several(const Target& target) {
   for (int left = dice_.between(2, 4); left > 0; --left)
     crash({cluster_.machines[member_of(target.job)], target.job});
@@ -74,9 +104,15 @@ void Storm::cut_all_power(const Target& /*target*/) {
 }
 
 // A job that is short of memory may rightly wait for a worker for as long as that stays registered.
+bool Storm::may_lose(const Machine& machine) {
+  if (cluster_.scenario.memory != Memory::kRoomy || given_up_ >= cluster_.machines.size() / 3) return false;
+  world_.log("worker {} will be of no more use", machine.node);
+  ++given_up_;
+  return true;
+}
+
 void Storm::destroy(const Target& target) {
-  if (cluster_.scenario.memory == Memory::kRoomy && destroyed_.size() < cluster_.machines.size() / 3)
-    destroyed_.insert(target.machine.node);
+  if (may_lose(target.machine)) destroyed_.insert(target.machine.node);
   take_down(target.machine, dice_.chance(50), duration_us());
   target.machine.disk.wipe();
 }

@@ -133,7 +133,7 @@ void Judge::see_scheduler_log(const std::string& line) {
 }
 
 // A result is a function of the outcome, apart from its statistics, so a right one need not be made again.
-JobResult Judge::describe(Node node, JobId job, const SearchOutcome& outcome) {
+JobResult Judge::describe(Node node, JobId job, size_t stage, const SearchOutcome& outcome) {
   const Specimen& specimen = specimen_of(job);
   world_.log("worker {} has the outcome of job {}", node, job);
   if (const std::string wrong = difference(specimen, outcome); !wrong.empty()) {
@@ -141,7 +141,10 @@ JobResult Judge::describe(Node node, JobId job, const SearchOutcome& outcome) {
   }
   if (outcome.recoveries > 0) world_.count("outcomes after a recovery");
   on_moment(Moment::kResult, node, job);
-  return specimen.result;
+  if (stage + 1 == scenario_.jobs.at(job - 1).searches) return specimen.result;
+  world_.count("searches with another to follow");
+  reached_[job] = 0;
+  return {.next_stage = std::vector<uint8_t>(stage + 1)};
 }
 
 void Judge::see_saved(JobId job, const JobResult& result) {
@@ -149,13 +152,15 @@ void Judge::see_saved(JobId job, const JobResult& result) {
   saved_.insert(job);
   rosters.erase(job);
   const JobResult& right = specimen_of(job).result;
-  if (result.json == right.json && result.trace == right.trace) {
+  if (mentions(result.json, "had been found")) {
+    world_.fail(fmt::format("job {} has a violation without its trace: {}", job,
+                            result.json.substr(result.json.find("\"reason\""), 200)));
+  } else if (result.json == right.json && result.trace == right.trace) {
     world_.count(right.trace.empty() ? "right results without a trace" : "right results with a trace");
   } else if (mentions(result.json, kCancelReason) && cancelled_.contains(job)) {
     world_.count("jobs cancelled");
   } else if (mentions(result.json, "It does not fit") && scenario_.memory == Memory::kCramped) {
-    world_.count(mentions(result.json, "had been found") ? "traces too big for a cramped fleet"
-                                                         : "jobs too big for a cramped fleet");
+    world_.count("jobs too big for a cramped fleet");
   } else {
     const size_t reason = result.json.find("\"reason\"");
     world_.fail(fmt::format("job {} has an avoidable result: {}", job, result.json.substr(reason, 160)));

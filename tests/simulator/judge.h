@@ -45,7 +45,7 @@ class Judge {
   void see_worker_log(Node node, const std::string& line);
   void see_scheduler_log(const std::string& line);
   // Every outcome must be right, even that of a worker that nobody listens to.
-  JobResult describe(Node node, JobId job, const SearchOutcome& outcome);
+  JobResult describe(Node node, JobId job, size_t stage, const SearchOutcome& outcome);
   void see_saved(JobId job, const JobResult& result);
 
   // What may excuse an `incomplete`, or a rewind.

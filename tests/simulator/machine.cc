@@ -30,6 +30,7 @@ void Machine::boot(std::vector<JobId> crashed_in) {
   fleet::WorkerConfig config = cluster_.scenario.worker;
   config.id = id_ = uint64_t{node + 1} << 32 | world_.dice.between(0, 1 << 30);
   config.name = config.address = name;
+  config.memory_bytes = config.memory_bytes * cluster_.scenario.memory_percent[node] / 100;
   config.crashed_in = std::move(crashed_in);
   worker_.emplace(std::move(config), static_cast<WorkerHost&>(*this));
   wake_us_ = kNever;
@@ -42,6 +43,11 @@ void Machine::stop(bool silently) {
   worker_.reset();
   for (const auto& [token, uplink] : std::exchange(uplinks_, {}))
     uplink.connection->close(Connection::kWorker, silently);
+}
+
+void Machine::stop_in_order() {
+  send(spoken_link_, fleet::Goodbye{});
+  stop(false);
 }
 
 void Machine::cut_power() {
@@ -168,8 +174,8 @@ void Machine::offload(JobId /*job*/, Action task, Action then) {
 // Other nights share the model, so it is never optimised.
 fleet::Compiled Machine::compile(const JobSpec& job, std::stop_token /*stop*/) {
   return {cluster_.scenario.jobs.at(job.id - 1).specimen->model, [] {},
-          [this, id = job.id](const SearchOutcome& outcome, double /*seconds*/) {
-            return cluster_.judge.describe(node, id, outcome);
+          [this, id = job.id, stage = job.stage.size()](const SearchOutcome& outcome, double /*seconds*/) {
+            return cluster_.judge.describe(node, id, stage, outcome);
           }};
 }
 

@@ -28,6 +28,8 @@ class Machine final : fleet::WorkerHost {
   void boot(std::vector<JobId> crashed_in = {});
   // The process dies, and the kernel closes its connections.
   void crash() { stop(false); }
+  // As on SIGTERM.
+  void stop_in_order();
   void cut_power();
   // Stops the whole process or, if `search_only`, all but the thread that talks to the coordinators.
   void pause(uint64_t time_us, bool search_only);

@@ -1,5 +1,7 @@
 #include "simulator/scenario.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 namespace ringcheck::simulator {
@@ -56,7 +58,7 @@ void draw_jobs(Scenario& scenario, Dice& dice) {
                    : free_size ? 0
                                : dice.between(std::min(workers, 2), std::min(workers, 9));
     const int at_us = index == 0 ? 2 * kSecond : 2 * kSecond + spread(dice, kMs, 8 * kSecond);
-    scenario.jobs.push_back({&drawn, std::move(spec), at_us});
+    scenario.jobs.push_back({&drawn, std::move(spec), at_us, dice.one_of<size_t>({1, 1, 1, 2, 3})});
   }
 }
 
@@ -72,6 +74,9 @@ void draw_room(Scenario& scenario, Dice& dice) {
                                      : share_of(dice.between(70, 300));
   scenario.worker.disk_bytes = dice.chance(20) ? spread(dice, 4'000, 128'000) : 1 << 30;
   scenario.overflows = dice.chance(50);
+  const bool unequal = dice.chance(30);
+  while (scenario.memory_percent.size() < scenario.workers)
+    scenario.memory_percent.push_back(unequal ? dice.one_of({100, 100, 110, 200, 1000}) : 100);
 }
 
 void draw_storm(Scenario& scenario, Dice& dice) {
@@ -124,6 +129,7 @@ std::string describe(const Scenario& scenario) {
       scenario.workers, worker.memory_bytes, worker.disk_bytes, worker.tuning.least_losses_per_worker_s,
       worker.tuning.direct_members, scenario.step_us, weather.lost_permille, weather.repeated_permille,
       weather.damaged_permille, weather.late_permille);
+  text += fmt::format("\nthe workers have {} percent of that memory", scenario.memory_percent);
   for (const Submission& job : scenario.jobs) {
     text += fmt::format("\njob {}: {}, {} states in {} levels, --workers {}", job.spec.id, job.specimen->name,
                         job.specimen->outcome.states, job.specimen->outcome.level_widths.size(),

@@ -22,6 +22,7 @@ struct Submission {
   const Specimen* specimen = nullptr;
   JobSpec spec;
   int at_us = 0;
+  size_t searches = 1;  // It is a chain of so many, which are all the same.
 };
 
 // Of the messages between workers, until the storm is over.
@@ -40,7 +41,8 @@ enum class Memory : uint8_t {
 
 struct Scenario {
   uint32_t workers = 0;
-  fleet::WorkerConfig worker;  // All but its names.
+  fleet::WorkerConfig worker;       // All but its names.
+  std::vector<int> memory_percent;  // Of `worker`, for each machine. None has less.
   fleet::SchedulerOptions scheduler;
   Memory memory = Memory::kRoomy;
   bool overflows = false;        // Workers may move states to disk.

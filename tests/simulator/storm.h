@@ -34,12 +34,17 @@ class Storm {
   void strike(Node node, JobId job);
   Node member_of(JobId job);
   int duration_us();
+  // Whether the machine may be of no use for the rest of the night. If so, it counts as such.
+  bool may_lose(const Machine& machine);
   void take_down(Machine& machine, bool power, int down_us);
   void cut(const std::vector<Node>& side, const std::vector<Node>& others, int time_us);
   std::vector<Node> all_but(const std::vector<Node>& side, Node end) const;
 
   void crash(const Target& target);
   void crash_by_job(const Target& target);
+  void crash_loop(const Target& target);
+  void reboot_in_turn(const Target& target);
+  void retire(const Target& target);
   void crash_several(const Target& target);
   void cut_power(const Target& target);
   void cut_all_power(const Target& target);
@@ -69,6 +74,7 @@ class Storm {
   std::vector<Ambush> ambushes_;
   uint32_t surveyed_ = 0;
   std::set<Node> destroyed_;
+  size_t given_up_ = 0;
   uint32_t blamed_crashes_ = 0;
 };
 

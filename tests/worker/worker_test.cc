@@ -180,6 +180,19 @@ TEST_F(OneWorker, JobsThatShareTooLittleMemoryGoOnOneAtATime) {
   EXPECT_EQ(sent_on<Finished>(2).size(), 2);
 }
 
+TEST_F(OneWorker, AJobWaitsForMemoryForAsLongAsTheOneBeforeItGetsOn) {
+  worker.receive(1, Beat{1});
+  short_of_memory = true;
+  start(1, 7, 20);
+  start(1, 8, 20);
+  for (run(1); sent_on<Finished>(1).empty(); run(1)) clock_us += 500'000;
+  ASSERT_GT(clock_us, 25'000'000);
+  worker.receive(2, Beat{2});
+  const TaskReport waiting = sent_on<Hello>(2).at(0).report.tasks.at(1);
+  EXPECT_EQ(waiting.status.states, 0);
+  EXPECT_LT(waiting.idle_ms, 5000);
+}
+
 TEST_F(OneWorker, SaysWhenATrialIsOutgrown) {
   worker.receive(1, Beat{1});
   start(1, 7, 60);

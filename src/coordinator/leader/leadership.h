@@ -1,7 +1,8 @@
 // Elects the scheduler, runs it while this coordinator holds the token, and feeds it from the job log.
 //
 // A coordinator claims the next token when its etcd leads and the holder has not been seen scheduling for a
-// while. Only etcd's leader claims, so two coordinators that cannot see each other do not take turns. The
+// while. Only etcd's leader claims, so two coordinators that cannot see each other do not take turns. Any
+// also claims if more workers reach it alone than reach the holder. The
 // holder gives up when it loses its majority, which sends its workers to look for a new one. Timing decides
 // only who tries: the token in every write is what keeps a deposed scheduler out.
 //
@@ -47,6 +48,7 @@ class Leadership {
  private:
   void run(const std::stop_token& stop);
   bool should_claim(const Tenure& tenure);
+  bool reaches_more_workers();
   void take_office(const Tenure& tenure);
   void leave_office();
   void feed();
@@ -77,6 +79,7 @@ class Leadership {
   Clock::time_point unreadable_tried_at_;
   uint32_t watched_token_ = 0;
   Clock::time_point holder_seen_at_;
+  Clock::time_point workers_due_at_;  // For the next count.
 
   std::jthread fleet_thread_;
   std::jthread election_thread_;

@@ -24,6 +24,8 @@ struct MemberSetup {
   uint64_t capacity_bytes() const {
     return config.memory_bytes + (environment.scratch != nullptr ? config.disk_bytes : 0);
   }
+  // What it can count on. Partitions are shared out by this, as the program takes most of a small worker.
+  uint64_t usable_bytes() const { return capacity_bytes() - config.program_bytes; }
   bool is_large(const Knowledge& known) const {
     return known.ledger.states_before(known.ledger.size()).count >= config.tuning.large_states ||
            known.history.worked_us >= config.tuning.large_us;

@@ -143,6 +143,7 @@ void Follower::send_inventory() {
     inventory.in_memory = share_->partitions;
   }
   inventory.budget_bytes = setup_.capacity_bytes();
+  inventory.program_bytes = setup_.config.program_bytes;
   inventory.work_per_second = statistics_.meter.work_per_second;
   inventory.tests_per_second = speed_test_.per_second();
   if (log_ != nullptr) {

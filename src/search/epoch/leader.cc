@@ -58,7 +58,8 @@ Leader::Leader(const MemberSetup& setup, Knowledge& knowledge, const GroupProgre
       retries_(retries),
       links_(links),
       established_(established),
-      previous_(previous) {
+      previous_(previous),
+      last_try_(assignment.last_try) {
   std::vector<MemberId>& participants = survey_.participants = ordered_like(previous, assignment.members);
   survey_.members = participants.size();
   survey_.suspend = assignment.suspend;
@@ -272,12 +273,20 @@ void Leader::judge_survey() {
                          .unsound = true};
   }
   wanted_members_ = failed_check ? 0 : members_to_fit();
+  // The walk needs no tables, and the search up to its next waypoint is smaller than the one that has fitted.
+  const bool searches_again = wanted_members_ > 0 && last_try_ && knowledge_.ending &&
+                              knowledge_.ending->trail &&
+                              retries_.searched_again_at != knowledge_.ending->trail->level;
+  if (searches_again) {
+    retries_ = {.searched_again_at = knowledge_.ending->trail->level};
+    wanted_members_ = 0;
+  }
   if (knowledge_.settled() || wanted_members_ > 0) {
     return;
   }
   survey_.by_memory = retries_.members == survey_.members;
   survey_.distrust_memory = failed_check;
-  afresh_ = (failed_check && history.failed_checks >= kChecksToStartAfresh) ||
+  afresh_ = searches_again || (failed_check && history.failed_checks >= kChecksToStartAfresh) ||
             trouble_of_kind(TroubleKind::kSearchAgain) != nullptr;
 }
 

@@ -22,6 +22,7 @@ struct MemoryRetries {
   uint32_t members = 0;
   uint32_t level = 0;
   uint32_t tries = 0;
+  std::optional<uint32_t> searched_again_at;  // The level of the trail when the walk last did not fit.
 };
 
 class Leader {
@@ -73,6 +74,7 @@ class Leader {
   std::optional<bool> afresh_;               // Set once the survey has been judged.
   std::optional<MemberId> asked_;            // For rows.
   std::set<MemberId> unhelpful_;             // Their rows do not continue the ledger.
+  bool last_try_;
   bool planned_ = false;
   uint32_t wanted_members_ = 0;
   std::vector<MemberId> slow_;

@@ -136,7 +136,7 @@ bool Explorer::audit_next_partition() {
 }
 
 RoundReport Explorer::make_report() {
-  const uint64_t permille = share_.stored_bytes() / (setup_.capacity_bytes() / 1000 + 1);
+  const uint64_t permille = share_.stored_bytes() / (setup_.usable_bytes() / 1000 + 1);
   RoundReport report{
       .orders = moves_.orders(checkpoints_.pending()),
       .members = mark_of(epoch_.self),
@@ -151,7 +151,8 @@ RoundReport Explorer::make_report() {
       .total_memory_bytes = share_.stored_bytes(),
       .total_disk_bytes = shard_.disk_bytes(),
       .fullest_permille = static_cast<uint32_t>(permille),
-      .crowded = share_.stored_bytes() > setup_.config.memory_bytes / 3 * 2 || shard_.disk_bytes() > 0};
+      .crowded = share_.stored_bytes() > (setup_.config.memory_bytes - setup_.config.program_bytes) / 3 * 2 ||
+                 shard_.disk_bytes() > 0};
   checkpoints_.add_to(report);
   if (!auditing_) {
     LevelSummary summary = shard_.summary();

@@ -75,6 +75,7 @@ struct Inventory {
   uint64_t memory_origin = 0;
   std::vector<uint32_t> in_memory;
   uint64_t budget_bytes = 0;
+  uint64_t program_bytes = 0;    // As in MemberConfig.
   uint64_t work_per_second = 0;  // 0 if unknown.
   double tests_per_second = 0;   // Likewise.
 

@@ -159,7 +159,8 @@ void place_partitions(const SurveyResult& survey, const Start& start, bool searc
   std::vector<Capacity> capacities;
   capacities.reserve(survey.members);
   for (uint32_t member = 0; member < survey.members; ++member) {
-    const double budget_bytes = static_cast<double>(survey.inventories[member].budget_bytes) + 1;
+    const Inventory& inventory = survey.inventories[member];
+    const double budget_bytes = static_cast<double>(inventory.budget_bytes - inventory.program_bytes) + 1;
     capacities.push_back({survey.by_memory ? budget_bytes : speeds[member], budget_bytes});
   }
   // A partition that moves has no copy for a while, so a group that has just had a loss moves few.
