@@ -24,6 +24,24 @@ def test_a_loss_before_the_peer_closes_counts(variant):
     assert run_json("check", file, status=0)[0]["coverage"]["unfired_faults"] == []
 
 
+def test_a_request_that_failed_was_not_acknowledged(variant):
+    file = variant("", "close(q);" + "write(q, b.x, 1);" * 3, pair="depth = 2;")
+    assert "0 had been acknowledged, 2 had failed" in one_line(run("check", file, status=1).stdout)
+
+
+def test_a_retried_add_is_not_said_to_lower_its_word(variant):
+    others = """host c { mem y: mod 4; } qp r: c <-> b { path = 1; reliable = true; } qp s: c <-> b;
+        service store on b { await (x == 1); x = 3; mfence; await (x != 3); assert(x != 2); }
+        process add on c { fetch_add(s, b.x, 1, y); if (poll(s) != OK) { fetch_add(r, b.x, 1, y); } }"""
+    file = variant("loss = 1;", "", others)
+    assert "ran it again, setting b.x to 2" in one_line(run("check", file, status=1).stdout)
+
+
+def test_no_fence_is_advised_beside_a_lock(variant):
+    others = "process w on b { atomic { } x = 1; } process r on b { await (x == 1); assert(false); }"
+    assert "(lock)" not in run("check", variant("cpu = arm;", "", others), status=1).stdout
+
+
 @pytest.mark.parametrize("step", ["n = (n + 1) % 4;", "n = (n + 1) & 3;", "write(q, b.x, i % 4); poll(q);"])
 def test_a_value_that_is_reduced_by_hand_is_not_said_never_to_wrap(variant, step):
     declaration = "var n: mod 4;" if step.startswith("n") else ""

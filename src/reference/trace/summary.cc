@@ -70,9 +70,15 @@ std::string busy_service(const Fabric& fabric, const State& last) {
 std::string what_fills(const Program& program, const EndState& queue, EndId end) {
   const size_t unacknowledged = queue.requests.size() + queue.buffered;
   const auto unsignaled = std::ranges::count(queue.requests, false, &Request::signaled);
+  const size_t failed =
+      queue.completions.size() - std::ranges::count(queue.completions, Status::kOk, &Completion::status);
+  const size_t unanswered = queue.silent ? queue.unsignaled : 0;
   return fmt::format(
-      "Of the requests that fill the send queue of {}, {} had been acknowledged and {} had not{}.{}",
-      end_name(program, end), send_places(queue) - unacknowledged, unacknowledged,
+      "Of the requests that fill the send queue of {}, {} had been acknowledged{}{} and {} {}{}.{}",
+      end_name(program, end), send_places(queue) - unacknowledged - failed - unanswered,
+      failed == 0 ? "" : fmt::format(", {} had failed", failed),
+      unanswered == 0 ? "" : fmt::format(", {} will get no completion", unanswered), unacknowledged,
+      failed + unanswered == 0 ? "had not" : "were open",
       unsignaled == 0 ? "" : fmt::format(" ({} of them unsignaled)", unsignaled),
       program.queue_pair_of(end).frees_on_ack
           ? ""

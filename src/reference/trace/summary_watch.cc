@@ -17,6 +17,11 @@ bool has_buffered(const ThreadState& thread, uint32_t address) {
   return std::ranges::count(thread.stores, address, &BufferedStore::address) > 0;
 }
 
+// No variant names it, so none can put a fence beside its store.
+bool is_lock_word(const Fabric& fabric, uint32_t address) {
+  return fabric.program().arrays[fabric.array_of(address)].is_lock;
+}
+
 }  // namespace
 
 void Summary::watch(const State& before, const Event& event, uint32_t index, const Effects& effects) {
@@ -29,7 +34,8 @@ void Summary::watch(const State& before, const Event& event, uint32_t index, con
   watch_errors(before, event, index);
   if (step.kind == StepKind::kThread) {
     watch_thread(before, event, index, effects.result);
-  } else if (step.kind == StepKind::kCommitStore && step.which > 0) {
+  } else if (step.kind == StepKind::kCommitStore && step.which > 0 &&
+             !is_lock_word(fabric_, before.threads[step.actor].stores[0].address)) {
     const std::vector<BufferedStore>& stores = before.threads[step.actor].stores;
     found_[Hazard::kStorePassed] = {
         index,
@@ -551,6 +557,8 @@ void Summary::watch_arrival(const Event& event, uint32_t index, const Event::Wri
   if (updates) {
     facts_[number].effect = fmt::format(", taking {} from {} to {}", name, write.before, write.after);
     if (word.written != kNone && word.written > facts_[number].ran) {
+      facts_[number].effect =
+          fmt::format(", setting {} to {}", name, write.after);  // It read an older value.
       found_[Hazard::kAtomicRaced] = {
           index, fmt::format(
                      "{} wrote {} after {} had read it, and the atomic's update then overwrote that with {}.",
