@@ -66,7 +66,7 @@ def replayed(variant, tmp_path, old, new, status):
 
 
 def test_a_fix_is_not_harmless_if_another_violation_follows(variant, tmp_path):
-    old, new = (f"write(q, b.x, 1); poll(q); {end}" for end in ("recv(q);", "assert(false);"))
+    old, new = (f"write(q, b.x, 1); poll(q); {end}" for end in ("recv(q);", "send(q, 0); assert(false);"))
     assert replayed(variant, tmp_path, [old], [new], status=1)["violation"]["kind"] == "assertion"
 
 
