@@ -3,101 +3,101 @@
 Every known bug of 0.3.0, and every one found since. A bug's file tells who found it, how it showed, its cause, its fix and its test.
 The testers are models that did not write the fix.
 
-Of 137 entries: 137 open.
+Of 164 entries: 122 fixed, 36 open, 3 partly fixed, 3 no fix possible.
 
 ## The checker
 
 | bug | what | state | fix checked by a tester |
 |---|---|---|---|
-| verdicts-01 | closed polling arm hides lost write | open | |
-| verdicts-02 | false safe after large job | open | |
-| verdicts-03 | known violation passes | open | |
-| verdicts-04 | abort with no fault | open | |
-| verdicts-05 | time out empties pools no rest | open | |
-| verdicts-06 | blocked visible write hides rests | open | |
-| verdicts-07 | arm recv joined with post recv | open | |
-| verdicts-08 | large id taken for a count | open | |
-| verdicts-09 | outrun counter wraps at 64 bits | open | |
-| verdicts-10 | srd value range wraps at top | open | |
-| verdicts-11 | record hides host | open | |
-| verdicts-12 | import through link reads other file | open | |
-| verdicts-13 | proof crashes below a lower bound | open | |
-| verdicts-14 | proof crashes at length zero | open | |
-| verdicts-15 | assume hides hang | open | |
-| verdicts-16 | dead word hides hang beside assume | open | |
-| verdicts-17 | arm eager fence hides hang | open | |
-| verdicts-18 | arm unpulled write hides hang | open | |
-| verdicts-19 | arm old value cycle missed | open | |
-| verdicts-20 | progress hides lost message | open | |
-| verdicts-21 | assumptions skip placement for reads | open | |
+| [verdicts-01](verdicts-01-closed-polling-arm-hides-lost-write.md) | A count behind `has_completion` hid a lost write | fixed | not yet |
+| [verdicts-02](verdicts-02-false-safe-after-large-job.md) | Code and tables that were loaded far apart | fixed | not yet |
+| [verdicts-03](verdicts-03-known-violation-passes.md) | A violation that only a default bound hid passed with status 0 | fixed | not yet |
+| [verdicts-04](verdicts-04-abort-with-no-fault.md) | A ring that gave up on a healthy fabric was `safe` | fixed | not yet |
+| [verdicts-05](verdicts-05-time-out-empties-pools-no-rest.md) | A time-out that flushed a pool hid the rests behind it | fixed | not yet |
+| [verdicts-06](verdicts-06-blocked-visible-write-hides-rests.md) | A watched write that could never arrive hid a lost notice | fixed | not yet |
+| [verdicts-07](verdicts-07-arm-recv-joined-with-post-recv.md) | A joined `recv` moved a load fence later | fixed | not yet |
+| [verdicts-08](verdicts-08-large-id-taken-for-a-count.md) | A large constant was taken for a count | fixed | not yet |
+| [verdicts-09](verdicts-09-outrun-counter-wraps-at-64-bits.md) | A 64-bit counter was taken never to fall | fixed | not yet |
+| [verdicts-10](verdicts-10-srd-value-range-wraps-at-top.md) | A range of values wrapped at the top of 64 bits | fixed | not yet |
+| [verdicts-11](verdicts-11-record-hides-host.md) | A record with a host's name took over `HOST.NAME` | fixed | not yet |
+| [verdicts-12](verdicts-12-import-through-link-reads-other-file.md) | An import of `../x.ring` from a linked folder read another file | fixed | not yet |
+| [verdicts-13](verdicts-13-proof-crashes-below-a-lower-bound.md) | A proof lowered a notice below its range, and the value spilled | fixed | not yet |
+| [verdicts-14](verdicts-14-proof-crashes-at-length-zero.md) | A proof reached the length 0 | fixed | not yet |
+| [verdicts-15](verdicts-15-assume-hides-hang.md) | An `assume` in a loop hid another thread's deadlock | fixed | not yet |
+| [verdicts-16](verdicts-16-dead-word-hides-hang-beside-assume.md) | Beside an `assume`, dropping a dead word lost a hang | fixed | not yet |
+| [verdicts-17](verdicts-17-arm-eager-fence-hides-hang.md) | Under `arm`, an eager fence hid a hang beside an `assume` | fixed | not yet |
+| [verdicts-18](verdicts-18-arm-unpulled-write-hides-hang.md) | Under `arm`, a write that no step pulled hid a hang beside an `assume` | fixed | not yet |
+| [verdicts-19](verdicts-19-arm-old-value-cycle-missed.md) | The searches disagreed on a cycle that lives on an old value | fixed | not yet |
+| [verdicts-20](verdicts-20-progress-hides-lost-message.md) | One `progress;` turned off the check that a stream is delivered | fixed | not yet |
+| [verdicts-21](verdicts-21-assumptions-skip-placement-for-reads.md) | `--assumptions` did not try `placement = any` on reads | fixed | not yet |
 | verdicts-22 | arm store passes load | open | |
 | verdicts-23 | relaxed atomic waits for its data | open | |
-| verdicts-24 | field add loads once or twice | open | |
+| [verdicts-24](verdicts-24-field-add-loads-once-or-twice.md) | `word.field += E` loaded the word once or twice | fixed | not yet |
 | verdicts-25 | finite loop called endless | open | |
-| verdicts-26 | small any called too large | open | |
+| [verdicts-26](verdicts-26-small-any-called-too-large.md) | An `any` of three values was called too large | fixed | not yet |
 | verdicts-27 | replay aborts beside limit | open | |
-| verdicts-28 | tapes outgrow memory of threads | open | |
+| [verdicts-28](verdicts-28-tapes-outgrow-memory-of-threads.md) | The tapes of several threads outgrew the memory | fixed | not yet |
 | verdicts-29 | hang trace not minimal | open | |
 | verdicts-30 | early trace replaced by longer | open | |
 | verdicts-31 | deadlock beside heartbeats | open | |
 | verdicts-32 | reference hides violation at limit | open | |
 | verdicts-33 | hang beside large any replays for minutes | open | |
-| verdicts-34 | memory grows with messages | open | |
+| [verdicts-34](verdicts-34-memory-grows-with-messages.md) | The record of the levels filled a long ring's memory | fixed | not yet |
 
 ## The job store and the operator's tools
 
 | bug | what | state | fix checked by a tester |
 |---|---|---|---|
-| store-01 | one flipped entry kills store | open | |
-| store-02 | stale receipt after rejoin | open | |
-| store-03 | rejoin beside unrefilled backup | open | |
-| store-04 | job log unreadable after restart | open | |
-| store-05 | lost text stops scheduling | open | |
-| store-06 | old disk rejoins after restore | open | |
-| store-07 | restore marker in backup | open | |
-| store-08 | large queue blocks election | open | |
-| store-09 | worker deletes foreign files | open | |
-| store-10 | old plus empty disk | open | |
-| store-11 | restore of slow store never ends | open | |
-| store-12 | going back drops early trace | open | |
-| store-13 | rolling upgrade fails valid job | open | |
-| store-14 | restore ignored under umask | open | |
-| store-15 | credentials resets ports | open | |
-| store-16 | up on moved folder orphans nodes | open | |
-| store-17 | package takes builders umask | open | |
-| store-18 | ipv6 coordinators refused | open | |
+| [store-01](store-01-one-flipped-entry-kills-store.md) | One flipped entry, spread by snapshots, made the store unreadable | fixed | not yet |
+| [store-02](store-02-stale-receipt-after-rejoin.md) | A receipt outlived its log after `rejoin` | fixed | not yet |
+| [store-03](store-03-rejoin-beside-unrefilled-backup.md) | `rejoin` next to a backup that had not caught up | fixed | not yet |
+| [store-04](store-04-job-log-unreadable-after-restart.md) | Valid submissions made the job log unreadable | fixed | not yet |
+| [store-05](store-05-lost-text-stops-scheduling.md) | One lost text stopped all scheduling | fixed | not yet |
+| [store-06](store-06-old-disk-rejoins-after-restore.md) | A disk from before a restore passed the gate by `rejoin` | fixed | not yet |
+| [store-07](store-07-restore-marker-in-backup.md) | A leftover `restore` file restored by itself, with its old time | fixed | not yet |
+| [store-08](store-08-large-queue-blocks-election.md) | A large queue kept every scheduler from taking office | fixed | not yet |
+| [store-09](store-09-worker-deletes-foreign-files.md) | A worker deleted other people's files in its folder | fixed | not yet |
+| [store-10](store-10-old-plus-empty-disk.md) | One old and one emptied disk lost jobs in silence | partly fixed | not yet |
+| [store-11](store-11-restore-of-slow-store-never-ends.md) | A restore never ended if the store was slow to open | fixed | not yet |
+| [store-12](store-12-going-back-drops-early-trace.md) | Going back a release dropped a violation that had been shown | fixed | not yet |
+| [store-13](store-13-rolling-upgrade-fails-valid-job.md) | An older scheduler ended a job that a newer coordinator had accepted | fixed | not yet |
+| [store-14](store-14-restore-ignored-under-umask.md) | `restore` under a strict umask was never obeyed | fixed | not yet |
+| [store-15](store-15-credentials-resets-ports.md) | `credentials` moved all coordinators to port 7400 | fixed | not yet |
+| [store-16](store-16-up-on-moved-folder-orphans-nodes.md) | `up` and `down` mistook which nodes belong to a folder | fixed | not yet |
+| [store-17](store-17-package-takes-builders-umask.md) | A package took its builder's umask | fixed | not yet |
+| [store-18](store-18-ipv6-coordinators-refused.md) | `credentials` refused IPv6 addresses without ports | fixed | not yet |
 
 ## The scheduler and the workers
 
 | bug | what | state | fix checked by a tester |
 |---|---|---|---|
-| jobs-01 | failure lost in failover | open | |
-| jobs-02 | violation without trace | open | |
-| jobs-03 | parts lose race | open | |
-| jobs-04 | failed search is reused | open | |
-| jobs-05 | drain ends running job | open | |
-| jobs-06 | drain to small worker | open | |
-| jobs-07 | huge result poisons worker | open | |
-| jobs-08 | rolling stop ends job | open | |
-| jobs-09 | starved parts | open | |
-| jobs-10 | full disk | open | |
-| jobs-11 | larger worker never tried | open | |
-| jobs-12 | job returns to dying worker | open | |
-| jobs-13 | restarting worker stalls jobs | open | |
-| jobs-14 | parts make no headway | open | |
-| jobs-15 | guest on drained worker hangs | open | |
-| jobs-16 | taking a level back freezes | open | |
-| jobs-17 | trace too large to replay | open | |
-| jobs-18 | parts jobs block trials | open | |
-| jobs-19 | drain wait returns early | open | |
-| jobs-20 | deep search passes memory | open | |
-| jobs-21 | killed child drops profile | open | |
+| [jobs-01](jobs-01-failure-lost-in-failover.md) | A failure that a scheduler missed left its job running for ever | fixed | not yet |
+| [jobs-02](jobs-02-violation-without-trace.md) | A violation that was found ended with no trace | fixed | not yet |
+| [jobs-03](jobs-03-parts-lose-race.md) | A variant that its parts prove safe ended as too large on two workers | fixed | not yet |
+| [jobs-04](jobs-04-failed-search-is-reused.md) | A bad disk shaped a result, which was then reused | fixed | not yet |
+| [jobs-05](jobs-05-drain-ends-running-job.md) | A drain ended the job that ran on the only large worker | fixed | not yet |
+| [jobs-06](jobs-06-drain-to-small-worker.md) | A drain moved a job to a worker that could not hold it | fixed | not yet |
+| [jobs-07](jobs-07-huge-result-poisons-worker.md) | A result of over 64 MiB broke its link for ever | fixed | not yet |
+| [jobs-08](jobs-08-rolling-stop-ends-job.md) | Stopping workers in the order of their names ended a healthy job | fixed | not yet |
+| [jobs-09](jobs-09-starved-parts.md) | A leader that lacked the memory for the parts turned a finished `safe` into `incomplete` | fixed | not yet |
+| [jobs-10](jobs-10-full-disk.md) | A disk that something else had filled ended a job as too large | fixed | not yet |
+| [jobs-11](jobs-11-larger-worker-never-tried.md) | A job ended as too large without a try on the worker that it had waited for | fixed | not yet |
+| [jobs-12](jobs-12-job-returns-to-dying-worker.md) | A job went back for ever to the machine that kept dying under it | fixed | not yet |
+| [jobs-13](jobs-13-restarting-worker-stalls-jobs.md) | A worker in a crash loop kept jobs queued | fixed | not yet |
+| [jobs-14](jobs-14-parts-make-no-headway.md) | A job that its parts decide never ended in a failing fleet | fixed | not yet |
+| [jobs-15](jobs-15-guest-on-drained-worker-hangs.md) | A job that was a guest on a drained worker never ended when it ran out of room | fixed | not yet |
+| [jobs-16](jobs-16-taking-a-level-back-freezes.md) | Taking a level back froze a worker | fixed | not yet |
+| [jobs-17](jobs-17-trace-too-large-to-replay.md) | `check` wrote a trace that `replay` refused | fixed | not yet |
+| [jobs-18](jobs-18-parts-jobs-block-trials.md) | Jobs that searched their parts kept a tiny job waiting for two minutes | fixed | not yet |
+| [jobs-19](jobs-19-drain-wait-returns-early.md) | `drain --wait` called a busy worker drained | fixed | not yet |
+| [jobs-20](jobs-20-deep-search-passes-memory.md) | The leader of a deep search passed `--memory` when its group grew | fixed | not yet |
+| [jobs-21](jobs-21-killed-child-drops-profile.md) | A killed child left a result without its profile | fixed | not yet |
 
 ## Access and limits
 
 | bug | what | state | fix checked by a tester |
 |---|---|---|---|
-| service-01 | nightly publishes runners files | open | |
+| [service-01](service-01-nightly-publishes-runners-files.md) | An `import` made `nightly` publish a line of any file | fixed | not yet |
 | service-02 | chunked body has no limit | open | |
 | service-03 | handshakes take workers memory | open | |
 | service-04 | trace page exhausts coordinator | open | |
@@ -114,55 +114,55 @@ Of 137 entries: 137 open.
 
 | bug | what | state | fix checked by a tester |
 |---|---|---|---|
-| reports-01 | weakened job hides latest night | open | |
-| reports-02 | unknown key in variant ignored | open | |
-| reports-03 | comma in define makes sweep | open | |
-| reports-04 | cut nightly passes after refusal | open | |
-| reports-05 | files not written if stdout fails | open | |
-| reports-06 | nothing was saved is false | open | |
-| reports-07 | retry counts as slot reuse | open | |
-| reports-08 | weakened jobs fill report | open | |
-| reports-09 | no verdict changed is false | open | |
-| reports-10 | chosen file matched wrongly | open | |
-| reports-11 | double click submits sweep twice | open | |
-| reports-12 | outcome of submission wiped | open | |
-| reports-13 | no collision line | open | |
-| reports-14 | assumes an order that is not kept | open | |
-| reports-15 | flushed requests called acknowledged | open | |
-| reports-16 | silent post called flushed | open | |
-| reports-17 | no fault fired is false | open | |
-| reports-18 | wrap by remainder not seen | open | |
-| reports-19 | filtered report says cut short | open | |
-| reports-20 | night wrong at summer time | open | |
-| reports-21 | large parameter shown wrong | open | |
-| reports-22 | event link opens other trace | open | |
-| reports-23 | slow trace never opens | open | |
-| reports-24 | edit gives empty unread file | open | |
-| reports-25 | early trace jumps back | open | |
-| reports-26 | false status lines | open | |
-| reports-27 | replay on refuses inherited params | open | |
-| reports-28 | cancel over 1000 jobs | open | |
-| reports-29 | size range over four | open | |
+| [reports-01](reports-01-weakened-job-hides-latest-night.md) | A weakened job hid the latest night | fixed | not yet |
+| [reports-02](reports-02-unknown-key-in-variant-ignored.md) | An unknown key inside `variant` was ignored | fixed | not yet |
+| [reports-03](reports-03-comma-in-define-makes-sweep.md) | `-D MESSAGES=1,000` was a sweep of 1 and 0 | fixed | not yet |
+| [reports-04](reports-04-cut-nightly-passes-after-refusal.md) | A `nightly` that was cut short after a refusal left a report that passed | fixed | not yet |
+| [reports-05](reports-05-files-not-written-if-stdout-fails.md) | A failure of standard output lost the trace and the JUnit file | fixed | not yet |
+| [reports-06](reports-06-nothing-was-saved-is-false.md) | `submit` said "Nothing was saved" of saved jobs | fixed | not yet |
+| [reports-07](reports-07-retry-counts-as-slot-reuse.md) | A retry counted as the reuse of a slot | fixed | not yet |
+| [reports-08](reports-08-weakened-jobs-fill-report.md) | Weakened jobs filled the 1,500 that `report` reads | fixed | not yet |
+| [reports-09](reports-09-no-verdict-changed-is-false.md) | The dashboard said "No verdict changed" of a partial comparison | fixed | not yet |
+| [reports-10](reports-10-chosen-file-matched-wrongly.md) | A chosen file replaced the wrong text | fixed | not yet |
+| [reports-11](reports-11-double-click-submits-sweep-twice.md) | A double click submitted a sweep twice | fixed | not yet |
+| [reports-12](reports-12-outcome-of-submission-wiped.md) | The outcome of a submission was wiped | fixed | not yet |
+| [reports-13](reports-13-no-collision-line.md) | Only a `safe` printed its chance of a collision | partly fixed | not yet |
+| [reports-14](reports-14-assumes-an-order-that-is-not-kept.md) | `Assumes` stated orders that the model does not keep | fixed | not yet |
+| [reports-15](reports-15-flushed-requests-called-acknowledged.md) | Failed requests were said to have been acknowledged | fixed | not yet |
+| [reports-16](reports-16-silent-post-called-flushed.md) | A post on a silent adapter was shown as FLUSHED | fixed | not yet |
+| [reports-17](reports-17-no-fault-fired-is-false.md) | "No fault fired" was false | fixed | not yet |
+| [reports-18](reports-18-wrap-by-remainder-not-seen.md) | "No `mod` value wrapped" was said of a position that wraps by `%` | fixed | not yet |
+| [reports-19](reports-19-filtered-report-says-cut-short.md) | A filtered report said that `nightly` was cut short | fixed | not yet |
+| [reports-20](reports-20-night-wrong-at-summer-time.md) | `nightly` named the wrong night when clocks changed | fixed | not yet |
+| [reports-21](reports-21-large-parameter-shown-wrong.md) | A parameter above 2^53 was shown rounded | fixed | not yet |
+| [reports-22](reports-22-event-link-opens-other-trace.md) | A link into an early trace opened another event | fixed | not yet |
+| [reports-23](reports-23-slow-trace-never-opens.md) | A slow trace never opened | fixed | not yet |
+| [reports-24](reports-24-edit-gives-empty-unread-file.md) | "Edit and submit again" gave an empty file | fixed | not yet |
+| [reports-25](reports-25-early-trace-jumps-back.md) | Stepping through a running job's trace jumped back | fixed | not yet |
+| [reports-26](reports-26-false-status-lines.md) | Three status lines claimed what was not so | fixed | not yet |
+| [reports-27](reports-27-replay-on-refuses-inherited-params.md) | `replay --on` refused parameters that were valid with the trace's | fixed | not yet |
+| [reports-28](reports-28-cancel-over-1000-jobs.md) | `cancel` refused more than 1,000 jobs | fixed | not yet |
+| [reports-29](reports-29-size-range-over-four.md) | A size range was wider than a factor of four | fixed | not yet |
 
 ## Gaps that the journal and the documents of 0.3.0 admitted
 
 | bug | what | state | fix checked by a tester |
 |---|---|---|---|
 | core-06 | executions that hardware has and the fabric lacks | open | |
-| core-07 | `atomic` is one lock for a host | open | |
-| core-09 | answers that rest on samples | open | |
+| [core-07](core-07-atomic-is-one-lock.md) | Two locks that are written as `atomic` are one | no fix possible |  |
+| [core-09](core-09-answers-from-samples.md) | `replay --on` passed on a sample, and other answers rest on one | fixed | not yet |
 | core-15 | compiling has no limit on time | open | |
 | core-16 | searches that do not end | open | |
 | core-17 | few comparisons of the reductions | open | |
-| core-18 | the audit of forms fails on some proofs | open | |
-| core-19 | a planted bug that no test catches | open | |
-| core-20 | loosened comparisons | open | |
+| [core-18](core-18-audit-of-forms.md) | The audit of forms failed on seven proofs | fixed | not yet |
+| [core-19](core-19-planted-bug-not-caught.md) | No test caught a `close` that pulls no time-out of its peer | fixed | not yet |
+| [core-20](core-20-loosened-comparisons.md) | Comparisons that were loosened after they failed | fixed | not yet |
 | core-21 | code that both engines share has no judge | open | |
-| cluster-04 | bad machines end a healthy job | open | |
+| [cluster-04](cluster-04-bad-machines-end-job.md) | Three bad machines, or the only one, ended a healthy job | partly fixed | not yet |
 | cluster-05 | "does not fit" for jobs that would | open | |
 | cluster-08 | no headway in a failing fleet | open | |
-| cluster-09 | levels repeated with no fault | open | |
-| cluster-10 | two live coordinators refuse jobs | open | |
+| [cluster-09](cluster-09-sharing-repeats-levels.md) | Jobs that shared a worker repeated levels with no fault | fixed | not yet |
+| [cluster-10](cluster-10-two-coordinators-wait-for-an-operator.md) | Two live coordinators can refuse jobs until an operator acts | no fix possible |  |
 | cluster-11 | missed times to recover | open | |
 | cluster-12 | four events without an explanation | open | |
 | cluster-13 | no checked run at full scale | open | |
@@ -170,4 +170,36 @@ Of 137 entries: 137 open.
 | cluster-15 | power loss untested for the store | open | |
 | cluster-16 | the simulator omits the default search | open | |
 | cluster-17 | upgrades outside CI | open | |
-| cluster-18 | the workers' key is trusted with verdicts | open | |
+| [cluster-18](cluster-18-shared-worker-key.md) | Workers are trusted with verdicts, and three empty disks forget revocations | no fix possible |  |
+
+## Found since
+
+| bug | what | state | fix checked by a tester |
+|---|---|---|---|
+| [jobs-new](jobs-new-neighbours-end-job-that-fits.md) | Other users' jobs made a job that fits end as too large | fixed | not yet |
+| [jobs-new](jobs-new-pause-across-failover-loses-search.md) | A short pause cost a job its search if the scheduler changed meanwhile | fixed | not yet |
+| [jobs-new](jobs-new-scheduler-cut-from-workers.md) | A scheduler that no worker could reach kept its office | fixed | not yet |
+| [jobs-new](jobs-new-wiped-cluster-adopts-higher-term.md) | A wiped cluster adopted members that ignored it | fixed | not yet |
+| [reports-new](reports-new-assumes-omits-limits.md) | `Assumes` left out limits of the model | fixed | not yet |
+| [reports-new](reports-new-cancelled-job-passes.md) | A cancelled job passed where `incomplete` was expected | fixed | not yet |
+| [reports-new](reports-new-cut-nightly-fails-for-good.md) | A report said "run it again" for good | fixed | not yet |
+| [reports-new](reports-new-false-date-hides-night.md) | A mistyped date hid the latest night | fixed | not yet |
+| [reports-new](reports-new-harmless-though-violation-follows.md) | `replay --on` said `harmless` though a violation followed | fixed | not yet |
+| [reports-new](reports-new-killed-nightly-lands-late.md) | A killed `nightly` replaced a newer text's violation | fixed | not yet |
+| [reports-new](reports-new-misleading-summaries.md) | Two sentences of a summary misled | fixed | not yet |
+| [reports-new](reports-new-nightly-keeps-old-builds-safe.md) | After an upgrade, `nightly` kept the old build's `safe` | fixed | not yet |
+| [reports-new](reports-new-option-swallows-wait.md) | An option without its value swallowed `--wait` | fixed | not yet |
+| [reports-new](reports-new-sweep-overwrites-trace.md) | Two variants of one `check` shared a trace file | fixed | not yet |
+| [reports-new](reports-new-sweep-skips-whole-file.md) | A sweep skipped all of one file | fixed | not yet |
+| [reports-new](reports-new-test-manifest-drops-options.md) | `test --manifest` dropped its options | fixed | not yet |
+| [reports-new](reports-new-test-skips-expect-line.md) | `test` skipped some expect lines in silence | fixed | not yet |
+| service-new | A paused coordinator carries out an old `drain` or `revoke` after later ones | open | |
+| service-new | A `drain` that was refused with 503 takes effect | open | |
+| [store-new](store-new-gate-leads.md) | A read-only disk or a lack of descriptors misled the gate | fixed | not yet |
+| [store-new](store-new-restore-discards-sound-disk.md) | The advised `restore` discarded the one sound disk | fixed | not yet |
+| [store-new](store-new-unsaveable-writes.md) | A write that could not be saved was tried for ever, with others behind it | fixed | not yet |
+| [store-new](store-new-upgrade-keeps-old-weakenings.md) | A job that was unfinished at an upgrade kept the old build's weakenings | fixed | not yet |
+| [verdicts-new](verdicts-new-choices-of-moduli.md) | Nested choices of moduli doubled the code with each | fixed | not yet |
+| [verdicts-new](verdicts-new-far-count-taken-for-delivered.md) | A proof took a message for delivered by a far count | fixed | not yet |
+| [verdicts-new](verdicts-new-record-stand-in-outside-range.md) | A notice or an id was replaced by a value that its reader cannot take | fixed | not yet |
+| [verdicts-new](verdicts-second-search.md) | Nothing checked a `safe` | fixed | not yet |
