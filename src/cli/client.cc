@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/error.h"
+#include "base/service_limits.h"
 #include "cli/terminal.h"
 
 namespace ringcheck::cli {
@@ -23,7 +24,7 @@ constexpr double kUnknownFatePatienceS = 15;
 constexpr double kOutagePatienceS = 3600;
 // A paused coordinator takes connections and never answers. The limit doubles each round, for a slow one.
 constexpr double kProbeTimeoutS = 1;
-constexpr double kFirstTimeoutS = 3;
+constexpr double kFirstTimeoutS = kFirstClientTimeout.count();
 constexpr double kLastTimeoutS = 24;
 
 ApiError error_of(const HttpReply& reply) {
@@ -117,6 +118,7 @@ std::string Client::call(const Call& request) {
     for (size_t tried = 0; tried < count; ++tried, current_ = (current_ + 1) % count) {
       HttpRequest attempt = request_to(current_, "/api/v1" + request.target, timeout_s + request.hold_s);
       attempt.token = token_;
+      attempt.outwait_work = true;
       attempt.body = request.body;
       HttpReply reply = http_exchange(attempt);
       ever_answered_ |= reply.status != 0;

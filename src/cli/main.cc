@@ -11,6 +11,7 @@
 #include "base/printable.h"
 #include "cli/command.h"
 #include "cli/terminal.h"
+#include "coordinator/helper_main.h"
 #include "job/variant_job.h"
 #include "language/syntax/diagnostics.h"
 
@@ -104,6 +105,8 @@ int main(int argc, char** argv) {
   using ringcheck::cli::ExitStatus;
   std::signal(SIGCHLD, SIG_DFL);  // If it is ignored, the kernel discards how each child ended.
   if (argc == 2 && argv[1] == ringcheck::kChildArgument) ringcheck::serve_job_child();
+  if (argc == 2 && argv[1] == ringcheck::coordinator::kHelperArgument)
+    ringcheck::coordinator::serve_as_helper();
   ringcheck::cli::fill_closed_streams();
   try {
     return static_cast<int>(ringcheck::cli::run(argc, argv));

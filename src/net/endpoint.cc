@@ -46,7 +46,7 @@ Identity identity_in(const Bytes& hello) {
 class Endpoint::Impl : public std::enable_shared_from_this<Impl> {
  public:
   Impl(asio::io_context& io, EndpointOptions options, LinkHandler& handler)
-      : io_(io), options_(std::move(options)), handler_(handler), strangers_(options_.stranger_limit) {}
+      : io_(io), options_(std::move(options)), handler_(handler), lobby_(options_.stranger_limit) {}
 
   void stop() {
     if (acceptor_) acceptor_->close();
@@ -141,7 +141,7 @@ class Endpoint::Impl : public std::enable_shared_from_this<Impl> {
       if (error) link.close(error.message());
       co_await link.connect(std::move(found));
     } else {
-      co_await link.accept(strangers_);
+      co_await link.accept(lobby_);
     }
     link.write_frame(hello_of(options_.self));
     co_await link.flush();
@@ -156,7 +156,7 @@ class Endpoint::Impl : public std::enable_shared_from_this<Impl> {
   asio::io_context& io_;
   const EndpointOptions options_;
   LinkHandler& handler_;
-  Strangers strangers_;
+  Lobby lobby_;
   std::shared_ptr<tcp::acceptor> acceptor_;
   std::unordered_map<LinkId, ChannelPtr> links_;
   LinkId last_id_ = 0;

@@ -6,9 +6,11 @@
 #include <boost/asio/ssl.hpp>
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
+#include <optional>
 #include <span>
 
 #include "base/error.h"
+#include "base/service_limits.h"
 
 namespace ringcheck::net {
 namespace {
@@ -22,7 +24,7 @@ using AnyProtocol = asio::generic::stream_protocol;
 using Connection = beast::basic_stream<AnyProtocol>;
 
 constexpr std::chrono::milliseconds kConnectTimeout{2000};
-constexpr std::chrono::seconds kBodyTimeout{30};
+constexpr std::chrono::seconds kBodyTimeout{30};        // For each read.
 constexpr uint64_t kMaxReplyBytes = uint64_t{1} << 30;  // A trace may have half of that.
 
 awaitable<void> connect_to_server(Connection& connection, const HttpRequest& request) {
@@ -45,6 +47,7 @@ http::request<http::string_body> message_of(const HttpRequest& request) {
   message.set(http::field::host, request.socket_path.empty() ? request.server.text() : "localhost");
   if (!request.token.empty()) message.set(http::field::authorization, "Bearer " + request.token);
   message.set(http::field::content_type, "application/json");
+  if (request.outwait_work) message.set("Prefer", "processing");
   message.keep_alive(false);
   message.prepare_payload();
   return message;
@@ -60,15 +63,22 @@ awaitable<void> converse(Stream& stream, const HttpRequest& request, HttpReply& 
   co_await http::async_write(stream, message, asio::redirect_error(use_awaitable, error));
   if (error == beast::error::timeout) throw boost::system::system_error(error);
 
-  beast::flat_buffer buffer;
-  buffer.reserve(size_t{64} << 10);  // Beast reads only as much at a time as the buffer has room for.
-  http::response_parser<http::string_body> parser;
-  parser.body_limit(kMaxReplyBytes);
-  co_await http::async_read_header(stream, buffer, parser, use_awaitable);
-  beast::get_lowest_layer(stream).expires_after(kBodyTimeout);
-  co_await http::async_read(stream, buffer, parser, use_awaitable);
-  reply.status = parser.get().result_int();
-  reply.body = std::move(parser.get().body());
+  beast::flat_buffer buffer(kReadBufferBytes);
+  buffer.reserve(kReadBufferBytes);  // Beast reads only as much at a time as the buffer has room for.
+  std::optional<http::response_parser<http::string_body>> parser;
+  for (const auto last = std::chrono::steady_clock::now() + kLongestClientWait;;) {
+    parser.emplace().body_limit(kMaxReplyBytes);
+    co_await http::async_read_header(stream, buffer, *parser, use_awaitable);
+    if (parser->get().result() != http::status::processing) break;
+    beast::get_lowest_layer(stream).expires_at(
+        std::min(last, std::chrono::steady_clock::now() + request.timeout));
+  }
+  while (!parser->is_done()) {
+    beast::get_lowest_layer(stream).expires_after(kBodyTimeout);
+    co_await http::async_read_some(stream, buffer, *parser, use_awaitable);
+  }
+  reply.status = parser->get().result_int();
+  reply.body = std::move(parser->get().body());
 }
 
 std::string handshake_problem(SSL* ssl, const beast::error_code& error, const std::string& host) {
@@ -116,8 +126,12 @@ awaitable<void> exchange(asio::io_context& io, const HttpRequest& request, HttpR
   try {
     Connection connection(io);
     co_await connect_to_server(connection, request);
+    // Closing then resets the connection, so that a request which was given up is not delivered later.
+    connection.socket().set_option(asio::socket_base::linger(true, 0));
     co_await (request.tls ? converse_over_tls : converse<Connection>)(connection, request, reply);
-    if (reply.status != 0) io.stop();
+    if (reply.status == 0) co_return;
+    connection.socket().set_option(asio::socket_base::linger(false, 0));
+    io.stop();
   } catch (const boost::system::system_error& error) {
     reply.body = error.code() == beast::error::timeout ? "no answer in time" : error.code().message();
   }

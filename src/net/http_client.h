@@ -18,6 +18,7 @@ struct HttpRequest {
   std::string token;                    // Sent as a bearer token, if given.
   std::string body;                     // JSON for a POST; empty for a GET.
   std::chrono::milliseconds timeout{};  // For the answer to start.
+  bool outwait_work = false;  // The time-out starts again whenever the server says that it is at work.
 };
 
 struct HttpReply {

@@ -5,6 +5,8 @@
 
 #include <boost/endian/buffers.hpp>
 
+#include "base/memory_limit.h"
+
 namespace ringcheck::net {
 namespace {
 
@@ -12,20 +14,30 @@ using FrameLength = boost::endian::little_uint32_buf_t;
 
 constexpr size_t kRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
 constexpr size_t kReadAheadBytes = 128 << 10;
-constexpr uint32_t kRecordsPerKey = 1 << 23;  // RFC 8446 allows AES-GCM 2^24.5.
+constexpr size_t kMostHandshakeBytes = 8 << 10;
+constexpr size_t kHandshakeMemoryBytes = 96 << 10;  // More than OpenSSL holds for one of that length.
+constexpr uint32_t kRecordsPerKey = 1 << 23;        // RFC 8446 allows AES-GCM 2^24.5.
 constexpr int kUnacknowledgedLimitMs = 30'000;
 
 std::string errno_text() { return std::generic_category().message(errno); }
 
 }  // namespace
 
+Lobby::Lobby(size_t limit)
+    : strangers(limit),
+      speakers(memory_limit_bytes() == 0 ? limit : memory_margin_bytes() / kHandshakeMemoryBytes) {}
+
 Link::Link(tcp::socket socket, Tls tls)
     : tls_(std::move(tls)),
-      ssl_(SSL_new(tls_.get()), SSL_free),
+      ssl_(nullptr, SSL_free),
       socket_(std::move(socket)),
-      deadline_(socket_.get_executor()) {
+      deadline_(socket_.get_executor()) {}
+
+void Link::start_tls() {
+  ssl_.reset(SSL_new(tls_.get()));
   SSL_set_mode(ssl_.get(), SSL_MODE_RELEASE_BUFFERS);
   SSL_set_read_ahead(ssl_.get(), 1);
+  SSL_set_max_cert_list(ssl_.get(), kMostHandshakeBytes);
 }
 
 // OpenSSL writes its records to `records_`, and so never has to wait or to try again.
@@ -52,15 +64,18 @@ awaitable<void> Link::connect(tcp::resolver::results_type endpoints) {
   boost::system::error_code error;
   co_await asio::async_connect(socket_, endpoints, asio::redirect_error(use_awaitable, error));
   if (error) close(error.message());
+  start_tls();
   SSL_set_verify(ssl_.get(), SSL_VERIFY_PEER,
                  nullptr);  // Or any certificate could stand in for a shared key.
   SSL_set_connect_state(ssl_.get());
   co_await handshake();
 }
 
-awaitable<void> Link::accept(Strangers& strangers) {
-  const Strangers::Entry stranger(strangers, socket_);
+awaitable<void> Link::accept(Lobby& lobby) {
+  const Strangers::Entry stranger(lobby.strangers, socket_);
   co_await await_socket(tcp::socket::wait_read);
+  const Strangers::Entry speaker(lobby.speakers, socket_);
+  start_tls();
   SSL_set_accept_state(ssl_.get());
   co_await handshake();
 }
@@ -79,7 +94,14 @@ awaitable<void> Link::handshake() {
   for (;;) {
     ERR_clear_error();
     const int result = SSL_do_handshake(ssl_.get());
-    if (result != 1) check_starved(result);
+    if (result != 1) {
+      check_starved(result);
+      // OpenSSL sets aside all that a ClientHello announces, up to 128 KiB. A node's comes in one record.
+      if (SSL_get_state(ssl_.get()) == TLS_ST_SR_CLNT_HELLO ||
+          BIO_number_read(SSL_get_rbio(ssl_.get())) > kMostHandshakeBytes) {
+        close("a handshake longer than a node's");
+      }
+    }
     co_await flush();
     if (result == 1) break;
     co_await await_socket(tcp::socket::wait_read);

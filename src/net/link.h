@@ -23,13 +23,22 @@ class LinkError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// The links of one port that have proved nothing yet. A silent one costs little. Those that have begun the
+// handshake hold OpenSSL's buffers, so they may fill only one margin of the process's memory limit.
+struct Lobby {
+  explicit Lobby(size_t limit = 1024);
+
+  Strangers strangers;
+  Strangers speakers;
+};
+
 class Link : public std::enable_shared_from_this<Link> {
  public:
   Link(tcp::socket socket, Tls tls);
 
   // A link is opened by one of these two.
   awaitable<void> connect(tcp::resolver::results_type endpoints);
-  awaitable<void> accept(Strangers& strangers);
+  awaitable<void> accept(Lobby& lobby);
 
   // Closes the link after this long, unless it is called again first.
   void expire_after(std::chrono::milliseconds limit);
@@ -49,6 +58,7 @@ class Link : public std::enable_shared_from_this<Link> {
   tcp::socket& socket() { return socket_; }
 
  private:
+  void start_tls();
   awaitable<void> handshake();
   awaitable<void> await_socket(tcp::socket::wait_type what);
   bool send_what_fits();

@@ -1,4 +1,5 @@
 """A cluster that `ringcheck up` starts, with the means to call it and to harm it."""
+import contextlib
 import http.client
 import json
 import os
@@ -83,8 +84,19 @@ class LocalCluster:
         os.kill(self.nodes()[name]["pid"], number)
 
     def etcd_pids(self, index):
-        tasks = Path(f"/proc/{self.nodes()[f'coordinator-{index}']['pid']}/task")
-        return [int(pid) for children in tasks.glob("*/children") for pid in children.read_text().split()]
+        return self.children_of(index, helpers=False)
+
+    def children_of(self, index, helpers):
+        """The children of a coordinator that are ringcheck again, or else the others."""
+        folder = Path(f"/proc/{self.nodes()[f'coordinator-{index}']['pid']}")
+        found = []
+        for children in folder.glob("task/*/children"):
+            for pid in children.read_text().split():
+                with contextlib.suppress(OSError):
+                    name = Path(f"/proc/{pid}/comm").read_text()
+                    if (name in ("exe\n", (folder / "comm").read_text())) == helpers:
+                        found.append(int(pid))
+        return found
 
     def kill(self, *names):
         """Kills nodes, by name or by a coordinator's index, and waits until they and their etcds are gone."""

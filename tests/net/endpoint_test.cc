@@ -208,6 +208,14 @@ TEST_F(Links, ASilentStrangerIsDroppedInTime) {
   await_hang_up(connect_silently(impatient.endpoint.listen({"127.0.0.1", 0})));
 }
 
+TEST_F(Links, AStrangerWhoAnnouncesALongHandshakeIsDroppedAtOnce) {
+  Node patient(loop, {.tls = tls, .handshake_timeout_ms = 3'600'000});
+  const int stranger = connect_silently(patient.endpoint.listen({"127.0.0.1", 0}));
+  const Bytes start_of_hello = {0x16, 3, 1, 0, 4, 1, 2, 0, 0};
+  ASSERT_EQ(send(stranger, start_of_hello.data(), start_of_hello.size(), 0), start_of_hello.size());
+  await_hang_up(stranger);
+}
+
 TEST_F(Links, ATakenPortIsAnError) { EXPECT_THROW(client.endpoint.listen(address), InputError); }
 
 TEST(Address, ReadsNamesAndBothKindsOfNumber) {

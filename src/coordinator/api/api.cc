@@ -6,6 +6,7 @@
 
 #include "base/build_id.h"
 #include "base/printable.h"
+#include "base/service_limits.h"
 #include "coordinator/api/fields.h"
 #include "coordinator/api/metrics.h"
 
@@ -46,6 +47,12 @@ Response dashboard_file(const Request& request) {
       .content_type = type->second, .body = std::string(bytes), .sandboxed = name.ends_with(".frame.html")};
 }
 
+Response saved_response(const json& body) {
+  Response response = json_response(body);
+  response.saved = true;
+  return response;
+}
+
 void require_admin(const Caller& caller) {
   if (!caller.admin()) throw Refusal(kForbidden, "this needs an administrator's token");
 }
@@ -70,7 +77,7 @@ void Api::admit(Request& request, std::string_view authorization) {
   }
   const std::optional<Caller> caller = read_token(key_, authorization.substr(kScheme.size()));
   if (!caller) throw Refusal(kUnauthorized, "this token was not made for this cluster");
-  check_still_valid(*caller);
+  check_caller(*caller);
   if (caller->role == Role::kReader && request.method != "GET" && request.path != "/api/v1/wait") {
     throw Refusal(kForbidden, "this token is read-only");
   }
@@ -78,7 +85,7 @@ void Api::admit(Request& request, std::string_view authorization) {
   request.caller = *caller;
 }
 
-void Api::check_still_valid(const Caller& caller) const {
+void Api::check_caller(const Caller& caller) const {
   if (caller.expires_ms != 0 && caller.expires_ms <= unix_time_ms()) {
     throw Refusal(kUnauthorized,
                   fmt::format("this token expired at {:%F %T} UTC", fmt::gmtime(caller.expires_ms / 1000)));
@@ -98,7 +105,7 @@ void Api::confirm_caller(const Request& request) {
   } catch (const Refusal&) {
     if (!about_health) throw;
   }
-  check_still_valid(request.caller);
+  check_caller(request.caller);
 }
 
 void Api::check_rate(const std::string& user) {
@@ -110,27 +117,29 @@ void Api::check_rate(const std::string& user) {
   paid_until = std::max(paid_until, now) + kRequestCost;
 }
 
-bool Api::is_heavy(const Request& request) const {
-  return (request.method == "POST" && request.path == "/api/v1/jobs") ||
-         (request.path.starts_with(kJobPath) && request.path.ends_with(".html"));
-}
+bool Api::is_sound() const { return log_.synced_within(kSignOfLifeGap); }
 
 Response Api::serve(const Request& request) {
-  static const std::map<std::string, Response (Api::*)(const Request&)> kRoutes = {
-      {"POST /api/v1/jobs", &Api::submit},    {"GET /api/v1/jobs", &Api::list},
-      {"GET /api/v1/summary", &Api::summary}, {"POST /api/v1/wait", &Api::wait},
-      {"POST /api/v1/cancel", &Api::cancel},  {"GET /api/v1/workers", &Api::workers},
-      {"POST /api/v1/drain", &Api::drain},    {"POST /api/v1/revoke", &Api::revoke},
-      {"GET /api/v1/cluster", &Api::cluster}, {"GET /metrics", &Api::metrics},
-      {"GET /api/v1/report", &Api::report}};
+  using enum Work;
+  static const std::map<std::string, std::pair<Response (Api::*)(const Request&), Work>> kRoutes = {
+      {"POST /api/v1/jobs", {&Api::submit, kStore}},      {"GET /api/v1/jobs", {&Api::list, kReading}},
+      {"GET /api/v1/summary", {&Api::summary, kReading}}, {"POST /api/v1/wait", {&Api::wait, kStore}},
+      {"POST /api/v1/cancel", {&Api::cancel, kStore}},    {"GET /api/v1/workers", {&Api::workers, kReading}},
+      {"POST /api/v1/drain", {&Api::drain, kStore}},      {"POST /api/v1/revoke", {&Api::revoke, kStore}},
+      {"GET /api/v1/cluster", {&Api::cluster, kStore}},   {"GET /metrics", {&Api::metrics, kReading}},
+      {"GET /api/v1/report", {&Api::report, kReport}}};
   if (!needs_token(request)) return dashboard_file(request);
 
   confirm_caller(request);
   if (const auto route = kRoutes.find(request.method + " " + request.path); route != kRoutes.end()) {
-    return (this->*route->second)(request);
+    const auto handle = [this, &request, handler = route->second.first] { return (this->*handler)(request); };
+    return route->second.second == kStore ? handle()
+                                          : Response{.later = handle, .work = route->second.second};
   }
   if (request.method != "GET" || !request.path.starts_with(kJobPath)) throw no_such_route(request);
-  return about_job(request.path.substr(kJobPath.size()));
+  const bool of_trace = request.path.ends_with("/trace") || request.path.ends_with("/trace.html");
+  return {.later = [this, &request] { return about_job(request, request.path.substr(kJobPath.size())); },
+          .work = of_trace ? kTrace : kReading};
 }
 
 json Api::ask_scheduler(const json& question) {
@@ -162,7 +171,7 @@ Response Api::drain(const Request& request) {
   const json& unknown = answer.at("unknown");
   if (!unknown.empty())
     throw Refusal(kNotFound, fmt::format("there is no worker {:.200}", unknown[0].dump()));
-  return json_response({{"workers", names}, {"draining", draining}});
+  return saved_response({{"workers", names}, {"draining", draining}});
 }
 
 Response Api::revoke(const Request& request) {
@@ -170,8 +179,12 @@ Response Api::revoke(const Request& request) {
   const json body = parse_body(request.body);
   const std::string user = Fields(body, {"user"}).text("user", 1024).value_or("");
   check_user_name(user);
-  store_.revoke({user, unix_time_ms()});
-  return json_response({{"user", user}});
+  // If the client is still there once the time is fixed, it has made no token since on the strength of
+  // another coordinator's answer.
+  const Revocation revocation{user, unix_time_ms()};
+  request.check_wanted();
+  store_.revoke(revocation);
+  return saved_response({{"user", user}});
 }
 
 json Api::cluster_object() const {

@@ -2,10 +2,10 @@
 // api_jobs.cc answers those about jobs.
 #pragma once
 
-#include <boost/asio/thread_pool.hpp>
 #include <map>
 #include <string>
 
+#include "coordinator/api/helpers.h"
 #include "coordinator/api/http_server.h"
 #include "coordinator/api/night_reports.h"
 
@@ -17,22 +17,24 @@ class Api final : public HttpService {
       Leadership& leadership);
 
   void admit(Request& request, std::string_view authorization) override;
-  bool is_heavy(const Request& request) const override;
+  void check_caller(const Caller& caller) const override;
+  bool is_sound() const override;
   Response serve(const Request& request) override;
 
  private:
   void check_rate(const std::string& user);
-  void check_still_valid(const Caller& caller) const;
   void confirm_caller(const Request& request);
 
   Response submit(const Request& request);
+  Response save(std::vector<JobStore::NewJob> jobs, const std::vector<size_t>& skipped);
   Response list(const Request& request);
   Response summary(const Request& request);
   Response report(const Request& request);
   Response wait(const Request& request);
   Response cancel(const Request& request);
-  Response about_job(const std::string& rest_of_path);
-  Response once_finished(const std::vector<JobId>& jobs, size_t how_many, Duration hold, bool finished_only);
+  Response about_job(const Request& request, const std::string& rest_of_path);
+  Response once_finished(const std::vector<JobId>& jobs, size_t how_many, Duration hold, bool finished_only,
+                         bool saved);
 
   Response workers(const Request& request);
   Response drain(const Request& request);
@@ -50,7 +52,7 @@ class Api final : public HttpService {
   Leadership& leadership_;
   JobViews views_;
   NightReports reports_{log_, store_, views_};
-  boost::asio::thread_pool cores_{8};
+  Helpers helpers_;
 
   // For each user, the time by which the requests so far are paid for. Only admit() uses it.
   std::map<std::string, Clock::time_point> paid_until_;

@@ -1,89 +1,66 @@
 #include <fmt/format.h>
 
-#include <boost/asio/post.hpp>
-#include <boost/asio/use_future.hpp>
 #include <nlohmann/json.hpp>
 
 #include "base/printable.h"
+#include "base/service_limits.h"
 #include "coordinator/api/api.h"
 #include "coordinator/api/fields.h"
-#include "coordinator/api/submission.h"
+#include "coordinator/api/helper_tasks.h"
+#include "coordinator/api/job_lists.h"
 #include "language/frontend.h"
 #include "report/night.h"
-#include "report/trace_html.h"
 
 namespace ringcheck::coordinator {
 namespace {
 
 using nlohmann::json;
 
-constexpr double kMaxHoldSeconds = 60;
+constexpr double kMaxHoldSeconds = kLongestHold.count();
 constexpr Duration kCancelHold = 2s;
 
-// The user that the request names, if its token may act for that user.
-std::optional<std::string> named_user(const Fields& fields, const Caller& caller) {
-  std::optional<std::string> user = fields.text("user", 1024);
-  if (user) check_user_name(*user);
-  if (user && !caller.admin() && *user != caller.user) {
-    throw Refusal(kForbidden, fmt::format("this is {}'s token, and cannot act for {}", caller.user, *user));
+void add_standing(json& job) {
+  if (!job.at("weakens").is_null() || job.at("verdict").is_null()) return;
+  const NightRow row = judge_job(job, false);
+  job.update({{"standing", name_of(row.standing)}, {"expected", row.expected}});
+}
+
+void add_weakened_verdicts(json& job, const JobIndex& index) {
+  if (!job.contains("weakenings")) return;
+  for (json& item : job.at("weakenings")) {
+    const Job* weakened = item.at("job").is_null() ? nullptr : index.find(parse_job_id(item.at("job")));
+    item["verdict"] = weakened != nullptr && weakened->ending ? json(weakened->ending->verdict) : json();
   }
-  return user;
-}
-
-CheckedJobs read_submission(const Request& request) {
-  const json body = parse_body(request.body);
-  const Fields fields(body, {"user", "login", "jobs", "sweep"});
-  std::optional<std::string> user = named_user(fields, request.caller);
-  if (!user && request.caller.admin()) user = fields.text("login", 1024);
-  if (user) check_user_name(*user);
-  return check_jobs(fields.list("jobs", kMaxJobsInRequest), user.value_or(request.caller.user),
-                    fields.flag("sweep").value_or(false));
-}
-
-void add_standings(json& jobs) {
-  for (json& job : jobs) {
-    if (!job.at("weakens").is_null() || job.at("verdict").is_null()) continue;
-    const NightRow row = judge_job(job, false);
-    job.update({{"standing", name_of(row.standing)}, {"expected", row.expected}});
-  }
-}
-
-void add_weakened_verdicts(json& jobs, const JobIndex& index) {
-  for (json& job : jobs) {
-    if (!job.contains("weakenings")) continue;
-    for (json& item : job.at("weakenings")) {
-      const Job* weakened = item.at("job").is_null() ? nullptr : index.find(parse_job_id(item.at("job")));
-      item["verdict"] = weakened != nullptr && weakened->ending ? json(weakened->ending->verdict) : json();
-    }
-  }
-}
-
-// The caller's thread is one of many that mostly wait, so work that takes time and memory goes to a few.
-auto on_a_core(boost::asio::thread_pool& cores, auto work) {
-  return boost::asio::post(cores, boost::asio::use_future(std::move(work))).get();
 }
 
 }  // namespace
 
 Response Api::submit(const Request& request) {
-  auto [jobs, skipped] = on_a_core(cores_, [&] { return read_submission(request); });
+  const auto check = [this, &request, crew = helpers_.crew()]() -> Response {
+    const auto checked = std::make_shared<CheckedJobs>(check_in_helper(*crew, request));
+    return {.later = [this, checked] { return save(std::move(checked->jobs), checked->skipped); }};
+  };
+  return {.later = check, .work = Work::kChecking};
+}
+
+Response Api::save(std::vector<JobStore::NewJob> jobs, const std::vector<size_t>& skipped) {
   std::vector<std::string> keys;
   keys.reserve(jobs.size());
   for (const auto& job : jobs) keys.push_back(job.submission.key);
-  bool saved = false;
   try {
-    const std::vector<JobId> ids = store_.submit(std::move(jobs));
-    saved = true;
-    return json_response(
-        {{"jobs", views_.objects(views_.known(ids), views_.last_live())}, {"skipped", skipped}});
+    const auto answer = [this, skipped, ids = store_.submit(std::move(jobs))] {
+      return list_jobs(views_, {.other_keys = {{"skipped", skipped}}, .saved = true}, views_.known(ids),
+                       views_.last_live());
+    };
+    return {.later = answer, .work = Work::kReading, .saved = true, .keys = std::move(keys)};
   } catch (const Refusal& refusal) {
-    if (!saved && refusal.kind != kFateUnknown) throw;
+    if (refusal.kind != kFateUnknown) throw;
     Refusal unknown(
         kFateUnknown,
         fmt::format("fate unknown: the submission may yet be saved, so retry with the same key{} ({})",
                     keys.size() == 1 ? ", " + json(keys[0]).dump() : "s", refusal.what()));
     unknown.keys = std::move(keys);
-    return refusal_response(unknown);
+    throw Refusal(unknown);
   }
 }
 
@@ -98,15 +75,14 @@ Response Api::list(const Request& request) {
     for (const JobId id : found.jobs) jobs.push_back(*index.find(id));
     return found;
   });
-  json objects = views_.listed(jobs, live);
-  for (json& object : objects) object.erase("levels");
-  if (query.judged()) {
-    add_standings(objects);
-    log_.read([&](const JobIndex& index) { add_weakened_verdicts(objects, index); });
-  }
-  return json_response({{"jobs", std::move(objects)},
-                        {"total", page.total},
-                        {"next", page.more ? json(std::to_string(page.jobs.back())) : json()}});
+  const auto judge = [this](json& job) {
+    add_standing(job);
+    log_.read([&](const JobIndex& index) { add_weakened_verdicts(job, index); });
+  };
+  const json next = page.more ? json(std::to_string(page.jobs.back())) : json();
+  JobList list{.other_keys = {{"total", page.total}, {"next", next}}, .listed = true};
+  if (query.judged()) list.amend = judge;
+  return list_jobs(views_, list, jobs, live);
 }
 
 Response Api::summary(const Request& request) {
@@ -121,12 +97,12 @@ Response Api::report(const Request& request) {
 }
 
 Response Api::once_finished(const std::vector<JobId>& jobs, size_t how_many, Duration hold,
-                            bool finished_only) {
+                            bool finished_only, bool saved) {
   const auto later = [=, this] {
     const LiveJobs live = finished_only ? views_.last_live() : views_.live();
     std::vector<Job> records = views_.fresh(jobs);
     if (finished_only) std::erase_if(records, [](const Job& job) { return !job.ending; });
-    return json_response({{"jobs", views_.objects(records, live)}});
+    return list_jobs(views_, {.saved = saved}, records, live);
   };
   // A coordinator that has lost its majority ends the wait, so that the client turns to another.
   const auto due = [=, this, seen = uint64_t{0}]() mutable {
@@ -139,7 +115,7 @@ Response Api::once_finished(const std::vector<JobId>& jobs, size_t how_many, Dur
       return static_cast<size_t>(finished) >= how_many;
     });
   };
-  return {.later = later, .due = due, .hold = hold};
+  return {.later = later, .work = Work::kReading, .due = due, .hold = hold, .saved = saved};
 }
 
 Response Api::wait(const Request& request) {
@@ -149,7 +125,7 @@ Response Api::wait(const Request& request) {
   const Duration hold(
       std::llround(std::min(fields.seconds("timeout_s").value_or(0), kMaxHoldSeconds) * 1000));
   if (hold > 0ms) views_.known(jobs);  // An unknown job is refused before the wait.
-  return once_finished(jobs, 1, hold, fields.flag("finished_only").value_or(false));
+  return once_finished(jobs, 1, hold, fields.flag("finished_only").value_or(false), false);
 }
 
 Response Api::cancel(const Request& request) {
@@ -159,19 +135,10 @@ Response Api::cancel(const Request& request) {
   std::optional<std::string> owner = named_user(fields, request.caller);
   if (!request.caller.admin()) owner = request.caller.user;
   store_.cancel(jobs, owner.value_or(request.caller.user), owner);
-  Response response = once_finished(jobs, jobs.size(), kCancelHold, false);
-  response.later = [answer = std::move(response.later)] {
-    try {
-      return answer();
-    } catch (const Refusal& refusal) {
-      // The refusal's own status would say that nothing was saved.
-      throw Refusal(kFateUnknown, fmt::format("the cancellation is saved, but: {}", refusal.what()));
-    }
-  };
-  return response;
+  return once_finished(jobs, jobs.size(), kCancelHold, false, true);
 }
 
-Response Api::about_job(const std::string& rest_of_path) {
+Response Api::about_job(const Request& request, const std::string& rest_of_path) {
   const size_t slash = std::min(rest_of_path.find('/'), rest_of_path.size());
   const JobId id = parse_job_id(rest_of_path.substr(0, slash));
   const std::string part = rest_of_path.substr(slash);
@@ -192,7 +159,7 @@ Response Api::about_job(const std::string& rest_of_path) {
   std::string trace = store_.blobs().load_one(job.trace());
   if (part == "/trace") return {.content_type = "application/json", .body = std::move(trace)};
   return {.content_type = "text/html; charset=utf-8",
-          .body = on_a_core(cores_, [&] { return trace_html(trace); }),
+          .body = page_from_helper(trace, request),
           .sandboxed = true};
 }
 

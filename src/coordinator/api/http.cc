@@ -1,9 +1,11 @@
 #include "coordinator/api/http.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <nlohmann/json.hpp>
 
+#include "base/error.h"
 #include "base/json_limits.h"
 #include "coordinator/common/encoding.h"
 
@@ -32,9 +34,25 @@ std::string percent_decoded(std::string_view text) {
 
 }  // namespace
 
+Refusal current_refusal() {
+  try {
+    throw;
+  } catch (const Refusal& refusal) {
+    return refusal;
+  } catch (const InputError& error) {
+    return {kBadRequest, error.what()};
+  } catch (const std::exception& error) {
+    spdlog::error("a request failed: {}", error.what());
+    return {kInternal, error.what()};
+  }
+}
+
+std::string json_text(const json& value) {
+  return value.dump(-1, ' ', false, json::error_handler_t::replace);
+}
+
 Response json_response(const json& body) {
-  return {.content_type = "application/json",
-          .body = body.dump(-1, ' ', false, json::error_handler_t::replace) + "\n"};
+  return {.content_type = "application/json", .body = json_text(body) + "\n"};
 }
 
 Response refusal_response(const Refusal& refusal) {

@@ -18,6 +18,16 @@ struct Request {
   std::map<std::string, std::string> query;  // Decoded.
   std::string body;
   Caller caller;
+  // Throws Refusal if the client has gone, or the request has had all its time. Any thread may call it.
+  std::function<void()> check_wanted;
+};
+
+enum class Work : uint8_t {
+  kStore,     // Mostly waits for the job store or the scheduler, and has a small answer.
+  kReading,   // Reads results or walks the index.
+  kChecking,  // Waits for a helper that checks variants.
+  kTrace,
+  kReport,
 };
 
 struct Response {
@@ -27,13 +37,41 @@ struct Response {
   std::string location;    // For a redirection.
   bool sandboxed = false;  // A page with inline scripts, which must run with no access to this origin.
 
-  // If `later` is set, the answer is what it gives once `due` is true or `hold` has passed. No thread is kept
-  // meanwhile. `due` runs on the network's thread, so it must be cheap.
+  // If `later` is set, the request has another stage: it waits until `due` is true or `hold` has passed, and
+  // then for a turn at that `work`. No thread is kept meanwhile. `due` runs on the network's thread, so it
+  // must be cheap. A `body` beside it is a piece of the answer, and is sent first.
   std::function<Response()> later;
+  Work work = Work::kStore;
   std::function<bool()> due;
   Duration hold{};
+
+  bool saved = false;             // The request has written something, or may have.
+  std::vector<std::string> keys;  // Those of the jobs that it has saved.
 };
 
+class HttpService {
+ public:
+  virtual ~HttpService() = default;
+
+  // Looks at a request before its body is read, and fills in the caller. Throws Refusal. This and the next
+  // two run on the network's thread, so they must not wait.
+  virtual void admit(Request& request, std::string_view authorization) = 0;
+
+  // Throws Refusal if the caller's token has become void since.
+  virtual void check_caller(const Caller& caller) const = 0;
+
+  // Whether a client does better to wait here than to try another coordinator.
+  virtual bool is_sound() const = 0;
+
+  // The first stage. It runs on many threads at once, and `request` outlives all stages. Each throws Refusal
+  // or InputError.
+  virtual Response serve(const Request& request) = 0;
+};
+
+// The exception that is being handled, in the API's terms.
+Refusal current_refusal();
+
+std::string json_text(const nlohmann::json& value);
 Response json_response(const nlohmann::json& body);
 Response refusal_response(const Refusal& refusal);
 

@@ -1,5 +1,6 @@
 #include "coordinator/api/http_server.h"
 
+#include <poll.h>
 #include <spdlog/spdlog.h>
 
 #include <boost/asio/ssl.hpp>
@@ -7,6 +8,8 @@
 #include <boost/beast/http.hpp>
 #include <thread>
 
+#include "base/service_limits.h"
+#include "coordinator/api/stages.h"
 #include "net/listen.h"
 
 namespace ringcheck::coordinator {
@@ -22,10 +25,6 @@ using boost::beast::get_lowest_layer;
 using boost::beast::tcp_stream;
 
 constexpr uint8_t kFirstByteOfTls = 0x16;
-constexpr uint32_t kMaxHeaderBytes = 16 << 10;
-constexpr uint64_t kMaxBodyBytes = 32 << 20;
-constexpr uint64_t kMaxBodyBytesOfUser = 128 << 20;
-constexpr size_t kMaxRequestsOfUser = 1024;
 constexpr Duration kHeaderTimeout = 10s;
 constexpr Duration kTransferTimeout = 60s;
 
@@ -39,49 +38,10 @@ constexpr const char* kSandboxPolicy =
     "sandbox allow-scripts; default-src 'none'; script-src 'unsafe-inline'; style-src 'unsafe-inline'; "
     "img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'self'";
 
-// What one user's requests hold at the moment.
-struct UserLoad {
-  size_t requests = 0;
-  uint64_t body_bytes = 0;
-};
-
-class LoadShare {
- public:
-  LoadShare(UserLoad& load, uint64_t body_bytes) : load_(load), body_bytes_(body_bytes) {
-    if (load.requests == kMaxRequestsOfUser || load.body_bytes + body_bytes > kMaxBodyBytesOfUser) {
-      throw Refusal(kBusy, "this user has too many requests under way");
-    }
-    ++load.requests;
-    load.body_bytes += body_bytes;
-  }
-  ~LoadShare() {
-    --load_.requests;
-    load_.body_bytes -= body_bytes_;
-  }
-  LoadShare(const LoadShare&) = delete;
-  LoadShare& operator=(const LoadShare&) = delete;
-
- private:
-  UserLoad& load_;
-  uint64_t body_bytes_;
-};
-
-awaitable<Response> answer_or_refuse(std::function<Response()> handler) {
-  try {
-    co_return handler();
-  } catch (const Refusal& refusal) {
-    co_return refusal_response(refusal);
-  } catch (const InputError& error) {
-    co_return refusal_response({kBadRequest, error.what()});
-  } catch (const std::exception& error) {
-    spdlog::error("a request failed: {}", error.what());
-    co_return refusal_response({kInternal, error.what()});
-  }
-}
-
 void check_read(const boost::system::error_code& error) {
   if (!error) return;
-  if (error == http::error::body_limit || error == http::error::header_limit) {
+  if (error == http::error::body_limit || error == http::error::header_limit ||
+      error == http::error::buffer_overflow) {
     throw Refusal(kTooLarge, fmt::format("a request may have {} KiB of headers and {} MiB of body",
                                          kMaxHeaderBytes >> 10, kMaxBodyBytes >> 20));
   }
@@ -92,8 +52,14 @@ void check_read(const boost::system::error_code& error) {
   throw boost::system::system_error(error);
 }
 
+bool has_hung_up(int socket) {
+  pollfd state{.fd = socket, .events = POLLRDHUP};
+  return poll(&state, 1, 0) > 0;
+}
+
+// If more is to come, the body is the first chunk.
 template <typename Stream>
-awaitable<void> send_response(Stream& stream, Response response, bool keep_alive) {
+awaitable<void> send_response(Stream& stream, Response response, bool keep_alive, bool more = false) {
   http::response<http::string_body> message(static_cast<http::status>(response.status), 11,
                                             std::move(response.body));
   message.set(http::field::content_type, response.content_type);
@@ -104,9 +70,23 @@ awaitable<void> send_response(Stream& stream, Response response, bool keep_alive
   if (response.status == kUnauthorized.status) message.set(http::field::www_authenticate, "Bearer");
   if (!response.location.empty()) message.set(http::field::location, response.location);
   message.keep_alive(keep_alive);
-  message.prepare_payload();
   get_lowest_layer(stream).expires_after(kTransferTimeout);
-  co_await http::async_write(stream, message, use_awaitable);
+  if (!more) {
+    message.prepare_payload();
+    co_await http::async_write(stream, message, use_awaitable);
+    co_return;
+  }
+  message.chunked(true);
+  http::response_serializer<http::string_body> serializer(message);
+  co_await http::async_write_header(stream, serializer, use_awaitable);
+  co_await asio::async_write(stream, http::make_chunk(asio::buffer(message.body())), use_awaitable);
+}
+
+template <typename Stream>
+awaitable<void> send_chunk(Stream& stream, std::string chunk, bool more) {
+  get_lowest_layer(stream).expires_after(kTransferTimeout);
+  co_await asio::async_write(stream, http::make_chunk(asio::buffer(chunk)), use_awaitable);
+  if (!more) co_await asio::async_write(stream, http::make_chunk_last(), use_awaitable);
 }
 
 // Closing with unread input would reset the connection, and the client might never see why it was refused.
@@ -162,7 +142,7 @@ class HttpServer::Impl {
       timer.expires_after(options_.renew_after);
       co_await timer.async_wait(use_awaitable);
       try {
-        tls_ = co_await asio::co_spawn(pool_, make_tls(), use_awaitable);
+        tls_ = co_await asio::co_spawn(certifier_, make_tls(), use_awaitable);
       } catch (const InputError& error) {
         spdlog::warn("keeping the API's last certificate: {}", error.what());
       }
@@ -172,7 +152,7 @@ class HttpServer::Impl {
   awaitable<void> greet(tcp_stream stream) {
     stream.socket().set_option(tcp::no_delay(true));
     std::optional<net::Strangers::Entry> stranger(std::in_place, strangers_, stream.socket());
-    boost::beast::flat_buffer buffer;
+    boost::beast::flat_buffer buffer(kReadBufferBytes);
     stream.expires_after(kHeaderTimeout);
     buffer.commit(co_await stream.async_read_some(buffer.prepare(512), use_awaitable));
     if (*static_cast<const uint8_t*>(buffer.data().data()) != kFirstByteOfTls) {
@@ -220,55 +200,103 @@ class HttpServer::Impl {
     Request request{.method = std::string(parser.get().method_string())};
     parse_target(parser.get().target(), request);
     service_.admit(request, parser.get()[http::field::authorization]);
-    std::optional<LoadShare> share;
-    if (!request.caller.user.empty()) {
+    const std::string& user = request.caller.user;
+    if (!user.empty()) {
       stranger.reset();
-      share.emplace(loads_[request.caller.user],
-                    parser.is_done() ? 0 : parser.content_length().value_or(kMaxBodyBytes));
+      if (!requests_.has_room(user) && requests_.held(user) >= kAssuredRequestsOfUser)
+        throw Refusal(kBusy, "this user has too many requests under way");
     } else if (!parser.is_done()) {
       throw Refusal(kUnauthorized, "a request with a body needs a token");
     }
+    const Holdings::Share place(requests_, user, 1);
+    Holdings::Share body(bodies_, user, 0);
+    if (!parser.is_done()) co_await read_body(stream, buffer, parser, user, body);
+    request.body = std::move(parser.get().body());
+    co_return co_await respond(stream, request, parser.get()["Prefer"] == "processing", parser.keep_alive());
+  }
 
+  // A body of a stated length counts in full from the start, and a chunked one as it comes.
+  template <typename Stream>
+  awaitable<void> read_body(Stream& stream, boost::beast::flat_buffer& buffer, HttpParser& parser,
+                            const std::string& user, Holdings::Share& share) {
+    const auto count = [&](uint64_t bytes) {
+      share.resize(0);
+      if (!bodies_.has_room(user) && bodies_.held(user) + bytes > kAssuredBytesOfUser)
+        throw Refusal(kBusy, "too many bytes of requests are under way");
+      share.resize(bytes);
+    };
+    count(parser.content_length().value_or(0));
     get_lowest_layer(stream).expires_after(kTransferTimeout);
-    if (!parser.is_done() && boost::beast::iequals(parser.get()[http::field::expect], "100-continue")) {
+    if (boost::beast::iequals(parser.get()[http::field::expect], "100-continue")) {
       const std::string_view go_on = "HTTP/1.1 100 Continue\r\n\r\n";
       co_await asio::async_write(stream, asio::buffer(go_on), use_awaitable);
     }
-    if (!parser.is_done()) {
-      buffer.reserve(64 << 10);  // Beast reads only as much at a time as the buffer has room for.
-      co_await http::async_read(stream, buffer, parser, asio::redirect_error(use_awaitable, error));
+    buffer.reserve(kReadBufferBytes);  // Beast reads only as much at a time as the buffer has room for.
+    while (!parser.is_done()) {
+      boost::system::error_code error;
+      co_await http::async_read_some(stream, buffer, parser, asio::redirect_error(use_awaitable, error));
       check_read(error);
+      if (parser.chunked()) count(parser.get().body().capacity());
     }
-    request.body = std::move(parser.get().body());
-
-    Response response = co_await respond(request);
-    co_await send_response(stream, std::move(response), parser.keep_alive());
-    co_return parser.keep_alive();
   }
 
-  awaitable<Response> respond(const Request& request) {
-    const std::function<Response()> handler = [&] { return service_.serve(request); };
-    asio::thread_pool& pool = service_.is_heavy(request) ? heavy_pool_ : pool_;
-    Response response = co_await asio::co_spawn(pool, answer_or_refuse(handler), use_awaitable);
-    if (!response.later) co_return response;
+  // True if the connection stays open.
+  template <typename Stream>
+  awaitable<bool> respond(Stream& stream, Request& request, bool wants_signs, bool keep_alive) {
+    const int socket = get_lowest_layer(stream).socket().native_handle();
+    std::atomic<bool> broken = false;
+    Clock::time_point deadline = Clock::now() + kLongestWork;
+    request.check_wanted = [&] {
+      if (broken || has_hung_up(socket)) throw Refusal(kUnavailable, "the client has closed the connection");
+      if (Clock::now() > deadline)
+        throw Refusal(kBusy,
+                      fmt::format("this coordinator did not get it done in {} s", kLongestWork.count()));
+    };
 
-    const auto deadline = Clock::now() + response.hold;
-    asio::steady_timer timer(io_);
-    while (!response.due() && Clock::now() < deadline) {
-      timer.expires_after(20ms);
-      co_await timer.async_wait(use_awaitable);
+    bool begun = false;
+    Clock::time_point signed_at = Clock::now();
+    const std::function<awaitable<void>()> give_sign = [&]() -> awaitable<void> {
+      if (!wants_signs || begun || Clock::now() < signed_at + kSignOfLifeGap || !service_.is_sound())
+        co_return;
+      const std::string_view sign = "HTTP/1.1 102 Processing\r\n\r\n";
+      boost::system::error_code error;
+      get_lowest_layer(stream).expires_after(kTransferTimeout);
+      co_await asio::async_write(stream, asio::buffer(sign), asio::redirect_error(use_awaitable, error));
+      if (error) broken = true;
+      signed_at = Clock::now();
+    };
+
+    Response response;
+    response.later = [&] { return service_.serve(request); };
+    while (response.later) {
+      deadline += response.hold;
+      response = co_await stages_.run(request, std::move(response), give_sign);
+      const bool more = response.later != nullptr;
+      if (more && response.body.empty()) continue;
+      if (begun && response.status != 200) co_return false;  // The client sees that the answer is cut short.
+      const Holdings::Share unread(stages_.answers(), request.caller.user, response.body.size());
+      if (std::exchange(begun, true)) {
+        co_await send_chunk(stream, std::exchange(response.body, {}), more);
+      } else {
+        std::string body = std::exchange(response.body, {});
+        Response first = response;
+        first.body = std::move(body);
+        co_await send_response(stream, std::move(first), keep_alive, more);
+      }
+      deadline = Clock::now() + kLongestWork;
     }
-    co_return co_await asio::co_spawn(pool_, answer_or_refuse(response.later), use_awaitable);
+    co_return keep_alive;
   }
 
   const HttpOptions options_;
   HttpService& service_;
   net::Tls tls_;
   net::Strangers strangers_;
-  std::map<std::string, UserLoad> loads_;
+  Holdings requests_{kMaxRequestsOfUser, kMaxRequestsOfAll};
+  Holdings bodies_{kHeldBytesOfUser, kHeldBytesOfAll};
   asio::io_context io_;
-  asio::thread_pool pool_{32};         // These mostly wait for etcd.
-  asio::thread_pool heavy_pool_{128};  // Enough that a rush of submissions waits for one write.
+  Stages stages_{io_, service_};
+  asio::thread_pool certifier_{1};
   std::thread thread_;
 };
 

@@ -11,22 +11,6 @@
 
 namespace ringcheck::coordinator {
 
-class HttpService {
- public:
-  virtual ~HttpService() = default;
-
-  // Looks at a request before its body is read, and fills in the caller. Throws Refusal. It runs on the
-  // network's thread, so it must not wait.
-  virtual void admit(Request& request, std::string_view authorization) = 0;
-
-  // Whether the request may compute for long. Those have threads of their own, so that they hold up no
-  // others.
-  virtual bool is_heavy(const Request& request) const = 0;
-
-  // Runs on many threads at once. Throws Refusal or InputError.
-  virtual Response serve(const Request& request) = 0;
-};
-
 struct HttpOptions {
   net::Address listen;
   std::function<net::Tls()> make_tls;  // Throws InputError.

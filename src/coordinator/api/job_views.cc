@@ -124,29 +124,44 @@ std::vector<Job> JobViews::known(const std::vector<JobId>& jobs) const {
   });
 }
 
-json JobViews::listed(const std::vector<Job>& jobs, const LiveJobs& live) const {
-  json objects = json::array();
-  read_results(store_.blobs(), jobs, [&](size_t place, json stored) {
+void JobViews::each(const std::vector<Job>& jobs, const LiveJobs& live, bool listed,
+                    const std::function<bool(json)>& visit) const {
+  struct Enough : std::exception {};
+  const auto show = [&](size_t place, json object) {
     const Job& job = jobs[place];
-    if (job.ending && !stored.is_null()) {
-      objects.push_back(std::move(stored));
-    } else {
-      objects.push_back(unfinished_object(live->value(std::to_string(job.submission.job), json())));
-      objects.back()["violation"] = std::move(stored);
-      if (job.ending) objects.back()["waiting"] = kResultUnreadable;
+    if (job.ending && object.is_null() && !listed)
+      throw Refusal(kUnavailable, fmt::format("job {}: {}", job.submission.job, kResultUnreadable));
+    if (!job.ending || object.is_null()) {
+      json violation = std::move(object);
+      object = unfinished_object(live->value(std::to_string(job.submission.job), json()));
+      object["violation"] = std::move(violation);
+      if (job.ending) object["waiting"] = kResultUnreadable;
     }
-    add_record(objects.back(), job);
+    if (listed) object.erase("levels");
+    add_record(object, job);
+    if (!visit(std::move(object))) throw Enough();
+  };
+  try {
+    read_results(store_.blobs(), jobs, show, !listed);
+  } catch (const Enough&) {
+    return;
+  }
+}
+
+json JobViews::all(const std::vector<Job>& jobs, const LiveJobs& live, bool listed) const {
+  json objects = json::array();
+  each(jobs, live, listed, [&](json object) {
+    objects.push_back(std::move(object));
+    return true;
   });
   return objects;
 }
 
+json JobViews::listed(const std::vector<Job>& jobs, const LiveJobs& live) const {
+  return all(jobs, live, true);
+}
 json JobViews::objects(const std::vector<Job>& jobs, const LiveJobs& live) const {
-  json objects = listed(jobs, live);
-  for (size_t place = 0; place < jobs.size(); ++place) {
-    if (jobs[place].ending && objects[place].at("verdict").is_null())
-      throw Refusal(kUnavailable, fmt::format("job {}: {}", jobs[place].submission.job, kResultUnreadable));
-  }
-  return objects;
+  return all(jobs, live, false);
 }
 
 json JobViews::progress(JobId id) const {

@@ -33,12 +33,18 @@ class JobViews {
   // The records as this coordinator has them now. Throws kNotFound.
   std::vector<Job> known(const std::vector<JobId>& jobs) const;
 
-  // Throws kUnavailable if a result is unreadable for now. listed() shows that job as waiting for it.
+  // Throws kUnavailable if a result is unreadable for now. listed() shows that job as waiting for it, and
+  // leaves out all `levels`.
   nlohmann::json objects(const std::vector<Job>& jobs, const LiveJobs& live) const;
   nlohmann::json listed(const std::vector<Job>& jobs, const LiveJobs& live) const;
+  // Gives them one at a time, as listed() or else objects() would, for as long as `visit` returns true.
+  void each(const std::vector<Job>& jobs, const LiveJobs& live, bool listed,
+            const std::function<bool(nlohmann::json)>& visit) const;
   nlohmann::json progress(JobId id) const;
 
  private:
+  nlohmann::json all(const std::vector<Job>& jobs, const LiveJobs& live, bool listed) const;
+
   JobLog& log_;
   const JobStore& store_;
   Leadership& leadership_;

@@ -6,7 +6,7 @@
 
 #include "base/error.h"
 #include "compiler/compile.h"
-#include "coordinator/api/fields.h"
+#include "coordinator/api/http.h"
 #include "coordinator/common/encoding.h"
 #include "coordinator/common/refusal.h"
 #include "language/excluded.h"
@@ -26,7 +26,6 @@ constexpr size_t kMaxTags = 16;
 constexpr size_t kMaxTagBytes = 1024;
 constexpr size_t kMaxErrorBytes = 64 << 10;
 constexpr uint32_t kMaxGroupSize = 4096;
-constexpr Duration kCheckingTime = 20s;
 
 std::map<std::string, std::string> read_tags(const json* tags) {
   if (tags == nullptr) return {};
@@ -103,18 +102,10 @@ JobStore::NewJob check_job(const json& object, const std::string& user) {
   return {std::move(job), std::move(variant), result.is_null() ? "" : json_line(result), tokens};
 }
 
-}  // namespace
-
 CheckedJobs check_jobs(const json& jobs, const std::string& user, bool is_sweep) {
-  const auto deadline = Clock::now() + kCheckingTime;
   CheckedJobs checked;
   std::map<std::string, Refusal> first_excluded;  // By main file.
   for (size_t index = 0; index < jobs.size(); ++index) {
-    if (Clock::now() > deadline) {
-      throw Refusal(
-          kTooLarge,
-          fmt::format("checking the first {} variants took too long; submit fewer at a time", index));
-    }
     try {
       checked.jobs.push_back(check_job(jobs[index], user));
     } catch (const Excluded& error) {
@@ -130,6 +121,27 @@ CheckedJobs check_jobs(const json& jobs, const std::string& user, bool is_sweep)
   for (const JobStore::NewJob& job : checked.jobs) first_excluded.erase(job.submission.file);
   if (!first_excluded.empty()) throw Refusal(first_excluded.begin()->second);
   return checked;
+}
+
+}  // namespace
+
+std::optional<std::string> named_user(const Fields& fields, const Caller& caller) {
+  std::optional<std::string> user = fields.text("user", 1024);
+  if (user) check_user_name(*user);
+  if (user && !caller.admin() && *user != caller.user) {
+    throw Refusal(kForbidden, fmt::format("this is {}'s token, and cannot act for {}", caller.user, *user));
+  }
+  return user;
+}
+
+CheckedJobs read_submission(const std::string& body, const Caller& caller) {
+  const json object = parse_body(body);
+  const Fields fields(object, {"user", "login", "jobs", "sweep"});
+  std::optional<std::string> user = named_user(fields, caller);
+  if (!user && caller.admin()) user = fields.text("login", 1024);
+  if (user) check_user_name(*user);
+  return check_jobs(fields.list("jobs", kMaxJobsInRequest), user.value_or(caller.user),
+                    fields.flag("sweep").value_or(false));
 }
 
 }  // namespace ringcheck::coordinator

@@ -220,7 +220,7 @@ class PeerPort::Impl {
   awaitable<void> serve(tcp::socket socket) {
     const auto link = std::make_shared<net::Link>(std::move(socket), tls_);
     link->expire_after(kGreetingTimeout);
-    co_await link->accept(strangers_);
+    co_await link->accept(lobby_);
     for (;;) {
       json message = co_await receive_message(*link);
       if (message.at("to") != index_) co_return;
@@ -239,7 +239,7 @@ class PeerPort::Impl {
   const EtcdSocket::endpoint_type own_etcd_;
   const net::Tls tls_;
   std::array<std::optional<PeerAddress>, kCoordinatorCount> addresses_;
-  net::Strangers strangers_;
+  net::Lobby lobby_;
   asio::io_context io_;
   std::array<std::vector<SpareLink>, kCoordinatorCount> spare_links_;
   asio::thread_pool pool_{12};

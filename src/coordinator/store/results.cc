@@ -40,9 +40,19 @@ json stand_in(const Blobs& blobs, const Job& job, const std::string& unreadable)
   return result;
 }
 
-json result_of(const Blobs& blobs, const Job& job, const std::optional<std::string>& stored) {
+// A deep result is nearly all levels, which take long to parse. No string holds a bare quote, so this text is
+// the key, and a list of numbers ends at the first bracket.
+std::string without_levels(const std::string& result) {
+  constexpr std::string_view kKey = R"(,"levels":[)";
+  const size_t key = result.find(kKey);
+  if (key == std::string::npos) return result;
+  return result.substr(0, key + kKey.size()) + result.substr(result.find(']', key));
+}
+
+json result_of(const Blobs& blobs, const Job& job, const std::optional<std::string>& stored,
+               bool with_levels) {
   if (!stored) return stand_in(blobs, job, job.ending->result);
-  json result = json::parse(*stored);
+  json result = with_levels ? json::parse(*stored) : json::parse(without_levels(*stored));
   // Its scheduler could not read the early trace, or was of a release that has none.
   if (job.early && result.at("verdict") != "violation" && !add_early_violation(blobs, *job.early, result))
     return stand_in(blobs, job, job.early->violation);
@@ -84,7 +94,7 @@ bool add_early_violation(const Blobs& blobs, const EarlyTrace& early, json& resu
 }
 
 void read_results(const Blobs& blobs, const std::vector<Job>& jobs,
-                  const std::function<void(size_t place, json stored)>& visit) {
+                  const std::function<void(size_t place, json stored)>& visit, bool with_levels) {
   std::vector<std::string> names;
   std::vector<size_t> places;
   for (size_t place = 0; place < jobs.size(); ++place) {
@@ -97,7 +107,8 @@ void read_results(const Blobs& blobs, const std::vector<Job>& jobs,
   blobs.load_each(names, [&](size_t i, const std::optional<std::string>& stored) {
     while (next < places[i]) visit(next++, nullptr);
     const Job& job = jobs[next];
-    visit(next++, job.ending ? result_of(blobs, job, stored) : json::parse(stored.value_or("null")));
+    visit(next++,
+          job.ending ? result_of(blobs, job, stored, with_levels) : json::parse(stored.value_or("null")));
   });
   while (next < jobs.size()) visit(next++, nullptr);
 }

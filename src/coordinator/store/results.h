@@ -14,9 +14,10 @@ bool add_early_violation(const Blobs& blobs, const EarlyTrace& early, nlohmann::
 
 // Gives each job in turn, with its place in `jobs`: its result if it has ended, else its early violation.
 // Null if it has neither, or if that is unreadable for now. A result that is lost is made again from its
-// trace, or else stands as `incomplete`; either has the key `damaged`.
+// trace, or else stands as `incomplete`; either has the key `damaged`. Without levels, that key is empty.
 void read_results(const Blobs& blobs, const std::vector<Job>& jobs,
-                  const std::function<void(size_t place, nlohmann::json stored)>& visit);
+                  const std::function<void(size_t place, nlohmann::json stored)>& visit,
+                  bool with_levels = true);
 
 // The `incomplete` of a job about which nothing more can be said.
 nlohmann::json bare_result(const Submission& job, const std::string& reason);

@@ -1,0 +1,57 @@
+// The limits that clients, coordinators and workers must agree on, and how they depend on each other.
+// docs/api.md states those that users meet.
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+
+namespace ringcheck {
+
+// What a connection to the API may make a coordinator hold.
+inline constexpr uint32_t kMaxHeaderBytes = 16 << 10;
+inline constexpr size_t kReadBufferBytes = 64 << 10;  // A chunk's header and the trailer must fit too.
+inline constexpr uint64_t kMaxBodyBytes = 32 << 20;
+inline constexpr size_t kMaxRequestsOfAll = 4096;
+inline constexpr size_t kMaxRequestsOfUser = 1024;
+inline constexpr size_t kAssuredRequestsOfUser = 64;  // Whatever the others have under way.
+inline constexpr size_t kAnswerPieceBytes = 4 << 20;  // A longer list of jobs is made and sent in pieces.
+
+// Each of these holds for requests' bodies, and again for answers that have not been read yet.
+inline constexpr uint64_t kHeldBytesOfAll = 256 << 20;
+inline constexpr uint64_t kHeldBytesOfUser = 128 << 20;
+inline constexpr uint64_t kAssuredBytesOfUser = 1 << 20;  // Whatever the others hold.
+
+// How many requests may do each kind of work at once.
+inline constexpr size_t kStoreTurns = 64;
+inline constexpr size_t kReadingTurns = 8;
+inline constexpr size_t kCheckingTurns = 4;
+inline constexpr size_t kTraceTurns = 1;
+inline constexpr size_t kReportTurns = 1;
+
+// A coordinator's helper processes, for one request. The time is the processor's.
+inline constexpr uint64_t kCheckingBytes = 448 << 20;
+inline constexpr uint64_t kPageBytes = 768 << 20;
+inline constexpr size_t kMaxPagedTraceBytes = 32 << 20;
+inline constexpr std::chrono::seconds kHelperTime{20};
+
+// A coordinator refuses a request that it has not carried out within kLongestWork, not counting the time-out
+// of a wait. Until then it tells a client who asks that it is still at it.
+inline constexpr std::chrono::seconds kLongestWork{120};
+inline constexpr std::chrono::seconds kSignOfLifeGap{1};
+inline constexpr std::chrono::seconds kFirstClientTimeout{3};
+inline constexpr std::chrono::seconds kLongestHold{60};
+inline constexpr std::chrono::seconds kLongestClientWait{200};
+
+inline constexpr uint64_t kCoordinatorBytes = uint64_t{4} << 30;  // What docs/operations.md asks for.
+
+static_assert(kMaxHeaderBytes <= kReadBufferBytes);
+static_assert(kMaxBodyBytes <= kHeldBytesOfUser && 2 * kHeldBytesOfUser <= kHeldBytesOfAll);
+static_assert(kAnswerPieceBytes * kReadingTurns <= kHeldBytesOfUser);
+static_assert(2 * kHeldBytesOfAll + kCheckingTurns * kCheckingBytes + kTraceTurns * kPageBytes <=
+              kCoordinatorBytes / 4 * 3);
+static_assert((kCheckingTurns + kTraceTurns) * kHelperTime < kLongestWork, "helpers may share one core");
+static_assert(2 * kSignOfLifeGap < kFirstClientTimeout);
+static_assert(kLongestWork + kLongestHold < kLongestClientWait);
+
+}  // namespace ringcheck

@@ -1,0 +1,42 @@
+#include "coordinator/api/job_lists.h"
+
+#include "base/service_limits.h"
+
+namespace ringcheck::coordinator {
+namespace {
+
+using nlohmann::json;
+
+// `text` is what comes before the first job.
+Response next_piece(const JobViews& views, const JobList& list, const std::vector<Job>& records,
+                    const LiveJobs& live, std::string text) {
+  size_t done = 0;
+  views.each(records, live, list.listed, [&](json object) {
+    if (list.amend) list.amend(object);
+    text += json_text(object);
+    if (++done < records.size()) text += ',';
+    return text.size() < kAnswerPieceBytes;
+  });
+  Response response{.content_type = "application/json", .work = Work::kReading, .saved = list.saved};
+  if (done == records.size()) {
+    text += (list.other_keys.empty() ? "]" : "],") + json_text(list.other_keys).substr(1) + "\n";
+  } else {
+    std::vector<JobId> rest;
+    while (done < records.size()) rest.push_back(records[done++].submission.job);
+    response.later = [&views, list, rest] {
+      const LiveJobs newer = views.last_live();
+      return next_piece(views, list, views.known(rest), newer, "");
+    };
+  }
+  response.body = std::move(text);
+  return response;
+}
+
+}  // namespace
+
+Response list_jobs(const JobViews& views, const JobList& list, const std::vector<Job>& records,
+                   const LiveJobs& live) {
+  return next_piece(views, list, records, live, R"({"jobs":[)");
+}
+
+}  // namespace ringcheck::coordinator
