@@ -9,6 +9,7 @@
 #include <stdexcept>
 
 #include "compiler/compile.h"
+#include "compiler/native_model.h"
 #include "compiler/pull/spell_out.h"
 #include "differential/pulled.h"
 #include "differential/situations.h"
@@ -174,10 +175,18 @@ void compare_native(const Program& program, const Semantics& semantics, const Re
 
 // Gives the coverage of the search by pulled steps.
 std::vector<uint8_t> compare_verdicts(const Program& program, const Semantics& semantics, const Model& model,
-                                      bool has_violation, const std::vector<bool>& coverage) {
+                                      bool has_violation, size_t small_depth,
+                                      const std::vector<bool>& coverage) {
   const NativeSearch pulled(model, model.expander());
   expect(pulled.kind.has_value() == has_violation, "pulled steps give another verdict");
   if (pulled.kind) {
+    // An old value can keep a hang from showing until a load has ended it, and a step that follows at once
+    // can leave a quiet state behind.
+    const bool may_be_deeper = program.cpu == Cpu::kArm ||
+                               !dynamic_cast<const compiler::NativeModel&>(model).pulls.followers.empty();
+    expect(may_be_deeper || pulled.path.size() <= small_depth,
+           "pulled steps meet a violation at depth {}, and small ones at {}", pulled.path.size(),
+           small_depth);
     const SpeltPath spelt = spell_out(model, pulled.path, *pulled.kind);
     make_trace(semantics, spelt.steps, *pulled.kind, &spelt.lengths);
   } else {
@@ -190,7 +199,8 @@ void compare_pulled(const Program& program, const Semantics& semantics, const Re
                     const Model& model, uint64_t max_states) {
   compare_futures(model, max_states);
   const std::vector<uint8_t> reached =
-      compare_verdicts(program, semantics, model, !merged.traces.empty(), merged.coverage);
+      compare_verdicts(program, semantics, model, !merged.traces.empty(),
+                       merged.traces.empty() ? 0 : merged.traces[0].depth(), merged.coverage);
   if (merged.traces.empty()) {
     const ReferenceResult roomier =
         check_reference(*merged_semantics(with_more_room(program, reached)), {.max_states = max_states});
@@ -258,7 +268,7 @@ Comparison compare_pulled_steps(const Program& program, uint64_t max_states) {
       comparison.safe = !small.kind;
       comparison.reached = pulled_rules_reached(*model);
       comparison.merged_states = std::reduce(small.levels.begin(), small.levels.end());
-      compare_verdicts(program, *merged_semantics(program), *model, small.kind.has_value(),
+      compare_verdicts(program, *merged_semantics(program), *model, small.kind.has_value(), small.path.size(),
                        {small.coverage().begin(), small.coverage().end()});
     }
   } catch (const std::exception& error) {

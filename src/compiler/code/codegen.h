@@ -43,7 +43,6 @@ enum Note : uint8_t {
 // The parts of kOutcomeNote, by their lowest bits. Below them is room for a status and its line.
 enum Outcome : uint8_t {
   kWokeBit = 32,  // A thread has gone on from an eager step.
-  kDeliveredBit,
   kIsTestBit,     // The view of the load is a truth value.
   kHoldsBit,      // That, or what a test gave.
   kPickShift,     // The index of the step's end in its pick.

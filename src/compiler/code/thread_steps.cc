@@ -110,7 +110,6 @@ void ThreadWriter::write_delivery(const Instruction& at, uint32_t stream) const 
     state.seen.set(code_, index, 1);
   }
   state.delivered.add(code_, 1);
-  codegen_.note_outcome(int64_t{1} << kDeliveredBit);
 }
 
 void ThreadWriter::write_post(Pc pc, EndId end) const {

@@ -90,22 +90,6 @@ bool Events::place_the_same(EventId one, EventId other) const {
          (one == other || tape_.ask(are_alike, Tape::State::kFirst, item_of(one), item_of(other)) != 0);
 }
 
-void Events::list_late_packets(EndId end, std::vector<EventId>& list) const {
-  const Lanes& lanes = this->lanes(end);
-  const size_t first = list.size();
-  list_pending(lanes.accepts, list);
-  const auto is_plain_word = [&](EventId accept) {
-    const EventId place = lanes.place_of(accept);
-    const bool has_notice =
-        accept + 1 < lanes.accepts.end && is_pending(accept + 1) && at(accept + 1).automatic;
-    return is_pending(place) && !at(place).is_notice && !at(place).is_update && !has(place, kVisible) &&
-           !has(place, kReadByAdapter) && !has_notice;
-  };
-  if (!orders_races && tape_.has(Tape::kLosesLateWords, end)) {
-    list.erase(std::remove_if(list.begin() + first, list.end(), is_plain_word), list.end());
-  }
-}
-
 Events::Doubt Events::doubt_of(EventId first) const {
   bool any_late = false;
   bool all_late = true;
@@ -182,7 +166,7 @@ void Events::list_shut_out(EventId accept, std::vector<EventId>& list) const {
 
 void Events::list_clashes(EventId id, std::vector<EventId>& list) const {
   const Event& event = at(id);
-  const bool is_unseen = !has(id, kUnordered) || (!orders_races && !has(id, kReadByAdapter));
+  const bool is_unseen = !has(id, kUnordered);
   for (EventId other = is_unseen ? kNone : tape_.first_on_word(id); other != kNone;
        other = next_on_word(other)) {
     if (!is_pending(other) || (!event.writes && !at(other).writes) || other == event.update ||
@@ -200,16 +184,12 @@ void Events::list_clashes(EventId id, std::vector<EventId>& list) const {
   }
   if (event.update != kNone && !updates_at_once(id)) {
     list_held_up(event, list);
-  } else if (event.kind == ActionKind::kOvertake && orders_races) {
+  } else if (event.kind == ActionKind::kOvertake) {
     list_shut_out(id, list);
-  } else if (event.kind == ActionKind::kTimeOut && !orders_races &&
-             table_.program.queue_pair_of(event.actor).holds_places()) {
-    list_results(event.actor, list);  // Only a `poll` sees an acknowledgement, and that would pull it.
-    list_service(peer_of(event.actor), list);
   } else if (event.kind == ActionKind::kTimeOut) {
     list_cut_off(event.actor, list);
   } else if (event.kind == ActionKind::kVanish || event.kind == ActionKind::kLoseStale) {
-    list_late_packets(event.actor, list);
+    list_pending(lanes(event.actor).accepts, list);
   }
 }
 

@@ -39,23 +39,18 @@ class Events {
   uint32_t choice_of_drain(EventId drain, Tape::State state) const;
   EventId drain_awaited_by(EventId sample, Tape::State state) const;  // If it is refused; or kNone.
 
-  // What the rests of a state leave out of a word's writes, if only threads read it.
+  // What can become of a word's pending writes.
   enum class Doubt : uint8_t {
     kNone,
-    kLate,  // They lose late writes, which are all alike or are the only ones.
-    kRace,  // They take writes in just one order, or lose some that would have replaced others.
+    kLate,  // Some are late, and may vanish. They are all alike or are the only ones.
+    kRace,  // They can come in several orders, or some that would replace others may vanish.
   };
   Doubt doubt_of(EventId first) const;  // The first on the word.
-
-  // False for the rests that `stuck` is asked of. What a thread would pull if it mattered then does not
-  // clash: writes of a word that only threads read, and acknowledgements with a time-out.
-  bool orders_races = true;
 
  private:
   const Event& at(EventId id) const { return (*this)[id]; }
   bool places_known_value(EventId id) const;
   bool place_the_same(EventId one, EventId other) const;
-  void list_late_packets(EndId end, std::vector<EventId>& list) const;
   bool updates_at_once(EventId own) const;
   void list_held_up(const Event& atomic, std::vector<EventId>& list) const;
   void list_shut_out(EventId accept, std::vector<EventId>& list) const;

@@ -8,7 +8,7 @@
 namespace ringcheck::compiler {
 namespace {
 
-// A hang is found only after the loop, so a longer one keeps its head.
+// All rounds of a loop with no head can fall into one step, so a longer one keeps its head.
 constexpr uint64_t kMostCountedValues = 80;
 
 bool counts_up(const Program& program, const Thread& thread, const Instruction& at) {

@@ -10,7 +10,6 @@ constexpr uint32_t kPackedUsers = 3;
 constexpr uint32_t kBitsOfAUser = 21;
 
 constexpr uint64_t kWoke = uint64_t{1} << kWokeBit;
-constexpr uint64_t kDelivered = uint64_t{1} << kDeliveredBit;
 
 }  // namespace
 
@@ -75,17 +74,11 @@ uint64_t Tape::perform_rare(const Call& call) {
                                    : same == call.a ? Seen::kJustBefore
                                                     : Seen::kEarlier);
     }
-    case Kind::kAppend:
-      list(static_cast<List>(call.a), {call.b, noted.word});
+    case Kind::kAddTimer:
+      timers_.push_back(call.a);
       return 0;
-    case Kind::kHas:
-      return std::ranges::count(lists[call.a], call.b, &Listed::value) != 0 ? 1 : 0;
-    case Kind::kItem: {
-      const Listed listed = call.b < lists[call.a].size() ? lists[call.a][call.b] : Listed();
-      noted.word = listed.word;
-      return listed.value;
-    }
-
+    case Kind::kTimer:
+      return call.a < timers_.size() ? timers_[call.a] : kNone;
     case Kind::kAskOfNote:
       return questions_[call.question](table_, state, call.a, noted.word);
     case Kind::kAskOfEvent:
@@ -121,23 +114,14 @@ uint64_t Tape::perform_rare(const Call& call) {
 [[gnu::always_inline]] inline uint64_t Tape::perform(const Call& call, Stepper::Caller caller,
                                                      uint64_t* states) {
   uint64_t* const state = states + call.offset;
-  const auto try_thread = [&] {
-    const uint64_t outcome = caller.take(call.a, call.b, state, state + words_);
-    notes_[call.note] = {static_cast<int64_t>(caller.noted(kViewNote)),
-                         static_cast<uint32_t>(caller.noted(kWordNote))};
-    return outcome & ~kWoke;
-  };
   switch (call.kind) {
     case Kind::kEvent:
-      return caller.take(call.a, call.b, state, state + words_) & ~kDelivered;
-    case Kind::kTry:
-      return try_thread() & ~kDelivered;
-    case Kind::kTryToDeliver: {
-      const uint64_t outcome = try_thread();
-      if (static_cast<uint32_t>(outcome) != kTaken) {
-        return outcome & ~kDelivered;
-      }
-      return outcome | (table_.actions[call.a].thread->position_in(state + words_).delivers ? kDelivered : 0);
+      return caller.take(call.a, call.b, state, state + words_);
+    case Kind::kTry: {
+      const uint64_t outcome = caller.take(call.a, call.b, state, state + words_);
+      notes_[call.note] = {static_cast<int64_t>(caller.noted(kViewNote)),
+                           static_cast<uint32_t>(caller.noted(kWordNote))};
+      return outcome & ~kWoke;
     }
     case Kind::kField:
       return state[call.a / 64] >> call.a % 64 & UINT64_MAX >> (64 - call.b);

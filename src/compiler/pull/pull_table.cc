@@ -67,29 +67,12 @@ bool is_never_lazy(const Plan& plan, EndId end) {
          (usage.posts_keys() && std::ranges::any_of(plan.usage.ends, &EndUsage::posts_revocations));
 }
 
-// A step that waits only for its thread's own stores never waits for long.
-bool must_deliver(const Thread& thread, const std::vector<bool>& heads, Pc start) {
-  bool must = true;
-  walk(thread, start, [&](Pc pc) {
-    const Code code = thread.code[pc].code;
-    const Guards waits =
-        kInstructions[code].waits_for & ~of(Condition::kStoreRoom, Condition::kStoresCommitted);
-    must = must && !heads[pc] && !thread.code[pc].in_guard && code != Code::kEnd && code != Code::kAwait &&
-           waits == 0;
-    return must && code != Code::kDeliver;
-  });
-  return must;
-}
-
 PullTable::OfThread describe_thread(const Plan& plan, const ThreadLayout& state, uint32_t id) {
   const Thread& thread = plan.program.threads[id];
   PullTable::OfThread facts{.id = id, .stored = words_of(plan, state.stored), .position = state.position};
-  facts.delivers =
-      !plan.program.has_progress && std::ranges::count(thread.code, Code::kDeliver, &Instruction::code) != 0;
   const std::vector<bool> heads = find_loop_heads(plan.program, thread, plan.eager[id]);
   for (const Pc pc : state.rests) {
-    facts.positions.push_back({&thread.code[pc], plan.eager[id][pc], heads[pc],
-                               must_deliver(thread, heads, pc), kNone,
+    facts.positions.push_back({&thread.code[pc], plan.eager[id][pc], heads[pc], kNone,
                                heads[pc] ? Follows::kNever : when_it_follows(plan, id, pc)});
   }
   const auto polls = [&](Pc pc) { return thread.code[pc].code == Code::kPoll; };
@@ -232,7 +215,7 @@ void PullTable::sort_actions() {
       OfThread& thread = threads[action.actor];
       OfPosition& rest = thread.positions[layout.threads[action.actor].position_of(action.pc)];
       rest.action = std::min(rest.action, index);
-      actions[index] = {{index, action.choice}, action.more_choices, rest.loop_head, &thread};
+      actions[index] = {{index, action.choice}, action.more_choices, &thread};
     } else if (action.kind == ActionKind::kCommitStore) {
       name(threads[action.actor].commit);
     } else if (is_of_end(kActions[action.kind].step)) {

@@ -101,7 +101,6 @@ struct PullTable {
     const Instruction* at = nullptr;
     bool eager = false;       // So a thread that rests here is waiting.
     bool loop_head = false;   // See loop_heads.h.
-    bool delivers = false;    // Nothing can keep the thread from a `deliver`.
     uint32_t action = kNone;  // The first that starts here.
     Follows follows = Follows::kNever;
   };
@@ -120,7 +119,6 @@ struct PullTable {
     const OfPosition& position_in(const uint64_t* state) const { return positions[position.read(state)]; }
 
     uint32_t id = 0;
-    bool delivers = false;  // And a delivery is progress.
     Choices commit;
     std::vector<uint32_t> stored;  // As `targets`.
     Column position;
@@ -132,7 +130,6 @@ struct PullTable {
   struct OfAction {
     SmallStep step;  // With its first choice.
     bool more_choices = false;
-    bool at_head = false;  // Of a loop.
     const OfThread* thread = nullptr;
   };
 

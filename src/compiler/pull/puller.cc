@@ -13,8 +13,6 @@ constexpr int64_t kMostWords = 1 << 21;
 // those.
 constexpr int64_t kBudgetsOfAForm = 8;
 
-enum Rests : uint8_t { kOfHangs, kAll, kWithLateWords };
-
 }  // namespace
 
 Puller::Puller(const PullTable& table, Stepper& stepper, bool keeps_paths)
@@ -32,7 +30,6 @@ inline void Puller::take_thread_action(const Move& move, const uint64_t* state) 
   const uint32_t action = move.step.action;
   if (move.more_choices) {
     plain_actions_.push_back(action);
-    tape_.flags |= move.at_head ? 0 : Tape::kGoesOn;
     return;
   }
   if (deferred_polls_.has_arm(action)) {
@@ -92,51 +89,16 @@ inline void Puller::take_steps(const uint64_t* state) {
   }
 }
 
-// `final` is asked of all.
-bool Puller::needs_all_rests(int64_t flags) const {
-  return (flags & kDone) != 0 && !table_.program.finals.empty();
-}
-
-// Unless it is never quiet.
-inline bool Puller::must_be_judged(int64_t flags) const {
-  // An end that times out without a fault gets no more acknowledgements in a hang, and so never polls one.
-  const auto polls_its_last = [&](Tape::Listed end) {
-    const Lanes& lanes = backlog_.shape(end.value).lanes;
-    return lanes.completion != kNone &&
-           (lanes.can_time_out(ActionKind::kTimeOut) ||
-            lanes.can_time_out(ActionKind::kTimeOutOnFailedPath)) &&
-           !table_.plan.usage.resets_either_end(end.value);
-  };
-  return needs_all_rests(flags) || ((tape_.flags & Tape::kGoesOn) == 0 &&
-                                    std::ranges::none_of(tape_.lists[Tape::kPolled], polls_its_last));
-}
-
-void Puller::find_rests(bool finds_all) {
-  const auto pull = [&](Rests rests) {
-    tape_.pull(root_of_rests(), rests, [&] {
-      events_.orders_races = rests == kAll;
-      rests == kWithLateWords ? come_to_rest(State::kFirst, false)
-                              : branch_at_errors(State::kFirst, rests == kAll);
-      events_.orders_races = true;
-    });
-  };
-  for (const EndId end : table_.used_ends) {
-    if (!finds_all && backlog_.shape(end).lanes.vanish != kNone) {
-      tape_.list(Tape::kLosesLateWords, {end});
-    }
-  }
-  // Late words then land in this one rest, in case one of them fails.
-  if (!tape_.lists[Tape::kLosesLateWords].empty()) {
-    pull(kWithLateWords);
-  }
-  pull(finds_all ? kAll : kOfHangs);
+void Puller::find_rests() {
+  const auto pull = [&] { tape_.pull(root_of_rests(), 0, [&] { branch_at_errors(State::kFirst); }); };
+  pull();
   explicit_ = backlog_.explicit_queue_pairs();
   const auto has_steps = [&](uint32_t queue_pair) { return std::ranges::count(explicit_, queue_pair) != 0; };
   for (size_t start = 0; start < tape_.starts.size() && tape_.budget >= 0; ++start) {
     tape_.open_start(start);
     // Events cannot bring a queue pair to rest that has only now become explicit, and no step of the state
     // does so either.
-    std::ranges::all_of(backlog_.explicit_queue_pairs(), has_steps) ? pull(finds_all ? kAll : kOfHangs)
+    std::ranges::all_of(backlog_.explicit_queue_pairs(), has_steps) ? pull()
                                                                     : tape_.make_step_of_start(start);
   }
 }
@@ -149,11 +111,11 @@ int64_t Puller::expand(const uint64_t* state) {
                   std::min<int64_t>(kMostEvents + kMostTriesOfAnEvent * backlog_.size(), most_events_);
   take_steps(state);
   if ((tape_.flags & Tape::kNeverQuiet) == 0) {
-    const bool has_timers = !tape_.lists[Tape::kTimers].empty();
-    if (const bool judged = must_be_judged(flags); judged || has_timers) {
-      find_rests(needs_all_rests(flags) || has_timers);
-      tape_.rests.truncate(judged ? tape_.rests.size() : 0);
-    }
+    find_rests();
+  } else if (backlog_.size() != 0) {
+    // It has no rests, but an event that fails must be met in the first state that has it.
+    tape_.pull(root_of_rests(), 1, [&] { finish_events(0, 0, State::kFirst); });
+    tape_.rests.truncate(0);
   }
   if (tape_.budget < 0) [[unlikely]] {
     tape_.begin();

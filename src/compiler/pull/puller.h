@@ -38,9 +38,7 @@ class Puller final : private Histories::Listener {
   void take_steps(const uint64_t* state);
   void take_thread_action(const Move& move, const uint64_t* state);
   void take_visible_events();
-  bool needs_all_rests(int64_t flags) const;
-  bool must_be_judged(int64_t flags) const;
-  void find_rests(bool finds_all);
+  void find_rests();
 
   // All the rest is part of a pull, and goes by the tape.
 
@@ -62,8 +60,8 @@ class Puller final : private Histories::Listener {
   Try try_action(const Move& move, State state, const Keep& keep);
   void pull_for_action(const Move& move, bool has_events, State state);
   void pull_for_step(const Move& move, const Try& first, State state);
-  bool pull_for_load(const Move& move, const Try& first, State state);
-  void pull_until_ready(const Move& move, const Try& first, EndId end, State state);
+  void pull_for_load(const Move& move, const Try& first, State state);
+  void pull_until_ready(const Move& move, const Try& first, State state);
   void pull_each_choice(const Move& move, bool tried, State state);
   void pull_for_shared_poll(const Move& move, Pc test, State state);
   void defer_polls(const Move& move, EndId end, State state);
@@ -89,10 +87,7 @@ class Puller final : private Histories::Listener {
   void list_commits(uint32_t thread);
 
   // Rest (rest_states.cc).
-  void branch_at_errors(State state, bool finds_all);
-  void come_to_rest(State state, bool finds_all);
-  void decide_awaited(uint32_t load, State state);
-  void decide_awaited(uint32_t load, const Move& move, EventId writer, State state);
+  void branch_at_errors(State state);
   void finish_events(size_t part, EventId from, State state);
 
   const PullTable& table_;

@@ -24,32 +24,24 @@ Puller::Try Puller::try_action(const Move& move, State state, const Keep& keep) 
   return outcome;
 }
 
-// A load whose view is that of an earlier point of its history could have been taken there. Says whether
-// every view leads to a delivery.
-bool Puller::pull_for_load(const Move& move, const Try& first, State state) {
+// A load whose view is that of an earlier point of its history could have been taken there.
+void Puller::pull_for_load(const Move& move, const Try& first, State state) {
   const PullTable::OfStep& load = move.thread->steps[first.pc];
   std::vector<EventId>& list = histories_.list;
   const EventId head = tape_.first_on_word(first.note);
-  bool is_written = false;
   for (EventId id = head; id != kNone; id = events_.next_on_word(id)) {
     const Event& event = events_[id];
-    is_written = is_written || event.writes;
     if (event.writes && (event.kind != ActionKind::kCommitStore || event.actor != move.thread->id)) {
       list.push_back(id);
     }
   }
-  if (is_written && move.thread->delivers) {
-    tape_.append(Tape::kAwaited, move.step.action, first.note);
-  }
-  bool delivers = first.delivers;
   if (list.empty()) {
-    return delivers;
+    return;
   }
-  // What rests leave out, a load must take, even if its guard then fails. They also leave the thread old
-  // values that a load would end, so it must then take a view that comes back.
+  // Writes that come later leave the thread old values, which can be a way out of a hang. A load would end
+  // them, so it must take a view that comes back, and each order of a race, even if its guard then fails.
   const bool remembers = load.remembers;
-  const Events::Doubt doubt =
-      remembers || !events_.has(head, kReadByAdapter) ? events_.doubt_of(head) : Events::Doubt::kNone;
+  const Events::Doubt doubt = remembers ? events_.doubt_of(head) : Events::Doubt::kNone;
   const bool is_raced = doubt == Events::Doubt::kRace;
   views_.resize(std::max(views_.size(), list.size() + 1));
   views_[0] = first.note;
@@ -64,34 +56,20 @@ bool Puller::pull_for_load(const Move& move, const Try& first, State state) {
     const Try outcome = try_action(move, next, is_new);
     if (!is_enabled(outcome.status) && is_new(outcome) && doubt != Events::Doubt::kNone) {
       record(kTaken, next);
-      delivers = false;
       return false;  // That state takes the rest.
     }
     views_[chosen] = outcome.note;
-    delivers = delivers && outcome.delivers;
     return is_raced || remembers || !outcome.is_test || outcome.holds == first.holds;
   });
-  return delivers;
 }
 
-void Puller::pull_until_ready(const Move& move, const Try& first, EndId end, State state) {
-  const PullTable::OfStep& step = move.thread->steps[first.pc];
-  const Instruction& at = *step.at;
+void Puller::pull_until_ready(const Move& move, const Try& first, State state) {
+  const Instruction& at = *move.thread->steps[first.pc].at;
   const auto is_ready = [&](const Try& outcome) {
     return is_test(at.code) ? outcome.holds : is_enabled(outcome.status);
   };
-  histories_.choose(0, state, [&](State before, uint32_t) {
-    return !is_ready(try_action(move, before, [&](const Try& outcome) {
-      if (outcome.status == kTaken && step.leads_to_poll) {
-        const Queue& completions = table_.layout.directions[end].completions;
-        const uint32_t left = tape_.read_size(completions, outcome.next);
-        if (left < tape_.read_size(completions, before)) {
-          tape_.append(Tape::kPolled, end);
-        }
-      }
-      return is_ready(outcome);
-    }));
-  });
+  histories_.choose(0, state,
+                    [&](State before, uint32_t) { return !is_ready(try_action(move, before, is_ready)); });
 }
 
 // The test could be put off until the `poll`, so the two are one step, for each end that the `poll` can pick.
@@ -112,7 +90,6 @@ void Puller::pull_for_shared_poll(const Move& move, Pc test, State state) {
       if (rest == nullptr || !polls_shared_queue(*rest->at) || rest->loop_head) {
         record(tested.status, tested.next);
       } else {
-        tape_.append(Tape::kPolled, ends[index]);
         try_action(table_.actions[rest->action + index], tested.next, [](const Try&) { return true; });
       }
       return false;
@@ -144,7 +121,6 @@ void Puller::defer_polls(const Move& move, EndId end, State state) {
     poll_to_error(move, end, failed);
     return false;
   });
-  tape_.append(Tape::kDeferred, end);
 }
 
 void Puller::poll_to_error(const Move& move, EndId end, State state) {
@@ -243,21 +219,15 @@ void Puller::pull_for_action(const Move& move, bool has_events, State state) {
   if (joins_poll(first.pc)) {
     return pull_for_shared_poll(move, first.pc, state);
   }
-  const Code code = first.pc == kNone ? Code::kEnd : move.thread->steps[first.pc].at->code;
-  bool delivers = false;
   if (first.pc == kNone || !has_events) {
-    delivers = first.delivers;
-  } else if (code == Code::kQuiet) {
-    tape_.append(Tape::kTimers, move.step.action);
-  } else if (code == Code::kLoad) {
-    // An old value is one that an earlier load would have given.
-    delivers = move.step.choice < kPerAge && pull_for_load(move, first, state);
-  } else {
-    delivers = first.delivers && (is_test(code) ? first.holds : code == Code::kRecv);
-    pull_for_step(move, first, state);
+    return;
   }
-  if (delivers || (first.status == kTaken && !move.at_head)) {
-    tape_.raise(Tape::kGoesOn);
+  if (const Code code = move.thread->steps[first.pc].at->code; code == Code::kQuiet) {
+    tape_.add_timer(move.step.action);
+  } else if (code != Code::kLoad) {
+    pull_for_step(move, first, state);
+  } else if (move.step.choice < kPerAge) {  // An old value is one that an earlier load would have given.
+    pull_for_load(move, first, state);
   }
 }
 
@@ -270,11 +240,8 @@ void Puller::pull_for_step(const Move& move, const Try& first, State state) {
 
   const auto pull = [&](uint32_t operand) {
     const Pull how = list_for(move.thread->id, first.pc, operand, is_ready, state);
-    if (at.code == Code::kPoll) {
-      tape_.append(Tape::kPolled, operand);
-    }
     if (how == Pull::kUntilReady) {
-      pull_until_ready(move, first, operand, state);
+      pull_until_ready(move, first, state);
     } else if (how == Pull::kEachChoice) {
       pull_each_choice(move, is_ready, state);
     } else if (how == Pull::kDraining) {
@@ -304,13 +271,10 @@ void Puller::pull_for_waiter(uint32_t thread, const Instruction& at, State state
   keeps_wakings_ = true;
   histories_.choose(0, state, [](State, uint32_t) { return true; });
   keeps_wakings_ = false;
-  if (at.code == Code::kPoll) {
-    tape_.append(Tape::kPolled, end);
-  }
 }
 
 void Puller::take_timers(State state) {
-  for (uint32_t index = 0, action = 0; (action = tape_.item(Tape::kTimers, index).first) != kNone; ++index) {
+  for (uint32_t index = 0, action = 0; (action = tape_.timer(index)) != kNone; ++index) {
     try_action(table_.actions[action], state, [](const Try&) { return true; });
   }
 }

@@ -61,10 +61,7 @@ void Tape::begin() {
   steps.truncate(0);
   rests.truncate(0);
   starts.truncate(0);
-  for (const List list : appended_) {
-    lists[list].clear();
-  }
-  appended_.clear();
+  timers_.clear();
   path_to_start_.clear();
   flags = 0;
 }
@@ -104,9 +101,7 @@ void Tape::record(uint32_t root, uint64_t given, const Progress& before, Callbac
   steps.truncate(before.steps);
   rests.truncate(before.rests);
   starts.truncate(before.starts);
-  for (; appended_.size() > before.appended; appended_.pop_back()) {
-    lists[appended_.back()].pop_back();
-  }
+  timers_.resize(before.timers);
   until_audit_ = until_audit_ == 0 ? kPullsOfAnAudit : until_audit_;
   ++pulls_;
   traits_seen_.resize(std::max(traits_seen_.size(), backlog_.shapes.events.size()));
@@ -171,17 +166,6 @@ uint32_t Tape::new_note() {
   return notes_used_;
 }
 
-void Tape::append(List list, uint32_t value, Note note) {
-  run({.kind = Kind::kAppend, .a = list, .b = value, .note = static_cast<uint32_t>(note)});
-}
-
-bool Tape::has(List list, uint32_t value) { return run({.kind = Kind::kHas, .a = list, .b = value}) != 0; }
-
-std::pair<uint32_t, Tape::Note> Tape::item(List list, uint32_t index) {
-  const uint32_t note = new_note();
-  return {run({.kind = Kind::kItem, .a = list, .b = index, .note = note}), Note{note}};
-}
-
 const Shape& Tape::shape(uint32_t part) {
   if (std::exchange(shapes_seen_[part], pulls_) != pulls_) {
     run({.kind = Kind::kShape, .a = part});
@@ -222,7 +206,7 @@ Tape::Taken Tape::take(SmallStep step, State state) {
   const auto depth = static_cast<uint32_t>(state);
 
   const PullTable::OfThread* thread = table_.actions[step.action].thread;
-  const Kind kind = thread == nullptr ? Kind::kEvent : thread->delivers ? Kind::kTryToDeliver : Kind::kTry;
+  const Kind kind = thread == nullptr ? Kind::kEvent : Kind::kTry;
   const uint32_t note = thread != nullptr ? new_note() : 0;
   // Histories often begin alike, and an event that the last one had here need not be taken again.
   if (thread != nullptr || depth >= outcomes_.size() || path_[depth] != step) {
@@ -236,7 +220,6 @@ Tape::Taken Tape::take(SmallStep step, State state) {
   return {.status = static_cast<uint32_t>(outcome),
           .next = State{depth + 1},
           .wakes = has_bit(kWokeBit),
-          .delivers = has_bit(kDeliveredBit),
           .pc = static_cast<Pc>((outcome >> kPcShift) - 1),
           .pick = static_cast<uint32_t>(outcome % (uint64_t{1} << kPcShift) >> kPickShift),
           .is_test = has_bit(kIsTestBit),

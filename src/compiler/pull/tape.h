@@ -23,24 +23,9 @@ class Tape {
   // A word that a thread's step named, and its view. It lasts as its pull does.
   enum class Note : uint32_t {};
 
-  // What the pulls of a state tell each other.
-  enum List : uint8_t {
-    kPolled,          // A thread would poll any completion of these ends.
-    kDeferred,        // And would poll an error of these, but no `OK` is a step.
-    kAwaited,         // The loads at which threads that deliver rest, as actions with notes.
-    kTimers,          // The actions that test `quiet()`, and so are taken from every rest.
-    kLosesLateWords,  // Ends at which writes that only threads read do not clash with vanishing.
-    kLists,
-  };
+  // What the pulls of a state tell the puller.
   enum Flag : uint8_t {
-    // Whatever events happen, a thread can go on from a rest that is no head of a loop, or towards a
-    // delivery.
-    kGoesOn = 1,
-    kNeverQuiet = 2,  // Whatever events happen, a step of the fabric is left that is no event.
-  };
-  struct Listed {
-    uint32_t value = kNone;
-    uint32_t word = kNone;
+    kNeverQuiet = 1,  // Whatever events happen, a step of the fabric is left that is no event.
   };
 
   // One that keeps paths records nothing.
@@ -53,10 +38,6 @@ class Tape {
 
   // With nothing pulled. If the tape has passed its share of memory, it forgets all its branches and shapes.
   void begin();
-  void list(List list, Listed listed) {
-    appended_.push_back(list);
-    lists[list].push_back(listed);
-  }
   // Reads the backlog of a state, or of a start. Gives its ScanFlags.
   int64_t open(const uint64_t* state, bool lazily);
   void open_start(size_t start);
@@ -74,7 +55,6 @@ class Tape {
   Runs steps;
   Runs rests;
   Runs starts;  // Other states from which rests are to be found.
-  std::array<std::vector<Listed>, kLists> lists;
   uint32_t flags = 0;
   int64_t budget = 0;  // So many events may yet be tried. Below 0, the pulls have left things out.
 
@@ -82,9 +62,9 @@ class Tape {
 
   bool spend();  // Gives false if the budget is spent.
   void raise(Flag flag) { raised_ |= flag; }
-  void append(List list, uint32_t value, Note note = kNoNote);
-  bool has(List list, uint32_t value);
-  std::pair<uint32_t, Note> item(List list, uint32_t index);  // With a value of kNone past its end.
+  // The state's actions that test `quiet()`, and so are taken from every rest.
+  void add_timer(uint32_t action) { run({.kind = Kind::kAddTimer, .a = action}); }
+  uint32_t timer(uint32_t index) { return run({.kind = Kind::kTimer, .a = index}); }  // kNone past the last.
 
   const Shape& shape(uint32_t part);
   uint32_t traits_of(EventId id);
@@ -98,11 +78,10 @@ class Tape {
     State next{};        // If the status is kTaken.
     bool wakes = false;  // It is of the fabric, and moved a thread.
     // The rest is for a thread's step.
-    bool delivers = false;  // Or is sure to, where that is progress.
-    Pc pc = kNone;          // Of the explicit step that it tried.
-    uint32_t pick = 0;      // The index of that step's end.
-    bool is_test = false;   // A load whose view is a truth value.
-    bool holds = false;     // What that or a test gave.
+    Pc pc = kNone;         // Of the explicit step that it tried.
+    uint32_t pick = 0;     // The index of that step's end.
+    bool is_test = false;  // A load whose view is a truth value.
+    bool holds = false;    // What that or a test gave.
     Note note{};
   };
   Taken take(SmallStep step, State state);
@@ -133,7 +112,6 @@ class Tape {
   void add_start(State state);  // Unless it is one already.
 
  private:
-  static constexpr Note kNoNote{0};
   // A pull asks whether the budget has so much more, before it spends any of it. So one that is played never
   // passes the budget, where it would have had to stop.
   static constexpr uint32_t kSpentAtOnce = 1024;
@@ -152,7 +130,7 @@ class Tape {
     size_t steps = 0;
     size_t rests = 0;
     size_t starts = 0;
-    size_t appended = 0;
+    size_t timers = 0;
   };
 
   // operations.cc
@@ -167,7 +145,7 @@ class Tape {
   // tape.cc
   size_t bytes() const;
   Progress progress() const {
-    return {stepper_.work(), steps.size(), rests.size(), starts.size(), appended_.size()};
+    return {stepper_.work(), steps.size(), rests.size(), starts.size(), timers_.size()};
   }
   void record(uint32_t root, uint64_t given, const Progress& before, Callback<void> pull);
   void write(const Call& call, uint64_t outcome);
@@ -193,7 +171,7 @@ class Tape {
   std::vector<SmallStep> path_to_start_;
   std::vector<uint64_t> start_ranks_;  // A hash of each start.
   std::vector<Noted> notes_;
-  std::vector<List> appended_;  // The lists, in the order in which they grew.
+  std::vector<uint32_t> timers_;
 
   // While a pull is called.
   enum class Recording : uint8_t { kOff, kFollowing, kAppending };

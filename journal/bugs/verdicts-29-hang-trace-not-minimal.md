@@ -1,0 +1,25 @@
+# The trace of a hang was called minimal, and was not
+
+State: fixed
+
+Found by a reading of the journal and the documents (a model). A hang that was there from the start was reported at depth 5.
+
+Pulled steps judged a state only once its threads waited or looped, and then only some of its rests. Now every rest of every state is judged, and a state with no rests still takes its events, to meet one that fails.
+That deletes the seven rules for leaving rests out, on which three false `safe`s of this release had rested, and six planted bugs with them. A load no longer takes each order of a race just for the sake of those rests, unless it keeps old values.
+I had thought of a second search after each violation, to spare safe jobs the cost, but it would have kept those rules.
+
+What stands: the depth is the least in pulled steps, and can still exceed that of small steps in two ways. A step that follows at once can set the fabric going, so that the quiet state before it is never stored: 5 of 1,200
+random variants were one or two steps deeper for that. And under `cpu = arm`, a pulled state can hold an old value, and be stuck only once a load has ended it.
+
+Cost, in seconds of CPU on one thread of a busy machine, one run each, `--exhaustive` and stopped at 500,000 states, for the first job of each file in the wide night and of the coupled night's middling jobs:
+
+| job | before | after |
+|---|---|---|
+| failback-arm | 3.0 | 5.4 |
+| failover-ring, which now has 28,206 states for 56,860 | 0.7 | 1.0 |
+| nccl-port-failover | 6.3 | 8.5 |
+| duplex-credits | 2.0 | 2.6 |
+| mpsc-tickets | 1.7 | 2.2 |
+| the other twelve, together | 20.7 | 21.7 |
+
+Tests: `LeastDepth.*`. The comparisons of random variants now also demand that pulled steps meet a violation no deeper than small ones, except in those two cases.
