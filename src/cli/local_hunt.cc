@@ -73,9 +73,11 @@ void LocalHunt::show(const Result& result) {
 
 Result LocalHunt::with_shown(Result result) const {
   const std::lock_guard lock(mutex_);
-  if (!shown_ || !result.trace.empty()) return result;
+  if (!shown_) return result;
   nlohmann::json json = nlohmann::json::parse(result.json);
-  fall_back_on(json, nlohmann::json::parse(shown_->json).at("violation"));
+  const nlohmann::json early = nlohmann::json::parse(shown_->json).at("violation");
+  if (!is_behind_early_trace(json, early.at("depth"))) return result;
+  fall_back_on(json, early);
   return {json_line(json), shown_->trace};
 }
 

@@ -32,7 +32,8 @@ class LocalHunt final : MemberClock {
   // As Hunt::finish(), to the end or until `interrupted`.
   void finish(SearchOutcome& outcome, const std::atomic<bool>& interrupted);
 
-  // Gives a result with no violation the last one that was shown, if any. Thread-safe.
+  // Gives a result the last violation that was shown, if any, unless it has one that is no deeper.
+  // Thread-safe.
   Result with_shown(Result result) const;
 
  private:

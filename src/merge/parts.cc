@@ -4,7 +4,6 @@
 #include <map>
 
 #include "language/traverse.h"
-#include "merge/plan.h"
 
 namespace ringcheck {
 namespace {
@@ -157,6 +156,38 @@ Program part_of(Program program, Groups& groups, uint32_t first_thread) {
 }
 
 }  // namespace
+
+std::vector<Team> find_teams(const Plan& plan) {
+  const Program& program = plan.program;
+  const auto all_steps = [&](const auto& test) {
+    return std::ranges::all_of(program.threads,
+                               [&](const Thread& thread) { return std::ranges::all_of(thread.code, test); });
+  };
+  // Any `reset` can take away the excuse of an avoidable `abort`.
+  const bool splits = all_steps([](const Instruction& at) {
+                        return is_understood(at) || at.code == Code::kCut || at.code == Code::kQuiet;
+                      }) &&
+                      (!has_step(program, Code::kReset) || all_steps([](const Instruction& at) {
+                        return at.code != Code::kAbort || !at.is_avoidable;
+                      }));
+  Groups groups(plan);
+  std::map<uint32_t, Team> by_first_thread = {{0, {}}};
+  for (uint32_t id = 0; id < program.threads.size(); ++id) {
+    const Thread& thread = program.threads[id];
+    Team& team = by_first_thread[splits ? groups.root_of({Groups::kThread, id}).second : 0];
+    team.has_thread.resize(program.threads.size());
+    team.has_thread[id] = true;
+    team.has_work =
+        team.has_work || !thread.is_service || std::ranges::any_of(thread.code, [](const Instruction& at) {
+          return at.code == Code::kDeliver || at.code == Code::kProgress || at.code == Code::kAbort ||
+                 at.code == Code::kCut;
+        });
+  }
+  std::vector<Team> teams;
+  for (auto& [first, team] : by_first_thread) teams.push_back(std::move(team));
+  std::ranges::stable_sort(teams, std::greater(), &Team::has_work);
+  return teams;
+}
 
 Parts independent_parts(const Program& program) {
   if (!may_split(program)) return {};

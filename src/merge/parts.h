@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "language/program.h"
+#include "merge/plan.h"
 
 namespace ringcheck {
 
@@ -17,5 +17,16 @@ struct Parts {
 };
 
 Parts independent_parts(const Program& program);
+
+// Threads that no others can affect in a run without faults from a quiet state, except by making them wait
+// for the fabric. So such a state is stuck if it is so for each team, while the others stand still.
+// docs/design/stuck.md has the argument.
+struct Team {
+  std::vector<bool> has_thread;
+  bool has_work = false;  // Otherwise only a violation could be its way out of a hang.
+};
+
+// At least one. Those with work come first.
+std::vector<Team> find_teams(const Plan& plan);
 
 }  // namespace ringcheck

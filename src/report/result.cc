@@ -198,6 +198,10 @@ Result make_result(const Program& program, const Trace& trace) {
   return finished(result, write_trace(trace));
 }
 
+bool is_behind_early_trace(const json& result, uint64_t early_depth) {
+  return result.at("verdict") != "violation" || result.at("violation").at("depth") > early_depth;
+}
+
 void fall_back_on(json& result, json violation) {
   if (result.at("verdict") == "safe")
     result["reason"] = "the search missed this violation, which is a bug in ringcheck";

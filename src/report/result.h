@@ -57,7 +57,10 @@ struct Stopped {
 // build.
 Result make_result(const Variant& variant, const Stopped& stopped);
 
-// Gives a result that has no violation the one that was shown while its search went on. Its reason stays.
+// Whether the result has no violation, or a deeper one than was shown while its search went on.
+bool is_behind_early_trace(const nlohmann::json& result, uint64_t early_depth);
+
+// Gives such a result the violation that was shown. Its reason stays.
 void fall_back_on(nlohmann::json& result, nlohmann::json violation);
 
 // A value on one line, in ASCII, so that it is harmless on a terminal.

@@ -33,8 +33,7 @@ def test_a_result_says_what_each_assumption_did():
 
 
 def test_a_large_hang_under_an_assumption_replays(tmp_path):
-    (tmp_path / "a.ring").write_text("""fabric { cpu = sc; }
-        host h { mem never: bool; mem beat[3]: mod 9; }
+    (tmp_path / "a.ring").write_text("""fabric { } host h { mem never: bool; mem beat[3]: mod 12; }
         process p on h { await (never); }
         service heart[i in 3] on h { loop { var by: 0..2 = any(0, 2); assume(by != 2); beat[i] += by; } }""")
     assert "violation (stuck)" in run("check", "a.ring", "--trace-out", "t", status=1, cwd=tmp_path).stdout

@@ -29,7 +29,7 @@ process p on h { x = any(x, 0x100000000); }
 UNDECIDED = """fabric { cpu = sc; }
 host h { mem wide[400]: 0..0x100000000; mem x: mod 1000000000; }
 service s on h { loop { x += 1; } }
-process p on h { await (wide[0] == 1); }
+process p on h { await (wide[0] == 1 && x == 1); }
 """
 
 # One choice leads to a search that is undecided, and the other to a dead end.
@@ -59,8 +59,9 @@ def test_the_limit_counts_the_rounds_of_all_loops(tmp_path):
 
 
 @ENGINES
-def test_an_endless_loop_around_a_short_one_is_still_a_violation(tmp_path, engine):
-    result = check(tmp_path, NESTED, "-DOUTER=100000", "-DINNER=4", *engine, status=1)
+def test_a_loop_around_a_short_one_is_endless_only_if_it_is(tmp_path, engine):
+    check(tmp_path, NESTED, "-DOUTER=100000", "-DINNER=4", *engine, status=0)
+    result = check(tmp_path, NESTED.replace("for (i in 1..OUTER)", "loop"), "-DINNER=4", *engine, status=1)
     assert result["violation"]["kind"] == "endless"
 
 

@@ -101,6 +101,15 @@ TEST(Caveats, AVariantWithoutAFabricEarnsNone) {
   EXPECT_THAT(caveats_of("fabric { } host h { mem x: 0..1; } process p on h { x = 1; }"), testing::IsEmpty());
 }
 
+TEST(Result, IsBehindAShorterEarlyTrace) {
+  const json found = checked(kDeliversTwice);
+  const uint64_t depth = found.at("violation").at("depth");
+  EXPECT_FALSE(is_behind_early_trace(found, depth));
+  EXPECT_TRUE(
+      is_behind_early_trace(json{{"verdict", "violation"}, {"violation", {{"depth", depth + 1}}}}, depth));
+  EXPECT_TRUE(is_behind_early_trace(checked("fabric { } host h { } process p on h { }"), depth));
+}
+
 TEST(Caveats, EveryRunAborts) {
   const auto caveats = caveats_of(
       "fabric { loss = 1; } host a { } host b { } qp q: a <-> b;"

@@ -8,6 +8,16 @@
 #include "merge/counters.h"
 
 namespace ringcheck::compiler {
+namespace {
+
+// The finaliser of SplitMix64.
+Value scrambled(Value bits) {
+  bits = (bits ^ bits >> 30) * static_cast<int64_t>(0xbf58476d1ce4e5b9);
+  bits = (bits ^ bits >> 27) * static_cast<int64_t>(0x94d049bb133111eb);
+  return bits ^ bits >> 31;
+}
+
+}  // namespace
 
 ThreadWriter::ThreadWriter(const Codegen& codegen, std::vector<DirectionCode>& directions, uint32_t thread,
                            Function quiet)
@@ -24,14 +34,13 @@ ThreadWriter::ThreadWriter(const Codegen& codegen, std::vector<DirectionCode>& d
       guard_due_(code_.cell()),
       caught_up_(code_.cell()),
       all_rounds_(code_.cell()),
+      arrays_hash_(code_.cell()),
+      round_hash_(code_.cell()),
       entry_(code_.argument() & ((int64_t{1} << kChoiceShift) - 1)),
       choice_(code_.argument() >> kChoiceShift) {
   for (uint32_t variable = 0; variable < thread_.variables.size(); ++variable) {
     scalars_.push_back(live(0, variable) ? code_.cell(thread_.variables[variable].type.low)
                                          : code_.unset_cell());
-  }
-  for (uint32_t loop = 0; loop < thread_.loops; ++loop) {
-    rounds_.push_back(code_.cell());
   }
   for (Pc pc = 0; pc < thread_.code.size(); ++pc) {
     arrive_.push_back(code_.block());
@@ -48,7 +57,6 @@ void ThreadWriter::write() {
       write_arrival(pc);
       code_.enter(take_[pc]);
       all_rounds_.set(0);
-      std::ranges::for_each(rounds_, [](const Cell& rounds) { rounds.set(0); });
       note_step(pc);
     }
     write_instruction(pc);
@@ -164,18 +172,39 @@ void ThreadWriter::write_assignment(const Instruction& at) const {
   if (size == 1) {
     set(at.variable, assigned);
   } else if (at.index != kNone) {
-    state_.arrays.at(at.variable).set(code_, index, assigned);
+    set_element(at.variable, index, assigned);
   } else {
-    code_.for_range(0, size, [&](Value each) { state_.arrays.at(at.variable).set(code_, each, assigned); });
+    code_.for_range(0, size, [&](Value each) { set_element(at.variable, each, assigned); });
   }
 }
 
-void ThreadWriter::write_round(const Instruction& at) const {
+void ThreadWriter::set_element(uint32_t variable, Value index, Value to) const {
+  const auto& array = state_.arrays.at(variable);
+  code_.when(thread_.loops != 0 ? all_rounds_.get() >= kFirstComparedRound : 0, [&] {
+    const Value place = scrambled(index + (int64_t{variable + 1} << 32));
+    arrays_hash_.set(arrays_hash_.get() + scrambled(place + to) - scrambled(place + array.get(code_, index)));
+  });
+  array.set(code_, index, to);
+}
+
+// Rounds are compared by a hash. A collision can only give a violation that does not replay.
+void ThreadWriter::write_round(Pc pc) const {
   code_.count_work();
-  rounds_[at.number].set(rounds_[at.number].get() + 1);
-  code_.leave_if(rounds_[at.number].get() == kEndlessRounds, status_of(ViolationKind::kEndless));
-  all_rounds_.set(all_rounds_.get() + 1);
-  code_.leave_if(all_rounds_.get() == kMaxRounds, kOutOfRounds | int64_t{at.where.line} << kStatusBits);
+  const Value round = all_rounds_.get() + 1;
+  all_rounds_.set(round);
+  code_.when(round >= kFirstComparedRound, [&] {
+    Value hash = scrambled(arrays_hash_.get() + scrambled(int64_t{pc} + 1));
+    for (uint32_t variable = 0; variable < scalars_.size(); ++variable) {
+      if (thread_.variables[variable].size == 1 && live(pc, variable)) {
+        hash = scrambled(hash + scalars_[variable].get());
+      }
+    }
+    code_.leave_if(round > kFirstComparedRound && hash == round_hash_.get(),
+                   status_of(ViolationKind::kEndless));
+    round_hash_.set(select(round & (round - 1), round_hash_.get(), hash));
+    code_.leave_if(round == kMaxRounds,
+                   codegen_.given_up(kOutOfRounds | int64_t{thread_.code[pc].where.line} << kStatusBits));
+  });
 }
 
 void ThreadWriter::write_retry(const Instruction& at) const {
@@ -202,8 +231,8 @@ void ThreadWriter::write_instruction(Pc pc) {
     case Code::kFail: return code_.leave(status_of(ViolationKind::kRange));
     case Code::kReach: code_.reach(at.number); break;
     case Code::kProgress: code_.reach(Points::kProgress); break;
-    case Code::kEnterLoop: rounds_[at.number].set(0); break;
-    case Code::kRound: write_round(at); break;
+    case Code::kEnterLoop: break;
+    case Code::kRound: write_round(pc); break;
     case Code::kAwait: guard_due_.set(0); break;
     case Code::kRetry: return write_retry(at);
     case Code::kEnd: return code_.jump(rest_[pc]);

@@ -24,7 +24,8 @@ class ThreadWriter {
   void write_rest(Pc pc);
   void write_instruction(Pc pc);
   void forget_old_values(Pc pc) const;
-  void write_round(const Instruction& at) const;
+  void write_round(Pc pc) const;
+  void set_element(uint32_t variable, Value index, Value to) const;
   void write_retry(const Instruction& at) const;
   void write_assignment(const Instruction& at) const;
 
@@ -58,10 +59,11 @@ class ThreadWriter {
   Cell guard_due_;  // An arm has been picked, and the first step of its guard belongs to this merged step.
   Cell caught_up_;  // A load has forgotten old values, so even a guard that fails has changed something.
   Cell all_rounds_;
+  Cell arrays_hash_;  // Of the changes to arrays since rounds began to be compared.
+  Cell round_hash_;   // Of the round that later ones are compared with.
   Value entry_;
   Value choice_;
   std::vector<Cell> scalars_;
-  std::vector<Cell> rounds_;
   // By pc: where control arrives, where the step is taken, and where the thread comes to rest.
   std::vector<Block> arrive_;
   std::vector<Block> take_;

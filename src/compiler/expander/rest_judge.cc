@@ -20,7 +20,8 @@ constexpr uint64_t kLuckyStates = 16;
 }  // namespace
 
 RestJudge::RestJudge(const Plan& plan, const Layout& layout, const ActionTable& table)
-    : stepper_(table, layout.words, plan.program.points.count),
+    : plan_(plan),
+      stepper_(table, layout.words, plan.program.points.count),
       actions_(table.actions),
       paths_are_cut_(layout.paths_are_cut),
       chain_(stepper_, actions_),
@@ -173,35 +174,57 @@ Way RestJudge::walk(uint64_t stop_work) {
   return Way::kUndecided;
 }
 
-void RestJudge::begin_search() {
-  if (undecided_ || (suspect_ && suspect_->rank < StateHash(stored_).rank)) {
-    return begin_short_search();
+void RestJudge::begin_search(Phase phase) {
+  if (teams_.empty()) {
+    teams_ = find_teams(plan_);
   }
-  has_cuts_ ? short_search_.begin(rest_, UINT64_MAX) : chain_.begin(rest_);
-  phase_ = Phase::kChain;
+  phase_ = phase;
+  team_ = 0;
+  way_of_teams_ = Way::kNone;
+  begin_team();
 }
 
-void RestJudge::begin_short_search() {
-  const uint64_t luck = UINT32_MAX / (StateHash(state_).rest >> 32U | 1U);
-  short_search_.begin(rest_, UINT64_MAX, std::max(kShortSearchStates, kLuckyStates * luck));
-  phase_ = Phase::kShortSearch;
+void RestJudge::begin_team() {
+  const Team& team = teams_[team_];
+  if (phase_ == Phase::kShortSearch) {
+    const uint64_t luck = UINT32_MAX / (StateHash(state_).rest >> 32U | 1U);
+    short_search_.begin(rest_, team, UINT64_MAX, std::max(kShortSearchStates, kLuckyStates * luck));
+  } else {
+    has_cuts_ ? short_search_.begin(rest_, team, UINT64_MAX) : chain_.begin(rest_, team, team_);
+  }
+}
+
+Way RestJudge::search_teams(uint64_t stop_work) {
+  for (;; begin_team()) {
+    const bool is_long = phase_ == Phase::kChain;
+    const Way way = is_long && !has_cuts_ ? chain_.resume(stop_work) : short_search_.resume(stop_work);
+    if (way == Way::kUnfinished || way == Way::kProgress) {
+      return way;
+    }
+    // A team without work could only put another violation in the place of this one.
+    if (way != Way::kNone && !(is_long && way == Way::kTooLarge && !teams_[team_].has_work)) {
+      way_of_teams_ = Way::kUndecided;
+    }
+    if (++team_ == teams_.size() || (!is_long && way != Way::kNone)) {
+      return way_of_teams_;
+    }
+  }
 }
 
 // Gives false if it stopped short.
 bool RestJudge::take_phase(uint64_t stop_work) {
-  const Way way = phase_ == Phase::kWalk                  ? walk(stop_work)
-                  : phase_ == Phase::kChain && !has_cuts_ ? chain_.resume(stop_work)
-                                                          : short_search_.resume(stop_work);
+  const Way way = phase_ == Phase::kWalk ? walk(stop_work) : search_teams(stop_work);
   if (way == Way::kUnfinished) {
     return false;
   }
   const Phase ended = std::exchange(phase_, Phase::kJudged);
   if (ended == Phase::kWalk && way != Way::kProgress && is_quiet() && !must_be_cut()) {
-    begin_search();
+    const bool may_be_least = !undecided_ && !(suspect_ && suspect_->rank < StateHash(stored_).rank);
+    begin_search(may_be_least ? Phase::kChain : Phase::kShortSearch);
   } else if (ended == Phase::kChain && way != Way::kProgress) {
     Suspect found{StateHash(stored_).rank, {stored_.begin(), stored_.end()}, way == Way::kNone};
     suspect_ = suspect_ ? std::min(*suspect_, found) : found;
-    begin_short_search();
+    begin_search(Phase::kShortSearch);
   } else if (ended == Phase::kShortSearch) {
     short_search_.release();
     violation_ = way == Way::kNone ? std::optional(ViolationKind::kStuck) : std::nullopt;

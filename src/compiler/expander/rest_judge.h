@@ -1,11 +1,12 @@
 // Asks `final` and `stuck` of a state, if it is quiet.
 //
 // A short walk with no visited set finds progress from nearly every state. The others are decided by a
-// WayChain. One that is stuck or undecided there is a Suspect, and can take a second. A level may have
-// millions of them, so only the least counts, and a state that cannot be the least is not put to the chain: n
-// suspects cost about ln n chains. Suspects and those states get a short search, whose hangs always count. So
-// what a level gives depends on its states alone, however they are shared out. Walks from neighbouring states
-// soon meet, so it remembers how each went on, which changes no answer. For one thread at a time.
+// WayChain, for one team after another. One that is stuck or undecided there is a Suspect, and can take a
+// second. A level may have millions of them, so only the least counts, and a state that cannot be the least
+// is not put to the chain: n suspects cost about ln n chains. Suspects and those states get a short search,
+// whose hangs always count. So what a level gives depends on its states alone, however they are shared out.
+// Walks from neighbouring states soon meet, so it remembers how each went on, which changes no answer. For
+// one thread at a time.
 #pragma once
 
 #include <optional>
@@ -60,9 +61,12 @@ class RestJudge {
   std::optional<int> steps_to_progress();
   Way remember_walk(int steps);
   bool take_phase(uint64_t stop_work);
-  void begin_search();
-  void begin_short_search();
+  void begin_search(Phase phase);
+  void begin_team();
+  Way search_teams(uint64_t stop_work);
 
+  const Plan& plan_;
+  std::vector<Team> teams_;  // Empty until a search needs them.
   Stepper stepper_;
   std::span<const Action> actions_;
   Column paths_are_cut_;
@@ -82,6 +86,8 @@ class RestJudge {
   std::span<const uint64_t> stored_;
   Phase phase_ = Phase::kJudged;
   std::optional<ViolationKind> violation_;
+  uint32_t team_ = 0;
+  Way way_of_teams_ = Way::kNone;  // Of those before it.
   int64_t progress_ = 0;
   int steps_walked_ = 0;
   uint32_t next_thread_ = 0;

@@ -8,7 +8,9 @@ constexpr size_t kLongLinkStates = 16;
 
 }  // namespace
 
-void WayChain::begin(std::span<const uint64_t> root) {
+void WayChain::begin(std::span<const uint64_t> root, const Team& team, uint32_t number) {
+  team_ = &team;
+  team_number_ = number;
   links_.clear();
   next_way_ = follow(root);
 }
@@ -18,7 +20,7 @@ Way WayChain::resume(uint64_t stop_work) {
     if (next_way_ == Way::kNone && !search_.is_in_hang(links_.back().root)) {
       // One way led into a hang, but there may be others.
       next_way_ = Way::kUnfinished;
-      search_.begin(links_.back().root, UINT64_MAX);
+      search_.begin(links_.back().root, *team_, UINT64_MAX);
     }
     if (next_way_ != Way::kUnfinished) {
       close_link(next_way_);
@@ -41,7 +43,8 @@ Way WayChain::resume(uint64_t stop_work) {
 
 // Gives the state's answer if it is remembered, and else begins a link there.
 Way WayChain::follow(std::span<const uint64_t> root) {
-  const StateHash hash(root);
+  StateHash hash(root);
+  hash.rest += uint64_t{team_number_} << 8U;
   if (!answers_.empty()) {
     const Answer& known = answers_[hash.rest % kAnswers];
     if (known.way != Way::kUnfinished && known.rank == hash.rank && known.rest == hash.rest >> 8U) {
@@ -49,7 +52,7 @@ Way WayChain::follow(std::span<const uint64_t> root) {
     }
   }
   links_.push_back({{root.begin(), root.end()}, hash});
-  search_.begin(links_.back().root, hash.rank);
+  search_.begin(links_.back().root, *team_, hash.rank);
   return Way::kUnfinished;
 }
 

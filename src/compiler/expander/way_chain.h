@@ -3,8 +3,9 @@
 // A search stops at the first state of a higher rank than its root, and a new one begins there. Ranks rise,
 // so the chain ends, and a state whose next link can make progress can too. Ranks are random, so a link is
 // longer than k states with a chance of 1/k, and the chains from neighbouring states soon share their links.
-// A link's answer depends on its root alone, so remembering it saves time and changes nothing. A state from
-// which no more states can be reached than fit in one search is always decided. For one thread at a time.
+// A link's answer depends on its root and team alone, so remembering it saves time and changes nothing. A
+// state from which no more states can be reached than fit in one search is always decided. For one thread at
+// a time.
 #pragma once
 
 #include <vector>
@@ -17,7 +18,8 @@ class WayChain {
  public:
   WayChain(Stepper& stepper, std::span<const Action> actions) : search_(stepper, actions) {}
 
-  void begin(std::span<const uint64_t> root);
+  // `number` tells the team from the others.
+  void begin(std::span<const uint64_t> root, const Team& team, uint32_t number);
   // As WaySearch::resume(), but never gives kHigher.
   Way resume(uint64_t stop_work);
 
@@ -37,6 +39,8 @@ class WayChain {
   void close_link(Way way);
 
   WaySearch search_;
+  const Team* team_ = nullptr;
+  uint32_t team_number_ = 0;
   std::vector<WayRoot> links_;
   Way next_way_ = Way::kUnfinished;  // That of the state after the last link, once it is known.
   std::vector<Answer> answers_;      // Of long links, by hash. A newer one replaces an older.

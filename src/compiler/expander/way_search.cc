@@ -25,8 +25,10 @@ StateHash::StateHash(std::span<const uint64_t> state) {
 WaySearch::WaySearch(Stepper& stepper, std::span<const Action> actions, const Program* with_cuts)
     : stepper_(stepper), actions_(actions), with_cuts_(with_cuts), next_(stepper.words) {}
 
-void WaySearch::begin(std::span<const uint64_t> root, uint64_t ceiling, uint64_t most_states) {
+void WaySearch::begin(std::span<const uint64_t> root, const Team& team, uint64_t ceiling,
+                      uint64_t most_states) {
   release();
+  team_ = &team;
   ceiling_ = ceiling;
   most_states_ = std::min(
       most_states, kMostBytes / (root.size_bytes() + sizeof(Frame) + kMostSlotsPerState * sizeof(uint32_t)));
@@ -103,13 +105,13 @@ Way WaySearch::enter(const StateHash& hash, const HangGraph::Deed& deed) {
     graph_.add_step(path_.back().state, slot != 0 ? slot - 1 : states_, deed);
   }
   if (graph_.bytes() > kMostBytes) {
-    return Way::kUndecided;
+    return Way::kTooLarge;
   }
   if (slot != 0) {
     return Way::kUnfinished;
   }
   if (states_ == most_states_) {
-    return Way::kUndecided;
+    return Way::kTooLarge;
   }
   if (states_ == chunks_.size() * kChunkStates) {
     chunks_.emplace_back(kChunkStates * next_.size());
@@ -133,7 +135,8 @@ bool WaySearch::list_actions(const uint64_t* state, const StateHash& hash) {
   const int64_t flags = stepper_.scan(state);
   order_.clear();
   stepper_.for_each_candidate([&](uint32_t action) {
-    if (!is_fault(actions_[action].kind)) {
+    const Action& step = actions_[action];
+    if (step.kind == ActionKind::kThread ? team_->has_thread[step.actor] : !is_fault(step.kind)) {
       order_.push_back(action);
     }
   });

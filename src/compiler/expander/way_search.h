@@ -10,6 +10,7 @@
 
 #include "compiler/expander/stepper.h"
 #include "merge/hang_graph.h"
+#include "merge/parts.h"
 
 namespace ringcheck::compiler {
 
@@ -24,7 +25,8 @@ enum class Way : uint8_t {
   kUnfinished,
   kProgress,
   kNone,       // The state is stuck.
-  kUndecided,  // There are too many states, or a step passes a limit of the language.
+  kUndecided,  // A step passes a limit of the language.
+  kTooLarge,   // There are too many states.
   kHigher,     // It reached a state above its ceiling.
 };
 
@@ -52,14 +54,16 @@ inline bool is_avoidable_end(const Program& program, const Action& action) {
 
 class WaySearch {
  public:
-  // A search that would take more than this is undecided.
+  // A search that would take more than this is too large.
   static constexpr size_t kMostBytes = size_t{128} << 20U;
 
   // `with_cuts` is the program, if it has an avoidable end. There can then be no ceiling, and kProgress also
   // stands for a state from which every fair run comes to such an end.
   WaySearch(Stepper& stepper, std::span<const Action> actions, const Program* with_cuts = nullptr);
 
-  void begin(std::span<const uint64_t> root, uint64_t ceiling, uint64_t most_states = UINT64_MAX);
+  // Of the threads, only the team moves. It must last until the search ends.
+  void begin(std::span<const uint64_t> root, const Team& team, uint64_t ceiling,
+             uint64_t most_states = UINT64_MAX);
   // Stops short once the stepper's work has reached `stop_work`.
   Way resume(uint64_t stop_work);
 
@@ -89,6 +93,7 @@ class WaySearch {
   std::span<const Action> actions_;
   const Program* with_cuts_;
   HangGraph graph_;  // Filled only then.
+  const Team* team_ = nullptr;
   uint64_t ceiling_ = 0;
   size_t most_states_ = 0;
   int64_t progress_ = 0;

@@ -17,9 +17,9 @@ enum class Code : uint8_t {
   kFail,       // A range violation, with `text`.
   kReach,      // Reaches the coverage point `number`.
   kProgress,   // The statement `progress`. Reaches Points::kProgress.
-  kEnterLoop,  // Zeroes the rounds of loop `number`. Every step zeroes all rounds, so they are not state.
-  kRound,      // Counts a round of loop `number`; the 100,000th is an endless violation.
-  kAwait,      // Marks the start of an await's condition. A thread rests here only if it can never pass.
+  kEnterLoop,  // Loop `number` begins.
+  kRound,  // Counts a round of loop `number`: see rounds.h. Every step zeroes the count, so it is not state.
+  kAwait,  // Marks the start of an await's condition. A thread rests here only if it can never pass.
   kRetry,  // A guard was false: to `next`, its kAwait or kChoose. A second kRetry in one step rests there.
   kEnd,    // The thread has ended, and rests here.
 

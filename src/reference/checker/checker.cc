@@ -106,6 +106,7 @@ class BreadthFirstSearch {
       return true;
     } catch (const InputError& error) {
       result_.reason = error.what();
+      step_passed_limit_ = true;
     } catch (const std::bad_alloc&) {
       visited_ = {};
       next_.clear();
@@ -123,11 +124,25 @@ class BreadthFirstSearch {
       ++result_.transitions;
       take(index, transition);
     };
+    std::optional<InputError> limit;  // The rest of the level is still judged.
     for (const std::string& bytes : frontier_) {
       decode(bytes, state);
       judge(state, origins_[index]);
-      semantics_.expand(state, &coverage_, visit);
+      try {
+        if (!limit) semantics_.expand(state, &coverage_, visit);
+      } catch (const InputError& error) {
+        limit = error;
+      }
       ++index;
+    }
+    if (limit) throw InputError(*limit);
+  }
+
+  ProgressSearch::Answer search_for_progress(const State& state) {
+    try {
+      return progress_.from(state, result_.undecided_depth ? kShortSearchStates : options_.max_states);
+    } catch (const InputError&) {
+      return ProgressSearch::kUndecided;  // The search itself will meet that limit.
     }
   }
 
@@ -143,8 +158,7 @@ class BreadthFirstSearch {
         note(broken->kind, result_.depth, origin);
       }
     } else if (!findings_.contains(ViolationKind::kStuck)) {
-      const ProgressSearch::Answer answer =
-          progress_.from(state, result_.undecided_depth ? kShortSearchStates : options_.max_states);
+      const ProgressSearch::Answer answer = search_for_progress(state);
       if (answer == ProgressSearch::kUndecided) {
         result_.undecided_depth = result_.undecided_depth.value_or(result_.depth);
       } else if (answer == ProgressSearch::kImpossible) {
@@ -168,7 +182,7 @@ class BreadthFirstSearch {
       std::ranges::reverse(path);
       result_.traces.push_back(make_trace(semantics_, path, kind));
     }
-    if (result_.undecided_depth && (ordered.empty() || options_.all_kinds)) {
+    if (result_.undecided_depth && !step_passed_limit_ && (ordered.empty() || options_.all_kinds)) {
       result_.reason =
           fmt::format("a search for progress passed the limit of {} states", options_.max_states);
     }
@@ -193,6 +207,7 @@ class BreadthFirstSearch {
   uint64_t next_digest_ = 0;
   std::string bytes_;
   std::map<ViolationKind, Found> findings_;  // The first of each kind at its least depth.
+  bool step_passed_limit_ = false;
   ReferenceResult result_;
 };
 

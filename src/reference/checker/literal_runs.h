@@ -3,18 +3,12 @@
 
 #include <functional>
 #include <optional>
-#include <random>
 #include <vector>
 
+#include "reference/fabric/sample_steps.h"
 #include "reference/stuck/progress_search.h"
 
 namespace ringcheck {
-
-// Whether some thread rests at an `any` with more values than are worth listing.
-bool has_wide_choice(const Fabric& fabric, const State& state);
-
-// As Fabric::list_all(), but of such an `any` it gives only the first value, the last, and one at random.
-std::vector<Step> sample_steps(const Fabric& fabric, const State& state, std::mt19937_64& random);
 
 // Gives the next step of a run, or nothing to end it.
 using StepChooser = std::function<std::optional<Step>(const State&)>;

@@ -4,9 +4,9 @@
 #include <algorithm>
 #include <bit>
 
-#include "language/rounds.h"
 #include "merge/usage.h"
 #include "reference/fabric/names.h"
+#include "reference/fabric/round_counter.h"
 #include "reference/fabric/rules.h"
 
 namespace ringcheck::rules {
@@ -41,7 +41,8 @@ class ThreadRun {
         state_(move.state),
         index_(thread),
         thread_(move.program.threads[thread]),
-        self_(move.state.threads[thread]) {}
+        self_(move.state.threads[thread]),
+        rounds_(move, thread) {}
 
   void take_step(uint32_t which) {
     check_ownership(move_, index_);
@@ -56,7 +57,6 @@ class ThreadRun {
   }
 
   void run_locals() {
-    rounds_.resize(thread_.loops);
     int retries = 0;
     while (retries < 2) {
       const Instruction& at = thread_.code[self_.pc];
@@ -108,8 +108,8 @@ class ThreadRun {
       case Code::kFail: move_.violate(ViolationKind::kRange, at.text, at.where); break;
       case Code::kReach: reach(at.number); break;
       case Code::kProgress: mark_progress(); break;
-      case Code::kEnterLoop: rounds_[at.number] = 0; break;
-      case Code::kRound: count_round(at); break;
+      case Code::kEnterLoop: rounds_.enter_loop(at); break;
+      case Code::kRound: rounds_.count_round(); break;
       case Code::kLoad: give(at, load(address(at.word), which)); break;
       case Code::kStore: store(address(at.word), value(at.value)); break;
       case Code::kPost: post(at, id); break;
@@ -150,16 +150,6 @@ class ThreadRun {
       const std::string statement = statement_at(move_.program.variant, at.where);
       move_.violate(ViolationKind::kAssertion,
                     at.text.empty() ? fmt::format("`{}` fails", statement) : at.text, at.where);
-    }
-  }
-
-  void count_round(const Instruction& at) {
-    if (++rounds_[at.number] == kEndlessRounds) {
-      move_.violate(ViolationKind::kEndless,
-                    fmt::format("{} runs 100,000 rounds of a loop without taking a step", thread_.name),
-                    at.where);
-    } else if (++all_rounds_ == kMaxRounds) {
-      give_up_on_rounds(at.where.line);
     }
   }
 
@@ -356,8 +346,7 @@ class ThreadRun {
   uint32_t index_;
   const Thread& thread_;
   ThreadState& self_;
-  std::vector<uint32_t> rounds_;
-  int64_t all_rounds_ = 0;
+  RoundCounter rounds_;
 };
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "merge/action.h"
+#include "merge/lanes.h"
 #include "reference/fabric/rules.h"
 #include "reference/merged/forget.h"
 #include "reference/merged/key.h"
@@ -51,11 +52,18 @@ static_assert(std::ranges::all_of(kActions, [](ActionKind kind) {
   return std::ranges::count(kOrderOnAnEnd, kind) == (is_of_end(kActions[kind].step) ? 1 : 0);
 }));
 
-// Lists the merged steps out of one state.
+// Lists the merged steps out of one state: all, or only the one that is `wanted`.
 class MergedSteps {
  public:
-  MergedSteps(const StepBuilder& start, const TransitionVisitor& visit)
-      : start_(start), plan_(start.plan), fabric_(start.fabric), state_(start.state), visit_(visit) {}
+  MergedSteps(const StepBuilder& start, const TransitionVisitor& visit, const std::vector<bool>& still,
+              std::optional<StepId> wanted = {})
+      : start_(start),
+        plan_(start.plan),
+        fabric_(start.fabric),
+        state_(start.state),
+        visit_(visit),
+        still_(still),
+        wanted_(wanted) {}
 
   void list() const {
     for (uint32_t thread = 0; thread < state_.threads.size(); ++thread) {
@@ -123,6 +131,9 @@ class MergedSteps {
   template <typename Act>
   void offer(ActionKind kind, uint32_t actor, uint32_t choice, const StepBuilder& from,
              const Act& act) const {
+    if (wanted_ && *wanted_ != step_id(kind, actor, choice)) {
+      return;
+    }
     StepBuilder run = from;
     if (act(run)) {
       run.finish();
@@ -161,6 +172,10 @@ class MergedSteps {
   }
 
   void list_thread(uint32_t thread) const {
+    if (still_[thread] ||
+        (wanted_ && lane_of(*wanted_) != lane_of(step_id(ActionKind::kThread, thread, 0)))) {
+      return;
+    }
     const Instruction& at = fabric_.instruction(state_, thread);
     if (at.code == Code::kAny) {
       std::vector<Step> steps;
@@ -327,11 +342,16 @@ class MergedSteps {
   const Fabric& fabric_;
   const State& state_;
   const TransitionVisitor& visit_;
+  const std::vector<bool>& still_;
+  std::optional<StepId> wanted_;
 };
 
 class MergedSemantics final : public Semantics {
  public:
-  MergedSemantics(const Program& program, MergeOptions options) : fabric_(program), plan_(program, options) {}
+  MergedSemantics(const Program& program, MergeOptions options, std::vector<bool> still)
+      : fabric_(program), plan_(program, options), still_(std::move(still)) {
+    still_.resize(program.threads.size());
+  }
 
   const Fabric& fabric() const override { return fabric_; }
 
@@ -346,7 +366,11 @@ class MergedSemantics final : public Semantics {
     if (observer != nullptr) {
       fabric_.observe(state, *observer);
     }
-    MergedSteps(StepBuilder{plan_, fabric_, observer, state}, visit).list();
+    MergedSteps(StepBuilder{plan_, fabric_, observer, state}, visit, still_).list();
+  }
+
+  void follow(const State& state, StepId id, const TransitionVisitor& visit) const override {
+    MergedSteps(StepBuilder{plan_, fabric_, nullptr, state}, visit, still_, id).list();
   }
 
   void key(const State& state, std::string& bytes) const override {
@@ -358,12 +382,14 @@ class MergedSemantics final : public Semantics {
  private:
   Fabric fabric_;
   Plan plan_;
+  std::vector<bool> still_;
 };
 
 }  // namespace
 
-std::unique_ptr<Semantics> merged_semantics(const Program& program, MergeOptions options) {
-  return std::make_unique<MergedSemantics>(program, options);
+std::unique_ptr<Semantics> merged_semantics(const Program& program, MergeOptions options,
+                                            std::vector<bool> still) {
+  return std::make_unique<MergedSemantics>(program, options, std::move(still));
 }
 
 }  // namespace ringcheck

@@ -11,6 +11,8 @@
 namespace ringcheck {
 
 // The program must outlive the result. A StepId is as in merge/action.h.
-std::unique_ptr<Semantics> merged_semantics(const Program& program, MergeOptions options = {});
+// The threads that are `still` start no step.
+std::unique_ptr<Semantics> merged_semantics(const Program& program, MergeOptions options = {},
+                                            std::vector<bool> still = {});
 
 }  // namespace ringcheck

@@ -37,6 +37,13 @@ class LiteralSemantics final : public Semantics {
 
 }  // namespace
 
+// Enough for a path that a search of these same steps has found, since that has expanded each of its states.
+void Semantics::follow(const State& state, StepId id, const TransitionVisitor& visit) const {
+  expand(state, nullptr, [&](const Transition& transition) {
+    if (transition.id == id) visit(transition);
+  });
+}
+
 std::unique_ptr<Semantics> literal_semantics(const Program& program, FabricOptions options) {
   return std::make_unique<LiteralSemantics>(program, options);
 }

@@ -37,6 +37,10 @@ class Semantics {
   // reach, and those that `state` reaches by itself (Fabric::observe).
   virtual void expand(const State& state, Observer* observer, const TransitionVisitor& visit) const = 0;
 
+  // Visits the step out of `state` that has this id, if there is one. Other steps may pass a limit of the
+  // language.
+  virtual void follow(const State& state, StepId id, const TransitionVisitor& visit) const;
+
   // Replaces `bytes` with the state's key. Of the states with one key, the checker keeps only the first.
   virtual void key(const State& state, std::string& bytes) const { encode(state, bytes); }
 

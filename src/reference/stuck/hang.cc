@@ -7,12 +7,10 @@
 
 #include "base/error.h"
 #include "merge/hang_graph.h"
-#include "reference/merged/merged.h"
 #include "reference/stuck/fault_free.h"
 #include "reference/stuck/hang_message.h"
 #include "reference/stuck/hang_run.h"
 #include "reference/stuck/merged_closure.h"
-#include "reference/stuck/progress_search.h"
 #include "reference/stuck/state_set.h"
 
 namespace ringcheck {
@@ -84,9 +82,8 @@ std::optional<Hang> nearest_hang(const Fabric& fabric, const LiteralClosure& clo
 }
 
 // A random run would be cut, so the words for a large hang are those for its first state.
-std::optional<Hang> hang_under_assumptions(const Fabric& fabric, const State& start) {
-  const std::unique_ptr<Semantics> merged = merged_semantics(fabric.program());
-  if (ProgressSearch(*merged).from(start, kMaxHangStates) != ProgressSearch::kImpossible) {
+std::optional<Hang> hang_beside_cuts(const Fabric& fabric, const State& start) {
+  if (!steps_without_progress(fabric.program(), start)) {
     return std::nullopt;
   }
   HangMessage message(fabric);
@@ -110,7 +107,7 @@ std::optional<Hang> find_hang(const Fabric& fabric, const State& state, std::str
     return nearest_hang(fabric, closure);
   }
   if (has_avoidable_end(fabric.program())) {
-    return hang_under_assumptions(fabric, start);
+    return hang_beside_cuts(fabric, start);
   }
   if (!told.empty()) {
     std::optional<Hang> hang = run_into_hang(literal->fabric(), start, 0);

@@ -7,6 +7,7 @@
 #include <map>
 #include <random>
 
+#include "reference/fabric/sample_steps.h"
 #include "reference/stuck/fault_free.h"
 #include "reference/stuck/hang_message.h"
 #include "reference/stuck/state_set.h"
@@ -19,10 +20,9 @@ constexpr uint64_t kMostHalfSteps = 10'000'000;
 constexpr size_t kMostStepsShown = 5'000;
 
 // Takes the fabric's own steps until the state is quiet.
-void calm(const Fabric& fabric, State& state, std::vector<Step>& taken) {
-  for (std::vector<Step> steps; !fabric.quiet(state); steps.clear()) {
-    fabric.list_all(state, steps);
-    fabric.apply(state, taken.emplace_back(steps.back()));
+void calm(const Fabric& fabric, State& state, std::mt19937_64& random, std::vector<Step>& taken) {
+  while (!fabric.quiet(state)) {
+    fabric.apply(state, taken.emplace_back(sample_steps(fabric, state, random).back()));
   }
 }
 
@@ -37,8 +37,8 @@ std::optional<Hang> run_into_hang(const Fabric& fabric, const State& start, uint
   std::vector<Step> shown;
   std::vector<Step> steps;
   State state = start;
-  for (uint64_t count = 1; count <= 2 * half; ++count, steps.clear()) {
-    fabric.list_all(state, steps);
+  for (uint64_t count = 1; count <= 2 * half; ++count) {
+    steps = sample_steps(fabric, state, random);
     if (steps.empty()) {
       break;
     }
@@ -54,7 +54,7 @@ std::optional<Hang> run_into_hang(const Fabric& fabric, const State& start, uint
       message.add(state);
     }
   }
-  calm(fabric, state, steps);
+  calm(fabric, state, random, steps);
   message.add(state);
   Hang hang{.violation = message.violation(state)};
 
@@ -68,7 +68,7 @@ std::optional<Hang> run_into_hang(const Fabric& fabric, const State& start, uint
   for (const Step step : hang.continuation) {
     fabric.apply(state, step);
   }
-  calm(fabric, state, hang.continuation);
+  calm(fabric, state, random, hang.continuation);
   return hang;
 }
 

@@ -2,8 +2,7 @@
 // search is breadth-first, and keeps only a 128-bit hash of each state and the steps that led to it. Waiting
 // states are kept whole while there is room, and else made again from their steps.
 //
-// Independent parts, such as heartbeats, would multiply the states. Progress in one needs no step of another,
-// and the start is quiet. So each part is searched alone, while the threads of the others stand still.
+// Heartbeats would multiply the states, so each team is searched alone, while the others stand still.
 #include "reference/stuck/merged_closure.h"
 
 #include <fmt/format.h>
@@ -14,7 +13,6 @@
 #include <set>
 
 #include "base/error.h"
-#include "merge/lanes.h"
 #include "merge/parts.h"
 #include "reference/merged/merged.h"
 #include "reference/stuck/fault_free.h"
@@ -27,20 +25,25 @@ constexpr size_t kMostWaitingBytes = size_t{32} << 20U;
 
 class MergedClosure {
  public:
-  MergedClosure(const Semantics& merged, const State& start, const Parts& parts, uint32_t part)
-      : merged_(&merged), start_(start), parts_(parts), part_(part) {}
+  MergedClosure(const Semantics& merged, const State& start)
+      : merged_(&merged), start_(start), has_cuts_(has_avoidable_end(merged.fabric().program())) {}
 
   std::optional<uint64_t> search() {
     add(kNone, {}, start_);
+    HangGraph graph;
     State state;
     for (uint32_t node = 0; node < nodes_.size(); ++node) {
       take(node, state);
       const auto follow = [&](const Transition& step) {
-        if (!stands_still(step.id)) add(node, step.steps, step.state);
+        const uint32_t next = add(node, step.steps, step.state);
+        if (has_cuts_) graph.add_step(node, next, deed_of(step));
       };
-      if (any_progress(*merged_, state, follow, [](uint32_t /*thread*/) { die("no end is avoidable"); })) {
+      if (any_progress(*merged_, state, follow, [&](uint32_t thread) { graph.add_cut(node, thread); })) {
         return std::nullopt;
       }
+    }
+    if (graph.has_cuts() && graph.find_hang(nodes_.size()).empty()) {
+      return std::nullopt;
     }
     return steps_back_from(nodes_.size() - 1).size();
   }
@@ -51,16 +54,12 @@ class MergedClosure {
     const std::vector<Step>* steps = nullptr;
   };
 
-  bool stands_still(StepId step) const {
-    return kind_of(step) == ActionKind::kThread && !parts_.programs.empty() &&
-           parts_.part_of_thread[actor_of(step)] != part_;
-  }
-
-  void add(uint32_t parent, std::span<const Step> steps, const State& state) {
+  uint32_t add(uint32_t parent, std::span<const Step> steps, const State& state) {
     merged_->key(state, bytes_);
     const XXH128_hash_t hash = XXH3_128bits(bytes_.data(), bytes_.size());
-    if (!seen_.insert({reinterpret_cast<const char*>(&hash), sizeof(hash)}).is_new) {
-      return;
+    const auto [index, is_new] = seen_.insert({reinterpret_cast<const char*>(&hash), sizeof(hash)});
+    if (!is_new) {
+      return index;
     }
     if (nodes_.size() == kMaxHangStates) {
       throw InputError(
@@ -71,6 +70,7 @@ class MergedClosure {
       waiting_bytes_ += waiting_.emplace_back(nodes_.size(), bytes_).second.size() + sizeof(waiting_[0]);
     }
     nodes_.push_back({parent, &*runs_.emplace(steps.begin(), steps.end()).first});
+    return index;
   }
 
   void take(uint32_t node, State& state) {
@@ -97,8 +97,7 @@ class MergedClosure {
 
   const Semantics* merged_;
   const State& start_;
-  const Parts& parts_;
-  const uint32_t part_;
+  const bool has_cuts_;
   StateSet seen_;
   std::deque<Node> nodes_;
   std::set<std::vector<Step>> runs_;  // Of literal steps, each of which makes a merged one.
@@ -110,11 +109,12 @@ class MergedClosure {
 }  // namespace
 
 std::optional<uint64_t> steps_without_progress(const Program& program, const State& start) {
-  const std::unique_ptr<Semantics> merged = merged_semantics(program);
-  const Parts parts = independent_parts(program);
   uint64_t distance = 0;
-  for (uint32_t part = 0; part < std::max<size_t>(parts.programs.size(), 1); ++part) {
-    const std::optional<uint64_t> own = MergedClosure(*merged, start, parts, part).search();
+  for (const Team& team : find_teams(Plan(program, {}))) {
+    if (!team.has_work) continue;
+    std::vector<bool> others = team.has_thread;
+    others.flip();
+    const std::optional<uint64_t> own = MergedClosure(*merged_semantics(program, {}, others), start).search();
     if (!own) return std::nullopt;
     distance += *own;
   }

@@ -10,8 +10,8 @@ namespace ringcheck {
 // More than one search of the fast engine can hold, whatever the size of its states.
 inline constexpr uint32_t kMaxHangStates = 5'000'000;
 
-// Nothing if progress is possible, and else the number of literal steps to the farthest state. `start` has no
-// faults left. Throws InputError past kMaxHangStates. Thread-safe.
+// Nothing if the state is not stuck, and else the number of literal steps to the farthest state. `start` has
+// no faults left. Throws InputError past kMaxHangStates. Thread-safe.
 std::optional<uint64_t> steps_without_progress(const Program& program, const State& start);
 
 }  // namespace ringcheck

@@ -12,6 +12,7 @@
 #include "language/syntax/lexer.h"
 #include "reference/fabric/names.h"
 #include "reference/fabric/rules.h"
+#include "reference/fabric/sample_steps.h"
 #include "reference/stuck/fault_free.h"
 #include "reference/trace/step_words.h"
 
@@ -228,9 +229,9 @@ std::string about_loop(const Fabric& fabric, const State& start, uint32_t thread
   const ThreadState& self = start.threads[thread];
   std::vector<std::string> loads;
   State state = without_faults(fabric.program(), start);
-  std::vector<Step> steps;
-  for (uint32_t count = 0; count < kMostStepsOfRound; ++count, steps.clear()) {
-    fabric.list_all(state, steps);
+  std::mt19937_64 random(thread);
+  for (uint32_t count = 0; count < kMostStepsOfRound; ++count) {
+    std::vector<Step> steps = sample_steps(fabric, state, random);
     std::erase_if(steps, [&](Step step) { return is_of_thread(step.kind) && step.actor != thread; });
     if (steps.empty()) {
       break;

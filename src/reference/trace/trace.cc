@@ -192,8 +192,8 @@ Trace make_trace(const Semantics& semantics, std::span<const StepId> path, Viola
   for (const StepId id : path) {
     std::optional<State> next;
     if (running) {
-      semantics.expand(state, nullptr, [&](const Transition& transition) {
-        if (transition.id == id && !next) {
+      semantics.follow(state, id, [&](const Transition& transition) {
+        if (!next) {
           trace.groups.emplace_back(transition.steps.begin(), transition.steps.end());
           next = transition.state;
           running = transition.outcome.ok();

@@ -1,0 +1,37 @@
+// The files are those that 0.3.0 wrote, one for each rule that version 4 of the fabric changed.
+#include <gtest/gtest.h>
+
+#include <fstream>
+#include <sstream>
+
+#include "base/error.h"
+#include "reference/trace/trace.h"
+#include "reference/variants.h"
+
+namespace ringcheck {
+namespace {
+
+Trace trace_of_0_3_0(const std::string& name) {
+  std::ostringstream text;
+  text << std::ifstream(RINGCHECK_SOURCE_DIR "/tests/reference/traces-of-0.3.0/" + name + ".trace").rdbuf();
+  return read_trace(text.str());
+}
+
+TEST(OldTraces, ReplayUnderTheirOwnRulesAlone) {
+  for (const char* name : {"long-loop", "record-named-as-host", "field-update", "progress-never-runs"}) {
+    Trace trace = trace_of_0_3_0(name);
+    EXPECT_EQ(replay(build_program(trace.variant), trace).message, trace.violation.message) << name;
+    trace.variant.fabric = kFabricVersion;
+    EXPECT_THROW(replay(build_program(trace.variant), trace), std::runtime_error) << name;
+  }
+}
+
+TEST(OldTraces, ReplayWhereTheRulesOnlyGrewStricter) {
+  for (const char* name : {"hang-beside-assume", "abort-without-error"}) {
+    const Trace trace = trace_of_0_3_0(name);
+    EXPECT_EQ(replay(build_program(trace.variant), trace).message, trace.violation.message) << name;
+  }
+}
+
+}  // namespace
+}  // namespace ringcheck
