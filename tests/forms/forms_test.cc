@@ -122,17 +122,24 @@ TEST(Forms, TakeNoMessageInASmallWordForDelivered) {
       process starter on a { write(q, b.go, true); }
       process p on b {
         read(q, a.number, copy); poll(q);
-        for (n in 0..MESSAGES - 1) {
+        var n: 0..MESSAGES;
+        while (n < MESSAGES) {
           await (go);
           if (1 - n > 0) { deliver(m, copy); } else { deliver(m, n + 1); }
+          n += 1;
         }
       })");
   EXPECT_NE(search(variant).violation, std::nullopt);
 }
 
 TEST(Forms, NeverMakeTheLengthShorterThanItsLeast) {
-  EXPECT_EQ(alarm_of("for (n in 1..MESSAGES) { a = n; } var few: 1..3 = min(MESSAGES, 3); "
-                     "var pick: 0..1 = any(0, 1); assert(few + pick != 3 || MESSAGES > 1);"),
+  EXPECT_EQ(alarm_of(R"(
+      var n: 0..MESSAGES;
+      while (n < MESSAGES) { n += 1; a = n; }
+      var k: 0..1 = any(0, 1);
+      var few: 1..3 = min(MESSAGES, 3);
+      k = any(0, 1);
+      assert(few + k != 3 || MESSAGES > 1);)"),
             std::nullopt);
 }
 
