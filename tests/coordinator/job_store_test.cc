@@ -125,21 +125,26 @@ JobResult early_result(int depth) {
 TEST_F(Store, AJobThatEndsWithoutAViolationGetsItsShortestEarlyTrace) {
   const JobId cancelled = submit("cancelled");
   const JobId whole = submit("whole");
+  const JobId deeper = submit("deeper");
   ASSERT_TRUE(store(0).claim({1, 0, 11}));
   for (const int depth : {9, 7, 8}) store(0).save_early_trace(cancelled, early_result(depth), 1);
   store(0).save_early_trace(whole, early_result(9), 1);
+  store(0).save_early_trace(deeper, early_result(8), 1);
   replicas_[1]->log.sync();  // A coordinator claims only the token after the newest that it has seen.
   ASSERT_TRUE(store(1).claim({2, 1, 22}));
   EXPECT_THROW(store(0).save_early_trace(cancelled, early_result(6), 1), Deposed);
 
+  const std::string found = R"({"verdict": "violation", "states": 1, "violation": {"depth": 9}})";
   store(1).save_results({{cancelled, {R"({"verdict": "incomplete", "states": 1, "reason": "why"})", ""}},
-                         {whole, {R"({"verdict": "violation", "states": 1})", "shortest"}}},
+                         {whole, {found, "shortest"}},
+                         {deeper, {found, "longer"}}},
                         2);
   store(1).save_early_trace(cancelled, early_result(5), 2);
   EXPECT_EQ(ending(cancelled)->verdict, "violation");
   EXPECT_EQ(store(1).blobs().load_one(ending(cancelled)->trace), "trace 7");
   EXPECT_THAT(store(1).blobs().load_one(ending(cancelled)->result), testing::HasSubstr(R"("reason":"why")"));
   EXPECT_EQ(store(1).blobs().load_one(ending(whole)->trace), "shortest");
+  EXPECT_EQ(store(1).blobs().load_one(ending(deeper)->trace), "trace 8");
 }
 
 TEST_F(Store, ASchedulerThatMissedItsSuccessorSavesNothing) {

@@ -358,7 +358,7 @@ SavedResult JobStore::ending_of(JobId job, const JobResult& result, BlobBatch& b
                      .build = std::string(build_id()),
                      .finished_ms = unix_time_ms()};
   const Job record = log_.read([&](const JobIndex& index) { return *index.find(job); });
-  ending.cut_short = !record.ending && record.early && ending.verdict != "violation";
+  ending.cut_short = !record.ending && record.early && is_behind_early_trace(object, record.early->depth);
   if (ending.cut_short) {
     // If it cannot be read now, it is added when the result is.
     if (add_early_violation(blobs_, *record.early, object))

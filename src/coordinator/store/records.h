@@ -53,7 +53,7 @@ struct SavedResult {
   JobId reused_from = 0;
   int64_t finished_ms = 0;
   std::vector<JobId> weakened;  // The new job for each of the submission's `weakenings`.
-  bool cut_short = false;       // A cancel or a failure ended it, and the violation is from an EarlyTrace.
+  bool cut_short = false;       // The violation is from an EarlyTrace, since the search met none as short.
   bool other_text = false;      // `reused_from` has other comments or spacing, and the result has its lines.
   // If not empty, these stand for the submission's, which another build listed.
   std::map<std::string, std::string> weakenings;
