@@ -38,15 +38,15 @@ service receiver on rx { loop { deliver(messages, recv(q)); } }
 NO_GOAL = "fabric { }\nhost h { mem x: bool; }\nservice s on h { await (x); }\n"
 
 
-def unpack_sources(folder):
-    archive = subprocess.check_output(["git", "-C", ROOT, "archive", COMMIT, "examples", "tests"])
+def unpack_sources(folder, commit=COMMIT):
+    archive = subprocess.check_output(["git", "-C", ROOT, "archive", commit, "examples", "tests"])
     subprocess.run(["tar", "-x", "-C", folder], input=archive, check=True)
     for name, text in ("old-rules", OLD_RULES), ("silent-sends", SILENT_SENDS), ("no-goal", NO_GOAL):
         (folder / f"{name}.ring").write_text(text)
 
 
-def pack(name, folder, *members):
-    subprocess.run(["tar", "-cJf", FILES / name, "--sparse", "--hole-detection=raw", "--exclude=*.tmp",
+def pack(archive, folder, *members):
+    subprocess.run(["tar", "-cJf", archive, "--sparse", "--hole-detection=raw", "--exclude=*.tmp",
                     "--exclude=sockets", "--exclude=*.log", "-C", folder, *members], check=True)
 
 
@@ -63,7 +63,6 @@ def write_traces(program, sources, folder):
                                    "--json", "--trace-out", trace], cwd=file.parent, capture_output=True)
             if done.returncode == 1:
                 trace.with_suffix(".json").write_bytes(done.stdout)
-    pack("traces.tar.xz", folder, ".")
 
 
 def write_store(program, sources, folder):
@@ -106,7 +105,7 @@ def write_store(program, sources, folder):
              "variants": variants, "tokens": tokens}))
     finally:
         cluster.down()
-    pack("store.tar.xz", folder, "--exclude=worker-0", "--exclude=logs", ".")
+    pack(FILES / "store.tar.xz", folder, "--exclude=worker-0", "--exclude=logs", ".")
 
 
 if __name__ == "__main__":
@@ -116,4 +115,5 @@ if __name__ == "__main__":
             each.mkdir()
         unpack_sources(sources)
         write_traces(sys.argv[1], sources, traces)
+        pack(FILES / "traces.tar.xz", traces, ".")
         write_store(sys.argv[1], sources, store)

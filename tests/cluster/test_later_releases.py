@@ -1,0 +1,82 @@
+"""What each release since 0.1.0 stored opens whole, and keeps the rules that it was found with."""
+import json
+import shutil
+import subprocess
+import time
+
+import pytest
+from later_releases import COMMITS, PORT, archive_of
+from local_cluster import COORDINATORS, LocalCluster
+
+
+@pytest.fixture(scope="module", params=COMMITS)
+def cluster(request, tmp_path_factory):
+    cluster = LocalCluster(tmp_path_factory.mktemp("store"), PORT)
+    subprocess.run(["tar", "-xf", archive_of(request.param), "--no-same-owner", "-C", cluster.dir], check=True)
+    if time.time() < (cluster.dir / "answers.json").stat().st_mtime:  # Then `up` makes a valid one.
+        listing = json.loads(cluster.file.read_text())
+        del listing["authority"]
+        cluster.write_listing(listing)
+    cluster.fabric = int(request.param.split(".")[1])
+    cluster.said = json.loads((cluster.dir / "answers.json").read_text())
+    cluster.ids = {job["key"]: job["job"] for job in cluster.said["jobs"]}
+    cluster.up("--workers", 0)
+    yield cluster
+    cluster.down()
+    for folder in cluster.dir.glob("*/etcd/member"):
+        shutil.rmtree(folder)
+
+
+def test_each_trace_replays_to_the_same_violation(cluster):
+    kinds = set()
+    for trace in (cluster.dir / "traces").glob("*.trace"):
+        then = json.loads(trace.with_suffix(".json").read_text())
+        (now,) = cluster.jobs("replay", trace, "--trace-out", cluster.dir / "copy")
+        for key in "kind", "depth", "file", "line":
+            assert now["violation"][key] == then["violation"][key], trace
+        assert (now["fabric_version"], now["build"]) == (cluster.fabric, then["build"])
+        assert (cluster.dir / "copy").read_bytes() == trace.read_bytes()
+        kinds.add(now["violation"]["kind"])
+    assert len(kinds) >= 11
+
+
+@pytest.mark.parametrize("index", COORDINATORS)
+def test_all_that_the_store_held_is_there(cluster, index):
+    for old in cluster.said["jobs"]:
+        path = f"/jobs/{old['job']}"
+        assert cluster.call(index, path + "/variant") == cluster.said["variants"][old["job"]]
+        if old["state"] == "finished":
+            assert cluster.call(index, path) == old
+    for job, trace in cluster.said["traces"].items():
+        assert cluster.exchange(index, f"/api/v1/jobs/{job}/trace")[1].decode() == trace
+        assert cluster.exchange(index, f"/api/v1/jobs/{job}/trace.html")[0].status == 200
+    for user, status in ("ada", 200), ("bob", 401):
+        assert cluster.api(index, "/api/v1/jobs", token=cluster.said["tokens"][user])[0] == status
+
+
+def test_each_result_is_shown_with_its_fabric(cluster):
+    for old in filter(lambda job: job["state"] == "finished", cluster.said["jobs"]):
+        done = cluster.run("status", old["job"])
+        assert done.returncode == {"safe": 0, "violation": 1, "incomplete": 3}[old["verdict"]]
+        assert f"found on version {cluster.fabric} of the fabric" in " ".join(done.stdout.split())
+
+
+def test_unfinished_jobs_end_under_the_build_that_found_their_verdict(cluster):
+    running = cluster.ids["running"]
+    cluster.jobs("cancel", running)
+    (job,) = cluster.jobs("wait", running)
+    if running in cluster.said["traces"]:
+        assert (job["verdict"], job["fabric_version"]) == ("violation", cluster.fabric)
+        assert job["build"] == json.loads(cluster.said["traces"][running])["build"]
+    else:
+        assert job["verdict"] == "incomplete"
+
+    cluster.up("--workers", 1)
+    (queued,) = cluster.jobs("wait", cluster.ids["queued"])
+    (local,) = cluster.jobs("check", cluster.dir / "one-write.ring", "--assumptions")
+    assert (queued["build"], queued["fabric_version"]) == (local["build"], local["fabric_version"])
+    assert outcomes(queued) == outcomes(local) != []
+
+
+def outcomes(job):
+    return [(item["setting"], item["value"], item["verdict"]) for item in job["weakenings"]]
