@@ -6,7 +6,7 @@ pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
 ringcheck_layer(coordinator rc_report rc_net rc_compiler rc_scheduler
                 Boost::headers OpenSSL::SSL spdlog::spdlog PkgConfig::zstd)
 
-set_source_files_properties(store/records.cc PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON COMPILE_DEFINITIONS
+target_compile_definitions(rc_coordinator PRIVATE
   "RINGCHECK_RELEASE=${PROJECT_VERSION_MAJOR},${PROJECT_VERSION_MINOR},${PROJECT_VERSION_PATCH}")
 
 ringcheck_embed(rc_coordinator web_file web)

@@ -167,7 +167,8 @@ def damage_value(cluster, key, *indices):
     """Flips one bit of the value whose key matches, on each of these disks."""
     time.sleep(0.3)
     for index in indices:
-        frames = re.finditer(b"(?s)" + key + rb".{1,16}?\x28\xb5\x2f\xfd", database(cluster, index).read_bytes())
+        content = database(cluster, index).read_bytes()
+        frames = re.finditer(b"(?s)" + key + rb".{1,16}?\x28\xb5\x2f\xfd", content)
         offsets = [found.end() + 30 for found in frames]
         assert offsets
         flip(database(cluster, index), offsets, 0)
@@ -206,7 +207,7 @@ def write_until_a_snapshot(cluster, index):
 
 @pytest.mark.parametrize("restarted", [False, True])
 def test_a_snapshot_does_not_destroy_the_last_sound_copy(start_cluster, restarted):
-    """As after a first snapshot has spread the damage of one disk. A restarted member must read the log anew."""
+    """As after a first snapshot has spread one disk's damage. A restarted member must read the log anew."""
     witness = Witness(start_cluster(0, port_offset=20))
     cluster = witness.cluster
     away = (cluster.await_ready() + 1) % 3
@@ -226,7 +227,7 @@ def test_a_snapshot_does_not_destroy_the_last_sound_copy(start_cluster, restarte
     damage_value(cluster, rb"(log/0{11}[23]|blob/[0-9a-f]{32}/0000)", *others)
     for index in others:
         cluster.signal(f"coordinator-{index}", signal.SIGCONT)
-    eventually(lambda: any("is damaged" in trouble for trouble in cluster.call(others[0], "/cluster")["troubles"]))
+    eventually(lambda: "is damaged" in str(cluster.call(others[0], "/cluster")["troubles"]))
     if restarted:
         cluster.start_coordinator(away)
     else:

@@ -12,7 +12,7 @@ from local_cluster import COORDINATORS, LocalCluster
 @pytest.fixture(scope="module", params=COMMITS)
 def cluster(request, tmp_path_factory):
     cluster = LocalCluster(tmp_path_factory.mktemp("store"), PORT)
-    subprocess.run(["tar", "-xf", archive_of(request.param), "--no-same-owner", "-C", cluster.dir], check=True)
+    subprocess.check_call(["tar", "-xf", archive_of(request.param), "--no-same-owner", "-C", cluster.dir])
     if time.time() < (cluster.dir / "answers.json").stat().st_mtime:  # Then `up` makes a valid one.
         listing = json.loads(cluster.file.read_text())
         del listing["authority"]

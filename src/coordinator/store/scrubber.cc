@@ -123,7 +123,7 @@ std::optional<std::string> Scrubber::mend_entry(uint64_t number, uint64_t id) {
     return true;
   };
   for (const int peer : replicas_.peers()) {
-    const std::string copy = replicas_.value_on(peer, key, kScrubTimeout).value_or("");
+    std::string copy = replicas_.value_on(peer, key, kScrubTimeout).value_or("");
     if (mends(copy)) return copy;
   }
   auto salvaged = kept_.salvage(key);
