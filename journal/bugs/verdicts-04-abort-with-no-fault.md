@@ -13,7 +13,7 @@ Reductions: a run without a fault stays one under each of them, since they only 
 
 An excused `abort` was also always a way out of a hang, so a watchdog that might never give up hid any deadlock after a fault. Such an `abort` is now judged as an assumption is
 ([15](verdicts-15-assume-hides-hang.md)). That costs pulled and eager steps, so I did not apply it to every service: `cursor-rewind` and `nccl-port-failover` abort in one, with hundreds of millions of states. It applies to
-a service that neither delivers nor marks progress, and that can choose for ever without receiving a notice. A thread that waits for work of its own, or for notices, is a time-out that gives up.
+a service that neither delivers nor marks progress, and that can choose for ever other than by waiting for a notice. A thread that waits for work of its own, or for notices, is a time-out that gives up.
 A proof for any length refuses the judged kind.
 
 Tests: `abort-that-can-be-put-off-is-no-way-out.ring`, `abort-of-the-waiting-thread-is-a-way-out.ring`, `abort-needs-a-fault.ring` and `abort-remembers-a-spent-fault.ring` in `tests/litmus`. Four tests used a `close` to excuse an `abort`, and now use a fault or an `assume`.

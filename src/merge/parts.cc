@@ -184,8 +184,11 @@ std::vector<Team> find_teams(const Plan& plan) {
         });
   }
   std::vector<Team> teams;
-  for (auto& [first, team] : by_first_thread) teams.push_back(std::move(team));
-  std::ranges::stable_sort(teams, std::greater(), &Team::has_work);
+  for (const bool has_work : {true, false}) {
+    for (const auto& [first, team] : by_first_thread) {
+      if (team.has_work == has_work) teams.push_back(team);
+    }
+  }
   return teams;
 }
 

@@ -7,7 +7,8 @@
 // expect with DOG=DRAWS: violation stuck
 // expect with DOG=LEAVES_ITS_LOOP: violation stuck
 // expect with DOG=TELLS_ANOTHER: violation stuck
-enum Dog { GIVES_UP, TIMES_OUT, COUNTS_DOWN, IDLES, DRAWS, LEAVES_ITS_LOOP, TELLS_ANOTHER }
+// expect with DOG=HEARS_A_BEAT: violation stuck
+enum Dog { GIVES_UP, TIMES_OUT, COUNTS_DOWN, IDLES, DRAWS, LEAVES_ITS_LOOP, TELLS_ANOTHER, HEARS_A_BEAT }
 param DOG: Dog = GIVES_UP;
 
 fabric { loss = 1; }
@@ -16,6 +17,7 @@ host tx { mem never: bool; mem told: bool; }
 host rx { }
 
 qp q: tx <-> rx;
+qp beats: tx <-> rx { reliable = true; depth = 1; }
 
 process sender on tx { send(q, 0); }
 process receiver on rx { recv(q); }
@@ -30,8 +32,10 @@ service dog on tx {
     if (DOG == DRAWS) { var quits: bool = any(0, 1); if (quits) { abort; } }
     if (DOG == LEAVES_ITS_LOOP) { choose { when (true) { } when (true) { break; } } }
     if (DOG == TELLS_ANOTHER) { choose { when (true) { } when (true) { told = true; } } }
+    if (DOG == HEARS_A_BEAT) { recv(beats); choose { when (true) { } when (true) { abort; } } }
   }
   abort;
 }
 
+service heart on rx { while (DOG == HEARS_A_BEAT) { send(beats, 0); poll(beats); } }
 service other on tx { await (told); abort; }

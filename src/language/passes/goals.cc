@@ -55,22 +55,37 @@ bool runs_once(const Program& program, const Thread& thread, const Instruction& 
   return flag.has_value();
 }
 
-// By pc: a `choose` or an `any` that the thread may come back to for ever, without receiving a notice.
+// Whether the guard that starts there takes a step.
+bool guard_takes_step(const Thread& thread, Pc start) {
+  bool found = false;
+  walk(thread, start, [&](Pc pc) {
+    const Instruction& at = thread.code[pc];
+    found = found || (at.in_guard && is_step(at.code));
+    return at.in_guard && at.code != Code::kRetry;
+  });
+  return found;
+}
+
+// By pc: a `choose` or an `any` that the thread may come back to for ever. A round in which it waits for a
+// notice and receives it is work that others gave it, and does not count.
 std::vector<bool> find_idle_choices(const Program& program, const Thread& thread) {
-  std::vector<bool> ends_idling;
-  for (const Instruction& at : thread.code) {
-    ends_idling.push_back(at.code == Code::kRecv || at.code == Code::kRetry ||
-                          runs_once(program, thread, at));
+  std::vector<bool> is_once(thread.code.size());
+  for (Pc pc = 0; pc < is_once.size(); ++pc) {
+    is_once[pc] = runs_once(program, thread, thread.code[pc]);
   }
   std::vector<bool> idles(thread.code.size());
   for (Pc choice = 0; choice < idles.size(); ++choice) {
-    if (thread.code[choice].code == Code::kChoose || thread.code[choice].code == Code::kAny) {
-      walk(thread, choice, [&](Pc pc) {
-        for_each_target(thread.code[pc], [&](Pc next) {
-          idles[choice] = idles[choice] || (next == choice && !ends_idling[pc]);
-        });
-        return !ends_idling[pc] && !idles[choice];
+    const Code code = thread.code[choice].code;
+    const auto try_pick = [&](Pc start) {
+      const bool is_free = code == Code::kAny || !guard_takes_step(thread, start);
+      walk(thread, start, [&](Pc pc) {
+        const Code passed = thread.code[pc].code;
+        idles[choice] = idles[choice] || pc == choice;
+        return !idles[choice] && !is_once[pc] && passed != Code::kRetry && (is_free || passed != Code::kRecv);
       });
+    };
+    if (code == Code::kChoose || code == Code::kAny) {
+      for_each_target(thread.code[choice], try_pick);
     }
   }
   return idles;
