@@ -17,6 +17,7 @@ from .machines import Isolated, Loopback, enter_namespaces
 from .moments import Moments
 from .nemesis import Nemesis
 from .promises import breaches
+from .store_faults import STORE_KINDS
 from .testbed import Testbed
 from .variants import find_answers, variants_to_answer
 
@@ -54,7 +55,7 @@ def check(options):
 
 def run(options):
     if not options.loopback:
-        enter_namespaces()
+        enter_namespaces(options.real_disks)
     folder = Path(options.dir or tempfile.mkdtemp(prefix="campaign-")).resolve()
     folder.mkdir(parents=True, exist_ok=True)
     print(f"The history and the logs go to {folder}", flush=True)
@@ -63,11 +64,12 @@ def run(options):
     moments = Moments(find_answers(variants_to_answer(options), options.answers, options.threads))
     history = History(options.histories[0])
     history.listeners.append(moments.listen)
-    kinds = [kind for kind in KINDS
-             if re.search(options.kinds, kind.name) and not (options.loopback and kind.needs_isolation)]
+    kinds = [kind for kind in KINDS + STORE_KINDS
+             if re.search(options.kinds, kind.name) and not (options.loopback and kind.needs_isolation)
+             and (options.real_disks or not kind.needs_real_disks)]
     if not kinds:
         sys.exit(f"no kind of fault matches {options.kinds}")
-    machines = Loopback() if options.loopback else Isolated()
+    machines = Loopback() if options.loopback else Isolated(options.real_disks)
     with Testbed(folder, machines, history, options) as testbed:
         nemesis, clients = Nemesis(testbed, moments, kinds, options), Load(testbed.cluster, history, options)
         signal.signal(signal.SIGTERM, lambda *_: setattr(nemesis, "halted", True))
@@ -93,7 +95,10 @@ def add_faults(parser):
     parser.add_argument("--memory-mib", type=int, default=300, help="of each worker")
     parser.add_argument("--disk-mib", type=int, default=500, help="of each worker")
     parser.add_argument("--dir", help="a new folder for the history and the logs")
-    parser.add_argument("--loopback", action="store_true", help="no namespaces, so no cuts or full disks")
+    machines = parser.add_mutually_exclusive_group()
+    machines.add_argument("--real-disks", action="store_true",
+                          help="ext4 for coordinators, and power cuts; needs root")
+    machines.add_argument("--loopback", action="store_true", help="no namespaces, so no cuts or full disks")
     parser.add_argument("--port", type=int, default=29500, help="the first of 9, and one for each worker")
 
 

@@ -34,8 +34,16 @@ class Cluster:
 
     def __init__(self, path):
         self.path = Path(path).resolve()
-        credentials = self.path.parent / json.loads(self.path.read_text())["credentials"]
-        self.token = os.environ.get("RINGCHECK_TOKEN") or (credentials / "token").read_text().strip()
+        self.credentials = self.path.parent / json.loads(self.path.read_text())["credentials"]
+        self.token = os.environ.get("RINGCHECK_TOKEN") or (self.credentials / "token").read_text().strip()
+
+    def renew_token(self):
+        """As after a restore. Commands read the file at any moment, so it is replaced in one step."""
+        draft = self.credentials / "token.draft"
+        command = [RINGCHECK, "token", "admin", "--admin", "--cluster", self.path]
+        draft.write_bytes(subprocess.check_output(command))
+        draft.replace(self.credentials / "token")
+        self.token = (self.credentials / "token").read_text().strip()
 
     def exchange(self, index, route, body=None, timeout_s=ANSWER_TIMEOUT_S, token=None):
         """The outcome of one request, its status and the bytes of its answer."""
@@ -72,8 +80,10 @@ class ApiClient:
         self.last_trace = b""
 
     def call(self, op, request, route, body=None):
-        index, sent = self.choose_coordinator(), now()
-        outcome, status, data = self.cluster.exchange(index, route, body, token=self.token)
+        index, sent, token = self.choose_coordinator(), now(), self.token or self.cluster.token
+        outcome, status, data = self.cluster.exchange(index, route, body, token=token)
+        if outcome == "unauthorized" and token != (self.token or self.cluster.token):
+            outcome = "refused"  # A restore overtook it.
         if outcome != "ok":
             answer = {"message": data.decode(errors="replace")}
         elif op == "trace":
@@ -142,7 +152,7 @@ class CommandClient:
         self.last_trace = b""
 
     def call(self, op, request, *arguments):
-        sent = now()
+        sent, token = now(), self.cluster.token
         try:
             done = subprocess.run([RINGCHECK, op, *arguments, "--cluster", self.cluster.path],
                                   capture_output=True, timeout=COMMAND_TIMEOUT_S)
@@ -150,6 +160,8 @@ class CommandClient:
         except subprocess.TimeoutExpired:
             status, output, message = None, b"", "still running"
         outcome = command_outcome(op, status, message)
+        if outcome == "error" and "revoked" in message and token != self.cluster.token:
+            outcome = "unknown"  # A restore came between two of its tries.
         if outcome != "ok":
             answer = {"message": message}
         elif op == "trace":

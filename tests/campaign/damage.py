@@ -1,6 +1,7 @@
 """What can happen to the data in a node's folder. Each function returns a few words on what it did."""
 import contextlib
 import os
+import re
 import shutil
 import subprocess
 
@@ -58,6 +59,17 @@ def flip_in_file(path, length, dice):
             byte = os.pread(file.fileno(), 1, place)[0]
             os.pwrite(file.fileno(), bytes([byte ^ 1 << dice.randrange(8)]), place)
     return f"flipped at {places}"
+
+
+def flip_an_entry(database, dice):
+    """One bit of one entry of the job log in etcd's database, in every page that holds a copy of it."""
+    pattern = rb"(log/[0-9]+).{1,24}?\x28\xb5\x2f\xfd"
+    frames = list(re.finditer(pattern, database.read_bytes(), re.DOTALL))
+    key = dice.choice(frames)[1]
+    with open(database, "r+b") as file:
+        for place in (frame.end() + 12 for frame in frames if frame[1] == key):
+            os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, place)[0] ^ 4]), place)
+    return f"flipped a bit of {key.decode()}"
 
 
 def flip_bits(folder, dice):

@@ -328,6 +328,7 @@ class Kind:
     harm: Callable
     weight: int = 1
     needs_isolation: bool = False
+    needs_real_disks: bool = False
     spoils_a_store: bool = False  # Then it needs three good copies of the job log to begin with.
 
 

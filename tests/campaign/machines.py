@@ -1,14 +1,18 @@
 """Gives each node an address and a folder, either isolated or on the plain loopback."""
 import contextlib
+import fcntl
 import os
 import shutil
+import struct
 import subprocess
 import sys
+import tempfile
 import threading
 
 UNSHARE = "unshare --map-root-user --net --mount --pid --fork --kill-child --mount-proc".split()
 INSIDE = "RINGCHECK_CAMPAIGN_INSIDE"
 DISK_SIZE = "4G"
+EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, 2
 
 
 def run(*command):
@@ -20,10 +24,19 @@ def can_isolate():
     return subprocess.run([*UNSHARE, "sh", "-c", probe], capture_output=True).returncode == 0
 
 
-def enter_namespaces():
+def can_make_real_disks():
+    """Only the machine's own root may mount an image."""
+    with tempfile.TemporaryDirectory() as folder:
+        probe = "truncate -s 8M image && mkfs.ext4 -q image && mkdir disk && mount -o loop image disk"
+        return subprocess.run(["unshare", "--mount", "sh", "-c", probe], cwd=folder,
+                              capture_output=True).returncode == 0
+
+
+def enter_namespaces(real_disks):
     """Starts this program again in namespaces of its own. Whatever it makes there ends with it."""
     if INSIDE not in os.environ:
-        os.execvpe(UNSHARE[0], UNSHARE + sys.orig_argv, {**os.environ, INSIDE: "1"})
+        command = [word for word in UNSHARE if not (real_disks and word == "--map-root-user")]
+        os.execvpe(command[0], command + sys.orig_argv, {**os.environ, INSIDE: "1"})
 
 
 class Loopback:
@@ -40,10 +53,14 @@ class Loopback:
 
 
 class Isolated:
-    """Each node has a network namespace on one bridge, and a file system in memory."""
+    """Each node has a network namespace on one bridge, and a file system in memory.
 
-    def __init__(self):
+    With real disks, a coordinator's is ext4 on an image in memory, so that writes can be lost unless synced.
+    """
+
+    def __init__(self, real_disks):
         assert INSIDE in os.environ
+        self.real_disks, self.images = real_disks, {}
         self.hosts = {"clients": "192.0.2.1"}
         self.prefixes = {"clients": []}
         self.filled, self.lock = set(), threading.Lock()
@@ -53,6 +70,11 @@ class Isolated:
     def add(self, name, folder):
         folder.mkdir()
         run("mount", "-t", "tmpfs", "-o", f"size={DISK_SIZE}", name, folder)
+        if self.real_disks and name.startswith("coordinator"):
+            image = self.images[folder] = folder / "image"
+            run("truncate", "--size", DISK_SIZE, image)
+            run("mkfs.ext4", "-q", "-m", 0, image)
+            run("mount", "-o", "loop", image, folder)  # It hides its own image.
         namespace, number = folder.with_suffix(".net"), len(self.hosts) + 1
         namespace.touch()
         run("unshare", f"--net={namespace}", "true")
@@ -86,20 +108,36 @@ class Isolated:
             run(*self.prefixes[receiver], "nft", f"delete table ip {table}")
 
     @contextlib.contextmanager
+    def without_power(self, folder):
+        """Nothing more reaches the disk. By the end its node must be dead; unsynced writes are gone."""
+        image = self.images[folder]
+        assert folder.is_mount()
+        directory = os.open(folder, os.O_RDONLY)
+        fcntl.ioctl(directory, EXT4_IOC_SHUTDOWN, struct.pack("I", WITHOUT_FLUSHING))
+        os.close(directory)
+        yield
+        run("umount", folder)
+        run("mount", "-o", "loop", image, folder)
+
+    @contextlib.contextmanager
     def full_disk(self, folder):
         """Keeps a node's file system full, unless the node itself deletes something."""
         filler = folder / "filler"
         with self.lock:
             self.filled.add(folder)
-        for spare_bytes in (1 << 20, 1 << 24, 1 << 28):  # The node is writing meanwhile.
+        resizable = folder not in self.images
+        for spare_bytes in (1 << 20, 1 << 24, 1 << 28) * resizable:  # The node is writing meanwhile.
             size = f"remount,size={shutil.disk_usage(folder).used + spare_bytes}"
             if subprocess.run(["mount", "-o", size, folder], capture_output=True).returncode == 0:
                 break
-        with open(filler, "wb", buffering=0) as file, contextlib.suppress(OSError):
+        with open(filler, "ab", buffering=0) as file, contextlib.suppress(OSError):
+            with contextlib.suppress(OSError):
+                os.posix_fallocate(file.fileno(), 0, 1 if resizable else shutil.disk_usage(folder).free)
             while file.write(bytes(1 << 16)):
                 pass
         yield
         filler.unlink()
         with self.lock:
             self.filled.remove(folder)
-        run("mount", "-o", f"remount,size={DISK_SIZE}", folder)
+        if resizable:
+            run("mount", "-o", f"remount,size={DISK_SIZE}", folder)

@@ -332,6 +332,11 @@ def tokens_work_only_while_valid(evidence, answers):
             allowed.add("forbidden" if call["writing"] and token["read_only"] else "ok")
         if call["time"] > min(token["sent"] + lifetime_s, revoking.get(user, math.inf)):
             allowed.add("unauthorized")
+        for restore in evidence.records["restore"]:
+            if token["sent"] < restore["time"] and call["time"] > restore["since"]:
+                allowed.add("unauthorized")
+            if token["time"] < restore["since"] and call["sent"] > restore["time"]:
+                allowed = {"unauthorized"}
         if call["outcome"] not in allowed:
             yield f"{describe(call)} with the token of {user} was `{call['outcome']}`"
 

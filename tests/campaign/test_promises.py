@@ -222,6 +222,7 @@ DOCTORINGS = [
     (change("stop", sent=317), "nodes_stop_promptly"),
     (change("revoked", outcome="ok"), "tokens_work_only_while_valid"),
     (change("token", lifetime_s=2), "tokens_work_only_while_valid"),
+    (add("restore", since=171, time=172), "tokens_work_only_while_valid"),
     (change("read", outcome="unauthorized"), "tokens_work_only_while_valid"),
     (change("write", outcome="ok"), "tokens_work_only_while_valid"),
     (change("drained", outcome="unauthorized"), "answers_are_documented"),

@@ -1,0 +1,183 @@
+"""Faults of the job store that involve its operator, who obeys every refusal but never tells a lie.
+
+Each spoils at most one disk, or else first makes sure that the disk which is left has everything.
+"""
+import contextlib
+import http.client
+import signal
+import socket
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from . import RINGCHECK, damage
+from .faults import Kind, a_coordinator, all_coordinators, pids_of, start, stopped, two_coordinators
+from .history import now
+from .testbed import kill, send, wait_until
+
+ADVICE_S = 3
+# etcd takes a snapshot every 10,000 entries and keeps 5,000 more. A member further behind gets a copy.
+ENTRIES_FOR_A_SNAPSHOT = 15_100
+
+
+def problems(testbed):
+    answers = [testbed.cluster.get(node.index, "/cluster", 0.3) for node in testbed.coordinators]
+    return " ".join(answer["problem"] or "" for answer in answers if answer)
+
+
+def rejoin_as_advised(strike, *truthful):
+    """The command may fail, since the advice can be out of date."""
+    until = now() + ADVICE_S
+    while now() < until:
+        advice = problems(strike.testbed)
+        for node in truthful:
+            if f"`ringcheck rejoin --dir {node.folder}`" in advice:
+                done = subprocess.run([RINGCHECK, "rejoin", "--dir", node.folder],
+                                      capture_output=True, text=True)
+                strike.note(node, f"rejoin: {done.stdout}{done.stderr}")
+        time.sleep(0.1)
+
+
+@contextlib.contextmanager
+def backed_up(strike, node):
+    """Stops it and makes the documented backup, which is put back at the end, after a crash."""
+    backup = strike.testbed.folder / f"{node.name}.backup"
+    kill([node], signal.SIGTERM)
+    damage.copy(node.data, backup)
+    yield
+    kill([node])
+    damage.copy(backup, node.data)
+    damage.empty(backup, strike.dice)
+
+
+def crash_beside_a_dead_one(strike):
+    dead, other = strike.nodes
+    strike.begin()
+    kill([dead])
+    strike.hold(0, 2)
+    kill([other])
+    other.start()
+    rejoin_as_advised(strike, other)
+    dead.start()
+
+
+def put_back_after_a_rejoin(strike):
+    """One peer sees the stop for the backup, and then nothing until the backup has been put back."""
+    silent, victim, third = strike.nodes
+    strike.begin()
+    away = strike.dice.random() < 0.5
+    kill([third] if away else [])
+    with backed_up(strike, victim):
+        send(silent.pids(), signal.SIGSTOP)
+        for node in [victim] + [third] * away:
+            node.start()
+        rejoin_as_advised(strike, victim, third)
+        strike.hold(2)
+        kill([third])
+    send(silent.pids(), signal.SIGCONT)
+    victim.start()
+    rejoin_as_advised(strike, silent)
+    third.start()
+
+
+def lose_the_best_of_a_cold_round(strike):
+    keeper, victim, laggard = strike.nodes
+    strike.begin()
+    kill([laggard])
+    strike.hold(1)
+    with backed_up(strike, victim):
+        victim.start()
+        strike.hold(4)
+    victim.start()
+    laggard.start()
+    wait_until(victim.children, 5)
+    strike.hold(0, 0.3, 1)
+    kill([keeper])
+    rejoin_as_advised(strike, laggard)
+    keeper.start()
+
+
+def restore(strike):
+    """Once the first disk is gone, the source takes part in every write, so no job is given up."""
+    first, second, source = strike.nodes
+    cluster = strike.testbed.cluster
+    strike.begin()
+    kill([first])
+    if not wait_until(lambda: cluster.exchange(source.index, "/revoke", {"user": "nobody"})[0] == "ok", 120):
+        raise RuntimeError("two coordinators saved nothing")
+    kill([second, source])
+    since = now()
+    for node in (first, second):
+        damage.empty(node.data, strike.dice)
+    subprocess.run([RINGCHECK, "restore", "--dir", source.folder], check=True, stdout=subprocess.DEVNULL)
+    cluster.renew_token()
+    start(strike)
+    wait_until(strike.testbed.all_ready, 120)
+    strike.history.add("restore", since=since)
+
+
+def fill_the_raft_log(node):
+    """Writes that change nothing stand for the heartbeats of half an hour."""
+    def write(count):
+        connection = http.client.HTTPConnection("etcd")
+        while count > 0 and now() < deadline:
+            try:
+                if connection.sock is None:
+                    connection.sock = socket.socket(socket.AF_UNIX)
+                    connection.sock.settimeout(5)
+                    connection.sock.connect(f"/proc/{node.children()[0]}/cwd/client:0")
+                connection.request("POST", "/v3/kv/deleterange", '{"key": "YmFycmllcg=="}')
+                response = connection.getresponse()
+                response.read()
+                count -= response.status == 200
+            except (OSError, IndexError, http.client.HTTPException):
+                connection.close()
+                time.sleep(0.1)
+        connection.close()
+
+    deadline = now() + 120
+    with ThreadPoolExecutor(10) as pool:
+        list(pool.map(write, [ENTRIES_FOR_A_SNAPSHOT // 10] * 10))
+
+
+def spread_by_snapshots(strike):
+    """The scheduler's etcd usually leads, so it is the one that sends its database to the others."""
+    leader = strike.testbed.scheduler() or strike.nodes[0]
+    strike.begin()
+    with stopped(leader.pids()):
+        strike.note(leader, damage.flip_an_entry(leader.data / "member" / "snap" / "db", strike.dice))
+    for node in strike.nodes:
+        if node is not leader:
+            with stopped(node.pids()):
+                fill_the_raft_log(leader)
+            wait_until(strike.testbed.all_ready, 120)
+    kill(strike.nodes)
+    start(strike)
+
+
+def cut_power(strike):
+    strike.begin()
+    pids = pids_of(strike.nodes)
+    send(pids, signal.SIGSTOP)
+    with contextlib.ExitStack() as disks:
+        for node in strike.nodes:
+            disks.enter_context(strike.testbed.machines.without_power(node.folder))
+        kill(strike.nodes)
+    last, *others = strike.nodes
+    for node in others:
+        node.start()
+    rejoin_as_advised(strike, *others)
+    last.start()
+
+
+STORE_KINDS = [
+    Kind("store: rejoin beside a dead one", two_coordinators, crash_beside_a_dead_one),
+    Kind("store: backup put back after a rejoin", all_coordinators, put_back_after_a_rejoin,
+         spoils_a_store=True),
+    Kind("store: backup put back, and a crash in the round", all_coordinators, lose_the_best_of_a_cold_round,
+         spoils_a_store=True),
+    Kind("store: restore", all_coordinators, restore, spoils_a_store=True),
+    Kind("store: flipped bit, then snapshots", all_coordinators, spread_by_snapshots, spoils_a_store=True),
+    Kind("store: power cut of one", a_coordinator, cut_power, needs_real_disks=True),
+    Kind("store: power cut of all", all_coordinators, cut_power, needs_real_disks=True),
+]
