@@ -2,6 +2,7 @@
 // back, any number of times. If the call is "etcd", the link instead becomes a pipe to that member's etcd.
 #include "coordinator/link/peer_port.h"
 
+#include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
 
 #include <future>
@@ -25,6 +26,7 @@ constexpr size_t kMaxPeerMessageBytes = 64 << 20;
 constexpr size_t kPipeBytes = 64 << 10;
 constexpr Duration kGreetingTimeout = 3s;
 constexpr Duration kIdleTimeout = 30s;
+constexpr int kProbeIntervalS = 1;
 
 awaitable<void> send_message(net::Link& link, const json& message) {
   const std::string text = message.dump(-1, ' ', false, json::error_handler_t::replace);
@@ -51,10 +53,14 @@ awaitable<void> copy_outward(net::Link& link, EtcdSocket& etcd) {
   }
 }
 
-// Copies both ways until either end fails, and then closes both.
+// Copies both ways until either end fails, and then closes both. On a Unix socket etcd has no time-outs, and
+// it never writes to a stream that it reads. So only probes can find that the other end of a silent pipe is
+// gone.
 void join_pipe(const PeerLink& link, EtcdSocket socket) {
   link->expire_never();
   link->socket().set_option(asio::socket_base::keep_alive(true));
+  for (const int option : {TCP_KEEPIDLE, TCP_KEEPINTVL})
+    setsockopt(link->socket().native_handle(), IPPROTO_TCP, option, &kProbeIntervalS, sizeof kProbeIntervalS);
   const auto etcd = std::make_shared<EtcdSocket>(std::move(socket));
   const auto close_both = [link, etcd](const std::exception_ptr&) {
     link->close("the pipe has ended");
