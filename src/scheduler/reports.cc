@@ -155,7 +155,8 @@ WorkerEntry* take_hello(State& state, LinkId link, const Hello& hello) {
   const auto [entry, added] = state.workers.try_emplace(hello.name);
   WorkerEntry& worker = entry->second;
   if (worker.present && worker.id != hello.id) {
-    if (worker.link != 0 && worker.address != hello.address) {
+    // Machines that all listen on loopback have one address too.
+    if (worker.link != 0 && (worker.address != hello.address || !state.silent(worker))) {
       state.host.send(link, Refusal{fmt::format("the worker at {} has the same name", worker.address)});
       return nullptr;
     }

@@ -207,6 +207,7 @@ struct JobEntry {
   bool suspending = false;  // The group is to write a checkpoint, and then give up its workers.
   double told_losses = 0;   // See Assignment::losses_per_worker_s.
   int64_t arrived_ms = 0;
+  std::optional<int64_t> blocked_ms;  // Since when its trial has lacked room on as many workers as it wants.
   int64_t formed_ms = 0;
   int64_t recruited_ms = 0;
   int64_t assigned_ms = 0;

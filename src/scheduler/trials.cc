@@ -10,6 +10,7 @@ namespace {
 // Guests that have outgrown their trials do not count up to the second limit, as they yield to newer ones.
 constexpr int kTrialsPerWorker = 2;
 constexpr size_t kGuestsPerWorker = 4;
+constexpr int64_t kLongestBlockMs = 10'000;  // By then, the trials that were in the way have ended.
 
 bool is_trial(const JobEntry* job) { return !job->note.large; }
 
@@ -81,7 +82,14 @@ void start_trials(State& state, const std::vector<JobEntry*>& fresh) {
     // A user's turns go to their oldest and newest job alternately, so a late job need not sit out a sweep.
     const bool newest = state.newest_next.contains(user);
     JobEntry& job = newest ? *queue.jobs.back() : *queue.jobs.front();
-    if (!add_guests(state, job, job.spec->workers > 0 ? job.wish() : 1)) return;
+    const uint32_t wanted = job.spec->workers > 0 ? job.wish() : 1;
+    if (add_guests(state, job, wanted)) {
+      job.blocked_ms.reset();
+    } else {
+      // Room is kept for one that needs several workers at once, but not for long.
+      job.blocked_ms = job.blocked_ms.value_or(state.now_ms);
+      if (wanted == 1 || state.now_ms - *job.blocked_ms < kLongestBlockMs) return;
+    }
     newest ? queue.jobs.pop_back() : queue.jobs.pop_front();
     if (!state.newest_next.insert(user).second) state.newest_next.erase(user);
     queue.running += job.members.size();

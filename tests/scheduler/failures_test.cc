@@ -20,6 +20,7 @@ class Blame : public testing::Test, public SchedulerHost, public SchedulerStore 
 
   int64_t now_ms() override { return clock_ms; }
   void send(LinkId link, const ToWorker& message) override {
+    if (std::holds_alternative<Refusal>(message)) return;
     ++reports[link].orders_seen;
     std::vector<TaskReport>& tasks = reports[link].tasks;
     if (const auto* start = std::get_if<Start>(&message)) {
@@ -176,6 +177,13 @@ TEST_F(Blame, AMemberFromBeforeAWipeIsNotAdopted) {
   change_scheduler();
   run_for(2000);
   EXPECT_EQ(placed.size(), 2);
+}
+
+TEST_F(Blame, ALiveWorkerIsNotPutOutByAnotherOfItsNameAndAddress) {
+  add_workers({4});
+  submit();
+  scheduler->receive(9, Hello{9, "1", "1", uint64_t{4} << 30});
+  EXPECT_EQ(scheduler->status().recoveries_total, 0);
 }
 
 TEST_F(Blame, AMemberThatItsWorkerDoesNotHaveIsStartedAgain) {

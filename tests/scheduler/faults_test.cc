@@ -434,6 +434,17 @@ TEST(Fit, AJobThatRunsOutOfRoomBesideOthersGetsItsWorkersToItself) {
   for (const auto& [id, search] : fleet.searches) EXPECT_EQ(search.result, "safe") << id;
 }
 
+TEST(Trials, OneThatCannotHaveAllItsWorkersHoldsUpNoOtherForLong) {
+  ModelFleet fleet(2);
+  fleet.nodes[0].speed = 1e-6;  // Its trials stay trials.
+  for (int jobs = 0; jobs < 8; ++jobs) fleet.submit({});
+  fleet.run_for(3);
+  const JobId wide = fleet.submit({.user = "bob", .workers = 2});
+  const JobId narrow = fleet.submit({.user = "eve"});
+  EXPECT_TRUE(fleet.run_until([&] { return fleet.searches[narrow].result.has_value(); }, 15));
+  EXPECT_FALSE(fleet.scheduler->status(wide)->running);
+}
+
 void inject_fault(ModelFleet& fleet, std::mt19937& random) {
   const size_t node = random() % fleet.nodes.size();
   switch (random() % 8) {

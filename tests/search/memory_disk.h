@@ -34,7 +34,7 @@ class MemoryDisk : public MemberDisk {
       return std::nullopt;
     }
     read_bytes += bytes;
-    return files[name].bytes.substr(offset, bytes);
+    return garbles ? std::string(bytes, 'x') : files[name].bytes.substr(offset, bytes);
   }
   bool append(const std::string& name, std::string_view bytes) override {
     files[name].bytes += full ? bytes.substr(0, bytes.size() / 2) : bytes;
@@ -73,6 +73,7 @@ class MemoryDisk : public MemberDisk {
 
   std::map<std::string, File> files;
   bool full = false;
+  bool garbles = false;  // All that is read.
   uint64_t read_bytes = 0;
 };
 

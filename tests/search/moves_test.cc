@@ -48,6 +48,25 @@ TEST_F(Moves, GrowingTwiceInQuickSuccession) {
   EXPECT_EQ(group.finish().workers, 6);
 }
 
+TEST(LastTry, AGroupThatHasOutgrownItsPartitionsStartsAgainWithMore) {
+  TestGroup group(lanes_model(overflowing_lanes()), small_config());
+  group.config.tuning.partitions = 8;
+  group.config.memory_bytes = 128 << 10;
+  group.add_members(1);
+  group.assign();
+  ASSERT_TRUE(group.run_to_level(2));
+  group.add_members(15);
+  group.assign();
+  const auto lacks_room = [&] { return group.leader().status().phase == MemberPhase::kNeedsRoom; };
+  ASSERT_TRUE(group.run_until(lacks_room) && lacks_room());
+  group.assignment.last_try = true;
+  group.assign();
+  std::string notes;
+  group.run_until(
+      [&] { return (notes += group.leader().take_note()).find("of 128 partitions") != notes.npos; });
+  EXPECT_THAT(notes, testing::HasSubstr("of 128 partitions"));
+}
+
 TEST_F(Moves, TheLeaderTellsOfEachEpoch) {
   const auto next_note = [&] {
     std::string note;

@@ -130,6 +130,15 @@ TEST(Tracing, TheWalkGoesOnWhenEveryWaypointIsLost) {
   expect_same_answer(group.finish(), on_one_thread(far_violation()));
 }
 
+TEST(Tracing, ADiskThatAlwaysDamagesWaypointsIsFoundOut) {
+  TestGroup group(lanes_model(violating_lanes()), calm_config());
+  group.add_members(1);
+  group.disk(group.any_member()).garbles = true;
+  group.assign();
+  EXPECT_TRUE(group.finish().unsound);
+  EXPECT_TRUE(group.leader().status().disk_unsound);
+}
+
 TEST(Tracing, WaypointsThatAFullDiskRefusedJoinALaterCheckpoint) {
   MemberConfig config = small_config();
   config.tuning.waypoint_buffer_bytes = 0;

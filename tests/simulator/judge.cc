@@ -89,6 +89,7 @@ void Judge::see_frame(Node from, JobId job, std::string_view frame) {
 void Judge::see_worker_log(Node node, const std::string& line) {
   world_.log("worker {}: {}", node, line);
   if (!line.starts_with("job ") || mentions(line, " spent, in ms: ")) return;
+  const JobId job = std::strtoul(&line[line.find(' ')], nullptr, 10);
   const bool small_disks = scenario_.worker.disk_bytes < (1 << 30);
   if (mentions(line, " begins an epoch on ")) {
     see_plan(line);
@@ -98,11 +99,12 @@ void Judge::see_worker_log(Node node, const std::string& line) {
     world_.count("epochs deserted");
   } else if (mentions(line, "out of memory") && scenario_.memory != Memory::kRoomy) {
     world_.count("epochs out of memory");
+    short_of_room_.insert(job);
   } else if (mentions(line, "a piece of the log is missing or damaged") && disk_faults_) {
     world_.count("damaged logs found");
   } else if (mentions(line, "cannot write its checkpoint") && (small_disks || full_disks_ || disk_faults_)) {
     world_.count("checkpoints that did not fit");
-    note_fault();  // The job begins again if it was being set aside.
+    short_of_room_.insert(job);  // It begins again if it was being set aside.
   } else if (mentions(line, "the trace needs a level that was not kept") && (disk_faults_ || small_disks)) {
     world_.count("waypoints made again");
   } else {
@@ -110,14 +112,15 @@ void Judge::see_worker_log(Node node, const std::string& line) {
   }
 }
 
-// With no fault and enough memory, a job goes back only for a waypoint that it had no room for.
+// With no fault, a job goes back only if its own states, checkpoint or waypoints did not fit.
 void Judge::see_plan(const std::string& line) {
   world_.count("epochs planned");
   const auto number_after = [&](std::string_view words) {
     return std::strtoul(&line[line.find(words) + words.size()], nullptr, 10);
   };
   const JobId job = number_after("job ");
-  if (faults_ || scenario_.memory != Memory::kRoomy || mentions(line, "was not kept")) reached_[job] = 0;
+  if (line.ends_with("out of memory")) short_of_room_.insert(job);
+  if (faults_ || short_of_room_.contains(job) || mentions(line, "was not kept")) reached_[job] = 0;
   if (reached_[job] > 0) world_.count("epochs planned before any fault");
   if (number_after("from level ") < reached_[job])
     fail_unless_lenient("levels are repeated with no fault: " + line);
@@ -126,6 +129,8 @@ void Judge::see_plan(const std::string& line) {
 void Judge::see_scheduler_log(const std::string& line) {
   world_.log("scheduler: {}", line);
   if (mentions(line, "could not reach each other")) world_.count("members evicted");
+  if (mentions(line, " is out of room"))
+    short_of_room_.insert(std::strtoul(&line[line.find(' ')], nullptr, 10));
   if (mentions(line, "is set aside")) world_.count("jobs set aside");
   // No level here takes minutes.
   if (mentions(line, "stood still") || mentions(line, "has not finished its level in time"))

@@ -70,6 +70,7 @@ class Judge {
   std::map<JobId, Assignment> assignments_;
   std::set<JobId> saved_;
   std::set<JobId> cancelled_;
+  std::set<JobId> short_of_room_;
   std::map<JobId, uint32_t> reached_;  // The highest level reported since the job last had cause to go back.
   bool faults_ = false;
   bool disk_faults_ = false;

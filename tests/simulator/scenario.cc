@@ -62,7 +62,7 @@ void draw_jobs(Scenario& scenario, Dice& dice) {
   }
 }
 
-// Even tight workers have, between them, 2.5 times the room that the largest job takes on one.
+// Even tight workers have, between them, 1.5 times the room that the largest job takes on one.
 void draw_room(Scenario& scenario, Dice& dice) {
   uint64_t peak_bytes = 0;
   for (const Submission& job : scenario.jobs)
@@ -70,7 +70,7 @@ void draw_room(Scenario& scenario, Dice& dice) {
   const auto share_of = [&](int percent) { return peak_bytes * percent / 100 / scenario.workers; };
   scenario.worker.memory_bytes = scenario.memory == Memory::kRoomy ? 256 << 20
                                  : scenario.memory == Memory::kTight
-                                     ? std::max(share_of(dice.between(250, 400)), kLeastTightBytes)
+                                     ? std::max(share_of(dice.between(150, 250)), kLeastTightBytes)
                                      : share_of(dice.between(70, 300));
   scenario.worker.disk_bytes = dice.chance(20) ? spread(dice, 4'000, 128'000) : 1 << 30;
   scenario.overflows = dice.chance(50);

@@ -9,8 +9,8 @@ namespace {
 
 // A speed measured over less time is noise.
 constexpr uint64_t kLeastMeasuredUs = 2'000;
-// Damage to the overflow is a fault like any other. Only if it keeps the search from its next level this
-// often does it count as a failed check, which bounds the tries.
+// Damage to the overflow or to waypoints is a fault like any other. Only if it keeps the search from its next
+// level this often does it count as a failed check, which bounds the tries.
 constexpr uint32_t kDamagesPerLevel = 3;
 
 }  // namespace
@@ -98,8 +98,10 @@ void Follower::take_back_some() {
 }
 
 void Follower::give_up(Trouble trouble) {
-  if (trouble.kind == TroubleKind::kDamagedOverflow &&
-      ++damages_[knowledge_.ledger.size()] > kDamagesPerLevel) {
+  const bool damaged = trouble.kind == TroubleKind::kDamagedOverflow || (work_ && work_->end().lost_waypoint);
+  const std::optional<Ending>& ending = knowledge_.ending;
+  const size_t walked = ending && ending->trail ? ending->trail->steps.size() : 0;
+  if (damaged && ++damages_[knowledge_.ledger.size() + walked] > kDamagesPerLevel) {
     trouble.kind = TroubleKind::kFailedCheck;
     disk_unsound_ = true;
   }

@@ -86,7 +86,7 @@ class Follower {
   std::vector<MemberId> last_members_;
   std::string last_trouble_;
   bool disk_unsound_ = false;
-  std::map<uint32_t, uint32_t> damages_;  // Of its overflow, by the number of levels that had closed.
+  std::map<uint32_t, uint32_t> damages_;  // By the number of levels that had been closed or walked back.
 };
 
 }  // namespace ringcheck::search

@@ -162,7 +162,7 @@ uint32_t Leader::members_to_fit() {
   // alone, and the same members try again. A level takes a few tries, since an overflow hides the sizes that
   // the member's partitions would have reached.
   if (setup_.has_log() && survey_.members == too_few && too_few > 1 &&
-      held_bytes <= kWantedFill * budget_bytes) {
+      held_bytes <= (last_try_ ? kFullFill : kWantedFill) * budget_bytes) {
     if (retries_.members != too_few || progress_.level > retries_.level) {
       retries_.members = too_few;
       retries_.level = progress_.level;
@@ -174,6 +174,21 @@ uint32_t Leader::members_to_fit() {
   }
   const bool fits = survey_.members > too_few && used_bytes <= kFullFill * budget_bytes;
   return fits ? 0 : std::max(survey_.members, too_few) + 1;
+}
+
+// Partitions cannot be split, so a group that has grown much cannot fill its members evenly. And a walk needs
+// no tables, while the search up to its next waypoint is smaller than the one that has fitted.
+bool Leader::may_fit_afresh() {
+  const bool is_coarse = std::ranges::any_of(survey_.inventories, [&](const Inventory& inventory) {
+    return inventory.layout && 2 * inventory.layout->partitions < partitions_for(setup_, survey_.members);
+  });
+  const std::optional<Ending>& ending = knowledge_.ending;
+  const uint32_t trail_level = ending && ending->trail ? ending->trail->level : 0;
+  if ((!is_coarse && trail_level == 0) || retries_.searched_again_at == trail_level) {
+    return false;
+  }
+  retries_ = {.searched_again_at = trail_level};
+  return true;
 }
 
 bool Leader::is_recovery(const EpochPlan& plan) const {
@@ -273,12 +288,8 @@ void Leader::judge_survey() {
                          .unsound = true};
   }
   wanted_members_ = failed_check ? 0 : members_to_fit();
-  // The walk needs no tables, and the search up to its next waypoint is smaller than the one that has fitted.
-  const bool searches_again = wanted_members_ > 0 && last_try_ && knowledge_.ending &&
-                              knowledge_.ending->trail &&
-                              retries_.searched_again_at != knowledge_.ending->trail->level;
+  const bool searches_again = wanted_members_ > 0 && last_try_ && may_fit_afresh();
   if (searches_again) {
-    retries_ = {.searched_again_at = knowledge_.ending->trail->level};
     wanted_members_ = 0;
   }
   if (knowledge_.settled() || wanted_members_ > 0) {

@@ -22,7 +22,8 @@ struct MemoryRetries {
   uint32_t members = 0;
   uint32_t level = 0;
   uint32_t tries = 0;
-  std::optional<uint32_t> searched_again_at;  // The level of the trail when the walk last did not fit.
+  std::optional<uint32_t>
+      searched_again_at;  // The level of the trail, or 0, at the last fresh start for room.
 };
 
 class Leader {
@@ -53,6 +54,7 @@ class Leader {
   void judge_survey();
   void send_plan(EpochPlan plan);
   uint32_t members_to_fit();
+  bool may_fit_afresh();
   bool is_recovery(const EpochPlan& plan) const;
   void halt_the_stranded();
   std::string reason_for(const EpochPlan& plan) const;

@@ -29,6 +29,7 @@ struct EpochView {
 struct EpochEnd {
   std::optional<Trouble> trouble;  // The first that any part has met.
   bool paused = false;             // All members have stopped at the end of the same round.
+  bool lost_waypoint = false;      // The disk did not give back one that it was given.
 
   // Returns `holds`.
   bool check(bool holds, const char* what, TroubleKind kind = TroubleKind::kFailedCheck) {

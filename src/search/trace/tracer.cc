@@ -113,6 +113,7 @@ bool Tracer::open_next_run() {
   } else if (!places_.empty()) {
     const std::optional<Piece> piece =
         waypoints.get(share_.partitions[opened_partitions_ - 1], places_.back());
+    end_.lost_waypoint |= !piece;
     runs_ = Waypoints::states_in(piece.value_or(Piece{}), level);
     places_.pop_back();
   } else if (opened_partitions_ < share_.partitions.size()) {
