@@ -196,7 +196,7 @@ def write_until_a_snapshot(cluster, index):
         link.sock = socket.socket(socket.AF_UNIX)
         link.sock.connect(f"/proc/self/fd/{sockets}/client:0")
         while not any(folder.glob("etcd/member/snap/*.snap")):
-            link.request("POST", "/v3/kv/deleterange", json.dumps({"key": base64.b64encode(b"none").decode()}))
+            link.request("POST", "/v3/kv/deleterange", json.dumps({"key": base64.b64encode(b"-").decode()}))
             link.getresponse().read()
         link.close()
 
@@ -207,7 +207,7 @@ def write_until_a_snapshot(cluster, index):
 
 @pytest.mark.parametrize("restarted", [False, True])
 def test_a_snapshot_does_not_destroy_the_last_sound_copy(start_cluster, restarted):
-    """As after a first snapshot has spread one disk's damage. A restarted member must read the log anew."""
+    """As after a snapshot has spread one disk's damage. A restarted member must read the log anew."""
     witness = Witness(start_cluster(0, port_offset=20))
     cluster = witness.cluster
     away = (cluster.await_ready() + 1) % 3
