@@ -10,4 +10,6 @@ If they serve, the second history loses an acknowledged job with one bad disk. `
 
 The gate can tell a copy of the files from their original, but not an image of the disk, so that is no proof either. Only the operator, or a fourth party, can tell the two histories apart.
 
+`test_a_coordinator_that_crashes_while_another_is_away_needs_no_operator` shows the wait, and is expected to fail.
+
 **What changed.** The wait got somewhat more common: see the costs in [store-02](store-02-stale-receipt-after-rejoin.md) and [store-03](store-03-rejoin-beside-unrefilled-backup.md).

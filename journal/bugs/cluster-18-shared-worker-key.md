@@ -9,6 +9,7 @@ keys, the same tokens and the same empty folders. So whatever voids a revoked to
 
 I tried a middle way: a cluster's first entry voided all users' tokens that were over an hour old. It still missed recent tokens and the administrator's, and it broke a use that
 `test_tls.py` holds us to, where keys and tokens of an earlier release are put on new machines. I took it out again. A new `coordinator.key` voids everything, and the manual says to make one.
+`test_a_revocation_outlasts_all_three_disks` shows it, and is expected to fail.
 
 **The workers' key.** A violation has a trace that anyone can replay, but `safe` has no evidence that is cheaper to check than the search. So whoever may search must be trusted, unless every
 search is repeated by a machine that is. A key for each worker would allow revoking one, but would not stop its false `safe`, and workers could no longer start from one machine image. That is a

@@ -14,7 +14,7 @@ used an id again and accepted a revoked token.
   is in doubt until it has caught up, and two in doubt need `restore`. That also covers two backups.
 
 **What is left.** A revocation can still be lost unnoticed if both its disks go back and one of them is an image of the whole disk, or if all three folders are copies. Two images are
-byte for byte what a power cut leaves, so no rule can tell them apart. Three copies are how a cluster is moved.
+byte for byte what a power cut leaves, so no rule can tell them apart. Three copies are how a cluster is moved. `test_a_revocation_outlasts_all_three_disks` shows that case, and is expected to fail.
 
 Asking for the operator's word whenever a cold round meets one lost disk would also catch an image beside an empty disk. I did not choose it. It would stop the cluster at every crash
 that costs one disk, which is promised to need nobody and which the fault tests demand, and it would save no job.

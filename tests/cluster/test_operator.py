@@ -236,3 +236,26 @@ def test_a_copy_of_the_whole_cluster_starts_and_uses_no_id_again(cluster, tmp_pa
         ids.append(int(save_job(cluster, *COORDINATORS)["job"]))
         cluster.down()
     assert ids[0] < ids[1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no disk is left that knows of the revocation")
+@pytest.mark.parametrize("disks", ["copies", "empty"])
+def test_a_revocation_outlasts_all_three_disks(cluster, tmp_path, disks):
+    cluster.down()
+    for index in COORDINATORS:
+        back_up(cluster, index, tmp_path / str(index))
+    cluster.up()
+    ada = cluster.run("token", "ada").stdout.strip()
+    cluster.call(0, "/revoke", {"user": "ada"})
+    cluster.down()
+    for index in COORDINATORS:
+        put_in(cluster, index, tmp_path / str(index) if disks == "copies" else None)
+    cluster.up()
+    assert cluster.api(0, "/api/v1/jobs", token=ada)[0] == 401
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its disk could be an image from before a job")
+def test_a_coordinator_that_crashes_while_another_is_away_needs_no_operator(cluster):
+    cluster.kill(0, 1)
+    start(cluster, 1)
+    eventually(lambda: cluster.call(1, "/cluster")["ready"], 5)
