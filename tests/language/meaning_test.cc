@@ -34,8 +34,9 @@ TEST(Meaning, OfControlFlowAndScopes) {
           "var n: mod 4 = -1; assert(n == 3); n += 2; assert(n == 1);",
           "const K = 2; if (true) { const K = K + 1; assert(K == 3); } assert(K == 2);",
           "var n: 0..99999; while (n < 99999) { n += 1; }",
+          "for (i in 1..100000) { }",
       });
-  expect_verdict("endless", {"loop { }", "loop { await (true); }", "for (i in 1..100000) { }",
+  expect_verdict("endless", {"loop { }", "loop { await (true); }", "loop { for (i in 1..100000) { } }",
                              "var v: bool; loop { if (v) { mfence; } }", "loop { for (i in 1..2) { } }"});
   expect_verdict("stuck", {"await (false);", "var v: bool; loop { await (v); }", "loop { mfence; }",
                            "choose { when (false) { } }"});
