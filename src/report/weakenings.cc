@@ -90,17 +90,27 @@ std::string setting_text(const json& weakening) {
   return fmt::format("`{}`", fmt::join(settings_as(weakening, "{} = {}"), "; "));
 }
 
-// Those of the weakened search's caveats that the job's own `safe` does not have.
-std::vector<std::string> new_caveats(const json& weakening, const json& safe) {
-  std::vector<std::string> caveats = weakening.value("caveats", std::vector<std::string>());
-  std::erase_if(caveats, [&](const std::string& each) {
-    return std::ranges::count(safe.at("caveats"), json(each)) != 0;
-  });
-  return caveats;
+// Those of the weakened search's `caveats` or `assumptions` that the job's own `safe` does not have.
+std::vector<std::string> added(const char* key, const json& weakening, const json& safe) {
+  std::vector<std::string> texts = weakening.value(key, std::vector<std::string>());
+  const json own = safe.value(key, json::array());
+  std::erase_if(texts, [&](const std::string& each) { return std::ranges::count(own, json(each)) != 0; });
+  return texts;
+}
+
+// Weaker hardware can do things that the model still leaves out, and a `safe` says nothing about those.
+std::string further_assumptions(const std::vector<json>& weakenings, const json& safe) {
+  std::vector<std::string> phrases;
+  for (const json& weakening : weakenings) {
+    for (const std::string& phrase : added("assumptions", weakening, safe)) {
+      if (std::ranges::count(phrases, phrase) == 0) phrases.push_back(phrase);
+    }
+  }
+  return phrases.empty() ? "" : fmt::format(" That also assumes: {}.", fmt::join(phrases, "; "));
 }
 
 bool holds_alike(const json& weakening, const json& safe) {
-  return weakening.value("verdict", json()) == "safe" && new_caveats(weakening, safe).empty();
+  return weakening.value("verdict", json()) == "safe" && added("caveats", weakening, safe).empty();
 }
 
 std::string finding_of(const json& weakening, const json& safe) {
@@ -109,8 +119,9 @@ std::string finding_of(const json& weakening, const json& safe) {
       setting_text(weakening) + (job.is_null() ? "" : fmt::format(" (job {})", job.get<std::string>()));
   const json verdict = weakening.value("verdict", json());
   if (verdict == "safe") {
-    return fmt::format("It stays safe with {}, but with more caveats: {}", what,
-                       fmt::join(new_caveats(weakening, safe), " "));
+    return fmt::format("It stays safe with {}, but with more caveats: {}{}", what,
+                       fmt::join(added("caveats", weakening, safe), " "),
+                       further_assumptions({weakening}, safe));
   }
   if (verdict == "violation") {
     const std::string length = length_phrase(weakening);
@@ -136,13 +147,16 @@ std::string how_it_breaks(const json& weakening) {
 std::string what_holds(const json& safe) {
   const json& weakenings = safe.at("weakenings");
   if (weakenings.empty()) return "No weaker setting applies to it.";
+  std::vector<json> holding;
   std::vector<std::string> settings;
   for (const json& weakening : weakenings) {
-    if (holds_alike(weakening, safe)) settings.push_back(setting_text(weakening));
+    if (!holds_alike(weakening, safe)) continue;
+    holding.push_back(weakening);
+    settings.push_back(setting_text(weakening));
   }
   if (settings.empty()) return "";
-  return fmt::format("It stays safe with {}{}.", settings.size() > 1 ? "any one of " : "",
-                     listed(settings, SIZE_MAX));
+  return fmt::format("It stays safe with {}{}.{}", settings.size() > 1 ? "any one of " : "",
+                     listed(settings, SIZE_MAX), further_assumptions(holding, safe));
 }
 
 }  // namespace
@@ -188,7 +202,7 @@ json weakening_json(const std::string& name, const std::string& value, const jso
 
 void add_outcome(json& weakening, const json& result) {
   for (const char* key : {"verdict", "reason", "violation", "states"}) weakening[key] = result.at(key);
-  weakening["caveats"] = result.value("caveats", json::array());
+  for (const char* key : {"caveats", "assumptions"}) weakening[key] = result.value(key, json::array());
 }
 
 std::vector<std::string> weakening_findings(const json& job) {

@@ -53,6 +53,15 @@ def test_the_text():
     assert "It stays safe with `loss = 1`, but with more caveats: Some runs end in `abort`" in text
 
 
+def test_a_weaker_fabric_that_holds_names_what_the_model_still_assumes(tmp_path):
+    (tmp_path / "a.ring").write_text("""fabric { } host tx { } host rx { } qp q: tx <-> rx { reuse = fresh; }
+        process sender on tx { reset(q); }""")
+    text = one_line(run("check", tmp_path / "a.ring", "--assumptions", status=0).stdout)
+    own, weaker = text.split("On a weaker fabric")
+    phrase = "a stale packet does not take the place of a new one"
+    assert phrase not in own and phrase in weaker.split("That also assumes:", 1)[1]
+
+
 def test_a_fault_is_swapped_for_another_kind(tmp_path):
     command = ["check", ROOT / "tests/litmus/retry-on-the-dead-rail.ring", "-DFAULT=lost", "--assumptions"]
     result, = run_json(*command, "--trace-out", tmp_path / "bug.trace", status=0)
