@@ -24,6 +24,8 @@ struct OldRules {
   // On in versions 1 to 3.
   bool progress_is_all = false;          // Beside `progress`, no delivery or end of a process is progress.
   bool records_hide_hosts = false;       // In `a.b`, a record named `a` wins over the host.
+  bool atomics_are_strict = false;       // With `placement = any` too, an atomic waits for earlier words.
+  bool stores_follow_loads = false;      // Under `cpu = arm` too, no store passes an earlier load.
   bool field_updates_load_once = false;  // `word.field += E` loads the word again only after a call.
   bool long_loops_are_endless = false;   // A loop is `endless` after 100,000 rounds without a step.
 };
@@ -34,6 +36,7 @@ constexpr OldRules old_rules_of(uint32_t version) {
   old.faults_pass = old.fewer_orders = version <= 2;
   old.progress_is_all = old.records_hide_hosts = version <= 3;
   old.field_updates_load_once = old.long_loops_are_endless = version <= 3;
+  old.atomics_are_strict = old.stores_follow_loads = version <= 3;
   return old;
 }
 

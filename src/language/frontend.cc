@@ -45,6 +45,7 @@ Program build_loose_program(const Variant& variant) {
   find_computed_mods(program);
   exempt_endless_processes(program);
   find_avoidable_ends(program);
+  let_stores_pass_loads(program);
   return program;
 }
 

@@ -241,6 +241,7 @@ struct Instruction {
   // A kCut or kAbort that a run may put off for ever, so that it is no way out of a hang by itself. See
   // merge/hang_graph.h.
   bool is_avoidable = false;
+  bool is_late = false;  // A later store of its thread has passed it. See passes/late_loads.cc.
   uint32_t variable = kNone;
   uint32_t id_variable = kNone;
   uint32_t which_variable = kNone;
@@ -332,6 +333,8 @@ struct Points {
   std::vector<Mod> mods;
   std::vector<Statement> statements;  // One for each statement of the source, whichever thread reaches it.
   std::vector<Goal> goals;            // The user's covers.
+  // Under `arm`, by line: a load had to run, though hardware would let more stores pass it.
+  std::vector<Statement> held_loads;
   uint32_t count = 0;
 };
 
@@ -395,6 +398,12 @@ struct Program {
 // Whether the end can stop giving completions, because its adapter dies.
 inline bool can_fall_silent(const Program& program, EndId end) {
   return program.nic_failures > 0 && !program.dead_adapters_flush && !program.queue_pair_of(end).reliable;
+}
+
+// Whether the end's atomics can run ahead of its earlier words, unless they are `strict`.
+inline bool relaxes_atomics(const Program& program, EndId end) {
+  const QueuePair& pair = program.queue_pair_of(end);
+  return pair.placement == Placement::kAny && !pair.ordered_atomics && !program.old.atomics_are_strict;
 }
 
 inline bool has_step(const Program& program, Code code) {

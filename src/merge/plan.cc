@@ -67,6 +67,9 @@ Direction plan_direction(const Plan& plan, EndId end) {
   Direction direction;
   direction.used = !requester.posts.empty();
   direction.defers_atomics = !queue_pair.ordered_atomics && requester.posts_any(is_atomic);
+  direction.atomics_pass = relaxes_atomics(plan.program, end) &&
+                           a_post([](const Post* post) { return is_atomic(post->verb) && !post->strict; }) &&
+                           (requester.posts_any(is_write) || requester.posts_notices());
   // Execute can hold up a flush or a notice that was ready, so neither is then eager.
   const bool flush_can_wait = direction.defers_atomics && requester.posts_any(is_flush);
   direction.word_places = unordered_places(plan.program, end);

@@ -195,6 +195,11 @@ json coverage_json(const Program& program, const std::vector<bool>& reached, boo
                                    {"held", seen.held},
                                    {"cut", seen.cut}});
   }
+  for (const auto& [point, where] : program.points.held_loads) {
+    if (reached[point])
+      coverage["held_loads"].push_back(
+          {{"file", program.variant.files[where.file].name}, {"line", where.line}});
+  }
   add_mods(program, reached, coverage);
   return coverage;
 }

@@ -59,6 +59,14 @@ class ModelLimits {
     return false;
   }
 
+  std::string arm_phrase() const {
+    if (program_.old.stores_follow_loads) return "the CPU orders like Arm, but no store passes a load";
+    const bool uses = has_step(program_, Code::kDeliver) || has_step(program_, Code::kAssert);
+    return uses && has_step(program_, Code::kPost)
+               ? "the CPU orders like Arm, but a post stays behind the loads of a `deliver` or an `assert`"
+               : "the CPU orders like Arm";
+  }
+
   void add_memory() {
     const auto is_relaxed = [](const QueuePair& pair) { return pair.placement == Placement::kAny; };
     const std::string relaxed = pairs(is_relaxed);
@@ -68,7 +76,7 @@ class ModelLimits {
     phrases_.emplace_back("no word is torn");
     phrases_.emplace_back(program_.cpu == Cpu::kTso ? "the CPU orders like x86"
                           : program_.cpu == Cpu::kArm
-                              ? "the CPU orders like Arm, but no store passes a load"
+                              ? arm_phrase()
                               : "the CPU is sequentially consistent, which is stronger than x86");
     add_if(program_.old.post_is_fence, "a post drains the store buffer");
   }

@@ -57,7 +57,7 @@ json unknown_keys(const json& result, const Program& program, std::vector<bool> 
   for (const uint32_t point : unknown) reached[point] = true;
   const json coverage = coverage_json(program, reached, true);
   for (const auto& [key, value] : coverage.items()) {
-    if (value != result.at("coverage").at(key)) keys.push_back(key);
+    if (value != result.at("coverage").value(key, json())) keys.push_back(key);
   }
   if (bounds_json(program, reached) != result.at("bounds")) keys.push_back("waited");
   return keys;

@@ -153,3 +153,13 @@ def test_an_interrupt_keeps_the_safe(tmp_path):
         text = one_line(process.stdout.read())
     assert process.returncode == 0 and text.startswith("safe")
     assert "It is unknown with `placement = any`" in text
+
+
+def test_a_load_that_the_model_holds_back_is_a_caveat(tmp_path):
+    (tmp_path / "a.ring").write_text("""param LOADS = 4; fabric { cpu = arm; }
+        host h { mem slot[6]: bool; mem head: bool; }
+        process reader on h { for (i in 1..LOADS) { assert(slot[i] == 0); } head = 1; }
+        process writer on h { await (head); slot[0] = 1; }""")
+    assert "held_loads" not in run_json("check", tmp_path / "a.ring", status=0)[0]["coverage"]
+    result, = run_json("check", tmp_path / "a.ring", "-DLOADS=5", status=0)
+    assert any("more stores can pass the loads at a.ring:3" in caveat for caveat in result["caveats"])

@@ -3,7 +3,8 @@
 // those aimed at dead values; --pending, for those aimed at pulled steps; --loops, at deferred polls;
 // --tickets, at outrun values; --rests, at quiet states and the edges of ranges; --timed, for those with
 // timers, datagrams, assumptions and atomic blocks;
-// --protocols, for mutants of the coupled night; --triggers, for mutants of variants that once lost a run; or
+// --reorderings, for those with relaxed atomics or late loads; --protocols, for mutants of the coupled night;
+// --triggers, for mutants of variants that once lost a run; or
 // --litmus, for `expect` lines. With --pulled before SOURCE, it compares only pulled steps with small ones,
 // which is much quicker. compare_variants SEED [SOURCE]: prints that variant. compare_variants FILE.ring
 // [NAME=VALUE]...: compares them on a file.
@@ -19,6 +20,7 @@
 #include "random/event_loops.h"
 #include "random/generator.h"
 #include "random/mutants.h"
+#include "random/reorderings.h"
 #include "random/rests.h"
 #include "random/ticket_draws.h"
 #include "support/expectations.h"
@@ -50,6 +52,9 @@ Variant loops_file(uint64_t seed) { return {{{"random.ring", random_event_loop(s
 Variant timed_file(uint64_t seed) { return {{{"random.ring", random_timed(seed)}}, {}}; }
 Variant tickets_file(uint64_t seed) { return {{{"random.ring", random_ticket_draws(seed)}}, {}}; }
 Variant rests_file(uint64_t seed) { return {{{"random.ring", random_rests(seed)}}, {}}; }
+Variant reorderings_file(uint64_t seed) {
+  return {{{"random.ring", seed % 2 == 0 ? random_relaxed_atomics(seed) : random_late_loads(seed)}}, {}};
+}
 Variant leftovers_file(uint64_t seed) { return {{{"random.ring", random_leftovers(seed)}}, {}}; }
 
 int print_variant(const Variant& variant) {
@@ -102,16 +107,17 @@ int main(int argc, char** argv) try {
   if (arguments.at(0).ends_with(".ring")) {
     return ringcheck::compare_file(arguments);
   }
-  const auto variant_of = arguments.back() == "--protocols"   ? ringcheck::mutant_of_protocol
-                          : arguments.back() == "--leftovers" ? ringcheck::leftovers_file
-                          : arguments.back() == "--pending"   ? ringcheck::pending_file
-                          : arguments.back() == "--tickets"   ? ringcheck::tickets_file
-                          : arguments.back() == "--triggers"  ? ringcheck::mutant_of_trigger
-                          : arguments.back() == "--rests"     ? ringcheck::rests_file
-                          : arguments.back() == "--loops"     ? ringcheck::loops_file
-                          : arguments.back() == "--timed"     ? ringcheck::timed_file
-                          : arguments.back() == "--litmus"    ? ringcheck::litmus_test
-                                                              : ringcheck::random_file;
+  const auto variant_of = arguments.back() == "--protocols"     ? ringcheck::mutant_of_protocol
+                          : arguments.back() == "--leftovers"   ? ringcheck::leftovers_file
+                          : arguments.back() == "--pending"     ? ringcheck::pending_file
+                          : arguments.back() == "--tickets"     ? ringcheck::tickets_file
+                          : arguments.back() == "--triggers"    ? ringcheck::mutant_of_trigger
+                          : arguments.back() == "--rests"       ? ringcheck::rests_file
+                          : arguments.back() == "--reorderings" ? ringcheck::reorderings_file
+                          : arguments.back() == "--loops"       ? ringcheck::loops_file
+                          : arguments.back() == "--timed"       ? ringcheck::timed_file
+                          : arguments.back() == "--litmus"      ? ringcheck::litmus_test
+                                                                : ringcheck::random_file;
   const uint64_t first = std::stoull(arguments[0]);
   return arguments.size() == 1 || arguments[1].starts_with("--")
              ? ringcheck::print_variant(variant_of(first))

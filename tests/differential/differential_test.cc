@@ -5,7 +5,9 @@
 #include "differential/comparison.h"
 #include "language/frontend.h"
 #include "random/generator.h"
+#include "random/reorderings.h"
 #include "random/rests.h"
+#include "reference/checker/checker.h"
 
 namespace ringcheck {
 namespace {
@@ -70,6 +72,30 @@ TEST_P(RandomVariants, EnginesAgreeOnQuietStates) {
     EXPECT_EQ(compare_engines(build_program(Variant{{{"random.ring", text}}, {}}), 5'000, false).disagreement,
               "")
         << text;
+  }
+}
+
+TEST_P(RandomVariants, EnginesAgreeOnReorderings) {
+  constexpr int kSeeds = 8;
+  for (int seed = GetParam() * kSeeds; seed < (GetParam() + 1) * kSeeds; ++seed) {
+    for (const std::string& text : {random_relaxed_atomics(seed), random_late_loads(seed)}) {
+      EXPECT_EQ(
+          compare_engines(build_program(Variant{{{"random.ring", text}}, {}}), 5'000, false).disagreement, "")
+          << text;
+    }
+  }
+}
+
+// Both engines get the same late loads from the front end, so the judge here is the fabric that had none.
+TEST_P(RandomVariants, ALateLoadOfAWordThatKeepsItsValueChangesNothing) {
+  constexpr int kSeeds = 25;
+  for (int seed = GetParam() * kSeeds; seed < (GetParam() + 1) * kSeeds; ++seed) {
+    const std::string text = random_late_loads(seed);
+    const auto is_safe = [&](uint32_t fabric) {
+      const Program program = build_program(Variant{{{"random.ring", text}}, {{"NEW", "1"}}, fabric});
+      return check_reference(*literal_semantics(program), {}).traces.empty();
+    };
+    EXPECT_EQ(is_safe(kFabricVersion), is_safe(3)) << text;
   }
 }
 

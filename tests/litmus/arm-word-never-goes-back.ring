@@ -18,6 +18,6 @@ process receiver on rx {
   var done: 0..1 = other;
   var first: 0..3 = count;
   assert(count >= first);
-  count = 3;
-  assert(count == 3 || !done);
+  // The branch keeps the store behind the load of `other`, and leaves the old values.
+  if (done) { count = 3; assert(count == 3); } else { count = 3; }
 }

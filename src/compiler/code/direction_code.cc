@@ -51,11 +51,10 @@ void DirectionCode::push_items(const Post& post, const PostOperands& operands, V
     return send_datagram(operands.notice);
   }
   const auto push = [&](Item kind, bool last, Queue::Entry entry) {
-    entry.insert(entry.end(),
-                 {{Part::kKind, state_.item_kinds.code(kind)},
-                  {Part::kLast, last ? 1 : 0},
-                  {Part::kStrict, post.strict && (kind == Item::kWord || kind == Item::kSource) ? 1 : 0},
-                  {Part::kFence, std::exchange(fenced_by, 0)}});
+    entry.insert(entry.end(), {{Part::kKind, state_.item_kinds.code(kind)},
+                               {Part::kLast, last ? 1 : 0},
+                               {Part::kStrict, post.strict && kind != Item::kImmediate ? 1 : 0},
+                               {Part::kFence, std::exchange(fenced_by, 0)}});
     if (kind != Item::kImmediate) {
       add_grant(post, operands, entry);
     }

@@ -16,7 +16,14 @@ Queue::Entry atomic_at(Emitter& code, const Queue& queue, Value index, Part extr
 }  // namespace
 
 void DirectionCode::accept_atomic(Value at) const {
-  state_.unexecuted.push(code_, atomic_at(code_, state_.items, at, Part::kAhead, at));
+  const Cell ahead = code_.cell(0);
+  code_.for_range(0, plan_.atomics_pass ? at : 0, [&](Value index) {
+    const Value passes =
+        item_is(index, Item::kWord) || (queue_pair_.words_pass_notices() && item_is(index, Item::kNotice));
+    ahead.set(select(passes, ahead.get(), index + 1));
+  });
+  const Value awaited = plan_.atomics_pass ? select(item(at, Part::kStrict), at, ahead.get()) : at;
+  state_.unexecuted.push(code_, atomic_at(code_, state_.items, at, Part::kAhead, awaited));
   state_.items.remove(code_, at);
   note_accepted();
   code_.leave(1);
@@ -25,7 +32,9 @@ void DirectionCode::accept_atomic(Value at) const {
 void DirectionCode::execute(Value index) {
   const Queue& atomics = state_.unexecuted;
   code_.leave_if(unexecuted() <= index, kNoMoreChoices);
-  code_.leave_if(atomics.get(code_, index, Part::kAhead) || update_waits(), kNoMoreChoices);
+  code_.leave_if(update_waits(), kNoMoreChoices);
+  code_.leave_if(atomics.get(code_, index, Part::kAhead),
+                 plan_.atomics_pass ? kTryNextChoice : kNoMoreChoices);
   const Value items = placing();
   const Value live = select(atomics.get(code_, index, Part::kStale), -1, index - stale_atomics_before(index));
   state_.items.insert(code_, 0, atomic_at(code_, atomics, index, Part::kLast, 1));

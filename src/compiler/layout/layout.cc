@@ -40,13 +40,13 @@ uint32_t add_items(const Program& program, const Post& post, DirectionLayout& la
   const auto target = [&](Item kind) {
     layout.item_kinds.add(kind);
     layout.targets.add(program, post.remote.array);
+    layout.items.range(Part::kStrict).include(0, post.strict ? 1 : 0);
     include(values, program.arrays[post.remote.array].type);
   };
   add_grant(program, post, layout.items);
   uint32_t items = 1;
   if (is_write(post.verb)) {
     target(Item::kWord);
-    layout.items.range(Part::kStrict).include(0, post.strict ? 1 : 0);
     items = post.words + (post.notice == kNone ? 0 : 1);
   }
   if (has_source(post.verb)) {

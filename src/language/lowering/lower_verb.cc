@@ -22,7 +22,10 @@ std::vector<std::string_view> operands_of(Verb verb) {
 std::vector<std::string> options_of(Verb verb) {
   std::vector<std::string> names = {"signaled", "fence", "id"};
   if (is_write(verb)) {
-    names.insert(names.end(), {"imm", "strict"});
+    names.emplace_back("imm");
+  }
+  if (has_target(verb)) {
+    names.emplace_back("strict");
   }
   if (is_read(verb) || has_source(verb)) {
     names.emplace_back("words");

@@ -46,6 +46,17 @@ void drop_marks(EndState& sender) {
   }
 }
 
+// How many items of the placement queue an atomic that is accepted now must wait for.
+uint32_t ahead_of_atomic(const Program& program, const State& state, EndId requester, const Packet& atomic) {
+  const std::vector<Pending>& queue = state.ends[peer_of(requester)].placement;
+  const auto can_pass = [&](const Pending& item) {
+    return relaxes_atomics(program, requester) && !atomic.strict &&
+           (item.kind == Pending::kWord ||
+            (item.kind == Pending::kNotice && program.queue_pair_of(requester).words_pass_notices()));
+  };
+  return queue.rend() - std::find_if_not(queue.rbegin(), queue.rend(), can_pass);
+}
+
 // Gives the word's old value.
 int64_t run_atomic(Move& move, const Packet& packet, EndId end) {
   EndState& responder = move.state.ends[end];
@@ -131,7 +142,6 @@ void transmit(EndState& end) {
   if (is_write(request.verb)) {
     packet.address = request.remote + word;
     packet.value = request.data[word].value;
-    packet.strict = request.strict;
   } else if (is_atomic(request.verb)) {
     packet.address = request.remote;
     packet.value = request.operand;
@@ -144,6 +154,7 @@ void transmit(EndState& end) {
     packet.notice = request.notice;
   }
   packet.grant = request.grant;
+  packet.strict = request.strict;
   end.in_flight.push_back(packet);
 }
 
@@ -213,7 +224,7 @@ void accept(Move& move, EndId requester) {
   const int64_t old = runs ? run_atomic(move, packet, peer_of(requester)) : 0;
   if (is_atomic(packet.verb) && !runs) {
     sender.unexecuted.push_back(
-        {.packet = packet, .ahead = static_cast<uint32_t>(responder.placement.size())});
+        {.packet = packet, .ahead = ahead_of_atomic(move.program, move.state, requester, packet)});
   }
 
   // A late packet's request is gone, so any result is dropped.

@@ -30,6 +30,7 @@ void add_packet(const Packet& packet, std::vector<KeyItem>& items) {
     const auto kind = static_cast<KeyItem::Kind>(
         KeyItem::kAtomic + std::count_if(kVerbs.begin(), std::ranges::find(kVerbs, packet.verb), is_atomic));
     items.push_back({kind, true, packet.address, packet.value, packet.expected});
+    items.back().strict = packet.strict;
   } else if (is_sampled(packet.verb)) {
     items.push_back({KeyItem::kProbe});
   }

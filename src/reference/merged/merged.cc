@@ -223,8 +223,10 @@ class MergedSteps {
   }
 
   void list_executions(EndId end) const {
-    for (Step execute{StepKind::kExecute, end}; fabric_.enabled(state_, execute); ++execute.which) {
-      offer(ActionKind::kExecute, end, execute.which, [&](StepBuilder& run) { return run.take(execute); });
+    for (uint32_t which = 0; which < state_.ends[end].unexecuted.size(); ++which) {
+      if (const Step execute{StepKind::kExecute, end, which}; fabric_.enabled(state_, execute)) {
+        offer(ActionKind::kExecute, end, which, [&](StepBuilder& run) { return run.take(execute); });
+      }
     }
   }
 

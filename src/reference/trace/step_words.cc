@@ -29,6 +29,9 @@ StepWords words_for_thread(const Fabric& fabric, const State& before, Step step,
                                    : end.error  ? ", which is FLUSHED at once"
                                                 : "")};
   }
+  if (at.code == Code::kAny && !at.text.empty()) {
+    return {at.text, result != 0 ? ": yes" : ": no"};
+  }
   if (is_on_lock(program, at)) {
     return {at.code == Code::kStore ? "leaves its atomic block"
             : result == 0           ? "enters an atomic block"
@@ -66,6 +69,8 @@ StepWords words_for_thread(const Fabric& fabric, const State& before, Step step,
   // clang-format on
   if (at.code == Code::kLoad && step.which > 0) {
     words.detail += ", an old value";
+  } else if (at.is_late) {
+    words.detail += ", late";
   }
   return words;
 }

@@ -294,7 +294,7 @@ void Summary::watch_landing(const State& before, const Event& event, uint32_t in
   }
 }
 
-// A request takes effect while an atomic before it has yet to run.
+// A request takes effect while an atomic before it has yet to run, or an atomic runs ahead of a write.
 void Summary::watch_passing(const Event& event, uint32_t index) {
   const StepKind kind = event.step.kind;
   if (kind != StepKind::kExecute && kind != StepKind::kPlace && kind != StepKind::kSample) {
@@ -306,6 +306,17 @@ void Summary::watch_passing(const Event& event, uint32_t index) {
     found_[Hazard::kPassedAtomic] = {index, fmt::format("{} took effect before {}: with atomics = any, only "
                                                         "`fence = true` keeps a request behind an atomic.",
                                                         named(event.request), named(waiting.front()))};
+  }
+  const std::vector<uint32_t>& unplaced =
+      history_.numbers(peer_of(history_.story(event.request).end)).placement;
+  const auto passed = std::ranges::find_if(unplaced, [&](uint32_t other) { return other < event.request; });
+  if (kind == StepKind::kExecute && passed != unplaced.end() &&
+      relaxes_atomics(fabric_.program(), event.step.actor)) {
+    found_[Hazard::kAtomicPassed] = {
+        index,
+        fmt::format("{} ran before {} was visible: with placement = any, only `strict = true` keeps an "
+                    "atomic behind earlier writes.",
+                    named(event.request), named(*passed))};
   }
 }
 
@@ -327,6 +338,14 @@ void Summary::watch_thread(const State& before, const Event& event, uint32_t ind
                              word_value(fabric_, address, before.memory[address]))};
       readers_[thread].last_load = readers_[thread].overrun = {};
       return;
+    }
+    if (at.is_late) {
+      found_[Hazard::kLateLoad] = {
+          index,
+          fmt::format("{} loaded {} late, for {}: with cpu = arm, a store can pass an earlier load unless a "
+                      "load_fence stands between them.",
+                      fabric_.program().threads[thread].name, word_is(fabric_, address, result),
+                      file_and_line(fabric_.program().variant, at.where))};
     }
     if (!at.in_guard) {
       const std::string read = "loaded " + word_is(fabric_, address, result);

@@ -1,0 +1,105 @@
+#include "random/reorderings.h"
+
+#include "random/dice.h"
+
+namespace ringcheck {
+namespace {
+
+using generator::Dice;
+using generator::fill;
+
+std::string relaxed_post(Dice& dice, bool is_atomic) {
+  const std::string word = dice.one_of({"b.x", "b.y", "b.m[0]"});
+  const std::string call =
+      is_atomic ? dice.one_of({"fetch_add(q, $1, 1, sink$2", "fetch_add(q, $1, 1, got$2",
+                               "compare_swap(q, $1, 0, 2, got$2", "compare_swap(q, $1, 1, 3, sink$2"})
+                : dice.one_of({"write(q, $1, 1$2", "write(q, $1, 2$2", "write(q, $1, 1, imm = 1$2",
+                               "write(q, b.m[0], {1, 2}", "write_from(q, $1, got", "read(q, $1, got",
+                               "send(q, 0", "flush(q"});
+  return fill("$1$2$3); ", {fill(call, {word, dice.maybe(30, ", strict = true")}),
+                            dice.maybe(40, ", signaled = false"), dice.maybe(8, ", fence = true")});
+}
+
+std::string relaxed_look(Dice& dice) {
+  return dice.one_of({"r = x;", "s = y;", "r = m[0];", "s = x;", "if (has_notice(q)) { recv(q); s = 3; }",
+                      "settle(q);", "y = 3;", "if (y != 0) { r = x; }", "close(q);"});
+}
+
+std::string consumer_statement(Dice& dice, int depth) {
+  const std::string slot = dice.one_of({"slot[0]", "slot[1]", "slot[at]"});
+  if (depth > 0 && dice.chance(25)) {
+    const std::string shape =
+        dice.one_of({"if (r == 1) { $1 } $2", "if (at == 0) { $1 } else { $2 }", "for (i in 0..1) { $1 } $2",
+                     "choose { when (go) { $1 } when (at == 0) { $2 } }", "atomic { $1 } $2",
+                     "choose { when (has_completion(q)) { $1 } when (true) { $2 } }"});
+    // A loop's counter needs a name of its own.
+    return fill(depth == 1 && shape.starts_with("for") ? "$1 $2" : shape,
+                {consumer_statement(dice, depth - 1), consumer_statement(dice, depth - 1)});
+  }
+  return fill(dice.one_of({"r = $1;", "s = $1;", "kept[at] = $1;", "copy = $1;", "assert($1 == 1);",
+                           "assert(r <= 1);", "assert(kept[0] <= 1);", "at = 1 - at;", "r = 0;", "copy = s;",
+                           "credit = 1;", "credit = 1;", "credit = r != 0;",
+                           "cpu_compare_swap(credit, 0, 1);", "write(q, a.credit, 1);", "store_fence;",
+                           "load_fence;", "await (go);", "while (!go) { }"}),
+              {slot});
+}
+
+}  // namespace
+
+std::string random_relaxed_atomics(uint64_t seed) {
+  Dice dice(seed);
+  std::string posts;
+  const int count = dice.between(2, 4);
+  const int atomic = dice.between(1, count - 1);
+  for (int index = 0; index < count; ++index) {
+    posts += relaxed_post(dice, index == atomic || dice.chance(25));
+    posts += dice.maybe(6, "reset(q); ");
+  }
+  std::string looks;
+  for (int index = dice.between(1, 3); index > 0; --index) {
+    looks += relaxed_look(dice) + " ";
+  }
+  return fill(
+      "fabric { $1 }\n"
+      "host a { mem sink: mod 1; mem got: mod 4; }\n"
+      "host b { mem x: mod 4$2; mem y: mod 4; mem m[2]: mod 4; mem seen: 0..15; }\n"
+      "qp q: a <-> b { placement = any; $3$4$5$6}\n"
+      "process sender on a { $7}\n"
+      "process receiver on b { var r: 0..3; var s: 0..3; $8seen = 4 * r + s; }\n$9",
+      {dice.one_of({"", "", "cpu = sc;", "loss = 1;", "nic_failures = 1;"}), dice.maybe(10, " device"),
+       dice.maybe(60, "arrival = ordered; "), dice.maybe(40, "landing = ordered; "),
+       dice.maybe(15, "notice = early; "), dice.maybe(25, "unplaced = 1; "),
+       posts + dice.maybe(30, "if (has_completion(q)) { poll(q); write(q, b.y, 3); } "), looks,
+       fill(dice.one_of({"", "invariant b.seen != $1;\n", "final b.x != 2 || b.y != 1;\n",
+                         "invariant b.y == 0 || b.x != 0;\n"}),
+            {std::to_string(dice.between(1, 9))})});
+}
+
+std::string random_late_loads(uint64_t seed) {
+  Dice dice(seed);
+  std::string body = dice.one_of(
+      {"deliver(out, slot[at]); ", "r = slot[0]; deliver(out, 1); ", "copy = slot[0]; deliver(out, copy); "});
+  for (int index = dice.between(1, 4); index > 0; --index) {
+    body += consumer_statement(dice, 2) + " ";
+  }
+  return fill(
+      "param NEW = 2;\n"
+      "fabric { cpu = arm; stores = $1; }\n"
+      "host a { mem credit: bool; }\n"
+      "host b { mem slot[2]: 0..2 = 1; mem credit: bool; mem copy: 0..2 = 1; mem go: bool; }\n"
+      "qp q: a <-> b { depth = 8; $2}\n"
+      "stream out: 1;\n"
+      "$3 consumer on b { var at: 0..1; var r: 0..2; var s: 0..2; var kept[2]: 0..2; $4$5 }\n"
+      "service starter on b { $6 }\n"
+      "service producer on $7\n$8",
+      {dice.one_of({"1", "2", "3"}), dice.maybe(15, "when_full = wait; "),
+       dice.one_of({"process", "service"}), body,
+       dice.one_of({"", "credit = 1; assert(s <= 1);", "write(q, a.credit, 1); assert(r <= 1);"}),
+       dice.one_of({"go = 1;", "go = 1;", "await (credit); go = 1;", "await (quiet()); go = 1;", ""}),
+       fill(dice.one_of({"b { await (credit); slot[$1] = NEW; }", "b { await (credit); slot[$1] = NEW; }",
+                         "a { await (credit); write(q, b.slot[$1], NEW); }"}),
+            {dice.one_of({"0", "0", "1"})}),
+       dice.maybe(25, "final b.copy <= 1;\n")});
+}
+
+}  // namespace ringcheck

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+namespace ringcheck {
+
+// A variant whose atomics can run ahead of earlier writes and notices, unless they are strict.
+std::string random_relaxed_atomics(uint64_t seed);
+
+// A variant under `cpu = arm` whose stores and posts can pass earlier loads. Its slots are overwritten with
+// its parameter NEW. If that is 1, they never change, so it cannot matter when they are loaded.
+std::string random_late_loads(uint64_t seed);
+
+}  // namespace ringcheck
