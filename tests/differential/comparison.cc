@@ -151,7 +151,15 @@ Program with_more_room(const Program& program, const Flags& reached) {
 template <typename Flags>
 void expect_bounds_named(const Program& program, const std::vector<uint64_t>& levels, const Flags& reached,
                          std::string_view name) {
-  const Program roomier = with_more_room(program, reached);
+  Program roomier = with_more_room(program, reached);
+  // A buffer that nobody can watch is never named, though its size shows in the counts. compare_pulled()
+  // still holds the verdict against a larger one.
+  if (std::ranges::any_of(program.threads, [](const Thread& thread) {
+        return thread.stores_privately &&
+               std::ranges::count(thread.code, Code::kStore, &Instruction::code) != 0;
+      })) {
+    roomier.stores = program.stores;
+  }
   const ReferenceOptions options{.max_states = std::reduce(levels.begin(), levels.end())};
   expect(check_reference(*merged_semantics(roomier), options).levels == levels,
          "{} steps do not name a bound that matters", name);
