@@ -7,6 +7,7 @@
 #include <boost/crc.hpp>
 #include <fstream>
 
+#include "coordinator/common/small_file.h"
 #include "coordinator/etcd/high_water.h"
 
 namespace ringcheck::coordinator {
@@ -129,6 +130,13 @@ TEST_F(Wal, IsDamagedByAnyFlippedBitInAType) {
 TEST_F(Wal, IsNotDamagedByALackOfDescriptors) {
   entry(2, 8);
   ASSERT_FALSE(read().damaged);
+  // UndefinedBehaviorSanitizer needs descriptors to check a type that it has not yet met, so it meets these
+  // now.
+  fs::create_directories(folder_ / "other/member");
+  std::ofstream(folder_ / "other/member/wal") << "no folder";
+  ASSERT_TRUE(read_wal(folder_ / "other").disk.damaged);
+  ASSERT_THROW(throw_if_exhausted(EMFILE), std::system_error);
+
   rlimit limit{};
   ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &limit), 0);
   const rlimit none{0, limit.rlim_max};
