@@ -66,7 +66,7 @@ def test_count_digest_and_trace_are_the_same_for_any_group(cluster, tmp_path, fi
         flags = [*define_flags(defines), *method, "--workers", workers, "--no-reuse", "--wait"]
         [job] = cluster.jobs("submit", file, *flags)
         assert job["verdict"] == verdict
-        assert job["workers"] == (workers if job["method"] == "breadth-first" else 1)
+        assert job["workers"] == workers
         trace = tmp_path / f"{workers}.trace"
         if verdict == "violation":
             cluster.run("trace", job["job"], "--trace-out", trace)
