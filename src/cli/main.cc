@@ -4,12 +4,16 @@
 #include <array>
 #include <csignal>
 #include <cstdio>
+#include <filesystem>
+#include <fstream>
+#include <iomanip>
 #include <map>
 
 #include "base/build_id.h"
 #include "base/error.h"
 #include "base/printable.h"
 #include "cli/command.h"
+#include "cli/nights.h"
 #include "cli/terminal.h"
 #include "coordinator/helper_main.h"
 #include "job/variant_job.h"
@@ -63,6 +67,19 @@ void require_values(const CLI::App& command) {
   }
 }
 
+// A refused command line is a run that failed too. Its words may be out of place, so only a report is
+// replaced.
+void void_old_junit(const CLI::App& command) {
+  const CLI::Option* junit = command.get_option_no_throw("--junit");
+  if (junit == nullptr) return;
+  for (const std::string& path : junit->results()) {
+    std::string first_word;
+    std::error_code error;
+    if (std::filesystem::is_regular_file(path, error)) std::ifstream(path) >> std::setw(8) >> first_word;
+    if (first_word == "<?xml") void_old_reports({.junit = path});
+  }
+}
+
 ExitStatus run(int argc, char** argv) {
   CLI::App app("A model checker for RDMA ring protocols.", "ringcheck");
   app.set_version_flag("--version",
@@ -84,6 +101,7 @@ ExitStatus run(int argc, char** argv) {
     app.exit(request);
     return ExitStatus::kOk;
   } catch (const CLI::ParseError& error) {
+    for (const CLI::App* command : app.get_subcommands()) void_old_junit(*command);
     throw InputError(usage_message(app, error));
   }
   if (app.get_subcommands().empty()) throw InputError(app.help());

@@ -14,7 +14,7 @@
 
 namespace ringcheck::cli {
 
-std::string night_before(Client& client, const NightScope& scope, const std::string& date) {
+std::string night_before(Client& client, const NightScope& scope, const std::string& date, int days_ahead) {
   const nlohmann::json summary = client.get(fmt::format("/summary?by_tag={}{}", kRunTag, scope.filters()));
   std::set<std::string> dates;
   const auto consider = [&](const std::string& night) {
@@ -29,9 +29,10 @@ std::string night_before(Client& client, const NightScope& scope, const std::str
     }
   }
   if (dates.empty()) return "";
-  // A run that names a night yet to come, in every time zone, must not hide the real ones until then.
+  // A run that names a night yet to come must not hide the real ones until then.
   constexpr int64_t kDayMs = 86'400'000;
-  const auto future = dates.upper_bound(coordinator::night_of(coordinator::unix_time_ms() + kDayMs));
+  const auto future =
+      dates.upper_bound(coordinator::night_of(coordinator::unix_time_ms() + days_ahead * kDayMs));
   return scope.manifest.empty() || future == dates.begin() ? *dates.rbegin() : *std::prev(future);
 }
 

@@ -40,8 +40,10 @@ void void_old_reports(const ReportOptions& options);
 std::string newest_run(Client& client, const NightScope& scope);
 
 // The last dated night before `date`, or the last of all if that is a label. Empty if there is none. A
-// labelled run is somebody's trial of a commit, and so is never what another run is compared with.
-std::string night_before(Client& client, const NightScope& scope, const std::string& date);
+// labelled run is somebody's trial of a commit, and so is never what another run is compared with. Nor is
+// one that is more than `days_ahead` of this clock; another time zone can be one ahead.
+std::string night_before(Client& client, const NightScope& scope, const std::string& date,
+                         int days_ahead = 1);
 
 // Judges `tonight` against the night before theirs.
 Night compare_night(Client& client, const NightScope& scope, const std::string& date, const JobList& tonight,

@@ -41,8 +41,12 @@ bool resembles_expectation(std::string comment) {
       (!words[0].starts_with("expect") && language::suggestion(words[0], {"expect"}).empty()))
     return false;
   const auto verdict = std::find_if(words.begin() + 1, words.end(), is_verdict);
-  return verdict != words.end() &&
-         (verdict == words.begin() + 1 || verdict[-1] == ":" || verdict[-1].find('=') != std::string::npos);
+  if (verdict == words.end()) return false;
+  const auto is_kind = [](const std::string& word) {
+    return word.empty() || std::ranges::count(kViolationNames, word) > 0;
+  };
+  return verdict == words.begin() + 1 ? std::all_of(verdict + 1, words.end(), is_kind)
+                                      : verdict[-1] == ":" || verdict[-1].find('=') != std::string::npos;
 }
 
 // Nothing if the comment is prose that happens to start with "expect".

@@ -8,6 +8,7 @@
 #include <map>
 #include <nlohmann/json.hpp>
 #include <ranges>
+#include <regex>
 #include <set>
 
 #include "base/violation.h"
@@ -49,11 +50,15 @@ std::string outcome_of(const json& job) {
   return job.contains("error") ? "not submitted" : verdict_label(job);
 }
 
-// Whether an `incomplete` comes from what befell the job, and not from the variant and its limits.
-bool was_cut_short(const json& job) {
-  const std::string reason = job.at("reason").is_string() ? job.at("reason").get<std::string>() : "";
-  const auto tells = [&](const char* words) { return reason.find(words) != reason.npos; };
-  return job.contains("level_samples") || tells("a violation (") || tells("its own checks");
+// Whether an `incomplete` comes from the variant and its limits, and not from what befell the job. A reason
+// that is not listed here does not pass.
+bool is_at_its_limits(const json& job) {
+  static const std::regex kOwnReasons(
+      "^the search (passed|reached) its limit of (\\d+ states|depth \\d+)$|^(the|a) search for progress |"
+      "^no proof for every |^it is safe up to |`any` .*has more than ");
+  const json& reason = job.at("reason");
+  return !job.contains("level_samples") && reason.is_string() &&
+         std::regex_search(reason.get<std::string>(), kOwnReasons);
 }
 
 void judge_row(NightRow& row, const json& job, bool require_covers) {
@@ -74,7 +79,7 @@ void judge_row(NightRow& row, const json& job, bool require_covers) {
         verdict.is_null() || verdict == "incomplete" ? NightRow::kUndecided : NightRow::kUnexpected;
     row.problem = fmt::format("expected {}, but it is {}{}", row.expected, verdict.is_null() ? "still " : "",
                               row.verdict);
-  } else if (verdict == "incomplete" && was_cut_short(job)) {
+  } else if (verdict == "incomplete" && !is_at_its_limits(job)) {
     row.standing = NightRow::kUndecided;
     row.problem = "incomplete, but not at its limits";
   } else if (const std::string why = vacuity(job); !why.empty()) {

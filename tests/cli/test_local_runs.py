@@ -84,6 +84,8 @@ def test_a_manifest_is_held_to_its_expectations(counter, tmp_path):
 @pytest.mark.parametrize("lines, status, said", [
     ("// expect: safe\n// expect with N=3: violation range|assertion", 0, "2 as expected"),
     ("  //expect with N=0,1,2 MOST=5: safe\r\n// expect the unexpected", 0, "Skipped 1 combination"),
+    ("// expect: safe\n// expects safe reuse of a slot\n// Expected violation: with N=3", 0, "1 as expected"),
+    ("// expect: safe\n// expects violation stuck", 2, "error: write `// expect: safe`"),
     ("// expect with N=3: safe", 1, "expected safe, but it is violation (assertion)"),
     ("// expect with N=3: violation stuck", 1, "expected violation stuck, but it is violation (assertion)"),
     ("// expect: violation", 1, "expected violation, but it is safe"),

@@ -1,11 +1,12 @@
 """The files that a command was asked for are written, whatever becomes of standard output."""
+import json
 import os
 import shutil
 import subprocess
 from xml.etree import ElementTree
 
 import pytest
-from cli_support import BINARY, BLIND_RETRY, environment, run, run_json
+from cli_support import BINARY, BLIND_RETRY, ROOT, WEAK_SAFE, environment, run, run_json
 
 
 @pytest.mark.parametrize("output, status", [("no reader", 1), ("full", 2), ("closed", 2)])
@@ -45,3 +46,19 @@ def test_a_manifest_of_expectations_keeps_the_options():
                          [["--trace-out", "--require-covers"], ["--html", "-DX=1"], ["--junit", ""]])
 def test_an_option_without_its_value_is_refused(options, tmp_path):
     assert "its value is missing" in run("check", BLIND_RETRY, *options, status=2, cwd=tmp_path).stderr
+
+
+def test_a_refused_command_line_leaves_no_green_report_and_harms_no_other_file(tmp_path):
+    report, variant = tmp_path / "j.xml", shutil.copy(WEAK_SAFE, tmp_path)
+    run("check", variant, "--junit", report, status=0)
+    run("check", variant, "--junit", report, "--max-states", 0, status=2)
+    assert ElementTree.parse(report).getroot().get("errors") == "1"
+    run("check", "--junit", variant, status=2)
+    run("check", variant, status=0)
+
+
+def test_running_out_of_memory_is_not_the_incomplete_that_was_expected(tmp_path):
+    job = {"file": str(ROOT / "tests/cli/wide-state.ring"), "expect": "incomplete"}
+    for limit, status in ({"max_states": 100}, 0), ({}, 3):
+        (tmp_path / "m.json").write_text(json.dumps({"jobs": [{**job, **limit}]}))
+        run("check", tmp_path / "m.json", "--memory", "256MiB", "--disk", 0, "--workers", 2, status=status)

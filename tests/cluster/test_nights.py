@@ -1,4 +1,5 @@
 """The command and the API pick the same night and the same jobs, and pass neither on a part of them."""
+import datetime
 import json
 import time
 from xml.etree import ElementTree
@@ -172,3 +173,24 @@ def test_a_mistyped_night_hides_no_real_one(cluster, tmp_path, slip):
         (tmp_path / "a.ring").write_text(VARIANT.replace("BUG = 0", f"BUG = {bug}"))
         assert cluster.run("nightly", manifest, "--night", night, "--wait").returncode == bug
     assert cluster.run("report", manifest).returncode == 1
+
+
+def test_a_run_with_the_next_nights_date_does_not_hide_tonight(cluster, tmp_path):
+    manifest = manifest_of(tmp_path, "ahead", "a.ring")
+    tonight = datetime.date.fromisoformat(cluster.submit(0, litmus_job())[0]["night"])
+    for days, user, bug in (0, "ada", 1), (1, "bo", 0):
+        (tmp_path / "a.ring").write_text(VARIANT.replace("BUG = 0", f"BUG = {bug}"))
+        night = tonight + datetime.timedelta(days)
+        assert cluster.run("nightly", manifest, "--night", night, "--user", user, "--wait").returncode == bug
+    assert cluster.run("report", manifest).returncode == 1
+
+
+def test_a_job_saved_under_a_clock_that_was_ahead_hides_no_later_one(start_cluster, monkeypatch):
+    monkeypatch.setenv("TZ", "AHEAD-14")
+    own = start_cluster(1, port_offset=50)
+    own.jobs("submit", ROOT / "examples/lanes.ring", "--wait")
+    own.down()
+    monkeypatch.setenv("TZ", "BEHIND+12")
+    own.up()
+    own.jobs("submit", ROOT / "tests/litmus/blind-retry-ring.ring", "--wait")
+    assert own.run("report").returncode == 1

@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 
 #include <nlohmann/json.hpp>
+#include <set>
 #include <utility>
 
 #include "base/error.h"
@@ -39,11 +40,15 @@ ExitStatus run_report(const ReportCommandOptions& options) {
         "There are no jobs{}{}{} to report on.", scope.manifest.empty() ? "" : " of " + scope.manifest,
         scope.user.empty() ? "" : " by " + scope.user, date.empty() ? "" : " in the night of " + date));
   }
-  // A labelled run, or another run of an earlier date, must not hide the manifest's latest night.
+  // No other run may hide the manifest's latest night: by this clock, or by that of a time zone that is
+  // ahead.
   if (options.night == "latest" && !scope.manifest.empty()) {
-    if (const std::string latest = night_before(client, scope, ""); !latest.empty() && latest != date) {
-      print_note(fmt::format("This includes the run {}, which was submitted later. --night shows one alone.",
-                             std::exchange(date, latest)));
+    std::set<std::string> included = {date, ""};
+    for (const int days_ahead : {1, 0}) {
+      const std::string latest = night_before(client, scope, "", days_ahead);
+      if (!included.insert(latest).second) continue;
+      print_note(
+          fmt::format("This includes the run {}. --night shows one alone.", std::exchange(date, latest)));
       const JobList night = list_jobs(client, scope.filters(date), scope.most_jobs);
       tonight.jobs.insert(tonight.jobs.begin(), night.jobs.begin(), night.jobs.end());
       tonight.total += night.total;

@@ -121,11 +121,17 @@ bool JobQuery::matches_time(const Job& job, const std::string& night) const {
   return time_s >= since_s_ && time_s < until_s_ && (night.empty() || job.submission.night == night);
 }
 
-// Ids do not order nights: a weakened job keeps the night of its parent, and clocks differ.
+// Ids do not order nights: a weakened job keeps the night of its parent, and clocks differ. But a night that
+// is ahead of both this clock and the newest job comes from a wrong clock, and must not hide the real ones.
 JobQuery::JobsByNight JobQuery::jobs_by_night(const JobIndex& index, const RunningJobs& running) const {
+  std::string last = night_of(unix_time_ms());
+  const auto newest_first = std::views::reverse(index.jobs());
+  const auto newest =
+      std::ranges::find_if(newest_first, [](const Job& job) { return job.submission.weakens == 0; });
+  if (newest != newest_first.end()) last = std::max(last, newest->submission.night);
   JobsByNight nights;
   for (const Job& job : index.jobs()) {
-    if (matches_apart_from_time(job, running)) ++nights[job.submission.night];
+    if (job.submission.night <= last && matches_apart_from_time(job, running)) ++nights[job.submission.night];
   }
   return nights;
 }
