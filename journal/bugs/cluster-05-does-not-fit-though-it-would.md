@@ -13,8 +13,9 @@ others had none.
 partitions if it has under four a member, or if only its walk does not fit. The simulator has 1.5 to 2.5 times again, with its
 floor of 24 KB a worker. One night in 9,998 still fails (seed 3248 at the time of writing), on workers of 32 KB, where 96
 partitions' empty tables probably take the room. The judge does not excuse it. Nor does it excuse a found violation without its
-trace any more. That was seen once in 15,000 nights: a job at the very edge of its `--workers` lost every log after it had found
-the violation, and did not fit a second time.
+trace any more. That
+is still seen in about one night in 10,000, all on cramped fleets: a job at the very edge of its room found the violation, lost its
+states to a fault, and did not fit a second time. Its reason then names the violation.
 
 **Cost.** A job that is too large may be searched once more before it ends.
 

@@ -165,7 +165,8 @@ void explain_limit(Result& result, const Variant& variant, const ChildControl& c
   try {
     nlohmann::json json = nlohmann::json::parse(result.json);
     if (json.at("verdict") != "incomplete" || json.contains("length") || !is_limit(json.at("reason"))) return;
-    if (!(json["profile"] = profile_job(variant, control)).is_null()) result.json = json_line(json);
+    json["profile"] = profile_job(variant, control);
+    if (!json.at("profile").is_null()) result.json = json_line(json);
   } catch (const ChildTooLarge&) {
     if (!control.alone) throw;
   }

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <functional>
 
 #include "report/words.h"
 #include "search/plan/sizing.h"
@@ -39,7 +38,9 @@ bool has_failed_on(const JobEntry& job, uint64_t room_bytes, uint64_t least_memo
 // The best group of these that is worth a try, with any workers that would do as well. Empty if there is
 // none.
 Workers untried_group(const JobEntry& job, Workers workers) {
-  std::ranges::stable_sort(workers, std::greater(), &WorkerEntry::room_bytes);
+  std::ranges::sort(workers, {}, [](const WorkerEntry* worker) {
+    return std::pair(~worker->room_bytes, std::string_view(worker->name));
+  });
   while (!workers.empty()) {
     size_t size =
         job.spec->workers > 0 ? std::min<size_t>(job.spec->workers, workers.size()) : workers.size();
@@ -67,7 +68,9 @@ Workers untried_group(const JobEntry& job, Workers workers) {
 // Those that died most often go first, unless the job has run out of room on as many as would be left.
 void shun_dying(const State& state, const JobEntry& job, Workers& workers) {
   const auto deaths = [&](const WorkerEntry* worker) { return deaths_under(state, job, *worker); };
-  std::ranges::stable_sort(workers, {}, deaths);
+  std::ranges::sort(workers, {}, [&](const WorkerEntry* worker) {
+    return std::pair(deaths(worker), std::string_view(worker->name));
+  });
   const uint32_t limit = job.members.empty() ? kDeathsToShunAlone : kDeathsToShun;
   const uint32_t enough = std::min(job.wish(), job.note.too_few + 1);
   while (workers.size() > enough && deaths(workers.back()) >= limit) workers.pop_back();

@@ -216,8 +216,8 @@ void take_outcome(State& state, Searched searched) {
   JobEntry* job = state.find(searched.job);
   if (job == nullptr || job->identity != searched.identity || job->result || job->found) return;
   state.note_finding(*job, searched.finding);
-  job->progress.closed_levels = searched.outcome.depth + 1;
-  job->progress.states = searched.outcome.states;
+  job->progress.closed_levels = std::max(job->progress.closed_levels, searched.outcome.depth + 1);
+  job->progress.states = std::max(job->progress.states, searched.outcome.states);
   state.note_outcome(*job, std::move(searched.outcome));
 }
 

@@ -34,9 +34,10 @@ JobNote note_for(const std::string& identity, JobNote saved) {
           .identity = identity};
 }
 
-// Once a job's search is over, it needs a group only while that is whole.
+// Making a result can take long. It needs only the leader, which goes on as a guest that nothing sets aside.
 void release_finished_group(State& state, JobEntry& job) {
   if (job.found && job.shaken && !job.describing) state.remove_members(job);
+  if (job.found && job.note.large && job.is_in(MemberPhase::kFinished)) state.keep_only_leader(job);
   if (!job.members.empty()) return;
   job.describing = job.found.has_value();
   if (job.describing) job.note.large = false;
@@ -122,7 +123,8 @@ void Scheduler::plan() {
       continue;
     }
     const auto outgrown = [](const MemberEntry& member) { return member.report.outgrown; };
-    if (!job.note.large && std::ranges::any_of(job.members, outgrown)) job.note.large = job.changed = true;
+    if (!job.note.large && !job.found && std::ranges::any_of(job.members, outgrown))
+      job.note.large = job.changed = true;
     find_candidates(state_, job);
     check_fit(state_, job);
     if (job.result) continue;

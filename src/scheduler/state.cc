@@ -220,6 +220,19 @@ void State::remove_members(JobEntry& job) {
   while (!job.members.empty()) remove_member(job, *job.members.back().worker);
 }
 
+void State::keep_only_leader(JobEntry& job) {
+  dismiss_recruits(job);
+  for (const MemberEntry& member : std::vector(job.members)) {
+    if (member.id != job.leader) remove_member(job, *member.worker);
+  }
+  if (MemberEntry& leader = job.members.front(); !std::exchange(leader.guest, true)) {
+    leader.worker->resident = nullptr;
+    leader.worker->guests.push_back(&job);
+  }
+  job.note.large = job.suspending = job.borrows = false;
+  job.changed = true;
+}
+
 void State::add_holder(JobEntry& job, WorkerEntry& worker, std::optional<TaskReport> running) {
   if (job.holders.empty()) job.gathering_ms = now_ms;
   job.holders[worker.name] = {&worker, std::move(running)};

@@ -334,6 +334,8 @@ struct State {
   // Ends the member. Its logs stay, so a worker that is present becomes a holder.
   void remove_member(JobEntry& job, WorkerEntry& worker);
   void remove_members(JobEntry& job);
+  // Makes the job a trial on its leader's worker.
+  void keep_only_leader(JobEntry& job);
   void add_holder(JobEntry& job, WorkerEntry& worker, std::optional<TaskReport> running = {});
   void remove_holder(JobEntry& job, WorkerEntry& worker);
   // Has the holder, or all of them, delete the job's logs.

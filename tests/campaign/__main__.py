@@ -93,6 +93,7 @@ def add_faults(parser):
     parser.add_argument("--kinds", default="", metavar="REGEX", help="keeps the kinds of fault that match")
     parser.add_argument("--workers", type=int, default=6)
     parser.add_argument("--memory-mib", type=int, default=300, help="of each worker")
+    parser.add_argument("--unequal", action="store_true", help="workers have 1, 2 and 5 times that in turn")
     parser.add_argument("--disk-mib", type=int, default=500, help="of each worker")
     parser.add_argument("--dir", help="a new folder for the history and the logs")
     machines = parser.add_mutually_exclusive_group()

@@ -3,6 +3,7 @@
 A call is *after* an event if it was sent after the answer that showed the event had arrived. Calls that
 overlap prove nothing about each other.
 """
+import functools
 from collections import defaultdict
 
 from .variants import ENDLESS
@@ -50,8 +51,19 @@ class Evidence:
         return self.entry(job).get("variant")
 
     def is_chain(self, job_id):
-        """A job of any length is several searches, each of which begins at depth 0."""
-        return job_id in self.jobs and "=any" in (self.variant(self.jobs[job_id]) or "")
+        """Whether it may be several searches, each of which begins at depth 0."""
+        variant = self.variant(self.jobs[job_id]) if job_id in self.jobs else None
+        return variant in self.chains
+
+    @functools.cached_property
+    def chains(self):
+        """Only a result can show that a variant takes one search. One that is not `safe` may have been tried
+        by parts first."""
+        single = {variant for job, variant in self.searched()
+                  if not job.get("raised") and job.get("parts", 1) == 1
+                  and (job["verdict"] == "safe" or "exhaustive" in variant)}
+        return {variant for variant in map(self.variant, self.jobs.values())
+                if variant not in (None, *ENDLESS) and (variant not in single or "=any" in variant)}
 
     def sent_at(self, job):
         return self.first_sent.get((job["user"], job["key"]), 0)

@@ -50,6 +50,10 @@ an_overflowing_worker = functools.partial(a_worker_that, overflow_files)
 a_worker_with_a_child = functools.partial(a_worker_that, Node.children)
 
 
+def all_workers(strike):
+    return strike.testbed.workers
+
+
 def a_coordinator(strike):
     coordinators, answered = strike.testbed.coordinators, strike.aim.coordinator
     return [strike.dice.choice(coordinators) if answered is None else coordinators[answered]]
@@ -126,6 +130,24 @@ def slow_down(strike):
         with stopped(pids_of(strike.nodes)):
             time.sleep(0.2)
         time.sleep(0.03)
+
+
+def crash_again_and_again(strike):
+    """As under systemd, which starts it again after a second."""
+    strike.begin()
+    for _ in range(strike.dice.randint(4, 10)):
+        kill(strike.nodes)
+        time.sleep(1)
+        start(strike)
+        strike.hold(1, 2)
+
+
+def restart_in_turn(strike):
+    strike.begin()
+    for node in strike.nodes:
+        kill([node], signal.SIGTERM)
+        strike.hold(1, 2)
+        node.start()
 
 
 def kill_children(strike):
@@ -385,4 +407,6 @@ KINDS = [
     *network_kinds("scheduler", the_scheduler),
     Kind("isolate: several nodes", some_nodes, isolate, needs_isolation=True),
     Kind("lose answers: coordinator", a_coordinator, lose_answers, needs_isolation=True),
+    Kind("fleet: crash loop", a_member, crash_again_and_again),
+    Kind("fleet: rolling restart", all_workers, restart_in_turn),
 ]

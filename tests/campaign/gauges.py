@@ -52,7 +52,7 @@ class Gauges:
 
     def measure(self, node):
         used = {"memory": memory_bytes(node), "disk": self.testbed.machines.used_bytes(node.folder)}
-        for resource, limit in self.testbed.limits.items():
+        for resource, limit in node.limits.items():
             size, peak = used[resource], self.peaks.get((node.name, resource), 0)
             if size > peak + (1 << 20) or size > max(peak, limit):
                 self.peaks[node.name, resource] = size

@@ -157,14 +157,16 @@ def no_avoidable_incomplete(evidence, answers):
 
 
 def violations_are_reported(evidence, answers):
-    """A job has met its violation once it has closed that level. Only a cancel may then cost the trace."""
+    """A job has met its violation once it has closed that level. Then not even a cancel costs its trace."""
     for job in evidence.results.values():
-        right = answers.get(evidence.variant(job), {}).get("violation")
+        variant = evidence.variant(job)
+        right = answers.get(variant, {}).get("violation")
         if not right or job["verdict"] == "violation":
             continue
-        told = right["kind"] in (job["reason"] or "")
-        if not evidence.was_cancelled(job) or (job["depth"] > right["depth"] and not told):
-            yield f"job {job['job']} ({evidence.variant(job)}) hides its violation: {job['reason']}"
+        met = right["kind"] in (job["reason"] or "") or (
+            job["depth"] > right["depth"] and "=any" not in variant and "with" not in right)
+        if met or not evidence.was_cancelled(job):
+            yield f"job {job['job']} ({variant}) hides its violation: {job['reason']}"
 
 
 def endless_jobs_get_no_verdict(evidence, answers):
@@ -270,12 +272,15 @@ def short_absences_cost_no_search(evidence, answers):
 
 def jobs_get_on_under_faults(evidence, answers):
     """A trace's walk goes no deeper, so it is left to every_job_ends."""
-    best = {}  # By job: its greatest depth, and its recoveries when it got there.
+    best = {}  # By job: the greatest depth of its present search, and its recoveries when it got there.
+    last = {}
     for view in evidence.records["view"]:
         for job_id, progress in view["progress"].items():
             answer = answers.get(evidence.variant(evidence.jobs[job_id])) if job_id in evidence.jobs else None
             depth, recoveries = best.get(job_id, (-1, 0))
-            if progress["depth"] > depth:
+            before, last[job_id] = last.get(job_id, progress), progress
+            fell = progress["depth"] < before["depth"] and progress["recoveries"] == before["recoveries"]
+            if progress["depth"] > depth or (fell and evidence.is_chain(job_id)):
                 best[job_id] = progress["depth"], progress["recoveries"]
             elif answer and depth < answer["depth"] - 1:
                 if progress["recoveries"] >= recoveries + FRUITLESS_RECOVERIES:
@@ -302,8 +307,11 @@ def only_owners_cancel(evidence, answers):
 
 
 def cancels_act_promptly(evidence, answers):
-    """A cancel needs the coordinators, but no worker."""
+    """A cancel needs the coordinators, but no worker, unless the search has a trace to finish."""
     for job_id, calls in evidence.cancels.items():
+        result = evidence.results.get(job_id, {})
+        if result.get("verdict") == "violation" and not evidence.was_cancelled(result):
+            continue
         for call in (call for call in calls if call["outcome"] == "ok"):
             due = call["sent"] + evidence.prompt_s
             late = evidence.results.get(job_id, {}).get("finished_at", math.inf) > due

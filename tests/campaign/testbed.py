@@ -55,7 +55,7 @@ class Node:
         self.folder, self.log = testbed.folder / name, testbed.folder / "logs" / f"{name}.log"
         self.data = self.folder / ("logs" if index is None else "etcd")
         self.host, self.prefix = testbed.machines.add(name, self.folder)
-        self.arguments, self.process = [], None
+        self.arguments, self.process, self.limits = [], None, {}
 
     def start(self, program=RINGCHECK, name=None, flags=()):
         named = ["--name", name or self.name] if self.index is None else flags
@@ -98,18 +98,20 @@ class Testbed:
     def __init__(self, folder, machines, history, options):
         self.folder, self.machines, self.history = folder, machines, history
         workers, port = options.workers, options.port
-        self.limits = {"memory": options.memory_mib << 20, "disk": options.disk_mib << 20}
-        limits = [word for resource, size in self.limits.items() for word in (f"--{resource}", size)]
         (folder / "logs").mkdir()
         self.coordinators = [Node(self, f"coordinator-{index}", index) for index in COORDINATORS]
         self.workers = [Node(self, f"worker-{number}") for number in range(workers)]
         self.nodes = self.coordinators + self.workers
+        for number, node in enumerate(self.workers):
+            memory_mib = options.memory_mib * ((1, 2, 5)[number % 3] if options.unequal else 1)
+            node.limits = {"memory": memory_mib << 20, "disk": options.disk_mib << 20}
         self.ports = f"{port}-{port + 8 + workers}"
         addresses = ",".join(f"{node.host}:{port + 3 * node.index}" for node in self.coordinators)
         subprocess.run([RINGCHECK, "credentials", "--dir", folder, "--coordinators", addresses], check=True,
                        stdout=subprocess.DEVNULL)
         self.cluster = Cluster(folder / "cluster.json")
         for place, node in enumerate(self.nodes):
+            limits = [word for resource, size in node.limits.items() for word in (f"--{resource}", size)]
             role = (["coordinator", "--index", node.index] if node in self.coordinators
                     else ["worker", "--port", port + 6 + place, *limits])
             node.arguments = [*role, "--cluster", self.cluster.path, "--dir", node.folder,

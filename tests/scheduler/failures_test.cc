@@ -186,6 +186,22 @@ TEST_F(Blame, ALiveWorkerIsNotPutOutByAnotherOfItsNameAndAddress) {
   EXPECT_EQ(scheduler->status().recoveries_total, 0);
 }
 
+TEST_F(Blame, AJobThatIsMakingItsResultKeepsOnlyItsLeader) {
+  add_workers({4, 4, 4});
+  scheduler->add({.id = ++job, .variant = {{{"a.ring", ""}}}, .workers = 3});
+  run_for(300);
+  const LinkId leader = placed.front().worker;
+  TaskReport& leading = reports[leader].tasks.at(0);
+  leading.compiled = leading.outgrown = true;
+  run_for(300);
+  leading.status.phase = MemberPhase::kFinished;
+  find_violation();
+  run_for(1000);
+  EXPECT_EQ(scheduler->status(job)->workers, 1);
+  EXPECT_EQ(worker(leader).state, "busy");
+  EXPECT_EQ(placed.size(), 3);
+}
+
 TEST_F(Blame, AMemberThatItsWorkerDoesNotHaveIsStartedAgain) {
   add_workers({4});
   submit();

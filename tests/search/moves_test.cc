@@ -48,6 +48,21 @@ TEST_F(Moves, GrowingTwiceInQuickSuccession) {
   EXPECT_EQ(group.finish().workers, 6);
 }
 
+TEST_F(Moves, ANewLeaderInTheMiddleOfAMoveIsNoRecovery) {
+  start(3, 20);
+  for (size_t times = 1; times <= 6; ++times) {
+    group.add_members(1);
+    group.assign();
+    ASSERT_TRUE(group.run_until([&] { return !group.leader().take_note().empty(); }));
+    group.run_for(2'000);
+    group.assignment.leader = group.assignment.members[times % 3];
+    group.assign();
+    ASSERT_TRUE(group.run_until([&] { return group.leader().status().term == group.assignment.term; }));
+    group.leader().take_note();
+  }
+  EXPECT_EQ(group.finish().recoveries, 0);
+}
+
 TEST(LastTry, AGroupThatHasOutgrownItsPartitionsStartsAgainWithMore) {
   TestGroup group(lanes_model(overflowing_lanes()), small_config());
   group.config.tuning.partitions = 8;

@@ -158,7 +158,7 @@ void Follower::send_inventory() {
 }
 
 void Follower::take_plan(std::string_view bytes) {
-  Planned& planned = planned_.emplace();
+  Planned& planned = planned_.emplace(Planned{});
   Reader reader(bytes);
   reader(planned.plan, planned.news);
   planned.readable = reader.ok();

@@ -304,7 +304,13 @@ void Leader::judge_survey() {
 void Leader::send_plan(EpochPlan plan) {
   History& history = knowledge_.history;
   const bool suspended = history.suspensions % 2 == 1;
-  const bool recovers = is_recovery(plan) && !suspended;
+  // An epoch that a new assignment broke off before it had closed a level has cost nothing.
+  const auto is_harmed = [](const Inventory& it) {
+    return it.trouble && it.trouble->kind != TroubleKind::kDeserted;
+  };
+  const bool harmless = losses_ == 0 && !previous_.empty() && plan.level + 1 >= knowledge_.ledger.size() &&
+                        std::ranges::none_of(survey_.inventories, is_harmed);
+  const bool recovers = is_recovery(plan) && !suspended && !harmless;
   const bool short_of_room = trouble_of_kind(TroubleKind::kOutOfMemory) != nullptr || *afresh_;
   history.recoveries += recovers ? 1 : 0;
   history.losses += recovers && !short_of_room ? 1 : 0;
