@@ -6,6 +6,7 @@ Found by a reading of the journal and the documents (a model). A hang that was t
 
 Pulled steps judged a state only once its threads waited or looped, and then only some of its rests. Now every rest of every state is judged, and a state with no rests still takes its events, to meet one that fails.
 That deletes the seven rules for leaving rests out, on which three false `safe`s of this release had rested, and six planted bugs with them. A load no longer takes each order of a race just for the sake of those rests, unless it keeps old values.
+Two planted bugs in that rule then survived, and have new litmus tests under `arm`. A third, that a guard which fails on a late word is no step, was caught by none of 2,250 variants. I took it out, and left the extra step in.
 I had thought of a second search after each violation, to spare safe jobs the cost, but it would have kept those rules.
 
 What stands: the depth is the least in pulled steps, and can still exceed that of small steps in two ways. A step that follows at once can set the fabric going, so that the quiet state before it is never stored: 5 of 1,200
