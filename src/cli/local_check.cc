@@ -177,7 +177,8 @@ Searched search_stages(const Program& program, const CheckOptions& options,
 // Whether a search of the variant as written has left a default bound to decide its `safe`.
 bool rests_on_defaults(const Program& program, const CheckOptions& options, const Result& result) {
   const nlohmann::json job = nlohmann::json::parse(result.json);
-  return options.chooses_steps() && job.at("verdict") == "safe" && !waiting_defaults(program, job).empty();
+  return options.chooses_steps() && job.at("verdict") == "safe" &&
+         !waiting_defaults(program, program, job).empty();
 }
 
 // Such a `safe` stands only if the ordinary job, which raises those bounds, is safe too.

@@ -17,7 +17,21 @@ namespace {
 constexpr std::string_view kStoresName = "stores";
 constexpr uint32_t kLeastRaisedBound = 8;
 
-std::string unplaced_of(const QueuePair& pair) { return fmt::format("{}{}", kUnplacedOfPair, pair.name); }
+std::string bound_of(const SettingRow<QueuePair>& row, const QueuePair& pair) {
+  return fmt::format("{}.{}", row.name, pair.name);
+}
+
+// How many unreceived notices the model lets its ends hold, where that is no real number of receives. 0 if an
+// end without a pool gets notices, since a wait may then be for one of its receives.
+uint32_t pooled_places(const Program& program, const Usage& usage, uint32_t pair) {
+  std::optional<uint32_t> least;
+  for (const EndId end : {2 * pair, 2 * pair + 1}) {
+    if (!usage.ends[peer_of(end)].posts_notices()) continue;
+    const uint32_t places = program.pool_of(end) == kNone ? 0 : program.notice_places(end);
+    least = std::min(least.value_or(places), places);
+  }
+  return least.value_or(0);
+}
 
 // Whether it carries only plain writes to words that nothing reads, as a probe does. A run can then place
 // each of them just before the next is accepted, and nothing can tell, so one place in the queue is as good
@@ -52,23 +66,31 @@ Variant with_bounds(Variant variant, const Bounds& bounds) {
   return variant;
 }
 
-Bounds waiting_defaults(const Program& job, const nlohmann::json& result) {
+Bounds waiting_defaults(const Program& job, const Program& searched, const nlohmann::json& result) {
   const Usage usage = find_usage(job);
   Bounds waiting;
   for (const nlohmann::json& wait : result.at("bounds").at("waited")) {
-    if (wait.at("bound") == "stores" && !job.states_stores) waiting.emplace(kStoresName, wait.at("value"));
-    if (wait.at("bound") != "unplaced") continue;
+    if (wait.at("bound") == kStoresName) {
+      if (!job.states_stores) waiting.emplace(kStoresName, searched.stores);
+      continue;
+    }
     const auto pair =
         std::ranges::find(job.queue_pairs, wait.at("queue_pair").get<std::string>(), &QueuePair::name);
-    if (!pair->states_unplaced && !is_unwatched(job, usage, pair - job.queue_pairs.begin()))
-      waiting.emplace(unplaced_of(*pair), wait.at("value"));
+    const auto index = static_cast<uint32_t>(pair - job.queue_pairs.begin());
+    if (wait.at("queue") == "placement" && !pair->states_unplaced && !is_unwatched(job, usage, index))
+      waiting.emplace(bound_of(kUnplacedOfPair, *pair), searched.queue_pairs[index].unplaced);
+    if (const uint32_t places = pooled_places(searched, usage, index);
+        wait.at("queue") == "notice" && !pair->states_depth && places > 0)
+      waiting.emplace(bound_of(kNoticesOfPair, *pair), places);
   }
   return waiting;
 }
 
 std::optional<Bounds> raise_bounds(const Program& job, Bounds raised, const Bounds& waiting) {
   for (const auto& [name, value] : waiting) {
-    const uint32_t most = name == kStoresName ? limits::kStores : limits::kUnplaced;
+    const uint32_t most = name == kStoresName                      ? limits::kStores
+                          : name.starts_with(kUnplacedOfPair.name) ? kUnplacedOfPair.high
+                                                                   : kNoticesOfPair.high;
     if (value >= most) return {};
     raised[name] = std::clamp(2 * value, kLeastRaisedBound, most);
   }
@@ -77,13 +99,21 @@ std::optional<Bounds> raise_bounds(const Program& job, Bounds raised, const Boun
 
 std::string undecided_by(const Program& job, const Bounds& waiting) {
   const auto& [name, value] = *waiting.begin();
-  const auto pair = std::ranges::find(job.queue_pairs, name, unplaced_of);
-  const bool is_stores = pair == job.queue_pairs.end();
+  std::string reached = fmt::format("`stores = {}`", value);
+  std::string to_state = fmt::format("stores = {}", job.stores);
+  for (const QueuePair& pair : job.queue_pairs) {
+    if (name == bound_of(kUnplacedOfPair, pair)) {
+      reached = fmt::format("`unplaced = {}` on {}", value, pair.name);
+      to_state = fmt::format("unplaced = {}", pair.unplaced);
+    } else if (name == bound_of(kNoticesOfPair, pair)) {
+      reached = fmt::format("{} unreceived notices on {}", value, pair.name);
+      to_state = fmt::format("depth = {}", pair.depth);
+    }
+  }
   return fmt::format(
-      "it is safe up to `{0} = {1}`{2}, but a step still waits there, so that bound may hide a violation; "
-      "to accept a bound, state it, as with `{0} = {3};` in `fabric {{ }}`",
-      is_stores ? "stores" : "unplaced", value, is_stores ? "" : " on " + pair->name,
-      is_stores ? job.stores : pair->unplaced);
+      "it is safe up to {}, but a step still waits there, so that bound may hide a violation; "
+      "to accept a bound, state it, as with `{};` in `fabric {{ }}`",
+      reached, to_state);
 }
 
 }  // namespace ringcheck

@@ -11,13 +11,14 @@
 
 namespace ringcheck {
 
-// By the name that -D gives them after its prefix: "stores", or "unplaced.link[0]".
+// By the name that -D gives them after its prefix: "stores", "unplaced.link[0]" or "notices.link[0]".
 using Bounds = std::map<std::string, uint32_t>;
 
 Variant with_bounds(Variant variant, const Bounds& bounds);
 
-// The bounds that `job` does not state and that made a step wait in `result`, with their values there.
-Bounds waiting_defaults(const Program& job, const nlohmann::json& result);
+// The bounds that `job` does not state and that made a step wait in `result`, with their values in
+// `searched`, which is the program that it is of.
+Bounds waiting_defaults(const Program& job, const Program& searched, const nlohmann::json& result);
 
 // `raised`, with a larger value for each of `waiting`. Nothing, if that would pass a limit of the language.
 std::optional<Bounds> raise_bounds(const Program& job, Bounds raised, const Bounds& waiting);

@@ -91,7 +91,8 @@ Stage::Ending Stage::conclude(Round::Ending ending, const Progress& progress,
                               const ChildControl& control) const {
   const json result = json::parse(ending.result.json);
   if (result.at("verdict") != "safe") return {with_raised(std::move(ending.result))};
-  if (const Bounds waiting = waiting_defaults(*job_, result); !waiting.empty() && !options_.as_written) {
+  if (const Bounds waiting = waiting_defaults(*job_, *roomy_, result);
+      !waiting.empty() && !options_.as_written) {
     const std::optional<Bounds> raised = raise_bounds(*job_, progress.raised, waiting);
     if (!raised) return {undecided(with_raised(std::move(ending.result)), waiting)};
     return {.next = note_of({progress.build, progress.raises + 1, *raised, waiting, progress.most_states})};

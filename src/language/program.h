@@ -121,7 +121,9 @@ struct QueuePair {
   int64_t path_number = 0;
   bool reliable = false;
   uint32_t depth = 0;
-  bool overflows = false;  // when_full = overflow.
+  bool states_depth = false;    // It is not left to the default.
+  uint32_t pooled_notices = 0;  // The least that an end with a pool can hold. Only -D sets it.
+  bool overflows = false;       // when_full = overflow.
   bool frees_on_ack = false;
   uint32_t unplaced = 0;
   bool states_unplaced = false;  // It is not left to the default.
@@ -391,7 +393,8 @@ struct Program {
   // How many notices an end can have accepted and not yet received. Without a pool, these are its receives.
   uint32_t notice_places(EndId end) const {
     const uint32_t pool = pool_of(end);
-    return std::max(queue_pair_of(end).depth, pool == kNone ? 0 : pools[pool].size);
+    const QueuePair& pair = queue_pair_of(end);
+    return pool == kNone ? pair.depth : std::max({pair.depth, pools[pool].size, pair.pooled_notices});
   }
 };
 

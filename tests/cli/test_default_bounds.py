@@ -88,6 +88,20 @@ def test_only_the_queue_pairs_that_state_no_bound_are_raised(tmp_path):
     assert found["violation"]["with"] == "fabric.unplaced.free=20"
 
 
+def test_the_notices_of_a_pool_are_raised_too(tmp_path):
+    text = """fabric { %s } host tx { } host rx { mem last: 0..6; }
+        receives pool on rx: 1; qp link: tx <-> rx { receives = pool; }
+        process sender on tx { for (n in 1..6) { write(link, rx.last, n, imm = n); poll(link); } }
+        process hoarder on rx {
+          var posted: 1..6 = 1;
+          while (posted < 6 && last == posted) { post_recv(pool); posted += 1; }
+          assert(last < 6);
+          for (n in 1..6) { recv(link); if (n == posted && n < 6) { post_recv(pool); posted += 1; } }
+        }"""
+    assert check(variant(tmp_path, text % ""), status=1)["raised"]["notices.link"] == 8
+    check(variant(tmp_path, text % "depth = 4;"), status=0)
+
+
 def test_an_option_for_one_queue_pair_repeats_the_search(tmp_path):
     file = variant(tmp_path, LAGS % ("", 6, 0, "first[0] == 1"))
     assert check(file, status=1)["raised"] == {"unplaced.data[0]": 10}

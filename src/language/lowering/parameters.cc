@@ -39,8 +39,10 @@ void check_setting_define(const std::string& name) {
   };
   std::ranges::for_each(kFabricSettings, add);
   std::ranges::for_each(kQueuePairSettings, add);
-  if (std::ranges::count(names, name) == 0 &&
-      !name.substr(kSettingPrefix.size()).starts_with(kUnplacedOfPair)) {
+  const auto names_pair = [&](const auto& row) {
+    return name.starts_with(fmt::format("{}{}.", kSettingPrefix, row.name));
+  };
+  if (std::ranges::count(names, name) == 0 && std::ranges::none_of(kBoundsOfPair, names_pair)) {
     refuse({}, "-D names the unknown setting '{}'{}", name.substr(0, limits::kNameBytes),
            suggestion_or_list(name, names));
   }

@@ -103,17 +103,18 @@ void apply_settings(const auto& rows, const GivenSettings& own, const GivenSetti
   }
 }
 
-// Applies each `-D fabric.unplaced.PAIR`, once all the queue pairs have their other settings.
+// Applies each `-D fabric.NAME.PAIR`, once all the queue pairs have their other settings.
 inline void apply_bounds_of_pairs(Program& program) {
-  const std::string prefix = fmt::format("{}{}", kSettingPrefix, kUnplacedOfPair);
-  const auto& row = *std::ranges::find(kQueuePairSettings, "unplaced", &SettingRow<QueuePair>::name);
-  for (const auto& [name, text] : program.variant.defines) {
-    if (!name.starts_with(prefix)) continue;
-    const auto pair = std::ranges::find(program.queue_pairs, name.substr(prefix.size()), &QueuePair::name);
-    if (pair == program.queue_pairs.end())
-      refuse({}, "-D names the unknown queue pair '{}'", name.substr(prefix.size(), limits::kNameBytes));
-    row.field.set(*pair, defined_value(row, name, text));
-    pair->states_unplaced = true;
+  for (const auto& row : kBoundsOfPair) {
+    const std::string prefix = fmt::format("{}{}.", kSettingPrefix, row.name);
+    for (const auto& [name, text] : program.variant.defines) {
+      if (!name.starts_with(prefix)) continue;
+      const auto pair = std::ranges::find(program.queue_pairs, name.substr(prefix.size()), &QueuePair::name);
+      if (pair == program.queue_pairs.end())
+        refuse({}, "-D names the unknown queue pair '{}'", name.substr(prefix.size(), limits::kNameBytes));
+      row.field.set(*pair, defined_value(row, name, text));
+      (*pair).*row.stated = true;
+    }
   }
 }
 

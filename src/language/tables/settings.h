@@ -12,8 +12,6 @@ namespace ringcheck {
 
 // `-D fabric.NAME=VALUE` overrides a setting, wherever the variant gives it.
 inline constexpr std::string_view kSettingPrefix = "fabric.";
-// `-D fabric.unplaced.PAIR=VALUE` overrides that bound for one queue pair.
-inline constexpr std::string_view kUnplacedOfPair = "unplaced.";
 
 // How `--assumptions` weakens a setting, and what a variant must have for that to matter.
 struct Weaker {
@@ -105,7 +103,7 @@ inline constexpr std::array kQueuePairSettings = {
     Pair{.name = "path", .field = kField<&QueuePair::path_number>},
     Pair{.name = "transport", .field = kField<&QueuePair::transport>, .kind = Pair::kChoice, .choices = {"rc", "srd", "uc", "ud"}, .reported = false},
     Pair{.name = "reliable", .field = kField<&QueuePair::reliable>, .kind = Pair::kFlag},
-    Pair{.name = "depth", .field = kField<&QueuePair::depth>, .fallback = 4, .low = 1, .high = limits::kDepth},
+    Pair{.name = "depth", .field = kField<&QueuePair::depth>, .fallback = 4, .low = 1, .high = limits::kDepth, .stated = &QueuePair::states_depth},
     Pair{.name = "frees", .field = kField<&QueuePair::frees_on_ack>, .kind = Pair::kChoice, .first_fallback = kAlways<1>, .choices = {"poll", "ack"}, .weaker = {Weaker::kPosts, "poll",
          "with `frees = ack`, an unsignaled request frees its place when it is acknowledged"}},
     Pair{.name = "when_full", .field = kField<&QueuePair::overflows>, .kind = Pair::kChoice, .derived_fallback = usual_when_full, .first_fallback = kAlways<0>, .changed_after = 2, .choices = {"wait", "overflow"}},
@@ -127,11 +125,19 @@ inline constexpr std::array kQueuePairSettings = {
     Pair{.name = "receives", .field = kField<&QueuePair::receives>, .kind = Pair::kNames, .reported = false},
     Pair{.name = "completions", .field = kField<&QueuePair::completions>, .kind = Pair::kNames, .reported = false},
 };
+
+// `-D fabric.NAME.PAIR=VALUE` sets one of these for one queue pair.
+inline constexpr Pair kUnplacedOfPair{.name = "unplaced", .field = kField<&QueuePair::unplaced>, .low = 1, .high = limits::kUnplaced, .stated = &QueuePair::states_unplaced};
+inline constexpr Pair kNoticesOfPair{.name = "notices", .field = kField<&QueuePair::pooled_notices>, .low = 1, .high = limits::kDepth, .stated = &QueuePair::states_depth};
+inline constexpr std::array kBoundsOfPair = {kUnplacedOfPair, kNoticesOfPair};
 // clang-format on
 
 }  // namespace setting_rows
 
+using setting_rows::kBoundsOfPair;
 using setting_rows::kFabricSettings;
+using setting_rows::kNoticesOfPair;
 using setting_rows::kQueuePairSettings;
+using setting_rows::kUnplacedOfPair;
 
 }  // namespace ringcheck
