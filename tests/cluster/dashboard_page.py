@@ -54,9 +54,20 @@ class Dashboard:
         self.find("#picker").send_keys("\n".join(map(str, files)))
 
     def press(self, *keys):
-        # A frame has a process of its own, which may draw before it is told that it has the focus.
-        eventually(lambda: self.browser.execute_script("return parent === window || document.hasFocus()"))
+        if self.browser.execute_script("return parent !== window"):
+            self.await_keys()
         ActionChains(self.browser).send_keys(*keys).perform()
+
+    def await_keys(self):
+        """A frame has a process of its own, and takes the focus before the browser sends it the keys."""
+        self.browser.execute_script(
+            "window.gotKey = false; addEventListener('keydown', () => { window.gotKey = true; }, true)")
+
+        def gets_a_harmless_key():
+            ActionChains(self.browser).key_down(Keys.SHIFT).key_up(Keys.SHIFT).perform()
+            return self.browser.execute_script("return window.gotKey")
+
+        eventually(gets_a_harmless_key)
 
     def tab_to(self, name):
         """Presses Tab until the focus is on the element with that accessible name."""
