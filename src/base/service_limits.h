@@ -27,7 +27,7 @@ inline constexpr size_t kStoreTurns = 64;
 inline constexpr size_t kReadingTurns = 8;
 inline constexpr size_t kCheckingTurns = 4;
 inline constexpr size_t kTraceTurns = 1;
-inline constexpr size_t kReportTurns = 1;
+inline constexpr size_t kReportTurns = 2;
 
 // A coordinator's helper processes, for one request. The time is the processor's.
 inline constexpr uint64_t kCheckingBytes = 448 << 20;

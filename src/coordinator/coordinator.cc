@@ -1,5 +1,6 @@
 #include "coordinator/coordinator.h"
 
+#include <malloc.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
@@ -26,6 +27,9 @@ sigset_t prepare_process() {
   std::signal(SIGPIPE, SIG_IGN);
 
   net::raise_descriptor_limit();  // Each worker holds a connection.
+  // Each heap keeps what its threads have freed, and by default large blocks come to be kept too.
+  mallopt(M_ARENA_MAX, 2);
+  mallopt(M_MMAP_THRESHOLD, 1 << 20);
 
   spdlog::set_default_logger(spdlog::stderr_logger_mt("coordinator"));
   return endings;
@@ -79,7 +83,7 @@ void run_coordinator(const CoordinatorOptions& options) {
                            .tls = net::tls_of_coordinator(cluster),
                            .silence_ms = static_cast<int64_t>(options.worker_silence_s * 1000)};
   Leadership leadership(options.index, fleet, etcd, log, store, peers, port);
-  Api api(cluster.coordinator_key(), options.index, log, store, peers, leadership);
+  Api api(cluster.coordinator_key(), options.index, folder, log, store, peers, leadership);
   HttpServer server(http_options(options, cluster), api);
 
   spdlog::info("coordinator {} of build {} serves the API on {}:{}", options.index, build_id(),

@@ -210,7 +210,7 @@ void fall_back_on(json& result, json violation) {
   result["caveats"] = caveats(result);
 }
 
-Result make_result(const Variant& variant, const Stopped& stopped) {
+Result make_result_without_compiling(const Variant& variant, const Stopped& stopped) {
   json result = blank_result(variant, "fast", stopped.seconds);
   result.update({{"reason", stopped.reason},
                  {"states", stopped.states},
@@ -221,6 +221,11 @@ Result make_result(const Variant& variant, const Stopped& stopped) {
                  {"fingerprint_bits", stopped.fingerprint_bits},
                  {"level_samples", stopped.level_samples}});
   if (stopped.unreplayed) result["unreplayed"] = unreplayed_json(*stopped.unreplayed);
+  return finished(result, "");
+}
+
+Result make_result(const Variant& variant, const Stopped& stopped) {
+  json result = json::parse(make_result_without_compiling(variant, stopped).json);
   try {
     const Program program = build_program(variant);
     add_grounds(result, program, {});

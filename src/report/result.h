@@ -56,6 +56,8 @@ struct Stopped {
 // An `incomplete` result with all the keys, for a job that was cancelled or given up. The variant need not
 // build.
 Result make_result(const Variant& variant, const Stopped& stopped);
+// The same in no time, with no `bounds` or `assumptions`, and with only the parameters that were set.
+Result make_result_without_compiling(const Variant& variant, const Stopped& stopped);
 
 // Whether the result has no violation, or a deeper one than was shown while its search went on.
 bool is_behind_early_trace(const nlohmann::json& result, uint64_t early_depth);

@@ -350,7 +350,7 @@ void State::give_up(JobEntry& job, const std::string& reason) {
                   .fingerprint_bits = kFingerprintBits};
   for (const LevelSample& level : job.levels) stopped.level_samples.emplace_back(level.depth, level.width);
   if (job.found && !finding.empty()) stopped.unreplayed = job.found->violation;
-  Result result = make_result(job.spec->variant, stopped);
+  Result result = make_result_without_compiling(job.spec->variant, stopped);
   end(job, {std::move(result.json), std::move(result.trace)});
 }
 

@@ -185,12 +185,14 @@ def test_up_restarts_only_what_is_missing_and_down_leaves_nothing(start_cluster)
     assert not any(map(is_alive, pids))
 
 
-@pytest.mark.parametrize("arguments,cause", [([], "cannot listen"), (["--etcd", "/nowhere"], "etcd-server")])
-def test_a_failed_up_says_why_and_leaves_nothing(tmp_path, arguments, cause):
+def test_a_failed_up_says_why_and_leaves_nothing(tmp_path):
     cluster = LocalCluster(tmp_path, PORT)
     with socket.create_server(("127.0.0.1", PORT + 3)):
-        done = cluster.run("up", "--dir", tmp_path, "--workers", 0, "--port", PORT, *arguments)
-    assert done.returncode == 4 and cause in done.stderr
+        done = cluster.run("up", "--dir", tmp_path, "--workers", 0, "--port", PORT)
+    assert done.returncode == 2 and f"Port {PORT + 3} of coordinator-1 is in use" in done.stderr
+    assert not cluster.file.exists() or not any(is_alive(node["pid"]) for node in cluster.nodes().values())
+    done = cluster.run("up", "--dir", tmp_path, "--workers", 0, "--port", PORT, "--etcd", "/nowhere")
+    assert done.returncode == 4 and "etcd-server" in done.stderr
     assert not any(is_alive(node["pid"]) for node in cluster.nodes().values())
 
 

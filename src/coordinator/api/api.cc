@@ -53,20 +53,26 @@ Response saved_response(const json& body) {
   return response;
 }
 
+// What follows the semicolon is advice for the operator, with the coordinators' folders.
+std::string problem_for(const Caller& caller, const std::string& problem) {
+  return caller.admin() ? problem : problem.substr(0, problem.find("; "));
+}
+
 void require_admin(const Caller& caller) {
   if (!caller.admin()) throw Refusal(kForbidden, "this needs an administrator's token");
 }
 
 }  // namespace
 
-Api::Api(std::string coordinator_key, int index, JobLog& log, JobStore& store, const Peers& peers,
-         Leadership& leadership)
+Api::Api(std::string coordinator_key, int index, const Folder& folder, JobLog& log, JobStore& store,
+         const Peers& peers, Leadership& leadership)
     : index_(index),
       key_(std::move(coordinator_key)),
       log_(log),
       store_(store),
       peers_(peers),
       leadership_(leadership),
+      revocations_(folder.path() / "revocations", log),
       views_(log, store, leadership) {}
 
 void Api::admit(Request& request, std::string_view authorization) {
@@ -90,8 +96,7 @@ void Api::check_caller(const Caller& caller) const {
     throw Refusal(kUnauthorized,
                   fmt::format("this token expired at {:%F %T} UTC", fmt::gmtime(caller.expires_ms / 1000)));
   }
-  if (caller.issued_ms <
-      log_.read([&](const JobIndex& index) { return index.revoked_before_ms(caller.user); })) {
+  if (caller.issued_ms < revocations_.before_ms(caller.user)) {
     throw Refusal(kUnauthorized, "this token was revoked");
   }
 }
@@ -102,8 +107,8 @@ void Api::confirm_caller(const Request& request) {
   const bool about_health = request.path == "/api/v1/cluster" || request.path == "/metrics";
   try {
     if (!about_health || (log_.caught_up() && peers_.majority_runs())) log_.sync();
-  } catch (const Refusal&) {
-    if (!about_health) throw;
+  } catch (const Refusal& refusal) {
+    if (!about_health) throw Refusal(refusal.kind, problem_for(request.caller, refusal.what()));
   }
   check_caller(request.caller);
 }
@@ -160,13 +165,29 @@ Response Api::drain(const Request& request) {
   const Fields fields(body, {"workers", "draining"});
   const json names = fields.texts("workers", kMaxWorkersInRequest);
   const bool draining = fields.flag("draining").value_or(true);
-  const json question = {{"ask", "drain"}, {"workers", names}, {"draining", draining}};
-  json answer = ask_scheduler(question);
-  // Each try repeats the order, in case the scheduler has changed.
-  for (const auto deadline = Clock::now() + kDrainSavedWithin; answer.at("saved") == false;) {
-    if (Clock::now() > deadline) throw Refusal(kFateUnknown, "the change is not yet saved; send it again");
-    std::this_thread::sleep_for(20ms);
-    answer = leadership_.ask(question).value_or(answer);
+  json order = {{"ask", "drain"}, {"workers", names}, {"draining", draining}};
+  json answer;
+  bool sent = false;
+  // Each try repeats the order, in case the scheduler has changed. The scheduler drops an order if a contrary
+  // one came after its serial was read, and this client was still waiting then. So an order that is held up
+  // anywhere cannot overturn one that its client gave after giving up on it.
+  const auto deadline = Clock::now() + kDrainSavedWithin;
+  try {
+    for (;; std::this_thread::sleep_for(20ms)) {
+      const std::optional<json> turn =
+          sent ? leadership_.ask({{"ask", "serial"}}) : ask_scheduler({{"ask", "serial"}});
+      request.check_wanted();
+      if (turn) {
+        order["serial"] = turn->value("serial", json());
+        sent = true;
+        answer = leadership_.ask(order).value_or(json::object());
+        if (answer.value("saved", false)) break;
+      }
+      if (Clock::now() > deadline) throw Refusal(kFateUnknown, "");
+    }
+  } catch (const Refusal&) {
+    if (!sent) throw;
+    throw Refusal(kFateUnknown, "the change is not yet saved; send it again");
   }
   const json& unknown = answer.at("unknown");
   if (!unknown.empty())
@@ -187,13 +208,13 @@ Response Api::revoke(const Request& request) {
   return saved_response({{"user", user}});
 }
 
-json Api::cluster_object() const {
+json Api::cluster_object(const Caller& caller) const {
   const bool ready = log_.ready() && peers_.majority_runs();
   const std::optional<int> leader = leadership_.leader();
   json object = {{"coordinator", index_},
                  {"ready", ready},
-                 {"problem", ready ? json() : json(peers_.problem())},
-                 {"troubles", log_.troubles().lasting()},
+                 {"problem", ready ? json() : json(problem_for(caller, peers_.problem()))},
+                 {"troubles", ready || caller.admin() ? json(log_.troubles().lasting()) : json::array()},
                  {"leader", ready && leader ? json(*leader) : json()},
                  {"token", log_.read([](const JobIndex& index) { return index.tenure().token; })},
                  {"build", build_id()},
@@ -212,8 +233,9 @@ json Api::cluster_object() const {
 }
 
 Response Api::cluster(const Request& request) {
-  json object = cluster_object();
-  const json states = leadership_.ask({{"ask", "states"}}).value_or(json());
+  json object = cluster_object(request.caller);
+  const json states =
+      object.at("ready") == true ? leadership_.ask({{"ask", "states"}}).value_or(json()) : json();
   object["workers"] = states.is_null() ? json() : json(states.value("idle", 0) + states.value("busy", 0));
   object["worker_states"] = states;
   object["user"] = request.caller.user;
@@ -223,10 +245,12 @@ Response Api::cluster(const Request& request) {
   return json_response(object);
 }
 
-Response Api::metrics(const Request&) {
+Response Api::metrics(const Request& request) {
   json summary;
+  json fleet;
   try {
-    if (log_.ready()) {
+    if (log_.ready() && peers_.majority_runs()) {
+      fleet = leadership_.ask({{"ask", "workers"}}).value_or(json());
       const RunningJobs running = running_jobs(views_.live());
       log_.sync();
       summary = log_.read([&](const JobIndex& index) { return JobQuery().summary(index, running); });
@@ -234,9 +258,12 @@ Response Api::metrics(const Request&) {
   } catch (const Refusal&) {
     summary = nullptr;  // The majority has just gone, which is when the other metrics matter most.
   }
-  const json fleet = leadership_.ask({{"ask", "workers"}}).value_or(json());
-  return {.content_type = "text/plain; version=0.0.4",
-          .body = metrics_text(cluster_object(), summary, fleet)};
+  json cluster = cluster_object(request.caller);
+  if (summary.is_null() || cluster.at("ready") == false) {
+    summary = fleet = nullptr;
+    cluster.update({{"ready", false}, {"leader", nullptr}});
+  }
+  return {.content_type = "text/plain; version=0.0.4", .body = metrics_text(cluster, summary, fleet)};
 }
 
 }  // namespace ringcheck::coordinator

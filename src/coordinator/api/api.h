@@ -8,13 +8,14 @@
 #include "coordinator/api/helpers.h"
 #include "coordinator/api/http_server.h"
 #include "coordinator/api/night_reports.h"
+#include "coordinator/api/revocations.h"
 
 namespace ringcheck::coordinator {
 
 class Api final : public HttpService {
  public:
-  Api(std::string coordinator_key, int index, JobLog& log, JobStore& store, const Peers& peers,
-      Leadership& leadership);
+  Api(std::string coordinator_key, int index, const Folder& folder, JobLog& log, JobStore& store,
+      const Peers& peers, Leadership& leadership);
 
   void admit(Request& request, std::string_view authorization) override;
   void check_caller(const Caller& caller) const override;
@@ -41,7 +42,7 @@ class Api final : public HttpService {
   Response revoke(const Request& request);
   Response cluster(const Request& request);
   Response metrics(const Request& request);
-  nlohmann::json cluster_object() const;
+  nlohmann::json cluster_object(const Caller& caller) const;
   nlohmann::json ask_scheduler(const nlohmann::json& question);
 
   const int index_;
@@ -50,6 +51,7 @@ class Api final : public HttpService {
   JobStore& store_;
   const Peers& peers_;
   Leadership& leadership_;
+  Revocations revocations_;
   JobViews views_;
   NightReports reports_{log_, store_, views_};
   Helpers helpers_;

@@ -93,7 +93,7 @@ Response Api::summary(const Request& request) {
 }
 
 Response Api::report(const Request& request) {
-  return {.content_type = "application/json", .body = reports_.report(request.query)};
+  return {.content_type = "application/json", .body = reports_.report(request.query, request.check_wanted)};
 }
 
 Response Api::once_finished(const std::vector<JobId>& jobs, size_t how_many, Duration hold,

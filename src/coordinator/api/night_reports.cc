@@ -26,24 +26,24 @@ bool is_news(const NightRow& row, const json* unfinished) {
 
 }  // namespace
 
-std::string NightReports::report(const Parameters& parameters) {
+std::string NightReports::report(const Parameters& parameters, const std::function<void()>& check_wanted) {
   for (const auto& [name, value] : parameters) {
     if (name != "night" && name != "user" && name != "file" && name != "tag")
       throw Refusal(kBadRequest, fmt::format("the parameter `{}` is unknown", printable(name.substr(0, 64))));
   }
   const JobQuery query(parameters);
-  const uint64_t length_on_arrival = log_.length();
-  const std::lock_guard lock(mutex_);
-  if (const auto kept = kept_.find(parameters);
-      kept != kept_.end() && kept->second.log_length >= length_on_arrival) {
-    return kept->second.text;
-  }
-  if (kept_.size() > kMostKeptReports) kept_.clear();
   const uint64_t length = log_.length();
-  return kept_.insert_or_assign(parameters, Kept{length, json_line(judge(query))}).first->second.text;
+  std::unique_lock lock(mutex_);
+  if (const auto kept = kept_.find(parameters); kept != kept_.end() && kept->second.log_length >= length)
+    return kept->second.text;
+  lock.unlock();
+  const std::string text = json_line(judge(query, check_wanted));
+  lock.lock();
+  if (kept_.size() > kMostKeptReports) kept_.clear();
+  return kept_.insert_or_assign(parameters, Kept{length, text}).first->second.text;
 }
 
-json NightReports::judge(const JobQuery& query) const {
+json NightReports::judge(const JobQuery& query, const std::function<void()>& check_wanted) const {
   const JobQuery::Nights nights =
       log_.read([&](const JobIndex& index) { return query.nights(index, kMostJobsWithoutManifest); });
   const auto objects = [&](const JobQuery::Page& page) {
@@ -56,6 +56,7 @@ json NightReports::judge(const JobQuery& query) const {
               .unread = nights.jobs.total - jobs.size(),
               .unread_before = nights.before.total - nights.before.jobs.size()};
   judge_night(night, jobs, objects(nights.before), false, [&](const std::string& job) {
+    check_wanted();
     std::vector<JobSpec> specs = store_.load_specs({std::stoull(job)});
     if (specs.empty()) throw InputError("its text is damaged");
     return std::move(specs[0].variant);

@@ -18,8 +18,8 @@ class NightReports {
       : log_(log), store_(store), views_(views) {}
 
   // As JSON. A report reads the results of two nights and depends only on the log, so it serves every
-  // request that came before the log grew.
-  std::string report(const Parameters& parameters);
+  // request that came before the log grew. `check_wanted` is called before each variant is compiled.
+  std::string report(const Parameters& parameters, const std::function<void()>& check_wanted);
 
  private:
   struct Kept {
@@ -27,13 +27,13 @@ class NightReports {
     std::string text;
   };
 
-  nlohmann::json judge(const JobQuery& query) const;
+  nlohmann::json judge(const JobQuery& query, const std::function<void()>& check_wanted) const;
 
   JobLog& log_;
   const JobStore& store_;
   const JobViews& views_;
 
-  std::mutex mutex_;  // Held while one is made, so that the pages that wait for it do not make it again.
+  std::mutex mutex_;
   std::map<Parameters, Kept> kept_;
 };
 

@@ -171,6 +171,17 @@ std::optional<json> Leadership::ask(const json& question) {
   return port_.call(holder, "scheduler", question, 700ms);
 }
 
+// An order of an earlier release has no serial.
+bool Leadership::is_overtaken(const json& order) const {
+  const json serial = order.value("serial", json());
+  if (serial.is_null()) return false;
+  return serial.at("token") != token_.load() ||
+         std::ranges::any_of(order.at("workers"), [&](const json& name) {
+           const auto contrary = last_orders_.find({name, order.at("draining") == false});
+           return contrary != last_orders_.end() && contrary->second > serial.at("orders").get<uint64_t>();
+         });
+}
+
 // Only the copy is made on the scheduler's thread.
 json Leadership::answer(const json& question) {
   const auto leading = [&](auto call) {
@@ -184,12 +195,17 @@ json Leadership::answer(const json& question) {
     const auto status = leading([&] { return fleet_.scheduler->status(question.at("job").get<JobId>()); });
     return status ? json(*status) : json();
   }
+  if (ask == "serial")
+    return leading([&] { return json{{"serial", {{"token", token_.load()}, {"orders", orders_}}}}; });
   if (ask == "drain") {
     return leading([&] {
+      if (is_overtaken(question)) return json::object();
+      ++orders_;
       json unknown = json::array();
       bool saved = true;
       for (const json& name : question.at("workers")) {
         if (fleet_.scheduler->drain(name, question.at("draining"))) {
+          last_orders_[{name, question.at("draining")}] = orders_;
           saved = saved && fleet_.scheduler->drain_is_saved(name);
         } else {
           unknown.push_back(name);

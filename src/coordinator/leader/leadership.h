@@ -41,8 +41,9 @@ class Leadership {
   //   {"ask": "job", "job": N}                   JobStatus, or null
   //   {"ask": "workers"}                         FleetStatus without jobs
   //   {"ask": "states"}                          {STATE: how many workers are in it}
-  //   {"ask": "drain", "workers", "draining"}    {"unknown": names, "saved": whether the rest would outlast
-  //   it}
+  //   {"ask": "serial"}                          {"serial": where the orders to drain stand now}
+  //   {"ask": "drain", "workers", "draining",    {"unknown": names, "saved": whether the rest would outlast
+  //    "serial"}                                 it}, or {} if an election or a contrary order came since
   std::optional<nlohmann::json> ask(const nlohmann::json& question);
 
  private:
@@ -53,6 +54,7 @@ class Leadership {
   void leave_office();
   void feed();
   void try_unreadable();
+  bool is_overtaken(const nlohmann::json& order) const;
   nlohmann::json answer(const nlohmann::json& question);
 
   // Runs `call` on the scheduler's thread, and waits for it.
@@ -70,6 +72,10 @@ class Leadership {
   std::unique_ptr<boost::asio::io_context> io_;
   Fleet fleet_;
   std::atomic<uint32_t> token_ = 0;
+
+  // The scheduler's thread alone uses these.
+  uint64_t orders_ = 0;
+  std::map<std::pair<std::string, bool>, uint64_t> last_orders_;  // By worker and `draining`.
 
   // The election's thread alone uses these.
   std::unique_ptr<SchedulerWrites> writes_;

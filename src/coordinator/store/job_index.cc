@@ -99,6 +99,12 @@ const SavedResult* JobIndex::reusable(const std::string& identity, std::string_v
   return found == by_identity_.end() ? nullptr : &*find(found->second)->ending;
 }
 
+Change JobIndex::revocations() const {
+  Change change{.restores = {last_restore_}};
+  for (const auto& [user, before_ms] : revoked_) change.revocations.push_back({user, before_ms});
+  return change;
+}
+
 int64_t JobIndex::revoked_before_ms(const std::string& user) const {
   const auto found = revoked_.find(user);
   const bool spared = user == kAdministrator && last_restore_.asked_ms != 0;

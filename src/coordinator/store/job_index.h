@@ -52,6 +52,7 @@ class JobIndex {
 
   const Tenure& tenure() const { return tenure_; }
   int64_t revoked_before_ms(const std::string& user) const;
+  Change revocations() const;  // All that revoked_before_ms() goes by.
   const Restore& last_restore() const { return last_restore_; }
 
  private:

@@ -62,11 +62,8 @@ json result_of(const Blobs& blobs, const Job& job, const std::optional<std::stri
 }  // namespace
 
 json bare_result(const Submission& job, const std::string& reason) {
-  json result =
-      json::parse(make_result(Variant{{{job.file, ""}}, job.defines}, Stopped{.reason = reason}).json);
-  result.erase("error");
-  result.update({{"bounds", nullptr}, {"assumptions", json::array()}});
-  return result;
+  const Variant variant{{{job.file, ""}}, job.defines};
+  return json::parse(make_result_without_compiling(variant, {.reason = reason}).json);
 }
 
 bool add_early_violation(const Blobs& blobs, const EarlyTrace& early, json& result) {

@@ -1,0 +1,49 @@
+#include "coordinator/api/revocations.h"
+
+#include <fstream>
+#include <iterator>
+
+#include "base/durable_file.h"
+
+namespace ringcheck::coordinator {
+
+namespace {
+
+std::optional<std::string> revocations_text(const JobIndex& index) {
+  return encode_entry({.change = index.revocations()});
+}
+
+}  // namespace
+
+Revocations::Revocations(std::filesystem::path file, const JobLog& log) : file_(std::move(file)), log_(log) {
+  std::ifstream input(file_, std::ios::binary);
+  const std::string copy(std::istreambuf_iterator<char>(input), {});
+  if (head_of_entry(copy)) remembered_.apply(decode_entry(copy).change);
+  keeper_ = std::jthread([this](const std::stop_token& stop) { keep_copy(stop); });
+}
+
+int64_t Revocations::before_ms(const std::string& user) const {
+  const int64_t remembered_ms = log_.caught_up() ? 0 : remembered_.revoked_before_ms(user);
+  return std::max(remembered_ms,
+                  log_.read([&](const JobIndex& index) { return index.revoked_before_ms(user); }));
+}
+
+void Revocations::keep_copy(const std::stop_token& stop) const {
+  std::string copy = revocations_text(remembered_).value_or("");
+  const std::string trouble = "the copy of the revocations cannot be saved";
+  for (uint64_t length = 0; !stop.stop_requested(); log_.await_change(length, 1s)) {
+    length = log_.length();
+    if (!log_.caught_up()) continue;
+    const std::string bytes = log_.read(revocations_text).value_or(copy);
+    if (bytes == copy) continue;
+    try {
+      write_durably(file_, bytes, 0600);
+      copy = bytes;
+      log_.troubles().clear(trouble);
+    } catch (const std::system_error& error) {
+      log_.troubles().note(trouble, error.what());
+    }
+  }
+}
+
+}  // namespace ringcheck::coordinator
