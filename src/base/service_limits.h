@@ -8,6 +8,27 @@
 
 namespace ringcheck {
 
+// A result's way: from a worker in one message, into the store as blobs, and to a client in one answer.
+inline constexpr size_t kMaxTraceBytes = size_t{512} << 20;
+inline constexpr size_t kLongestMessageBytes = size_t{1} << 30;   // A trace and the rest of its result.
+inline constexpr uint64_t kMaxExpandedBytes = uint64_t{1} << 30;  // Of a blob.
+inline constexpr uint64_t kMaxReplyBytes = uint64_t{1} << 30;
+
+static_assert(2 * kMaxTraceBytes <= kLongestMessageBytes);
+static_assert(kLongestMessageBytes <= kMaxExpandedBytes && kMaxExpandedBytes <= kMaxReplyBytes);
+
+// A submission's way: from a client in batches, into one entry of the log, and to the other coordinators.
+inline constexpr size_t kMaxJobsInRequest = 1000;
+inline constexpr size_t kMostEntryBytesARequest = size_t{512} << 10;  // A batch, unless it is one job.
+inline constexpr size_t kMaxTransactionBytes = 1 << 20;
+inline constexpr size_t kEtcdRequestBytes = 3 << 19;  // etcd's own limit.
+inline constexpr size_t kMaxExpandedEntryBytes = 32 << 20;
+inline constexpr size_t kMaxPeerMessageBytes = 64 << 20;
+
+static_assert(kMostEntryBytesARequest < kMaxTransactionBytes && kMaxTransactionBytes < kEtcdRequestBytes);
+static_assert(kMaxTransactionBytes <= kMaxExpandedEntryBytes && kMaxExpandedEntryBytes <= kMaxExpandedBytes);
+static_assert(2 * kMaxTransactionBytes < kMaxPeerMessageBytes, "bytes travel there as text");
+
 // What a connection to the API may make a coordinator hold.
 inline constexpr uint32_t kMaxHeaderBytes = 16 << 10;
 inline constexpr size_t kReadBufferBytes = 64 << 10;  // A chunk's header and the trailer must fit too.
@@ -45,6 +66,8 @@ inline constexpr std::chrono::seconds kLongestClientWait{200};
 
 inline constexpr uint64_t kCoordinatorBytes = uint64_t{4} << 30;  // What docs/operations.md asks for.
 
+static_assert(kMostEntryBytesARequest < kMaxBodyBytes && kMaxPagedTraceBytes <= kMaxTraceBytes);
+static_assert(kMaxTraceBytes <= kPageBytes, "a turn at traces holds a trace or a helper");
 static_assert(kMaxHeaderBytes <= kReadBufferBytes);
 static_assert(kMaxBodyBytes <= kHeldBytesOfUser && 2 * kHeldBytesOfUser <= kHeldBytesOfAll);
 static_assert(kAnswerPieceBytes * kReadingTurns <= kHeldBytesOfUser);

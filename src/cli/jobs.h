@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/service_limits.h"
 #include "cli/client.h"
 #include "cli/show.h"
 #include "cli/variants.h"
@@ -16,7 +17,7 @@ namespace ringcheck::cli {
 
 using Jobs = std::vector<nlohmann::json>;
 
-inline constexpr size_t kMostIdsARequest = 1000;
+inline constexpr size_t kMostIdsARequest = kMaxJobsInRequest;
 
 // A limit is 0 to leave it to the cluster.
 struct JobLimits {

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "base/service_limits.h"
 #include "cli/jobs.h"
 #include "report/result.h"
 
@@ -9,8 +10,6 @@ namespace ringcheck::cli {
 namespace {
 
 using nlohmann::json;
-
-constexpr size_t kMostEntryBytesARequest = size_t{512} << 10;
 
 std::span<const json> first_batch(std::span<const json> entries, size_t most) {
   size_t count = 0;

@@ -31,7 +31,7 @@ void check_state_width(const Program& program);
 
 enum class CodeEffort : uint8_t { kQuickToCompile, kQuickToRun };
 
-// An object file for this processor. Its time and memory have no useful bound.
+// An object file for this processor. It may take minutes and gigabytes. Throws InputError if it is far more.
 std::string generate_code(const Program& program, CodeEffort effort);
 
 // Stands in for generate_code(), and may throw InputError.

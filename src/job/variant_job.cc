@@ -25,6 +25,11 @@ struct CodeRequest {
   uint32_t part = kNone;  // Of independent_parts(), or else the whole.
 };
 
+struct CodeReply {
+  std::string object;
+  std::string refusal;
+};
+
 struct ReplayRequest {
   Variant variant;
   SearchOutcome outcome;
@@ -56,8 +61,14 @@ double seconds_by_now(double seconds, std::chrono::steady_clock::time_point star
 
 std::string reply_to(const CodeRequest& request) {
   const Program whole = build_program(request.variant);
-  return generate_code(request.part == kNone ? whole : independent_parts(whole).programs.at(request.part),
-                       request.effort);
+  try {
+    return wire::encode(
+        CodeReply{.object = generate_code(
+                      request.part == kNone ? whole : independent_parts(whole).programs.at(request.part),
+                      request.effort)});
+  } catch (const InputError& error) {
+    return wire::encode(CodeReply{.refusal = error.what()});
+  }
 }
 
 std::string reply_to(const ReplayRequest& request) {
@@ -100,7 +111,11 @@ CodeSource code_from_child(const Variant& variant, uint32_t part, const ChildCon
   return [quick = code(CodeEffort::kQuickToCompile), optimised = code(CodeEffort::kQuickToRun),
           control](CodeEffort effort) {
     // A search can do without optimised code, so that never waits long.
-    return effort == CodeEffort::kQuickToRun ? optimised->get({control.stop}) : quick->get(control);
+    const std::string bytes =
+        effort == CodeEffort::kQuickToRun ? optimised->get({control.stop}) : quick->get(control);
+    CodeReply reply = wire::decode<CodeReply>(bytes).value();
+    if (!reply.refusal.empty()) throw InputError(reply.refusal);
+    return std::move(reply.object);
   };
 }
 

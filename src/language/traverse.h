@@ -50,13 +50,15 @@ void for_each_target(AnInstruction& instruction, Visit visit) {
 // Visits `start` once, and likewise what follows each instruction for which `goes_on(pc)` is true.
 template <typename GoesOn>
 void walk(const Thread& thread, Pc start, GoesOn goes_on) {
-  std::set<Pc> seen = {start};
+  std::vector<bool> seen(thread.code.size());
+  seen[start] = true;
   for (std::vector<Pc> work = {start}; !work.empty();) {
     const Pc pc = work.back();
     work.pop_back();
     if (goes_on(pc)) {
       for_each_target(thread.code[pc], [&](Pc next) {
-        if (seen.insert(next).second) {
+        if (!seen[next]) {
+          seen[next] = true;
           work.push_back(next);
         }
       });

@@ -50,8 +50,9 @@ class Groups {
     }
     for (const auto* properties : {&program_.invariants, &program_.finals, &program_.covers}) {
       for (const Property& property : *properties) {
+        const Thing anchor = anchor_of(property);
         for_each_part(program_, property.holds, [&](const Expr& part) {
-          if (part.op == Op::kWord) join_words(anchor_of(property), word_of(part), 1);
+          if (part.op == Op::kWord) join_words(anchor, word_of(part), 1);
         });
       }
     }

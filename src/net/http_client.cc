@@ -24,8 +24,7 @@ using AnyProtocol = asio::generic::stream_protocol;
 using Connection = beast::basic_stream<AnyProtocol>;
 
 constexpr std::chrono::milliseconds kConnectTimeout{2000};
-constexpr std::chrono::seconds kBodyTimeout{30};        // For each read.
-constexpr uint64_t kMaxReplyBytes = uint64_t{1} << 30;  // A trace may have half of that.
+constexpr std::chrono::seconds kBodyTimeout{30};  // For each read.
 
 awaitable<void> connect_to_server(Connection& connection, const HttpRequest& request) {
   std::vector<AnyProtocol::endpoint> endpoints;

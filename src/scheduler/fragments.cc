@@ -4,15 +4,9 @@
 #include <utility>
 
 #include "base/error.h"
-#include "reference/trace/trace.h"
+#include "base/service_limits.h"
 
 namespace ringcheck::fleet {
-namespace {
-
-// A trace, and as much again for the rest of its result.
-constexpr size_t kLongestMessageBytes = 2 * kMaxTraceBytes;
-
-}  // namespace
 
 net::EndpointOptions for_fragments(net::EndpointOptions options) {
   options.frame_limit_bytes = kFragmentBytes;

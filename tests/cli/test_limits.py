@@ -112,3 +112,12 @@ def test_a_tmpdir_that_is_no_disk_is_named_and_not_used(folder, why):
     done = subprocess.run([BINARY, "check", LANES, "--disk", "1G"], capture_output=True, text=True,
                           env={**environment(), "TMPDIR": folder})
     assert done.returncode == 2 and why in done.stderr
+
+
+def test_a_variant_that_would_compile_for_hours_is_refused(tmp_path):
+    term = "(h.x + i + j) % 7 != h.y || (h.z[i % 4] + i) % 3 != h.y + 2 || h.x <= 4 - h.z[1] + h.z[1]"
+    (tmp_path / "v.ring").write_text(
+        "fabric { } host h { mem x: 0..4; mem y: 0..4; mem z[4]: 0..4; }\n"
+        "process p on h { x = any(0, 4); y = any(0, 4); z[1] = any(0, 4); }\n"
+        f"invariant forall (j in 0..19) forall (i in 0..999) ({term});\n")
+    assert "too long to compile" in run("check", tmp_path / "v.ring", status=2).stderr

@@ -128,7 +128,7 @@ def test_many_deep_results_take_little_memory(cluster):
 
 
 def slow_job():
-    """Checking it takes some tenths of a second."""
+    """Checking it takes tens of milliseconds."""
     lines = "".join(f"if (x == {i % 3}) {{ write(q, b.y[{i % 4}], v); v = y[v]; }}\n" for i in range(300))
     return job_of("fabric { loss = 1; } host a { mem x: 0..3; mem y[4]: 0..3; } host b { mem y[4]: 0..3; }\n"
                   f"qp q: a <-> b; process p on a {{ var v: 0..3; loop {{\n{lines}}} }}")
@@ -138,7 +138,7 @@ def stop_helpers(cluster, count, indices=(0,)):
     """Waits for so many helpers of these coordinators, and stops them, so that their work lasts."""
     def stop_all():
         helpers = [pid for index in indices for pid in cluster.children_of(index, helpers=True)
-                   if b"--helper" in Path(f"/proc/{pid}/cmdline").read_bytes()]
+                   if b"--helper" in Path(f"/proc/{pid}/cmdline").read_bytes()]  # It has started.
         for pid in helpers:
             os.kill(pid, signal.SIGSTOP)
         return helpers if len(helpers) == count else None
@@ -167,15 +167,17 @@ def test_a_coordinator_at_work_says_so_to_a_client_that_asks(cluster):
     eventually(lambda: not cluster.children_of(0, helpers=True))
 
 
-def test_submit_outwaits_a_long_check(cluster, tmp_path):
+def test_submit_outwaits_a_long_check(start_cluster, tmp_path):
+    cluster = start_cluster(0, port_offset=20)
     (tmp_path / "v.ring").write_text("param P = 0;" + slow_job()["variant"]["files"][0]["text"])
     with ThreadPoolExecutor(1) as pool:
-        done = pool.submit(cluster.run, "submit", tmp_path / "v.ring", "-DP=1,2,3,4,5,6", "--max-states=1")
+        sweep = "-DP=" + ",".join(map(str, range(25)))
+        done = pool.submit(cluster.run, "submit", tmp_path / "v.ring", sweep, "--max-states=1")
         helpers = stop_helpers(cluster, 1, COORDINATORS)
         time.sleep(5)  # Longer than the client waits for a silent coordinator.
         assert all(map(is_alive, helpers)) and not done.done()
         os.kill(helpers[0], signal.SIGCONT)
-    assert (done.result().returncode, len(done.result().stdout.split())) == (0, 6)
+    assert (done.result().returncode, len(done.result().stdout.split())) == (0, 25)
 
 
 def test_a_wait_tells_nothing_once_its_token_is_revoked(start_cluster):

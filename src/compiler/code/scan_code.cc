@@ -42,7 +42,10 @@ Value is_done(const Codegen& codegen) {
 
 void check_properties(const Codegen& codegen, const std::vector<Property>& properties, ViolationKind kind) {
   for (const Property& property : properties) {
-    codegen.code.leave_if(!codegen.evaluate(property.holds, {}), status_of(kind));
+    // A function each, since the time to compile one grows with the square of its length.
+    const Value status = codegen.code.call(codegen.code.define(
+        "", [&] { codegen.code.leave_if(!codegen.evaluate(property.holds, {}), status_of(kind)); }));
+    codegen.code.leave_if(status != 0, status);
   }
 }
 

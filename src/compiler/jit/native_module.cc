@@ -47,12 +47,43 @@ LLVMTargetMachineRef host_machine(CodeEffort effort) {
       LLVMCodeModelLarge);
 }
 
+// LLVM's time grows with the square of a function's length, and with its variables times its blocks. These
+// counts are the same on every machine, so a refusal depends on no clock. Either limit is some minutes' work.
+void refuse_if_too_long(LLVMModuleRef module) {
+  constexpr uint64_t kMostSquaredLength = 4'000'000'000'000;
+  constexpr uint64_t kMostVariablesTimesBlocks = 4'000'000'000;
+  uint64_t squared_length = 0;
+  uint64_t variables_times_blocks = 0;
+  for (auto* function = LLVMGetFirstFunction(module); function != nullptr;
+       function = LLVMGetNextFunction(function)) {
+    uint64_t length = 0;
+    uint64_t variables = 0;
+    for (auto* block = LLVMGetFirstBasicBlock(function); block != nullptr;
+         block = LLVMGetNextBasicBlock(block)) {
+      for (auto* at = LLVMGetFirstInstruction(block); at != nullptr; at = LLVMGetNextInstruction(at)) {
+        ++length;
+        variables += LLVMIsAAllocaInst(at) != nullptr ? 1 : 0;
+      }
+    }
+    squared_length += length * length;
+    variables_times_blocks += variables * LLVMCountBasicBlocks(function);
+  }
+  if (squared_length > kMostSquaredLength || variables_times_blocks > kMostVariablesTimesBlocks) {
+    throw InputError(
+        "the variant would take too long to compile; write a long thread as a loop, and split a long "
+        "invariant or cover into several");
+  }
+}
+
 }  // namespace
 
 std::string make_object(CodeEffort effort, const std::function<void(Emitter&)>& write) {
-  LLVMTargetMachineRef machine = host_machine(effort);
-  LLVMContextRef context = LLVMContextCreate();
-  LLVMModuleRef module = LLVMModuleCreateWithNameInContext("variant", context);
+  const std::unique_ptr<LLVMOpaqueTargetMachine, decltype(&LLVMDisposeTargetMachine)> target(
+      host_machine(effort), LLVMDisposeTargetMachine);
+  const std::unique_ptr<LLVMOpaqueContext, decltype(&LLVMContextDispose)> context(LLVMContextCreate(),
+                                                                                  LLVMContextDispose);
+  LLVMTargetMachineRef machine = target.get();
+  LLVMModuleRef module = LLVMModuleCreateWithNameInContext("variant", context.get());
   LLVMTargetDataRef layout = LLVMCreateTargetDataLayout(machine);
   LLVMSetModuleDataLayout(module, layout);
   LLVMDisposeTargetData(layout);
@@ -61,6 +92,7 @@ std::string make_object(CodeEffort effort, const std::function<void(Emitter&)>& 
     Emitter emitter(module);
     write(emitter);
   }
+  refuse_if_too_long(module);
   LLVMPassBuilderOptionsRef options = LLVMCreatePassBuilderOptions();
   check(LLVMRunPasses(module, effort == CodeEffort::kQuickToRun ? kThoroughPasses : kQuickPasses, machine,
                       options));
@@ -70,8 +102,6 @@ std::string make_object(CodeEffort effort, const std::function<void(Emitter&)>& 
   if (LLVMTargetMachineEmitToMemoryBuffer(machine, module, LLVMObjectFile, &error, &buffer) != 0) die(error);
   std::string object(LLVMGetBufferStart(buffer), LLVMGetBufferSize(buffer));
   LLVMDisposeMemoryBuffer(buffer);
-  LLVMContextDispose(context);
-  LLVMDisposeTargetMachine(machine);
   return object;
 }
 

@@ -13,7 +13,7 @@ struct LLVMOrcOpaqueLLJIT;
 
 namespace ringcheck::compiler {
 
-// Compiles what `write` emits to an object file.
+// Compiles what `write` emits to an object file. Throws InputError if that would take too long.
 std::string make_object(CodeEffort effort, const std::function<void(Emitter&)>& write);
 
 class NativeModule {

@@ -235,7 +235,7 @@ json Api::cluster_object(const Caller& caller) const {
 Response Api::cluster(const Request& request) {
   json object = cluster_object(request.caller);
   const json states =
-      object.at("ready") == true ? leadership_.ask({{"ask", "states"}}).value_or(json()) : json();
+      !object.at("leader").is_null() ? leadership_.ask({{"ask", "states"}}).value_or(json()) : json();
   object["workers"] = states.is_null() ? json() : json(states.value("idle", 0) + states.value("busy", 0));
   object["worker_states"] = states;
   object["user"] = request.caller.user;

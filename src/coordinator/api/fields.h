@@ -8,11 +8,10 @@
 #include <string>
 #include <vector>
 
+#include "base/service_limits.h"
 #include "scheduler/job.h"
 
 namespace ringcheck::coordinator {
-
-inline constexpr size_t kMaxJobsInRequest = 1000;
 
 // Throws Refusal (kNotFound) unless the text could be a job's id.
 JobId parse_job_id(const std::string& text);

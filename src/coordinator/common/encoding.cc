@@ -10,11 +10,10 @@
 #include <stdexcept>
 
 #include "base/error.h"
+#include "base/service_limits.h"
 
 namespace ringcheck::coordinator {
 namespace {
-
-constexpr uint64_t kMaxExpandedBytes = uint64_t{1} << 30;
 
 const unsigned char* octets(std::string_view text) {
   return reinterpret_cast<const unsigned char*>(text.data());

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/service_limits.h"
 #include "coordinator/common/clock.h"
 
 namespace ringcheck::coordinator {
@@ -31,8 +32,6 @@ struct KeyRange {
   size_t limit = 0;  // If not 0, only the first so many.
 };
 
-// etcd refuses a request of over 1.5 MiB, so callers keep a transaction's values under this.
-inline constexpr size_t kMaxTransactionBytes = 1 << 20;
 inline constexpr size_t kMaxTransactionKeys = 1024;
 
 struct Transaction {

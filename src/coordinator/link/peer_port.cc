@@ -9,6 +9,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "base/service_limits.h"
 #include "net/link.h"
 
 namespace ringcheck::coordinator {
@@ -22,7 +23,6 @@ using nlohmann::json;
 using PeerLink = std::shared_ptr<net::Link>;
 using EtcdSocket = asio::local::stream_protocol::socket;
 
-constexpr size_t kMaxPeerMessageBytes = 64 << 20;
 constexpr size_t kPipeBytes = 64 << 10;
 constexpr Duration kGreetingTimeout = 3s;
 constexpr Duration kIdleTimeout = 30s;

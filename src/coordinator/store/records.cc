@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
+#include "base/service_limits.h"
 #include "coordinator/common/encoding.h"
 #include "coordinator/etcd/etcd_client.h"
 
@@ -30,7 +31,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogEntry, id, previous, change)
 namespace {
 
 constexpr int kNewestFormat = 2;
-constexpr size_t kMaxExpandedEntryBytes = 32 << 20;
 
 }  // namespace
 

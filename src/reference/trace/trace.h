@@ -12,13 +12,13 @@
 
 #include "base/build_id.h"
 #include "base/error.h"
+#include "base/service_limits.h"
 #include "reference/merged/semantics.h"
 
 namespace ringcheck {
 
 inline constexpr int kTraceFormatVersion =
     2;  // Version 1 has no `build` or `fabric`, and means the first fabric.
-inline constexpr size_t kMaxTraceBytes = size_t{512} << 20;
 
 struct Trace {
   Variant variant;
