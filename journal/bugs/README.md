@@ -3,7 +3,7 @@
 Every known bug of 0.3.0, and every one found since. A bug's file tells who found it, how it showed, its cause, its fix and its test.
 The testers are models that did not write the fix.
 
-Of 164 entries: 122 fixed, 36 open, 3 partly fixed, 3 no fix possible.
+Of 173 entries: 140 fixed, 22 partly fixed, 8 open, 3 no fix possible.
 
 ## The checker
 
@@ -29,20 +29,20 @@ Of 164 entries: 122 fixed, 36 open, 3 partly fixed, 3 no fix possible.
 | [verdicts-18](verdicts-18-arm-unpulled-write-hides-hang.md) | Under `arm`, a write that no step pulled hid a hang beside an `assume` | fixed | not yet |
 | [verdicts-19](verdicts-19-arm-old-value-cycle-missed.md) | The searches disagreed on a cycle that lives on an old value | fixed | not yet |
 | [verdicts-20](verdicts-20-progress-hides-lost-message.md) | One `progress;` turned off the check that a stream is delivered | fixed | not yet |
-| [verdicts-21](verdicts-21-assumptions-skip-placement-for-reads.md) | `--assumptions` did not try `placement = any` on reads | fixed | not yet |
-| verdicts-22 | arm store passes load | open | |
-| verdicts-23 | relaxed atomic waits for its data | open | |
+| [verdicts-21](verdicts-21-assumptions-skip-placement-for-reads.md) | `--assumptions` did not try `placement = any` on reads | fixed | yes |
+| [verdicts-22](verdicts-22-arm-store-passes-load.md) | Under `cpu = arm`, a slot that was freed before it was read was `safe` | partly fixed | not yet |
+| [verdicts-23](verdicts-23-relaxed-atomic-waits-for-its-data.md) | With relaxed ordering, an atomic still waited for the writes before it | fixed | not yet |
 | [verdicts-24](verdicts-24-field-add-loads-once-or-twice.md) | `word.field += E` loaded the word once or twice | fixed | not yet |
-| verdicts-25 | finite loop called endless | open | |
+| [verdicts-25](verdicts-25-finite-loop-called-endless.md) | A finite loop was `endless`, and an endless one `incomplete` | fixed | not yet |
 | [verdicts-26](verdicts-26-small-any-called-too-large.md) | An `any` of three values was called too large | fixed | not yet |
-| verdicts-27 | replay aborts beside limit | open | |
+| [verdicts-27](verdicts-27-replay-aborts-beside-limit.md) | A replay aborted if some other step would pass a limit | fixed | not yet |
 | [verdicts-28](verdicts-28-tapes-outgrow-memory-of-threads.md) | The tapes of several threads outgrew the memory | fixed | not yet |
-| verdicts-29 | hang trace not minimal | open | |
-| verdicts-30 | early trace replaced by longer | open | |
-| verdicts-31 | deadlock beside heartbeats | open | |
-| verdicts-32 | reference hides violation at limit | open | |
-| verdicts-33 | hang beside large any replays for minutes | open | |
-| [verdicts-34](verdicts-34-memory-grows-with-messages.md) | The record of the levels filled a long ring's memory | fixed | not yet |
+| [verdicts-29](verdicts-29-hang-trace-not-minimal.md) | The trace of a hang was called minimal, and was not | partly fixed | not yet |
+| [verdicts-30](verdicts-30-early-trace-replaced-by-longer.md) | An early trace was replaced by a longer one | fixed | not yet |
+| [verdicts-31](verdicts-31-deadlock-beside-heartbeats.md) | A plain deadlock beside three heartbeats got no verdict | partly fixed | not yet |
+| [verdicts-32](verdicts-32-reference-hides-violation-at-limit.md) | In the reference checker, a limit hid a violation at the same depth | fixed | not yet |
+| [verdicts-33](verdicts-33-hang-beside-large-any-replays-for-minutes.md) | A hang beside a wide `any` replayed for minutes | fixed | not yet |
+| [verdicts-34](verdicts-34-memory-grows-with-messages.md) | The record of the levels filled a long ring's memory | partly fixed | not yet |
 
 ## The job store and the operator's tools
 
@@ -50,7 +50,7 @@ Of 164 entries: 122 fixed, 36 open, 3 partly fixed, 3 no fix possible.
 |---|---|---|---|
 | [store-01](store-01-one-flipped-entry-kills-store.md) | One flipped entry, spread by snapshots, made the store unreadable | fixed | not yet |
 | [store-02](store-02-stale-receipt-after-rejoin.md) | A receipt outlived its log after `rejoin` | fixed | not yet |
-| [store-03](store-03-rejoin-beside-unrefilled-backup.md) | `rejoin` next to a backup that had not caught up | fixed | not yet |
+| [store-03](store-03-rejoin-beside-unrefilled-backup.md) | `rejoin` next to a backup that had not caught up | partly fixed | not yet |
 | [store-04](store-04-job-log-unreadable-after-restart.md) | Valid submissions made the job log unreadable | fixed | not yet |
 | [store-05](store-05-lost-text-stops-scheduling.md) | One lost text stopped all scheduling | fixed | not yet |
 | [store-06](store-06-old-disk-rejoins-after-restore.md) | A disk from before a restore passed the gate by `rejoin` | fixed | not yet |
@@ -87,7 +87,7 @@ Of 164 entries: 122 fixed, 36 open, 3 partly fixed, 3 no fix possible.
 | [jobs-14](jobs-14-parts-make-no-headway.md) | A job that its parts decide never ended in a failing fleet | fixed | not yet |
 | [jobs-15](jobs-15-guest-on-drained-worker-hangs.md) | A job that was a guest on a drained worker never ended when it ran out of room | fixed | not yet |
 | [jobs-16](jobs-16-taking-a-level-back-freezes.md) | Taking a level back froze a worker | fixed | not yet |
-| [jobs-17](jobs-17-trace-too-large-to-replay.md) | `check` wrote a trace that `replay` refused | fixed | not yet |
+| [jobs-17](jobs-17-trace-too-large-to-replay.md) | `check` wrote a trace that `replay` refused | partly fixed | not yet |
 | [jobs-18](jobs-18-parts-jobs-block-trials.md) | Jobs that searched their parts kept a tiny job waiting for two minutes | fixed | not yet |
 | [jobs-19](jobs-19-drain-wait-returns-early.md) | `drain --wait` called a busy worker drained | fixed | not yet |
 | [jobs-20](jobs-20-deep-search-passes-memory.md) | The leader of a deep search passed `--memory` when its group grew | fixed | not yet |
@@ -98,108 +98,117 @@ Of 164 entries: 122 fixed, 36 open, 3 partly fixed, 3 no fix possible.
 | bug | what | state | fix checked by a tester |
 |---|---|---|---|
 | [service-01](service-01-nightly-publishes-runners-files.md) | An `import` made `nightly` publish a line of any file | fixed | not yet |
-| service-02 | chunked body has no limit | open | |
-| service-03 | handshakes take workers memory | open | |
-| service-04 | trace page exhausts coordinator | open | |
-| service-05 | one variant blocks all submissions | open | |
-| service-06 | deep results exhaust coordinator | open | |
-| service-07 | unread answers fill memory | open | |
-| service-08 | one reader shuts out all users | open | |
-| service-09 | cancel of sweep freezes scheduler | open | |
-| service-10 | slow sweep never acknowledged | open | |
-| service-11 | revoked token still served | open | |
-| service-12 | metrics without majority | open | |
+| [service-02](service-02-chunked-body-has-no-limit.md) | A chunked request passed the limits on body and headers | fixed | not yet |
+| [service-03](service-03-handshakes-take-workers-memory.md) | Connections with no credentials took a worker past its memory | fixed | not yet |
+| [service-04](service-04-trace-page-exhausts-coordinator.md) | The page of a long trace took a coordinator past its 4 GiB | fixed | not yet |
+| [service-05](service-05-one-variant-blocks-all-submissions.md) | One user's long variant left no coordinator able to take a job | fixed | not yet |
+| [service-06](service-06-deep-results-exhaust-coordinator.md) | A night of deep jobs could not be listed, and took a coordinator past its 4 GiB | fixed | not yet |
+| [service-07](service-07-unread-answers-fill-memory.md) | Answers that were not read counted against no limit | fixed | not yet |
+| [service-08](service-08-one-reader-shuts-out-all-users.md) | One burst of lists shut out all users, and the token's own revocation | fixed | not yet |
+| [service-09](service-09-cancel-of-sweep-freezes-scheduler.md) | Cancelling a sweep stopped the scheduler while it compiled each job | fixed | not yet |
+| [service-10](service-10-slow-sweep-never-acknowledged.md) | A sweep that took over 6 s to check was saved, but `submit` never got its ids | fixed | not yet |
+| [service-11](service-11-revoked-token-still-served.md) | A revoked token was still served, by a wait and by a coordinator without a majority | fixed | not yet |
+| [service-12](service-12-metrics-without-majority.md) | `/metrics` showed workers for 3 s after the majority was lost | fixed | not yet |
 
 ## Commands, reports and the dashboard
 
 | bug | what | state | fix checked by a tester |
 |---|---|---|---|
-| [reports-01](reports-01-weakened-job-hides-latest-night.md) | A weakened job hid the latest night | fixed | not yet |
-| [reports-02](reports-02-unknown-key-in-variant-ignored.md) | An unknown key inside `variant` was ignored | fixed | not yet |
-| [reports-03](reports-03-comma-in-define-makes-sweep.md) | `-D MESSAGES=1,000` was a sweep of 1 and 0 | fixed | not yet |
-| [reports-04](reports-04-cut-nightly-passes-after-refusal.md) | A `nightly` that was cut short after a refusal left a report that passed | fixed | not yet |
-| [reports-05](reports-05-files-not-written-if-stdout-fails.md) | A failure of standard output lost the trace and the JUnit file | fixed | not yet |
-| [reports-06](reports-06-nothing-was-saved-is-false.md) | `submit` said "Nothing was saved" of saved jobs | fixed | not yet |
-| [reports-07](reports-07-retry-counts-as-slot-reuse.md) | A retry counted as the reuse of a slot | fixed | not yet |
-| [reports-08](reports-08-weakened-jobs-fill-report.md) | Weakened jobs filled the 1,500 that `report` reads | fixed | not yet |
-| [reports-09](reports-09-no-verdict-changed-is-false.md) | The dashboard said "No verdict changed" of a partial comparison | fixed | not yet |
-| [reports-10](reports-10-chosen-file-matched-wrongly.md) | A chosen file replaced the wrong text | fixed | not yet |
-| [reports-11](reports-11-double-click-submits-sweep-twice.md) | A double click submitted a sweep twice | fixed | not yet |
-| [reports-12](reports-12-outcome-of-submission-wiped.md) | The outcome of a submission was wiped | fixed | not yet |
-| [reports-13](reports-13-no-collision-line.md) | Only a `safe` printed its chance of a collision | partly fixed | not yet |
-| [reports-14](reports-14-assumes-an-order-that-is-not-kept.md) | `Assumes` stated orders that the model does not keep | fixed | not yet |
-| [reports-15](reports-15-flushed-requests-called-acknowledged.md) | Failed requests were said to have been acknowledged | fixed | not yet |
-| [reports-16](reports-16-silent-post-called-flushed.md) | A post on a silent adapter was shown as FLUSHED | fixed | not yet |
-| [reports-17](reports-17-no-fault-fired-is-false.md) | "No fault fired" was false | fixed | not yet |
-| [reports-18](reports-18-wrap-by-remainder-not-seen.md) | "No `mod` value wrapped" was said of a position that wraps by `%` | fixed | not yet |
-| [reports-19](reports-19-filtered-report-says-cut-short.md) | A filtered report said that `nightly` was cut short | fixed | not yet |
-| [reports-20](reports-20-night-wrong-at-summer-time.md) | `nightly` named the wrong night when clocks changed | fixed | not yet |
-| [reports-21](reports-21-large-parameter-shown-wrong.md) | A parameter above 2^53 was shown rounded | fixed | not yet |
-| [reports-22](reports-22-event-link-opens-other-trace.md) | A link into an early trace opened another event | fixed | not yet |
-| [reports-23](reports-23-slow-trace-never-opens.md) | A slow trace never opened | fixed | not yet |
-| [reports-24](reports-24-edit-gives-empty-unread-file.md) | "Edit and submit again" gave an empty file | fixed | not yet |
-| [reports-25](reports-25-early-trace-jumps-back.md) | Stepping through a running job's trace jumped back | fixed | not yet |
-| [reports-26](reports-26-false-status-lines.md) | Three status lines claimed what was not so | fixed | not yet |
-| [reports-27](reports-27-replay-on-refuses-inherited-params.md) | `replay --on` refused parameters that were valid with the trace's | fixed | not yet |
-| [reports-28](reports-28-cancel-over-1000-jobs.md) | `cancel` refused more than 1,000 jobs | fixed | not yet |
-| [reports-29](reports-29-size-range-over-four.md) | A size range was wider than a factor of four | fixed | not yet |
+| [reports-01](reports-01-weakened-job-hides-latest-night.md) | A weakened job hid the latest night | fixed | yes |
+| [reports-02](reports-02-unknown-key-in-variant-ignored.md) | An unknown key inside `variant` was ignored | fixed | yes |
+| [reports-03](reports-03-comma-in-define-makes-sweep.md) | `-D MESSAGES=1,000` was a sweep of 1 and 0 | partly fixed | yes |
+| [reports-04](reports-04-cut-nightly-passes-after-refusal.md) | A `nightly` that was cut short after a refusal left a report that passed | fixed | yes |
+| [reports-05](reports-05-files-not-written-if-stdout-fails.md) | A failure of standard output lost the trace and the JUnit file | fixed | yes |
+| [reports-06](reports-06-nothing-was-saved-is-false.md) | `submit` said "Nothing was saved" of saved jobs | fixed | yes |
+| [reports-07](reports-07-retry-counts-as-slot-reuse.md) | A retry counted as the reuse of a slot | fixed | yes |
+| [reports-08](reports-08-weakened-jobs-fill-report.md) | Weakened jobs filled the 1,500 that `report` reads | fixed | yes |
+| [reports-09](reports-09-no-verdict-changed-is-false.md) | The dashboard said "No verdict changed" of a partial comparison | fixed | yes |
+| [reports-10](reports-10-chosen-file-matched-wrongly.md) | A chosen file replaced the wrong text | fixed | yes |
+| [reports-11](reports-11-double-click-submits-sweep-twice.md) | A double click submitted a sweep twice | fixed | yes |
+| [reports-12](reports-12-outcome-of-submission-wiped.md) | The outcome of a submission was wiped | fixed | yes |
+| [reports-13](reports-13-no-collision-line.md) | Only a `safe` printed its chance of a collision | partly fixed | yes |
+| [reports-14](reports-14-assumes-an-order-that-is-not-kept.md) | `Assumes` stated orders that the model does not keep | fixed | yes |
+| [reports-15](reports-15-flushed-requests-called-acknowledged.md) | Failed requests were said to have been acknowledged | fixed | yes |
+| [reports-16](reports-16-silent-post-called-flushed.md) | A post on a silent adapter was shown as FLUSHED | fixed | yes |
+| [reports-17](reports-17-no-fault-fired-is-false.md) | "No fault fired" was false | fixed | yes |
+| [reports-18](reports-18-wrap-by-remainder-not-seen.md) | "No `mod` value wrapped" was said of a position that wraps by `%` | partly fixed | yes |
+| [reports-19](reports-19-filtered-report-says-cut-short.md) | A filtered report said that `nightly` was cut short | fixed | yes |
+| [reports-20](reports-20-night-wrong-at-summer-time.md) | `nightly` named the wrong night when clocks changed | fixed | yes |
+| [reports-21](reports-21-large-parameter-shown-wrong.md) | A parameter above 2^53 was shown rounded | fixed | yes |
+| [reports-22](reports-22-event-link-opens-other-trace.md) | A link into an early trace opened another event | fixed | yes |
+| [reports-23](reports-23-slow-trace-never-opens.md) | A slow trace never opened | fixed | yes |
+| [reports-24](reports-24-edit-gives-empty-unread-file.md) | "Edit and submit again" gave an empty file | fixed | yes |
+| [reports-25](reports-25-early-trace-jumps-back.md) | Stepping through a running job's trace jumped back | fixed | yes |
+| [reports-26](reports-26-false-status-lines.md) | Three status lines claimed what was not so | fixed | yes |
+| [reports-27](reports-27-replay-on-refuses-inherited-params.md) | `replay --on` refused parameters that were valid with the trace's | fixed | yes |
+| [reports-28](reports-28-cancel-over-1000-jobs.md) | `cancel` refused more than 1,000 jobs | fixed | yes |
+| [reports-29](reports-29-size-range-over-four.md) | A size range was wider than a factor of four | fixed | yes |
 
 ## Gaps that the journal and the documents of 0.3.0 admitted
 
 | bug | what | state | fix checked by a tester |
 |---|---|---|---|
-| core-06 | executions that hardware has and the fabric lacks | open | |
+| [core-06](core-06-executions-that-the-fabric-lacks.md) | The fabric lacks executions that hardware has | open |  |
 | [core-07](core-07-atomic-is-one-lock.md) | Two locks that are written as `atomic` are one | no fix possible |  |
 | [core-09](core-09-answers-from-samples.md) | `replay --on` passed on a sample, and other answers rest on one | fixed | not yet |
-| core-15 | compiling has no limit on time | open | |
-| core-16 | searches that do not end | open | |
-| core-17 | few comparisons of the reductions | open | |
+| [core-15](core-15-compiling-has-no-limit.md) | Compiling had no limit on time | partly fixed | not yet |
+| [core-16](core-16-searches-that-do-not-end.md) | Some searches do not end in a night | open |  |
+| [core-17](core-17-few-comparisons-of-reductions.md) | More false `safe`s may hide in the reductions | partly fixed | not yet |
 | [core-18](core-18-audit-of-forms.md) | The audit of forms failed on seven proofs | fixed | not yet |
 | [core-19](core-19-planted-bug-not-caught.md) | No test caught a `close` that pulls no time-out of its peer | fixed | not yet |
 | [core-20](core-20-loosened-comparisons.md) | Comparisons that were loosened after they failed | fixed | not yet |
-| core-21 | code that both engines share has no judge | open | |
+| [core-21](core-21-shared-code-has-no-judge.md) | What both engines share has no independent judge | open |  |
 | [cluster-04](cluster-04-bad-machines-end-job.md) | Three bad machines, or the only one, ended a healthy job | partly fixed | not yet |
-| cluster-05 | "does not fit" for jobs that would | open | |
-| cluster-08 | no headway in a failing fleet | open | |
+| [cluster-05](cluster-05-does-not-fit-though-it-would.md) | "Does not fit" for jobs that would fit | partly fixed | not yet |
+| [cluster-08](cluster-08-no-headway-in-failing-fleet.md) | A job in a failing fleet could make no headway | partly fixed | not yet |
 | [cluster-09](cluster-09-sharing-repeats-levels.md) | Jobs that shared a worker repeated levels with no fault | fixed | not yet |
 | [cluster-10](cluster-10-two-coordinators-wait-for-an-operator.md) | Two live coordinators can refuse jobs until an operator acts | no fix possible |  |
-| cluster-11 | missed times to recover | open | |
-| cluster-12 | four events without an explanation | open | |
-| cluster-13 | no checked run at full scale | open | |
-| cluster-14 | two recovery paths never run on real processes | open | |
-| cluster-15 | power loss untested for the store | open | |
-| cluster-16 | the simulator omits the default search | open | |
-| cluster-17 | upgrades outside CI | open | |
+| [cluster-11](cluster-11-times-to-recover-are-missed.md) | The times to recover were missed, and the checks on time were soft | partly fixed | not yet |
+| [cluster-12](cluster-12-four-unexplained-events.md) | Four events were seen once and never explained | open |  |
+| [cluster-13](cluster-13-no-checked-run-at-full-scale.md) | No checked run at full scale | open |  |
+| [cluster-14](cluster-14-two-recovery-paths.md) | Two paths of recovery have never run on real processes | open |  |
+| [cluster-15](cluster-15-power-loss-untested.md) | No test cut the power of the job store | partly fixed | not yet |
+| [cluster-16](cluster-16-simulator-omits-default-search.md) | The simulator does not run the search that users get by default | open |  |
+| [cluster-17](cluster-17-upgrades-outside-ci.md) | Upgrades were hardly tested in CI | partly fixed | not yet |
 | [cluster-18](cluster-18-shared-worker-key.md) | Workers are trusted with verdicts, and three empty disks forget revocations | no fix possible |  |
 
 ## Found since
 
 | bug | what | state | fix checked by a tester |
 |---|---|---|---|
+| [jobs-new](jobs-new-damaged-waypoints-repeat-search.md) | A disk that always damaged waypoints repeated the search for ever | fixed | not yet |
+| [jobs-new](jobs-new-finished-search-is-set-aside.md) | A job that was making its result was set aside, and a move counted as a recovery | fixed | not yet |
 | [jobs-new](jobs-new-neighbours-end-job-that-fits.md) | Other users' jobs made a job that fits end as too large | fixed | not yet |
 | [jobs-new](jobs-new-pause-across-failover-loses-search.md) | A short pause cost a job its search if the scheduler changed meanwhile | fixed | not yet |
 | [jobs-new](jobs-new-scheduler-cut-from-workers.md) | A scheduler that no worker could reach kept its office | fixed | not yet |
+| [jobs-new](jobs-new-wide-trial-blocks-others.md) | A trial that wanted several workers held up all others | fixed | not yet |
 | [jobs-new](jobs-new-wiped-cluster-adopts-higher-term.md) | A wiped cluster adopted members that ignored it | fixed | not yet |
+| [jobs-new](jobs-new-workers-of-one-name-evict-each-other.md) | Workers with one name and address put each other out | fixed | not yet |
 | [reports-new](reports-new-assumes-omits-limits.md) | `Assumes` left out limits of the model | fixed | not yet |
-| [reports-new](reports-new-cancelled-job-passes.md) | A cancelled job passed where `incomplete` was expected | fixed | not yet |
-| [reports-new](reports-new-cut-nightly-fails-for-good.md) | A report said "run it again" for good | fixed | not yet |
-| [reports-new](reports-new-false-date-hides-night.md) | A mistyped date hid the latest night | fixed | not yet |
-| [reports-new](reports-new-harmless-though-violation-follows.md) | `replay --on` said `harmless` though a violation followed | fixed | not yet |
-| [reports-new](reports-new-killed-nightly-lands-late.md) | A killed `nightly` replaced a newer text's violation | fixed | not yet |
+| [reports-new](reports-new-cancelled-job-passes.md) | A cancelled job passed where `incomplete` was expected | fixed | yes |
+| [reports-new](reports-new-cut-nightly-fails-for-good.md) | A report said "run it again" for good | fixed | yes |
+| [reports-new](reports-new-false-date-hides-night.md) | A mistyped date hid the latest night | fixed | yes |
+| [reports-new](reports-new-gaps-in-the-first-fixes.md) | Five gaps in the first fixes of the reports | fixed | not yet |
+| [reports-new](reports-new-harmless-though-violation-follows.md) | `replay --on` said `harmless` though a violation followed | fixed | yes |
+| [reports-new](reports-new-killed-nightly-lands-late.md) | A killed `nightly` replaced a newer text's violation | partly fixed | yes |
 | [reports-new](reports-new-misleading-summaries.md) | Two sentences of a summary misled | fixed | not yet |
-| [reports-new](reports-new-nightly-keeps-old-builds-safe.md) | After an upgrade, `nightly` kept the old build's `safe` | fixed | not yet |
-| [reports-new](reports-new-option-swallows-wait.md) | An option without its value swallowed `--wait` | fixed | not yet |
-| [reports-new](reports-new-sweep-overwrites-trace.md) | Two variants of one `check` shared a trace file | fixed | not yet |
-| [reports-new](reports-new-sweep-skips-whole-file.md) | A sweep skipped all of one file | fixed | not yet |
-| [reports-new](reports-new-test-manifest-drops-options.md) | `test --manifest` dropped its options | fixed | not yet |
-| [reports-new](reports-new-test-skips-expect-line.md) | `test` skipped some expect lines in silence | fixed | not yet |
-| service-new | A paused coordinator carries out an old `drain` or `revoke` after later ones | open | |
-| service-new | A `drain` that was refused with 503 takes effect | open | |
+| [reports-new](reports-new-nightly-keeps-old-builds-safe.md) | After an upgrade, `nightly` kept the old build's `safe` | fixed | yes |
+| [reports-new](reports-new-option-swallows-wait.md) | An option without its value swallowed `--wait` | partly fixed | yes |
+| [reports-new](reports-new-sweep-overwrites-trace.md) | Two variants of one `check` shared a trace file | fixed | yes |
+| [reports-new](reports-new-sweep-skips-whole-file.md) | A sweep skipped all of one file | fixed | yes |
+| [reports-new](reports-new-test-manifest-drops-options.md) | `test --manifest` dropped its options | fixed | yes |
+| [reports-new](reports-new-test-skips-expect-line.md) | `test` skipped some expect lines in silence | fixed | yes |
+| [service-new](service-new-abandoned-order-runs-late.md) | A paused coordinator carried out an old drain or revocation after later orders | partly fixed | not yet |
+| [service-new](service-new-refused-drain-takes-effect.md) | A drain that was refused with 503 took effect | fixed | not yet |
 | [store-new](store-new-gate-leads.md) | A read-only disk or a lack of descriptors misled the gate | fixed | not yet |
+| [store-new](store-new-half-open-pipe.md) | A connection that was reset at one end stopped the store for two hours | fixed | not yet |
 | [store-new](store-new-restore-discards-sound-disk.md) | The advised `restore` discarded the one sound disk | fixed | not yet |
 | [store-new](store-new-unsaveable-writes.md) | A write that could not be saved was tried for ever, with others behind it | fixed | not yet |
 | [store-new](store-new-upgrade-keeps-old-weakenings.md) | A job that was unfinished at an upgrade kept the old build's weakenings | fixed | not yet |
+| [verdicts-new](verdicts-new-audit-of-reductions.md) | An audit of the reductions | fixed | not yet |
 | [verdicts-new](verdicts-new-choices-of-moduli.md) | Nested choices of moduli doubled the code with each | fixed | not yet |
+| [verdicts-new](verdicts-new-dependent-load-is-old.md) | Under `cpu = arm`, a load that depends on another can give an old value | open |  |
 | [verdicts-new](verdicts-new-far-count-taken-for-delivered.md) | A proof took a message for delivered by a far count | fixed | not yet |
+| [verdicts-new](verdicts-new-notices-of-a-pool.md) | A third default bound, on the notices at an end with a pool, decided a `safe` | partly fixed | not yet |
 | [verdicts-new](verdicts-new-record-stand-in-outside-range.md) | A notice or an id was replaced by a value that its reader cannot take | fixed | not yet |
 | [verdicts-new](verdicts-second-search.md) | Nothing checked a `safe` | fixed | not yet |

@@ -17,3 +17,5 @@ still ends as `incomplete`, and its reason names both causes.
 end.
 
 **Test.** `Blame.MachinesThatKillChildrenMakeAJobWaitForADay` and `SmallWorker.ADiskThatKeepsDamagingStatesIsItsMachinesFault`.
+
+No test is expected to fail for what is left, since it would have to demand that a job with such a bug never ends.

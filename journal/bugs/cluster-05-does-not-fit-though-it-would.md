@@ -20,3 +20,6 @@ states to a fault, and did not fit a second time. Its reason then names the viol
 **Cost.** A job that is too large may be searched once more before it ends.
 
 **Test.** `LastTry.AGroupThatHasOutgrownItsPartitionsStartsAgainWithMore`, and the simulator's nights.
+
+No test is expected to fail. Any change to the sources gives a seed another night, so a seed that fails today would soon pass with no fix.
+`simulate_nights 1 20000 --keep-going` finds the current ones.

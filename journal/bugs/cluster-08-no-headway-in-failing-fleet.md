@@ -15,3 +15,5 @@ MiB, and this check held. The failure depended on timing, so that proves little.
 **Cost.** None.
 
 **Test.** The simulator's endless crash loops and rolling reboots, and the campaign's kinds `fleet:`.
+
+No test is expected to fail, since the failure depends on when the faults strike. Neither seed has yet passed all the checks of a campaign on this release.

@@ -13,3 +13,5 @@ four busy cores, with three faults at once, 25 of 79 crashes took over 5 s, and 
 **Cost.** A few minutes of CI.
 
 **Test.** `test_unequal_workers_keep_the_promises_of_time`.
+
+No test is expected to fail for the times to search again, since they depend on the load of the machine.

@@ -21,3 +21,6 @@ Nor are torn words, UC, ranged flushes or host crashes modelled.
 **What was done.** `Assumes` names each where it applies. But `--assumptions` said "It stays safe with `reuse = same`" without what that search had assumed.
 It now adds every assumption that a weaker fabric's `safe` has and the job's own has not. That is no fix.
 Its test is `test_a_weaker_fabric_that_holds_names_what_the_model_still_assumes`.
+
+**Expected to fail.** `test_the_fabric_does_all_that_an_adapter_can` in tests/known_issues has a variant for each row of the table. That hardware breaks them is taken from the
+table, and was not tried on an adapter.

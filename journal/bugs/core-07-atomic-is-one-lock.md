@@ -14,3 +14,5 @@ variant has a block. A second lock can be written with `cpu_compare_swap`.
 **Cost.** None.
 
 **Test.** `Grounds.EachLimitOfTheModelIsNamedWhereItApplies` in tests/report/grounds_test.cc.
+
+No test can be expected to fail, since a variant has no way to say that two blocks stand for different locks.

@@ -19,3 +19,5 @@ Still open: our own analysis comes before the count and is still quadratic in a 
 worker's own process, where a cancel does not end it. A coordinator accepts no variant whose plan takes over 20 s of a processor, which keeps the worst from workers, but that refusal does depend on its speed.
 
 Test: `test_a_variant_that_would_compile_for_hours_is_refused` in tests/cli/test_limits.py.
+
+No test is expected to fail for what is open, since only a clock shows it.

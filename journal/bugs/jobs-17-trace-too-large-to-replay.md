@@ -1,6 +1,6 @@
 # `check` wrote a trace that `replay` refused
 
-State: fixed
+State: partly fixed
 
 Found by a review of the code (a model). A run of 28,000 wide writes gave a file of over 64 MiB.
 
@@ -13,3 +13,5 @@ parsed a second time.
 **Cost.** Showing a trace of that size still takes gigabytes, as `replay` narrates every step.
 
 **Test.** `TraceFile.OneOfOver64MiBIsReadBack`.
+
+**What is left.** A violation whose trace passes 512 MiB still has none. No test shows that, since writing such a trace takes gigabytes.

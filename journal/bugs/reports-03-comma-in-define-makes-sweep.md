@@ -1,5 +1,5 @@
 # `-D MESSAGES=1,000` was a sweep of 1 and 0
-State: fixed
+State: partly fixed
 
 Found by a tester of the commands and the API (a model).
 
@@ -14,3 +14,5 @@ Found by a tester of the commands and the API (a model).
 **Cost.** None.
 
 **Test.** `test_a_comma_that_could_mean_two_things_is_refused` in tests/cli/test_check.py.
+
+**Expected to fail.** `test_a_number_with_a_comma_does_not_pass_as_two_small_ones` in tests/known_issues. A fix needs another way to write a sweep.

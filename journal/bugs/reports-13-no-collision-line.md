@@ -16,3 +16,5 @@ bits beyond its index, so 10^12 look-ups add less than 10^-18. Counting them wou
 
 **Test.** `test_every_verdict_gives_its_chance_of_a_collision` and
 `test_a_job_for_any_length_counts_the_collisions_of_each_length` in tests/cli/test_statements.py.
+
+No test is expected to fail: the caches' look-ups are not counted, so a test has no figure to demand.

@@ -1,5 +1,5 @@
 # "No `mod` value wrapped" was said of a position that wraps by `%`
-State: fixed
+State: partly fixed
 
 Found by a trial as a demanding user (a model).
 
@@ -14,3 +14,5 @@ caveat: it cannot be told from a reset.
 **Cost.** None.
 
 **Test.** `test_a_value_that_is_reduced_by_hand_is_not_said_never_to_wrap` in tests/cli/test_statements.py.
+
+**Expected to fail.** `test_a_wrap_in_an_if_statement_counts_as_one` in tests/known_issues.

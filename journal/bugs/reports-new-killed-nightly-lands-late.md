@@ -1,5 +1,5 @@
 # A killed `nightly` replaced a newer text's violation
-State: fixed
+State: partly fixed
 
 Found by a tester of the commands and the tools (a model).
 
@@ -15,3 +15,6 @@ that both had seen.
 **Cost.** None.
 
 **Test.** `test_a_job_that_is_saved_late_replaces_none_that_its_run_had_not_seen` in tests/cluster/test_nights.py.
+
+**Expected to fail.** `test_a_job_that_is_saved_late_hides_no_violation_that_a_later_run_kept`, in the same file. It sends the late request itself. A coordinator now drops a request
+whose client has gone, so a real one must have been past that check when the pause began, or have lost its client's close.

@@ -1,5 +1,5 @@
 # An option without its value swallowed `--wait`
-State: fixed
+State: partly fixed
 
 Found by a tester of the commands and the tools (a model).
 
@@ -12,3 +12,6 @@ Found by a tester of the commands and the tools (a model).
 **Cost.** None.
 
 **Test.** `test_an_option_without_its_value_is_refused` in tests/cli/test_outputs.py.
+
+**What is left.** A file's name is a valid value. So `submit --key $UNSET a.ring b.ring` takes a.ring for the key, and checks only b.ring.
+`test_an_option_without_its_value_swallows_no_file` in tests/cluster/test_nights.py shows that, and is expected to fail.

@@ -1,6 +1,6 @@
 # A paused coordinator carried out an old drain or revocation after later orders
 
-State: fixed
+State: partly fixed
 
 Found by a tester of the operator's tools (a model).
 
@@ -13,3 +13,5 @@ one for the same worker, or an election, has come since. The commands reset a co
 A proxy that holds a request, and later passes it on without its client's close, would still get it through. So would a close that is lost while the coordinator is both paused and cut off.
 
 Test: `test_orders_that_were_given_up_overturn_no_later_ones` in tests/cluster/test_late_orders.py.
+
+No test is expected to fail for those two cases. A coordinator cannot tell such a request from a new order, so a test has no other answer to demand until orders carry keys.

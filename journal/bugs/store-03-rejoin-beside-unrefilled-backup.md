@@ -1,6 +1,6 @@
 # `rejoin` next to a backup that had not caught up
 
-State: fixed
+State: partly fixed
 
 Found by a tester of the operator's tools (a model). A cold round started the best disk and a backup, and the best crashed. The refusal advised `rejoin` for the third, and the two
 short logs erased acknowledged jobs.
@@ -16,3 +16,5 @@ rounds ([store-06](store-06-old-disk-rejoins-after-restore.md)) then guards it, 
 **Cost.** If a coordinator dies between a cold round and the warm one after it, usually about a second, it must come back or be replaced. One more synced write in each cold round.
 
 **Tests.** `GateModel.RejoinLosesNothingNextToABackup` (`kRejoinFromTheBench`), and `test_no_rejoin_beside_a_backup_that_has_not_caught_up`.
+
+No test shows the gap that is left. It needs a disk that refuses one write, and a restart within a round of about a second.

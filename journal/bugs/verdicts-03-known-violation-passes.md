@@ -19,7 +19,7 @@ the last round's, so a cover or an `abort` that only more room reaches is report
 - My first budget was 2,000,000 states for each raised search. `srd-reorder` has 61,430 states at 10, 154,370 at 20 and 443,450 at 40, but these took 0.9, 2.5 and 22 s on three threads, and 80
   had not ended after 40 s: a state costs more as the queue grows. Transitions would measure that, but they depend on the order of arrival. So the budget halves with each round.
 
-- The fixer of `progress` (a model) then found a plain clock, `loop { ticks += 1; }`, undecided, since its buffer fills at any size. Nobody else reads that word, so nothing can tell. Such a thread's
+- A developer (a model) then found a plain clock, `loop { ticks += 1; }`, undecided, since its buffer fills at any size. Nobody else reads that word, so nothing can tell. Such a thread's
   waiting no longer counts (`src/language/passes/private_stores.cc`), and nor does that of a probe which writes to a word that nothing reads.
 
 **Cost.** Each round is one more whole search. Of the examples, benchmarks and litmus files, 11 needed one more round and stayed safe. `srd-reorder` never stops waiting,

@@ -1,5 +1,5 @@
 # Under `cpu = arm`, a slot that was freed before it was read was `safe`
-State: fixed
+State: partly fixed
 
 Found by a reading of the journal and the documents (a model).
 
@@ -32,3 +32,6 @@ A loop of loads and stores with no fence takes up to 4,000 more instructions, an
 `scripts/compare --reorderings`. Both engines share the pass, so it has two other judges. `ALateLoadOfAWordThatKeepsItsValueChangesNothing` holds it against version 3.
 And a script that was not kept listed the outcomes of about 1,000 random straight-line programs by Arm's axioms: none was missed and none forbidden, where 0.3.0 missed some in 4 of 58.
 `arm-word-never-goes-back` counted on a store staying behind a load, and now has a branch there.
+
+**Expected to fail.** `test_a_store_passes_every_load_that_arm_lets_it` in tests/known_issues shows a false `safe` for a post behind an `assert`, for an array and for five late loads.
+One attempt to show one for the order of the loads at a fence failed, since an old value gave the same outcome.

@@ -7,7 +7,7 @@ Found by a trial as a demanding user (a model).
 
 **Cause.** Execute waited for all that was ahead of the atomic in the placement queue, whatever the placement.
 
-**Sources.** NCCL demands a window with strict ordering for a signal that is an atomic add, and its issue 2210 asks about this very case. That is a
+**Sources.** NCCL demands a window with strict ordering for a signal that is an atomic add, and a question in its tracker asks about this very case. That is a
 vendor's rule and no measurement. Earlier notes read the verbs' manual as ordering atomics even then, so the model takes the weaker of the two.
 
 **Fix.** Under `placement = any` and `atomics = any`, an atomic waits only for what a word could not pass. It is still accepted in order. `strict = true`, now

@@ -1,6 +1,6 @@
 # The trace of a hang was called minimal, and was not
 
-State: fixed
+State: partly fixed
 
 Found by a reading of the journal and the documents (a model). A hang that was there from the start was reported at depth 5.
 
@@ -24,3 +24,5 @@ Cost, in seconds of CPU on one thread of a busy machine, one run each, `--exhaus
 | the other twelve, together | 20.7 | 21.7 |
 
 Tests: `LeastDepth.*`. The comparisons of random variants now also demand that pulled steps meet a violation no deeper than small ones, except in those two cases.
+
+No test is expected to fail for what stands. Those five variants were not kept, and no litmus test, nor any of 257 other random variants, met a hang deeper than small steps do.

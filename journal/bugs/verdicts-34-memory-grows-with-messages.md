@@ -1,6 +1,6 @@
 # The record of the levels filled a long ring's memory
 
-State: fixed
+State: partly fixed
 
 A tester of large variants (a model) ran a ring of two slots with 100,000 messages in 256 MiB. Four threads ran out of memory at depth 262,144, though no level had more than a few states.
 
@@ -9,3 +9,5 @@ doubling. A variant of 300,000 levels on four threads peaks at 114 MiB, where it
 
 The ledger still grows with the levels, and does not go to disk. Recovery needs every level's digest, and the result lists every level, so it cannot be dropped; the design page now says what a level costs.
 Searches of under 4,096 levels are as before. Tests: `Ledger.ANarrowLevelTakesFewBytes` and `Ledger.PackedRowsAreThoseThatWereRecorded`.
+
+No test is expected to fail for that growth, which takes about 80 million levels to reach 1 GiB. The first of those two tests holds its rate.

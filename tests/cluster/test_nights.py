@@ -194,3 +194,29 @@ def test_a_job_saved_under_a_clock_that_was_ahead_hides_no_later_one(start_clust
     own.up()
     own.jobs("submit", ROOT / "tests/litmus/blind-retry-ring.ring", "--wait")
     assert own.run("report").returncode == 1
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="journal/bugs/reports-new-killed-nightly-lands-late.md")
+def test_a_job_that_is_saved_late_hides_no_violation_that_a_later_run_kept(cluster, tmp_path):
+    manifest = manifest_of(tmp_path, "kept", "a.ring")
+    (tmp_path / "a.ring").write_text(VARIANT.replace("BUG = 0", "BUG = 1"))
+    first, = cluster.jobs("nightly", manifest, "--user=kept")
+    assert cluster.run("nightly", manifest, "--user=kept", "--wait").returncode == 1
+    variant = {"files": [{"name": "a.ring", "text": VARIANT}]}
+    held = {"variant": variant, "key": f"nightly/0/after-{first['job']}", "tags": first["tags"]}
+    late, = cluster.submit(0, held, user="kept")
+    cluster.jobs("wait", late["job"])
+    if cluster.run("report", manifest).returncode == 0:
+        pytest.fail("the report passes, though the file has a violation")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="journal/bugs/reports-new-option-swallows-wait.md")
+def test_an_option_without_its_value_swallows_no_file(cluster, tmp_path):
+    (tmp_path / "a.ring").write_text(VARIANT.replace("BUG = 0", "BUG = 1"))
+    (tmp_path / "b.ring").write_text(VARIANT)
+    files = tmp_path / "a.ring", tmp_path / "b.ring"
+    assert cluster.run("submit", "--user=bare", "--wait", *files).returncode == 1
+    if cluster.run("submit", "--user=bare", "--wait", "--key", *files).returncode == 0:
+        pytest.fail("the file with the violation was taken for the key")

@@ -238,7 +238,8 @@ def test_a_copy_of_the_whole_cluster_starts_and_uses_no_id_again(cluster, tmp_pa
     assert ids[0] < ids[1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no disk is left that knows of the revocation")
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/store-10-old-plus-empty-disk.md and cluster-18-shared-worker-key.md")
 @pytest.mark.parametrize("disks", ["copies", "empty"])
 def test_a_revocation_outlasts_all_three_disks(cluster, tmp_path, disks):
     cluster.down()
@@ -254,7 +255,8 @@ def test_a_revocation_outlasts_all_three_disks(cluster, tmp_path, disks):
     assert cluster.api(0, "/api/v1/jobs", token=ada)[0] == 401
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its disk could be an image from before a job")
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/cluster-10-two-coordinators-wait-for-an-operator.md")
 def test_a_coordinator_that_crashes_while_another_is_away_needs_no_operator(cluster):
     cluster.kill(0, 1)
     start(cluster, 1)

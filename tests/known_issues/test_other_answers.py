@@ -1,0 +1,38 @@
+"""False alarms, missing verdicts, and input that is misread."""
+from known_bugs import check, expect, known_bug, ringcheck
+
+
+@known_bug("verdicts-new-dependent-load-is-old")
+def test_a_load_that_depends_on_another_gives_no_older_value(tmp_path):
+    text = """fabric { cpu = arm; } host h { mem slot[2]: 0..1; mem index: 0..1; }
+        process producer on h { slot[1] = 1; store_fence; index = 1; }
+        process consumer on h { var i: 0..1 = index; %s assert(slot[i] == i); }"""
+    assert check(tmp_path, text % "load_fence;")["verdict"] == "safe"
+    expect(check(tmp_path, text % "")["verdict"], right="safe", known="violation")
+
+
+@known_bug("verdicts-31-deadlock-beside-heartbeats")
+def test_a_hang_is_found_beside_a_clock_that_shares_its_words(tmp_path):
+    """The states are wide, so that few fill the search for a way. The very first is stuck."""
+    text = """fabric { cpu = sc; } host h { mem ticks[2]: mod %d; mem wide[400]: 0..0x100000000; }
+        invariant h.wide[h.ticks[0]] == 0;
+        process p on h { await (ticks[0] + ticks[1] == 800); }
+        service clock[i in 2] on h { loop { ticks[i] += 1; } }"""
+    options = "--exhaustive", "--max-states=100"
+    assert check(tmp_path, text % 20, *options)["verdict"] == "violation"
+    expect(check(tmp_path, text % 400, *options)["verdict"], right="violation", known="incomplete")
+
+
+@known_bug("reports-18-wrap-by-remainder-not-seen")
+def test_a_wrap_in_an_if_statement_counts_as_one(tmp_path):
+    result = check(tmp_path, """fabric { cpu = sc; } host h { mem n: mod 4; } invariant h.n < 4;
+        process p on h { for (i in 1..6) { if (n == 3) { n = 0; } else { n += 1; } } }""")
+    expect(result["caveats"], right=[], known=["No `mod` value wrapped."])
+
+
+@known_bug("reports-03-comma-in-define-makes-sweep")
+def test_a_number_with_a_comma_does_not_pass_as_two_small_ones(tmp_path):
+    file = tmp_path / "a.ring"
+    file.write_text("param N = 1; fabric { } host h { } process p on h { assert(N < 1000); }")
+    assert ringcheck("check", file, "-DN=2500").returncode == 1
+    expect(ringcheck("check", file, "-DN=2,500").returncode == 0, right=False, known=True)
