@@ -10,6 +10,6 @@ Found by a review of the code against etcd (a model). After 18,000 jobs with 16 
 vouches from an entry's last few keys, so the whole is parsed once, outside any time-out. A new entry may expand to 32 MiB at most. The index's memory counts against the quota, since tags
 that compress well were bounded by nothing. A failure that lasts 5 s is logged, named in refusals, and listed in `/cluster`. The follower and the election now survive any exception.
 
-**Cost.** Not measured.
+**Cost.** More requests for each start, not measured by themselves. See [large stores](store-new-large-stores.md).
 
 **Tests.** `Store.AnAnswerAboutTheLogIsBoundedByItsBytesCompressedOrNot`, `PageSize.*` and `Records.AreBoundedHoweverWellTheyCompress`.

@@ -237,6 +237,14 @@ TEST_F(Store, BlobsAreReadInBoundedAnswers) {
   EXPECT_EQ(sound, names.size());
 }
 
+TEST_F(Store, LargeWritesAreSpacedOutSinceEtcdKeepsThousandsInMemory) {
+  const uint64_t before = replicas_[0]->etcd.status(10s).applied;
+  BlobBatch batch;
+  batch.add(net::random_bytes(8 << 20));
+  store(0).blobs().save(batch);
+  EXPECT_GE(replicas_[0]->etcd.status(10s).applied - before, (8 << 20) / (64 << 10));
+}
+
 TEST(PageSize, NeverRepeatsARequestThatFailedAndShrinksForLargeValues) {
   PageSize page;
   const auto asked = [&](size_t value_bytes) {

@@ -74,7 +74,9 @@ void Blobs::write(const std::string& name, std::string_view frame, Transaction& 
 }
 
 void Blobs::flush(Transaction& batch) const {
-  if (!batch.puts.empty()) log_.persist([&](Duration timeout) { etcd_.commit(batch, timeout); });
+  if (batch.puts.empty()) return;
+  log_.space_out(batch);
+  log_.persist([&](Duration timeout) { etcd_.commit(batch, timeout); });
   batch.puts.clear();
 }
 

@@ -220,6 +220,14 @@ void JobLog::sync() {
   }
 }
 
+void JobLog::space_out(const Transaction& transaction) const {
+  constexpr int64_t kBytesPerWrite = 64 << 10;
+  int64_t owed = unspaced_bytes_.exchange(0);
+  for (const KeyValue& put : transaction.puts) owed += std::ssize(put.value);
+  for (; owed > kBytesPerWrite; owed -= kBytesPerWrite)
+    persist([&](Duration timeout) { etcd_.commit({}, timeout); });
+}
+
 void JobLog::persist(const std::function<void(Duration)>& call) const {
   std::string cause;
   for (const Duration timeout : kTries) {
@@ -236,6 +244,7 @@ void JobLog::persist(const std::function<void(Duration)>& call) const {
 }
 
 void JobLog::append(const std::function<Change(const JobIndex&)>& plan) {
+  space_out({});  // For the last entry, since the race for a place cannot wait.
   const auto deadline = Clock::now() + 2 * kPatience;
   // Writers on one coordinator take turns, since all but one would only lose the race for the next entry.
   const std::unique_lock turn(append_mutex_, std::chrono::system_clock::now() + kPatience);
@@ -254,6 +263,7 @@ void JobLog::append(const std::function<Change(const JobIndex&)>& plan) {
     if (entry.change.empty()) return;
     if (Clock::now() > deadline) throw Refusal(kUnavailable, "the job log is too busy");
     const Transaction transaction = appending_after(length, entry);
+    unspaced_bytes_ += std::ssize(transaction.puts[0].value);
     try {
       // Once the place is taken, by this entry or another, no copy of the transaction can commit later.
       persist([&](Duration timeout) {

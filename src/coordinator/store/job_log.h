@@ -101,6 +101,10 @@ class JobLog {
   // Whether reading the log has kept failing though a majority runs.
   bool is_stuck() const;
 
+  // Call it before writing to etcd. etcd keeps its last 15,000 writes in memory, whatever their size, and
+  // reads up to 10,000 back at a start. So large ones are spaced out with empty ones, to 64 KiB on average.
+  void space_out(const Transaction& transaction) const;
+
   // Runs a call to etcd until it succeeds, with rising time-outs. Throws Refusal (kUnavailable) in the end.
   void persist(const std::function<void(Duration timeout)>& call) const;
 
@@ -137,6 +141,7 @@ class JobLog {
 
   Clock::time_point space_checked_at_;
   std::atomic<uint64_t> database_bytes_ = 0;
+  mutable std::atomic<int64_t> unspaced_bytes_ = 0;
   std::atomic<Clock::time_point> older_seen_at_ = Clock::now();
   mutable Troubles troubles_;
   std::jthread follower_;

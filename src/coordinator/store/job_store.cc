@@ -442,6 +442,7 @@ void JobStore::save_for_scheduler(const std::string& key, const std::string& val
   const Transaction transaction{.if_equal = {{kTokenKey, std::to_string(token)}},
                                 .if_below = {{kSerialKey, serial_text(serial + 1)}},
                                 .puts = {{key, value}, {kSerialKey, serial_text(serial)}}};
+  log_.space_out(transaction);
   log_.persist([&](Duration timeout) {
     if (!etcd_.commit(transaction, timeout).succeeded) throw Deposed();
   });

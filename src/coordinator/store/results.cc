@@ -14,10 +14,11 @@ namespace {
 
 using nlohmann::json;
 
-// Null if there is no trace, or it does not replay.
+// Null if there is no trace, or it does not replay, or might take too much of the coordinator's memory.
 json replayed_result(const std::optional<std::string>& text) {
+  constexpr size_t kMaxReplayedBytes = 8 << 20;
   try {
-    if (!text) return nullptr;
+    if (!text || text->size() > kMaxReplayedBytes) return nullptr;
     const Trace trace = read_trace(*text);
     return json::parse(make_result(build_program(trace.variant), trace).json);
   } catch (const InputError&) {

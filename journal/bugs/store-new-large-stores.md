@@ -1,0 +1,25 @@
+# A large store took too much memory, and is slow to open
+
+State: partly fixed
+
+Found by a review of the code against etcd (a model), and by trying large stores.
+
+**Memory, fixed.** etcd 3.4.23 keeps its last 5,000 to 15,000 writes in memory whatever their size, and no flag lowers the 5,000. With texts of 1 MB it grew by twice what was saved, to 1.5 GiB
+after 686 MiB, on its way past a coordinator's 4 GiB. Large writes are now spaced out with empty ones, to 64 KiB on average. The same load then held it near 0.6 GiB up to 460 MiB, where that run was
+stopped, and 3 GiB of writes of 60 KB, the worst case that is left, held it under 2 GiB. The index's memory counts against the quota.
+
+**Time, open.** Each start reads the whole log, and etcd first reads its own. So a coordinator with a large store is ready later than the promised 20 s. The two others serve meanwhile, unless they are
+starting too. A saved copy of the index would mend it, but is one more thing that can be damaged or put back, and was not tried.
+
+Both stores were written straight into etcd, in the stored format. Each coordinator had one core, on a machine with a load of 50 to 100 on 32 cores. One run each.
+
+| store | all three restart | one restarts | refill | check of the new database | coordinator and etcd |
+|---|---|---|---|---|---|
+| a year: 109,500 jobs, an entry for each result | 44 s | 25 s | 37 s | 65 s | 0.3 and 1.0 GiB |
+| 3 GiB of a quota of 4: 50,700 jobs | 38 s | 21 s | 37 s | 145 s | 0.2 and 2.0 GiB |
+
+In both, a list of 1,000 jobs took about half a second. The full store refused a job with 507. Three quarters of the default quota, 6 GiB, was not tried.
+
+**Cost.** 16 more trips through Raft for each MiB that is saved at once. Ordinary jobs and results make none.
+
+**Test.** `Store.LargeWritesAreSpacedOutSinceEtcdKeepsThousandsInMemory`. The time has no test, since it needs a store that takes minutes to write.
