@@ -13,5 +13,6 @@ client goes. Of four turns, one user gets two.
 
 The first plan was the workers' `call_child`, which starts a process for each call. A start takes 40 ms, so 2,000 submissions at once would have needed 80 s of a core.
 A helper therefore serves one request after another while any are waiting. A lone submission still pays the 40 ms.
+On four cores of a busy machine, `bench/rush` saved 45 submissions a second with no refusal, where 0.3.0 saved 70 (one run each).
 
 Test: `test_one_users_checks_leave_room_for_others_and_end_with_their_client` in tests/cluster/test_api_limits.py.
