@@ -2,6 +2,8 @@
 import http.client
 import json
 import signal
+import threading
+import time
 
 from local_cluster import COORDINATORS, eventually, litmus_job
 
@@ -24,8 +26,11 @@ def order(cluster, index, route, body):
 
 
 def worker_state(cluster, index):
-    answer = eventually(lambda: cluster.api(index, "/api/v1/workers")[1].get("workers"))
-    return answer[0]["state"]
+    """Once a scheduler has heard from it."""
+    def settled():
+        states = [worker["state"] for worker in cluster.api(index, "/api/v1/workers")[1].get("workers", [])]
+        return [state for state in states if state in ("idle", "draining", "drained")]
+    return eventually(settled)[0]
 
 
 def test_orders_that_were_given_up_overturn_no_later_ones(start_cluster):
@@ -47,16 +52,22 @@ def test_orders_that_were_given_up_overturn_no_later_ones(start_cluster):
 
 
 def test_a_drain_that_was_refused_never_takes_effect(start_cluster):
+    """Only some pauses fall between the sync and the scheduler's answer, so there are several."""
     cluster = start_cluster(1)
-    leader = cluster.await_ready()
-    cluster.signal(f"coordinator-{leader}", signal.SIGSTOP)
-    status, _ = cluster.api((leader + 1) % 3, "/api/v1/drain", {"workers": ["worker-0"]})
-    cluster.signal(f"coordinator-{leader}", signal.SIGCONT)
-    assert status in (200, 503, 504)
-    if status == 503:
-        (job,) = cluster.submit(cluster.await_ready(), litmus_job())
-        assert not worker_state(cluster, leader).startswith("drain")
-        assert cluster.jobs("wait", job["job"])[0]["verdict"] == "violation"
+    for draining in (True, False) * 3:
+        order(cluster, 0, "/drain", {"workers": ["worker-0"], "draining": not draining})
+        leader = cluster.await_ready()
+        other = (leader + 1) % 3
+        worker_state(cluster, other)  # It leaves a link open, on which the order can be sent.
+        cluster.signal(f"coordinator-{leader}", signal.SIGSTOP)
+        waking = threading.Timer(1.3, cluster.signal, [f"coordinator-{leader}", signal.SIGCONT])
+        waking.start()
+        status, _ = cluster.api(other, "/api/v1/drain", {"workers": ["worker-0"], "draining": draining})
+        waking.join()
+        time.sleep(0.5)
+        assert status in (200, 503, 504)
+        if status == 503:
+            assert worker_state(cluster, other).startswith("drain") != draining
 
 
 def test_a_coordinator_that_starts_alone_remembers_revocations_and_tells_little(start_cluster):
