@@ -3,7 +3,7 @@
 Every known bug of 0.3.0, and every one found since. A bug's file tells who found it, how it showed, its cause, its fix and its test.
 The testers are models that did not write the fix.
 
-Of 173 entries: 140 fixed, 22 partly fixed, 8 open, 3 no fix possible.
+Of 176 entries: 140 fixed, 23 partly fixed, 10 open, 3 no fix possible.
 
 ## The checker
 
@@ -12,43 +12,43 @@ Of 173 entries: 140 fixed, 22 partly fixed, 8 open, 3 no fix possible.
 | [verdicts-01](verdicts-01-closed-polling-arm-hides-lost-write.md) | A count behind `has_completion` hid a lost write | fixed | not yet |
 | [verdicts-02](verdicts-02-false-safe-after-large-job.md) | Code and tables that were loaded far apart | fixed | not yet |
 | [verdicts-03](verdicts-03-known-violation-passes.md) | A violation that only a default bound hid passed with status 0 | fixed | not yet |
-| [verdicts-04](verdicts-04-abort-with-no-fault.md) | A ring that gave up on a healthy fabric was `safe` | fixed | not yet |
+| [verdicts-04](verdicts-04-abort-with-no-fault.md) | A ring that gave up on a healthy fabric was `safe` | fixed | yes, and found a gap |
 | [verdicts-05](verdicts-05-time-out-empties-pools-no-rest.md) | A time-out that flushed a pool hid the rests behind it | fixed | not yet |
 | [verdicts-06](verdicts-06-blocked-visible-write-hides-rests.md) | A watched write that could never arrive hid a lost notice | fixed | not yet |
 | [verdicts-07](verdicts-07-arm-recv-joined-with-post-recv.md) | A joined `recv` moved a load fence later | fixed | not yet |
 | [verdicts-08](verdicts-08-large-id-taken-for-a-count.md) | A large constant was taken for a count | fixed | not yet |
 | [verdicts-09](verdicts-09-outrun-counter-wraps-at-64-bits.md) | A 64-bit counter was taken never to fall | fixed | not yet |
 | [verdicts-10](verdicts-10-srd-value-range-wraps-at-top.md) | A range of values wrapped at the top of 64 bits | fixed | not yet |
-| [verdicts-11](verdicts-11-record-hides-host.md) | A record with a host's name took over `HOST.NAME` | fixed | not yet |
-| [verdicts-12](verdicts-12-import-through-link-reads-other-file.md) | An import of `../x.ring` from a linked folder read another file | fixed | not yet |
+| [verdicts-11](verdicts-11-record-hides-host.md) | A record with a host's name took over `HOST.NAME` | fixed | yes |
+| [verdicts-12](verdicts-12-import-through-link-reads-other-file.md) | An import of `../x.ring` from a linked folder read another file | fixed | yes, and found a gap |
 | [verdicts-13](verdicts-13-proof-crashes-below-a-lower-bound.md) | A proof lowered a notice below its range, and the value spilled | fixed | not yet |
 | [verdicts-14](verdicts-14-proof-crashes-at-length-zero.md) | A proof reached the length 0 | fixed | not yet |
-| [verdicts-15](verdicts-15-assume-hides-hang.md) | An `assume` in a loop hid another thread's deadlock | fixed | not yet |
-| [verdicts-16](verdicts-16-dead-word-hides-hang-beside-assume.md) | Beside an `assume`, dropping a dead word lost a hang | fixed | not yet |
-| [verdicts-17](verdicts-17-arm-eager-fence-hides-hang.md) | Under `arm`, an eager fence hid a hang beside an `assume` | fixed | not yet |
-| [verdicts-18](verdicts-18-arm-unpulled-write-hides-hang.md) | Under `arm`, a write that no step pulled hid a hang beside an `assume` | fixed | not yet |
-| [verdicts-19](verdicts-19-arm-old-value-cycle-missed.md) | The searches disagreed on a cycle that lives on an old value | fixed | not yet |
-| [verdicts-20](verdicts-20-progress-hides-lost-message.md) | One `progress;` turned off the check that a stream is delivered | fixed | not yet |
+| [verdicts-15](verdicts-15-assume-hides-hang.md) | An `assume` in a loop hid another thread's deadlock | fixed | yes |
+| [verdicts-16](verdicts-16-dead-word-hides-hang-beside-assume.md) | Beside an `assume`, dropping a dead word lost a hang | fixed | yes |
+| [verdicts-17](verdicts-17-arm-eager-fence-hides-hang.md) | Under `arm`, an eager fence hid a hang beside an `assume` | fixed | yes |
+| [verdicts-18](verdicts-18-arm-unpulled-write-hides-hang.md) | Under `arm`, a write that no step pulled hid a hang beside an `assume` | fixed | yes |
+| [verdicts-19](verdicts-19-arm-old-value-cycle-missed.md) | The searches disagreed on a cycle that lives on an old value | fixed | yes |
+| [verdicts-20](verdicts-20-progress-hides-lost-message.md) | One `progress;` turned off the check that a stream is delivered | fixed | yes |
 | [verdicts-21](verdicts-21-assumptions-skip-placement-for-reads.md) | `--assumptions` did not try `placement = any` on reads | fixed | yes |
-| [verdicts-22](verdicts-22-arm-store-passes-load.md) | Under `cpu = arm`, a slot that was freed before it was read was `safe` | partly fixed | not yet |
-| [verdicts-23](verdicts-23-relaxed-atomic-waits-for-its-data.md) | With relaxed ordering, an atomic still waited for the writes before it | fixed | not yet |
-| [verdicts-24](verdicts-24-field-add-loads-once-or-twice.md) | `word.field += E` loaded the word once or twice | fixed | not yet |
-| [verdicts-25](verdicts-25-finite-loop-called-endless.md) | A finite loop was `endless`, and an endless one `incomplete` | fixed | not yet |
+| [verdicts-22](verdicts-22-arm-store-passes-load.md) | Under `cpu = arm`, a slot that was freed before it was read was `safe` | partly fixed | yes, and found a gap |
+| [verdicts-23](verdicts-23-relaxed-atomic-waits-for-its-data.md) | With relaxed ordering, an atomic still waited for the writes before it | fixed | yes |
+| [verdicts-24](verdicts-24-field-add-loads-once-or-twice.md) | `word.field += E` loaded the word once or twice | fixed | yes |
+| [verdicts-25](verdicts-25-finite-loop-called-endless.md) | A finite loop was `endless`, and an endless one `incomplete` | fixed | yes |
 | [verdicts-26](verdicts-26-small-any-called-too-large.md) | An `any` of three values was called too large | fixed | not yet |
-| [verdicts-27](verdicts-27-replay-aborts-beside-limit.md) | A replay aborted if some other step would pass a limit | fixed | not yet |
+| [verdicts-27](verdicts-27-replay-aborts-beside-limit.md) | A replay aborted if some other step would pass a limit | fixed | by its script and random variants |
 | [verdicts-28](verdicts-28-tapes-outgrow-memory-of-threads.md) | The tapes of several threads outgrew the memory | fixed | not yet |
-| [verdicts-29](verdicts-29-hang-trace-not-minimal.md) | The trace of a hang was called minimal, and was not | partly fixed | not yet |
-| [verdicts-30](verdicts-30-early-trace-replaced-by-longer.md) | An early trace was replaced by a longer one | fixed | not yet |
-| [verdicts-31](verdicts-31-deadlock-beside-heartbeats.md) | A plain deadlock beside three heartbeats got no verdict | partly fixed | not yet |
-| [verdicts-32](verdicts-32-reference-hides-violation-at-limit.md) | In the reference checker, a limit hid a violation at the same depth | fixed | not yet |
-| [verdicts-33](verdicts-33-hang-beside-large-any-replays-for-minutes.md) | A hang beside a wide `any` replayed for minutes | fixed | not yet |
+| [verdicts-29](verdicts-29-hang-trace-not-minimal.md) | The trace of a hang was called minimal, and was not | partly fixed | by its script and random variants |
+| [verdicts-30](verdicts-30-early-trace-replaced-by-longer.md) | An early trace was replaced by a longer one | fixed | by its script and random variants |
+| [verdicts-31](verdicts-31-deadlock-beside-heartbeats.md) | A plain deadlock beside three heartbeats got no verdict | partly fixed | by its script and random variants |
+| [verdicts-32](verdicts-32-reference-hides-violation-at-limit.md) | In the reference checker, a limit hid a violation at the same depth | fixed | by its script and random variants |
+| [verdicts-33](verdicts-33-hang-beside-large-any-replays-for-minutes.md) | A hang beside a wide `any` replayed for minutes | fixed | by its script and random variants |
 | [verdicts-34](verdicts-34-memory-grows-with-messages.md) | The record of the levels filled a long ring's memory | partly fixed | not yet |
 
 ## The job store and the operator's tools
 
 | bug | what | state | fix checked by a tester |
 |---|---|---|---|
-| [store-01](store-01-one-flipped-entry-kills-store.md) | One flipped entry, spread by snapshots, made the store unreadable | fixed | not yet |
+| [store-01](store-01-one-flipped-entry-kills-store.md) | One flipped entry, spread by snapshots, made the store unreadable | fixed | yes, and found a gap |
 | [store-02](store-02-stale-receipt-after-rejoin.md) | A receipt outlived its log after `rejoin` | fixed | not yet |
 | [store-03](store-03-rejoin-beside-unrefilled-backup.md) | `rejoin` next to a backup that had not caught up | partly fixed | not yet |
 | [store-04](store-04-job-log-unreadable-after-restart.md) | Valid submissions made the job log unreadable | fixed | not yet |
@@ -57,7 +57,7 @@ Of 173 entries: 140 fixed, 22 partly fixed, 8 open, 3 no fix possible.
 | [store-07](store-07-restore-marker-in-backup.md) | A leftover `restore` file restored by itself, with its old time | fixed | not yet |
 | [store-08](store-08-large-queue-blocks-election.md) | A large queue kept every scheduler from taking office | fixed | not yet |
 | [store-09](store-09-worker-deletes-foreign-files.md) | A worker deleted other people's files in its folder | fixed | not yet |
-| [store-10](store-10-old-plus-empty-disk.md) | One old and one emptied disk lost jobs in silence | partly fixed | not yet |
+| [store-10](store-10-old-plus-empty-disk.md) | One old and one emptied disk lost jobs in silence | partly fixed | yes, and found a gap |
 | [store-11](store-11-restore-of-slow-store-never-ends.md) | A restore never ended if the store was slow to open | fixed | not yet |
 | [store-12](store-12-going-back-drops-early-trace.md) | Going back a release dropped a violation that had been shown | fixed | not yet |
 | [store-13](store-13-rolling-upgrade-fails-valid-job.md) | An older scheduler ended a job that a newer coordinator had accepted | fixed | not yet |
@@ -97,7 +97,7 @@ Of 173 entries: 140 fixed, 22 partly fixed, 8 open, 3 no fix possible.
 
 | bug | what | state | fix checked by a tester |
 |---|---|---|---|
-| [service-01](service-01-nightly-publishes-runners-files.md) | An `import` made `nightly` publish a line of any file | fixed | not yet |
+| [service-01](service-01-nightly-publishes-runners-files.md) | An `import` made `nightly` publish a line of any file | fixed | yes |
 | [service-02](service-02-chunked-body-has-no-limit.md) | A chunked request passed the limits on body and headers | fixed | not yet |
 | [service-03](service-03-handshakes-take-workers-memory.md) | Connections with no credentials took a worker past its memory | fixed | not yet |
 | [service-04](service-04-trace-page-exhausts-coordinator.md) | The page of a long trace took a coordinator past its 4 GiB | fixed | not yet |
@@ -178,6 +178,7 @@ Of 173 entries: 140 fixed, 22 partly fixed, 8 open, 3 no fix possible.
 |---|---|---|---|
 | [jobs-new](jobs-new-damaged-waypoints-repeat-search.md) | A disk that always damaged waypoints repeated the search for ever | fixed | not yet |
 | [jobs-new](jobs-new-finished-search-is-set-aside.md) | A job that was making its result was set aside, and a move counted as a recovery | fixed | not yet |
+| [jobs-new](jobs-new-full-job-is-not-grown.md) | A job that had run out of memory was never given more workers | open |  |
 | [jobs-new](jobs-new-neighbours-end-job-that-fits.md) | Other users' jobs made a job that fits end as too large | fixed | not yet |
 | [jobs-new](jobs-new-pause-across-failover-loses-search.md) | A short pause cost a job its search if the scheduler changed meanwhile | fixed | not yet |
 | [jobs-new](jobs-new-scheduler-cut-from-workers.md) | A scheduler that no worker could reach kept its office | fixed | not yet |
@@ -200,8 +201,10 @@ Of 173 entries: 140 fixed, 22 partly fixed, 8 open, 3 no fix possible.
 | [reports-new](reports-new-test-skips-expect-line.md) | `test` skipped some expect lines in silence | fixed | yes |
 | [service-new](service-new-abandoned-order-runs-late.md) | A paused coordinator carried out an old drain or revocation after later orders | partly fixed | not yet |
 | [service-new](service-new-refused-drain-takes-effect.md) | A drain that was refused with 503 took effect | fixed | not yet |
+| [store-new](store-new-entry-lost-on-all-disks.md) | An entry of the job log that is damaged on all three disks blocks a start | open |  |
 | [store-new](store-new-gate-leads.md) | A read-only disk or a lack of descriptors misled the gate | fixed | not yet |
 | [store-new](store-new-half-open-pipe.md) | A connection that was reset at one end stopped the store for two hours | fixed | not yet |
+| [store-new](store-new-large-stores.md) | A large store took too much memory, and is slow to open | partly fixed | not yet |
 | [store-new](store-new-restore-discards-sound-disk.md) | The advised `restore` discarded the one sound disk | fixed | not yet |
 | [store-new](store-new-unsaveable-writes.md) | A write that could not be saved was tried for ever, with others behind it | fixed | not yet |
 | [store-new](store-new-upgrade-keeps-old-weakenings.md) | A job that was unfinished at an upgrade kept the old build's weakenings | fixed | not yet |

@@ -22,4 +22,4 @@ states to a fault, and did not fit a second time. Its reason then names the viol
 **Test.** `LastTry.AGroupThatHasOutgrownItsPartitionsStartsAgainWithMore`, and the simulator's nights.
 
 No test is expected to fail. Any change to the sources gives a seed another night, so a seed that fails today would soon pass with no fix.
-`simulate_nights 1 20000 --keep-going` finds the current ones.
+`simulate_nights 1 20000 --keep-going` finds the current ones. A later run of 12,000 nights had one of each kind, with seeds 3248 and 1406.
