@@ -21,16 +21,13 @@ std::string bound_of(const SettingRow<QueuePair>& row, const QueuePair& pair) {
   return fmt::format("{}.{}", row.name, pair.name);
 }
 
-// How many unreceived notices the model lets its ends hold, where that is no real number of receives. 0 if an
-// end without a pool gets notices, since a wait may then be for one of its receives.
-uint32_t pooled_places(const Program& program, const Usage& usage, uint32_t pair) {
-  std::optional<uint32_t> least;
+// How many unreceived notices each of its ends that has a pool can hold, at least.
+uint32_t pooled_places(const Program& program, uint32_t pair) {
+  uint32_t least = UINT32_MAX;
   for (const EndId end : {2 * pair, 2 * pair + 1}) {
-    if (!usage.ends[peer_of(end)].posts_notices()) continue;
-    const uint32_t places = program.pool_of(end) == kNone ? 0 : program.notice_places(end);
-    least = std::min(least.value_or(places), places);
+    if (program.pool_of(end) != kNone) least = std::min(least, program.notice_places(end));
   }
-  return least.value_or(0);
+  return least;
 }
 
 // Whether it carries only plain writes to words that nothing reads, as a probe does. A run can then place
@@ -79,9 +76,8 @@ Bounds waiting_defaults(const Program& job, const Program& searched, const nlohm
     const auto index = static_cast<uint32_t>(pair - job.queue_pairs.begin());
     if (wait.at("queue") == "placement" && !pair->states_unplaced && !is_unwatched(job, usage, index))
       waiting.emplace(bound_of(kUnplacedOfPair, *pair), searched.queue_pairs[index].unplaced);
-    if (const uint32_t places = pooled_places(searched, usage, index);
-        wait.at("queue") == "notice" && !pair->states_depth && places > 0)
-      waiting.emplace(bound_of(kNoticesOfPair, *pair), places);
+    if (wait.contains("pool") && !pair->states_depth)
+      waiting.emplace(bound_of(kNoticesOfPair, *pair), pooled_places(searched, index));
   }
   return waiting;
 }

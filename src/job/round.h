@@ -36,6 +36,7 @@ class Round {
   struct Ending {
     Result result;
     std::string next;  // The note for the next search. Unless this is empty, there is no result yet.
+    std::string next_if_too_large;  // If that search does not fit, the note for one that still may, if any.
     bool speaks_for_larger = true;  // One search of the program with a larger bound can clear that bound.
   };
   // Takes the outcome of the search that is due. Throws as finish_job() does.

@@ -83,8 +83,11 @@ Stage::Ending Stage::finish(const SearchOutcome& outcome, double seconds, const 
     return {undecided(for_job(make_result(*program(), outcome, seconds)), progress_.waiting)};
   Round::Ending ending = round_->finish(outcome, seconds, control);
   if (ending.next.empty()) return conclude(std::move(ending), next, control);
-  next.round = std::move(ending.next);
-  return {.next = note_of(next)};
+  const auto note_with = [&](const std::string& round) {
+    next.round = round;
+    return round.empty() ? StageNote() : note_of(next);
+  };
+  return {.next = note_with(ending.next), .next_if_too_large = note_with(ending.next_if_too_large)};
 }
 
 Stage::Ending Stage::conclude(Round::Ending ending, const Progress& progress,

@@ -34,6 +34,8 @@ class Stage {
   struct Ending {
     Result result;
     StageNote next;  // Unless this is empty, there is no result yet.
+    StageNote
+        next_if_too_large;  // For a scheduler that finds no room for `next`. If it is empty, the job ends.
   };
   // Throws as finish_job() does.
   Ending finish(const SearchOutcome& outcome, double seconds, const ChildControl& control) const;

@@ -295,7 +295,8 @@ struct Points {
     kFixed,
   };
   // A queue's bound made a step wait or a test fail: `unplaced` for the placement queue, else `depth`.
-  enum Queue : uint32_t { kSendQueue, kPlacementQueue, kNoticeQueue, kQueues };
+  // The notices of an end with a pool count apart, since their bound is no real number of receives.
+  enum Queue : uint32_t { kSendQueue, kPlacementQueue, kNoticeQueue, kPooledNotices, kQueues };
 
   struct Statement {
     uint32_t point = 0;
@@ -390,6 +391,10 @@ struct Program {
   // kNone if the end has a completion queue of its own.
   uint32_t completion_queue_of(EndId end) const { return queue_of(completion_queues, end); }
   uint32_t pool_of(EndId end) const { return queue_of(pools, end); }
+  // The queue in which the notices that this end posts wait to be received.
+  Points::Queue queue_of_notices_from(EndId end) const {
+    return pool_of(peer_of(end)) == kNone ? Points::kNoticeQueue : Points::kPooledNotices;
+  }
   // How many notices an end can have accepted and not yet received. Without a pool, these are its receives.
   uint32_t notice_places(EndId end) const {
     const uint32_t pool = pool_of(end);

@@ -128,7 +128,7 @@ std::map<std::array<uint32_t, 3>, Assumed> assumed(const Program& program, const
 }  // namespace
 
 json bounds_json(const Program& program, const std::vector<bool>& reached) {
-  constexpr std::array<const char*, Points::kQueues> kQueueNames = {"send", "placement", "notice"};
+  constexpr std::array<const char*, Points::kQueues> kQueueNames = {"send", "placement", "notice", "notice"};
   json queue_pairs = json::array();
   json waited = json::array();
   if (reached[Points::kStoresFull]) {
@@ -145,13 +145,15 @@ json bounds_json(const Program& program, const std::vector<bool>& reached) {
     queue_pairs.push_back(settings_json(kQueuePairSettings, pair));
     queue_pairs.back()["name"] = pair.name;
     if (pair.has_pieces()) queue_pairs.back()["transport"] = pair.is_srd() ? "srd" : "ud";
-    for (const auto queue : {Points::kSendQueue, Points::kPlacementQueue, Points::kNoticeQueue}) {
+    for (const auto queue :
+         {Points::kSendQueue, Points::kPlacementQueue, Points::kNoticeQueue, Points::kPooledNotices}) {
       if (!reached[program.points.full(q, queue)]) continue;
       const bool placement = queue == Points::kPlacementQueue;
       waited.push_back({{"bound", placement ? "unplaced" : "depth"},
                         {"value", placement ? pair.unplaced : pair.depth},
                         {"queue_pair", pair.name},
                         {"queue", kQueueNames[queue]}});
+      if (queue == Points::kPooledNotices) waited.back()["pool"] = true;
     }
   }
   return {

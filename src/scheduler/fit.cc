@@ -153,7 +153,8 @@ void check_fit(State& state, JobEntry& job) {
   // While new names keep coming, a cluster is starting.
   if (job.members.empty() && job.usable == 0 &&
       state.now_ms - state.registered_ms >= state.options.silence_ms && is_too_large(state, job)) {
-    state.give_up(job, too_large_reason(state, job));
+    if (job.note.stage_if_too_large.empty()) return state.give_up(job, too_large_reason(state, job));
+    state.begin_stage(job, job.note.stage_if_too_large);
   }
 }
 

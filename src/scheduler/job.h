@@ -28,6 +28,7 @@ struct JobResult {
   std::string json;   // The object of report/result.h, with `seconds`, `workers` and `recoveries` filled in.
   std::string trace;  // The trace file; empty if there is none.
   std::vector<uint8_t> next_stage;  // Unless this is empty, the job has not ended, but needs another search.
+  std::vector<uint8_t> stage_if_too_large;  // The search to try if that one does not fit, if any.
 };
 
 }  // namespace ringcheck

@@ -241,6 +241,7 @@ void take_result(State& state, WorkerEntry& worker, Finished finished) {
   } else if (!job->result) {
     state.add_holder(*job, worker);
     state.begin_stage(*job, std::move(finished.result.next_stage));
+    job->note.stage_if_too_large = std::move(finished.result.stage_if_too_large);
   }
 }
 

@@ -8,7 +8,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Shortage, room_bytes, least_memo
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobNote, large, admitted, group_size, peak_need, too_few,
                                                 best_levels, best_traced, crashes, deaths, recoveries,
                                                 served_ms, elapsed_ms, stage, identity, peak_bytes,
-                                                cramped_bytes, shortages, troubled_ms, finding, found)
+                                                cramped_bytes, shortages, troubled_ms, finding, found,
+                                                stage_if_too_large)
 
 namespace {
 

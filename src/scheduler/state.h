@@ -138,10 +138,11 @@ struct JobNote {
   uint32_t crashes = 0;                    // Since those two last grew.
   std::map<std::string, WorkerId> deaths;  // The same: the workers whose deaths point to this job.
   uint32_t recoveries = 0;
-  int64_t served_ms = 0;       // The time that it has run, times its members.
-  int64_t elapsed_ms = 0;      // Before its present group formed.
-  std::vector<uint8_t> stage;  // As in JobSpec.
-  std::string identity;        // Of the search that all but `admitted` and the totals speak of.
+  int64_t served_ms = 0;                    // The time that it has run, times its members.
+  int64_t elapsed_ms = 0;                   // Before its present group formed.
+  std::vector<uint8_t> stage;               // As in JobSpec.
+  std::vector<uint8_t> stage_if_too_large;  // As in JobResult.
+  std::string identity;                     // Of the search that all but `admitted` and the totals speak of.
   uint64_t peak_bytes = 0;
   uint64_t cramped_bytes = 0;  // The most room that it has run out of, even once.
   std::vector<Shortage> shortages;

@@ -40,8 +40,8 @@ Stage stage_of(const JobSpec& job) {
 
 JobResult sound_result(const Stage& stage, const SearchOutcome& outcome, double seconds,
                        const ChildControl& control) {
-  auto [made, next] = stage.finish(outcome, seconds, control);
-  if (!next.empty()) return {.next_stage = std::move(next)};
+  auto [made, next, if_too_large] = stage.finish(outcome, seconds, control);
+  if (!next.empty()) return {.next_stage = std::move(next), .stage_if_too_large = std::move(if_too_large)};
   if (!outcome.unsound) explain_limit(made, stage.program()->variant, control);
   JobResult result{std::move(made.json), std::move(made.trace)};
   if (made.rejected) throw Unsound("its trace did not replay", result);

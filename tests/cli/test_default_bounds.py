@@ -88,7 +88,9 @@ def test_only_the_queue_pairs_that_state_no_bound_are_raised(tmp_path):
     assert found["violation"]["with"] == "fabric.unplaced.free=20"
 
 
-def test_the_notices_of_a_pool_are_raised_too(tmp_path):
+@pytest.mark.parametrize("reply", ["",
+                                   "process a on rx { send(link, 1); } process b on tx { recv(link); }"])
+def test_the_notices_of_a_pool_are_raised_too(tmp_path, reply):
     text = """fabric { %s } host tx { } host rx { mem last: 0..6; }
         receives pool on rx: 1; qp link: tx <-> rx { receives = pool; }
         process sender on tx { for (n in 1..6) { write(link, rx.last, n, imm = n); poll(link); } }
@@ -97,7 +99,7 @@ def test_the_notices_of_a_pool_are_raised_too(tmp_path):
           while (posted < 6 && last == posted) { post_recv(pool); posted += 1; }
           assert(last < 6);
           for (n in 1..6) { recv(link); if (n == posted && n < 6) { post_recv(pool); posted += 1; } }
-        }"""
+        }""" + reply
     assert check(variant(tmp_path, text % ""), status=1)["raised"]["notices.link"] == 8
     check(variant(tmp_path, text % "depth = 4;"), status=0)
 

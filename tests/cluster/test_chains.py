@@ -1,6 +1,7 @@
 """Jobs whose independent parts and raised bounds a cluster searches as a chain."""
 import pytest
 from local_cluster import ROOT, eventually
+from test_sick_workers import start_worker
 
 PORT = 29900
 SAME = ("verdict", "reason", "method", "states", "digest", "violation", "caveats", "params")
@@ -51,3 +52,23 @@ def test_a_violation_behind_a_default_bound_has_the_trace_that_check_gives(clust
     assert (job["verdict"], job["raised"], facts(job)) == ("violation", {"stores": 8}, facts(alone))
     cluster.run("trace", job["job"], "--trace-out", tmp_path / "job.trace")
     assert (tmp_path / "job.trace").read_bytes() == (tmp_path / "alone.trace").read_bytes()
+
+
+def test_a_part_that_does_not_fit_hides_no_violation_in_another(start_cluster, tmp_path):
+    # Random runs do not guess the code, and the short search of the whole ends before the last digit.
+    (tmp_path / "a.ring").write_text("""fabric { } host h { mem off: bool; } stream counted[6]: 500;
+        process counter[i in 6] on h { for (n in 1..500) { deliver(counted[i], n); } assert(!off); }
+        process guesser on h {
+          var digits: 0..15 = 0;
+          while (digits < 15) {
+            var guess: 0..9 = any(0, 9);
+            if (guess != digits % 10) { digits = 0; break; }
+            digits += 1;
+          }
+          assert(digits < 15);
+        }""")
+    small = start_cluster(0, port_offset=50)
+    start_worker(small, "small", "--memory", "256M", "--disk", "16M")
+    [job] = small.jobs("submit", tmp_path / "a.ring", "--wait")
+    assert (job["verdict"], job["violation"]["minimal"]) == ("violation", True)
+    assert job["states"] > 50_000

@@ -61,6 +61,15 @@ TEST(SecondSearch, TriesLengthsOfAProof) {
               testing::StartsWith("MESSAGES="));
 }
 
+// Taken to its end, either loop would fail the assertion.
+TEST(SecondSearch, StopsWithinALongStep) {
+  for (const std::string first_step : {"", "x = true;"}) {
+    const std::string text = "fabric { } host h { mem x: bool; } process p on h { " + first_step +
+                             " var n: 0..9000000; while (n < 9000000) { n += 1; } assert(n == 0); }";
+    EXPECT_EQ(second_opinion(text).trace, "");
+  }
+}
+
 TEST(SecondSearch, LeavesATrueSafeAlone) {
   const Result result = second_opinion(kBusyCounters);
   EXPECT_EQ(nlohmann::json::parse(result.json).at("verdict"), "safe");

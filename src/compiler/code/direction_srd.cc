@@ -70,7 +70,8 @@ Value DirectionCode::can_move(ActionKind kind, Value index, Value others_arrived
   }
   const Value notice = !reaches_no_responder() && piece_is(index, kNotice) && others_arrived;
   const Value no_place = !pool_is_empty() && notices_fill_their_places();
-  code_.reach_if(notice && no_place, codegen_.program.points.full(end_ / 2, Points::kNoticeQueue));
+  code_.reach_if(notice && no_place,
+                 codegen_.program.points.full(end_ / 2, codegen_.program.queue_of_notices_from(end_)));
   const Value read = select(piece_is(index, kRead), piece(index, Part::kLast),
                             piece_is(index, kUnsampled) && !piece(index, Part::kAhead));
   return (word && !full) || (notice && (queue_pair_.rnr_fails || !(pool_is_empty() || no_place))) ||

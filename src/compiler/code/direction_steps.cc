@@ -83,7 +83,7 @@ void DirectionCode::accept() {
       state_.item_kinds.has(Item::kImmediate) ? item_is(at + !item(at, Part::kLast), Item::kImmediate) : 0;
   code_.when(item_is(at, Item::kNotice) || immediate, [&] {
     code_.leave_if(pool_is_empty(), 0);
-    wait_if(notices_fill_their_places(), Points::kNoticeQueue);
+    wait_if(notices_fill_their_places(), codegen_.program.queue_of_notices_from(end_));
     code_.when(codegen_.plan.usage.ends[end_].posts_revocations() ? revoked : 0,
                [&] { revoke_for(revoked); });
     // With a pool, an accept is a step of its own, so one that fails after this leaves no state.

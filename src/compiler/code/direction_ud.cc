@@ -32,7 +32,8 @@ void DirectionCode::move_datagram(ActionKind kind, Value index) const {
   code_.leave_if(!can_move_datagram(kind, index), kNoMoreChoices);
   if (kSteps[kActions[kind].step].actor == StepRow::kPeer) {
     const Value no_place = !pool_is_empty() && notices_fill_their_places();
-    code_.reach_if(no_place, codegen_.program.points.full(end_ / 2, Points::kNoticeQueue));
+    code_.reach_if(no_place,
+                   codegen_.program.points.full(end_ / 2, codegen_.program.queue_of_notices_from(end_)));
     code_.when(!pool_is_empty() && !no_place,
                [&] { queue_notice({{Part::kValue, piece(index, Part::kValue)}}); });
   }

@@ -50,7 +50,12 @@ class PartsRound final : public Round {
   }
 
  private:
-  static Ending go_on(const PartsProgress& progress) { return {.next = wire::encode(progress)}; }
+  // The whole may meet a violation in one part long before another part has outgrown the room.
+  static Ending go_on(const PartsProgress& progress) {
+    const bool is_part = progress.phase == PartsProgress::kParts;
+    return {.next = wire::encode(progress),
+            .next_if_too_large = is_part ? wire::encode(PartsProgress{PartsProgress::kWhole}) : ""};
+  }
 
   Ending finish_part(const SearchOutcome& outcome, double seconds) const {
     if (outcome.verdict != Verdict::kSafe || outcome.states > due_.limits.max_states)

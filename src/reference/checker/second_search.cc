@@ -29,8 +29,8 @@ class MeteredSteps final : public Semantics {
  public:
   MeteredSteps(const Program& program, uint64_t budget)
       : literal_(literal_semantics(program)),
-        budget_(budget),
-        work_of_state_(program.invariants.empty() ? 0 : kWorkOfTerm * program.exprs.size()) {}
+        work_of_state_(program.invariants.empty() ? 0 : kWorkOfTerm * program.exprs.size()),
+        meter_(budget) {}
 
   const Fabric& fabric() const override { return literal_->fabric(); }
   void start(Observer* /*observer*/, const TransitionVisitor& visit) const override {
@@ -51,21 +51,24 @@ class MeteredSteps final : public Semantics {
     encode(state, bytes_);
     return kWorkOfStep + work_of_state_ + bytes_.size();
   }
-  void charge(uint64_t work) const {
-    meter_.work += work;
-    if (is_spent()) throw WorkSpent();
-  }
-  bool is_spent() const { return meter_.work > budget_; }
+  void charge(uint64_t work) const { meter_.charge(work); }
+  bool is_spent() const { return meter_.work > meter_.budget; }
   Observer& meter() const { return meter_; }
 
  private:
   struct Meter final : Observer {
-    void reached(uint32_t /*point*/) override { work += kWorkOfStatement; }
+    explicit Meter(uint64_t most) : budget(most) {}
+    void reached(uint32_t /*point*/) override { charge(kWorkOfStatement); }
+    void charge(uint64_t more) {
+      work += more;
+      if (work > budget) throw WorkSpent();
+    }
+
+    uint64_t budget;
     uint64_t work = 0;
   };
 
   std::unique_ptr<Semantics> literal_;
-  uint64_t budget_;
   uint64_t work_of_state_;
   mutable Meter meter_;
   mutable std::string bytes_;
@@ -128,7 +131,12 @@ std::optional<Trace> trace_of_random_runs(const Program& program, uint64_t work)
 }  // namespace
 
 std::optional<Trace> search_literally(const Program& program, uint32_t shares) {
-  const ReferenceResult found = check_reference(MeteredSteps(program, kBreadthFirstWork / shares));
+  ReferenceResult found;
+  try {
+    found = check_reference(MeteredSteps(program, kBreadthFirstWork / shares));
+  } catch (const WorkSpent&) {
+    return {};  // Even the way to the first state is too long.
+  }
   if (!found.traces.empty()) return found.traces[0];
   if (found.verdict == ReferenceResult::kSafe) return {};
   return trace_of_random_runs(program, kRandomRunsWork / shares);

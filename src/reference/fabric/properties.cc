@@ -73,9 +73,10 @@ std::optional<Violation> first_broken(const Fabric& fabric, const State& state,
 
 void observe_wait(const Program& program, EndId end, Wait wait, Observer& observer) {
   if (wait == Wait::kForSendRoom || wait == Wait::kForPlacementRoom || wait == Wait::kForNoticeRoom) {
-    observer.reached(program.points.full(end / 2, wait == Wait::kForSendRoom     ? Points::kSendQueue
-                                                  : wait == Wait::kForNoticeRoom ? Points::kNoticeQueue
-                                                                                 : Points::kPlacementQueue));
+    observer.reached(program.points.full(end / 2, wait == Wait::kForSendRoom ? Points::kSendQueue
+                                                  : wait == Wait::kForNoticeRoom
+                                                      ? program.queue_of_notices_from(end)
+                                                      : Points::kPlacementQueue));
   }
 }
 

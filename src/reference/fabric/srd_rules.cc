@@ -50,7 +50,7 @@ void accept_notice(Move& move, EndId id, uint32_t index) {
                                                       .value = end.pieces[index].value,
                                                       .words = words});
   } else if (wait == Wait::kForNoticeRoom) {
-    move.reach(move.program.points.full(id / 2, Points::kNoticeQueue));
+    move.reach(move.program.points.full(id / 2, move.program.queue_of_notices_from(id)));
   }
   for (uint32_t each = first; each <= index; ++each) {
     end.pieces[each] = {wait == Wait::kNot ? kDone : kRefused, each == index};

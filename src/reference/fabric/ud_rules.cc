@@ -51,7 +51,7 @@ void move_datagram(Move& move, Step step) {
       state.ends[responder].placement.push_back(
           {.kind = Pending::kNotice, .value = datagrams[step.which].value});
     } else if (wait == Wait::kForNoticeRoom) {
-      move.reach(move.program.points.full(step.actor / 2, Points::kNoticeQueue));
+      move.reach(move.program.points.full(step.actor / 2, move.program.queue_of_notices_from(step.actor)));
     }
   }
   if (step.kind == StepKind::kDropByLinkFailure) {
