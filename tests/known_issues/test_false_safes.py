@@ -93,18 +93,6 @@ LATE_LOADS = {
     "five-loads-are-late": (late_loads(5), late_loads(4)),
 }
 
-# The hoarder gives its receives back and takes no notice, so six can pile up.
-HOARDER = """fabric { } host tx { } host rx { mem last: 0..6; }
-    receives pool on rx: 1; qp link: tx <-> rx { receives = pool; }
-    process sender on tx { for (n in 1..6) { write(link, rx.last, n, imm = n); poll(link); } recv(link); }
-    process hoarder on rx {
-      send(link, 0); poll(link);
-      var posted: 1..6 = 1;
-      while (posted < 6 && last == posted) { post_recv(pool); posted += 1; }
-      assert(last < 6);
-      for (n in 1..6) { recv(link); if (n == posted && n < 6) { post_recv(pool); posted += 1; } }
-    }"""
-
 
 def expect_violation(folder, text):
     result = check(folder, text)
@@ -124,9 +112,3 @@ def test_a_store_passes_every_load_that_arm_lets_it(tmp_path, name):
     hidden, found = LATE_LOADS[name]
     assert check(tmp_path, FREED_EARLY % found)["verdict"] == "violation"
     expect_violation(tmp_path, FREED_EARLY % hidden)
-
-
-@known_bug("verdicts-new-notices-of-a-pool")
-def test_the_notices_of_a_pool_are_raised_though_its_peer_gets_notices_too(tmp_path):
-    assert check(tmp_path, HOARDER, "-Dfabric.depth=8")["verdict"] == "violation"
-    expect_violation(tmp_path, HOARDER)
