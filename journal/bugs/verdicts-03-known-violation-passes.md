@@ -28,3 +28,6 @@ and now states `unplaced = 5`. The nights' times are in [the cost of 0.4.0](../c
 **What remains.** The trace is the shortest at the bounds that it names. A violation that needs a bound beyond the budget leaves the job `incomplete`.
 
 **Test.** `tests/cli/test_default_bounds.py`, and `tests/cluster/test_chains.py`.
+
+A tester of the reductions' fixes (a model) found that `replay --on` refused such a trace once its queue pair was renamed; a raised bound is now inherited only by a queue pair of that name. Its search on
+from a blocked execution raises no bound, so after such a rename it can miss what `check` finds.

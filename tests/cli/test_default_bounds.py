@@ -111,6 +111,14 @@ def test_an_option_for_one_queue_pair_repeats_the_search(tmp_path):
     assert "unknown queue pair 'date'" in run("check", file, "-Dfabric.unplaced.date=10", status=2).stderr
 
 
+def test_a_trace_with_a_raised_bound_is_tried_on_an_edited_variant(tmp_path):
+    text, trace = LAGS % ("", 0, 6, "first[1] == 1"), tmp_path / "a.trace"
+    check(variant(tmp_path, text), "--trace-out", trace, status=1)
+    run("replay", trace, "--on", variant(tmp_path, text + "// The same."), status=1)
+    mended = text.replace("free", "renamed").replace("first[1] == 1", "first[1] <= 1")
+    run("replay", trace, "--on", variant(tmp_path, mended), status=0)
+
+
 def test_the_safe_stands_once_no_step_waits():
     result = check(WEAK_SAFE, status=0)
     assert (result["raised"], result["params"]) == ({"unplaced.q": 8}, {"N": 2})

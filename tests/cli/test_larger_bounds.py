@@ -74,7 +74,8 @@ def test_the_caveat_stays_if_the_larger_bound_makes_a_step_wait_too(tmp_path):
 
 def test_the_caveat_stays_if_the_larger_bound_earns_another(tmp_path):
     file = variant(tmp_path, RACE.replace(
-        'assert(cpu_fetch_add(inside, 1) == 0, "both are inside");', "assume(cpu_fetch_add(inside, 1) == 0);"))
+        'assert(cpu_fetch_add(inside, 1) == 0, "both are inside");',
+        "assume(cpu_fetch_add(inside, 1) == 0);"))
     result = safe(file)
     cuts = [each["coverage"]["assumed"][0]["cut"] for each in (result, safe(file, "-Dfabric.stores=8"))]
     assert cuts == [False, True]

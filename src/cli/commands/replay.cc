@@ -39,15 +39,22 @@ Program changed_program(const Trace& trace, const ReplayOptions& options) {
     return build_program({trace.variant.files, defines});
   }
   const std::set<std::string> parameters = parameter_names(options.on);
+  Defines of_pairs;  // Those of the form fabric.NAME.PAIR, which count only if it still has that queue pair.
   for (const auto& old : trace.variant.defines) {
-    if (old.first.starts_with(kSettingPrefix) || parameters.contains(old.first)) defines.insert(old);
+    if (old.first.starts_with(kSettingPrefix) || parameters.contains(old.first))
+      (std::ranges::count(old.first, '.') > 1 ? of_pairs : defines).insert(old);
+  }
+  for (const QueuePair& pair : load_program(options.on, defines).queue_pairs) {
+    std::ranges::copy_if(of_pairs, std::inserter(defines, defines.end()),
+                         [&](const auto& old) { return old.first.ends_with('.' + pair.name); });
   }
   return load_program(options.on, defines);
 }
 
 // The search on from the old execution has seen only a sample, so only a `safe` can vouch for the rest.
 bool check_whole(const Program& other, Transplant& tried) {
-  const CheckOptions options{.max_states = kStatesToCheck, .show = {.json = true}};
+  // One thread will do for so few states, and many would wait for each other at each level of a deep variant.
+  const CheckOptions options{.workers = 1, .max_states = kStatesToCheck, .show = {.json = true}};
   limit_memory_for(options);
   return check_variant(
              other, "", options,
