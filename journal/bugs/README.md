@@ -3,26 +3,26 @@
 Every known bug of 0.3.0, and every one found since. A bug's file tells who found it, how it showed, its cause, its fix and its test.
 The testers are models that did not write the fix.
 
-Of 176 entries: 140 fixed, 23 partly fixed, 10 open, 3 no fix possible.
+Of 178 entries: 139 fixed, 25 partly fixed, 11 open, 3 no fix possible.
 
 ## The checker
 
 | bug | what | state | fix checked by a tester |
 |---|---|---|---|
-| [verdicts-01](verdicts-01-closed-polling-arm-hides-lost-write.md) | A count behind `has_completion` hid a lost write | fixed | not yet |
-| [verdicts-02](verdicts-02-false-safe-after-large-job.md) | Code and tables that were loaded far apart | fixed | not yet |
-| [verdicts-03](verdicts-03-known-violation-passes.md) | A violation that only a default bound hid passed with status 0 | fixed | not yet |
+| [verdicts-01](verdicts-01-closed-polling-arm-hides-lost-write.md) | A count behind `has_completion` hid a lost write | fixed | yes |
+| [verdicts-02](verdicts-02-false-safe-after-large-job.md) | Code and tables that were loaded far apart | fixed | yes |
+| [verdicts-03](verdicts-03-known-violation-passes.md) | A violation that only a default bound hid passed with status 0 | partly fixed | yes |
 | [verdicts-04](verdicts-04-abort-with-no-fault.md) | A ring that gave up on a healthy fabric was `safe` | fixed | yes, and found a gap |
-| [verdicts-05](verdicts-05-time-out-empties-pools-no-rest.md) | A time-out that flushed a pool hid the rests behind it | fixed | not yet |
-| [verdicts-06](verdicts-06-blocked-visible-write-hides-rests.md) | A watched write that could never arrive hid a lost notice | fixed | not yet |
-| [verdicts-07](verdicts-07-arm-recv-joined-with-post-recv.md) | A joined `recv` moved a load fence later | fixed | not yet |
-| [verdicts-08](verdicts-08-large-id-taken-for-a-count.md) | A large constant was taken for a count | fixed | not yet |
-| [verdicts-09](verdicts-09-outrun-counter-wraps-at-64-bits.md) | A 64-bit counter was taken never to fall | fixed | not yet |
-| [verdicts-10](verdicts-10-srd-value-range-wraps-at-top.md) | A range of values wrapped at the top of 64 bits | fixed | not yet |
+| [verdicts-05](verdicts-05-time-out-empties-pools-no-rest.md) | A time-out that flushed a pool hid the rests behind it | fixed | yes |
+| [verdicts-06](verdicts-06-blocked-visible-write-hides-rests.md) | A watched write that could never arrive hid a lost notice | fixed | yes |
+| [verdicts-07](verdicts-07-arm-recv-joined-with-post-recv.md) | A joined `recv` moved a load fence later | fixed | yes |
+| [verdicts-08](verdicts-08-large-id-taken-for-a-count.md) | A large constant was taken for a count | fixed | yes |
+| [verdicts-09](verdicts-09-outrun-counter-wraps-at-64-bits.md) | A 64-bit counter was taken never to fall | fixed | yes |
+| [verdicts-10](verdicts-10-srd-value-range-wraps-at-top.md) | A range of values wrapped at the top of 64 bits | fixed | yes |
 | [verdicts-11](verdicts-11-record-hides-host.md) | A record with a host's name took over `HOST.NAME` | fixed | yes |
 | [verdicts-12](verdicts-12-import-through-link-reads-other-file.md) | An import of `../x.ring` from a linked folder read another file | fixed | yes, and found a gap |
-| [verdicts-13](verdicts-13-proof-crashes-below-a-lower-bound.md) | A proof lowered a notice below its range, and the value spilled | fixed | not yet |
-| [verdicts-14](verdicts-14-proof-crashes-at-length-zero.md) | A proof reached the length 0 | fixed | not yet |
+| [verdicts-13](verdicts-13-proof-crashes-below-a-lower-bound.md) | A proof lowered a notice below its range, and the value spilled | fixed | yes |
+| [verdicts-14](verdicts-14-proof-crashes-at-length-zero.md) | A proof reached the length 0 | fixed | yes |
 | [verdicts-15](verdicts-15-assume-hides-hang.md) | An `assume` in a loop hid another thread's deadlock | fixed | yes |
 | [verdicts-16](verdicts-16-dead-word-hides-hang-beside-assume.md) | Beside an `assume`, dropping a dead word lost a hang | fixed | yes |
 | [verdicts-17](verdicts-17-arm-eager-fence-hides-hang.md) | Under `arm`, an eager fence hid a hang beside an `assume` | fixed | yes |
@@ -34,15 +34,15 @@ Of 176 entries: 140 fixed, 23 partly fixed, 10 open, 3 no fix possible.
 | [verdicts-23](verdicts-23-relaxed-atomic-waits-for-its-data.md) | With relaxed ordering, an atomic still waited for the writes before it | fixed | yes |
 | [verdicts-24](verdicts-24-field-add-loads-once-or-twice.md) | `word.field += E` loaded the word once or twice | fixed | yes |
 | [verdicts-25](verdicts-25-finite-loop-called-endless.md) | A finite loop was `endless`, and an endless one `incomplete` | fixed | yes |
-| [verdicts-26](verdicts-26-small-any-called-too-large.md) | An `any` of three values was called too large | fixed | not yet |
+| [verdicts-26](verdicts-26-small-any-called-too-large.md) | An `any` of three values was called too large | fixed | yes |
 | [verdicts-27](verdicts-27-replay-aborts-beside-limit.md) | A replay aborted if some other step would pass a limit | fixed | by its script and random variants |
-| [verdicts-28](verdicts-28-tapes-outgrow-memory-of-threads.md) | The tapes of several threads outgrew the memory | fixed | not yet |
+| [verdicts-28](verdicts-28-tapes-outgrow-memory-of-threads.md) | The tapes of several threads outgrew the memory | fixed | yes |
 | [verdicts-29](verdicts-29-hang-trace-not-minimal.md) | The trace of a hang was called minimal, and was not | partly fixed | by its script and random variants |
 | [verdicts-30](verdicts-30-early-trace-replaced-by-longer.md) | An early trace was replaced by a longer one | fixed | by its script and random variants |
 | [verdicts-31](verdicts-31-deadlock-beside-heartbeats.md) | A plain deadlock beside three heartbeats got no verdict | partly fixed | by its script and random variants |
 | [verdicts-32](verdicts-32-reference-hides-violation-at-limit.md) | In the reference checker, a limit hid a violation at the same depth | fixed | by its script and random variants |
 | [verdicts-33](verdicts-33-hang-beside-large-any-replays-for-minutes.md) | A hang beside a wide `any` replayed for minutes | fixed | by its script and random variants |
-| [verdicts-34](verdicts-34-memory-grows-with-messages.md) | The record of the levels filled a long ring's memory | partly fixed | not yet |
+| [verdicts-34](verdicts-34-memory-grows-with-messages.md) | The record of the levels filled a long ring's memory | partly fixed | yes |
 
 ## The job store and the operator's tools
 
@@ -71,27 +71,27 @@ Of 176 entries: 140 fixed, 23 partly fixed, 10 open, 3 no fix possible.
 
 | bug | what | state | fix checked by a tester |
 |---|---|---|---|
-| [jobs-01](jobs-01-failure-lost-in-failover.md) | A failure that a scheduler missed left its job running for ever | fixed | not yet |
-| [jobs-02](jobs-02-violation-without-trace.md) | A violation that was found ended with no trace | fixed | not yet |
-| [jobs-03](jobs-03-parts-lose-race.md) | A variant that its parts prove safe ended as too large on two workers | fixed | not yet |
-| [jobs-04](jobs-04-failed-search-is-reused.md) | A bad disk shaped a result, which was then reused | fixed | not yet |
-| [jobs-05](jobs-05-drain-ends-running-job.md) | A drain ended the job that ran on the only large worker | fixed | not yet |
-| [jobs-06](jobs-06-drain-to-small-worker.md) | A drain moved a job to a worker that could not hold it | fixed | not yet |
-| [jobs-07](jobs-07-huge-result-poisons-worker.md) | A result of over 64 MiB broke its link for ever | fixed | not yet |
-| [jobs-08](jobs-08-rolling-stop-ends-job.md) | Stopping workers in the order of their names ended a healthy job | fixed | not yet |
-| [jobs-09](jobs-09-starved-parts.md) | A leader that lacked the memory for the parts turned a finished `safe` into `incomplete` | fixed | not yet |
-| [jobs-10](jobs-10-full-disk.md) | A disk that something else had filled ended a job as too large | fixed | not yet |
-| [jobs-11](jobs-11-larger-worker-never-tried.md) | A job ended as too large without a try on the worker that it had waited for | fixed | not yet |
-| [jobs-12](jobs-12-job-returns-to-dying-worker.md) | A job went back for ever to the machine that kept dying under it | fixed | not yet |
-| [jobs-13](jobs-13-restarting-worker-stalls-jobs.md) | A worker in a crash loop kept jobs queued | fixed | not yet |
-| [jobs-14](jobs-14-parts-make-no-headway.md) | A job that its parts decide never ended in a failing fleet | fixed | not yet |
-| [jobs-15](jobs-15-guest-on-drained-worker-hangs.md) | A job that was a guest on a drained worker never ended when it ran out of room | fixed | not yet |
-| [jobs-16](jobs-16-taking-a-level-back-freezes.md) | Taking a level back froze a worker | fixed | not yet |
-| [jobs-17](jobs-17-trace-too-large-to-replay.md) | `check` wrote a trace that `replay` refused | partly fixed | not yet |
-| [jobs-18](jobs-18-parts-jobs-block-trials.md) | Jobs that searched their parts kept a tiny job waiting for two minutes | fixed | not yet |
-| [jobs-19](jobs-19-drain-wait-returns-early.md) | `drain --wait` called a busy worker drained | fixed | not yet |
-| [jobs-20](jobs-20-deep-search-passes-memory.md) | The leader of a deep search passed `--memory` when its group grew | fixed | not yet |
-| [jobs-21](jobs-21-killed-child-drops-profile.md) | A killed child left a result without its profile | fixed | not yet |
+| [jobs-01](jobs-01-failure-lost-in-failover.md) | A failure that a scheduler missed left its job running for ever | fixed | yes |
+| [jobs-02](jobs-02-violation-without-trace.md) | A violation that was found ended with no trace | fixed | yes |
+| [jobs-03](jobs-03-parts-lose-race.md) | A variant that its parts prove safe ended as too large on two workers | fixed | yes |
+| [jobs-04](jobs-04-failed-search-is-reused.md) | A bad disk shaped a result, which was then reused | fixed | yes |
+| [jobs-05](jobs-05-drain-ends-running-job.md) | A drain ended the job that ran on the only large worker | fixed | yes |
+| [jobs-06](jobs-06-drain-to-small-worker.md) | A drain moved a job to a worker that could not hold it | fixed | yes |
+| [jobs-07](jobs-07-huge-result-poisons-worker.md) | A result of over 64 MiB broke its link for ever | fixed | yes |
+| [jobs-08](jobs-08-rolling-stop-ends-job.md) | Stopping workers in the order of their names ended a healthy job | fixed | yes |
+| [jobs-09](jobs-09-starved-parts.md) | A leader that lacked the memory for the parts turned a finished `safe` into `incomplete` | fixed | yes |
+| [jobs-10](jobs-10-full-disk.md) | A disk that something else had filled ended a job as too large | fixed | yes |
+| [jobs-11](jobs-11-larger-worker-never-tried.md) | A job ended as too large without a try on the worker that it had waited for | fixed | yes |
+| [jobs-12](jobs-12-job-returns-to-dying-worker.md) | A job went back for ever to the machine that kept dying under it | fixed | yes |
+| [jobs-13](jobs-13-restarting-worker-stalls-jobs.md) | A worker in a crash loop kept jobs queued | fixed | yes |
+| [jobs-14](jobs-14-parts-make-no-headway.md) | A job that its parts decide never ended in a failing fleet | fixed | yes |
+| [jobs-15](jobs-15-guest-on-drained-worker-hangs.md) | A job that was a guest on a drained worker never ended when it ran out of room | fixed | yes |
+| [jobs-16](jobs-16-taking-a-level-back-freezes.md) | Taking a level back froze a worker | fixed | yes |
+| [jobs-17](jobs-17-trace-too-large-to-replay.md) | `check` wrote a trace that `replay` refused | partly fixed | yes |
+| [jobs-18](jobs-18-parts-jobs-block-trials.md) | Jobs that searched their parts kept a tiny job waiting for two minutes | fixed | yes |
+| [jobs-19](jobs-19-drain-wait-returns-early.md) | `drain --wait` called a busy worker drained | fixed | yes |
+| [jobs-20](jobs-20-deep-search-passes-memory.md) | The leader of a deep search passed `--memory` when its group grew | fixed | yes |
+| [jobs-21](jobs-21-killed-child-drops-profile.md) | A killed child left a result without its profile | fixed | yes |
 
 ## Access and limits
 
@@ -177,13 +177,15 @@ Of 176 entries: 140 fixed, 23 partly fixed, 10 open, 3 no fix possible.
 | bug | what | state | fix checked by a tester |
 |---|---|---|---|
 | [jobs-new](jobs-new-damaged-waypoints-repeat-search.md) | A disk that always damaged waypoints repeated the search for ever | fixed | not yet |
+| [jobs-new](jobs-new-drain-stops-chain.md) | A drain stops a job between two of its searches | open |  |
 | [jobs-new](jobs-new-finished-search-is-set-aside.md) | A job that was making its result was set aside, and a move counted as a recovery | fixed | not yet |
 | [jobs-new](jobs-new-full-job-is-not-grown.md) | A job that had run out of memory was never given more workers | open |  |
-| [jobs-new](jobs-new-neighbours-end-job-that-fits.md) | Other users' jobs made a job that fits end as too large | fixed | not yet |
-| [jobs-new](jobs-new-pause-across-failover-loses-search.md) | A short pause cost a job its search if the scheduler changed meanwhile | fixed | not yet |
-| [jobs-new](jobs-new-scheduler-cut-from-workers.md) | A scheduler that no worker could reach kept its office | fixed | not yet |
+| [jobs-new](jobs-new-large-part-hides-violation.md) | On a cluster, a part that did not fit hid a shallow violation in another | partly fixed | not yet |
+| [jobs-new](jobs-new-neighbours-end-job-that-fits.md) | Other users' jobs made a job that fits end as too large | fixed | yes |
+| [jobs-new](jobs-new-pause-across-failover-loses-search.md) | A short pause cost a job its search if the scheduler changed meanwhile | fixed | yes |
+| [jobs-new](jobs-new-scheduler-cut-from-workers.md) | A scheduler that no worker could reach kept its office | fixed | yes |
 | [jobs-new](jobs-new-wide-trial-blocks-others.md) | A trial that wanted several workers held up all others | fixed | not yet |
-| [jobs-new](jobs-new-wiped-cluster-adopts-higher-term.md) | A wiped cluster adopted members that ignored it | fixed | not yet |
+| [jobs-new](jobs-new-wiped-cluster-adopts-higher-term.md) | A wiped cluster adopted members that ignored it | fixed | yes |
 | [jobs-new](jobs-new-workers-of-one-name-evict-each-other.md) | Workers with one name and address put each other out | fixed | not yet |
 | [reports-new](reports-new-assumes-omits-limits.md) | `Assumes` left out limits of the model | fixed | not yet |
 | [reports-new](reports-new-cancelled-job-passes.md) | A cancelled job passed where `incomplete` was expected | fixed | yes |
@@ -211,7 +213,7 @@ Of 176 entries: 140 fixed, 23 partly fixed, 10 open, 3 no fix possible.
 | [verdicts-new](verdicts-new-audit-of-reductions.md) | An audit of the reductions | fixed | not yet |
 | [verdicts-new](verdicts-new-choices-of-moduli.md) | Nested choices of moduli doubled the code with each | fixed | not yet |
 | [verdicts-new](verdicts-new-dependent-load-is-old.md) | Under `cpu = arm`, a load that depends on another can give an old value | open |  |
-| [verdicts-new](verdicts-new-far-count-taken-for-delivered.md) | A proof took a message for delivered by a far count | fixed | not yet |
+| [verdicts-new](verdicts-new-far-count-taken-for-delivered.md) | A proof took a message for delivered by a far count | fixed | yes |
 | [verdicts-new](verdicts-new-notices-of-a-pool.md) | A third default bound, on the notices at an end with a pool, decided a `safe` | partly fixed | not yet |
-| [verdicts-new](verdicts-new-record-stand-in-outside-range.md) | A notice or an id was replaced by a value that its reader cannot take | fixed | not yet |
+| [verdicts-new](verdicts-new-record-stand-in-outside-range.md) | A notice or an id was replaced by a value that its reader cannot take | fixed | yes |
 | [verdicts-new](verdicts-second-search.md) | Nothing checked a `safe` | fixed | not yet |

@@ -1,6 +1,6 @@
 # On a cluster, a part that did not fit hid a shallow violation in another
 
-State: fixed
+State: partly fixed
 
 **Found by** a tester of the scheduler's fixes (a model). My chain of parts had caused it.
 
@@ -15,3 +15,5 @@ State: fixed
 **What remains.** A job that is cancelled during a part gives that part's count and depth. And as in 0.3.0, a violation in a later part waits until the earlier ones have ended.
 
 **Test.** `test_a_part_that_does_not_fit_hides_no_violation_in_another` in `tests/cluster/test_chains.py`.
+
+**Expected to fail.** `test_a_job_that_is_cancelled_in_a_part_claims_no_depth_past_a_violation`, in the same file.

@@ -1,6 +1,6 @@
 # A violation that only a default bound hid passed with status 0
 
-State: fixed
+State: partly fixed
 
 **Found by** a trial as a demanding user (a model), and by a reading of the journal.
 
@@ -31,3 +31,5 @@ and now states `unplaced = 5`. The nights' times are in [the cost of 0.4.0](../c
 
 A tester of the reductions' fixes (a model) found that `replay --on` refused such a trace once its queue pair was renamed; a raised bound is now inherited only by a queue pair of that name. Its search on
 from a blocked execution raises no bound, so after such a rename it can miss what `check` finds.
+
+**Expected to fail.** `test_a_renamed_queue_pair_does_not_pass_for_a_fix` in tests/known_issues, in which `replay --on` exits with 0.

@@ -10,7 +10,7 @@ State: partly fixed
 
 **Fix.** If the variant does not state `depth`, those places are raised as `unplaced` is. `depth` itself cannot be raised, since `has_room` shows it.
 
-My first fix left out a queue pair whose other end gets notices without a pool, since one coverage point served both ends. The keeper of the known issues (a model) showed a false `safe` there within minutes, and
+My first fix left out a queue pair whose other end gets notices without a pool, since one coverage point served both ends. A developer (a model) showed a false `safe` there within minutes, and
 each kind of end now has a point of its own.
 
 **What remains.** The cap of twice `depth` on stale requests is not raised. It gives a caveat that names `depth`. No variant has shown a violation behind it.

@@ -13,6 +13,18 @@ process p[i in 4] on h { for (n in 1..SIDE) { count[i] = n; assert(count[i + 1 -
 invariant h.count[0] + h.count[1] <= 2 * SIDE;
 invariant h.count[2] + h.count[3] <= 2 * SIDE;
 """
+# Random runs do not guess the code, and the short search of the whole ends before the last digit.
+GUESSER = """fabric { } host h { mem off: bool; } stream counted[6]: 500;
+process counter[i in 6] on h { for (n in 1..500) { deliver(counted[i], n); } assert(!off); }
+process guesser on h {
+  var digits: 0..15 = 0;
+  while (digits < 15) {
+    var guess: 0..9 = any(0, 9);
+    if (guess != digits % 10) { digits = 0; break; }
+    digits += 1;
+  }
+  assert(digits < 15);
+}"""
 
 
 @pytest.fixture(scope="module")
@@ -55,20 +67,28 @@ def test_a_violation_behind_a_default_bound_has_the_trace_that_check_gives(clust
 
 
 def test_a_part_that_does_not_fit_hides_no_violation_in_another(start_cluster, tmp_path):
-    # Random runs do not guess the code, and the short search of the whole ends before the last digit.
-    (tmp_path / "a.ring").write_text("""fabric { } host h { mem off: bool; } stream counted[6]: 500;
-        process counter[i in 6] on h { for (n in 1..500) { deliver(counted[i], n); } assert(!off); }
-        process guesser on h {
-          var digits: 0..15 = 0;
-          while (digits < 15) {
-            var guess: 0..9 = any(0, 9);
-            if (guess != digits % 10) { digits = 0; break; }
-            digits += 1;
-          }
-          assert(digits < 15);
-        }""")
+    (tmp_path / "a.ring").write_text(GUESSER)
     small = start_cluster(0, port_offset=50)
     start_worker(small, "small", "--memory", "256M", "--disk", "16M")
     [job] = small.jobs("submit", tmp_path / "a.ring", "--wait")
     assert (job["verdict"], job["violation"]["minimal"]) == ("violation", True)
     assert job["states"] > 50_000
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="journal/bugs/jobs-new-large-part-hides-violation.md")
+def test_a_job_that_is_cancelled_in_a_part_claims_no_depth_past_a_violation(cluster, tmp_path):
+    (tmp_path / "a.ring").write_text(GUESSER)
+    [whole] = cluster.jobs("check", tmp_path / "a.ring", "--exhaustive", "--workers", 2)
+    depth = whole["violation"]["depth"]
+    [job] = cluster.jobs("submit", tmp_path / "a.ring", "--workers", 1, "--no-reuse")
+
+    def is_past_it():
+        view = cluster.call(0, f"/jobs/{job['job']}")
+        return view["state"] == "finished" or (view["depth"] or 0) > depth + 1
+
+    eventually(is_past_it, timeout_s=200)
+    cluster.run("cancel", job["job"])
+    [job] = cluster.jobs("wait", job["job"])
+    if job["verdict"] == "incomplete" and job["depth"] > depth:
+        pytest.fail("the result gives the depth of one part as that of the variant")

@@ -36,3 +36,20 @@ def test_a_number_with_a_comma_does_not_pass_as_two_small_ones(tmp_path):
     file.write_text("param N = 1; fabric { } host h { } process p on h { assert(N < 1000); }")
     assert ringcheck("check", file, "-DN=2500").returncode == 1
     expect(ringcheck("check", file, "-DN=2,500").returncode == 0, right=False, known=True)
+
+
+@known_bug("verdicts-03-known-violation-passes")
+def test_a_renamed_queue_pair_does_not_pass_for_a_fix(tmp_path):
+    text = """fabric { } host tx { } host rx { mem first: bool; mem pad: mod 2; mem told: bool; }
+        qp DATA: tx <-> rx; qp bell: tx <-> rx;
+        process writer on tx {
+          write(DATA, rx.first, true); poll(DATA);
+          for (n in 1..6) { write(DATA, rx.pad, n); poll(DATA); }
+          write(bell, rx.told, true); poll(bell);
+        }
+        process reader on rx { await (told); assert(first); }
+        final rx.pad < 2;"""
+    trace = tmp_path / "a.trace"
+    assert check(tmp_path, text, "--trace-out", trace)["verdict"] == "violation"
+    assert check(tmp_path, text.replace("DATA", "renamed"))["verdict"] == "violation"
+    expect(ringcheck("replay", trace, "--on", tmp_path / "a.ring").returncode, right=1, known=0)
