@@ -13,7 +13,8 @@ State: partly fixed
 My first fix left out a queue pair whose other end gets notices without a pool, since one coverage point served both ends. A developer (a model) showed a false `safe` there within minutes, and
 each kind of end now has a point of its own.
 
-**What remains.** The cap of twice `depth` on stale requests is not raised. It gives a caveat that names `depth`. No variant has shown a violation behind it.
+**What remains.** The cap of twice `depth` on stale requests is not raised. It gives a caveat that names `depth`. A variant that needs nine stale writes at once is `safe` at the default depth:
+`test_the_default_depth_does_not_cap_stale_requests` in tests/known_issues shows that, and is expected to fail.
 
 **Cost.** Further rounds for such variants. Not measured.
 
