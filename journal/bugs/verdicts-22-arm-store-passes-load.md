@@ -20,7 +20,13 @@ argument. That is why it is not a rule of the two fabrics: a value that is still
 - A post stays behind the loads of a `deliver` or an `assert`. Those stand for copying a message, whose stores the doorbell's barrier orders. Code that only
   keeps the message in registers has no such order, so `Assumes` says it.
 - At most four loads are late at once, and some values cannot be put off (docs/fabric.md, "Late loads"). A run that meets such a limit gives a caveat with the line.
-- An array variable counts as one value, and the loads that are left at a fence run in order. Neither gives a caveat.
+- An array variable with a computed index counts as one value, and gives that caveat where it holds a store back.
+- The loads that are left at a fence run in order, with no caveat.
+
+**A gap in the first fix.** A tester of the fixes (a model) found `assert(a && b)` on a slot `safe` where two `assert`s were not: the branches that lowering makes for `&&`, `||`, `?:`
+and quantifiers counted as control dependencies. The rest of such an expression is now put off as one item, or gives the caveat if it cannot be. Loading every operand up front would have been
+simpler, but a skipped load may have an index out of range. An array also hid a load, as it counted as one value: `passes/split_arrays.cc` now splits those that only constants index.
+The cost of these two was not measured. The tests are `arm-short-circuit-*` and `arm-array-holds-no-store` in tests/litmus, and one for the caveats in `tests/cli/test_assumptions.py`.
 
 **What failed.** The caveat was first given for any loop that could pass the limits, which was most. It is now a point of coverage. Letting posts pass
 an `assert` called `stripes-flush` broken on Arm, though its asserted words are part of the message that it copies.
@@ -33,5 +39,5 @@ A loop of loads and stores with no fence takes up to 4,000 more instructions, an
 And a script that was not kept listed the outcomes of about 1,000 random straight-line programs by Arm's axioms: none was missed and none forbidden, where 0.3.0 missed some in 4 of 58.
 `arm-word-never-goes-back` counted on a store staying behind a load, and now has a branch there.
 
-**Expected to fail.** `test_a_store_passes_every_load_that_arm_lets_it` in tests/known_issues shows a false `safe` for a post behind an `assert`, for an array and for five late loads.
+**Expected to fail.** `test_a_store_passes_every_load_that_arm_lets_it` in tests/known_issues shows a false `safe` for a post behind an `assert`, for an array with a computed index and for five late loads.
 One attempt to show one for the order of the loads at a fence failed, since an old value gave the same outcome.

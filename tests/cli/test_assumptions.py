@@ -155,6 +155,20 @@ def test_an_interrupt_keeps_the_safe(tmp_path):
     assert "It is unknown with `placement = any`" in text
 
 
+@pytest.mark.parametrize("reads", [
+    "var copy[2]: bool; for (i in 0..1) { copy[i] = slot[i]; } if (copy[1]) { return; } "
+    "assert(!copy[0]);",
+    "assert(!slot[0] && !slot[slot[1] + 1]);",
+])
+def test_a_load_that_an_array_or_a_short_circuit_holds_back_is_a_caveat(tmp_path, reads):
+    (tmp_path / "a.ring").write_text(f"""fabric {{ cpu = arm; }}
+        host h {{ mem slot[3]: bool; mem head: bool; }}
+        process reader on h {{ {reads} head = 1; }}
+        process writer on h {{ await (head); slot[0] = 1; }}""")
+    result, = run_json("check", tmp_path / "a.ring", status=0)
+    assert any("more stores can pass the loads at a.ring:3" in caveat for caveat in result["caveats"])
+
+
 def test_a_load_that_the_model_holds_back_is_a_caveat(tmp_path):
     (tmp_path / "a.ring").write_text("""param LOADS = 4; fabric { cpu = arm; }
         host h { mem slot[6]: bool; mem head: bool; }

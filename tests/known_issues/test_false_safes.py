@@ -87,8 +87,9 @@ def late_loads(count):
 LATE_LOADS = {
     "post-passes-an-assert": ("assert(slot[4] == 0); write(q, tx.credit, true);",
                               "var v: 0..1 = slot[4]; write(q, tx.credit, true); assert(v == 0);"),
-    "array-is-one-value": (
-        "var v[2]: 0..1; v[0] = slot[4]; v[1] = other; if (v[1] == 0) { freed = true; } assert(v[0] == 0);",
+    "array-with-a-computed-index-is-one-value": (
+        "var v[2]: 0..1; var i: 0..1 = any(0, 1); v[i] = slot[4]; v[1 - i] = other;"
+        "if (v[1 - i] == 0) { freed = true; } assert(v[i] == 0);",
         "var a: 0..1 = slot[4]; var b: 0..1 = other; if (b == 0) { freed = true; } assert(a == 0);"),
     "five-loads-are-late": (late_loads(5), late_loads(4)),
 }

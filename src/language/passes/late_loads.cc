@@ -1,8 +1,8 @@
 // Under `cpu = arm`, a store can pass an earlier load. That is the same as the load running late, so this
 // pass gives each such load a choice: to run now, or to be put off while the thread goes on through a copy of
 // its code. What uses the value is put off with it, if it can be: an assignment, an `assert`, a `deliver`, a
-// store. What cannot, such as a branch or an address, first runs the loads that it needs, and so does a
-// fence. When nothing is left, the thread is back in its own code.
+// store, the rest of a short circuit. What cannot, such as an `if` or an address, first runs the loads that
+// it needs, and so does a fence. When nothing is left, the thread is back in its own code.
 //
 // The result is a program like any other, so no engine and no reduction knows of this. It has every run that
 // it had, since each choice can be declined. It has no false hang: a copy never waits for another thread, a
@@ -12,6 +12,7 @@
 #include <array>
 #include <deque>
 #include <optional>
+#include <span>
 #include <utility>
 
 #include "language/passes/passes.h"
@@ -23,7 +24,6 @@ namespace {
 
 // Past these, a load runs at once, and is one of Points::held_loads.
 constexpr int kMostLateLoads = 4;
-constexpr uint32_t kMostCopiedElements = 32;
 constexpr size_t kMostNewInstructions = 4'000;
 
 // What the rest of the variant does with each array and stream, as one thread sees it.
@@ -191,6 +191,122 @@ class LateLoads {
     }
   }
 
+  // An array that was not split counts as one value, so a step that waits for it may not need the element
+  // that is late.
+  void note_held_by_arrays(const Backlog& backlog, Backlog::Items needs) {
+    for (size_t index = 0; index < backlog.items().size(); ++index) {
+      const Instruction& at = code_[backlog.items()[index].last];
+      if ((backlog.with_needs(needs) >> index & 1) != 0 && at.code == Code::kAssign && at.index != kNone) {
+        note_held(backlog, Backlog::Items{1} << index);
+      }
+    }
+  }
+
+  Backlog::Items feeding(const Place& place, const Instruction& at) const {
+    return place.backlog.feeding(variables_read(program_, at));
+  }
+
+  // No store passes a load from which an address is computed.
+  void compute_address(Place& place, const WordRef& word) {
+    const Backlog::Items needs = feeding(place, {.word = word});
+    note_held_by_arrays(place.backlog, needs);
+    place.backlog.run(out_, needs);
+  }
+
+  std::span<const Instruction> instructions(Stretch stretch) const {
+    return std::span(code_).subspan(stretch.pc, stretch.last - stretch.pc + 1);
+  }
+
+  // The rest of the short circuit to which the branch belongs, if all that it decides is a value: each way
+  // leads forward, by no statement, to an assignment of one temporary.
+  std::optional<Stretch> short_circuit_from(Pc branch) const {
+    Pc end = branch;
+    for (Pc pc = branch; code_[branch].code == Code::kBranch && pc <= end; ++pc) {
+      const Instruction& at = code_[pc];
+      bool goes_on = !at.in_guard && at.code != Code::kReach && at.next != kNone;
+      for_each_target(at, [&](Pc target) {
+        goes_on = goes_on && target > pc;
+        end = std::max(end, target);
+      });
+      if (!goes_on) {
+        break;
+      }
+      if (end == pc + 1 && at.code == Code::kAssign) {
+        const auto gives_result = [&](const Instruction& each) {
+          return (each.next != end && each.other != end) || each.variable == at.variable;
+        };
+        const Stretch rest{branch, pc};
+        return is_temporary(at.variable) && std::ranges::all_of(instructions(rest), gives_result)
+                   ? std::optional(rest)
+                   : std::nullopt;
+      }
+    }
+    return std::nullopt;
+  }
+
+  bool is_temporary(uint32_t variable) const {
+    return thread_.variables[variable].name.empty() && thread_.variables[variable].size == 1;
+  }
+
+  // It may only compute and load, at addresses that are known beforehand, and leave nothing but its result.
+  bool can_put_off(Stretch rest) const {
+    using enum Code;
+    constexpr std::array kCodes = {kBranch, kAssign, kEvaluate, kLoad};
+    std::set<uint32_t> inner;
+    const auto reads_inner = [&](const Instruction& at) {
+      return std::ranges::any_of(variables_read(program_, at),
+                                 [&](uint32_t each) { return inner.contains(each); });
+    };
+    for (const Instruction& at : instructions(rest)) {
+      if (std::ranges::count(kCodes, at.code) == 0 || !can_put_off(at) || reads_inner({.word = at.word}) ||
+          (at.variable != kNone && !is_temporary(at.variable))) {
+        return false;
+      }
+      inner.insert(at.variable);
+    }
+    inner.erase(code_[rest.last].variable);
+    return std::ranges::none_of(std::span(code_).subspan(rest.last + 1), reads_inner);
+  }
+
+  // A compiler needs no branch for it, so it orders nothing.
+  void take_short_circuit(Place place, Stretch rest) {
+    if (!can_put_off(rest)) {
+      const Backlog::Items needs = feeding(place, code_[place.pc]);
+      note_held(place.backlog, needs);
+      return take_now(place, needs);
+    }
+    for (const Instruction& at : instructions(rest)) {
+      compute_address(place, at.word);
+    }
+    Backlog::Items needs = place.backlog.feeding(variables_read(program_, code_, rest));
+    for (size_t index = 0; index < place.backlog.items().size(); ++index) {
+      const auto follows = [&](const Instruction& at) {
+        return may_touch(place.backlog.items()[index], at.word);
+      };
+      needs |= std::ranges::any_of(instructions(rest), follows) ? Backlog::Items{1} << index : 0;
+    }
+    const bool has_root =
+        std::ranges::any_of(instructions(rest), [&](const Instruction& at) { return is_root(at); });
+    if (needs == 0 && !has_root) {
+      return take_now(place, 0);
+    }
+    place.backlog.put_off(out_, rest, needs, has_root);
+    out_.jump(after(place, rest.last + 1));
+  }
+
+  std::optional<int64_t> fixed(ExprId index) const {
+    return index == kNone                           ? std::optional<int64_t>(0)
+           : program_.exprs[index].op == Op::kConst ? std::optional(program_.exprs[index].value)
+                                                    : std::nullopt;
+  }
+
+  bool may_touch(Stretch stretch, const WordRef& word) const {
+    return word.array != kNone && std::ranges::any_of(instructions(stretch), [&](const Instruction& at) {
+             return at.word.array == word.array && (!fixed(at.word.index) || !fixed(word.index) ||
+                                                    fixed(at.word.index) == fixed(word.index));
+           });
+  }
+
   bool is_too_much(const Place& place) const {
     const std::vector<Backlog::Item>& items = place.backlog.items();
     const Instruction& at = code_[place.pc];
@@ -221,42 +337,43 @@ class LateLoads {
       out_.resume(stop);
       return leave(place);
     }
+    if (const std::optional<Stretch> rest = short_circuit_from(place.pc); rest && feeding(place, at) != 0) {
+      return take_short_circuit(place, *rest);
+    }
     if (at.word.array == kNone) {
       return take(place, 0);
     }
-    // No store passes a load from which an address is computed.
-    place.backlog.run(out_, place.backlog.feeding(program_, {.word = at.word}));
+    compute_address(place, at.word);
     take_in_order_of_word(place);
   }
 
   // A thread's steps on one word keep their order, so this one needs the newest item on its word.
   void take_in_order_of_word(const Place& place) {
     const Instruction& at = code_[place.pc];
-    const auto fixed = [&](ExprId id) {
-      return id == kNone                           ? std::optional<int64_t>(0)
-             : program_.exprs[id].op == Op::kConst ? std::optional(program_.exprs[id].value)
-                                                   : std::nullopt;
-    };
+    Backlog::Items short_circuits = 0;  // Which words they load is not known yet.
     for (size_t index = place.backlog.items().size(); index-- > 0;) {
       const Backlog::Item& item = place.backlog.items()[index];
       const WordRef& other = code_[item.pc].word;
-      if (other.array != at.word.array) {
+      if (!may_touch(item, at.word)) {
         continue;
       }
-      if (!fixed(other.index) || !fixed(at.word.index)) {
+      if (item.last != item.pc) {
+        note_held(place.backlog, Backlog::Items{1} << index);
+        short_circuits |= Backlog::Items{1} << index;
+      } else if (!fixed(other.index) || !fixed(at.word.index)) {
         const Pc equal = out_.label();
         const Pc unequal = out_.label();
         const ExprId theirs = out_.renamed(other.index, item.names);
         out_.branch(out_.add({.op = Op::kEq, .a = theirs, .b = at.word.index, .where = at.where}), equal,
                     unequal, at.where);
         out_.resume(equal);
-        take(place, Backlog::Items{1} << index);
+        take(place, short_circuits | Backlog::Items{1} << index);
         out_.resume(unequal);
-      } else if (fixed(other.index) == fixed(at.word.index)) {
-        return take(place, Backlog::Items{1} << index);
+      } else {
+        return take(place, short_circuits | Backlog::Items{1} << index);
       }
     }
-    take(place, 0);
+    take(place, short_circuits);
   }
 
   // Of the steps that Arm can leave for later, those that the model can too.
@@ -288,9 +405,13 @@ class LateLoads {
   void take(Place place, Backlog::Items same_word) {
     using enum Code;
     const Instruction& at = code_[place.pc];
-    const Backlog::Items needs = same_word | ordered_before(place) | place.backlog.feeding(program_, at);
-    constexpr std::array kCanWait = {kAssign, kEvaluate, kAssert, kLoad, kStore, kDeliver};
-    if ((needs == 0 && !is_root(at)) || std::ranges::count(kCanWait, at.code) == 0) {
+    const Backlog::Items needs = same_word | ordered_before(place) | feeding(place, at);
+    constexpr std::array kHoldNoStore = {kAssign, kEvaluate, kAssert, kLoad, kDeliver};
+    const bool holds_stores = std::ranges::count(kHoldNoStore, at.code) == 0;
+    if (holds_stores) {
+      note_held_by_arrays(place.backlog, needs);
+    }
+    if ((needs == 0 && !is_root(at)) || (holds_stores && at.code != kStore)) {
       return take_now(place, needs);
     }
     if (!can_put_off(at)) {
@@ -311,7 +432,7 @@ class LateLoads {
       take_now(place, needs);
       out_.resume(later);
     }
-    place.backlog.put_off(out_, place.pc, needs, is_root(at));
+    place.backlog.put_off(out_, {place.pc, place.pc}, needs, is_root(at));
     out_.jump(after(place, at.next));
   }
 
@@ -408,6 +529,7 @@ void let_stores_pass_loads(Program& program) {
     return;
   }
   for (Thread& thread : program.threads) {
+    split_arrays(program, thread);
     LateLoads(program, thread).run();
   }
 }

@@ -1,6 +1,7 @@
 #include "language/passes/put_off.h"
 
 #include <algorithm>
+#include <iterator>
 
 #include "language/intervals.h"
 #include "language/traverse.h"
@@ -110,6 +111,16 @@ std::vector<uint32_t> variables_read(const Program& program, const Instruction& 
   return {read.begin(), read.end()};
 }
 
+std::vector<uint32_t> variables_read(const Program& program, const std::vector<Instruction>& code,
+                                     Stretch stretch) {
+  std::set<uint32_t> read;
+  for (Pc pc = stretch.last + 1; pc-- > stretch.pc;) {
+    read.erase(code[pc].variable);
+    std::ranges::copy(variables_read(program, code[pc]), std::inserter(read, read.end()));
+  }
+  return {read.begin(), read.end()};
+}
+
 Backlog::Items Backlog::having(const Thread& thread, Code code) const {
   Items found = 0;
   for (size_t index = 0; index < items_.size(); ++index) {
@@ -118,9 +129,9 @@ Backlog::Items Backlog::having(const Thread& thread, Code code) const {
   return found;
 }
 
-Backlog::Items Backlog::feeding(const Program& program, const Instruction& at) const {
+Backlog::Items Backlog::feeding(const std::vector<uint32_t>& variables) const {
   Items found = 0;
-  for (const uint32_t variable : variables_read(program, at)) {
+  for (const uint32_t variable : variables) {
     if (const auto owed = owed_.find(variable); owed != owed_.end()) {
       found |= item_bit(std::ranges::find(items_, owed->second, &Item::result) - items_.begin());
     }
@@ -140,10 +151,10 @@ uint32_t Backlog::unused_copy(Appender& out, uint32_t variable, const Item& newe
   }
 }
 
-void Backlog::put_off(Appender& out, Pc pc, Items needs, bool is_root) {
-  const Instruction at = out.thread().code[pc];
-  Item item{.pc = pc, .needs = needs, .is_root = is_root};
-  for (const uint32_t variable : variables_read(out.program(), at)) {
+void Backlog::put_off(Appender& out, Stretch stretch, Items needs, bool is_root) {
+  const Instruction at = out.thread().code[stretch.last];
+  Item item{stretch, needs, {}, kNone, is_root};
+  for (const uint32_t variable : variables_read(out.program(), out.thread().code, stretch)) {
     const bool is_owed = owed_.contains(variable);
     const uint32_t copy = is_owed ? owed_.at(variable) : unused_copy(out, variable, item);
     item.names[variable] = copy;
@@ -187,17 +198,42 @@ void Backlog::run(Appender& out, Items wanted) {
   }
 }
 
+void Backlog::emit_instructions(Appender& out, const Item& item) {
+  const uint32_t result = out.thread().code[item.last].variable;
+  std::map<uint32_t, uint32_t> names = item.names;
+  const bool branches = item.pc != item.last;
+  std::vector<Pc> behind(branches ? item.last - item.pc + 1 : 0);  // A label for each instruction.
+  std::ranges::generate(behind, [&] { return out.label(); });
+  for (Pc pc = item.pc; pc <= item.last; ++pc) {
+    Instruction at = out.thread().code[pc];
+    for_each_operand(at, [&](ExprId& operand) { operand = out.renamed(operand, names); });
+    if (at.variable == result) {
+      at.variable = item.result;
+    } else if (at.variable != kNone) {
+      // Dead behind the item, so all items share it.
+      const uint32_t copy = out.spare(at.variable, kNone);
+      names[at.variable] = copy;
+      at.variable = copy;
+    }
+    at.is_late = item.is_passed;
+    if (branches) {
+      for_each_target(at, [&](Pc& target) { target = behind[target - item.pc - 1]; });
+    }
+    out.emit(std::move(at));
+    if (branches) {
+      out.resume(behind[pc - item.pc]);
+    }
+  }
+}
+
 void Backlog::emit(Appender& out, const Item& item) {
-  Instruction at = out.thread().code[item.pc];
+  const Instruction at = out.thread().code[item.last];
   const uint32_t variable = at.variable;
   const Location where = at.where;
-  for_each_operand(at, [&](ExprId& operand) { operand = out.renamed(operand, item.names); });
   if (at.code == Code::kAssign && at.index != kNone) {
     out.copy(item.names.at(variable), item.result, where);
   }
-  at.variable = item.result;
-  at.is_late = item.is_passed;
-  out.emit(std::move(at));
+  emit_instructions(out, item);
   if (const auto owed = owed_.find(variable); owed != owed_.end() && owed->second == item.result) {
     out.copy(item.result, variable, where);
     owed_.erase(owed);

@@ -13,6 +13,12 @@
 
 namespace ringcheck::language {
 
+// What reads or sets a larger array variable is not put off.
+constexpr uint32_t kMostCopiedElements = 32;
+
+// Makes a variable of each element of the small arrays that only constants index.
+void split_arrays(Program& program, Thread& thread);
+
 // Appends instructions to a finished thread, each behind the last. Not thread-safe.
 class Appender {
  public:
@@ -46,13 +52,24 @@ class Appender {
 // The variables that an instruction reads. To set one element is to read the others.
 std::vector<uint32_t> variables_read(const Program& program, const Instruction& at);
 
+// What is put off as one: an instruction, or the rest of a `&&`, `||`, `?:` or quantifier from one of its
+// branches on. Control leaves the latter only for `last + 1`, and only the variable of `last` is used there.
+struct Stretch {
+  Pc pc = 0;
+  Pc last = 0;
+  auto operator<=>(const Stretch&) const = default;
+};
+
+// Those that it reads and does not set first.
+std::vector<uint32_t> variables_read(const Program& program, const std::vector<Instruction>& code,
+                                     Stretch stretch);
+
 class Backlog {
  public:
   using Items = uint32_t;  // A bit for each, from the oldest.
   static constexpr size_t kMostItems = 24;
 
-  struct Item {
-    Pc pc = 0;
+  struct Item : Stretch {
     Items needs = 0;                     // These must run first.
     std::map<uint32_t, uint32_t> names;  // The copy of each variable that it reads.
     uint32_t result = kNone;
@@ -64,10 +81,10 @@ class Backlog {
   const std::vector<Item>& items() const { return items_; }
   Items all() const { return (Items{1} << items_.size()) - 1; }
   Items having(const Thread& thread, Code code) const;
-  Items feeding(const Program& program, const Instruction& at) const;  // Those whose results it reads.
+  Items feeding(const std::vector<uint32_t>& variables) const;  // Those whose results they are.
 
   // `needs` has at least what feeds it.
-  void put_off(Appender& out, Pc pc, Items needs, bool is_root);
+  void put_off(Appender& out, Stretch stretch, Items needs, bool is_root);
   // Runs those, what they need, and what then has no reason to wait.
   void run(Appender& out, Items wanted);
   Items with_needs(Items wanted) const;
@@ -80,6 +97,7 @@ class Backlog {
  private:
   uint32_t unused_copy(Appender& out, uint32_t variable, const Item& newest) const;
   void emit(Appender& out, const Item& item);
+  static void emit_instructions(Appender& out, const Item& item);
 
   std::vector<Item> items_;
   std::map<uint32_t, uint32_t> owed_;  // The variables whose value is the result of an item, and that result.
