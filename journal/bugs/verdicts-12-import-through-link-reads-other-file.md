@@ -10,3 +10,6 @@ that name in the variant. A coordinator or a replay has no disk to ask, and take
 `folder/..`. No stored variant has such a name, so those read as before, and no format changed.
 
 Cost: one `lstat` for each `..`. Test: `Files.AboveALinkedFolderAreThoseThatTheSystemFinds`.
+
+A tester of the fixes (a model) found that files which import each other through a linked folder were then refused, as their names grew without end. A file's second name now
+adds no further name for a file that the variant holds. The test is `Files.MayImportEachOtherThroughLinkedFolders`.

@@ -1,4 +1,5 @@
 // A Variant from disk, and to and from JSON.
+#include <algorithm>
 #include <cerrno>
 #include <cstdio>
 #include <nlohmann/json.hpp>
@@ -74,8 +75,18 @@ Variant load_variant(const std::filesystem::path& path, std::map<std::string, st
   const auto read = [&](const std::string& name, Location import) {
     return read_import(path.parent_path() / name, import);
   };
+  // The folders must be the same too, since a file's imports start from there.
+  const auto is_held = [&](const std::string& name) {
+    const std::filesystem::path wanted = std::filesystem::absolute(path).parent_path() / name;
+    return std::ranges::any_of(variant.files, [&](const Variant::File& file) {
+      const std::filesystem::path held = std::filesystem::absolute(path).parent_path() / file.name;
+      std::error_code missing;
+      return std::filesystem::equivalent(held, wanted, missing) &&
+             std::filesystem::equivalent(held.parent_path(), wanted.parent_path(), missing);
+    });
+  };
   try {
-    language::gather_declarations(variant, {is_link, read});
+    language::gather_declarations(variant, {is_link, read, is_held});
   } catch (const language::SourceError& failure) {
     throw InputError(language::render(variant, failure));
   }

@@ -83,6 +83,18 @@ TEST_F(Files, AboveALinkedFolderAreThoseThatTheSystemFinds) {
   }
 }
 
+TEST_F(Files, MayImportEachOtherThroughLinkedFolders) {
+  save("one/a.ring", R"(import "../second/b.ring"; import "../first/c.ring"; const A = 1;)");
+  save("two/b.ring", R"(import "../first/a.ring"; const B = 2;)");
+  save("one/c.ring", R"(import "../first/a.ring"; import "../second/b.ring"; const C = 4;)");
+  fs::create_directory_symlink("one", folder_ / "first");
+  fs::create_directory_symlink("two", folder_ / "second");
+  const Variant variant =
+      load_variant(save("main.ring", R"(import "first/a.ring"; fabric { loss = A + B + C; })"));
+  fs::remove_all(folder_);
+  EXPECT_EQ(build_program(variant).loss, 7);
+}
+
 TEST_F(Files, ThatAreNoVariantsAreNeverQuoted) {
   fs::create_symlink("private/key", folder_ / "link.ring");
   for (const char* secret : {"hush.hush\n", "//hush\n", "const A = 1; hush\n", "\"hush"}) {

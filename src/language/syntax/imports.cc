@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <filesystem>
 #include <nlohmann/json.hpp>
+#include <optional>
 #include <ranges>
 
 #include "language/limits.h"
@@ -71,12 +72,16 @@ class Importer {
     return result.empty() ? "." : result;
   }
 
-  uint32_t resolve(const Name& import) {
+  // Through links, files that import each other have names without end. So an alias adds no more aliases.
+  std::optional<uint32_t> resolve(const Name& import, bool by_alias) {
     const std::filesystem::path importer = files_[import.where.file].name;
     const std::string name = shortened(importer.parent_path() / import.text);
     const auto file =
         static_cast<uint32_t>(std::ranges::find(files_, name, &Variant::File::name) - files_.begin());
     if (file == files_.size()) {
+      if (by_alias && source_.is_held(name)) {
+        return std::nullopt;
+      }
       if (std::ssize(name) > limits::kStringBytes) {
         refuse(import.where, "this file's path is longer than the limit of {} bytes", limits::kStringBytes);
       }
@@ -93,9 +98,9 @@ class Importer {
     visited_.push_back(file);
     for (Declaration& declaration : parse(files_[file].text, file)) {
       if (declaration.kind == Declaration::kImport) {
-        const uint32_t imported = resolve(declaration.name);
-        if (std::ranges::find(visited_, imported) == visited_.end()) {
-          visit(imported);
+        const std::optional<uint32_t> imported = resolve(declaration.name, is_alias);
+        if (imported && std::ranges::find(visited_, *imported) == visited_.end()) {
+          visit(*imported);
         }
       } else if (!is_alias) {
         declarations_.push_back(std::move(declaration));
@@ -126,7 +131,9 @@ std::vector<Declaration> gather_declarations(Variant& variant) {
   const auto read = [](const std::string& name, Location import) -> std::string {
     refuse(import, "the variant does not hold the file '{}'", name);
   };
-  return gather_declarations(variant, {is_link, read});
+  // Loading left out no other file.
+  const auto is_held = [](const std::string&) { return true; };
+  return gather_declarations(variant, {is_link, read, is_held});
 }
 
 }  // namespace ringcheck::language

@@ -16,6 +16,8 @@ struct ImportSource {
   std::function<bool(const std::string& name)> is_link;
   // Gives the text of the file with this name, or throws SourceError at the import.
   std::function<std::string(const std::string& name, Location import)> read;
+  // Whether a name that the variant lacks is just one more for a file that it holds.
+  std::function<bool(const std::string& name)> is_held;
 };
 
 // The declarations of the main file, with each import replaced by that file's, once. Files that `variant`
