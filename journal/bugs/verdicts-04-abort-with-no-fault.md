@@ -1,6 +1,6 @@
 # A ring that gave up on a healthy fabric was `safe`
 
-State: fixed
+State: partly fixed
 
 Found by a reading of the journal and the documents (a model). `if (poll(link) != OK) { abort; }` passed with no fault budget at all, when a
 refused send or an early `close` had caused the error.
@@ -16,4 +16,13 @@ An excused `abort` was also always a way out of a hang, so a watchdog that might
 a service that neither delivers nor marks progress, and that can choose for ever other than by waiting for a notice. A thread that waits for work of its own, or for notices, is a time-out that gives up.
 A proof for any length refuses the judged kind.
 
-Tests: `abort-that-can-be-put-off-is-no-way-out.ring`, `abort-of-the-waiting-thread-is-a-way-out.ring`, `abort-needs-a-fault.ring` and `abort-remembers-a-spent-fault.ring` in `tests/litmus`. Four tests used a `close` to excuse an `abort`, and now use a fault or an `assume`.
+A tester of the fixes (a model) then hid a hang in two more ways: the watchdog was told by a notice that an idle service need never send, or it had delivered once before it idled.
+Now only work that is still ahead of a service counts, and a notice passes an idle choice on as a word does.
+
+**What failed.** Counting every idle choice for notices made the producer of `cursor-rewind` one, since nothing shows that its rounds come to an end. With 8 slots and 16 messages,
+500,206 states became more than 94 million. So for notices, a round that waits for others and then posts or polls is work.
+
+**What is left.** The `abort` is still a way out, so that a hang can be `safe`, if its service can yet come to a `deliver` or a `progress`, or if it waits for a notice from a service whose
+every endless round waits for others and then posts, polls or receives.
+
+Tests: `abort-behind-a-notice-is-no-way-out.ring`, `abort-that-can-be-put-off-is-no-way-out.ring`, `abort-of-the-waiting-thread-is-a-way-out.ring`, `abort-needs-a-fault.ring` and `abort-remembers-a-spent-fault.ring` in `tests/litmus`. Four tests used a `close` to excuse an `abort`, and now use a fault or an `assume`.

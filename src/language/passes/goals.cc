@@ -1,5 +1,6 @@
 // The passes that say what keeps a state from being `stuck`. docs/language.md, "Hangs", has the rules.
 #include <algorithm>
+#include <ranges>
 
 #include "language/evaluate.h"
 #include "language/passes/passes.h"
@@ -66,9 +67,10 @@ bool guard_takes_step(const Thread& thread, Pc start) {
   return found;
 }
 
-// By pc: a `choose` or an `any` that the thread may come back to for ever. A round in which it waits for a
-// notice and receives it is work that others gave it, and does not count.
-std::vector<bool> find_idle_choices(const Program& program, const Thread& thread) {
+// By pc: a `choose` or an `any` that the thread may come back to for ever. A round in which it waits for
+// others and then takes one of the steps in `work` does not count.
+std::vector<bool> find_idle_choices(const Program& program, const Thread& thread,
+                                    const std::set<Code>& work) {
   std::vector<bool> is_once(thread.code.size());
   for (Pc pc = 0; pc < is_once.size(); ++pc) {
     is_once[pc] = runs_once(program, thread, thread.code[pc]);
@@ -81,7 +83,8 @@ std::vector<bool> find_idle_choices(const Program& program, const Thread& thread
       walk(thread, start, [&](Pc pc) {
         const Code passed = thread.code[pc].code;
         idles[choice] = idles[choice] || pc == choice;
-        return !idles[choice] && !is_once[pc] && passed != Code::kRetry && (is_free || passed != Code::kRecv);
+        return !idles[choice] && !is_once[pc] && passed != Code::kRetry &&
+               (is_free || !work.contains(passed));
       });
     };
     if (code == Code::kChoose || code == Code::kAny) {
@@ -91,9 +94,14 @@ std::vector<bool> find_idle_choices(const Program& program, const Thread& thread
   return idles;
 }
 
-// A thread with work of its own gives that up when it aborts.
-bool is_bystander(const Thread& thread) {
-  return thread.is_service && !thread_has(thread, Code::kDeliver) && !thread_has(thread, Code::kProgress);
+// A thread with work of its own ahead gives that up when it aborts.
+bool is_bystander(const Thread& thread, Pc from) {
+  bool has_work = !thread.is_service;
+  walk(thread, from, [&](Pc pc) {
+    has_work = has_work || thread.code[pc].code == Code::kDeliver || thread.code[pc].code == Code::kProgress;
+    return !has_work;
+  });
+  return !has_work;
 }
 
 void mark_avoidable(Thread& thread, Code code, const std::vector<bool>& where) {
@@ -102,26 +110,35 @@ void mark_avoidable(Thread& thread, Code code, const std::vector<bool>& where) {
   }
 }
 
+bool some_bystander_idles(const Program& program, const std::set<Code>& work) {
+  return std::ranges::any_of(program.threads, [&](const Thread& thread) {
+    const std::vector<bool> idles =
+        thread.is_service ? find_idle_choices(program, thread, work) : std::vector<bool>();
+    return std::ranges::any_of(std::views::iota(Pc{0}, static_cast<Pc>(idles.size())),
+                               [&](Pc pc) { return idles[pc] && is_bystander(thread, pc); });
+  });
+}
+
 void find_avoidable_aborts(Program& program) {
-  const auto aborts = [](const Thread& thread) {
-    return is_bystander(thread) && thread_has(thread, Code::kAbort);
-  };
+  using enum Code;
+  const auto aborts = [](const Thread& thread) { return thread.is_service && thread_has(thread, kAbort); };
   if (!can_excuse_aborts(program) || std::ranges::none_of(program.threads, aborts)) {
     return;
   }
-  std::vector<std::vector<bool>> idles;
-  bool some_idles = false;
-  for (const Thread& thread : program.threads) {
-    idles.push_back(is_bystander(thread) ? find_idle_choices(program, thread) : std::vector<bool>());
-    some_idles = some_idles || std::ranges::count(idles.back(), true) != 0;
-  }
-  for (uint32_t id = 0; id < program.threads.size(); ++id) {
-    if (Thread& thread = program.threads[id]; aborts(thread)) {
-      // Through a word, it can wait for the choice of another.
+  // Through a word or a notice, a thread can wait for the choice of another. A ring's producer would count as
+  // idle for its receiver if posts and polls were no work, at the cost of the ring's reductions.
+  const bool words_may_stay = some_bystander_idles(program, {kRecv});
+  const bool notices_may_stay = some_bystander_idles(program, {kRecv, kPost, kPoll});
+  for (Thread& thread : program.threads) {
+    if (aborts(thread)) {
+      const std::vector<bool> idles = find_idle_choices(program, thread, {kRecv});
       const auto puts_off = [&](Pc pc) {
-        return idles[id][pc] || (some_idles && reads_word(thread.code[pc].code));
+        const Code code = thread.code[pc].code;
+        return (idles[pc] || (words_may_stay && reads_word(code)) ||
+                (notices_may_stay && (code == kRecv || code == kHasNotice))) &&
+               is_bystander(thread, pc);
       };
-      mark_avoidable(thread, Code::kAbort, reached_from(thread, puts_off));
+      mark_avoidable(thread, kAbort, reached_from(thread, puts_off));
     }
   }
 }
