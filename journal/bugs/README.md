@@ -3,7 +3,7 @@
 Every known bug of 0.3.0, and every one found since. A bug's file tells who found it, how it showed, its cause, its fix and its test.
 The testers are models that did not write the fix.
 
-Of 178 entries: 139 fixed, 25 partly fixed, 11 open, 3 no fix possible.
+Of 180 entries: 137 fixed, 27 partly fixed, 14 open, 2 no fix possible.
 
 ## The checker
 
@@ -12,7 +12,7 @@ Of 178 entries: 139 fixed, 25 partly fixed, 11 open, 3 no fix possible.
 | [verdicts-01](verdicts-01-closed-polling-arm-hides-lost-write.md) | A count behind `has_completion` hid a lost write | fixed | yes |
 | [verdicts-02](verdicts-02-false-safe-after-large-job.md) | Code and tables that were loaded far apart | fixed | yes |
 | [verdicts-03](verdicts-03-known-violation-passes.md) | A violation that only a default bound hid passed with status 0 | partly fixed | yes |
-| [verdicts-04](verdicts-04-abort-with-no-fault.md) | A ring that gave up on a healthy fabric was `safe` | fixed | yes, and found a gap |
+| [verdicts-04](verdicts-04-abort-with-no-fault.md) | A ring that gave up on a healthy fabric was `safe` | partly fixed | yes, and found a gap |
 | [verdicts-05](verdicts-05-time-out-empties-pools-no-rest.md) | A time-out that flushed a pool hid the rests behind it | fixed | yes |
 | [verdicts-06](verdicts-06-blocked-visible-write-hides-rests.md) | A watched write that could never arrive hid a lost notice | fixed | yes |
 | [verdicts-07](verdicts-07-arm-recv-joined-with-post-recv.md) | A joined `recv` moved a load fence later | fixed | yes |
@@ -20,7 +20,7 @@ Of 178 entries: 139 fixed, 25 partly fixed, 11 open, 3 no fix possible.
 | [verdicts-09](verdicts-09-outrun-counter-wraps-at-64-bits.md) | A 64-bit counter was taken never to fall | fixed | yes |
 | [verdicts-10](verdicts-10-srd-value-range-wraps-at-top.md) | A range of values wrapped at the top of 64 bits | fixed | yes |
 | [verdicts-11](verdicts-11-record-hides-host.md) | A record with a host's name took over `HOST.NAME` | fixed | yes |
-| [verdicts-12](verdicts-12-import-through-link-reads-other-file.md) | An import of `../x.ring` from a linked folder read another file | fixed | yes, and found a gap |
+| [verdicts-12](verdicts-12-import-through-link-reads-other-file.md) | An import of `../x.ring` from a linked folder read another file | partly fixed | yes, and found a gap |
 | [verdicts-13](verdicts-13-proof-crashes-below-a-lower-bound.md) | A proof lowered a notice below its range, and the value spilled | fixed | yes |
 | [verdicts-14](verdicts-14-proof-crashes-at-length-zero.md) | A proof reached the length 0 | fixed | yes |
 | [verdicts-15](verdicts-15-assume-hides-hang.md) | An `assume` in a loop hid another thread's deadlock | fixed | yes |
@@ -49,23 +49,23 @@ Of 178 entries: 139 fixed, 25 partly fixed, 11 open, 3 no fix possible.
 | bug | what | state | fix checked by a tester |
 |---|---|---|---|
 | [store-01](store-01-one-flipped-entry-kills-store.md) | One flipped entry, spread by snapshots, made the store unreadable | fixed | yes, and found a gap |
-| [store-02](store-02-stale-receipt-after-rejoin.md) | A receipt outlived its log after `rejoin` | fixed | not yet |
-| [store-03](store-03-rejoin-beside-unrefilled-backup.md) | `rejoin` next to a backup that had not caught up | partly fixed | not yet |
-| [store-04](store-04-job-log-unreadable-after-restart.md) | Valid submissions made the job log unreadable | fixed | not yet |
-| [store-05](store-05-lost-text-stops-scheduling.md) | One lost text stopped all scheduling | fixed | not yet |
-| [store-06](store-06-old-disk-rejoins-after-restore.md) | A disk from before a restore passed the gate by `rejoin` | fixed | not yet |
-| [store-07](store-07-restore-marker-in-backup.md) | A leftover `restore` file restored by itself, with its old time | fixed | not yet |
-| [store-08](store-08-large-queue-blocks-election.md) | A large queue kept every scheduler from taking office | fixed | not yet |
-| [store-09](store-09-worker-deletes-foreign-files.md) | A worker deleted other people's files in its folder | fixed | not yet |
+| [store-02](store-02-stale-receipt-after-rejoin.md) | A receipt outlived its log after `rejoin` | fixed | yes |
+| [store-03](store-03-rejoin-beside-unrefilled-backup.md) | `rejoin` next to a backup that had not caught up | partly fixed | yes |
+| [store-04](store-04-job-log-unreadable-after-restart.md) | Valid submissions made the job log unreadable | fixed | yes |
+| [store-05](store-05-lost-text-stops-scheduling.md) | One lost text stopped all scheduling | fixed | yes |
+| [store-06](store-06-old-disk-rejoins-after-restore.md) | A disk from before a restore passed the gate by `rejoin` | fixed | yes |
+| [store-07](store-07-restore-marker-in-backup.md) | A leftover `restore` file restored by itself, with its old time | fixed | yes |
+| [store-08](store-08-large-queue-blocks-election.md) | A large queue kept every scheduler from taking office | fixed | yes |
+| [store-09](store-09-worker-deletes-foreign-files.md) | A worker deleted other people's files in its folder | fixed | yes |
 | [store-10](store-10-old-plus-empty-disk.md) | One old and one emptied disk lost jobs in silence | partly fixed | yes, and found a gap |
-| [store-11](store-11-restore-of-slow-store-never-ends.md) | A restore never ended if the store was slow to open | fixed | not yet |
-| [store-12](store-12-going-back-drops-early-trace.md) | Going back a release dropped a violation that had been shown | fixed | not yet |
-| [store-13](store-13-rolling-upgrade-fails-valid-job.md) | An older scheduler ended a job that a newer coordinator had accepted | fixed | not yet |
-| [store-14](store-14-restore-ignored-under-umask.md) | `restore` under a strict umask was never obeyed | fixed | not yet |
-| [store-15](store-15-credentials-resets-ports.md) | `credentials` moved all coordinators to port 7400 | fixed | not yet |
-| [store-16](store-16-up-on-moved-folder-orphans-nodes.md) | `up` and `down` mistook which nodes belong to a folder | fixed | not yet |
-| [store-17](store-17-package-takes-builders-umask.md) | A package took its builder's umask | fixed | not yet |
-| [store-18](store-18-ipv6-coordinators-refused.md) | `credentials` refused IPv6 addresses without ports | fixed | not yet |
+| [store-11](store-11-restore-of-slow-store-never-ends.md) | A restore never ended if the store was slow to open | fixed | yes |
+| [store-12](store-12-going-back-drops-early-trace.md) | Going back a release dropped a violation that had been shown | fixed | yes |
+| [store-13](store-13-rolling-upgrade-fails-valid-job.md) | An older scheduler ended a job that a newer coordinator had accepted | fixed | yes |
+| [store-14](store-14-restore-ignored-under-umask.md) | `restore` under a strict umask was never obeyed | fixed | yes |
+| [store-15](store-15-credentials-resets-ports.md) | `credentials` moved all coordinators to port 7400 | fixed | yes |
+| [store-16](store-16-up-on-moved-folder-orphans-nodes.md) | `up` and `down` mistook which nodes belong to a folder | fixed | yes |
+| [store-17](store-17-package-takes-builders-umask.md) | A package took its builder's umask | fixed | yes |
+| [store-18](store-18-ipv6-coordinators-refused.md) | `credentials` refused IPv6 addresses without ports | fixed | yes |
 
 ## The scheduler and the workers
 
@@ -170,7 +170,7 @@ Of 178 entries: 139 fixed, 25 partly fixed, 11 open, 3 no fix possible.
 | [cluster-15](cluster-15-power-loss-untested.md) | No test cut the power of the job store | partly fixed | not yet |
 | [cluster-16](cluster-16-simulator-omits-default-search.md) | The simulator does not run the search that users get by default | open |  |
 | [cluster-17](cluster-17-upgrades-outside-ci.md) | Upgrades were hardly tested in CI | partly fixed | not yet |
-| [cluster-18](cluster-18-shared-worker-key.md) | Workers are trusted with verdicts, and three empty disks forget revocations | no fix possible |  |
+| [cluster-18](cluster-18-shared-worker-key.md) | Workers are trusted with verdicts, and three empty disks forget revocations | open |  |
 
 ## Found since
 
@@ -202,14 +202,16 @@ Of 178 entries: 139 fixed, 25 partly fixed, 11 open, 3 no fix possible.
 | [reports-new](reports-new-test-manifest-drops-options.md) | `test --manifest` dropped its options | fixed | yes |
 | [reports-new](reports-new-test-skips-expect-line.md) | `test` skipped some expect lines in silence | fixed | yes |
 | [service-new](service-new-abandoned-order-runs-late.md) | A paused coordinator carried out an old drain or revocation after later orders | partly fixed | not yet |
+| [service-new](service-new-kept-reports-fill-memory.md) | Kept reports can take a coordinator past its 4 GiB | open |  |
 | [service-new](service-new-refused-drain-takes-effect.md) | A drain that was refused with 503 took effect | fixed | not yet |
+| [service-new](service-new-weakened-jobs-pass-queue-limit.md) | The jobs that `--assumptions` adds pass the limit of the queue | open |  |
 | [store-new](store-new-entry-lost-on-all-disks.md) | An entry of the job log that is damaged on all three disks blocks a start | open |  |
 | [store-new](store-new-gate-leads.md) | A read-only disk or a lack of descriptors misled the gate | fixed | not yet |
 | [store-new](store-new-half-open-pipe.md) | A connection that was reset at one end stopped the store for two hours | fixed | not yet |
 | [store-new](store-new-large-stores.md) | A large store took too much memory, and is slow to open | partly fixed | not yet |
-| [store-new](store-new-restore-discards-sound-disk.md) | The advised `restore` discarded the one sound disk | fixed | not yet |
+| [store-new](store-new-restore-discards-sound-disk.md) | The advised `restore` discarded the one sound disk | fixed | yes |
 | [store-new](store-new-unsaveable-writes.md) | A write that could not be saved was tried for ever, with others behind it | fixed | not yet |
-| [store-new](store-new-upgrade-keeps-old-weakenings.md) | A job that was unfinished at an upgrade kept the old build's weakenings | fixed | not yet |
+| [store-new](store-new-upgrade-keeps-old-weakenings.md) | A job that was unfinished at an upgrade kept the old build's weakenings | fixed | yes |
 | [verdicts-new](verdicts-new-audit-of-reductions.md) | An audit of the reductions | fixed | not yet |
 | [verdicts-new](verdicts-new-choices-of-moduli.md) | Nested choices of moduli doubled the code with each | fixed | not yet |
 | [verdicts-new](verdicts-new-dependent-load-is-old.md) | Under `cpu = arm`, a load that depends on another can give an old value | open |  |

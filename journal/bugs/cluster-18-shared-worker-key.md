@@ -1,6 +1,6 @@
 # Workers are trusted with verdicts, and three empty disks forget revocations
 
-State: no fix possible
+State: open
 
 Known from the design.
 
@@ -14,3 +14,5 @@ I tried a middle way: a cluster's first entry voided all users' tokens that were
 **The workers' key.** A violation has a trace that anyone can replay, but `safe` has no evidence that is cheaper to check than the search. So whoever may search must be trusted, unless every
 search is repeated by a machine that is. A key for each worker would allow revoking one, but would not stop its false `safe`, and workers could no longer start from one machine image. That is a
 new feature, and it was not attempted. Nor was the encryption of disks, which belongs to the machine.
+
+So no fix is possible for the three empty disks, and none was attempted for the workers' key. The key has no test that is expected to fail, since there is no command that revokes one worker.

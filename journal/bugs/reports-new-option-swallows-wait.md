@@ -15,3 +15,6 @@ Found by a tester of the commands and the tools (a model).
 
 **What is left.** A file's name is a valid value. So `submit --key $UNSET a.ring b.ring` takes a.ring for the key, and checks only b.ring.
 `test_an_option_without_its_value_swallows_no_file` in tests/cluster/test_nights.py shows that, and is expected to fail.
+
+A tester of the service's fixes (a model) found that an option which swallows `--junit` is refused, but leaves the old green file.
+`test_an_option_that_swallows_junit_leaves_no_green_report` in tests/known_issues is expected to fail for that.

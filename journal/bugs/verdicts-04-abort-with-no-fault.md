@@ -26,3 +26,7 @@ Now only work that is still ahead of a service counts, and a notice passes an id
 every endless round waits for others and then posts, polls or receives.
 
 Tests: `abort-behind-a-notice-is-no-way-out.ring`, `abort-that-can-be-put-off-is-no-way-out.ring`, `abort-of-the-waiting-thread-is-a-way-out.ring`, `abort-needs-a-fault.ring` and `abort-remembers-a-spent-fault.ring` in `tests/litmus`. Four tests used a `close` to excuse an `abort`, and now use a fault or an `assume`.
+
+**Expected to fail.** Another tester (a model) found that the hang is also `safe` if the watchdog waits for the idle service with `failed` or `poll`. By the code, `has_completion`, `has_room`
+and `drained` do the same. `test_an_abort_that_waits_for_an_idle_service_hides_no_hang` in tests/known_issues shows the first two. Of the two cases under "What is left",
+`test_an_idle_watchdog_that_could_deliver_hides_no_hang` shows the first, and the second has no test yet.

@@ -41,3 +41,6 @@ And a script that was not kept listed the outcomes of about 1,000 random straigh
 
 **Expected to fail.** `test_a_store_passes_every_load_that_arm_lets_it` in tests/known_issues shows a false `safe` for a post behind an `assert`, for an array with a computed index and for five late loads.
 One attempt to show one for the order of the loads at a fence failed, since an old value gave the same outcome.
+
+**Two more gaps, both open.** Another tester (a model) found these `safe` with no caveat, and that test shows both. A record variable counts as one value, so a branch on one field holds
+back the load into another. And a variable in an operand that `&&`, `||` or `?:` skips still counts as a dependency, if no later operand takes a step.

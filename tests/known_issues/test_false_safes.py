@@ -71,7 +71,7 @@ HARDWARE = {
 # The consumer frees its slot with no fence, so the producer may refill it before the loads take their values.
 FREED_EARLY = """fabric { cpu = arm; } host tx { mem credit: bool; }
     host rx { mem slot[5]: 0..1; mem other: 0..1; mem freed: bool; }
-    qp q: tx <-> rx;
+    qp q: tx <-> rx; struct Pair { a: 0..1; b: 0..1; }
     process consumer on rx { %s }
     service remote on tx { await (credit); write(q, rx.slot[4], 1); }
     service local on rx { await (freed); for (i in 0..4) { slot[i] = 1; } }
@@ -91,6 +91,14 @@ LATE_LOADS = {
         "var v[2]: 0..1; var i: 0..1 = any(0, 1); v[i] = slot[4]; v[1 - i] = other;"
         "if (v[1 - i] == 0) { freed = true; } assert(v[i] == 0);",
         "var a: 0..1 = slot[4]; var b: 0..1 = other; if (b == 0) { freed = true; } assert(a == 0);"),
+    "record-is-one-value": (
+        "var m: Pair; m.a = slot[4]; m.b = other; if (m.b == 0) { freed = true; } assert(m.a == 0);",
+        "var a: 0..1 = slot[4]; var b: 0..1 = other; if (b == 0) { freed = true; } assert(a == 0);"),
+    "skipped-operand-holds-a-store": (
+        "var b: 0..1 = other; var a: 0..1 = slot[4];"
+        "if (b == 1 && a == 1) { return; } freed = true; assert(a == 0);",
+        "var b: 0..1 = other; var a: 0..1 = slot[4];"
+        "if (b == 1) { if (a == 1) { return; } } freed = true; assert(a == 0);"),
     "five-loads-are-late": (late_loads(5), late_loads(4)),
 }
 
@@ -113,3 +121,33 @@ def test_a_store_passes_every_load_that_arm_lets_it(tmp_path, name):
     hidden, found = LATE_LOADS[name]
     assert check(tmp_path, FREED_EARLY % found)["verdict"] == "violation"
     expect_violation(tmp_path, FREED_EARLY % hidden)
+
+
+# The sender hangs after a link failure, and the watchdog need never abort.
+WATCHDOG = """fabric { link_failures = 1; }
+    host a { mem told: bool; mem never: bool; } host b { mem x: bool; }
+    qp data: a <-> b; qp bell: a <-> b { reliable = true; }
+    process sender on a { write(data, b.x, true); if (poll(data) != OK) { await (never); } }
+    service idler on a { loop { choose { when (true) { } when (true) { %s return; } } } }
+    service watchdog on a { %s await (failed(data)); abort; }"""
+
+
+@known_bug("verdicts-04-abort-with-no-fault")
+@pytest.mark.parametrize("signal", [("close(bell);", "await (failed(bell));"),
+                                    ("write(bell, b.x, true);", "poll(bell);")], ids=["failed", "poll"])
+def test_an_abort_that_waits_for_an_idle_service_hides_no_hang(tmp_path, signal):
+    assert check(tmp_path, WATCHDOG % ("told = true;", "await (told);"))["verdict"] == "violation"
+    expect_violation(tmp_path, WATCHDOG % signal)
+
+
+@known_bug("verdicts-04-abort-with-no-fault")
+def test_an_idle_watchdog_that_could_deliver_hides_no_hang(tmp_path):
+    text = """fabric { link_failures = 1; } host a { mem never: bool; } host b { mem x: bool; }
+        qp data: a <-> b; stream log: 1;
+        process sender on a { write(data, b.x, true); if (poll(data) != OK) { await (never); } }
+        service watchdog on a {
+          deliver(log, 1);
+          loop { choose { when (true) { } when (failed(data)) { abort; } when (never) { %s } } }
+        }"""
+    assert check(tmp_path, text % "")["verdict"] == "violation"
+    expect_violation(tmp_path, text % "deliver(log, 1);")

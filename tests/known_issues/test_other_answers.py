@@ -53,3 +53,27 @@ def test_a_renamed_queue_pair_does_not_pass_for_a_fix(tmp_path):
     assert check(tmp_path, text, "--trace-out", trace)["verdict"] == "violation"
     assert check(tmp_path, text.replace("DATA", "renamed"))["verdict"] == "violation"
     expect(ringcheck("replay", trace, "--on", tmp_path / "a.ring").returncode, right=1, known=0)
+
+
+@known_bug("verdicts-12-import-through-link-reads-other-file")
+def test_a_second_import_through_a_link_does_nothing(tmp_path):
+    (tmp_path / "lib").mkdir()
+    (tmp_path / "lib/all.ring").write_text('import "../lib/one.ring"; import "../lib/two.ring";')
+    (tmp_path / "lib/one.ring").write_text('import "../lib/all.ring"; const ONE = 1;')
+    (tmp_path / "lib/two.ring").write_text("const TWO = ONE + 1;")
+    text = 'import "lib/all.ring"; fabric { } host h { } process p on h { assert(TWO == 2); }'
+    assert check(tmp_path, text)["verdict"] == "safe"
+    (tmp_path / "lib").rename(tmp_path / "real")
+    (tmp_path / "lib").symlink_to("real")
+    refused = "unknown name 'ONE'" in ringcheck("check", tmp_path / "a.ring").stderr
+    expect(refused, right=False, known=True)
+
+
+@known_bug("reports-new-option-swallows-wait")
+def test_an_option_that_swallows_junit_leaves_no_green_report(tmp_path):
+    file, report = tmp_path / "a.ring", tmp_path / "report.xml"
+    file.write_text("fabric { } host h { } process p on h { }")
+    assert ringcheck("check", file, "--junit", report).returncode == 0
+    green = report.read_text()
+    assert ringcheck("check", file, "--max-states", "--junit", report).returncode == 2
+    expect(report.read_text() == green, right=False, known=True)
