@@ -6,8 +6,8 @@ Found by a reading of the journal (a model). CI allowed 20 s for a cancel and fo
 
 **Cause.** The campaign ran beside other tests, on cores that it could not count on.
 
-**Fix.** `tests/campaign/test_time.py` holds both to 2 s, and `scripts/test` runs it alone. It has no calm minute yet, since its
-load has no job that is large enough for the pause that follows. The times to search again are still only reported. In seed 77 on
+**Fix.** `tests/campaign/test_time.py` holds both to 2 s, and `scripts/test` runs it alone.
+The times to search again are still only reported. In seed 77 on
 four busy cores, with three faults at once, 25 of 79 crashes took over 5 s, and neither of the two lone ones.
 
 **Cost.** A few minutes of CI.

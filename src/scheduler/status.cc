@@ -10,6 +10,7 @@ void to_json(nlohmann::json& json, const JobStatus& status) {
   json = {{"job", std::to_string(status.job)},
           {"running", status.running},
           {"waiting", status.waiting},
+          {"search", status.search},
           {"states", status.states},
           {"depth", status.depth},
           {"states_per_s", status.states_per_s},

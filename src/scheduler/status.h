@@ -20,6 +20,7 @@ struct JobStatus {
   JobId job = 0;
   bool running = false;  // Otherwise it is queued.
   std::string waiting;   // What it waits for. For a running job, it is empty unless something holds it up.
+  std::string search;    // The identity of its present search.
   uint64_t states = 0;
   std::optional<StateRange> expected_states;
   uint32_t depth = 0;

@@ -66,6 +66,7 @@ WorkerStatus view_worker(const State& state, const WorkerEntry& worker) {
 JobStatus view_job(const State& state, const JobEntry& job) {
   JobStatus status{.job = job.id(),
                    .running = !job.members.empty() || job.result.has_value(),
+                   .search = job.identity,
                    .states = job.progress.states,
                    .expected_states = job.progress.expected_states,
                    .depth = std::max(job.progress.closed_levels, 1U) - 1,

@@ -12,14 +12,14 @@ from .faults import KINDS
 from .figures import summary
 from .gauges import Gauges
 from .history import History, read_history
-from .load import Load
+from .load import Load, User
 from .machines import Isolated, Loopback, enter_namespaces
 from .moments import Moments
 from .nemesis import Nemesis
 from .promises import breaches
 from .store_faults import STORE_KINDS
 from .testbed import Testbed
-from .variants import find_answers, variants_to_answer
+from .variants import CALM, find_answers, variants_to_answer
 
 BREACHES_SHOWN = 10
 
@@ -61,7 +61,8 @@ def run(options):
     print(f"The history and the logs go to {folder}", flush=True)
     options.answers = options.answers or folder / "answers.json"
     options.histories = [folder / "history.jsonl"]
-    moments = Moments(find_answers(variants_to_answer(options), options.answers, options.threads))
+    variants = variants_to_answer(options) + ((CALM,) if options.calm_s else ())
+    moments = Moments(find_answers(variants, options.answers, options.threads))
     history = History(options.histories[0])
     history.listeners.append(moments.listen)
     kinds = [kind for kind in KINDS + STORE_KINDS
@@ -77,7 +78,9 @@ def run(options):
         clients.start()
         clients.observers.append(clients.spawn(Gauges(testbed).watch, clients.ended))
         if options.calm_s:
-            clients.spawn(nemesis.begin_calmly, options.calm_s).join()
+            calm = clients.spawn(nemesis.begin_calmly, options.calm_s)
+            clients.users.append(clients.spawn(User(clients, "calm", [CALM], True).run_beside, calm))
+            calm.join()
         for thread in [clients.spawn(nemesis.deal) for _ in range(options.at_once)]:
             thread.join()
         clients.finish()

@@ -3,7 +3,6 @@
 A call is *after* an event if it was sent after the answer that showed the event had arrived. Calls that
 overlap prove nothing about each other.
 """
-import functools
 from collections import defaultdict
 
 from .variants import ENDLESS
@@ -50,21 +49,6 @@ class Evidence:
     def variant(self, job):
         return self.entry(job).get("variant")
 
-    def is_chain(self, job_id):
-        """Whether it may be several searches, each of which begins at depth 0."""
-        variant = self.variant(self.jobs[job_id]) if job_id in self.jobs else None
-        return variant in self.chains
-
-    @functools.cached_property
-    def chains(self):
-        """Only a result can show that a variant takes one search. One that is not `safe` may have been tried
-        by parts first."""
-        single = {variant for job, variant in self.searched()
-                  if not job.get("raised") and job.get("parts", 1) == 1
-                  and (job["verdict"] == "safe" or "exhaustive" in variant)}
-        return {variant for variant in map(self.variant, self.jobs.values())
-                if variant not in (None, *ENDLESS) and (variant not in single or "=any" in variant)}
-
     def sent_at(self, job):
         return self.first_sent.get((job["user"], job["key"]), 0)
 
@@ -89,17 +73,32 @@ class Evidence:
         return [(job, self.variant(job)) for job in self.results.values()
                 if self.variant(job) not in (None, *ENDLESS) and not self.was_cancelled(job)]
 
+    def was_finishing_a_trace(self, job_id, due):
+        """Whether a cancelled job said so, and was not seen to do anything else between `due` and then."""
+        for view in self.records["view"]:
+            if progress := view["progress"].get(job_id):
+                if (progress["waiting"] or "").startswith("its trace, though it was cancelled"):
+                    return True
+                if view["sent"] > due:
+                    break
+        return False
+
     def early_sightings(self):
         return [(call, job) for call, job in self.sightings if job["violation"] and not job["verdict"]]
 
     def set_back(self, since, until):
-        """The jobs that in this time lost a member, recovered, repeated levels or fell to a lesser depth."""
-        found, last = set(), {}
+        """The jobs that in this time lost a member, recovered, repeated levels or fell to a lesser depth.
+
+        A job's next search begins at depth 0, which is no fall. A return to an earlier search is one.
+        """
+        found, last, searches = set(), {}, defaultdict(dict)
         for view in (view for view in self.records["view"] if view["time"] < until):
             found |= {loss["job"] for loss in view["losses"] if view["time"] - loss["age_s"] > since}
             for job_id, progress in view["progress"].items():
-                before, last[job_id] = last.get(job_id, {"depth": 0, "recoveries": 0}), progress
-                fell = progress["depth"] < before["depth"] and not self.is_chain(job_id)
+                place = searches[job_id].setdefault(progress["search"], len(searches[job_id]))
+                before = last.get(job_id, {"reach": (0, 0), "recoveries": 0})
+                last[job_id] = {**progress, "reach": (place, progress["depth"])}
+                fell = last[job_id]["reach"] < before["reach"]
                 if view["time"] > since and (fell or progress["recoveries"] > before["recoveries"]
                                              or "searched again" in (progress["waiting"] or "")):
                     found.add(job_id)

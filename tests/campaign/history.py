@@ -4,7 +4,7 @@ import json
 import threading
 import time
 
-FORMAT = 3
+FORMAT = 4
 WALL_OFFSET_S = time.time() - time.monotonic()
 
 

@@ -16,7 +16,7 @@ from .roles import Hog, NightlyUsers, Operator, TokenHolder
 from .variants import COMMENTED, SMALL, WIDE, build_version, large_variants
 
 WATCH_PERIOD_S = 0.1
-WATCHED = ("states", "depth", "recoveries", "waiting")
+WATCHED = ("states", "depth", "recoveries", "waiting", "search")
 
 
 class User:
@@ -48,6 +48,12 @@ class User:
             for job in self.submit([self.entry() for _ in range(count)]):
                 self.follow(job["job"])
             self.load.ending.wait(self.dice.uniform(0, 0.2 if self.large else 1))
+
+    def run_beside(self, thread):
+        """Keeps one job on a group of two for as long as that thread lives."""
+        while thread.is_alive():
+            for job in self.submit([{**self.entry(), "reuse": False, "workers": 2}]):
+                self.follow(job["job"])
 
     def submit(self, entries):
         """Some failed submissions are never sent again, so that the checker sees what became of them."""

@@ -272,16 +272,13 @@ def short_absences_cost_no_search(evidence, answers):
 
 def jobs_get_on_under_faults(evidence, answers):
     """A trace's walk goes no deeper, so it is left to every_job_ends."""
-    best = {}  # By job: the greatest depth of its present search, and its recoveries when it got there.
-    last = {}
+    best = {}  # By job and search: its greatest depth, and the job's recoveries when it got there.
     for view in evidence.records["view"]:
         for job_id, progress in view["progress"].items():
             answer = answers.get(evidence.variant(evidence.jobs[job_id])) if job_id in evidence.jobs else None
-            depth, recoveries = best.get(job_id, (-1, 0))
-            before, last[job_id] = last.get(job_id, progress), progress
-            fell = progress["depth"] < before["depth"] and progress["recoveries"] == before["recoveries"]
-            if progress["depth"] > depth or (fell and evidence.is_chain(job_id)):
-                best[job_id] = progress["depth"], progress["recoveries"]
+            depth, recoveries = best.get((job_id, progress["search"]), (-1, 0))
+            if progress["depth"] > depth:
+                best[job_id, progress["search"]] = progress["depth"], progress["recoveries"]
             elif answer and depth < answer["depth"] - 1:
                 if progress["recoveries"] >= recoveries + FRUITLESS_RECOVERIES:
                     yield f"job {job_id} recovered {FRUITLESS_RECOVERIES} times without passing depth {depth}"
@@ -309,11 +306,10 @@ def only_owners_cancel(evidence, answers):
 def cancels_act_promptly(evidence, answers):
     """A cancel needs the coordinators, but no worker, unless the search has a trace to finish."""
     for job_id, calls in evidence.cancels.items():
-        result = evidence.results.get(job_id, {})
-        if result.get("verdict") == "violation" and not evidence.was_cancelled(result):
-            continue
         for call in (call for call in calls if call["outcome"] == "ok"):
             due = call["sent"] + evidence.prompt_s
+            if evidence.was_finishing_a_trace(job_id, due):
+                continue
             late = evidence.results.get(job_id, {}).get("finished_at", math.inf) > due
             busy = any(job_id in jobs for view in evidence.records["view"] if view["sent"] > due
                        for jobs in view["busy"].values())

@@ -7,7 +7,7 @@ import pytest
 from .evidence import Evidence
 from .figures import recovery_times
 from .history import FORMAT, History, read_history
-from .promises import CHECKS, breaches
+from .promises import CHECKS, FRUITLESS_RECOVERIES, breaches
 from .variants import ENDLESS, lanes_answer
 
 SAFE, BROKEN = "lanes LANES=2 STATES=3", "lanes LANES=3 STATES=4 REPEAT=1"
@@ -28,8 +28,8 @@ def with_early_trace(job):
     return {**queued(job), "violation": EARLY, "has_trace": True}
 
 
-def at(job, depth, recoveries=0, waiting=None):
-    return {job: {"depth": depth, "recoveries": recoveries, "waiting": waiting}}
+def at(job, depth, recoveries=0, waiting=None, search="first"):
+    return {job: {"depth": depth, "recoveries": recoveries, "waiting": waiting, "search": search}}
 
 
 def finished(job):
@@ -283,13 +283,48 @@ def test_a_cancel_may_wait_for_the_coordinators():
     assert broken(history.values()) == set()
 
 
-def test_the_next_search_of_any_length_is_no_setback_but_a_recovery_is():
+def with_views(history, progress_by_time):
+    view = {"type": "view", "busy": {}, "losses": []}
+    return [*history.values(), *({**view, "sent": time, "time": time, "progress": progress}
+                                 for time, progress in progress_by_time.items())]
+
+
+@pytest.mark.parametrize("variant", [SAFE, f"{SAFE} MESSAGES=any"])
+@pytest.mark.parametrize("later, checks", [
+    ([at("3", 0, search="second")], set()),
+    ([at("3", 0)], {"calm_costs_no_search"}),
+    ([at("3", 0, 1, search="second")], {"calm_costs_no_search"}),
+    ([at("3", 1, search="second"), at("3", 0, search="second")], {"calm_costs_no_search"}),
+    ([at("3", 0, search="second"), at("3", 2)], {"calm_costs_no_search"})])
+def test_only_the_next_search_may_begin_again(variant, later, checks):
     history = sound_history()
-    both(change_entry("3", variant=f"{SAFE} MESSAGES=any"), change("view 31", progress=at("3", 2)),
-         change("view 32", progress=at("3", 0)))(history)
-    assert broken(history.values()) == set()
-    change("view 32", progress=at("3", 0, 1))(history)
-    assert broken(history.values()) == {"calm_costs_no_search"}
+    change_entry("3", variant=variant)(history)
+    assert broken(with_views(history, dict(enumerate([at("3", 2), *later], 21)))) == checks
+
+
+@pytest.mark.parametrize("is_next_search, checks", [(True, set()), (False, {"jobs_get_on_under_faults"})])
+def test_restarts_are_fruitless_though_recoveries_rise_before_the_depth_falls(is_next_search, checks):
+    progress = []
+    for count in range(FRUITLESS_RECOVERIES + 1):
+        search = str(count * is_next_search)
+        progress += [at("2", depth, count + rise, search=search) for depth, rise in ((0, 0), (1, 0), (1, 1))]
+    assert broken(with_views(sound_history(), dict(enumerate(progress, 40)))) == checks
+
+
+FINISHING = at("2", 3, waiting="its trace, though it was cancelled by ada: a violation had been found")
+
+
+@pytest.mark.parametrize("progress_by_time, checks", [
+    ({94: at("2", 2), 96: FINISHING, 98: FINISHING}, set()),
+    ({98: FINISHING}, set()),
+    ({}, {"cancels_act_promptly"}),
+    ({96: at("2", 1), 98: at("2", 2)}, {"cancels_act_promptly"}),
+    ({98: at("2", 2), 99: FINISHING}, {"cancels_act_promptly"})])
+def test_a_cancel_waits_only_for_a_trace_that_was_found_in_time(progress_by_time, checks):
+    history = sound_history()
+    history["late cancel"] = {**history["cancel"], "ids": ["2"], "jobs": [with_early_trace("2")]}
+    change_result("2", finished_at=101)(history)
+    assert broken(with_views(history, progress_by_time)) == checks
 
 
 def test_a_history_reads_back_as_it_was_written(tmp_path):

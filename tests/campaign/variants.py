@@ -39,6 +39,9 @@ COMMENTED = ("lanes LANES=3 STATES=10", "credit-ring", "fetch-add-tail")
 # No cluster of the campaign's size can finish these. Their steps take hours, or their levels all memory.
 ENDLESS = ("slow-step", "wide-choice", "wide-state")
 
+# The calm phase has a large job at any scale, to watch and then to pause.
+CALM = "lanes LANES=4 STATES=56 exhaustive=1"
+
 # The wide night in small: 2 to 8 million states, in levels of up to a quarter of a million, with traces of
 # 38 to 394 steps. The lanes have levels of millions, and overflow a group of small workers.
 WIDE = (

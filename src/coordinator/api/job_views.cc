@@ -30,12 +30,14 @@ json unfinished_object(const json& status) {
                  {"recoveries", 0},
                  {"states_per_second", 0},
                  {"waiting", nullptr},
+                 {"search", nullptr},
                  {"expected_states", nullptr}};
   if (status.is_null()) return object;
   for (const char* key : {"states", "depth", "seconds", "workers", "recoveries"})
     object[key] = status.at(key);
   object["states_per_second"] = status.at("states_per_s");
   object["expected_states"] = status.value("expected_states", json());
+  object["search"] = status.value("search", json());
   if (status.at("running") == true) object["state"] = "running";
   if (!status.at("waiting").get<std::string>().empty()) object["waiting"] = status.at("waiting");
   return object;

@@ -1,0 +1,32 @@
+# Checks of the fault campaign were loosened for chains of searches
+
+State: partly fixed
+
+Found by a tester of jobs (a model), who read the changes to `tests/campaign` since 0.3.0.
+
+- `jobs_get_on_under_faults` was blind for chains. On 12 real fruitless restarts it gave 40 breaches for a single search and none for a chain.
+- `calm_costs_no_search` and `short_absences_cost_no_search` let the depth fall in any variant that might be a chain, which took in
+  every one that is neither `safe` nor exhaustive.
+- `cancels_act_promptly` passed a wholly ignored cancel if the job later ended as `violation`.
+- `test_time.py` had no calm phase, so CI did not hold `calm_costs_no_search`.
+
+**Cause.** Nothing showed when a job's next search began, so the checker guessed it from a fall in depth with no new recovery.
+But `recoveries` rises before the depth falls. The calm phase failed at a small scale, for want of a large job to pause.
+
+**Fix.** An unfinished job shows the identity of its present search as `search`. The checker counts fruitless recoveries by search, and
+a return to an earlier search is a setback. Jobs of any length, which 0.3.0 excused, are held to this too. A cancel may be late only if
+the job says that it is finishing its trace, and was not seen doing anything else after the cancel was due. The calm phase
+brings its own job of ten million states, on two workers.
+
+**Left.**
+
+- `violations_are_reported` does not go by the depth of a cancelled job if its variant is of any length, or its violation has `with`. It could now go by `search`.
+- A job says that it is finishing a trace only while it has workers. If it is cancelled while set aside with a violation, waits for over 2 s, and then
+  makes its trace between two views, the check blames it wrongly. No run has shown that.
+- A chain that went back to its start would be seen in the calm phase, but under faults its later searches might get new names, and so new counts.
+- The tester's 12 restarts were not run again. A unit test has their order of events.
+
+**Cost.** `test_time.py` took 371 s, against 210 s, in one run each on a loaded machine. Histories have format 4, so older ones cannot be checked.
+
+**Test.** In `test_promises.py`, `test_only_the_next_search_may_begin_again`,
+`test_restarts_are_fruitless_though_recoveries_rise_before_the_depth_falls` and `test_a_cancel_waits_only_for_a_trace_that_was_found_in_time`.
