@@ -91,6 +91,7 @@ void run_coordinator(const CoordinatorOptions& options) {
   peers.start([&] {
     PeerStatus status = gate.status();
     status.ready = status.running && log.ready();
+    status.checking = scrubber.checking();
     status.token = leadership.token();
     status.release = own_release();
     return status;

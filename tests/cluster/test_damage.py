@@ -8,6 +8,7 @@ import json
 import os
 import random
 import re
+import shutil
 import signal
 import socket
 import struct
@@ -178,6 +179,11 @@ def log_of(cluster, index):
     return (cluster.dir / "logs" / f"coordinator-{index}.log").read_text()
 
 
+def checks_of(cluster, index):
+    """How often it has read all of a new database. The first start is one such time."""
+    return log_of(cluster, index).count("the new database is checked")
+
+
 def test_a_damaged_entry_that_all_have_read_is_found_and_repaired(start_cluster):
     witness = Witness(start_cluster(0, port_offset=20))
     for _ in range(3):
@@ -214,7 +220,8 @@ def test_a_snapshot_does_not_destroy_the_last_sound_copy(start_cluster, restarte
     others = [index for index in COORDINATORS if index != away]
     for last in "submission", "result", "submission":
         witness.add_history(last, away)
-    eventually(lambda: (cluster.dir / f"coordinator-{away}" / "etcd.kept").exists())
+    eventually(lambda: any((cluster.dir / f"coordinator-{away}" / "etcd.kept").iterdir()))
+    checks = checks_of(cluster, away)
     time.sleep(0.3)
     if restarted:
         cluster.kill(away)
@@ -232,11 +239,27 @@ def test_a_snapshot_does_not_destroy_the_last_sound_copy(start_cluster, restarte
         cluster.start_coordinator(away)
     else:
         cluster.signal(f"coordinator-{away}", signal.SIGCONT)
-    eventually(lambda: "the new database is checked" in log_of(cluster, away), 120)
+    eventually(lambda: checks_of(cluster, away) > checks, 120)
     cluster.down()
     cluster.up()
     for index in COORDINATORS:
         assert witness.check(index)
+
+
+def test_a_refilled_member_is_not_ready_until_it_has_checked_what_it_got(start_cluster):
+    cluster = start_cluster(0, port_offset=20)
+    for user in range(200):
+        cluster.call(0, "/revoke", {"user": f"user{user}"})
+    cluster.stop(2)
+    for index in 0, 1:
+        write_until_a_snapshot(cluster, index)
+    shutil.rmtree(cluster.dir / "coordinator-2")
+    checks = checks_of(cluster, 2)
+    eventually(lambda: cluster.call(0, "/cluster")["coordinators"][2]["state"] == "unreachable")
+    cluster.start_coordinator(2)
+    eventually(lambda: cluster.call(2, "/cluster")["ready"]
+               or cluster.call(0, "/cluster")["coordinators"][2]["state"] == "ready", 120)
+    assert checks_of(cluster, 2) > checks
 
 
 def test_texts_and_results_that_no_disk_has_cost_only_their_own_jobs(start_cluster):
@@ -245,6 +268,9 @@ def test_texts_and_results_that_no_disk_has_cost_only_their_own_jobs(start_clust
     (done,) = cluster.call(0, "/wait", {"jobs": [done["job"]], "timeout_s": 60})["jobs"]
     cluster.kill("worker-0")
     (victim,) = cluster.submit(0, litmus_job(note="victim"))
+    # Two texts, a result and a trace. One that is only in etcd's log would come back sound.
+    for index in COORDINATORS:
+        eventually(lambda: len(set(re.findall(rb"blob/\w{32}/", database(cluster, index).read_bytes()))) == 4)
     cluster.down()
     damage_value(cluster, rb"blob/[0-9a-f]{32}/0000", *COORDINATORS)
     cluster.up()

@@ -1,4 +1,6 @@
 """Nothing that was saved is lost to `rejoin`, `restore` or a backup, if the operator tells the truth."""
+import hashlib
+import json
 import os
 import shutil
 import signal
@@ -220,6 +222,30 @@ def test_two_disks_that_went_back_need_a_restore(cluster, tmp_path, second):
     assert_everyone_has(cluster, kept)
     assert cluster.api(0, "/api/v1/jobs", token=ada)[0] == 401
     assert int(save_job(cluster, *COORDINATORS)["job"]) > int(lost["job"])
+
+
+@pytest.mark.parametrize("backup", ["of 0.3.0", "written in place"])
+def test_a_backup_that_bears_no_sign_of_a_copy_needs_a_restore(cluster, tmp_path, backup):
+    eventually(lambda: '"all_noted":true' in (folder(cluster, 2) / "etcd" / "high-water").read_text())
+    save_job(cluster, *COORDINATORS)
+    cluster.kill(2)
+    cluster.stop(0)
+    back_up(cluster, 0, tmp_path / "0")
+    start(cluster, 0)
+    cluster.await_ready(0, 1)
+    save_job(cluster, 0, 1)
+    cluster.kill(0, 1)
+    if backup == "of 0.3.0":
+        file = tmp_path / "0" / "etcd" / "high-water"
+        mark = json.loads(file.read_text().splitlines()[1])
+        text = json.dumps({key: mark[key] for key in mark.keys() - {"birthmark", "standing"}})
+        file.write_text(f"{hashlib.sha256(text.encode()).hexdigest()[:32]}\n{text}\n")
+        put_in(cluster, 0, tmp_path / "0")
+    else:
+        subprocess.run(["cp", "-r", f"{tmp_path}/0/.", folder(cluster, 0)], check=True)
+    put_in(cluster, 1)
+    start(cluster, *COORDINATORS)
+    refusal(cluster, 2, "put back from a copy")
 
 
 def test_a_copy_of_the_whole_cluster_starts_and_uses_no_id_again(cluster, tmp_path):

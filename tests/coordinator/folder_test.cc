@@ -44,6 +44,20 @@ TEST_F(OwnedFolder, ACopyOfItsMarkIsBehindUntilItHasCaughtUp) {
   EXPECT_TRUE(HighWater(dir / "moved").on_disk().standing.behind);
 }
 
+TEST_F(OwnedFolder, AMarkFromBeforeTheLastStartIsBehindThoughItIsWrittenInPlace) {
+  std::filesystem::create_directories(dir);
+  const std::filesystem::path file = dir / "high-water";
+  HighWater high_water(dir);
+  high_water.reset({.entries = 5});
+  std::filesystem::copy(file, dir / "backup");
+  high_water.reset({.entries = 6});
+  EXPECT_FALSE(high_water.on_disk().standing.behind);
+
+  std::ofstream(file) << std::ifstream(dir / "backup").rdbuf();
+  EXPECT_EQ(high_water.on_disk().entries, 5);
+  EXPECT_TRUE(high_water.on_disk().standing.behind);
+}
+
 TEST_F(OwnedFolder, NoFlippedBitChangesItsOwner) {
   for (int owner = 0; owner < 3; ++owner) {
     std::filesystem::remove_all(dir);

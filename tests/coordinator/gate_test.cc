@@ -676,6 +676,30 @@ TEST(GateRound, StartsBesideOneCopyOrOnThreeButNotTwo) {
   EXPECT_TRUE(started({disks[0], disks[1], {}}, GateObstacle::kTwoDisksLost, {}, 0, {0, 1}).empty());
 }
 
+TEST(GateRound, DoubtsADiskWithoutNotesOnlyIfAllThreeHadThem) {
+  const GateReport old{.disk = {7, 2, 8}};
+  GateReport upgraded{.disk = {7, 2, 9}, .standing = {.round_ms = 500}};
+  EXPECT_EQ(starts({old, upgraded, {}}).size(), 2);
+  EXPECT_EQ(starts({old, upgraded, old}).size(), 2);
+
+  upgraded.standing.all_noted = true;
+  EXPECT_TRUE(starts({old, upgraded, {}}, GateObstacle::kTwoDisksLost).empty());
+  EXPECT_TRUE(starts({old, upgraded, old}, GateObstacle::kTwoDisksLost).empty());
+  const std::vector<GateOrder> orders = starts({old, upgraded, upgraded});
+  ASSERT_EQ(orders.size(), 2);
+  for (const GateOrder& order : orders) EXPECT_TRUE(order.all_noted);
+}
+
+TEST(GateRound, IsNotedByRunningMembersThatHaveNotedNone) {
+  GateRound round(1000);
+  std::vector<int> noted;
+  while (const std::optional<GateOrder> order = round.order()) {
+    if (order->stamp) noted.push_back(order->member);
+    round.advance({.running = true, .standing = {.benched = false}});
+  }
+  EXPECT_EQ(noted, (std::vector{0, 1, 2}));
+}
+
 TEST(GateRound, RestoresOnlyFromTheBestDiskOfTheLatestHistory) {
   const GateReport longer{.disk = {7, 9, 99}, .restore_ms = 900};
   GateReport restored{.disk = {7, 3, 10, false, 500}};

@@ -22,10 +22,11 @@ export function showHealth(cluster, answers) {
   const ready = cluster.coordinators.filter(({ state }) => state === "ready").length;
   const workers = cluster.workers === null ? "no scheduler" : counted(cluster.workers, "worker");
   const unwell = unwellWorkers(cluster);
-  const text = !cluster.ready ? "no majority"
+  const serves = cluster.ready || cluster.leader !== null;
+  const text = !serves ? "no majority"
     : [`${ready} of ${cluster.coordinators.length} coordinators`, workers, ...unwell].join(", ");
   const well = ready === cluster.coordinators.length && cluster.workers > 0 && unwell.length === 0;
-  const bad = !answers || !cluster.ready || cluster.workers === 0;
+  const bad = !answers || !serves || cluster.workers === 0;
   byId("health").className = bad ? "bad" : well ? "good" : "weak";
   patch(byId("health"), answers ? text : "no answer");
   const role = cluster.admin && cluster.user !== "admin" ? " (admin)" : "";

@@ -209,13 +209,17 @@ Response Api::revoke(const Request& request) {
 }
 
 json Api::cluster_object(const Caller& caller) const {
-  const bool ready = log_.ready() && peers_.majority_runs();
+  const bool serves = log_.ready() && peers_.majority_runs();
+  const bool ready = serves && !peers_.status(index_).checking;
+  const std::string problem =
+      serves ? "this coordinator saves jobs, but is still checking its new copy of the job store for damage"
+             : problem_for(caller, peers_.problem());
   const std::optional<int> leader = leadership_.leader();
   json object = {{"coordinator", index_},
                  {"ready", ready},
-                 {"problem", ready ? json() : json(problem_for(caller, peers_.problem()))},
-                 {"troubles", ready || caller.admin() ? json(log_.troubles().lasting()) : json::array()},
-                 {"leader", ready && leader ? json(*leader) : json()},
+                 {"problem", ready ? json() : json(problem)},
+                 {"troubles", serves || caller.admin() ? json(log_.troubles().lasting()) : json::array()},
+                 {"leader", serves && leader ? json(*leader) : json()},
                  {"token", log_.read([](const JobIndex& index) { return index.tenure().token; })},
                  {"build", build_id()},
                  {"time", api_time(unix_time_ms())},

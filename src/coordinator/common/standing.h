@@ -16,6 +16,13 @@ struct Standing {
   int keeper = kNoMember;  // The peer that may hold a receipt for this disk.
   bool benched = true;     // A cold round has stopped it, and counts on it to stay down.
   bool behind = false;     // It was empty or a copy when it came, and has not caught up since.
+  bool all_noted = false;  // All three disks have had a `round_ms`, so one without has gone back in time.
+
+  // A disk that started with a proof from 0.3.0 has noted none.
+  bool shares_round_with(const Standing& other) const { return round_ms != 0 && round_ms == other.round_ms; }
+
+  // `all_had_notes` is whether any of the three disks says `all_noted`.
+  bool is_in_doubt(bool all_had_notes) const { return behind || (all_had_notes && round_ms == 0); }
 
   auto operator<=>(const Standing&) const = default;
 };

@@ -7,6 +7,7 @@
 
 #include <sstream>
 
+#include "base/durable_file.h"
 #include "coordinator/common/encoding.h"
 #include "coordinator/common/small_file.h"
 #include "coordinator/common/standing_json.h"
@@ -15,6 +16,20 @@ namespace ringcheck::coordinator {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HighWaterMark, entries, last_id, raft_term, raft_index,
                                                 restored_ms, standing)
+
+namespace {
+
+// `is_draft` says that the file is about to be renamed, so that its last change may not be a write.
+void write_mark(const std::filesystem::path& path, const HighWaterMark& mark, bool is_draft = false) {
+  const SmallFile file(path, O_WRONLY | O_CREAT);
+  nlohmann::json json = mark;
+  json["birthmark"] = file.birthmark();
+  if (is_draft) json["draft"] = true;
+  const std::string text = fmt::format("{:<400}", json.dump());
+  file.write(fmt::format("{}\n{}\n", content_hash(text), text));
+}
+
+}  // namespace
 
 HighWaterMark HighWater::mark() const {
   const std::lock_guard lock(mutex_);
@@ -35,7 +50,12 @@ void HighWater::raise(HighWaterMark mark) {
 
 void HighWater::reset(const HighWaterMark& mark) {
   const std::lock_guard lock(mutex_);
+  const std::filesystem::path draft = path_.string() + ".new";
+  std::filesystem::remove(draft);
+  write_mark(draft, mark, true);
+  std::filesystem::rename(draft, path_);
   save(mark);
+  sync_path(path_);  // With its times.
 }
 
 void HighWater::note_caught_up() {
@@ -50,7 +70,7 @@ void HighWater::amend(const std::function<void(Standing&)>& change) {
   std::optional<HighWaterMark> mark = load();
   if (!mark) return;
   change(mark->standing);
-  store(*mark);
+  write_mark(path_, *mark);
 }
 
 std::optional<HighWaterMark> HighWater::load() const {
@@ -61,21 +81,14 @@ std::optional<HighWaterMark> HighWater::load() const {
   if (!std::getline(std::getline(lines, hash), text) || content_hash(text) != hash) return std::nullopt;
   const auto json = nlohmann::json::parse(text);
   HighWaterMark mark = json;
-  if (json.contains("birthmark") && (json.at("birthmark") != file.birthmark() || !file.was_last_written()))
+  const bool was_touched = !json.contains("draft") && !file.was_last_written();
+  if (json.contains("birthmark") && (json.at("birthmark") != file.birthmark() || was_touched))
     mark.standing.behind = true;
   return mark;
 }
 
-void HighWater::store(const HighWaterMark& mark) const {
-  const SmallFile file(path_, O_WRONLY | O_CREAT);
-  nlohmann::json json = mark;
-  json["birthmark"] = file.birthmark();
-  const std::string text = fmt::format("{:<400}", json.dump());
-  file.write(fmt::format("{}\n{}\n", content_hash(text), text));
-}
-
 void HighWater::save(const HighWaterMark& mark) {
-  store(mark);
+  write_mark(path_, mark);
   mark_ = mark;
 }
 

@@ -37,6 +37,8 @@ class HighWater {
 
   // raise() ignores a lower mark, and keeps restored_ms and the standing.
   void raise(HighWaterMark mark);
+
+  // Also moves the mark to a new file, so that an earlier copy stands out even if it is poured into that.
   void reset(const HighWaterMark& mark);
 
   // Call it when this member's etcd has carried out a write, and so holds all that was committed before.
@@ -47,7 +49,6 @@ class HighWater {
 
  private:
   std::optional<HighWaterMark> load() const;
-  void store(const HighWaterMark& mark) const;
   void save(const HighWaterMark& mark);
 
   const std::filesystem::path path_;

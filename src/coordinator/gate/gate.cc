@@ -14,6 +14,7 @@ std::optional<GateOrder> GateRound::order() const {
   GateOrder order = plan_.front();
   order.ticket = members_.at(order.member).ticket;
   order.round_ms = now_ms_;
+  order.all_noted = all_noted();
   for (const GateReport& one : members_) {
     order.cold_ms = std::max(order.cold_ms, one.standing.cold_ms);
     if (one.disk.restored_ms <= order.restored_ms) continue;
@@ -45,6 +46,10 @@ int64_t GateRound::last_restore_ms() const {
   return std::max({members_[0].disk.restored_ms, members_[1].disk.restored_ms, members_[2].disk.restored_ms});
 }
 
+bool GateRound::all_noted() const {
+  return std::ranges::any_of(members_, [](const GateReport& one) { return one.standing.all_noted; });
+}
+
 // Two disks from before a restore that run together have a history of their own.
 bool GateRound::clusters_are_mixed() const {
   const uint64_t cluster =
@@ -69,7 +74,7 @@ void GateRound::plan_after_survey() {
   const auto stamp = [](int member) { return GateOrder{.member = member, .stamp = true}; };
   if (running == kCoordinatorCount) {
     const auto differs = [&](const GateReport& one) {
-      return !one.standing.benched && one.standing.round_ms != members_[0].standing.round_ms;
+      return !one.standing.benched && !one.standing.shares_round_with(members_[0].standing);
     };
     if (std::ranges::any_of(members_, differs)) plan_ = {stamp(0), stamp(1), stamp(2)};
     return;
@@ -105,7 +110,9 @@ void GateRound::plan_cold_start() {
   const auto lost = [&](int member) {
     return !usable(member) || disk(member).restored_ms < last_restore_ms();
   };
-  const auto doubtful = [&](int member) { return lost(member) || members_.at(member).standing.behind; };
+  const auto doubtful = [&](int member) {
+    return lost(member) || members_.at(member).standing.is_in_doubt(all_noted());
+  };
   std::array<int, kCoordinatorCount> ranking = {0, 1, 2};
   std::ranges::sort(ranking, std::greater(), [&](int member) {
     const GateReport& one = members_.at(member);

@@ -48,6 +48,7 @@ void Gatekeeper::start() {
       try {
         std::unique_lock lock(mutex_);
         look_after_etcd();
+        note_if_all_have_notes();
         lock.unlock();
         drop_needless_restore();
       } catch (const EtcdError& error) {
@@ -102,6 +103,14 @@ void Gatekeeper::look_after_etcd() {
   }
   self_.disk = log.disk;
   start_etcd("this disk is current", status().standing);
+}
+
+// A copy that a release up to 0.3.0 wrote has no birthmark. Only this tells it from a disk that is yet to be
+// upgraded.
+void Gatekeeper::note_if_all_have_notes() {
+  if (!self_.running || high_water_.mark().standing.all_noted) return;
+  if (std::ranges::all_of(peers_.disks(), [](const DiskView& disk) { return disk.standing.round_ms != 0; }))
+    amend([](Standing& standing) { standing.all_noted = true; });
 }
 
 void Gatekeeper::hear_rejoin() {
@@ -321,7 +330,8 @@ void Gatekeeper::start_on_order(const GateOrder& order) {
                           .cold_ms = order.cold_ms,
                           .asked_ms = order.asked_ms,
                           .behind = order.kind != kStartFirst && order.kind != kStartRestore &&
-                                    (refilled || status().standing.behind)};
+                                    (refilled || status().standing.is_in_doubt(order.all_noted)),
+                          .all_noted = order.all_noted};
   if (discard || restored) {
     process_.make_folder();
     high_water_.reset({.restored_ms = order.restored_ms, .standing = standing});
@@ -382,7 +392,7 @@ void Gatekeeper::run_rounds(const std::stop_token& stop) {
     if (!all_reachable || std::ranges::all_of(all, &PeerStatus::ready)) pause = 20ms;
     const auto settled = [&](const PeerStatus& one) {
       const bool has_notes = !one.standing.benched && !all[0].standing.benched;
-      return one.running && (!has_notes || one.standing.round_ms == all[0].standing.round_ms);
+      return one.running && (!has_notes || one.standing.shares_round_with(all[0].standing));
     };
     if (!all_reachable || std::ranges::all_of(all, settled)) continue;
     run_round(stop);

@@ -10,14 +10,14 @@ namespace ringcheck::coordinator {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PeerStatus, reachable, running, ready, token, obstacle,
                                                 failing, disk_lost, folder, source, restored_ms, standing,
-                                                release)
+                                                release, checking)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WalReport, disk, crc)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Receipt, ticket, log)
 
 const char* PeerStatus::state() const {
   if (!reachable) return "unreachable";
   if (!running) return "at the gate";
-  return ready ? "ready" : "catching up";
+  return ready && !checking ? "ready" : "catching up";
 }
 
 void Peers::start(std::function<PeerStatus()> own_status) {
@@ -46,7 +46,7 @@ void Peers::watch(const std::stop_token& stop, int member) {
     if (before != status.state()) spdlog::info("coordinator {} is {}", member, status.state());
     const std::lock_guard lock(mutex_);
     statuses_.at(member) = status;
-  } while (rest(stop, status.ready ? 200ms : 50ms));
+  } while (rest(stop, status.ready && !status.checking ? 200ms : 50ms));
 }
 
 std::optional<Receipt> Peers::swap_receipt(int member, const Receipt& next) const {

@@ -17,9 +17,10 @@ namespace ringcheck::coordinator {
 
 struct PeerStatus {
   bool reachable = false;
-  bool running = false;  // Its etcd is through the gate.
-  bool ready = false;    // It has caught up, and its writes succeed.
-  uint32_t token = 0;    // The token under which it schedules, or 0.
+  bool running = false;   // Its etcd is through the gate.
+  bool ready = false;     // It has caught up, and its writes succeed.
+  bool checking = false;  // It serves, but a peer's damage may have come with its database (Scrubber).
+  uint32_t token = 0;     // The token under which it schedules, or 0.
   GateObstacle obstacle = GateObstacle::kNone;
   bool failing = false;    // Its etcd gave up soon after its last start.
   bool disk_lost = false;  // Its disk was last found empty or damaged.

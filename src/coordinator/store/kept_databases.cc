@@ -2,6 +2,7 @@
 // can be found by their bytes, with no help from the database's tree, which may be damaged too.
 #include "coordinator/store/kept_databases.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -9,6 +10,7 @@
 #include <optional>
 
 #include "base/durable_file.h"
+#include "coordinator/common/small_file.h"
 #include "coordinator/etcd/etcd_client.h"
 
 namespace ringcheck::coordinator {
@@ -67,14 +69,18 @@ KeptDatabases::Paths KeptDatabases::replaced() const {
 
 void KeptDatabases::keep() const {
   const Paths all = names();
-  if (!fs::exists(database_) ||
-      std::ranges::any_of(all, [&](const fs::path& name) { return is_present(name); }))
-    return;
+  const bool is_empty = !fs::exists(database_);
+  if (std::ranges::any_of(all, [&](const fs::path& name) { return is_empty || is_present(name); })) return;
   // The oldest is the one that was checked, and the newest has the most.
   if (all.size() > kMostReplaced) fs::remove(all[1]);
   const uint64_t last = all.empty() ? 0 : std::strtoull(all.back().filename().c_str(), nullptr, 10);
   if (fs::create_directory(folder_)) sync_path(folder_.parent_path());
-  fs::create_hard_link(database_, folder_ / fmt::format("{:08}", last + 1));
+  const fs::path name = folder_ / fmt::format("{:08}", last + 1);
+  if (is_empty) {
+    SmallFile(name, O_WRONLY | O_CREAT).write("");
+  } else {
+    fs::create_hard_link(database_, name);
+  }
   sync_path(folder_);
 }
 

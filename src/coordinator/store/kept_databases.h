@@ -2,7 +2,8 @@
 //
 // A member that lags or is refilled gets the leader's whole database, with any damage that it has, and etcd
 // renames that over its own. So the present database always has a second name in `etcd.kept/`, which takes no
-// room, and under which it outlives that. The scrubber deletes it (scrubber.h).
+// room, and under which it outlives that. The scrubber deletes it (scrubber.h). A member that starts with
+// no database keeps an empty file in its stead, since a refill may come before etcd's first one has a name.
 //
 // Calls throw std::system_error. Thread-safe, but only one thread at a time may call keep().
 #pragma once

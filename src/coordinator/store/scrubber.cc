@@ -38,7 +38,7 @@ Scrubber::Scrubber(const Folder& folder, const KeptDatabases& kept, const Replic
 void Scrubber::start() {
   keep_database();
   thread_ = std::jthread([this](const std::stop_token& stop) {
-    for (Duration pause = 1s; rest(stop, pause);) pause = step();
+    for (Duration pause = 1ms; rest(stop, pause);) pause = step();
   });
 }
 
@@ -56,8 +56,10 @@ Duration Scrubber::step() {
   const auto began = Clock::now();
   try {
     const KeptDatabases::Paths replaced = kept_.replaced();
+    checking_ = !replaced.empty();
     if (!log_.ready()) {
-      if (!replaced.empty() && log_.is_stuck()) mend_gap();
+      if (!replaced.empty() && !log_.is_stuck()) return 50ms;  // Being shown as ready waits for the check.
+      if (!replaced.empty()) mend_gap();
     } else if (replaced.empty()) {
       go_on_slowly();
     } else {
