@@ -78,10 +78,9 @@ class Store : public testing::Test {
     }
   }
   ~Store() override {
-    {
-      const std::lock_guard lock(mutex_);
-      ended_ = true;
-    }
+    ended_ = true;  // First, since slow calls that overlap would keep the lock for ever.
+    mutex_.lock();
+    mutex_.unlock();
     for (auto& replica : replicas_) replica.reset();
     fs::remove_all(root_);
   }
@@ -112,7 +111,7 @@ class Store : public testing::Test {
 
   const fs::path root_ = fs::temp_directory_path() / ("ringcheck-store-" + std::to_string(getpid()));
   std::shared_mutex mutex_;
-  bool ended_ = false;
+  std::atomic<bool> ended_ = false;
   std::array<std::optional<Replica>, 3> replicas_;
 };
 
