@@ -375,6 +375,7 @@ void Gatekeeper::change_leader_and_write(int partner) const {
   etcd_.commit({}, kBarrierStepTimeout);
   const uint64_t term = etcd_.status(kBarrierStepTimeout).term;
   etcd_.hand_leadership_to(partner, kBarrierStepTimeout);
+  etcd_.commit({}, kBarrierStepTimeout);  // etcd gives the term of the last entry that it has applied.
   if (etcd_.status(kBarrierStepTimeout).term <= term) throw EtcdError("the term did not rise");
   etcd_.commit({}, kBarrierStepTimeout);
 }
