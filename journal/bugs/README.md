@@ -3,7 +3,7 @@
 Every known bug of 0.3.0, and every one found since. A bug's file tells who found it, how it showed, its cause, its fix and its test.
 The testers are models that did not write the fix.
 
-Of 180 entries: 137 fixed, 27 partly fixed, 14 open, 2 no fix possible.
+Of 185 entries: 139 fixed, 29 partly fixed, 15 open, 2 no fix possible.
 
 ## The checker
 
@@ -181,6 +181,7 @@ Of 180 entries: 137 fixed, 27 partly fixed, 14 open, 2 no fix possible.
 | [jobs-new](jobs-new-finished-search-is-set-aside.md) | A job that was making its result was set aside, and a move counted as a recovery | fixed | not yet |
 | [jobs-new](jobs-new-full-job-is-not-grown.md) | A job that had run out of memory was never given more workers | open |  |
 | [jobs-new](jobs-new-large-part-hides-violation.md) | On a cluster, a part that did not fit hid a shallow violation in another | partly fixed | not yet |
+| [jobs-new](jobs-new-loosened-campaign-checks.md) | Checks of the fault campaign were loosened for chains of searches | partly fixed | not yet |
 | [jobs-new](jobs-new-neighbours-end-job-that-fits.md) | Other users' jobs made a job that fits end as too large | fixed | yes |
 | [jobs-new](jobs-new-pause-across-failover-loses-search.md) | A short pause cost a job its search if the scheduler changed meanwhile | fixed | yes |
 | [jobs-new](jobs-new-scheduler-cut-from-workers.md) | A scheduler that no worker could reach kept its office | fixed | yes |
@@ -203,15 +204,19 @@ Of 180 entries: 137 fixed, 27 partly fixed, 14 open, 2 no fix possible.
 | [reports-new](reports-new-test-skips-expect-line.md) | `test` skipped some expect lines in silence | fixed | yes |
 | [service-new](service-new-abandoned-order-runs-late.md) | A paused coordinator carried out an old drain or revocation after later orders | partly fixed | not yet |
 | [service-new](service-new-kept-reports-fill-memory.md) | Kept reports can take a coordinator past its 4 GiB | open |  |
+| [service-new](service-new-parsed-bodies-shut-out-all.md) | Very long lists of ids in many requests at once shut out other users | open |  |
 | [service-new](service-new-refused-drain-takes-effect.md) | A drain that was refused with 503 took effect | fixed | not yet |
 | [service-new](service-new-weakened-jobs-pass-queue-limit.md) | The jobs that `--assumptions` adds pass the limit of the queue | open |  |
+| [store-new](store-new-backup-not-known-for-a-copy.md) | Two ordinary backups were not known for copies | partly fixed | not yet |
 | [store-new](store-new-entry-lost-on-all-disks.md) | An entry of the job log that is damaged on all three disks blocks a start | open |  |
 | [store-new](store-new-gate-leads.md) | A read-only disk or a lack of descriptors misled the gate | fixed | not yet |
 | [store-new](store-new-half-open-pipe.md) | A connection that was reset at one end stopped the store for two hours | fixed | not yet |
 | [store-new](store-new-large-stores.md) | A large store took too much memory, and is slow to open | partly fixed | not yet |
+| [store-new](store-new-refill-spreads-damage-unchecked.md) | A refill took the leader's flipped bit unchecked | fixed | not yet |
 | [store-new](store-new-restore-discards-sound-disk.md) | The advised `restore` discarded the one sound disk | fixed | yes |
 | [store-new](store-new-unsaveable-writes.md) | A write that could not be saved was tried for ever, with others behind it | fixed | not yet |
 | [store-new](store-new-upgrade-keeps-old-weakenings.md) | A job that was unfinished at an upgrade kept the old build's weakenings | fixed | yes |
+| [store-new](store-new-warm-round-fails-under-load.md) | On a slow machine a warm round failed again and again | fixed | not yet |
 | [verdicts-new](verdicts-new-audit-of-reductions.md) | An audit of the reductions | fixed | not yet |
 | [verdicts-new](verdicts-new-choices-of-moduli.md) | Nested choices of moduli doubled the code with each | fixed | not yet |
 | [verdicts-new](verdicts-new-dependent-load-is-old.md) | Under `cpu = arm`, a load that depends on another can give an old value | open |  |

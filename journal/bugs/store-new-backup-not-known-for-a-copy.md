@@ -1,6 +1,6 @@
 # Two ordinary backups were not known for copies
 
-State: fixed
+State: partly fixed
 
 Found by a tester of the job store's fixes (a model). With one disk emptied and another put back from a backup, the cluster served without some jobs and a revocation, and asked for no `restore`.
 The backup had been taken under 0.3.0, or was put back over the folder with `cp -r`.
@@ -15,6 +15,7 @@ My first try missed a real upgrade: 0.3.0 leaves a proof at every clean stop, so
 **Not chosen.** Comparing a time in the mark with the file's. A power cut can keep either without the other, on all disks at once, and would then need a `restore`.
 
 **What is left.** A copy of a running coordinator that is written over its folder with no times kept, when etcd has not started in between, looks like an image of the disk.
+It has no test of its own: see [store-10](store-10-old-plus-empty-disk.md).
 
 **Cost.** A new file and two more syncs at each start of etcd; not measured. A damaged mark beside a lost disk now needs a `restore` too.
 
