@@ -98,17 +98,17 @@ Of 185 entries: 139 fixed, 29 partly fixed, 15 open, 2 no fix possible.
 | bug | what | state | fix checked by a tester |
 |---|---|---|---|
 | [service-01](service-01-nightly-publishes-runners-files.md) | An `import` made `nightly` publish a line of any file | fixed | yes |
-| [service-02](service-02-chunked-body-has-no-limit.md) | A chunked request passed the limits on body and headers | fixed | not yet |
-| [service-03](service-03-handshakes-take-workers-memory.md) | Connections with no credentials took a worker past its memory | fixed | not yet |
-| [service-04](service-04-trace-page-exhausts-coordinator.md) | The page of a long trace took a coordinator past its 4 GiB | fixed | not yet |
-| [service-05](service-05-one-variant-blocks-all-submissions.md) | One user's long variant left no coordinator able to take a job | fixed | not yet |
-| [service-06](service-06-deep-results-exhaust-coordinator.md) | A night of deep jobs could not be listed, and took a coordinator past its 4 GiB | fixed | not yet |
-| [service-07](service-07-unread-answers-fill-memory.md) | Answers that were not read counted against no limit | fixed | not yet |
-| [service-08](service-08-one-reader-shuts-out-all-users.md) | One burst of lists shut out all users, and the token's own revocation | fixed | not yet |
-| [service-09](service-09-cancel-of-sweep-freezes-scheduler.md) | Cancelling a sweep stopped the scheduler while it compiled each job | fixed | not yet |
-| [service-10](service-10-slow-sweep-never-acknowledged.md) | A sweep that took over 6 s to check was saved, but `submit` never got its ids | fixed | not yet |
-| [service-11](service-11-revoked-token-still-served.md) | A revoked token was still served, by a wait and by a coordinator without a majority | fixed | not yet |
-| [service-12](service-12-metrics-without-majority.md) | `/metrics` showed workers for 3 s after the majority was lost | fixed | not yet |
+| [service-02](service-02-chunked-body-has-no-limit.md) | A chunked request passed the limits on body and headers | fixed | yes |
+| [service-03](service-03-handshakes-take-workers-memory.md) | Connections with no credentials took a worker past its memory | fixed | yes |
+| [service-04](service-04-trace-page-exhausts-coordinator.md) | The page of a long trace took a coordinator past its 4 GiB | fixed | yes |
+| [service-05](service-05-one-variant-blocks-all-submissions.md) | One user's long variant left no coordinator able to take a job | fixed | yes |
+| [service-06](service-06-deep-results-exhaust-coordinator.md) | A night of deep jobs could not be listed, and took a coordinator past its 4 GiB | fixed | yes |
+| [service-07](service-07-unread-answers-fill-memory.md) | Answers that were not read counted against no limit | fixed | yes |
+| [service-08](service-08-one-reader-shuts-out-all-users.md) | One burst of lists shut out all users, and the token's own revocation | fixed | yes |
+| [service-09](service-09-cancel-of-sweep-freezes-scheduler.md) | Cancelling a sweep stopped the scheduler while it compiled each job | fixed | yes |
+| [service-10](service-10-slow-sweep-never-acknowledged.md) | A sweep that took over 6 s to check was saved, but `submit` never got its ids | fixed | yes |
+| [service-11](service-11-revoked-token-still-served.md) | A revoked token was still served, by a wait and by a coordinator without a majority | fixed | yes |
+| [service-12](service-12-metrics-without-majority.md) | `/metrics` showed workers for 3 s after the majority was lost | fixed | yes |
 
 ## Commands, reports and the dashboard
 
@@ -180,7 +180,7 @@ Of 185 entries: 139 fixed, 29 partly fixed, 15 open, 2 no fix possible.
 | [jobs-new](jobs-new-drain-stops-chain.md) | A drain stops a job between two of its searches | open |  |
 | [jobs-new](jobs-new-finished-search-is-set-aside.md) | A job that was making its result was set aside, and a move counted as a recovery | fixed | not yet |
 | [jobs-new](jobs-new-full-job-is-not-grown.md) | A job that had run out of memory was never given more workers | open |  |
-| [jobs-new](jobs-new-large-part-hides-violation.md) | On a cluster, a part that did not fit hid a shallow violation in another | partly fixed | not yet |
+| [jobs-new](jobs-new-large-part-hides-violation.md) | On a cluster, a part that did not fit hid a shallow violation in another | partly fixed | yes |
 | [jobs-new](jobs-new-loosened-campaign-checks.md) | Checks of the fault campaign were loosened for chains of searches | partly fixed | not yet |
 | [jobs-new](jobs-new-neighbours-end-job-that-fits.md) | Other users' jobs made a job that fits end as too large | fixed | yes |
 | [jobs-new](jobs-new-pause-across-failover-loses-search.md) | A short pause cost a job its search if the scheduler changed meanwhile | fixed | yes |
@@ -192,7 +192,7 @@ Of 185 entries: 139 fixed, 29 partly fixed, 15 open, 2 no fix possible.
 | [reports-new](reports-new-cancelled-job-passes.md) | A cancelled job passed where `incomplete` was expected | fixed | yes |
 | [reports-new](reports-new-cut-nightly-fails-for-good.md) | A report said "run it again" for good | fixed | yes |
 | [reports-new](reports-new-false-date-hides-night.md) | A mistyped date hid the latest night | fixed | yes |
-| [reports-new](reports-new-gaps-in-the-first-fixes.md) | Five gaps in the first fixes of the reports | fixed | not yet |
+| [reports-new](reports-new-gaps-in-the-first-fixes.md) | Five gaps in the first fixes of the reports | fixed | yes |
 | [reports-new](reports-new-harmless-though-violation-follows.md) | `replay --on` said `harmless` though a violation followed | fixed | yes |
 | [reports-new](reports-new-killed-nightly-lands-late.md) | A killed `nightly` replaced a newer text's violation | partly fixed | yes |
 | [reports-new](reports-new-misleading-summaries.md) | Two sentences of a summary misled | fixed | not yet |
@@ -221,6 +221,6 @@ Of 185 entries: 139 fixed, 29 partly fixed, 15 open, 2 no fix possible.
 | [verdicts-new](verdicts-new-choices-of-moduli.md) | Nested choices of moduli doubled the code with each | fixed | not yet |
 | [verdicts-new](verdicts-new-dependent-load-is-old.md) | Under `cpu = arm`, a load that depends on another can give an old value | open |  |
 | [verdicts-new](verdicts-new-far-count-taken-for-delivered.md) | A proof took a message for delivered by a far count | fixed | yes |
-| [verdicts-new](verdicts-new-notices-of-a-pool.md) | A third default bound, on the notices at an end with a pool, decided a `safe` | partly fixed | not yet |
+| [verdicts-new](verdicts-new-notices-of-a-pool.md) | A third default bound, on the notices at an end with a pool, decided a `safe` | partly fixed | yes |
 | [verdicts-new](verdicts-new-record-stand-in-outside-range.md) | A notice or an id was replaced by a value that its reader cannot take | fixed | yes |
-| [verdicts-new](verdicts-second-search.md) | Nothing checked a `safe` | fixed | not yet |
+| [verdicts-new](verdicts-second-search.md) | Nothing checked a `safe` | fixed | yes |
