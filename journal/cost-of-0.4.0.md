@@ -46,3 +46,8 @@ These runs do not divide the time among the causes. The main ones are:
 | [The second search](bugs/verdicts-second-search.md) | 0.3 to 0.75 s of one core on the examples, before its random runs were halved. |
 
 The other entries in [bugs/](bugs) have their own costs.
+
+## The nights' answers on `check`
+
+At a152bdf, before the fixes of hangs and of Arm, `check bench/NIGHT-night/night.json --workers 2` gave all 24 and all 18 jobs their expected verdicts, in one run each on a crowded machine.
+Of the 31 safe jobs, 21 needed raised bounds. The longest took 421 s: `failback-arm` with 36 slots, which stops waiting at `stores = 64` and `unplaced = 96`.
