@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 from local_cluster import COORDINATORS, eventually, is_alive, litmus_job
 
-PORT = 28100
+PORT = 27700
 DEEP = "param N = 3; fabric { } host a { } stream s: N; process p on a { for (n in 1..N) { deliver(s, n); } }"
 LATE_BUG = """param N = 3;
 fabric { }

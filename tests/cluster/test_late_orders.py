@@ -7,7 +7,7 @@ import time
 
 from local_cluster import COORDINATORS, eventually, litmus_job
 
-PORT = 28200
+PORT = 27900
 
 
 def token_of(cluster, *arguments):
