@@ -3,7 +3,7 @@
 Every known bug of 0.3.0, and every one found since. A bug's file tells who found it, how it showed, its cause, its fix and its test.
 The testers are models that did not write the fix.
 
-Of 185 entries: 139 fixed, 29 partly fixed, 15 open, 2 no fix possible.
+Of 186 entries: 140 fixed, 29 partly fixed, 15 open, 2 no fix possible.
 
 ## The checker
 
@@ -180,6 +180,7 @@ Of 185 entries: 139 fixed, 29 partly fixed, 15 open, 2 no fix possible.
 | [jobs-new](jobs-new-drain-stops-chain.md) | A drain stops a job between two of its searches | open |  |
 | [jobs-new](jobs-new-finished-search-is-set-aside.md) | A job that was making its result was set aside, and a move counted as a recovery | fixed | not yet |
 | [jobs-new](jobs-new-full-job-is-not-grown.md) | A job that had run out of memory was never given more workers | open |  |
+| [jobs-new](jobs-new-hang-in-the-allocator.md) | A worker that hung inside the allocator never started afresh | fixed | not yet |
 | [jobs-new](jobs-new-large-part-hides-violation.md) | On a cluster, a part that did not fit hid a shallow violation in another | partly fixed | yes |
 | [jobs-new](jobs-new-loosened-campaign-checks.md) | Checks of the fault campaign were loosened for chains of searches | partly fixed | not yet |
 | [jobs-new](jobs-new-neighbours-end-job-that-fits.md) | Other users' jobs made a job that fits end as too large | fixed | yes |

@@ -80,7 +80,8 @@ class Process final : public WorkerHost {
                  build_id(), config.address, config.memory_bytes >> 20, config.disk_bytes >> 20);
     worker_.emplace(config, *this);
     uplink_.emplace(options.list_coordinators, net::EndpointOptions{options.tls_to_coordinators, self_},
-                    config.name, uplink_events(options.hang_limit_s));
+                    config.name, uplink_events());
+    hang_watch_.start(options.hang_limit_s);
   }
 
   [[noreturn]] void run() {
@@ -93,13 +94,12 @@ class Process final : public WorkerHost {
   }
 
  private:
-  Uplink::Events uplink_events(uint32_t hang_limit_s) {
+  Uplink::Events uplink_events() {
     return {.message =
                 [this](LinkId link, ToWorker message) {
                   loop_.post([this, link, message = std::move(message)] { worker_->receive(link, message); });
                 },
-            .closed = [this](LinkId link) { loop_.post([this, link] { worker_->closed(link); }); },
-            .second = [this, hang_limit_s] { hang_watch_.check(hang_limit_s); }};
+            .closed = [this](LinkId link) { loop_.post([this, link] { worker_->closed(link); }); }};
   }
 
   uint64_t now_us() override {

@@ -78,6 +78,13 @@ void HangWatch::enter(std::optional<JobId> job) {
   calls_.fetch_add(1, std::memory_order_relaxed);
 }
 
+// Counting checks leaves out the time that the process was paused.
+void HangWatch::start(uint32_t limit_s) {
+  watcher_ = std::jthread([this, limit_s](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); sleep(1)) check(limit_s);
+  });
+}
+
 void HangWatch::check(uint32_t limit_s) {
   const uint64_t calls = calls_;
   stuck_s_ = calls == checked_calls_ ? stuck_s_ + 1 : 0;

@@ -5,6 +5,7 @@
 
 #include <atomic>
 #include <optional>
+#include <thread>
 #include <vector>
 
 #include "scheduler/job.h"
@@ -17,22 +18,26 @@ std::vector<JobId> restart_after_crashes();
 // Names the job whose code this thread runs from now on, if any.
 void name_running_job(std::optional<JobId> job);
 
-// Watches a thread that must call enter() again and again. One other thread may call check().
+// Watches a thread that must call enter() again and again.
 class HangWatch {
  public:
   // As name_running_job().
   void enter(std::optional<JobId> job);
 
-  // Call it once a second. Restarts the process as after a crash, once enter() has not been called for
-  // `limit_s` checks. Counting checks leaves out the time that the process was paused.
-  void check(uint32_t limit_s);
+  // Restarts the process as after a crash, once enter() has not been called for `limit_s` seconds. It watches
+  // from a thread that takes no lock and allocates nothing, since the hung thread may hold the allocator's
+  // lock.
+  void start(uint32_t limit_s);
 
  private:
+  void check(uint32_t limit_s);
+
   std::atomic<JobId> job_ = 0;
   std::atomic<bool> inside_ = false;
   std::atomic<uint64_t> calls_ = 0;
   uint64_t checked_calls_ = 0;
   uint32_t stuck_s_ = 0;
+  std::jthread watcher_;
 };
 
 }  // namespace ringcheck::fleet

@@ -27,8 +27,7 @@ Uplink::Uplink(Listing listing, net::EndpointOptions options, std::string name, 
       name_(std::move(name)),
       events_(std::move(events)),
       endpoint_(loop_.io(), for_fragments(std::move(options)), *this),
-      ticker_(loop_.io(), kUplinkTickMs, [this] { tick(); }),
-      seconds_(loop_.io(), 1000, events_.second) {
+      ticker_(loop_.io(), kUplinkTickMs, [this] { tick(); }) {
   for (const net::Address& address : listing_())
     coordinators_.push_back({.address = address, .heard_ms = -kDialGapMs});
   signals_.async_wait([this](const boost::system::error_code& error, int) {

@@ -24,7 +24,6 @@ class Uplink final : private net::LinkHandler {
   struct Events {
     std::function<void(LinkId, ToWorker)> message;
     std::function<void(LinkId)> closed;
-    std::function<void()> second;  // Once a second.
   };
 
   using Listing = std::function<std::vector<net::Address>()>;
@@ -68,7 +67,6 @@ class Uplink final : private net::LinkHandler {
   net::Loop loop_;
   net::Endpoint endpoint_;
   net::Ticker ticker_;
-  net::Ticker seconds_;
   boost::asio::signal_set signals_{loop_.io(), SIGTERM, SIGINT};
   std::optional<net::Ticker> exit_;
   Helper lister_;  // The listing may be on a slow disk, which must not silence the worker.
