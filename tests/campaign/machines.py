@@ -115,9 +115,11 @@ class Isolated:
         directory = os.open(folder, os.O_RDONLY)
         fcntl.ioctl(directory, EXT4_IOC_SHUTDOWN, struct.pack("I", WITHOUT_FLUSHING))
         os.close(directory)
-        yield
-        run("umount", folder)
-        run("mount", "-o", "loop", image, folder)
+        try:
+            yield
+        finally:  # The logs on a dead disk could not tell what went wrong.
+            run("umount", folder)
+            run("mount", "-o", "loop", image, folder)
 
     @contextlib.contextmanager
     def full_disk(self, folder):

@@ -90,6 +90,8 @@ def kill(nodes, number=signal.SIGKILL):
         node.process.wait(60)
         if number == signal.SIGTERM:
             node.history.add("stop", node=node.name, sent=sent)
+    # One that was stopped before it could ask to die with its parent has to run to learn of that death.
+    send(children, signal.SIGCONT)
     if not wait_until(lambda: all(thread_states(pid) <= set("ZX") for pid in children), 30):
         raise RuntimeError("a child outlived its node")
 
