@@ -1,7 +1,6 @@
 #include "job/child_process.h"
 
 #include <fmt/core.h>
-#include <spawn.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
@@ -21,6 +20,7 @@
 #include <utility>
 
 #include "base/memory_limit.h"
+#include "base/own_program.h"
 
 namespace ringcheck {
 namespace {
@@ -65,7 +65,7 @@ bool write_whole(int file, std::string_view bytes) {
 // A request names its sender, so that a child can tell if its parent has died before it could ask to follow.
 std::string heading(pid_t parent) { return fmt::format("{}\n", parent); }
 
-// Killed when this is destroyed. It has a process group of its own, so Ctrl-C is left to the parent.
+// Killed when this is destroyed.
 class Child {
  public:
   Child(const Buffer& input, const Buffer& output) : input_(input), output_(output) {}
@@ -73,21 +73,9 @@ class Child {
   // Does nothing the second time.
   void spawn() {
     if (std::exchange(spawned_, true)) return;
-    posix_spawn_file_actions_t files;
-    posix_spawn_file_actions_init(&files);
-    posix_spawn_file_actions_adddup2(&files, input_.file, STDIN_FILENO);
-    posix_spawn_file_actions_adddup2(&files, output_.file, STDOUT_FILENO);
-    posix_spawn_file_actions_addclosefrom_np(&files, STDERR_FILENO + 1);
-    posix_spawnattr_t attributes;
-    posix_spawnattr_init(&attributes);
-    posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETPGROUP);
-    std::string name = "ringcheck";
-    std::string argument(kChildArgument);
-    const std::array<char*, 3> arguments = {name.data(), argument.data(), nullptr};
-    spawn_error_ = posix_spawn(&pid_, "/proc/self/exe", &files, &attributes, arguments.data(), environ);
-    if (spawn_error_ != 0) pid_ = 0;
-    posix_spawnattr_destroy(&attributes);
-    posix_spawn_file_actions_destroy(&files);
+    const Spawned child = spawn_own_program(kChildArgument, input_.file, output_.file);
+    pid_ = child.pid;
+    spawn_error_ = child.error;
   }
   Child(const Child&) = delete;
   Child& operator=(const Child&) = delete;

@@ -5,7 +5,6 @@
 #include <fmt/core.h>
 #include <malloc.h>
 #include <poll.h>
-#include <spawn.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/time.h>
@@ -20,6 +19,7 @@
 #include <utility>
 
 #include "base/memory_limit.h"
+#include "base/own_program.h"
 #include "base/service_limits.h"
 #include "coordinator/common/refusal.h"
 #include "coordinator/helper_main.h"
@@ -73,25 +73,13 @@ Refusal helper_not_started(int error) {
 
 }  // namespace
 
-// It has a process group of its own, so Ctrl-C is left to the coordinator.
 class Helpers::Process {
  public:
   Process() {
     std::array<int, 2> ends{};
     if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0) throw helper_not_started(errno);
-    posix_spawn_file_actions_t files;
-    posix_spawn_file_actions_init(&files);
-    posix_spawn_file_actions_adddup2(&files, ends[1], STDIN_FILENO);
-    posix_spawn_file_actions_addclosefrom_np(&files, STDERR_FILENO + 1);
-    posix_spawnattr_t attributes;
-    posix_spawnattr_init(&attributes);
-    posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETPGROUP);
-    std::string name = "ringcheck";
-    std::string argument(kHelperArgument);
-    const std::array<char*, 3> arguments = {name.data(), argument.data(), nullptr};
-    const int error = posix_spawn(&pid_, "/proc/self/exe", &files, &attributes, arguments.data(), environ);
-    posix_spawnattr_destroy(&attributes);
-    posix_spawn_file_actions_destroy(&files);
+    const auto [pid, error] = spawn_own_program(kHelperArgument, ends[1], STDOUT_FILENO);
+    pid_ = pid;
     close(ends[1]);
     socket_ = ends[0];
     if (error == 0) return;
