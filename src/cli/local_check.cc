@@ -44,11 +44,13 @@ class SearchProgress {
     if (line_) line_->show(line);
   }
 
-  Result cut_short(const Program& program, const std::string& reason) {
+  Result cut_short(const Program& program, const std::string& engine, const std::string& reason) {
     const std::lock_guard lock(mutex_);
     line_.reset();
-    return make_result(program.variant,
-                       {reason + stopped_.reason, stopped_.states, stopped_.depth, watch.seconds()});
+    const Stopped stopped{reason + stopped_.reason, stopped_.states, stopped_.depth, watch.seconds()};
+    nlohmann::json result = nlohmann::json::parse(make_result(program.variant, stopped).json);
+    result["engine"] = engine;
+    return {json_line(result)};
   }
 
   const Stopwatch watch;
@@ -157,7 +159,7 @@ Searched search_stages(const Program& program, const CheckOptions& options,
     const Stage stage(program, chain_options(options), note);
     LocalHunt hunt(*stage.program(), options.show, progress.watch, shown);
     const auto cut_short = [&](const std::string& why) {
-      return hunt.with_shown(stage.for_job(progress.cut_short(*stage.program(), why)));
+      return hunt.with_shown(stage.for_job(progress.cut_short(*stage.program(), options.engine(), why)));
     };
     const InterruptDeadline deadline([&] { return last_words(cut_short(kInterruptedReason)); });
     try {
@@ -274,10 +276,9 @@ ShowOptions with_files_for(std::string_view name, const ShowOptions& options) {
   return {.full = options.full, .trace_out = named(options.trace_out), .html = named(options.html)};
 }
 
-nlohmann::json job_of(const Result& result, const std::string& file, const CheckOptions& options) {
+nlohmann::json job_of(const Result& result, const std::string& file) {
   nlohmann::json job = nlohmann::json::parse(result.json);
   job["file"] = file;
-  if (!job.contains("raised")) job["engine"] = options.engine();
   return job;
 }
 
@@ -303,11 +304,11 @@ std::optional<Result> check_aside(const Program& program, CheckOptions options, 
 ExitStatus check_variant(const Program& program, const std::string& file, const CheckOptions& options,
                          const ShowChecked& show) {
   Searched searched = search(program, options, [&](const Result& cut_short) {
-    return show(job_of(cut_short, file, options), cut_short.trace, {});
+    return show(job_of(cut_short, file), cut_short.trace, {});
   });
   if (options.engine() == "fast" && searched.result.trace.empty())
     explain_limit_until_interrupt(searched.result, program.variant);
-  const nlohmann::json job = job_of(searched.result, file, options);
+  const nlohmann::json job = job_of(searched.result, file);
   if (options.assumptions && job.at("verdict") == "safe")
     return check_assumptions(program, job, options, show);
   return show(job, searched.result.trace, searched.traces);

@@ -94,6 +94,6 @@ ExitStatus check_variant(const Program& program, const std::string& file, const 
 std::optional<Result> check_aside(const Program& program, CheckOptions options, const std::stop_token& stop);
 
 // The result object as `check` shows it.
-nlohmann::json job_of(const Result& result, const std::string& file, const CheckOptions& options);
+nlohmann::json job_of(const Result& result, const std::string& file);
 
 }  // namespace ringcheck::cli

@@ -98,7 +98,7 @@ class LocalRun {
       add(job);
       if (!trace.empty()) save_trace(trace, own.show);
     };
-    if (attempt.result) return keep(job_of(*attempt.result, entry.listed->file, own), attempt.result->trace);
+    if (attempt.result) return keep(job_of(*attempt.result, entry.listed->file), attempt.result->trace);
     const auto show = [&](const json& job, const std::string& trace, const std::vector<Trace>&) {
       keep(job, trace);
       return catch_interrupts() ? report() : ExitStatus::kOk;
