@@ -12,4 +12,5 @@ State: fixed
 
 **Cost.** One idle thread a worker.
 
-**Test.** That test, unchanged. It meets this case only when the freeze happens to land inside the allocator, so no test fails without the fix every time.
+**Test.** That test meets this case only when the freeze happens to land inside the allocator. `test_a_worker_starts_afresh_though_every_thread_that_works_has_hung` freezes
+every thread but the watch, so it fails every time if the watch shares a thread with anything. It does not show that the watch itself allocates nothing.

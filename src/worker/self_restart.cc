@@ -1,5 +1,6 @@
 #include "worker/self_restart.h"
 
+#include <sys/prctl.h>
 #include <unistd.h>
 
 #include <array>
@@ -81,6 +82,7 @@ void HangWatch::enter(std::optional<JobId> job) {
 // Counting checks leaves out the time that the process was paused.
 void HangWatch::start(uint32_t limit_s) {
   watcher_ = std::jthread([this, limit_s](const std::stop_token& stop) {
+    prctl(PR_SET_NAME, "hang-watch");
     for (; !stop.stop_requested(); sleep(1)) check(limit_s);
   });
 }
