@@ -321,6 +321,10 @@ size_t Shard::memory_bytes(uint32_t partition) const {
   return here.visited.bytes() + here.frontier.bytes() + here.found.bytes();
 }
 
+size_t Shard::fixed_bytes(uint32_t partition) const {
+  return impl_->partitions.at(partition).visited.fixed_bytes();
+}
+
 void Shard::set_memory_budget(size_t bytes) { impl_->partitions.arena.set_budget(bytes); }
 
 Expander& Shard::expander() { return *impl_->expander; }

@@ -229,6 +229,7 @@ class Shard {
   size_t memory_bytes() const;  // Tables and frontiers: what the budget bounds.
   uint64_t disk_bytes() const;
   size_t memory_bytes(uint32_t partition) const;  // As it would be with nothing on disk.
+  size_t fixed_bytes(uint32_t partition) const;   // Of those, what it takes however few states it has.
 
   void set_memory_budget(size_t bytes);
 

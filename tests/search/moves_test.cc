@@ -82,6 +82,19 @@ TEST(LastTry, AGroupThatHasOutgrownItsPartitionsStartsAgainWithMore) {
   EXPECT_THAT(notes, testing::HasSubstr("of 128 partitions"));
 }
 
+TEST(LastTry, AGroupWhosePartitionsTakeItsRoomStartsAgainWithFewer) {
+  TestGroup group(lanes_model({.lanes = 4, .length = 6}), small_config());
+  group.config.tuning.partitions = 512;
+  group.config.memory_bytes = 48 << 10;
+  group.add_members(2);
+  group.assignment.last_try = true;
+  group.assign();
+  const auto lacks_room = [&] { return group.leader().status().phase == MemberPhase::kNeedsRoom; };
+  group.run_until(lacks_room);
+  ASSERT_FALSE(lacks_room());
+  EXPECT_EQ(group.finish().verdict, Verdict::kSafe);
+}
+
 TEST_F(Moves, TheLeaderTellsOfEachEpoch) {
   const auto next_note = [&] {
     std::string note;

@@ -120,7 +120,9 @@ void Follower::note_loads() {
   last_.loads.clear();
   // If the epoch broke off while partitions moved, they are not yet where its plan put them.
   for (const uint32_t partition : share_ ? share_->partitions : epoch.owned) {
-    last_.loads.push_back({partition, share_ ? share_->shard.memory_bytes(partition) : 0});
+    last_.loads.push_back(share_ ? PartitionLoad{partition, share_->shard.memory_bytes(partition),
+                                                 share_->shard.fixed_bytes(partition)}
+                                 : PartitionLoad{partition});
   }
   if (work_->established() && meter.work > 0 && meter.busy_us >= kLeastMeasuredUs) {
     // An epoch may last one short level, whose noise must not outweigh what was known.

@@ -17,6 +17,8 @@ constexpr uint32_t kChecksToStartAfresh = 2;
 constexpr uint32_t kChecksToGiveUp = 4;
 constexpr double kFullFill = 0.92;
 constexpr uint32_t kTriesPerLevel = 4;
+constexpr uint64_t kLeastSavedShare =
+    32;  // To save less than this part of its memory, no search begins again.
 constexpr double kSlowSpeed = 1.0 / 3;
 
 // Members keep their order, and newcomers take the places of those that have gone, so most keep their
@@ -176,18 +178,48 @@ uint32_t Leader::members_to_fit() {
   return fits ? 0 : std::max(survey_.members, too_few) + 1;
 }
 
-// Partitions cannot be split, so a group that has grown much cannot fill its members evenly. And a walk needs
-// no tables, while the search up to its next waypoint is smaller than the one that has fitted.
+// As few as fill the members evenly. 0 if that would save little.
+uint32_t Leader::fewest_partitions() const {
+  uint64_t held_bytes = 0;
+  uint64_t fixed_bytes = 0;
+  uint64_t budget_bytes = 0;
+  uint64_t least_bytes = UINT64_MAX;
+  uint64_t partitions = 0;
+  for (const Inventory& inventory : std::span(survey_.inventories).first(survey_.members)) {
+    budget_bytes += inventory.budget_bytes - inventory.program_bytes;
+    least_bytes = std::min(least_bytes, inventory.budget_bytes - inventory.program_bytes);
+    partitions += inventory.loads.size();
+    for (const PartitionLoad& load : inventory.loads) {
+      held_bytes += load.bytes;
+      fixed_bytes += load.fixed_bytes;
+    }
+  }
+  const uint64_t fewest = budget_bytes / std::max<uint64_t>(least_bytes, 1);
+  return 2 * fewest <= partitions && kLeastSavedShare * fixed_bytes > held_bytes ? fewest : 0;
+}
+
+// Partitions cannot be split, so a group that has grown much cannot fill its members evenly. A walk needs no
+// tables, while the search up to its next waypoint is smaller than the one that has fitted. And each
+// partition has a table for every progress that is live, so many partitions can waste the room that is
+// lacking.
 bool Leader::may_fit_afresh() {
-  const bool is_coarse = std::ranges::any_of(survey_.inventories, [&](const Inventory& inventory) {
-    return inventory.layout && 2 * inventory.layout->partitions < partitions_for(setup_, survey_.members);
-  });
+  const bool is_coarse =
+      retries_.few_partitions == 0 &&
+      std::ranges::any_of(survey_.inventories, [&](const Inventory& inventory) {
+        return inventory.layout && 2 * inventory.layout->partitions < partitions_for(setup_, survey_.members);
+      });
   const std::optional<Ending>& ending = knowledge_.ending;
   const uint32_t trail_level = ending && ending->trail ? ending->trail->level : 0;
+  uint32_t few_partitions = retries_.few_partitions;
   if ((!is_coarse && trail_level == 0) || retries_.searched_again_at == trail_level) {
-    return false;
+    few_partitions = few_partitions == 0 ? fewest_partitions() : 0;
+    if (few_partitions == 0) {
+      return false;
+    }
   }
-  retries_ = {.searched_again_at = trail_level};
+  retries_ = {.members = few_partitions > 0 ? survey_.members : 0,
+              .searched_again_at = trail_level,
+              .few_partitions = few_partitions};
   return true;
 }
 
@@ -295,6 +327,7 @@ void Leader::judge_survey() {
   if (knowledge_.settled() || wanted_members_ > 0) {
     return;
   }
+  survey_.partitions = last_try_ ? retries_.few_partitions : 0;
   survey_.by_memory = retries_.members == survey_.members;
   survey_.distrust_memory = failed_check;
   afresh_ = searches_again || (failed_check && history.failed_checks >= kChecksToStartAfresh) ||

@@ -23,7 +23,8 @@ struct MemoryRetries {
   uint32_t level = 0;
   uint32_t tries = 0;
   std::optional<uint32_t>
-      searched_again_at;  // The level of the trail, or 0, at the last fresh start for room.
+      searched_again_at;        // The level of the trail, or 0, at the last fresh start for room.
+  uint32_t few_partitions = 0;  // Set once the usual number has proved to take too much of the room.
 };
 
 class Leader {
@@ -54,6 +55,7 @@ class Leader {
   void judge_survey();
   void send_plan(EpochPlan plan);
   uint32_t members_to_fit();
+  uint32_t fewest_partitions() const;
   bool may_fit_afresh();
   bool is_recovery(const EpochPlan& plan) const;
   void halt_the_stranded();

@@ -56,6 +56,7 @@ struct PauseNotice {
 struct PartitionLoad {
   uint32_t partition = 0;
   uint64_t bytes = 0;
+  uint64_t fixed_bytes = 0;  // As in Shard.
 };
 
 struct Inventory {

@@ -68,7 +68,7 @@ Start latest_start(const SurveyResult& survey, const PartitionLayout& layout, ui
 }
 
 Start choose_start(const MemberSetup& setup, const SurveyResult& survey, uint32_t end_level) {
-  Start best{{partitions_for(setup, survey.members)}};
+  Start best{{survey.partitions > 0 ? survey.partitions : partitions_for(setup, survey.members)}};
   for (const PartitionLayout& layout : layouts_in(survey)) {
     if (Start start = latest_start(survey, layout, end_level); start.level > best.level) {
       best = std::move(start);

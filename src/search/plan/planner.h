@@ -14,7 +14,8 @@ namespace ringcheck::search {
 struct SurveyResult {
   std::vector<MemberId> participants;  // As in EpochPlan.
   uint32_t members = 0;
-  bool by_memory = false;  // Share the partitions out by their sizes alone, whatever the members' speeds.
+  uint32_t partitions = 0;  // For a search from level 0, if not the usual number.
+  bool by_memory = false;   // Share the partitions out by their sizes alone, whatever the members' speeds.
   bool suspend = false;
   bool copies = true;  // A calm fleet does not copy the checkpoint of a job that it suspends.
   bool distrust_memory = false;

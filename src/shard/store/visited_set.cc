@@ -87,6 +87,8 @@ Tally VisitedSet::live() const {
   return total;
 }
 
+uint64_t VisitedSet::fixed_bytes() const { return roots_.size() * (kTableOverheadBytes + kCacheLineBytes); }
+
 uint64_t VisitedSet::bytes() const {
   uint64_t total = roots_.size() * kTableOverheadBytes;
   for (const auto& [progress, root] : roots_) {

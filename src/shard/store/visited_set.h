@@ -72,7 +72,8 @@ class VisitedSet {
 
   Tally live() const;
   const Tally& retired() const { return retired_; }
-  uint64_t bytes() const;  // As it would be with nothing on disk.
+  uint64_t bytes() const;        // As it would be with nothing on disk.
+  uint64_t fixed_bytes() const;  // What its tables would take if they were empty.
 
  private:
   using Entry = std::pair<const Progress, Slice>;
