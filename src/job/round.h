@@ -27,6 +27,12 @@ struct DueSearch {
   std::string name;         // As "MESSAGES=5". It is empty for the program itself.
 };
 
+// How far a search got.
+struct Reach {
+  uint64_t states = 0;
+  uint32_t depth = 0;
+};
+
 class Round {
  public:
   virtual ~Round() = default;
@@ -37,6 +43,7 @@ class Round {
     Result result;
     std::string next;  // The note for the next search. Unless this is empty, there is no result yet.
     std::string next_if_too_large;  // If that search does not fit, the note for one that still may, if any.
+    Reach whole;                    // If that search is of a part: all that is known of the whole.
     bool speaks_for_larger = true;  // One search of the program with a larger bound can clear that bound.
   };
   // Takes the outcome of the search that is due. Throws as finish_job() does.

@@ -87,7 +87,9 @@ Stage::Ending Stage::finish(const SearchOutcome& outcome, double seconds, const 
     next.round = round;
     return round.empty() ? StageNote() : note_of(next);
   };
-  return {.next = note_with(ending.next), .next_if_too_large = note_with(ending.next_if_too_large)};
+  return {.next = note_with(ending.next),
+          .next_if_too_large = note_with(ending.next_if_too_large),
+          .whole = ending.whole};
 }
 
 Stage::Ending Stage::conclude(Round::Ending ending, const Progress& progress,

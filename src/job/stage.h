@@ -36,6 +36,7 @@ class Stage {
     StageNote next;  // Unless this is empty, there is no result yet.
     StageNote
         next_if_too_large;  // For a scheduler that finds no room for `next`. If it is empty, the job ends.
+    Reach whole;            // As in Round::Ending.
   };
   // Throws as finish_job() does.
   Ending finish(const SearchOutcome& outcome, double seconds, const ChildControl& control) const;

@@ -35,12 +35,16 @@ bool has_failed_on(const JobEntry& job, uint64_t room_bytes, uint64_t least_memo
   });
 }
 
-// The best group of these that is worth a try, with any workers that would do as well. Empty if there is
-// none.
-Workers untried_group(const JobEntry& job, Workers workers) {
+void sort_by_room(Workers& workers) {
   std::ranges::sort(workers, {}, [](const WorkerEntry* worker) {
     return std::pair(~worker->room_bytes, std::string_view(worker->name));
   });
+}
+
+// The best group of these that is worth a try, with any workers that would do as well. Empty if there is
+// none.
+Workers untried_group(const JobEntry& job, Workers workers) {
+  sort_by_room(workers);
   while (!workers.empty()) {
     size_t size =
         job.spec->workers > 0 ? std::min<size_t>(job.spec->workers, workers.size()) : workers.size();
@@ -67,6 +71,7 @@ Workers untried_group(const JobEntry& job, Workers workers) {
 
 // Those that died most often go first, unless the job has run out of room on as many as would be left.
 void shun_dying(const State& state, const JobEntry& job, Workers& workers) {
+  if (job.died.empty()) return;
   const auto deaths = [&](const WorkerEntry* worker) { return deaths_under(state, job, *worker); };
   std::ranges::sort(workers, {}, [&](const WorkerEntry* worker) {
     return std::pair(deaths(worker), std::string_view(worker->name));
@@ -140,13 +145,21 @@ bool can_take_over(const JobEntry& job, const Workers& workers) {
     if (member.id == job.leader) leader_bytes = member.worker->room_bytes;
     if (member.worker->draining) largest_bytes = std::max(largest_bytes, member.worker->memory_limit_bytes);
   }
-  const uint64_t held_bytes = job.note.peak_bytes;
+  const uint64_t held_bytes = std::max(job.note.peak_bytes, job.note.earlier_bytes);
   // As in search::needed_members(), which counts in workers of the leader's size.
   const double usual_bytes = search::kWantedFill * static_cast<double>(memory_bytes + room_bytes) / 2;
   const uint64_t too_little_bytes = (std::max(job.progress.needed_members, 1U) - 1) * leader_bytes;
   return room_bytes > std::max(job.note.cramped_bytes, too_little_bytes) &&
          usual_bytes >= static_cast<double>(held_bytes) &&
          (4 * memory_bytes >= 3 * largest_bytes || kGrowthOnSmaller * held_bytes <= room_bytes);
+}
+
+bool can_be_served(const State& state, const JobEntry& job) {
+  Workers serving = workers_where(
+      state, [&](const WorkerEntry& worker) { return worker.in_service() && !state.excludes(job, worker); });
+  sort_by_room(serving);
+  if (job.spec->workers > 0 && job.spec->workers < serving.size()) serving.resize(job.spec->workers);
+  return can_take_over(job, serving);
 }
 
 void find_candidates(const State& state, JobEntry& job) {

@@ -22,6 +22,9 @@ uint32_t deaths_under(const State& state, const JobEntry& job, const WorkerEntry
 // Whether these workers could take over from the job's members on draining ones.
 bool can_take_over(const JobEntry& job, const std::vector<const WorkerEntry*>& workers);
 
+// The same, for the best group that the workers in service could make.
+bool can_be_served(const State& state, const JobEntry& job);
+
 // Sets the job's `passed_over`, `usable` and `stalled`.
 void find_candidates(const State& state, JobEntry& job);
 

@@ -130,6 +130,19 @@ bool can_leave_drained(const JobEntry& job) {
   return can_take_over(job, staying);
 }
 
+void begin_next_search(State& state, JobEntry& job, std::vector<uint8_t> stage) {
+  state.remove_members(job);
+  std::vector<WorkerEntry*> draining;
+  for (const auto& [name, holder] : job.holders) {
+    if (holder.worker->draining && !state.excludes(job, *holder.worker)) draining.push_back(holder.worker);
+  }
+  state.begin_stage(job, std::move(stage));
+  for (WorkerEntry* worker : draining) state.add_member(job, *worker);
+  if (draining.empty() || !can_be_served(state, job)) return;
+  state.remove_members(job);
+  state.forget_holders(job);
+}
+
 void check_fit(State& state, JobEntry& job) {
   const double filled = static_cast<double>(job.progress.group_memory_bytes) /
                         (kMemoryFill * static_cast<double>(std::max<uint64_t>(state.memory_bytes, 1)));
@@ -154,7 +167,7 @@ void check_fit(State& state, JobEntry& job) {
   if (job.members.empty() && job.usable == 0 &&
       state.now_ms - state.registered_ms >= state.options.silence_ms && is_too_large(state, job)) {
     if (job.note.stage_if_too_large.empty()) return state.give_up(job, too_large_reason(state, job));
-    state.begin_stage(job, job.note.stage_if_too_large);
+    begin_next_search(state, job, job.note.stage_if_too_large);
   }
 }
 

@@ -16,6 +16,10 @@ void check_fit(State& state, JobEntry& job);
 // Whether the job can do without its members on draining workers.
 bool can_leave_drained(const JobEntry& job);
 
+// As State::begin_stage. The job could not get a draining worker again, so it stays on those that it had,
+// unless the workers in service could take over.
+void begin_next_search(State& state, JobEntry& job, std::vector<uint8_t> stage);
+
 // If the worker's disk is nearly full and a job runs there, deletes the logs of one that is set aside.
 void check_disk(State& state, WorkerEntry& worker);
 

@@ -59,6 +59,7 @@ struct TaskReport {
   bool compiled = false;   // Until then, `status` is blank.
   bool outgrown = false;   // A trial that has proved to be a large job.
   bool describes = false;  // It was started with an outcome, and does not search.
+  bool searched = false;   // It has the search's outcome, and is making the result.
   MemberStatus status;
   std::optional<Failed> failure;
 };

@@ -6,6 +6,7 @@
 #include <bit>
 
 #include "scheduler/failures.h"
+#include "scheduler/fit.h"
 #include "scheduler/repair.h"
 
 namespace ringcheck::fleet {
@@ -212,9 +213,10 @@ void take_report(State& state, WorkerEntry& worker, const Report& report) {
   }
 }
 
-void take_outcome(State& state, Searched searched) {
+void take_outcome(State& state, const WorkerEntry& worker, Searched searched) {
   JobEntry* job = state.find(searched.job);
   if (job == nullptr || job->identity != searched.identity || job->result || job->found) return;
+  if (MemberEntry* member = job->member_on(worker)) member->report.searched = true;
   state.note_finding(*job, searched.finding);
   job->progress.closed_levels = std::max(job->progress.closed_levels, searched.outcome.depth + 1);
   job->progress.states = std::max(job->progress.states, searched.outcome.states);
@@ -240,7 +242,9 @@ void take_result(State& state, WorkerEntry& worker, Finished finished) {
     state.add_holder(*job, worker);
   } else if (!job->result) {
     state.add_holder(*job, worker);
-    state.begin_stage(*job, std::move(finished.result.next_stage));
+    begin_next_search(state, *job, std::move(finished.result.next_stage));
+    job->note.whole_states = finished.result.whole_states;
+    job->note.whole_depth = finished.result.whole_depth;
     job->note.stage_if_too_large = std::move(finished.result.stage_if_too_large);
   }
 }

@@ -8,7 +8,7 @@ namespace ringcheck::fleet {
 // Null if the worker is turned away.
 WorkerEntry* take_hello(State& state, LinkId link, const Hello& hello);
 void take_report(State& state, WorkerEntry& worker, const Report& report);
-void take_outcome(State& state, Searched searched);
+void take_outcome(State& state, const WorkerEntry& worker, Searched searched);
 void take_early_trace(State& state, Sighted sighted);
 void take_result(State& state, WorkerEntry& worker, Finished finished);
 

@@ -35,8 +35,11 @@ JobNote note_for(const std::string& identity, JobNote saved) {
 }
 
 // Making a result can take long. It needs only the leader, which goes on as a guest that nothing sets aside.
+// If the outcome came from outside the group, as it can under a new scheduler, the group is of no use.
 void release_finished_group(State& state, JobEntry& job) {
-  if (job.found && job.shaken && !job.describing) state.remove_members(job);
+  const auto has_outcome = [](const MemberEntry& member) { return member.report.searched; };
+  if (job.found && !job.describing && (job.shaken || std::ranges::none_of(job.members, has_outcome)))
+    state.remove_members(job);
   if (job.found && job.note.large && job.is_in(MemberPhase::kFinished)) state.keep_only_leader(job);
   if (!job.members.empty()) return;
   job.describing = job.found.has_value();
@@ -157,7 +160,7 @@ void Scheduler::receive(LinkId link, FromWorker message) {
   worker->heard_ms = state_.now_ms;
   if (const auto* report = std::get_if<Report>(&message)) take_report(state_, *worker, *report);
   if (std::holds_alternative<Goodbye>(message)) worker->stopping = true;
-  if (auto* searched = std::get_if<Searched>(&message)) take_outcome(state_, std::move(*searched));
+  if (auto* searched = std::get_if<Searched>(&message)) take_outcome(state_, *worker, std::move(*searched));
   if (auto* sighted = std::get_if<Sighted>(&message)) take_early_trace(state_, std::move(*sighted));
   if (auto* finished = std::get_if<Finished>(&message)) {
     take_result(state_, *worker, std::move(*finished));

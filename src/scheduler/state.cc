@@ -328,8 +328,12 @@ void State::begin_stage(JobEntry& job, std::vector<uint8_t> stage) {
                   .served_ms = job.note.served_ms,
                   .elapsed_ms = job.note.elapsed_ms,
                   .stage = std::move(stage),
-                  .identity = identity_of(spec)},
+                  .identity = identity_of(spec),
+                  .earlier_bytes = std::max(job.note.earlier_bytes, job.note.peak_bytes)},
          .cancel_reason = job.cancel_reason,
+         .excluded = std::move(job.excluded),
+         .died = std::move(job.died),
+         .failures = {.faulty = std::move(job.failures.faulty), .fault = std::move(job.failures.fault)},
          .arrived_ms = job.arrived_ms,
          .peak_workers = job.peak_workers};
   unsaved.insert({Record::kNote, job.id()});
@@ -348,7 +352,13 @@ void State::give_up(JobEntry& job, const std::string& reason) {
                   .recoveries = job.note.recoveries,
                   .collision_probability = collision_probability(job.progress.states),
                   .fingerprint_bits = kFingerprintBits};
-  for (const LevelSample& level : job.levels) stopped.level_samples.emplace_back(level.depth, level.width);
+  if (job.note.whole_states > 0) {
+    stopped.states = job.note.whole_states;
+    stopped.depth = job.note.whole_depth;
+    stopped.collision_probability = collision_probability(stopped.states);
+  } else {
+    for (const LevelSample& level : job.levels) stopped.level_samples.emplace_back(level.depth, level.width);
+  }
   if (job.found && !finding.empty()) stopped.unreplayed = job.found->violation;
   Result result = make_result_without_compiling(job.spec->variant, stopped);
   end(job, {std::move(result.json), std::move(result.trace)});

@@ -141,9 +141,12 @@ struct JobNote {
   int64_t served_ms = 0;                    // The time that it has run, times its members.
   int64_t elapsed_ms = 0;                   // Before its present group formed.
   std::vector<uint8_t> stage;               // As in JobSpec.
-  std::vector<uint8_t> stage_if_too_large;  // As in JobResult.
-  std::string identity;                     // Of the search that all but `admitted` and the totals speak of.
+  std::vector<uint8_t> stage_if_too_large;  // These three are as in JobResult.
+  uint64_t whole_states = 0;
+  uint32_t whole_depth = 0;
+  std::string identity;  // Of the search that all but `admitted` and the totals speak of.
   uint64_t peak_bytes = 0;
+  uint64_t earlier_bytes = 0;  // The peak of the job's earlier searches.
   uint64_t cramped_bytes = 0;  // The most room that it has run out of, even once.
   std::vector<Shortage> shortages;
   int64_t troubled_ms = 0;     // Since the first fault after it last closed a new level; 0 if there was none.
@@ -352,7 +355,7 @@ struct State {
 
   // Ends the search and queues the result to be saved. The logs stay until it is.
   void end(JobEntry& job, JobResult result);
-  // Drops all that is known of the search, and queues the job for its next one.
+  // Drops all that is known of the search, but not of the machines, and queues the job for its next one.
   void begin_stage(JobEntry& job, std::vector<uint8_t> stage);
   void give_up(JobEntry& job, const std::string& reason);
 

@@ -40,8 +40,13 @@ Stage stage_of(const JobSpec& job) {
 
 JobResult sound_result(const Stage& stage, const SearchOutcome& outcome, double seconds,
                        const ChildControl& control) {
-  auto [made, next, if_too_large] = stage.finish(outcome, seconds, control);
-  if (!next.empty()) return {.next_stage = std::move(next), .stage_if_too_large = std::move(if_too_large)};
+  auto [made, next, if_too_large, whole] = stage.finish(outcome, seconds, control);
+  if (!next.empty()) {
+    return {.next_stage = std::move(next),
+            .stage_if_too_large = std::move(if_too_large),
+            .whole_states = whole.states,
+            .whole_depth = whole.depth};
+  }
   if (!outcome.unsound) explain_limit(made, stage.program()->variant, control);
   JobResult result{std::move(made.json), std::move(made.trace)};
   if (made.rejected) throw Unsound("its trace did not replay", result);

@@ -252,6 +252,7 @@ TaskReport Task::report() const {
       .job = job_->id, .identity = identity_, .member = self_, .trial = trial(), .guest = guest_};
   report.compiled = group_ == nullptr ? optimised_ : member_ != nullptr;
   report.describes = found_.has_value();
+  report.searched = searched_.has_value();
   report.failure = failure_;
   if (group_ == nullptr) return report;
   report.term = group_->assignment.term;

@@ -75,8 +75,6 @@ def test_a_part_that_does_not_fit_hides_no_violation_in_another(start_cluster, t
     assert job["states"] > 50_000
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="journal/bugs/jobs-new-large-part-hides-violation.md")
 def test_a_job_that_is_cancelled_in_a_part_claims_no_depth_past_a_violation(cluster, tmp_path):
     (tmp_path / "a.ring").write_text(GUESSER)
     [whole] = cluster.jobs("check", tmp_path / "a.ring", "--exhaustive", "--workers", 2)
@@ -90,5 +88,4 @@ def test_a_job_that_is_cancelled_in_a_part_claims_no_depth_past_a_violation(clus
     eventually(is_past_it, timeout_s=200)
     cluster.run("cancel", job["job"])
     [job] = cluster.jobs("wait", job["job"])
-    if job["verdict"] == "incomplete" and job["depth"] > depth:
-        pytest.fail("the result gives the depth of one part as that of the variant")
+    assert job["verdict"] == "violation" or job["depth"] < depth

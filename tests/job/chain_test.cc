@@ -1,3 +1,4 @@
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 
 #include <nlohmann/json.hpp>
@@ -21,6 +22,7 @@ std::shared_ptr<const Program> frozen(const std::string& name, const ChainDefine
 
 struct Chain {
   std::vector<std::string> searches;  // Their names, with "short" or "whole" for the program itself.
+  std::vector<uint64_t> states;
   nlohmann::json result;  // Null if the last search found a violation, which a child would replay.
 };
 
@@ -38,6 +40,7 @@ Chain run_chain(const std::shared_ptr<const Program>& program, uint32_t threads,
                                                                      : "whole");
     const SearchOutcome outcome = search_on_threads(
         compile(*due.program), {.threads = threads, .limits = due.limits, .spread_after_states = 0});
+    chain.states.push_back(outcome.states);
     if (outcome.violation && due.limits.traces) return chain;
     ending = round->finish(outcome, 0, {});
   } while (!ending.next.empty());
@@ -91,6 +94,42 @@ TEST(Chain, TheWholeDecidesOnceAPartIsNotSafe) {
   const Chain chain = run_chain(frozen("credit-ring", {{"RINGS", "2"}, {"BUG", "EARLY_CREDIT"}}), 2);
   EXPECT_THAT(chain.searches, ElementsAre("short", "part 1 of 2", "whole"));
   EXPECT_TRUE(chain.result.is_null());
+}
+
+// Each thread is a part, whose states are one line. `ending` follows the second's last step.
+std::shared_ptr<const Program> two_counters(int long_steps, int other_steps, const char* ending) {
+  const std::string text = fmt::format(R"(fabric {{ }} host h {{ }} stream first: {0}; stream second: {1};
+    process a on h {{ for (n in 1..{0}) {{ deliver(first, n); }} }}
+    process b on h {{ for (n in 1..{1}) {{ deliver(second, n); }} {2} }})",
+                                       long_steps, other_steps, ending);
+  return std::make_shared<const Program>(build_program({{{"test.ring", text}}, {}}));
+}
+
+TEST(Chain, ALargePartDoesNotKeepAnotherFromItsViolation) {
+  const auto program = two_counters(50'000, 200, "assert(false);");
+  const Chain chain = run_chain(program, 1);
+  ASSERT_THAT(chain.searches, ElementsAre("short", "part 1 of 2", "part 2 of 2", "whole"));
+  EXPECT_LT(chain.states[1], 5000);
+}
+
+TEST(Chain, PartsThatUseUpTheirTurnsAreSearchedAgainAndCountedOnce) {
+  const Chain chain = run_chain(two_counters(9000, 5000, ""), 1);
+  ASSERT_THAT(chain.searches,
+              ElementsAre("short", "part 1 of 2", "part 2 of 2", "part 1 of 2", "part 2 of 2"));
+  EXPECT_EQ(chain.result.at("verdict"), "safe");
+  EXPECT_EQ(chain.result.at("states"), chain.states[3] + chain.states[4]);
+}
+
+TEST(Chain, ASearchThatIsStoppedInAPartGivesTheReachOfTheWhole) {
+  const auto program = two_counters(9000, 5000, "");
+  const Round::Ending ending =
+      parts_round(program, {}, "")
+          ->finish({.reason = "cut", .states = kStatesBeforeParts + 1, .depth = 7}, 0, {});
+  const Result part = make_result(*program, {.reason = "interrupted", .states = 9, .depth = 8}, 0);
+  const auto stopped = nlohmann::json::parse(parts_round(program, {}, ending.next)->for_round(part).json);
+  EXPECT_EQ(stopped.at("depth"), 7);
+  EXPECT_EQ(stopped.at("states"), ending.whole.states);
+  EXPECT_EQ(stopped.at("reason"), "interrupted");
 }
 
 TEST(Chain, NoPartIsSearchedOnceRandomRunsHaveFoundAViolation) {

@@ -74,10 +74,21 @@ class Blame : public testing::Test, public SchedulerHost, public SchedulerStore 
     run_for(300);
   }
   TaskReport& task() { return reports[placed.back().worker].tasks.at(0); }
-  void find_violation() {
-    scheduler->receive(placed.back().worker,
-                       Searched{job, task().identity, *violation, "a violation was found"});
+  void find_violation() { find_violation(placed.back().worker); }
+  void find_violation(LinkId link) {
+    for (TaskReport& each : reports[link].tasks) each.searched = true;
+    scheduler->receive(link, Searched{job, task().identity, *violation, "a violation was found"});
     run_for(100);
+  }
+  void reach(const MemberStatus& status) {
+    task().compiled = true;
+    task().status = status;
+    run_for(100);
+  }
+  void go_on(JobResult next = {}) {
+    next.next_stage.resize(placed.back().start.job->stage.size() + 1);
+    scheduler->receive(placed.back().worker, Finished{job, task().identity, std::move(next)});
+    run_for(300);
   }
   void fail(Failed::Cause cause, JobResult result = {}) {
     if (cause == Failed::kSickWorker) reports[placed.back().worker].sickness = "it broke";
@@ -195,11 +206,82 @@ TEST_F(Blame, AJobThatIsMakingItsResultKeepsOnlyItsLeader) {
   leading.compiled = leading.outgrown = true;
   run_for(300);
   leading.status.phase = MemberPhase::kFinished;
-  find_violation();
+  find_violation(leader);
   run_for(1000);
   EXPECT_EQ(scheduler->status(job)->workers, 1);
   EXPECT_EQ(worker(leader).state, "busy");
   EXPECT_EQ(placed.size(), 3);
+}
+
+TEST_F(Blame, AnOutcomeFromOutsideTheGroupEndsItsSearch) {
+  add_workers({4, 4});
+  submit();
+  ASSERT_EQ(placed.back().worker, 1);
+  find_violation(2);
+  run_for(300);
+  ASSERT_EQ(placed.size(), 2);
+  EXPECT_TRUE(placed.back().start.found);
+}
+
+using Chains = Blame;
+
+TEST_F(Chains, AJobStaysOnADrainingWorkerUntilOthersCanHoldItsLargestSearch) {
+  add_workers({4});
+  submit();
+  scheduler->drain("1", true);
+  go_on();
+  ASSERT_EQ(placed.size(), 2);
+  reach({.group_memory_bytes = uint64_t{2} << 30});
+  add_workers({1});
+  for (const size_t searches : {3, 4}) {
+    go_on();
+    ASSERT_EQ(placed.size(), searches);
+    EXPECT_EQ(placed.back().worker, 1);
+    EXPECT_EQ(worker(1).state, "draining");
+  }
+  add_workers({4});
+  go_on();
+  EXPECT_NE(placed.back().worker, 1);
+  EXPECT_EQ(worker(1).state, "drained");
+}
+
+TEST_F(Chains, TheNextSearchKeepsOffAMachineThatFailedTheLast) {
+  add_workers({4, 4});
+  submit();
+  fail(Failed::kMachine);
+  ASSERT_EQ(placed.back().worker, 2);
+  go_on();
+  EXPECT_EQ(placed.back().worker, 2);
+}
+
+TEST_F(Chains, TheWholeIsSearchedIfAPartDoesNotFit) {
+  const std::vector<uint8_t> whole = {7};
+  add_workers({4});
+  submit();
+  go_on({.stage_if_too_large = whole});
+  for (int turns = 0; turns < 1000 && placed.back().start.job->stage != whole; ++turns) {
+    for (TaskReport& each : reports[1].tasks) {
+      each.compiled = each.outgrown = true;
+      each.status.phase = MemberPhase::kNeedsRoom;
+    }
+    run_for(100);
+  }
+  EXPECT_EQ(placed.back().start.job->stage, whole);
+  EXPECT_TRUE(saved.empty());
+}
+
+TEST_F(Chains, AJobThatIsCancelledInAPartGivesTheReachOfTheWhole) {
+  add_workers({4});
+  submit();
+  go_on({.whole_states = 777, .whole_depth = 7});
+  run_for(1000);
+  change_scheduler();
+  run_for(2000);
+  reach({.phase = MemberPhase::kSearching, .closed_levels = 100, .states = 9999});
+  scheduler->cancel(job, "cancelled by ada");
+  run_for(300);
+  EXPECT_THAT(saved[job], testing::AllOf(HasSubstr(R"("depth":7,)"), HasSubstr(R"("states":777,)"),
+                                         HasSubstr(R"("level_samples":[])")));
 }
 
 TEST_F(Blame, AMemberThatItsWorkerDoesNotHaveIsStartedAgain) {

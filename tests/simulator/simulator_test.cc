@@ -42,6 +42,12 @@ TEST(Simulator, HundredsOfNightsKeepEveryPromiseAndMeetEveryPath) {
   }
 }
 
+// In the first, an outcome reaches a new scheduler after it has begun the search again. In the others, a job
+// fits only with few partitions.
+TEST(Simulator, NightsThatOnceFailedKeepEveryPromise) {
+  for (const uint64_t seed : {9593, 1406, 3248}) EXPECT_EQ(simulate_night(seed).failure, "") << seed;
+}
+
 TEST(Simulator, AThousandWorkersKeepEveryPromise) {
 #ifdef __SANITIZE_ADDRESS__
   GTEST_SKIP() << "it takes minutes under the sanitizer, and smaller fleets run the same code";

@@ -2,18 +2,29 @@
 
 #include <fmt/core.h>
 
+#include <nlohmann/json.hpp>
+#include <numeric>
+
 #include "base/wire.h"
 #include "job/parts/sum.h"
 #include "job/variant_job.h"
+#include "shard/shard.h"
 
 namespace ringcheck {
 namespace {
 
+// Parts take turns, so that a large one hides no violation in another. A search that has used up its turn
+// begins again in the next, which is so many times longer.
+constexpr uint64_t kTurnGrowth = 32;
+
 struct PartsProgress {
   enum Phase : uint8_t { kShort, kParts, kWhole };
   Phase phase = kShort;
-  uint32_t part = 0;
-  std::optional<SearchOutcome> proof;  // Of the parts before `part`.
+  Reach whole;                // Of the short search.
+  std::vector<uint32_t> due;  // The parts that have yet to have this turn, the next one first,
+  std::vector<uint32_t> cut;  // and those that have used it up.
+  uint64_t turn_states = 0;
+  std::optional<SearchOutcome> proof;  // Of all other parts.
   std::vector<uint32_t> aborting;      // Those of them that can abort.
 };
 
@@ -21,7 +32,9 @@ class PartsRound final : public Round {
  public:
   PartsRound(std::shared_ptr<const Program> program, const ChainOptions& options, const std::string& note,
              uint64_t states_before_parts)
-      : program_(std::move(program)), progress_(wire::decode<PartsProgress>(note).value_or(PartsProgress())) {
+      : program_(std::move(program)),
+        max_states_(options.limits.max_states),
+        progress_(wire::decode<PartsProgress>(note).value_or(PartsProgress())) {
     if (!options.exhaustive && options.limits.max_states > states_before_parts &&
         progress_.phase != PartsProgress::kWhole) {
       parts_ = independent_parts(*program_);
@@ -32,46 +45,84 @@ class PartsRound final : public Round {
     } else if (progress_.phase == PartsProgress::kShort) {
       due_.limits.max_states = states_before_parts;
     } else {
-      due_.program = std::make_shared<const Program>(parts_.programs.at(progress_.part));
-      due_.part = progress_.part;
-      due_.limits.max_states -= progress_.proof ? progress_.proof->states : 0;
+      due_.part = progress_.due.at(0);
+      due_.program = std::make_shared<const Program>(parts_.programs.at(due_.part));
+      max_states_ -= progress_.proof ? progress_.proof->states : 0;
+      const bool is_last = progress_.due.size() + progress_.cut.size() == 1;
+      due_.limits.max_states = is_last ? max_states_ : std::min(max_states_, progress_.turn_states);
       due_.limits.traces = false;
-      due_.name = fmt::format("part {} of {}", progress_.part + 1, parts_.programs.size());
+      due_.name = fmt::format("part {} of {}", due_.part + 1, parts_.programs.size());
     }
   }
 
   Ending finish(const SearchOutcome& outcome, double seconds, const ChildControl& control) const override {
     if (progress_.phase == PartsProgress::kParts) return finish_part(outcome, seconds);
-    const bool was_cut = progress_.phase == PartsProgress::kShort && !outcome.reason.empty() &&
-                         outcome.states > due_.limits.max_states;
-    if (!was_cut) return {finish_job(*program_, outcome, seconds, control)};
+    if (progress_.phase == PartsProgress::kWhole || !was_cut(outcome))
+      return {finish_job(*program_, outcome, seconds, control)};
     // If random runs have found a violation, only the whole search can give the shortest.
-    return go_on({outcome.violation ? PartsProgress::kWhole : PartsProgress::kParts});
+    if (outcome.violation) return go_on_with_whole();
+    PartsProgress next{.phase = PartsProgress::kParts,
+                       .whole = {outcome.states, outcome.depth},
+                       .cut = std::vector<uint32_t>(parts_.programs.size()),
+                       .turn_states = std::max<uint64_t>(due_.limits.max_states, 1)};
+    std::iota(next.cut.begin(), next.cut.end(), 0);
+    return go_on_with_part(std::move(next));
+  }
+
+  // Another part may have a violation at a lesser depth than this one has reached.
+  Result for_round(Result result) const override {
+    if (progress_.phase != PartsProgress::kParts) return result;
+    const auto [states, depth] = progress_.whole;
+    nlohmann::json object = nlohmann::json::parse(result.json);
+    object.update({{"states", states},
+                   {"depth", depth},
+                   {"collision_probability", collision_probability(states)},
+                   {"levels", nlohmann::json::array()},
+                   {"transitions", 0},
+                   {"digest", nullptr},
+                   {"coverage", nullptr}});
+    return {json_line(object)};
   }
 
  private:
+  static Ending go_on_with_whole() { return {.next = wire::encode(PartsProgress{PartsProgress::kWhole})}; }
+
   // The whole may meet a violation in one part long before another part has outgrown the room.
-  static Ending go_on(const PartsProgress& progress) {
-    const bool is_part = progress.phase == PartsProgress::kParts;
+  static Ending go_on_with_part(PartsProgress progress) {
+    if (progress.due.empty()) {
+      std::swap(progress.due, progress.cut);
+      progress.turn_states = std::min(progress.turn_states, UINT64_MAX / kTurnGrowth) * kTurnGrowth;
+    }
     return {.next = wire::encode(progress),
-            .next_if_too_large = is_part ? wire::encode(PartsProgress{PartsProgress::kWhole}) : ""};
+            .next_if_too_large = go_on_with_whole().next,
+            .whole = progress.whole};
+  }
+
+  bool was_cut(const SearchOutcome& outcome) const {
+    return !outcome.reason.empty() && outcome.states > due_.limits.max_states;
   }
 
   Ending finish_part(const SearchOutcome& outcome, double seconds) const {
-    if (outcome.verdict != Verdict::kSafe || outcome.states > due_.limits.max_states)
-      return go_on({PartsProgress::kWhole});
+    const bool is_safe = outcome.verdict == Verdict::kSafe;
+    if (outcome.states > max_states_ || !(is_safe || was_cut(outcome))) return go_on_with_whole();
     PartsProgress next = progress_;
-    add_part(next.proof, outcome);
-    if (outcome.coverage[Points::kAborted] != 0) next.aborting.push_back(next.part);
-    if (++next.part < parts_.programs.size()) return go_on(next);
+    next.due.erase(next.due.begin());
+    if (is_safe) {
+      add_part(next.proof, outcome);
+      if (outcome.coverage[Points::kAborted] != 0) next.aborting.push_back(due_.part);
+    } else {
+      next.cut.push_back(due_.part);
+    }
+    if (!next.due.empty() || !next.cut.empty()) return go_on_with_part(std::move(next));
     SearchOutcome& proof = next.proof.value();
     if (proof.coverage[Points::kDone] != 0 && !finish_together(parts_, next.aborting))
-      return go_on({PartsProgress::kWhole});
+      return go_on_with_whole();
     settle_unknown_points(parts_, proof);
     return {make_result(*program_, proof, seconds)};
   }
 
   std::shared_ptr<const Program> program_;
+  uint64_t max_states_;  // What the proven parts have left of the job's limit.
   PartsProgress progress_;
   Parts parts_;
 };

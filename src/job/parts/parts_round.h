@@ -1,5 +1,5 @@
 // Decides a program of a fixed length. If it has independent parts, a short search of the whole comes first.
-// Then each part is searched, and the whole again unless all are safe. docs/design/methods.md has the
+// Then the parts take turns, and the whole again unless all are safe. docs/design/methods.md has the
 // reasons.
 #pragma once
 
