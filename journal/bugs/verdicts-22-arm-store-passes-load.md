@@ -1,46 +1,43 @@
 # Under `cpu = arm`, a slot that was freed before it was read was `safe`
-State: partly fixed
+State: fixed
 
-Found by a reading of the journal and the documents (a model).
+Found by a reading of the journal and the documents (a model). Three testers of the fixes (models) then found five more cases.
 
 **How it showed.** A consumer loaded its slot and stored its credit with no fence. That was `safe`, and `--assumptions` said that Arm leaves it so.
 
 **Cause.** A load always took its value at its own step, or earlier.
 
 **Sources.** Arm's own model in herdtools7 (`armv8-common.cat`) orders a load before a later store only by the same word, an address, data or
-control dependency, `dmb ld`, a full barrier or a release. `dmb st` does not. The barrier that rdma-core puts before a doorbell is `dmb oshst`,
-and was `dsb st`.
+control dependency, `dmb ld`, a full barrier or a release. `dmb st` does not. The barrier that rdma-core puts before a doorbell is `dmb oshst`
+(`util/udma_barrier.h`), so it orders a load only through a store that depends on it.
 
 **Fix.** A pass of the front end, `passes/late_loads.cc`, gives each load that a store could pass a choice: to run now, or to be put off with all that
 uses it while the thread goes on through a copy of its code. The result is an ordinary program, as with `atomic` blocks, so no reduction needed a new
 argument. That is why it is not a rule of the two fabrics: a value that is still unknown would have reached every analysis of variables.
 `load_fence` mends such a ring. Version 3 of the fabric skips the pass.
 
-**What is left.**
-- A post stays behind the loads of a `deliver` or an `assert`. Those stand for copying a message, whose stores the doorbell's barrier orders. Code that only
-  keeps the message in registers has no such order, so `Assumes` says it.
-- At most four loads are late at once, and some values cannot be put off (docs/fabric.md, "Late loads"). A run that meets such a limit gives a caveat with the line.
-- An array variable with a computed index counts as one value, and gives that caveat where it holds a store back.
-- The loads that are left at a fence run in order, with no caveat.
+**What failed.** The first version worked out what each instruction needs from the variables that it names, when it was put off. That is too much wherever
+a variable holds several values or an operand is skipped, and each surplus held a store back. Testers found `assert(a && b)`, arrays, records and skipped operands in turn, and
+the first two were patched one by one. Its limits gave only a caveat. Loading every operand of a short circuit up front was rejected, as a skipped load may have an index out of range.
 
-**A gap in the first fix.** A tester of the fixes (a model) found `assert(a && b)` on a slot `safe` where two `assert`s were not: the branches that lowering makes for `&&`, `||`, `?:`
-and quantifiers counted as control dependencies. The rest of such an expression is now put off as one item, or gives the caveat if it cannot be. Loading every operand up front would have been
-simpler, but a skipped load may have an index out of range. An array also hid a load, as it counted as one value: `passes/split_arrays.cc` now splits those that only constants index.
-The cost of these two was not measured. The tests are `arm-short-circuit-*` and `arm-array-holds-no-store` in tests/litmus, and one for the caveats in `tests/cli/test_assumptions.py`.
+**The second version** removes the cause in three steps.
+- Under `arm`, threads are lowered so that an instruction needs all that it names (`lowering/apart.h`): a variable for each field, an instruction for each read of an element, and branches for each short circuit.
+- Nothing is worked out in advance. What is wanted runs an instruction at a time, and the run compares indices to find what it waits for. So an array needs no splitting, and has no limit on its size.
+- Wherever the pass runs a load that Arm might not need yet, the run reaches a point of coverage, and `make_result` then gives `incomplete` in place of `safe`. docs/fabric.md lists those places.
 
-**What failed.** The caveat was first given for any loop that could pass the limits, which was most. It is now a point of coverage. Letting posts pass
-an `assert` called `stripes-flush` broken on Arm, though its asserted words are part of the message that it copies.
+Writing the rule down showed two more gaps, which nobody had reported. A store that was put off could run only at a fence, so no thread could answer it before a later load. And a load
+waited for the thread's own late store to that word, where Arm forwards the value. It also settled that the loads left at a fence may run in order: the stores among them run first, in any order, and a load can give an old value.
 
-**Cost.** Only under `arm`. States of the `safe` examples and benchmarks there grow by 0 to 270% (`failback-arm`: 826 to 1,386), counting all that changed since 0.3.0.
-A loop of loads and stores with no fence takes up to 4,000 more instructions, and on a busy machine `rsocket-credits` then took 17 s in place of 0.3 s.
+**Posts.** A post now passes the loads of an `assert`, which copies nothing. It stays behind those of a `deliver`, which stands for copying the message out, and `Assumes` says so. So
+`rendezvous`, `nccl-port-failover` and `stripes-flush`, which assert on words that they do not deliver and then post, now break under `arm` until they have a `load_fence`. `failback-arm` stays `safe`.
 
-**Tests.** `arm-store-passes-load`, `arm-slot-is-freed-before-it-is-read`, `arm-post-passes-load` and `arm-late-load-*` in tests/litmus, `OldTraces.*`, and
-`scripts/compare --reorderings`. Both engines share the pass, so it has two other judges. `ALateLoadOfAWordThatKeepsItsValueChangesNothing` holds it against version 3.
-And a script that was not kept listed the outcomes of about 1,000 random straight-line programs by Arm's axioms: none was missed and none forbidden, where 0.3.0 missed some in 4 of 58.
-`arm-word-never-goes-back` counted on a store staying behind a load, and now has a branch there.
+**Not modelled, by definition.** No store passes a CPU atomic, or the end of an `atomic` block. A dependency that a compiler could remove, as in `x - x`, counts.
 
-**Expected to fail.** `test_a_store_passes_every_load_that_arm_lets_it` in tests/known_issues shows a false `safe` for a post behind an `assert`, for an array with a computed index and for five late loads.
-One attempt to show one for the order of the loads at a fence failed, since an old value gave the same outcome.
+**Cost.** Only under `arm`. `failback-arm` has 1,117 states, where the first version had 1,386 and 0.3.0 had 826. With `-D fabric.cpu=arm`, the slowest examples take no longer than with the first version
+(`rsocket-credits`: 9 s against 13 s, on a busy machine). A variant that meets a limit is undecided until it has a fence.
 
-**Two more gaps, both open.** Another tester (a model) found these `safe` with no caveat, and that test shows both. A record variable counts as one value, so a branch on one field holds
-back the load into another. And a variable in an operand that `&&`, `||` or `?:` skips still counts as a dependency, if no later operand takes a step.
+**Tests.** In tests/litmus, `arm-unused-value-holds-no-store`, `arm-late-store-is-answered`, `arm-load-takes-a-late-store`, `arm-six-loads-are-late` and `arm-post-passes-load` were each seen to fail on the first version.
+`test_a_load_that_the_model_holds_back_leaves_a_variant_undecided` is in tests/cli/test_assumptions.py. `test_a_weakening` now expects `corrupt` from `credit-ring`, which has become its shortest violation on Arm.
+
+Both engines share the pass, so it has two other judges. `ALateLoadOfAWordThatKeepsItsValueChangesNothing` holds it against version 3. And a script that was not kept listed the outcomes of random two-thread programs by Arm's axioms,
+with branches, short circuits, records, arrays and computed addresses. Of 1,144, none missed an outcome, 17 were `incomplete`, and one had an outcome too many, by an index in a short circuit.

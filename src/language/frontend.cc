@@ -14,21 +14,14 @@
 
 namespace ringcheck {
 namespace language {
+namespace {
 
-Program build_loose_program(const Variant& variant) {
-  if (variant.files.empty()) {
-    throw InputError("the variant has no files");
-  }
-  for (const Variant::File& file : variant.files) {
-    if (std::ssize(file.name) > limits::kStringBytes) {
-      throw InputError(
-          fmt::format("a file's name is longer than the limit of {} bytes", limits::kStringBytes));
-    }
-  }
+Program lowered(const Variant& variant, bool keeps_values_apart) {
   Program program{.variant = variant, .old = old_rules_of(variant.fabric)};
   try {
     const std::vector<Declaration> declarations = gather_declarations(program.variant);
     ProgramBuilder builder(program);
+    builder.keeps_values_apart = keeps_values_apart;
     lower_declarations(builder, declarations);
     number_points(program, builder.marks);
     if (!builder.length.name.empty()) {
@@ -42,10 +35,35 @@ Program build_loose_program(const Variant& variant) {
   for (Thread& thread : program.threads) {
     simplify_flow(program, thread);
   }
+  return program;
+}
+
+}  // namespace
+
+Program build_loose_program(const Variant& variant) {
+  if (variant.files.empty()) {
+    throw InputError("the variant has no files");
+  }
+  for (const Variant::File& file : variant.files) {
+    if (std::ssize(file.name) > limits::kStringBytes) {
+      throw InputError(
+          fmt::format("a file's name is longer than the limit of {} bytes", limits::kStringBytes));
+    }
+  }
+  Program program = lowered(variant, false);
   find_computed_mods(program);
+  // The fabric block may come after the threads, so only now is the CPU known.
+  const bool has_late_loads = program.cpu == Cpu::kArm && !program.old.stores_follow_loads;
+  if (has_late_loads) {
+    std::vector<Points::Mod> mods = std::move(program.points.mods);
+    program = lowered(variant, true);
+    program.points.mods = std::move(mods);
+  }
   exempt_endless_processes(program);
   find_avoidable_ends(program);
-  let_stores_pass_loads(program);
+  if (has_late_loads) {
+    let_stores_pass_loads(program);
+  }
   return program;
 }
 

@@ -1,6 +1,6 @@
 #include "merge/liveness.h"
 
-#include "language/traverse.h"
+#include "language/flow_graph.h"
 
 namespace ringcheck {
 namespace {
@@ -8,10 +8,9 @@ namespace {
 std::vector<std::vector<bool>> analyse(const Program& program, const Thread& thread) {
   const size_t variables = thread.variables.size();
   std::vector<std::vector<bool>> live(thread.code.size(), std::vector<bool>(variables));
-  std::vector<std::vector<Pc>> before(thread.code.size());
+  const std::vector<std::vector<Pc>> before = predecessors(thread);
   std::vector<std::pair<Pc, uint32_t>> work;
   for (Pc pc = 0; pc < thread.code.size(); ++pc) {
-    for_each_target(thread.code[pc], [&](Pc next) { before[next].push_back(pc); });
     for_each_operand(thread.code[pc], [&](ExprId operand) {
       for_each_part(program, operand, [&](const Expr& part) {
         if (part.op == Op::kVar && !live[pc][part.value]) {

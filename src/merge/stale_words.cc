@@ -1,6 +1,6 @@
 #include "merge/stale_words.h"
 
-#include "language/traverse.h"
+#include "language/flow_graph.h"
 #include "merge/usage.h"
 
 namespace ringcheck {
@@ -8,27 +8,11 @@ namespace {
 
 // By pc: a load of the array can follow that instruction, with nothing between that orders loads.
 std::vector<bool> load_follows(const Thread& thread, uint32_t array, bool across_retries) {
-  std::vector<std::vector<Pc>> before(thread.code.size());
-  std::vector<Pc> work;
-  for (Pc pc = 0; pc < thread.code.size(); ++pc) {
-    const Instruction& at = thread.code[pc];
-    if (!kInstructions[at.code].orders_loads && (across_retries || at.code != Code::kRetry)) {
-      for_each_target(at, [&](Pc next) { before[next].push_back(pc); });
-    }
-    if (at.code == Code::kLoad && at.word.array == array) {
-      work.push_back(pc);
-    }
-  }
-  std::vector<bool> follows(thread.code.size());
-  for (size_t done = 0; done < work.size(); ++done) {
-    for (const Pc pc : before[work[done]]) {
-      if (!follows[pc]) {
-        follows[pc] = true;
-        work.push_back(pc);
-      }
-    }
-  }
-  return follows;
+  return goal_follows(
+      thread, [&](const Instruction& at) { return at.code == Code::kLoad && at.word.array == array; },
+      [&](const Instruction& at) {
+        return !kInstructions[at.code].orders_loads && (across_retries || at.code != Code::kRetry);
+      });
 }
 
 }  // namespace

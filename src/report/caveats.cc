@@ -55,16 +55,6 @@ void note_statements(const json& coverage, Sentences& out) {
                             unreached.size() == 1 ? "was" : "were", listed(lines, kMostNamed)));
 }
 
-void note_held_loads(const json& coverage, Sentences& out) {
-  std::vector<std::string> lines;
-  for (const json& load : coverage.value("held_loads", json::array()))
-    lines.push_back(fmt::format("{}:{}", load.at("file").get<std::string>(), load.at("line").dump()));
-  if (lines.empty()) return;
-  out.push_back(fmt::format(
-      "On Arm, more stores can pass the loads at {} than were tried. Put a `load_fence` behind them.",
-      listed(lines, kMostNamed)));
-}
-
 // Where the assumptions are that cut some run. With `always`, only those that never held.
 std::vector<std::string> cutting(const json& coverage, bool always) {
   std::vector<std::string> places;
@@ -156,7 +146,6 @@ void note_bounds(const json& waited, const json& larger_bounds, Sentences& out) 
 void note_unknown(const json& unknown, Sentences& out) {
   static const std::map<std::string, std::string> kQuestions = {
       {"drained_true", "the verdict rests on `drained`"},
-      {"held_loads", "more stores can pass some load on Arm than were tried"},
       {"mods", "every `mod` value wrapped"},
       {"unfired_faults", "every kind of fault fired"},
       {"waited", "a bound that is not named made a step wait"}};
@@ -218,7 +207,6 @@ std::vector<std::string> caveats(const json& result) {
   if (result.at("aborts_reached"))
     out.emplace_back("Some runs end in `abort`, after a queue pair went into error.");
   note_assumptions(result, out);
-  note_held_loads(coverage, out);
   note_covers(coverage, out);
   const json unknown = coverage.value("unknown", json::array());
   const auto is_known = [&](const char* key) { return std::ranges::count(unknown, key) == 0; };

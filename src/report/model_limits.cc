@@ -61,9 +61,9 @@ class ModelLimits {
 
   std::string arm_phrase() const {
     if (program_.old.stores_follow_loads) return "the CPU orders like Arm, but no store passes a load";
-    const bool uses = has_step(program_, Code::kDeliver) || has_step(program_, Code::kAssert);
-    return uses && has_step(program_, Code::kPost)
-               ? "the CPU orders like Arm, but a post stays behind the loads of a `deliver` or an `assert`"
+    return has_step(program_, Code::kDeliver) && has_step(program_, Code::kPost)
+               ? "the CPU orders like Arm, but a `deliver` copies its message, so a later post stays behind "
+                 "those loads"
                : "the CPU orders like Arm";
   }
 

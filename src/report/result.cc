@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <charconv>
 #include <cmath>
 #include <nlohmann/json.hpp>
@@ -63,10 +64,25 @@ json unknown_keys(const json& result, const Program& program, std::vector<bool> 
   return keys;
 }
 
+// Runs that Arm has and the model lacks may hide a violation, so they leave the variant undecided.
+void withhold_safe_for_held_loads(json& result, const Program& program, const std::vector<bool>& reached) {
+  const std::vector<Points::Statement>& loads = program.points.held_loads;
+  const auto held =
+      std::ranges::find_if(loads, [&](const Points::Statement& load) { return reached[load.point]; });
+  if (result["verdict"] != "safe" || held == loads.end()) return;
+  result["verdict"] = "incomplete";
+  result["reason"] = fmt::format(
+      "no violation was found, but on Arm more stores can pass the load at {}:{} than the model can try; put "
+      "a "
+      "`load_fence` behind it",
+      program.variant.files[held->where.file].name, held->where.line);
+}
+
 // Call it once the verdict is set.
 void add_grounds(json& result, const Program& program, std::vector<bool> reached,
                  std::span<const uint32_t> unknown = {}) {
   reached.resize(program.points.count);
+  withhold_safe_for_held_loads(result, program, reached);
   result["params"] = params_json(program);
   result["done_reached"] = static_cast<bool>(reached[Points::kDone]);
   if (program.has_progress) result["progress_reached"] = static_cast<bool>(reached[Points::kProgress]);

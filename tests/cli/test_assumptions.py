@@ -156,24 +156,18 @@ def test_an_interrupt_keeps_the_safe(tmp_path):
 
 
 @pytest.mark.parametrize("reads", [
-    "var copy[2]: bool; for (i in 0..1) { copy[i] = slot[i]; } if (copy[1]) { return; } "
-    "assert(!copy[0]);",
-    "assert(!slot[0] && !slot[slot[1] + 1]);",
-])
-def test_a_load_that_an_array_or_a_short_circuit_holds_back_is_a_caveat(tmp_path, reads):
-    (tmp_path / "a.ring").write_text(f"""fabric {{ cpu = arm; }}
-        host h {{ mem slot[3]: bool; mem head: bool; }}
-        process reader on h {{ {reads} head = 1; }}
+    "for (i in 1..9) { assert(slot[i] == 0); }",
+    "assert(!slot[1] && !slot[2]); if (slot[2]) { return; }",
+    "var m: P = P(a = slot[1]); m = slot[2] ? P() : m; if (m.b) { return; }",
+    "var n: 0..1 = any(0, slot[1]);",
+], ids=["nine loads", "a word of a short circuit", "a choice of records", "the range of any"])
+@pytest.mark.parametrize("engine", [[], ["--reference"]], ids=["fast", "reference"])
+def test_a_load_that_the_model_holds_back_leaves_a_variant_undecided(tmp_path, reads, engine):
+    (tmp_path / "a.ring").write_text(f"""param FENCE = 0; fabric {{ cpu = arm; }}
+        struct P {{ a: bool; b: bool; }} host h {{ mem slot[10]: bool; mem head: bool; }}
+        process reader on h {{ {reads} if (FENCE) {{ load_fence; }} head = 1; }}
         process writer on h {{ await (head); slot[0] = 1; }}""")
-    result, = run_json("check", tmp_path / "a.ring", status=0)
-    assert any("more stores can pass the loads at a.ring:3" in caveat for caveat in result["caveats"])
-
-
-def test_a_load_that_the_model_holds_back_is_a_caveat(tmp_path):
-    (tmp_path / "a.ring").write_text("""param LOADS = 4; fabric { cpu = arm; }
-        host h { mem slot[6]: bool; mem head: bool; }
-        process reader on h { for (i in 1..LOADS) { assert(slot[i] == 0); } head = 1; }
-        process writer on h { await (head); slot[0] = 1; }""")
-    assert "held_loads" not in run_json("check", tmp_path / "a.ring", status=0)[0]["coverage"]
-    result, = run_json("check", tmp_path / "a.ring", "-DLOADS=5", status=0)
-    assert any("more stores can pass the loads at a.ring:3" in caveat for caveat in result["caveats"])
+    result, = run_json("check", tmp_path / "a.ring", *engine, status=3)
+    assert result["verdict"] == "incomplete" and "can pass the load at a.ring:3" in result["reason"]
+    assert result["coverage"]["held_loads"] == [{"file": "a.ring", "line": 3}]
+    assert "held_loads" not in run_json("check", tmp_path / "a.ring", "-DFENCE=1", status=0)[0]["coverage"]

@@ -16,4 +16,4 @@ def test_a_sweep_and_its_junit_file(tmp_path):
 def test_a_weakening():
     done = run("check", RING, "-DMESSAGES=any", "--assumptions", "--workers", 2, status=0)
     text = one_line(done.stdout)
-    assert re.search(r"`cpu = arm`: violation \(assertion\) at depth \d+ with MESSAGES=1\.", text)
+    assert re.search(r"`cpu = arm`: violation \(corrupt\) at depth \d+ with MESSAGES=1\.", text)

@@ -68,40 +68,6 @@ HARDWARE = {
         cover "added": rx.x == 1;""",
 }
 
-# The consumer frees its slot with no fence, so the producer may refill it before the loads take their values.
-FREED_EARLY = """fabric { cpu = arm; } host tx { mem credit: bool; }
-    host rx { mem slot[5]: 0..1; mem other: 0..1; mem freed: bool; }
-    qp q: tx <-> rx; struct Pair { a: 0..1; b: 0..1; }
-    process consumer on rx { %s }
-    service remote on tx { await (credit); write(q, rx.slot[4], 1); }
-    service local on rx { await (freed); for (i in 0..4) { slot[i] = 1; } }
-    cover "refilled": rx.slot[4] == 1;"""
-
-
-def late_loads(count):
-    loads = "".join(f"var v{i}: 0..1 = slot[{i}]; " for i in range(count))
-    return f"{loads} freed = true; assert({' + '.join(f'v{i}' for i in range(count))} < {count});"
-
-
-# The second of each pair is the same bug, written so that it is found.
-LATE_LOADS = {
-    "post-passes-an-assert": ("assert(slot[4] == 0); write(q, tx.credit, true);",
-                              "var v: 0..1 = slot[4]; write(q, tx.credit, true); assert(v == 0);"),
-    "array-with-a-computed-index-is-one-value": (
-        "var v[2]: 0..1; var i: 0..1 = any(0, 1); v[i] = slot[4]; v[1 - i] = other;"
-        "if (v[1 - i] == 0) { freed = true; } assert(v[i] == 0);",
-        "var a: 0..1 = slot[4]; var b: 0..1 = other; if (b == 0) { freed = true; } assert(a == 0);"),
-    "record-is-one-value": (
-        "var m: Pair; m.a = slot[4]; m.b = other; if (m.b == 0) { freed = true; } assert(m.a == 0);",
-        "var a: 0..1 = slot[4]; var b: 0..1 = other; if (b == 0) { freed = true; } assert(a == 0);"),
-    "skipped-operand-holds-a-store": (
-        "var b: 0..1 = other; var a: 0..1 = slot[4];"
-        "if (b == 1 && a == 1) { return; } freed = true; assert(a == 0);",
-        "var b: 0..1 = other; var a: 0..1 = slot[4];"
-        "if (b == 1) { if (a == 1) { return; } } freed = true; assert(a == 0);"),
-    "five-loads-are-late": (late_loads(5), late_loads(4)),
-}
-
 
 def expect_violation(folder, text):
     result = check(folder, text)
@@ -113,14 +79,6 @@ def expect_violation(folder, text):
 @pytest.mark.parametrize("name", HARDWARE)
 def test_the_fabric_does_all_that_an_adapter_can(tmp_path, name):
     expect_violation(tmp_path, HARDWARE[name])
-
-
-@known_bug("verdicts-22-arm-store-passes-load")
-@pytest.mark.parametrize("name", LATE_LOADS)
-def test_a_store_passes_every_load_that_arm_lets_it(tmp_path, name):
-    hidden, found = LATE_LOADS[name]
-    assert check(tmp_path, FREED_EARLY % found)["verdict"] == "violation"
-    expect_violation(tmp_path, FREED_EARLY % hidden)
 
 
 # The sender hangs after a link failure, and the watchdog need never abort.

@@ -1,8 +1,8 @@
 // The barrier before a doorbell orders stores only. So a credit passes a load whose value is still in a
-// variable, but not one whose value has been stored, checked or delivered.
+// variable or has only been checked, but not one whose value has been stored or delivered.
 // expect: violation corrupt
 // expect with USE=STORED: safe
-// expect with USE=CHECKED: safe
+// expect with USE=CHECKED: violation assertion
 // expect with USE=DELIVERED: safe
 enum Use { KEPT, STORED, CHECKED, DELIVERED }
 param USE: Use = KEPT;

@@ -86,6 +86,10 @@ uint32_t Emitter::variable(std::string name, const Type& type, uint32_t size) {
 
 uint32_t Emitter::temporary() { return variable("", kEverything); }
 
+uint32_t Emitter::temporary_for(const Type& type) {
+  return type.sequence == kNone ? temporary() : variable("", type);
+}
+
 Pc Emitter::append(Instruction instruction) {
   builder_.spend_instruction(instruction.where);
   builder_.spend_term(instruction.where, std::ssize(instruction.pick.ids));

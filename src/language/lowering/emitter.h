@@ -29,6 +29,7 @@ class Emitter {
 
   uint32_t variable(std::string name, const Type& type, uint32_t size = 1);
   uint32_t temporary();
+  uint32_t temporary_for(const Type& type);  // For a copy of a word or element of that type.
 
   // Instructions. Each follows the one before, unless that one ended the flow.
   Pc emit(Instruction instruction);

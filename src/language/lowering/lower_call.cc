@@ -186,7 +186,7 @@ ExprId Lowering::inline_routine(const Symbol& symbol, const Node& call, bool nee
     Symbol variable{.kind = Symbol::kVariable,
                     .type = builder_.stored_type(*parameter.type, signature, parameter.name.text),
                     .record = record_of(*parameter.type, signature)};
-    variable.id = out_.variable(parameter.name.text, variable.type);
+    add_variable(variable, parameter.name.text);
     store({&variable}, value(argument), parameter.name, argument.where);
     check_record(variable.type, argument);
     body.declare(parameter.name, std::move(variable));
@@ -194,8 +194,10 @@ ExprId Lowering::inline_routine(const Symbol& symbol, const Node& call, bool nee
 
   Frame frame{.routine = &routine, .exit = out_.label(routine.end), .locked = locked_};
   if (routine.result) {
-    frame.result = out_.temporary();
-    frame.result_type = builder_.stored_type(*routine.result, signature, routine.name.text + "()");
+    frame.result = {.kind = Symbol::kVariable,
+                    .type = builder_.stored_type(*routine.result, signature, routine.name.text + "()"),
+                    .record = record_of(*routine.result, signature)};
+    add_variable(frame.result, "");
   }
   const Entered entered(*this, body);
   frames_.push_back(frame);
@@ -206,7 +208,7 @@ ExprId Lowering::inline_routine(const Symbol& symbol, const Node& call, bool nee
         {.code = Code::kFail, .where = routine.end, .text = fmt::format("'{}' ends without a value", name)});
   }
   out_.place(frame.exit);
-  return needs_result ? out_.read(frame.result, call.where) : kNone;
+  return needs_result ? read_variable({&frame.result}, call.where) : kNone;
 }
 
 Symbol Lowering::named_argument(Symbol::Kind kind, const Node& argument) {

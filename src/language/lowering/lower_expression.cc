@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "language/lowering/apart.h"
 #include "language/lowering/lowering.h"
 #include "language/syntax/diagnostics.h"
 
@@ -73,7 +74,7 @@ ExprId Lowering::value(const Node& node) {
     case Node::kCall:
       return call_value(node);
     case Node::kQuantifier:
-      return takes_step(node) ? select(node) : quantified(node, unrolled(node));
+      return needs_branches(node) ? select(node) : quantified(node, unrolled(node));
     case Node::kOption:
       refuse(node.where, "expected a value, found the option '{}'", node.name.text);
     default:
@@ -95,7 +96,8 @@ ExprId Lowering::operation(const Node& node) {
   const std::vector<Node>& operands = node.children;
   const bool steps_follow =
       std::any_of(operands.begin() + 1, operands.end(), [&](const Node& each) { return takes_step(each); });
-  if (steps_follow && (node.op == Op::kAnd || node.op == Op::kOr || node.op == Op::kCond)) {
+  if ((node.op == Op::kAnd || node.op == Op::kOr || node.op == Op::kCond) &&
+      (steps_follow || (is_apart() && !is_constant(node)))) {
     return select(node);
   }
   ExprId a = value(operands[0]);
@@ -122,45 +124,62 @@ ExprId Lowering::quantified(const Node& node, Unrolled values) {
   return out_.operation(node.op, node.where, lower, upper);
 }
 
-// A short circuit that may skip a step.
+bool Lowering::needs_branches(const Node& node) { return is_apart() ? !is_constant(node) : takes_step(node); }
+
+// A short circuit that may skip a step, or any where values are apart.
 ExprId Lowering::select(const Node& node) {
   const bool is_conditional = node.op == Op::kCond;
   const uint32_t result = out_.temporary();
   const Pc if_true = out_.label(node.where);
   const Pc if_false = out_.label(node.where);
   const Pc after = out_.label(node.where);
-  branch_on(is_conditional ? node.children[0] : node, if_true, if_false);
+  branch_on(is_conditional ? node.children[0] : node, if_true, if_false, result);
+  const auto give = [&](size_t arm, int64_t truth) {
+    const ExprId given = is_conditional ? value(node.children[arm]) : out_.constant(truth, node.where);
+    out_.emit({.code = Code::kAssign,
+               .where = node.where,
+               .variable = result,
+               .value = given,
+               .text = std::string(fields_of_.contains(given) ? kPacks : "")});
+  };
   out_.place(if_true);
-  out_.assign(result, is_conditional ? value(node.children[1]) : out_.constant(1, node.where), node.where);
+  give(1, 1);
   out_.jump(after);
   out_.place(if_false);
-  out_.assign(result, is_conditional ? value(node.children[2]) : out_.constant(0, node.where), node.where);
+  give(2, 0);
   out_.place(after);
   return out_.read(result, node.where);
 }
 
-void Lowering::branch_on(const Node& node, Pc if_true, Pc if_false) {
+void Lowering::branch_on(const Node& node, Pc if_true, Pc if_false, uint32_t selection) {
   const bool is_logical = node.op == Op::kAnd || node.op == Op::kOr || node.op == Op::kNot;
-  if (!is_logical || !takes_step(node)) {
-    out_.branch(value(node), if_true, if_false, node.where);
+  if (!is_logical || !needs_branches(node)) {
+    Instruction test{
+        .code = Code::kBranch, .where = node.where, .next = if_true, .other = if_false, .value = value(node)};
+    if (is_apart() && selection != kNone) {
+      test.number = selection;
+      test.text = kSelects;
+    }
+    out_.finish(std::move(test));
   } else if (node.kind == Node::kQuantifier) {
     const bool all = node.op == Op::kAnd;
     const Unrolled values = unrolled(node);
     for (int64_t i = 0; i < values.count; ++i) {
       const Pc next = out_.label(node.where);
-      with_constant(node.name, values.first + i,
-                    [&] { branch_on(node.children[0], all ? next : if_true, all ? if_false : next); });
+      with_constant(node.name, values.first + i, [&] {
+        branch_on(node.children[0], all ? next : if_true, all ? if_false : next, selection);
+      });
       out_.place(next);
     }
     out_.jump(all ? if_true : if_false);
   } else if (node.op == Op::kNot) {
-    branch_on(node.children[0], if_false, if_true);
+    branch_on(node.children[0], if_false, if_true, selection);
   } else {
     const Pc second = out_.label(node.where);
     branch_on(node.children[0], node.op == Op::kAnd ? second : if_true,
-              node.op == Op::kAnd ? if_false : second);
+              node.op == Op::kAnd ? if_false : second, selection);
     out_.place(second);
-    branch_on(node.children[1], if_true, if_false);
+    branch_on(node.children[1], if_true, if_false, selection);
   }
 }
 
@@ -239,14 +258,13 @@ ExprId Lowering::reference(const Node& node) {
 
 ExprId Lowering::read(const Place& place, Location where) {
   if (place.symbol->kind == Symbol::kVariable) {
-    return out_.read(place.symbol->id, where, place.index);
+    return read_variable(place, where);
   }
   const WordRef word{place.symbol->id, place.index};
   if (is_property()) {
     return out_.word(word, where);
   }
-  const Type& type = place.symbol->type;
-  const uint32_t loaded = type.sequence == kNone ? out_.temporary() : out_.variable("", type);
+  const uint32_t loaded = out_.temporary_for(place.symbol->type);
   out_.emit({.code = Code::kLoad, .where = where, .variable = loaded, .word = word});
   return out_.read(loaded, where);
 }

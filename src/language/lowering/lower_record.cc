@@ -43,32 +43,44 @@ const Field* Lowering::field_of(const Node& node) {
 }
 
 ExprId Lowering::field_value(ExprId record, const Field& field, Location where) {
+  if (const auto known = fields_of_.find(record);
+      known != fields_of_.end() && known->second.contains(&field)) {
+    return known->second.at(&field);
+  }
   const ExprId shifted = out_.operation(Op::kDiv, where, record, out_.constant(field.stride, where));
   const ExprId digit = out_.operation(Op::kMod, where, shifted, out_.constant(field.values(), where));
   return out_.operation(Op::kAdd, where, digit, out_.constant(field.type.low, where));
 }
 
-ExprId Lowering::field_share(ExprId value, const Field& field, Location where) {
-  ExprId fitted = kNone;
+ExprId Lowering::fitted_field(ExprId value, const Field& field, Location where) {
   if (field.type.wraps && is_property()) {
-    fitted = out_.operation(Op::kMod, where, value, out_.constant(field.values(), where));
-  } else {
-    fitted = out_.fitted(value, field.type, fmt::format("'{}'", field.name), where);
-    if (field.type.wraps) {
-      fitted = out_.keep(fitted, true);  // A wrap is noted only as the whole value of an instruction.
-    }
+    return out_.operation(Op::kMod, where, value, out_.constant(field.values(), where));
   }
+  const ExprId fitted = out_.fitted(value, field.type, fmt::format("'{}'", field.name), where);
+  // A wrap is noted only as the whole value of an instruction.
+  return field.type.wraps || is_apart() ? out_.keep(fitted, true) : fitted;
+}
+
+ExprId Lowering::field_share(ExprId fitted, const Field& field, Location where) {
   const ExprId digit = out_.operation(Op::kSub, where, fitted, out_.constant(field.type.low, where));
   return out_.operation(Op::kMul, where, digit, out_.constant(field.stride, where));
 }
 
 ExprId Lowering::make_record(const Record& record, const Node& call) {
   ExprId sum = out_.constant(0, call.where);
+  std::map<const Field*, ExprId> fields;
   for (const auto& [field, given] : given_fields(record, call)) {
     if (takes_step(*given)) {
       sum = out_.keep(sum, sets_variable(*given));
     }
-    sum = out_.operation(Op::kAdd, call.where, sum, field_share(value(*given), *field, given->where));
+    fields[field] = fitted_field(value(*given), *field, given->where);
+    sum = out_.operation(Op::kAdd, call.where, sum, field_share(fields[field], *field, given->where));
+  }
+  if (is_apart()) {
+    for (const Field& field : record.fields) {
+      fields.try_emplace(&field, out_.constant(field.type.low, call.where));
+    }
+    fields_of_[sum] = std::move(fields);
   }
   return sum;
 }
@@ -88,6 +100,11 @@ void Lowering::assign_field(const Field& field, const Statement& statement) {
     whole = read(place, target.where);
     const ExprId old = out_.keep(field_value(whole, field, where), may_change);
     result = out_.operation(statement.op, where, old, right_side(source));
+  }
+  result = fitted_field(result, field, where);
+  if (const Symbol& symbol = *place.symbol; is_split(symbol)) {
+    check_settable(symbol, target.name);
+    return set_element(symbol.id + (&field - symbol.record->fields.data()), place.index, result, where);
   }
   const ExprId share = out_.keep(field_share(result, field, where), false);
   // The right side may have set the other fields, and those of a word can change at any step.

@@ -89,7 +89,7 @@ void Lowering::declare_variable(const Binding& binding, Location where) {
     symbol.shape = builder_.shape(binding, *scope_, builder_.variable_elements);
   }
   symbol.type = builder_.stored_type(*binding.type, *scope_, binding.name.text);
-  symbol.id = out_.variable(binding.name.text, symbol.type, elements_of(symbol.shape));
+  add_variable(symbol, binding.name.text);
   const ExprId initial = binding.value ? right_side(*binding.value) : out_.constant(symbol.type.low, where);
   if (binding.value) {
     check_record(symbol.type, *binding.value);
@@ -119,8 +119,7 @@ void Lowering::assignment(const Statement& statement) {
   store(place, result, target.name, statement.where);
 }
 
-void Lowering::store(const Place& place, ExprId value, const Name& name, Location where) {
-  const Symbol& symbol = *place.symbol;
+void Lowering::check_settable(const Symbol& symbol, const Name& name) {
   if (symbol.read_only) {
     refuse(name.where, "'{}' counts the rounds of a for loop, so it is read-only", name.text);
   }
@@ -128,13 +127,17 @@ void Lowering::store(const Place& place, ExprId value, const Name& name, Locatio
     refuse(name.where, "a guard calls '{}', so it can set only its own variables, and not '{}'",
            frames_.back().routine->name.text, name.text);
   }
-  const ExprId fitted = out_.fitted(value, symbol.type, fmt::format("'{}'", name.text), where);
+}
+
+void Lowering::store(const Place& place, ExprId value, const Name& name, Location where) {
+  const Symbol& symbol = *place.symbol;
+  check_settable(symbol, name);
+  std::string subject = fmt::format("'{}'", name.text);
   if (symbol.kind == Symbol::kVariable) {
-    out_.assign(symbol.id, fitted, where, place.index);
-  } else {
-    out_.keep(fitted, false);
-    out_.emit({.code = Code::kStore, .where = where, .value = fitted, .word = {symbol.id, place.index}});
+    return set_variable(place, value, std::move(subject), where);
   }
+  const ExprId fitted = out_.keep(out_.fitted(value, symbol.type, std::move(subject), where), false);
+  out_.emit({.code = Code::kStore, .where = where, .value = fitted, .word = {symbol.id, place.index}});
 }
 
 void Lowering::conditional(const Statement& statement) {
@@ -234,19 +237,18 @@ void Lowering::leave_round(const Statement& statement) {
 
 void Lowering::return_from(const Statement& statement) {
   const Frame frame = frames_.back();  // A copy, as the value may be a call.
-  if (frame.result == kNone && !statement.operands.empty()) {
+  const bool gives_value = frame.routine != nullptr && frame.routine->result;
+  if (!gives_value && !statement.operands.empty()) {
     refuse(statement.where, "{} returns no value",
            frame.routine == nullptr ? "a thread" : fmt::format("'{}'", frame.routine->name.text));
   }
-  if (frame.result != kNone) {
+  if (gives_value) {
     const std::string subject = fmt::format("the result of '{}'", frame.routine->name.text);
     if (statement.operands.empty()) {
       refuse(statement.where, "this return needs a value, {}", subject);
     }
-    out_.assign(frame.result,
-                out_.fitted(right_side(statement.operands[0]), frame.result_type, subject, statement.where),
-                statement.where);
-    check_record(frame.result_type, statement.operands[0]);
+    set_variable({&frame.result}, right_side(statement.operands[0]), subject, statement.where);
+    check_record(frame.result.type, statement.operands[0]);
   }
   leave_for(frame.exit, frame.locked, statement.where);
 }

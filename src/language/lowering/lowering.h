@@ -5,6 +5,7 @@
 // violation then comes before those steps, and they cannot change its value.
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "language/lowering/emitter.h"
@@ -34,8 +35,7 @@ class Lowering {
   struct Frame {
     const Routine* routine = nullptr;
     Pc exit = kNone;
-    uint32_t result = kNone;
-    Type result_type;
+    Symbol result;  // A temporary, if the routine gives a value.
     std::vector<Loop> loops;
     bool locked = false;  // It was called in an atomic block.
   };
@@ -77,6 +77,7 @@ class Lowering {
   void statement(const Statement& statement);
   void declare_variable(const Binding& binding, Location where);
   void assignment(const Statement& statement);
+  void check_settable(const Symbol& symbol, const Name& name);
   void store(const Place& place, ExprId value, const Name& name, Location where);
   void conditional(const Statement& statement);
   void loop(const Statement& statement);
@@ -98,10 +99,22 @@ class Lowering {
   ExprId quiet(const Node& call);
   void unrolled_loop(const Statement& statement);
 
+  // Variables. Where values are apart, a record's fields are the variables from Symbol::id on.
+  bool is_apart() const { return builder_.keeps_values_apart && !is_property(); }
+  bool is_split(const Symbol& symbol) const {
+    return is_apart() && symbol.kind == Symbol::kVariable && symbol.record != nullptr;
+  }
+  void add_variable(Symbol& symbol, const std::string& name);  // Sets its id. A temporary has no name.
+  ExprId read_variable(const Place& place, Location where);
+  ExprId read_element(uint32_t variable, ExprId index, Location where);
+  void set_variable(const Place& place, ExprId value, std::string subject, Location where);
+  void set_element(uint32_t variable, ExprId index, ExprId value, Location where);
+
   // Records.
   const Field* field_of(const Node& node);  // Null unless the node is a reference to one.
   ExprId field_value(ExprId record, const Field& field, Location where);
-  ExprId field_share(ExprId value, const Field& field, Location where);  // Its part of the record's value.
+  ExprId fitted_field(ExprId value, const Field& field, Location where);
+  ExprId field_share(ExprId fitted, const Field& field, Location where);  // Its part of the record's value.
   ExprId make_record(const Record& record, const Node& call);
   void assign_field(const Field& field, const Statement& statement);
   // These two take a node that has been lowered. The second refuses a record where another one belongs.
@@ -114,7 +127,9 @@ class Lowering {
   ExprId operation(const Node& node);
   ExprId quantified(const Node& node, Unrolled values);
   ExprId select(const Node& node);
-  void branch_on(const Node& node, Pc if_true, Pc if_false);
+  bool needs_branches(const Node& node);
+  // `selection` is the temporary that the branches decide, if that is all they do.
+  void branch_on(const Node& node, Pc if_true, Pc if_false, uint32_t selection = kNone);
   ExprId reference(const Node& node);
   ExprId read(const Place& place, Location where);
   const Symbol& resolve(const Node& node);
@@ -160,6 +175,8 @@ class Lowering {
   Emitter out_;
   Scope* scope_;
   std::vector<Frame> frames_;
+  // Where values are apart: the expressions that are made of a record's fields, and those fields.
+  std::map<ExprId, std::map<const Field*, ExprId>> fields_of_;
   int64_t depth_ = 0;
   bool locked_ = false;  // Inside an atomic block.
   const Node* latest_guard_ = nullptr;

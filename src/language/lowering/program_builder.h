@@ -77,6 +77,7 @@ class ProgramBuilder {
   std::vector<Mark> marks;
   int64_t variable_elements = 0;
   LengthFolds length;
+  bool keeps_values_apart = false;  // See apart.h.
 
  private:
   // An operand that a short circuit skips is not `live`: its names are checked, but it may divide by zero.

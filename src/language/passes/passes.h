@@ -25,8 +25,8 @@ void exempt_endless_processes(Program& program);
 // Sets Instruction::is_avoidable. The flow must be simplified.
 void find_avoidable_ends(Program& program);
 
-// Under `cpu = arm`, adds the ways in which a store passes earlier loads. The flow must be simplified, and
-// stays so.
+// For `cpu = arm`: adds the ways in which a store passes earlier loads. Values must be apart. The flow must
+// be simplified, and stays so.
 void let_stores_pass_loads(Program& program);
 
 // Lowers, and runs all of the above. The result means what build_program()'s does, and owes nothing to range

@@ -1,106 +1,79 @@
 // What a thread under `cpu = arm` has left for later at one place in its code: some loads, and the
-// instructions that depend on them. late_loads.cc says why.
+// instructions that depend on them. late_loads.cc says why. The code must be lowered with its values apart,
+// as lowering/apart.h describes.
 //
-// The thread goes on changing its variables meanwhile. So what is put off reads copies of them, and gives its
-// result to a copy too.
+// The thread goes on changing its scalars meanwhile. So what is put off reads copies of them, and gives its
+// result to a copy too. An array variable is not copied: its elements are cells, like words.
 #pragma once
 
 #include <compare>
 #include <map>
+#include <optional>
 #include <vector>
 
-#include "language/program.h"
+#include "language/passes/appender.h"
 
 namespace ringcheck::language {
 
-// What reads or sets a larger array variable is not put off.
-constexpr uint32_t kMostCopiedElements = 32;
-
-// Makes a variable of each element of the small arrays that only constants index.
-void split_arrays(Program& program, Thread& thread);
-
-// Appends instructions to a finished thread, each behind the last. Not thread-safe.
-class Appender {
- public:
-  Appender(Program& program, Thread& thread) : program_(program), thread_(thread) {}
-
-  Pc label();  // A kJump whose `next` is still to be set.
-  void resume(Pc label) { tail_ = label; }
-  void emit(Instruction instruction);
-  void jump(Pc target) { thread_.code[tail_].next = target; }
-  void branch(ExprId condition, Pc if_true, Pc if_false, Location where);
-  // A step that goes either way. A trace tells it as `question`.
-  void either(std::string question, Pc yes, Pc no, Location where);
-  void copy(uint32_t from, uint32_t to, Location where);
-
-  ExprId add(Expr expr);
-  ExprId renamed(ExprId id, const std::map<uint32_t, uint32_t>& names);
-  uint32_t spare(uint32_t variable, uint32_t number);  // That one of the variables with its type and size.
-
-  const Program& program() const { return program_; }
-  const Thread& thread() const { return thread_; }
-
- private:
-  ExprId constant(int64_t value, Location where);
-
-  Program& program_;
-  Thread& thread_;
-  std::map<std::pair<uint32_t, uint32_t>, uint32_t> spares_;
-  Pc tail_ = kNone;
+// The word, or the element of an array variable, that an instruction touches.
+struct Cell {
+  bool is_word = false;
+  uint32_t array = kNone;  // kNone if it touches none.
+  ExprId index = kNone;    // kNone for a single word, or for every element.
+  bool is_written = false;
 };
 
-// The variables that an instruction reads. To set one element is to read the others.
-std::vector<uint32_t> variables_read(const Program& program, const Instruction& at);
+Cell cell_of(const Program& program, const Thread& thread, const Instruction& at);
+// Whether steps on the two must keep their order. Nothing, if only a run can tell.
+std::optional<bool> clash(const Program& program, const Cell& a, const Cell& b);
 
-// What is put off as one: an instruction, or the rest of a `&&`, `||`, `?:` or quantifier from one of its
-// branches on. Control leaves the latter only for `last + 1`, and only the variable of `last` is used there.
-struct Stretch {
-  Pc pc = 0;
-  Pc last = 0;
-  auto operator<=>(const Stretch&) const = default;
-};
-
-// Those that it reads and does not set first.
-std::vector<uint32_t> variables_read(const Program& program, const std::vector<Instruction>& code,
-                                     Stretch stretch);
+std::vector<uint32_t> scalars_read(const Program& program, const Thread& thread, const Instruction& at);
 
 class Backlog {
  public:
-  using Items = uint32_t;  // A bit for each, from the oldest.
-  static constexpr size_t kMostItems = 24;
+  static constexpr size_t kMostItems = 64;
 
-  struct Item : Stretch {
-    Items needs = 0;                     // These must run first.
-    std::map<uint32_t, uint32_t> names;  // The copy of each variable that it reads.
-    uint32_t result = kNone;
-    bool is_root = false;    // A load of a word that can change. Nothing else stays once it needs nothing.
-    bool is_passed = false;  // By a store.
+  // An instruction, or the rest of a selection, which ends when it sets `variable`.
+  struct Item {
+    Pc pc = 0;  // What it runs next.
+    Pc last = 0;
+    bool is_selection = false;
+    uint32_t variable = kNone;           // The scalar that it is to set,
+    uint32_t result = kNone;             // and the copy that it sets.
+    std::map<uint32_t, uint32_t> names;  // The copy of each scalar that it reads.
+    bool is_passed = false;              // By a later store.
+    bool is_wanted = false;              // The thread goes no further until this has run.
+    // What the run has shown of the instruction at `pc`.
+    std::map<size_t, bool> clashes;  // With older items, by their index.
+    std::optional<bool> forwards;    // It loads the value of an older store before that store runs.
     auto operator<=>(const Item&) const = default;
   };
 
   const std::vector<Item>& items() const { return items_; }
-  Items all() const { return (Items{1} << items_.size()) - 1; }
-  Items having(const Thread& thread, Code code) const;
-  Items feeding(const std::vector<uint32_t>& variables) const;  // Those whose results they are.
+  Item& operator[](size_t index) { return items_[index]; }
 
-  // `needs` has at least what feeds it.
-  void put_off(Appender& out, Stretch stretch, Items needs, bool is_root);
-  // Runs those, what they need, and what then has no reason to wait.
-  void run(Appender& out, Items wanted);
-  Items with_needs(Items wanted) const;
-  void note_passed();
+  // The item whose result is one of those scalars of the thread, if any; or one of the copies that `item` has
+  // of them.
+  std::optional<size_t> owing(const std::vector<uint32_t>& scalars) const;
+  std::optional<size_t> owing(const std::vector<uint32_t>& scalars, const Item& item) const;
+
+  // Adds the instructions from `item.pc` to `item.last`.
+  void put_off(Appender& out, Item item);
+  // Runs `at` as the next instruction of that item, whose copies it must already read. It is no branch.
+  void run(Appender& out, size_t index, Instruction at);
+  void move_on(size_t index, Pc pc);
   // An instruction that was not put off has set the variable.
   void overwrite(uint32_t variable) { owed_.erase(variable); }
 
   auto operator<=>(const Backlog&) const = default;
 
  private:
-  uint32_t unused_copy(Appender& out, uint32_t variable, const Item& newest) const;
-  void emit(Appender& out, const Item& item);
-  static void emit_instructions(Appender& out, const Item& item);
+  uint32_t unused_copy(Appender& out, uint32_t variable) const;
+  std::optional<size_t> giving(uint32_t copy) const;
+  void remove(size_t index);
 
-  std::vector<Item> items_;
-  std::map<uint32_t, uint32_t> owed_;  // The variables whose value is the result of an item, and that result.
+  std::vector<Item> items_;            // From the oldest.
+  std::map<uint32_t, uint32_t> owed_;  // The scalars whose value is the result of an item, and that result.
 };
 
 }  // namespace ringcheck::language

@@ -1,0 +1,87 @@
+#include "language/passes/surroundings.h"
+
+#include <algorithm>
+#include <array>
+
+#include "language/flow_graph.h"
+
+namespace ringcheck::language {
+
+Surroundings::Surroundings(const Program& program, const Thread& self)
+    : program_(program),
+      changes_(program.arrays.size()),
+      is_shared_(program.arrays.size()),
+      takes_turns_(program.streams.size()),
+      may_rest_(self.is_service && !program.finals.empty()) {
+  for (const Thread& thread : program.threads) {
+    for (const Instruction& at : thread.code) {
+      if (at.code == Code::kPost) {
+        note(at.post.remote, has_target(at.post.verb));
+        note(at.post.local, has_result(at.post.verb));
+      } else if (&thread != &self) {
+        note_other(at);
+      }
+    }
+  }
+  // Both look no further than the next fence for loads, or the next step that `stops`.
+  const auto is_passing = [&](const Instruction& at, auto stops) {
+    return is_seen_store(at) && !orders_loads(at) && !stops(at.code);
+  };
+  const auto follows = [&](auto stops) {
+    return goal_follows(
+        self, [&](const Instruction& at) { return is_passing(at, stops); },
+        [&](const Instruction& at) { return !orders_loads(at) && !stops(at.code); });
+  };
+  const auto never = [](Code) { return false; };
+  const std::vector<bool> passes_store = follows(orders_stores);
+  const std::vector<bool> passes_deliver = follows([](Code code) { return code == Code::kPost; });
+  store_follows_ = follows(never);
+  for (Pc pc = 0; pc < self.code.size(); ++pc) {
+    store_follows_[pc] = store_follows_[pc] || is_passing(self.code[pc], never);
+    can_be_passed_.push_back(self.code[pc].code == Code::kDeliver ? passes_deliver[pc] : passes_store[pc]);
+  }
+}
+
+void Surroundings::note(const WordRef& word, bool is_written) {
+  if (word.array != kNone) {
+    is_shared_[word.array] = true;
+    changes_[word.array] = changes_[word.array] || is_written;
+  }
+}
+
+void Surroundings::note_other(const Instruction& at) {
+  note(at.word, writes_word(at.code));
+  may_rest_ = may_rest_ || at.code == Code::kQuiet;
+  if (at.code == Code::kDeliver) {
+    for (const uint32_t stream : at.pick.ids) {
+      takes_turns_[stream] = program_.streams[stream].ordered;
+    }
+  }
+}
+
+bool Surroundings::is_seen_store(const Instruction& at) const {
+  return at.code == Code::kPost || at.code == Code::kPostRecv ||
+         (writes_word(at.code) && is_shared_[at.word.array]);
+}
+
+// A failed guard counts, since a run can leave out its failed tries.
+bool Surroundings::orders_loads(const Instruction& at) const {
+  using enum Code;
+  constexpr std::array kCodes = {kEnd,   kRetry, kFail,  kCut,         kAbort,
+                                 kQuiet, kClose, kReset, kBeginSettle, kBeginRevoke};
+  return kInstructions[at.code].orders_loads || is_on_lock(program_, at) ||
+         std::ranges::count(kCodes, at.code) != 0;
+}
+
+bool Surroundings::cannot_wait(const Instruction& at) const {
+  return (at.code == Code::kStore && may_rest_) ||
+         (at.code == Code::kDeliver &&
+          std::ranges::any_of(at.pick.ids, [&](uint32_t stream) { return takes_turns_[stream]; }));
+}
+
+bool Surroundings::may_wait_for_room(const Instruction& at) const {
+  return at.code == Code::kPost &&
+         std::ranges::any_of(at.pick.ids, [&](EndId end) { return !program_.queue_pair_of(end).overflows; });
+}
+
+}  // namespace ringcheck::language

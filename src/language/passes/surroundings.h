@@ -1,0 +1,47 @@
+// What the rest of a variant does with each array and stream, as one thread sees it, and so which of the
+// thread's loads can be late and which stores can pass them. Immutable once built.
+#pragma once
+
+#include <vector>
+
+#include "language/program.h"
+
+namespace ringcheck::language {
+
+class Surroundings {
+ public:
+  Surroundings(const Program& program, const Thread& self);
+
+  // A load of a word that others write.
+  bool can_be_late(const Instruction& at) const { return at.code == Code::kLoad && changes_[at.word.array]; }
+  // Ringing a doorbell is a store too.
+  bool is_seen_store(const Instruction& at) const;
+  // Whether one can come at that pc or later, ahead of the next fence for loads.
+  bool store_follows(Pc pc) const { return store_follows_[pc]; }
+
+  // A store or `deliver` that the model cannot leave for later, though Arm can.
+  bool cannot_wait(const Instruction& at) const;
+  // Whether a later store could pass the store or `deliver` at that pc.
+  bool can_be_passed(Pc pc) const { return can_be_passed_[pc]; }
+  bool may_wait_for_room(const Instruction& at) const;
+
+  // The steps that no store passes, and that pass none.
+  static bool orders_stores(Code code) {
+    return code == Code::kPost || code == Code::kStoreFence || is_cpu_atomic(code);
+  }
+
+ private:
+  void note(const WordRef& word, bool is_written);
+  void note_other(const Instruction& at);
+  bool orders_loads(const Instruction& at) const;
+
+  const Program& program_;
+  std::vector<bool> changes_;
+  std::vector<bool> is_shared_;
+  std::vector<bool> takes_turns_;  // Others deliver on it too, so it matters when a `deliver` is taken.
+  bool may_rest_ = false;  // A quiet state is judged wherever the thread is, and must show its stores.
+  std::vector<bool> store_follows_;
+  std::vector<bool> can_be_passed_;
+};
+
+}  // namespace ringcheck::language
