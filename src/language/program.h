@@ -321,15 +321,12 @@ struct Points {
   };
 
   uint32_t full(uint32_t queue_pair, Queue queue) const { return kFixed + queue_pair * kQueues + queue; }
-  // A remote write or atomic landed on a word of this array that no longer held its initial value.
-  uint32_t overwritten(uint32_t array) const { return first_overwritten + array; }
   // A value wrapped on being stored there.
   uint32_t wrapped(uint32_t mod) const { return first_wrapped + mod; }
   uint32_t assumed(uint32_t assumption, bool holds) const {
     return first_assumed + 2 * assumption + (holds ? 0 : 1);
   }
 
-  uint32_t first_overwritten = 0;
   uint32_t first_wrapped = 0;
   uint32_t first_assumed = 0;
   std::vector<Assumption> assumptions;

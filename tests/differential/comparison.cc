@@ -36,7 +36,7 @@ std::set<std::string_view> kinds_of(const ReferenceResult& result) {
   return kinds;
 }
 
-// Which bounds wait, and whether an unread word is overwritten, depend on the steps. The other points do not.
+// Which bounds wait depends on the steps. The other points do not.
 template <typename Flags>
 void expect_same_points(const Program& program, const std::vector<bool>& literal, const Flags& other,
                         std::string_view name) {

@@ -273,10 +273,8 @@ void DirectionCode::place_item(Value index) {
   }
   codegen_.for_word(state_.targets, item(index, Part::kAddress), [&](uint32_t array, Value word) {
     const Array& target = codegen_.program.arrays[array];
-    const Column& memory = codegen_.layout.memory[array];
     const Value value = item(index, Part::kValue);
     const Value fitted = unfitted.empty ? value : codegen_.fit(value, unfitted, target.type);
-    code_.reach_if(memory.get(code_, word) != target.initial, codegen_.program.points.overwritten(array));
     remote_memory().write(array, word, fitted, item(index, Part::kStrict));
     code_.for_range(
         0, target.device && plan_.reads_device ? state_.accepted.get(code_) : 0, [&](Value request) {

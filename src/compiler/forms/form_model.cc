@@ -25,7 +25,7 @@ class FormModel final : public WrappedModel {
   std::span<const BitField> progress_fields() const override { return {}; }
   std::unique_ptr<Expander> expander() const override;
 
-  // Forms cannot tell whether a phase wraps, or a word that is blanked or moved was written before.
+  // Forms cannot tell whether a phase wraps.
   std::vector<uint8_t> unknown_points() const {
     const Program& program = native.program;
     std::vector<uint8_t> points(program.points.count);
@@ -35,15 +35,9 @@ class FormModel final : public WrappedModel {
         points[program.points.wrapped(expr.mod)] = 1;
       }
     }
-    for (uint32_t id = 0; id < program.arrays.size(); ++id) {
-      const Type& type = program.arrays[id].type;
-      const bool is_phase = type.wraps && modulus > 1 && type.high + 1 == modulus;
-      const bool is_hidden =
-          is_phase || find_blanking(native.plan, native.layout, id).applies() ||
-          std::ranges::any_of(rotations, [&](const Rotation& rotation) { return rotation.moves_array(id); });
-      points[program.points.overwritten(id)] =
-          is_hidden && native.plan.usage.arrays[id].fabric_writes ? 1 : 0;
-      if (is_phase) {
+    for (const Array& array : program.arrays) {
+      const Type& type = array.type;
+      if (type.wraps && modulus > 1 && type.high + 1 == modulus) {
         points[program.points.wrapped(type.mod)] = 1;
       }
     }

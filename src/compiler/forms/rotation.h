@@ -18,7 +18,6 @@ class Rotation {
   // It divides the period. If it is the period, a turn moves no word.
   int64_t step() const { return step_; }
   int64_t modulus_of_phases() const { return modulus_of_phases_; }  // 1 if it turns none.
-  bool moves_array(uint32_t array) const { return std::ranges::count(arrays_, array) != 0; }
   // Moves the words, and all that names them, as for that many turns. It leaves numbers and phases to the
   // caller.
   void turn(int64_t turns, uint64_t* state) const;

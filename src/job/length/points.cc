@@ -30,10 +30,6 @@ std::vector<std::string> point_names(const Program& program) {
           fmt::format("full {} {}", program.queue_pairs[pair].name, queue);
     }
   }
-  for (uint32_t index = 0; index < program.arrays.size(); ++index) {
-    const Array& array = program.arrays[index];
-    names[points.overwritten(index)] = fmt::format("word {}.{}", program.hosts[array.host], array.name);
-  }
   for (uint32_t mod = 0; mod < points.mods.size(); ++mod) {
     names[points.wrapped(mod)] = "mod " + place(points.mods[mod].where);
   }

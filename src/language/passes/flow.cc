@@ -97,8 +97,7 @@ void number_points(Program& program, const std::vector<Mark>& marks) {
   const std::vector<bool> with_constants = reachable_marks(program, marks.size(), true);
   const std::vector<bool> without_constants = reachable_marks(program, marks.size(), false);
   Points& points = program.points;
-  points.first_overwritten = points.full(program.queue_pairs.size(), Points::kSendQueue);
-  points.first_wrapped = points.overwritten(program.arrays.size());
+  points.first_wrapped = points.full(program.queue_pairs.size(), Points::kSendQueue);
   points.first_assumed = points.wrapped(points.mods.size());
   points.count = points.assumed(points.assumptions.size(), true);
   std::vector<uint32_t> point_of(marks.size(), kNone);

@@ -341,9 +341,6 @@ void place(Move& move, EndId end, uint32_t item) {
     note_raised(move.state, end);
   } else if (const auto fitted = move.fitted(pending.address, pending.value, "a write_from")) {
     const uint32_t array = move.fabric.array_of(pending.address);
-    if (move.state.memory[pending.address] != move.program.arrays[array].initial) {
-      move.reach(move.program.points.overwritten(array));
-    }
     adapter_writes(move, end, pending.address, *fitted, pending.strict);
     for (Request& request : move.state.ends[peer_of(end)].requests) {
       if (move.program.arrays[array].device && item < request.ahead) {
