@@ -11,7 +11,7 @@ namespace {
 constexpr int kWalkSteps = 128;
 constexpr int kNever = kWalkSteps + 1;  // Or any greater number of steps.
 constexpr int kShortWalkSteps = 4;
-constexpr size_t kWaymarks = 1 << 16;
+constexpr size_t kWaymarkBytes = 2 << 20;
 // A short search may see this many states, or k states with a chance of kLuckyStates / k. That adds about 160
 // to the mean, and still finds most large hangs, from one of their many states.
 constexpr uint64_t kShortSearchStates = 128;
@@ -27,6 +27,7 @@ RestJudge::RestJudge(const Plan& plan, const Layout& layout, const ActionTable& 
       chain_(stepper_, actions_),
       has_cuts_(has_avoidable_end(plan.program)),
       short_search_(stepper_, actions_, has_cuts_ ? &plan.program : nullptr),
+      steps_left_(layout.words, kWaymarkBytes),
       rest_(layout.words),
       here_(layout.words),
       next_(layout.words) {
@@ -127,29 +128,32 @@ std::optional<int> RestJudge::steps_to_progress() {
   if (steps_walked_ < kShortWalkSteps) {
     return std::nullopt;
   }
-  const StateHash hash(here_);
-  const Waymark here{hash.rank + next_thread_, hash.rest >> 8U, static_cast<uint8_t>(steps_walked_)};
-  waymarks_.resize(kWaymarks);
-  const Waymark& known = waymarks_[here.rank % kWaymarks];
-  if (known.steps != 0 && known.rank == here.rank && known.rest == here.rest) {
-    return known.steps;
+  const Waymark here{StateHash(here_).rank + next_thread_, next_thread_, steps_walked_};
+  if (const std::optional<uint8_t> known = steps_left_.find({here_, next_thread_, here.hash})) {
+    return *known;
   }
   // A walk that comes back to a point goes round for ever (Brent).
   if (!passed_.empty()) {
-    const Waymark& earlier = passed_[std::bit_floor(passed_.size()) - 1];
-    if (earlier.rank == here.rank && earlier.rest == here.rest) {
+    const size_t earlier = std::bit_floor(passed_.size()) - 1;
+    if (passed_[earlier].next_thread == next_thread_ && std::ranges::equal(passed_state(earlier), here_)) {
       return kNever;
     }
   }
   passed_.push_back(here);
+  passed_states_.insert(passed_states_.end(), here_.begin(), here_.end());
   return std::nullopt;
+}
+
+std::span<const uint64_t> RestJudge::passed_state(size_t index) const {
+  return std::span(passed_states_).subspan(index * here_.size(), here_.size());
 }
 
 // Gives what the walk would have given if it had taken all of its steps.
 Way RestJudge::remember_walk(int steps) {
-  for (Waymark mark : passed_) {
-    mark.steps = std::min(steps - static_cast<int>(mark.steps), kNever);
-    waymarks_[mark.rank % kWaymarks] = mark;
+  for (size_t index = 0; index < passed_.size(); ++index) {
+    const Waymark& mark = passed_[index];
+    steps_left_.keep({passed_state(index), mark.next_thread, mark.hash},
+                     static_cast<uint8_t>(std::min(steps - mark.steps, kNever)));
   }
   return steps <= kWalkSteps ? Way::kProgress : Way::kUndecided;
 }
@@ -256,6 +260,7 @@ void RestJudge::begin(const Kernel& kernel, const uint64_t* state, bool done, co
   here_ = rest_;
   steps_walked_ = 0;
   passed_.clear();
+  passed_states_.clear();
   next_thread_ = 0;
   phase_ = Phase::kWalk;
 }

@@ -44,11 +44,11 @@ class RestJudge {
     std::vector<std::vector<uint32_t>> actions;  // By position.
   };
 
-  // A point of a walk, by its hash, and how many steps the walk from there takes to progress.
+  // A point of the walk in hand, whose state is in `passed_states_`.
   struct Waymark {
-    uint64_t rank = 0;
-    uint64_t rest : 56 = 0;
-    uint64_t steps : 8 = 0;
+    uint64_t hash = 0;
+    uint32_t next_thread = 0;
+    int steps = 0;  // From the start of the walk.
   };
 
   template <typename Visit>
@@ -59,6 +59,7 @@ class RestJudge {
   int64_t take_walking_step();
   Way walk(uint64_t stop_work);
   std::optional<int> steps_to_progress();
+  std::span<const uint64_t> passed_state(size_t index) const;
   Way remember_walk(int steps);
   bool take_phase(uint64_t stop_work);
   void begin_search(Phase phase);
@@ -75,7 +76,7 @@ class RestJudge {
   WayChain chain_;
   bool has_cuts_;  // Then a whole search by `short_search_` stands in for the chain.
   WaySearch short_search_;
-  std::vector<Waymark> waymarks_;  // By hash. A newer one replaces an older.
+  AnswerCache steps_left_;  // How many steps the walk from a point takes to progress.
   uint64_t counted_work_ = 0;
 
   bool undecided_ = false;
@@ -91,7 +92,8 @@ class RestJudge {
   int64_t progress_ = 0;
   int steps_walked_ = 0;
   uint32_t next_thread_ = 0;
-  std::vector<Waymark> passed_;  // Their `steps` are from the start of the walk.
+  std::vector<Waymark> passed_;
+  std::vector<uint64_t> passed_states_;
   std::vector<uint64_t> rest_;
   std::vector<uint64_t> here_;
   std::vector<uint64_t> next_;

@@ -3,10 +3,13 @@
 namespace ringcheck::compiler {
 namespace {
 
-constexpr size_t kAnswers = 1 << 18;
+constexpr size_t kAnswerBytes = 4 << 20;
 constexpr size_t kLongLinkStates = 16;
 
 }  // namespace
+
+WayChain::WayChain(Stepper& stepper, std::span<const Action> actions)
+    : search_(stepper, actions), answers_(stepper.words, kAnswerBytes) {}
 
 void WayChain::begin(std::span<const uint64_t> root, const Team& team, uint32_t number) {
   team_ = &team;
@@ -45,11 +48,8 @@ Way WayChain::resume(uint64_t stop_work) {
 Way WayChain::follow(std::span<const uint64_t> root) {
   StateHash hash(root);
   hash.rest += uint64_t{team_number_} << 8U;
-  if (!answers_.empty()) {
-    const Answer& known = answers_[hash.rest % kAnswers];
-    if (known.way != Way::kUnfinished && known.rank == hash.rank && known.rest == hash.rest >> 8U) {
-      return known.way;
-    }
+  if (const std::optional<uint8_t> known = answers_.find({root, team_number_, hash.rest})) {
+    return static_cast<Way>(*known);
   }
   links_.push_back({{root.begin(), root.end()}, hash});
   search_.begin(links_.back().root, *team_, hash.rank);
@@ -58,8 +58,7 @@ Way WayChain::follow(std::span<const uint64_t> root) {
 
 void WayChain::close_link(Way way) {
   if (const WayRoot& link = links_.back(); link.is_long) {
-    answers_.resize(kAnswers);
-    answers_[link.hash.rest % kAnswers] = {link.hash.rank, link.hash.rest >> 8U, way};
+    answers_.keep({link.root, team_number_, link.hash.rest}, static_cast<uint8_t>(way));
   }
   links_.pop_back();
   next_way_ = way;

@@ -10,13 +10,14 @@
 
 #include <vector>
 
+#include "compiler/expander/answer_cache.h"
 #include "compiler/expander/way_search.h"
 
 namespace ringcheck::compiler {
 
 class WayChain {
  public:
-  WayChain(Stepper& stepper, std::span<const Action> actions) : search_(stepper, actions) {}
+  WayChain(Stepper& stepper, std::span<const Action> actions);
 
   // `number` tells the team from the others.
   void begin(std::span<const uint64_t> root, const Team& team, uint32_t number);
@@ -29,11 +30,6 @@ class WayChain {
     StateHash hash;
     bool is_long = false;
   };
-  struct Answer {
-    uint64_t rank = 0;
-    uint64_t rest : 56 = 0;
-    Way way : 8 = Way::kUnfinished;
-  };
 
   Way follow(std::span<const uint64_t> root);
   void close_link(Way way);
@@ -43,7 +39,7 @@ class WayChain {
   uint32_t team_number_ = 0;
   std::vector<WayRoot> links_;
   Way next_way_ = Way::kUnfinished;  // That of the state after the last link, once it is known.
-  std::vector<Answer> answers_;      // Of long links, by hash. A newer one replaces an older.
+  AnswerCache answers_;              // Of long links.
 };
 
 }  // namespace ringcheck::compiler
