@@ -5,6 +5,7 @@ import subprocess
 import pytest
 from first_release import FILES
 from local_cluster import COORDINATORS, RINGCHECK, LocalCluster
+from old_store import assert_store_is_whole
 
 PORT = 29400
 OLDER_FABRIC = "found on version 1 of the fabric"
@@ -65,17 +66,8 @@ def cluster(tmp_path_factory):
 
 @pytest.mark.parametrize("index", COORDINATORS)
 def test_all_that_the_store_held_is_there(cluster, index):
-    for old in cluster.said["jobs"]:
-        path = f"/jobs/{old['job']}"
-        assert cluster.call(index, path + "/variant") == cluster.said["variants"][old["job"]]
-        if old["state"] == "finished":
-            added = {"build": cluster.said["build"], "fabric_version": 1, "weakens": None}
-            assert cluster.call(index, path) == {**old, **added}
-    for job, trace in cluster.said["traces"].items():
-        assert cluster.exchange(index, f"/api/v1/jobs/{job}/trace")[1].decode() == trace
-        assert OLDER_FABRIC in cluster.exchange(index, f"/api/v1/jobs/{job}/trace.html")[1].decode()
-    for user, status in ("ada", 200), ("bob", 401):
-        assert cluster.api(index, "/api/v1/jobs", token=cluster.said["tokens"][user])[0] == status
+    added = {"build": cluster.said["build"], "fabric_version": 1, "weakens": None}
+    assert_store_is_whole(cluster, index, fabric=1, added=added)
 
 
 @pytest.mark.parametrize("key, status", [("safe", 0), ("reused", 0), ("violation", 1), ("stuck", 1),

@@ -7,6 +7,7 @@ import time
 import pytest
 from later_releases import COMMITS, PORT, archive_of
 from local_cluster import COORDINATORS, LocalCluster
+from old_store import assert_store_is_whole
 
 
 @pytest.fixture(scope="module", params=COMMITS)
@@ -42,16 +43,7 @@ def test_each_trace_replays_to_the_same_violation(cluster):
 
 @pytest.mark.parametrize("index", COORDINATORS)
 def test_all_that_the_store_held_is_there(cluster, index):
-    for old in cluster.said["jobs"]:
-        path = f"/jobs/{old['job']}"
-        assert cluster.call(index, path + "/variant") == cluster.said["variants"][old["job"]]
-        if old["state"] == "finished":
-            assert cluster.call(index, path) == old
-    for job, trace in cluster.said["traces"].items():
-        assert cluster.exchange(index, f"/api/v1/jobs/{job}/trace")[1].decode() == trace
-        assert cluster.exchange(index, f"/api/v1/jobs/{job}/trace.html")[0].status == 200
-    for user, status in ("ada", 200), ("bob", 401):
-        assert cluster.api(index, "/api/v1/jobs", token=cluster.said["tokens"][user])[0] == status
+    assert_store_is_whole(cluster, index, cluster.fabric, added={})
 
 
 def test_each_result_is_shown_with_its_fabric(cluster):
