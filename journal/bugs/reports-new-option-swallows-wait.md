@@ -1,5 +1,5 @@
 # An option without its value swallowed `--wait`
-State: partly fixed
+State: fixed
 
 Found by a tester of the commands and the tools (a model).
 
@@ -7,14 +7,14 @@ Found by a tester of the commands and the tools (a model).
 
 **Cause.** The parser takes the next word, whatever it is.
 
-**Fix.** A value that is an option of the command is refused, and so is an empty name of a file.
+**Fix.** A value that is an option of the command is refused, and so is an empty name of a file. That left two cases, the second found by a tester of the service's fixes (a model):
+
+- `submit --key $UNSET a.ring b.ring` took a.ring for the key. Worse, `report --html $UNSET rings.json` overwrote the manifest. A command that checks files now refuses a value that is a
+  variant or a manifest, unless it is joined by `=`, or is a key or user that merely repeats one of the files.
+- `--night $UNSET --junit F` was refused, but left the old green file. The reports are now sought in the words of the command line, so a mistyped command voids them too, and a night's page as well.
+
+A number cannot be told from a job's id: `wait --patience $UNSET 3 4` is the valid command `wait --patience 3 4`.
 
 **Cost.** None.
 
-**Test.** `test_an_option_without_its_value_is_refused` in tests/cli/test_outputs.py.
-
-**What is left.** A file's name is a valid value. So `submit --key $UNSET a.ring b.ring` takes a.ring for the key, and checks only b.ring.
-`test_an_option_without_its_value_swallows_no_file` in tests/cluster/test_nights.py shows that, and is expected to fail.
-
-A tester of the service's fixes (a model) found that an option which swallows `--junit` is refused, but leaves the old green file.
-`test_an_option_that_swallows_junit_leaves_no_green_report` in tests/known_issues is expected to fail for that.
+**Test.** The tests with "without_its_value" and "swallows" in their names, in tests/cli/test_outputs.py. They were seen to fail without the fix.

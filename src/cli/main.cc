@@ -4,16 +4,13 @@
 #include <array>
 #include <csignal>
 #include <cstdio>
-#include <filesystem>
-#include <fstream>
-#include <iomanip>
 #include <map>
 
 #include "base/build_id.h"
 #include "base/error.h"
 #include "base/printable.h"
 #include "cli/command.h"
-#include "cli/nights.h"
+#include "cli/missing_values.h"
 #include "cli/terminal.h"
 #include "coordinator/helper_main.h"
 #include "job/variant_job.h"
@@ -52,34 +49,6 @@ std::string usage_message(const CLI::App& app, const CLI::ParseError& error) {
                      chosen.empty() ? "" : chosen[0]->get_name() + " ");
 }
 
-// A script's unset variable leaves an option without its value. It must not take the next option for one, nor
-// write no file.
-void require_values(const CLI::App& command) {
-  for (const CLI::Option* option : command.get_options()) {
-    if (!option->nonpositional() || option->get_items_expected_max() == 0) continue;
-    for (const std::string& value : option->results()) {
-      const std::string name = value.substr(0, value.starts_with("--") ? value.find('=') : 2);
-      if (value.empty() ? option->get_type_name() == "FILE"
-                        : name.size() > 1 && name[0] == '-' && command.get_option_no_throw(name) != nullptr) {
-        throw CLI::ValidationError(option->get_name(), "its value is missing");
-      }
-    }
-  }
-}
-
-// A refused command line is a run that failed too. Its words may be out of place, so only a report is
-// replaced.
-void void_old_junit(const CLI::App& command) {
-  const CLI::Option* junit = command.get_option_no_throw("--junit");
-  if (junit == nullptr) return;
-  for (const std::string& path : junit->results()) {
-    std::string first_word;
-    std::error_code error;
-    if (std::filesystem::is_regular_file(path, error)) std::ifstream(path) >> std::setw(8) >> first_word;
-    if (first_word == "<?xml") void_old_reports({.junit = path});
-  }
-}
-
 ExitStatus run(int argc, char** argv) {
   CLI::App app("A model checker for RDMA ring protocols.", "ringcheck");
   app.set_version_flag("--version",
@@ -94,14 +63,15 @@ ExitStatus run(int argc, char** argv) {
     parser->group(kHeadings.at(static_cast<size_t>(command->section)));
     actions[parser] = command->define(*parser);
   }
+  const std::vector<std::string> words(argv + 1, argv + argc);
   try {
     app.parse(argc, argv);
-    for (const CLI::App* command : app.get_subcommands()) require_values(*command);
+    for (const CLI::App* command : app.get_subcommands()) require_values(*command, words);
   } catch (const CLI::Success& request) {  // --help or --version.
     app.exit(request);
     return ExitStatus::kOk;
   } catch (const CLI::ParseError& error) {
-    for (const CLI::App* command : app.get_subcommands()) void_old_junit(*command);
+    void_reports_named_in(words);
     throw InputError(usage_message(app, error));
   }
   if (app.get_subcommands().empty()) throw InputError(app.help());

@@ -17,7 +17,8 @@ inline constexpr size_t kMaxSweptVariants = 10'000;
 using Defines = std::map<std::string, std::string>;
 using Sweep = std::vector<std::pair<std::string, std::vector<std::string>>>;  // Each name, and its values.
 
-// Each of `options` is NAME=VALUE or NAME=VALUE,VALUE,...
+// Each of `options` is NAME=VALUE or NAME=VALUE,VALUE,... The values may stand in square brackets, and must
+// if they could be one number.
 Sweep parse_sweep(const std::vector<std::string>& options);
 
 // Every combination, with the last name changing fastest.

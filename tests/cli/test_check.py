@@ -288,6 +288,14 @@ def test_an_option_that_tests_the_engine_governs_the_whole_proof(option):
     assert usual["method"] != tested["method"] == whole["method"] and tested["digest"] == whole["digest"]
 
 
-@pytest.mark.parametrize("option", ["-DSTATES=1,000", "-DSTATES=2,1,024", "--max-states=2,4"])
+@pytest.mark.parametrize("option", ["-DSTATES=1,000", "-DSTATES=2,1,024", "-DSTATES=2,500",
+                                    "-DSTATES=1,250,500", "--max-states=2,4"])
 def test_a_comma_that_could_mean_two_things_is_refused(option):
     assert option.split("=")[1] in run("check", LANES, option, status=2).stderr
+
+
+@pytest.mark.parametrize("values", ["[3,500]", "64,128", "500,3", "3,4,500", "[7]"])
+def test_a_sweep_that_is_no_number_is_taken(values):
+    results = run_json("check", LANES, "-DLANES=1", f"-DSTATES={values}", status=0)
+    swept = sorted(result["params"]["STATES"] for result in results)
+    assert swept == sorted(map(int, values.strip("[]").split(",")))

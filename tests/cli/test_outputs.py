@@ -57,6 +57,32 @@ def test_a_refused_command_line_leaves_no_green_report_and_harms_no_other_file(t
     run("check", variant, status=0)
 
 
+@pytest.mark.parametrize("command, option, first", [
+    ("submit", "--key", "a.ring"), ("submit", "--user", "a.txt"), ("check", "--junit", "a.txt"),
+    ("check", "--trace-out", "a.txt"), ("report", "--html", "m.json")])
+def test_an_option_without_its_value_swallows_no_file(command, option, first, tmp_path):
+    text = json.dumps({"jobs": [{"file": "b.ring"}]}) if first == "m.json" else "fabric { } host h { }"
+    (tmp_path / first).write_text(text)
+    rest = [] if command == "report" else [WEAK_SAFE]
+    assert "its value is missing" in run(command, option, first, *rest, status=2, cwd=tmp_path).stderr
+    assert (tmp_path / first).read_text() == text
+
+
+@pytest.mark.parametrize("key", [["--key", WEAK_SAFE], [f"--key={BLIND_RETRY}"], ["--key", "night/a.ring"]])
+def test_a_key_may_be_meant_to_name_a_file(key, tmp_path):
+    assert "none.json" in run("submit", *key, WEAK_SAFE, "--cluster", tmp_path / "none.json", status=2).stderr
+
+
+@pytest.mark.parametrize("words", [["check", WEAK_SAFE, "--max-states", "--junit", "old"],
+                                   ["nightly", "m.json", "--night", "--junit=old"],
+                                   ["nighty", "m.json", "--junit", "old"],
+                                   ["report", "--user", "--html", "old"]])
+def test_an_option_that_swallows_an_output_leaves_no_green_report(words, tmp_path):
+    (tmp_path / "old").write_text("<!DOCTYPE html>" if "--html" in words else '<?xml version="1.0"?>')
+    run(*words, status=2, cwd=tmp_path)
+    assert "there is no report" in (tmp_path / "old").read_text()
+
+
 def test_running_out_of_memory_is_not_the_incomplete_that_was_expected(tmp_path):
     job = {"file": str(ROOT / "tests/cli/wide-state.ring"), "expect": "incomplete"}
     for limit, status in ({"max_states": 100}, 0), ({}, 3):

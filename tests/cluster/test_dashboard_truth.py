@@ -151,6 +151,17 @@ def test_a_number_with_a_comma_is_no_sweep(page, tmp_path):
     page.expect("#plan", "a comma separates values")
 
 
+def test_a_sweep_that_could_be_a_number_needs_brackets(page, tmp_path):
+    fill_in(page, tmp_path, "brackets", "N=2,500")
+    page.expect("#plan", "could be one number")
+
+
+@pytest.mark.parametrize("values", ["[2,500]", "64,128"])
+def test_a_sweep_that_is_no_number_is_taken(page, tmp_path, values):
+    fill_in(page, tmp_path, "brackets", f"N={values}")
+    page.expect("#send", ["Submit 2 jobs"])
+
+
 def test_a_parameter_keeps_all_its_bits(page, cluster):
     job = finished(cluster, {"variant": variant_of("param BIG = 0; " + PICKY, BIG=str(2**62 + 1))})
     page.go(f"job/{job}")

@@ -30,14 +30,6 @@ def test_a_wrap_in_an_if_statement_counts_as_one(tmp_path):
     expect(result["caveats"], right=[], known=["No `mod` value wrapped."])
 
 
-@known_bug("reports-03-comma-in-define-makes-sweep")
-def test_a_number_with_a_comma_does_not_pass_as_two_small_ones(tmp_path):
-    file = tmp_path / "a.ring"
-    file.write_text("param N = 1; fabric { } host h { } process p on h { assert(N < 1000); }")
-    assert ringcheck("check", file, "-DN=2500").returncode == 1
-    expect(ringcheck("check", file, "-DN=2,500").returncode == 0, right=False, known=True)
-
-
 @known_bug("verdicts-03-known-violation-passes")
 def test_a_renamed_queue_pair_does_not_pass_for_a_fix(tmp_path):
     text = """fabric { } host tx { } host rx { mem first: bool; mem pad: mod 2; mem told: bool; }
@@ -67,13 +59,3 @@ def test_a_second_import_through_a_link_does_nothing(tmp_path):
     (tmp_path / "lib").symlink_to("real")
     refused = "unknown name 'ONE'" in ringcheck("check", tmp_path / "a.ring").stderr
     expect(refused, right=False, known=True)
-
-
-@known_bug("reports-new-option-swallows-wait")
-def test_an_option_that_swallows_junit_leaves_no_green_report(tmp_path):
-    file, report = tmp_path / "a.ring", tmp_path / "report.xml"
-    file.write_text("fabric { } host h { } process p on h { }")
-    assert ringcheck("check", file, "--junit", report).returncode == 0
-    green = report.read_text()
-    assert ringcheck("check", file, "--max-states", "--junit", report).returncode == 2
-    expect(report.read_text() == green, right=False, known=True)

@@ -52,6 +52,12 @@ export function groupFiles(files) {
   return mains.map((group) => group.map(({ name, file }) => ({ name, text: file.text })));
 }
 
+// As 2,500 may be. Values that double, as 64,128, are a sweep.
+function mayBeOneNumber(list, values) {
+  return /^[-+]?\d{1,3}(,\d{3}){1,6}$/.test(list) &&
+    values.slice(1).some((value, index) => Number(value) !== 2 * Number(values[index]));
+}
+
 // "SLOTS=2,4 -D MODE=blind" gives the `defines` of two variants.
 export function expandSweep(text) {
   let all = [{}];
@@ -60,9 +66,13 @@ export function expandSweep(text) {
     const [, name, list] = word.match(/^(?:-D)?([\w.]+)=([^,]+(?:,[^,]+)*)$/) ?? [];
     if (!name) throw new Error(`Write "${word}" as NAME=VALUE, or as NAME=VALUE,VALUE to sweep it.`);
     if (Object.hasOwn(all[0], name)) throw new Error(`${name} is set twice.`);
-    const values = list.split(",");
+    const values = list.replace(/^\[(.+)\]$/, "$1").split(",");
     if (/,0\d/.test(list)) {
       throw new Error(`In "${word}", a comma separates values, so write a number without one.`);
+    }
+    if (mayBeOneNumber(list, values)) {
+      throw new Error(
+        `"${word}" could be one number or a sweep. Write ${name}=${values.join("")} or ${name}=[${list}].`);
     }
     requireFew(all.length * values.length);
     all = all.flatMap((defines) => values.map((value) => ({ ...defines, [name]: value })));

@@ -1,0 +1,97 @@
+#include "cli/missing_values.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <fstream>
+#include <iomanip>
+
+#include "base/error.h"
+#include "cli/manifest.h"
+#include "cli/nights.h"
+#include "language/frontend.h"
+#include "language/syntax/imports.h"
+
+namespace ringcheck::cli {
+namespace {
+
+// Those that follow the option as words of their own.
+std::vector<std::string> words_after(const std::string& option, std::span<const std::string> words) {
+  std::vector<std::string> found;
+  for (size_t i = 1; i < words.size(); ++i) {
+    if (words[i - 1] == option) found.push_back(words[i]);
+  }
+  return found;
+}
+
+bool is_variant_or_manifest(const std::string& path) {
+  std::error_code error;
+  if (!std::filesystem::is_regular_file(path, error)) return false;
+  if (path.ends_with(".ring")) return true;
+  try {
+    Variant variant = load_variant(path);
+    return !language::gather_declarations(variant).empty();
+  } catch (const InputError&) {
+    try {
+      return !read_manifest(path).entries.empty();
+    } catch (const InputError&) {
+      return false;
+    }
+  }
+}
+
+void refuse_swallowed_input(const CLI::Option& option, const CLI::Option& inputs,
+                            std::span<const std::string> words) {
+  for (const std::string& value : words_after(option.get_name(), words)) {
+    const bool only_names_it =
+        option.get_type_name() != "FILE" && std::ranges::count(inputs.results(), value) > 0;
+    if (only_names_it || !is_variant_or_manifest(value)) continue;
+    throw CLI::ValidationError(option.get_name(),
+                               fmt::format("its value is missing, since {} is a file to check", value));
+  }
+}
+
+// The files that the option names, and that start with this word.
+std::vector<std::string> files_starting(std::string_view first_word, const std::string& option,
+                                        std::span<const std::string> words) {
+  std::vector<std::string> paths = words_after(option, words);
+  for (const std::string& word : words) {
+    if (word.starts_with(option + '=')) paths.push_back(word.substr(option.size() + 1));
+  }
+  std::erase_if(paths, [&](const std::string& path) {
+    std::string found;
+    std::error_code error;
+    if (std::filesystem::is_regular_file(path, error)) std::ifstream(path) >> std::setw(16) >> found;
+    return found != first_word;
+  });
+  return paths;
+}
+
+}  // namespace
+
+void require_values(const CLI::App& command, std::span<const std::string> words) {
+  const CLI::Option* inputs = command.get_option_no_throw("FILE");
+  if (inputs == nullptr) inputs = command.get_option_no_throw("MANIFEST");
+  for (const CLI::Option* option : command.get_options()) {
+    if (!option->nonpositional() || option->get_items_expected_max() == 0) continue;
+    for (const std::string& value : option->results()) {
+      const std::string name = value.substr(0, value.starts_with("--") ? value.find('=') : 2);
+      if (value.empty() ? option->get_type_name() == "FILE"
+                        : name.size() > 1 && name[0] == '-' && command.get_option_no_throw(name) != nullptr) {
+        throw CLI::ValidationError(option->get_name(), "its value is missing");
+      }
+    }
+    if (inputs != nullptr) refuse_swallowed_input(*option, *inputs, words);
+  }
+}
+
+void void_reports_named_in(std::span<const std::string> words) {
+  for (const std::string& path : files_starting("<?xml", "--junit", words)) void_old_reports({.junit = path});
+  // The page of any other command is a trace's.
+  if (words.empty() || (words[0] != "nightly" && words[0] != "report")) return;
+  for (const std::string& path : files_starting("<!DOCTYPE", "--html", words))
+    void_old_reports({.html = path});
+}
+
+}  // namespace ringcheck::cli
