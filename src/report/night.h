@@ -20,6 +20,7 @@ inline constexpr const char* kEntryTag = "entry";
 inline constexpr const char* kExpectTag = "expect";
 inline constexpr const char* kCoversTag = "covers";
 inline constexpr const char* kToFollowTag = "to_follow";
+inline constexpr const char* kRepeatsTag = "repeats";
 
 // The key of a job from `nightly` ends with the id of the job that it replaces, if there is one.
 inline constexpr std::string_view kNightlyKeyPrefix = "nightly/";

@@ -158,6 +158,8 @@ def test_a_night_keeps_no_result_of_another_build(cluster, tmp_path):
 
     def answer(_, body):
         entry, = body["jobs"]
+        if same := [job for job in saved if job["key"] == entry["key"]]:
+            return 200, {"jobs": same}
         saved.insert(0, {**RESULT, **entry, "job": str(len(saved) + 1), "build": "old", "fabric_version": 99})
         return 200, {"jobs": saved[:1]}
 

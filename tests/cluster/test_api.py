@@ -53,9 +53,13 @@ def test_a_key_belongs_to_one_content_and_one_user(cluster):
     (first,) = cluster.submit(0, litmus_job(key="k"), user="ada")
     assert cluster.submit(1, litmus_job(key="k"), user="bob")[0]["job"] != first["job"]
     before = total(cluster)
-    for other in (litmus_job(key="k", note="edited"), litmus_job(key="k", max_states=5)):
+    for other in (litmus_job(key="k", note="edited"), litmus_job(key="k", max_states=5),
+                  *({**litmus_job(key="k"), name: value} for name, value in
+                    [("tags", {"expect": "violation"}), ("file", "other.ring"), ("error", "no")])):
         request = {"user": "ada", "jobs": [litmus_job(), other]}
         assert refusal(cluster, "/jobs", request) == (409, "key_conflict")
+    resumed = {**litmus_job(key="k"), "tags": {"to_follow": "3"}}
+    assert cluster.submit(2, resumed, user="ada")[0]["job"] == first["job"]
     assert total(cluster) == before
 
 

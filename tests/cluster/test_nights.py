@@ -1,11 +1,16 @@
 """The command and the API pick the same night and the same jobs, and pass neither on a part of them."""
+import contextlib
 import datetime
+import http.server
 import json
+import signal
+import subprocess
+import threading
 import time
 from xml.etree import ElementTree
 
 import pytest
-from local_cluster import ROOT, eventually, litmus_job
+from local_cluster import RINGCHECK, ROOT, eventually, litmus_job
 
 PORT = 28600
 VARIANT = """param BUG = 0; fabric { } host a { } host b { mem x: 0..1; } qp q: a <-> b;
@@ -196,27 +201,54 @@ def test_a_job_saved_under_a_clock_that_was_ahead_hides_no_later_one(start_clust
     assert own.run("report").returncode == 1
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="journal/bugs/reports-new-killed-nightly-lands-late.md")
-def test_a_job_that_is_saved_late_hides_no_violation_that_a_later_run_kept(cluster, tmp_path):
-    manifest = manifest_of(tmp_path, "kept", "a.ring")
-    (tmp_path / "a.ring").write_text(VARIANT.replace("BUG = 0", "BUG = 1"))
-    first, = cluster.jobs("nightly", manifest, "--user=kept")
-    assert cluster.run("nightly", manifest, "--user=kept", "--wait").returncode == 1
-    variant = {"files": [{"name": "a.ring", "text": VARIANT}]}
-    held = {"variant": variant, "key": f"nightly/0/after-{first['job']}", "tags": first["tags"]}
-    late, = cluster.submit(0, held, user="kept")
-    cluster.jobs("wait", late["job"])
-    if cluster.run("report", manifest).returncode == 0:
-        pytest.fail("the report passes, though the file has a violation")
+@contextlib.contextmanager
+def holding_proxy(cluster, held, release):
+    """Gives options for a client, whose submissions go to `held` and wait for `release`."""
+    class Proxy(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            body = json.loads(self.rfile.read(int(self.headers.get("Content-Length", 0))) or "null")
+            if self.path == "/api/v1/jobs" and body:
+                held.append(body)
+                release.wait(120)
+            answer, data = cluster.exchange(0, self.path, body)
+            with contextlib.suppress(ConnectionError):
+                self.send_response(answer.status)
+                self.send_header("Content-Length", str(len(data)))
+                self.end_headers()
+                self.wfile.write(data)
+
+        do_POST = do_GET
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Proxy) as server:
+        threading.Thread(target=server.serve_forever).start()
+        listing = json.loads(cluster.file.read_text())
+        for coordinator in listing["coordinators"]:
+            coordinator["api_port"] = server.server_address[1]
+        (cluster.dir / "proxy.json").write_text(json.dumps(listing))
+        try:
+            yield ["--cluster", cluster.dir / "proxy.json"]
+        finally:
+            release.set()
+            server.shutdown()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="journal/bugs/reports-new-option-swallows-wait.md")
-def test_an_option_without_its_value_swallows_no_file(cluster, tmp_path):
-    (tmp_path / "a.ring").write_text(VARIANT.replace("BUG = 0", "BUG = 1"))
-    (tmp_path / "b.ring").write_text(VARIANT)
-    files = tmp_path / "a.ring", tmp_path / "b.ring"
-    assert cluster.run("submit", "--user=bare", "--wait", *files).returncode == 1
-    if cluster.run("submit", "--user=bare", "--wait", "--key", *files).returncode == 0:
-        pytest.fail("the file with the violation was taken for the key")
+@pytest.mark.parametrize("is_killed", [True, False])
+def test_a_held_request_replaces_what_a_later_run_kept_only_if_its_run_lives(cluster, tmp_path, is_killed):
+    manifest = manifest_of(tmp_path, f"kept-{is_killed}", "a.ring")
+    broken = VARIANT.replace("BUG = 0", "BUG = 1")
+    nightly = ["nightly", manifest, "--user=kept", "--night=2001-02-03", "--wait"]
+    (tmp_path / "a.ring").write_text(broken)
+    assert cluster.run(*nightly).returncode == 1
+    held, release = [], threading.Event()
+    with holding_proxy(cluster, held, release) as options:
+        (tmp_path / "a.ring").write_text(VARIANT)
+        slow = subprocess.Popen([RINGCHECK, *nightly, *options, "--patience=120"])
+        eventually(lambda: held)
+        if is_killed:
+            slow.kill()
+        (tmp_path / "a.ring").write_text(broken)
+        assert cluster.run(*nightly).returncode == 1
+        assert cluster.api(0, "/api/v1/jobs", held[0])[0] == 412
+        release.set()
+        assert slow.wait(120) == (-signal.SIGKILL if is_killed else 0)
+    assert cluster.run("report", manifest).returncode == (1 if is_killed else 0)

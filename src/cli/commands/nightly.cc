@@ -3,7 +3,8 @@
 // It keeps no state of its own. A job's key is a hash of all that the job is and of the night, followed by
 // the id of the job that it replaces, if any. So running it again adds only what is missing, has changed or
 // was searched by another build, and a user's last job for each entry is always the one for the text that
-// they submitted last.
+// they submitted last. A run that keeps jobs sends one of them again, and from then on the cluster refuses
+// what any earlier run had decided to replace.
 #include <fmt/core.h>
 #include <xxhash.h>
 
@@ -57,6 +58,7 @@ json error_entry(const std::string& file, const Defines& defines, json tags, con
   print_not_submitted(file, defines, why);
   json entry = job_entry(file, {{{"unread", ""}}, defines}, {}, false);
   tags.erase(kToFollowTag);
+  tags.erase(kRepeatsTag);
   entry.update({{"tags", tags}, {"error", why.substr(0, kMostErrorBytes)}});
   return with_key(entry);
 }
@@ -79,9 +81,13 @@ using JobsByEntry = std::map<std::string, json>;
 
 bool compiles(const json& entry_or_job) { return !entry_or_job.contains("error"); }
 
+bool is_job_of(const json& entry, const json& job) {
+  return job.at("key").get<std::string>().starts_with(entry.at("key").get<std::string>());
+}
+
 // What to submit so that each entry is the last job of its kind, and the newest job has none to follow.
-std::vector<json> changes(const std::vector<json>& entries, const JobsByEntry& last,
-                          const std::string& build) {
+std::vector<json> changes(const std::vector<json>& entries, const JobsByEntry& last, const json& cluster) {
+  const std::string build = cluster.at("build");
   std::vector<json> changed;
   const auto newest = std::ranges::max_element(last, {}, [](const auto& pair) { return id_of(pair.second); });
   const bool looks_cut_short = newest != last.end() && newest->second.at("tags").contains(kToFollowTag);
@@ -90,10 +96,10 @@ std::vector<json> changes(const std::vector<json>& entries, const JobsByEntry& l
     const auto old = last.find(entry.at("tags").at(kEntryTag));
     if (old == last.end()) {
       changed.push_back(entry);
-    } else if (!old->second.at("key").get<std::string>().starts_with(key) ||
-               old->second.value("build", build) != build ||
+    } else if (!is_job_of(entry, old->second) || old->second.value("build", build) != build ||
                (looks_cut_short && changed.empty() && &entry == &entries.back())) {
       changed.emplace_back(entry)["key"] = fmt::format("{}{}{}", key, kReplacesInKey, id_of(old->second));
+      changed.back()["tags"][kRepeatsTag] = std::to_string(cluster.value("repeats", uint64_t{0}));
     }
   }
   for (size_t i = 0; i + 1 < changed.size(); ++i) {
@@ -103,12 +109,12 @@ std::vector<json> changes(const std::vector<json>& entries, const JobsByEntry& l
 }
 
 // An entry that the cluster refuses is still to follow, as an error, so the rest are counted anew.
-void submit_changes(Client& client, const std::string& user, std::vector<json> entries, JobsByEntry& last) {
+void submit_changes(Client& client, const std::string& user, std::vector<json> entries, const json& cluster,
+                    JobsByEntry& last) {
   const auto saved = [&](const json& job) { last[job.at("tags").at(kEntryTag)] = job; };
-  const std::string build = client.get("/cluster").at("build");
   Submitter submitter(client, user);
   while (true) {
-    const std::vector<json> changed = changes(entries, last, build);
+    const std::vector<json> changed = changes(entries, last, cluster);
     const std::optional<RefusedEntry> refused = submitter.submit(changed, saved);
     if (!refused) return;
     const json& entry = refused->entry;
@@ -122,19 +128,45 @@ void submit_changes(Client& client, const std::string& user, std::vector<json> e
   }
 }
 
+JobsByEntry last_jobs(Client& client, const std::string& filters) {
+  JobsByEntry last;
+  for (const json& job : list_jobs(client, filters, UINT64_MAX).jobs) {
+    json& known = last[job.at("tags").value(kEntryTag, "")];
+    const bool leaves_a_rival = !known.is_null() && replaced_by(job) < id_of(known);
+    known = job;
+    if (leaves_a_rival) known["key"] = "";  // So a new job replaces both.
+  }
+  return last;
+}
+
+void repeat_a_kept_job(Client& client, const std::string& user, const std::vector<json>& entries,
+                       const JobsByEntry& last) {
+  for (const json& entry : entries) {
+    const auto old = last.find(entry.at("tags").at(kEntryTag));
+    if (old == last.end() || !is_job_of(entry, old->second)) continue;
+    json again = entry;
+    again["key"] = old->second.at("key");
+    if (!Submitter(client, user).submit({&again, 1}, [](const json&) {})) return;
+  }
+}
+
 // One job for each entry, by ascending id.
 Jobs submit_night(Client& client, const std::vector<json>& entries, NightScope scope,
                   const std::string& night) {
   JobsByEntry last;
   try {
     const std::string user = std::exchange(scope.user, owner_of_jobs(client, scope.user));
-    for (const json& job : list_jobs(client, scope.filters(night), UINT64_MAX).jobs) {
-      json& known = last[job.at("tags").value(kEntryTag, "")];
-      const bool leaves_a_rival = !known.is_null() && replaced_by(job) < id_of(known);
-      known = job;
-      if (leaves_a_rival) known["key"] = "";  // So a new job replaces both.
+    repeat_a_kept_job(client, user, entries, last_jobs(client, scope.filters(night)));
+    for (bool is_saved = false; !is_saved;) {
+      const json cluster = client.get("/cluster");
+      last = last_jobs(client, scope.filters(night));
+      try {
+        submit_changes(client, user, entries, cluster, last);
+        is_saved = true;
+      } catch (const ApiError& error) {
+        if (error.code != "overtaken") throw;
+      }
     }
-    submit_changes(client, user, entries, last);
   } catch (const ApiError& error) {
     throw CommandError(error.status, fmt::format("{}\nThe night is not all saved. Run the same command with "
                                                  "--night {} to resume.",

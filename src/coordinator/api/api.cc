@@ -221,6 +221,7 @@ json Api::cluster_object(const Caller& caller) const {
                  {"troubles", serves || caller.admin() ? json(log_.troubles().lasting()) : json::array()},
                  {"leader", serves && leader ? json(*leader) : json()},
                  {"token", log_.read([](const JobIndex& index) { return index.tenure().token; })},
+                 {"repeats", log_.read([](const JobIndex& index) { return index.repeats(); })},
                  {"build", build_id()},
                  {"time", api_time(unix_time_ms())},
                  {"store_bytes", log_.used_bytes()},

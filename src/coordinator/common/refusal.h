@@ -21,6 +21,7 @@ inline constexpr RefusalKind kUnauthorized{401, "unauthorized"};
 inline constexpr RefusalKind kForbidden{403, "forbidden"};
 inline constexpr RefusalKind kNotFound{404, "not_found"};
 inline constexpr RefusalKind kKeyConflict{409, "key_conflict"};
+inline constexpr RefusalKind kOvertaken{412, "overtaken"};
 inline constexpr RefusalKind kTooLarge{413, "too_large"};
 inline constexpr RefusalKind kBusy{429, "busy"};
 inline constexpr RefusalKind kInternal{500, "internal"};

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "report/night.h"
 
 namespace ringcheck::coordinator {
 namespace {
@@ -10,6 +11,11 @@ namespace {
 // Neither a user's name nor an identity has a line break.
 std::string paired(const std::string& first, std::string_view second) {
   return (first + '\n').append(second);
+}
+
+std::string user_and_run(const Submission& job) {
+  const auto run = job.tags.find(kRunTag);
+  return paired(job.user, run == job.tags.end() ? "" : run->second);
 }
 
 // With its ending, and its places in the look-ups.
@@ -35,6 +41,8 @@ void JobIndex::apply(Change change) {
   for (const Cancellation& cancellation : change.cancellations) {
     if (unfinished_.contains(cancellation.job)) cancelled_.emplace(cancellation.job, cancellation.user);
   }
+  for (const JobId job : change.repeats)
+    last_repeats_[user_and_run(jobs_[place_of(job)].submission)] = ++repeats_;
   for (const Tenure& tenure : change.tenures) {
     ensure(tenure.token > tenure_.token, "scheduler tokens rise");
     tenure_ = tenure;
@@ -46,6 +54,11 @@ void JobIndex::apply(Change change) {
     last_restore_ = restore;
     last_id_ = std::max<JobId>(last_id_, restore.at_ms);
   }
+}
+
+uint64_t JobIndex::last_repeat(const Submission& job) const {
+  const auto found = last_repeats_.find(user_and_run(job));
+  return found == last_repeats_.end() ? 0 : found->second;
 }
 
 void JobIndex::add(Submission submission) {

@@ -50,6 +50,10 @@ class JobIndex {
   // The unfinished jobs that were cancelled, and by whom.
   const std::map<JobId, std::string>& cancelled() const { return cancelled_; }
 
+  // How many repeats there have been in all, and how many as of the last in that job's run by its user.
+  uint64_t repeats() const { return repeats_; }
+  uint64_t last_repeat(const Submission& job) const;
+
   const Tenure& tenure() const { return tenure_; }
   int64_t revoked_before_ms(const std::string& user) const;
   Change revocations() const;  // All that revoked_before_ms() goes by.
@@ -69,6 +73,8 @@ class JobIndex {
   uint64_t memory_bytes_ = 0;
   std::map<JobId, std::string> cancelled_;
   std::map<std::string, int64_t> revoked_;
+  std::map<std::string, uint64_t> last_repeats_;
+  uint64_t repeats_ = 0;
   Tenure tenure_;
   JobId last_id_ = 0;
   Restore last_restore_;

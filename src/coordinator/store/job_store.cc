@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <charconv>
 #include <nlohmann/json.hpp>
 #include <set>
 
@@ -11,6 +12,7 @@
 #include "coordinator/common/refusal.h"
 #include "coordinator/store/results.h"
 #include "language/frontend.h"
+#include "report/night.h"
 #include "report/result.h"
 #include "report/weakenings.h"
 
@@ -84,6 +86,30 @@ void add_ending(const JobIndex& index, const Blobs& blobs, const Submission& job
   change.endings.push_back(std::move(ending));
 }
 
+bool has_same_content(const Submission& earlier, const Submission& job) {
+  // The others tell how far a `nightly` had come, which differs between two that send the same job.
+  const auto lasting_tags = [](const Submission& one) {
+    auto tags = one.tags;
+    for (const char* name : {kToFollowTag, kRepeatsTag}) tags.erase(name);
+    return tags;
+  };
+  // Only a job with an `error` has no meaning, unless it is of a release that names no build.
+  const bool errs_alike = earlier.build.empty() || earlier.meaning.empty() == job.meaning.empty();
+  return earlier.identity == job.identity && earlier.workers == job.workers && earlier.reuse == job.reuse &&
+         earlier.assumptions == job.assumptions && earlier.file == job.file && errs_alike &&
+         lasting_tags(earlier) == lasting_tags(job);
+}
+
+// A request can be held up for any time. It must not replace a job that a later `nightly` has kept.
+void refuse_if_overtaken(const JobIndex& index, const Submission& job) {
+  const auto tag = job.tags.find(kRepeatsTag);
+  if (tag == job.tags.end() || !job.key.starts_with(kNightlyKeyPrefix)) return;
+  uint64_t seen = 0;
+  std::from_chars(tag->second.data(), tag->second.data() + tag->second.size(), seen);
+  if (seen < index.last_repeat(job))
+    throw Refusal(kOvertaken, "this run was submitted again since this request was made");
+}
+
 // Adds the jobs of a submission that the log does not hold yet, each finished at once if its result is known.
 void plan_submission(const JobIndex& index, const Blobs& blobs, const std::vector<JobStore::NewJob>& jobs,
                      Change& change) {
@@ -93,16 +119,16 @@ void plan_submission(const JobIndex& index, const Blobs& blobs, const std::vecto
     const Job* saved = index.find_by_key(job.user, job.key);
     const Submission* earlier =
         saved != nullptr ? &saved->submission : in_request.emplace(job.key, &job).first->second;
-    if (earlier->identity != job.identity || earlier->workers != job.workers || earlier->reuse != job.reuse ||
-        earlier->assumptions != job.assumptions) {
+    if (!has_same_content(*earlier, job)) {
       throw Refusal(
           kKeyConflict,
-          fmt::format("the key {} belongs to {}, which has another text, parameters or options",
+          fmt::format("the key {} belongs to {}, which has another file, text, parameters, options or tags",
                       json(job.key).dump(),
                       saved != nullptr ? fmt::format("job {}", earlier->job) : "another job of this request"),
           i);
     }
     if (earlier != &job) continue;
+    refuse_if_overtaken(index, job);
 
     const Submission added = add_job(index, job, change);
     if (!jobs[i].result.empty()) {
@@ -213,6 +239,7 @@ std::vector<JobId> JobStore::submit(std::vector<NewJob> jobs) {
     } catch (const Refusal& refusal) {
       spdlog::debug("a text that was sent again is not checked: {}", refusal.what());
     }
+    if (!mine.jobs.empty()) save_repeat(mine.jobs[0].submission);
   }
   if (mine.refusal) std::rethrow_exception(mine.refusal);
   return log_.read([&](const JobIndex& index) {
@@ -222,6 +249,17 @@ std::vector<JobId> JobStore::submit(std::vector<NewJob> jobs) {
       ids.push_back(index.find_by_key(job.submission.user, job.submission.key)->submission.job);
     }
     return ids;
+  });
+}
+
+void JobStore::save_repeat(const Submission& job) {
+  if (!job.key.starts_with(kNightlyKeyPrefix)) return;
+  const uint64_t before = log_.read([](const JobIndex& index) { return index.repeats(); });
+  log_.append([&](const JobIndex& index) {
+    Change change;
+    if (index.last_repeat(job) <= before)
+      change.repeats = {index.find_by_key(job.user, job.key)->submission.job};
+    return change;
   });
 }
 

@@ -72,6 +72,7 @@ class JobStore {
   struct Pending;
 
   SavedResult ending_of(JobId job, const JobResult& result, BlobBatch& batch) const;
+  void save_repeat(const Submission& job);
   void read_reusable(const std::vector<NewJob>& jobs) const;
   void await_append(Pending& mine);
   std::vector<Pending*> append_pending();

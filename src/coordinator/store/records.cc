@@ -25,7 +25,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tenure, token, coordinator, process)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Revocation, user, before_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Restore, at_ms, asked_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Change, submissions, endings, cancellations, tenures,
-                                                revocations, restores, early_traces)
+                                                revocations, restores, early_traces, repeats)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogEntry, id, previous, change)
 
 namespace {

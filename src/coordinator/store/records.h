@@ -105,10 +105,11 @@ struct Change {
   std::vector<Revocation> revocations;
   std::vector<Restore> restores;
   std::vector<EarlyTrace> early_traces;
+  std::vector<JobId> repeats;  // Jobs of a manifest's run that were sent again, and so are still meant.
 
   bool empty() const {
     return submissions.empty() && endings.empty() && cancellations.empty() && tenures.empty() &&
-           revocations.empty() && restores.empty() && early_traces.empty();
+           revocations.empty() && restores.empty() && early_traces.empty() && repeats.empty();
   }
 };
 
