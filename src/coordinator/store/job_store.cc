@@ -93,10 +93,12 @@ bool has_same_content(const Submission& earlier, const Submission& job) {
     for (const char* name : {kToFollowTag, kRepeatsTag}) tags.erase(name);
     return tags;
   };
+  // A retry may come from another folder, or through another client.
+  const auto name_of_file = [](const Submission& one) { return one.file.substr(one.file.rfind('/') + 1); };
   // Only a job with an `error` has no meaning, unless it is of a release that names no build.
   const bool errs_alike = earlier.build.empty() || earlier.meaning.empty() == job.meaning.empty();
   return earlier.identity == job.identity && earlier.workers == job.workers && earlier.reuse == job.reuse &&
-         earlier.assumptions == job.assumptions && earlier.file == job.file && errs_alike &&
+         earlier.assumptions == job.assumptions && name_of_file(earlier) == name_of_file(job) && errs_alike &&
          lasting_tags(earlier) == lasting_tags(job);
 }
 
