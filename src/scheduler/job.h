@@ -27,7 +27,8 @@ struct JobSpec {
 struct JobResult {
   std::string json;   // The object of report/result.h, with `seconds`, `workers` and `recoveries` filled in.
   std::string trace;  // The trace file; empty if there is none.
-  std::vector<uint8_t> next_stage;  // Unless this is empty, the job has not ended, but needs another search.
+  // Unless this is empty, the job has not ended, but needs another search. A trace is then an early one.
+  std::vector<uint8_t> next_stage;
   std::vector<uint8_t> stage_if_too_large;  // The search to try if that one does not fit, if any.
   // If that one is of a part, how far the whole has been searched; otherwise 0.
   uint64_t whole_states = 0;

@@ -242,6 +242,9 @@ void take_result(State& state, WorkerEntry& worker, Finished finished) {
     state.add_holder(*job, worker);
   } else if (!job->result) {
     state.add_holder(*job, worker);
+    if (!finished.result.trace.empty())
+      take_early_trace(state,
+                       {finished.job, finished.identity, {finished.result.json, finished.result.trace}});
     begin_next_search(state, *job, std::move(finished.result.next_stage));
     job->note.whole_states = finished.result.whole_states;
     job->note.whole_depth = finished.result.whole_depth;

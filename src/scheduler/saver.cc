@@ -112,6 +112,13 @@ void Saver::save_waits() {
   }
 }
 
+// The store takes no early trace for a job that has ended.
+bool Saver::awaits_early_trace(JobId job) const {
+  const Record early{Record::kEarlyTrace, job};
+  return state_.jobs.at(job).result->trace.empty() &&
+         (state_.unsaved.contains(early) || in_flight_.contains(early));
+}
+
 void Saver::flush() {
   if (deposed_ || state_.now_ms < paused_until_ms_) return;
   // Somebody is waiting to hear that a drain is saved.
@@ -123,6 +130,7 @@ void Saver::flush() {
     const Record record = *next++;
     if (in_flight_.size() >= (record.kind == Record::kNote ? kNotesInFlight : kWritesInFlight)) return;
     if (in_flight_.contains(record) || (record.kind >= Record::kRoster && !due)) continue;
+    if (record.kind == Record::kResult && awaits_early_trace(record.job)) continue;
     state_.unsaved.erase(record);
     write(record);
   }

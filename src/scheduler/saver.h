@@ -28,6 +28,7 @@ class Saver {
   SchedulerStore::Done track(Record record);
   void write(Record record);
   void save_waits();
+  bool awaits_early_trace(JobId job) const;
 
   State& state_;
   SchedulerStore& store_;

@@ -330,6 +330,7 @@ void State::begin_stage(JobEntry& job, std::vector<uint8_t> stage) {
                   .stage = std::move(stage),
                   .identity = identity_of(spec),
                   .earlier_bytes = std::max(job.note.earlier_bytes, job.note.peak_bytes)},
+         .early_trace = std::move(job.early_trace),
          .cancel_reason = job.cancel_reason,
          .excluded = std::move(job.excluded),
          .died = std::move(job.died),

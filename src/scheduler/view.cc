@@ -33,6 +33,13 @@ std::string delay_of(const State& state, const JobEntry& job) {
   return fmt::format("levels {} to {} to be searched again", progress.level, levels - 1);
 }
 
+// Whether it is listed as that, and not by its entry in the roster.
+bool is_other_build(const State& state, const std::string& name) {
+  const auto known = state.workers.find(name);
+  return state.other_builds.contains(name) &&
+         (known == state.workers.end() || !(known->second.present || known->second.draining));
+}
+
 WorkerStatus view_worker(const State& state, const WorkerEntry& worker) {
   WorkerStatus status{.name = worker.name,
                       .address = worker.address,
@@ -48,8 +55,8 @@ WorkerStatus view_worker(const State& state, const WorkerEntry& worker) {
     status.disk_bytes = worker.disk_bytes;
   }
   if (worker.draining) {
-    status.state =
-        status.jobs.empty() && worker.holds.empty() && !state.unheard(worker) ? "drained" : "draining";
+    const bool may_work = state.unheard(worker) && !state.other_builds.contains(worker.name);
+    status.state = status.jobs.empty() && worker.holds.empty() && !may_work ? "drained" : "draining";
   } else if (worker.present && !worker.sickness.empty()) {
     status.state = "sick";
     status.reason = worker.sickness;
@@ -88,12 +95,11 @@ FleetStatus view_fleet(const State& state) {
   for (const auto& [id, job] : state.jobs) status.jobs.push_back(view_job(state, job));
   for (const auto& [name, worker] : state.workers) {
     const bool expired = state.now_ms - worker.heard_ms > state.options.roster_expiry_ms;
-    if (worker.present || !(expired || state.other_builds.contains(name)))
+    if (state.other_builds.contains(name) ? !is_other_build(state, name) : worker.present || !expired)
       status.workers.push_back(view_worker(state, worker));
   }
   for (const auto& [name, heard_ms] : state.other_builds) {
-    if (const auto known = state.workers.find(name); known != state.workers.end() && known->second.present)
-      continue;
+    if (!is_other_build(state, name)) continue;
     status.workers.push_back(
         {.name = name, .state = "other build", .silent_s = in_seconds(state.now_ms - heard_ms)});
   }

@@ -38,11 +38,25 @@ Stage stage_of(const JobSpec& job) {
           job.stage};
 }
 
+// Of a violation that random runs have found, where the next search is to find the shortest. Blank if there
+// is none, or if it cannot be replayed here, since that search will come to one by itself.
+Result early_result(const Stage& stage, const SearchOutcome& outcome, const ChildControl& control) {
+  if (!outcome.violation || !stage.gives_traces()) return {};
+  try {
+    return stage.finish({.verdict = Verdict::kViolation, .violation = outcome.violation}, 0, control).result;
+  } catch (const ChildFailed&) {
+    return {};
+  }
+}
+
 JobResult sound_result(const Stage& stage, const SearchOutcome& outcome, double seconds,
                        const ChildControl& control) {
   auto [made, next, if_too_large, whole] = stage.finish(outcome, seconds, control);
   if (!next.empty()) {
-    return {.next_stage = std::move(next),
+    Result early = early_result(stage, outcome, control);
+    return {.json = std::move(early.json),
+            .trace = std::move(early.trace),
+            .next_stage = std::move(next),
             .stage_if_too_large = std::move(if_too_large),
             .whole_states = whole.states,
             .whole_depth = whole.depth};

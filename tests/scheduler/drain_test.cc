@@ -165,6 +165,18 @@ TEST_F(Unequal, ANewSchedulerCallsNoWorkerDrainedBeforeItHasHeardFromIt) {
   expect_safe(job);
 }
 
+TEST_F(Unequal, AWorkerOfAnotherBuildCanBeDrained) {
+  add({1});
+  fleet.run_for(2);
+  fleet.kill(0);
+  fleet.start_scheduler();
+  fleet.scheduler->other_build("w0");
+  EXPECT_EQ(state_of(0), "other build");
+  fleet.scheduler->drain("w0", true);
+  EXPECT_EQ(fleet.scheduler->status().workers.size(), 1);
+  EXPECT_EQ(state_of(0), "drained");
+}
+
 TEST_F(Unequal, ADrainOutlastsDaysOfAbsence) {
   add({1});
   fleet.scheduler->drain("w0", true);

@@ -1,4 +1,5 @@
 // The scheduler's answer to each Failed, with the test as its workers and its store.
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 
 #include <deque>
@@ -37,7 +38,12 @@ class Blame : public testing::Test, public SchedulerHost, public SchedulerStore 
   void close(LinkId) override {}
   void log(const std::string&) override {}
   void save_result(JobId job, const JobResult& result, Done) override { saved[job] = result.json; }
-  void save_early_trace(JobId, const JobResult&, Done) override {}
+  void save_early_trace(JobId job, const JobResult& result, Done done) override {
+    writes.emplace_back([this, job, result, done = std::move(done)](WriteFate fate) {
+      if (!saved.contains(job)) early_trace = result.trace;
+      done(fate);
+    });
+  }
   void save_note(JobId, const std::string& text, Done done) override {
     note = text;
     writes.push_back(std::move(done));
@@ -111,6 +117,7 @@ class Blame : public testing::Test, public SchedulerHost, public SchedulerStore 
   std::map<JobId, std::string> saved;
   std::map<LinkId, uint64_t> sizes;
   std::string note;
+  std::string early_trace;
   std::vector<Done> writes;
   uint32_t token = 1;
   std::optional<Scheduler> scheduler{std::in_place, StoredFleet{.token = 1}, *this, *this};
@@ -252,6 +259,23 @@ TEST_F(Chains, TheNextSearchKeepsOffAMachineThatFailedTheLast) {
   ASSERT_EQ(placed.back().worker, 2);
   go_on();
   EXPECT_EQ(placed.back().worker, 2);
+}
+
+TEST_F(Chains, AnEarlyTraceIsSavedThoughItsSearchEndsAndTheJobIsCancelledAtOnce) {
+  add_workers({4});
+  for (const bool with_the_end : {false, true}) {
+    submit();
+    const JobResult early{"{}", fmt::format("trace {}", job)};
+    JobResult next = with_the_end ? early : JobResult();
+    next.next_stage = {1};
+    if (!with_the_end) scheduler->receive(1, Sighted{job, task().identity, early});
+    scheduler->receive(1, Finished{job, task().identity, next});
+    scheduler->cancel(job, "cancelled by ada");
+    scheduler->tick();
+    run_for(300);
+    EXPECT_EQ(early_trace, early.trace);
+    EXPECT_TRUE(saved.contains(job));
+  }
 }
 
 TEST_F(Chains, TheWholeIsSearchedIfAPartDoesNotFit) {
