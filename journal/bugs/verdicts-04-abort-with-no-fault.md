@@ -1,6 +1,6 @@
 # A ring that gave up on a healthy fabric was `safe`
 
-State: partly fixed
+State: fixed
 
 Found by a reading of the journal and the documents (a model). `if (poll(link) != OK) { abort; }` passed with no fault budget at all, when a
 refused send or an early `close` had caused the error.
@@ -12,21 +12,21 @@ The old condition stays, so nothing that was a violation passes now.
 Reductions: a run without a fault stays one under each of them, since they only put faults off, and every `abort` in such a run is a violation.
 
 An excused `abort` was also always a way out of a hang, so a watchdog that might never give up hid any deadlock after a fault. Such an `abort` is now judged as an assumption is
-([15](verdicts-15-assume-hides-hang.md)). That costs pulled and eager steps, so I did not apply it to every service: `cursor-rewind` and `nccl-port-failover` abort in one, with hundreds of millions of states. It applies to
-a service that neither delivers nor marks progress, and that can choose for ever other than by waiting for a notice. A thread that waits for work of its own, or for notices, is a time-out that gives up.
-A proof for any length refuses the judged kind.
+([15](verdicts-15-assume-hides-hang.md)): it excuses a state only if every fair run comes to it.
 
-A tester of the fixes (a model) then hid a hang in two more ways: the watchdog was told by a notice that an idle service need never send, or it had delivered once before it idled.
-Now only work that is still ahead of a service counts, and a notice passes an idle choice on as a word does.
+**What failed.** Judging so costs pulled and eager steps: `cursor-rewind` with 8 slots and 16 messages went from 500,206 states to more than 94 million. So the first fix guessed from the code
+which aborts can be put off, by looking for idle choices and the ways in which their results could travel. Two testers of the fixes (models) in turn found ways that it lacked: a notice, a service
+that had delivered before it idled, `failed`, `poll`. Reading it again gave three more: `has_room`, two services that echo each other, and a word that flickers with no choice at all.
+No such list can be complete. I also considered proving from the code that a ring's loops end, which `cursor-rewind` defeats.
 
-**What failed.** Counting every idle choice for notices made the producer of `cursor-rewind` one, since nothing shows that its rounds come to an end. With 8 slots and 16 messages,
-500,206 states became more than 94 million. So for notices, a round that waits for others and then posts or polls is work.
+**The fix.** The guess is deleted. Every `abort` of a service that can loop or wait before it is judged, unless the service still owes a message or can mark progress, and whether it owes one
+is read from the state. The cost is avoided by a first, *hasty* search with all reductions, which trusts such an `abort` only where no thread can move for ever. Elsewhere it is undecided, and the
+search is repeated with every step. [The design](../../docs/design/stuck.md#avoidable-ends) has the argument. A proof for any length no longer refuses these variants.
 
-**What is left.** The `abort` is still a way out, so that a hang can be `safe`, if its service can yet come to a `deliver` or a `progress`, or if it waits for a notice from a service whose
-every endless round waits for others and then posts, polls or receives.
+While writing that argument I found that parts would lose a hang: one part fails the path on which another may idle for ever before it times out and aborts. So a part that comes to such an `abort` hands over to the whole.
 
-Tests: `abort-behind-a-notice-is-no-way-out.ring`, `abort-that-can-be-put-off-is-no-way-out.ring`, `abort-of-the-waiting-thread-is-a-way-out.ring`, `abort-needs-a-fault.ring` and `abort-remembers-a-spent-fault.ring` in `tests/litmus`. Four tests used a `close` to excuse an `abort`, and now use a fault or an `assume`.
+**Cost.** The wide night's `cursor-rewind` has the same states as before. With 3 slots, 6 messages and an adapter's death it took 3.3 s of CPU against 2.5 s, in one pair of runs on a busy machine.
+A variant in which a thread can loop for ever while only the `abort` is left, as a heartbeat can, takes both searches.
 
-**Expected to fail.** Another tester (a model) found that the hang is also `safe` if the watchdog waits for the idle service with `failed` or `poll`. By the code, `has_completion`, `has_room`
-and `drained` do the same. `test_an_abort_that_waits_for_an_idle_service_hides_no_hang` in tests/known_issues shows the first two. Of the two cases under "What is left",
-`test_an_idle_watchdog_that_could_deliver_hides_no_hang` shows the first, and the second has no test yet.
+**Tests.** The `abort-*.ring` files in `tests/litmus`, tests/cli/test_giving_up.py, `Parts.AnAbortThatCanBePutOffIsJudgedInTheWhole`, and `compare_hasty` in the differential tests.
+Six cases of `abort-that-a-race-puts-off-is-no-way-out.ring` and `abort-gives-up-only-work-that-is-left.ring` were `safe` before the last fix. Four older tests used a `close` to excuse an `abort`, and now use a fault or an `assume`.

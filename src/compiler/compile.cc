@@ -50,9 +50,9 @@ std::string NativeModel::code(CodeEffort effort) const {
 }
 
 std::unique_ptr<Expander> NativeModel::expander() const {
-  // Pulling is argued only for hangs that no step leaves, and for atomics that wait for all before them.
+  // Pulling does not keep each fair run, and is argued only for atomics that wait for all before them.
   const bool is_argued =
-      std::ranges::none_of(plan.directions, &Direction::atomics_pass) && !has_avoidable_end(program);
+      std::ranges::none_of(plan.directions, &Direction::atomics_pass) && !keeps_fair_runs(program);
   return options.pulls && pulls.has_events() && is_argued ? pulled_expander(*this) : small_expander();
 }
 

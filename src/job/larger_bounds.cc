@@ -51,7 +51,7 @@ std::vector<LargerBounds> larger_bounds_to_try(const json& result) {
 }
 
 json search_with(Variant variant, const LargerBounds& larger) {
-  const Program program = build_program(with_bounds(std::move(variant), larger.settings));
+  const Program program = with_haste(build_program(with_bounds(std::move(variant), larger.settings)));
   const std::shared_ptr<const Model> model = compile(program);
   LoneSearch search(model);
   while (search.standing() == LoneSearch::Standing::kSearching) {

@@ -53,9 +53,9 @@ Stage::Stage(Program job, const ChainOptions& options, const StageNote& note)
     : job_(std::make_shared<const Program>(std::move(job))),
       options_(options),
       progress_(progress_in(note)),
-      roomy_(progress_.raised.empty() ? job_
-                                      : std::make_shared<const Program>(
-                                            build_program(with_bounds(job_->variant, progress_.raised)))),
+      roomy_(std::make_shared<const Program>(with_haste(
+          progress_.raised.empty() ? *job_ : build_program(with_bounds(job_->variant, progress_.raised)),
+          !options.as_written && progress_.pace != Progress::kEveryStep))),
       round_(has_any_length(*roomy_) ? length_round(roomy_, options, progress_.round)
                                      : parts_round(roomy_, options, progress_.round)),
       limits_(round_->due().limits) {
@@ -81,7 +81,18 @@ Stage::Ending Stage::finish(const SearchOutcome& outcome, double seconds, const 
   if (is_over_budget && next.is_broken) return {.next = note_of(next)};
   if (is_over_budget)
     return {undecided(for_job(make_result(*program(), outcome, seconds)), progress_.waiting)};
+  const auto at_pace = [&](Progress::Pace pace) {
+    next.pace = pace;
+    return note_of(next);
+  };
+  if (needs_every_step(outcome)) {
+    return {.next = at_pace(Progress::kEveryStep),
+            .next_if_too_large = outcome.violation ? at_pace(Progress::kHastyAgain) : StageNote()};
+  }
   Round::Ending ending = round_->finish(outcome, seconds, control);
+  const bool falls_short = ending.next.empty() && outcome.verdict == Verdict::kIncomplete;
+  if (falls_short && progress_.pace == Progress::kEveryStep && progress_.is_broken)
+    return {.next = at_pace(Progress::kHastyAgain)};
   if (ending.next.empty()) return conclude(std::move(ending), next, control);
   const auto note_with = [&](const std::string& round) {
     next.round = round;
@@ -92,6 +103,14 @@ Stage::Ending Stage::finish(const SearchOutcome& outcome, double seconds, const 
           .whole = ending.whole};
 }
 
+// Without `traces` it is a search of a part or of forms, and its round goes on with one that has them.
+bool Stage::needs_every_step(const SearchOutcome& outcome) const {
+  const bool is_undecided =
+      outcome.maybe_stuck || (outcome.violation && !outcome.violation->minimal && outcome.reason.empty());
+  return is_undecided && progress_.pace == Progress::kHasty && limits_.traces &&
+         has_avoidable_end(*program()) && !keeps_fair_runs(*program());
+}
+
 Stage::Ending Stage::conclude(Round::Ending ending, const Progress& progress,
                               const ChildControl& control) const {
   const json result = json::parse(ending.result.json);
@@ -100,7 +119,8 @@ Stage::Ending Stage::conclude(Round::Ending ending, const Progress& progress,
       !waiting.empty() && !options_.as_written) {
     const std::optional<Bounds> raised = raise_bounds(*job_, progress.raised, waiting);
     if (!raised) return {undecided(with_raised(std::move(ending.result)), waiting)};
-    return {.next = note_of({progress.build, progress.raises + 1, *raised, waiting, progress.most_states})};
+    return {.next = note_of({progress.build, progress.raises + 1, *raised, waiting, progress.most_states,
+                             false, "", progress.pace})};
   }
   if (options_.second_search) ending.result = after_second_search(std::move(ending.result), *roomy_);
   if (ending.speaks_for_larger)

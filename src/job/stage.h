@@ -1,6 +1,6 @@
 // One search of a job, from its variant to its result. `check` and workers run a job as a chain of these: a
 // Round of searches at the variant's own bounds, and another at larger ones for as long as a default bound
-// makes a step wait. Thread-safe.
+// makes a step wait. A hasty search that could not judge a hang is repeated with every step. Thread-safe.
 #pragma once
 
 #include <memory>
@@ -45,6 +45,9 @@ class Stage {
   Result for_job(Result result) const { return with_raised(round_->for_round(std::move(result))); }
 
   struct Progress {
+    // kHastyAgain: the search with every step was too large, so the hasty one's answer has to do.
+    enum Pace : uint8_t { kHasty, kEveryStep, kHastyAgain };
+
     std::string build;
     uint32_t raises = 0;       // The rounds before this one.
     Bounds raised;             // The defaults that this round has larger values for.
@@ -52,9 +55,11 @@ class Stage {
     uint64_t most_states = 0;  // Of a search in the first round.
     bool is_broken = false;    // This round has met a violation, so no budget cuts it short.
     std::string round;         // The round's note.
+    Pace pace = kHasty;
   };
 
  private:
+  bool needs_every_step(const SearchOutcome& outcome) const;
   Ending conclude(Round::Ending ending, const Progress& progress, const ChildControl& control) const;
   Result with_raised(Result result) const;
   Result undecided(const Result& result, const Bounds& waiting) const;

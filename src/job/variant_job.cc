@@ -23,6 +23,7 @@ struct CodeRequest {
   Variant variant;
   CodeEffort effort{};
   uint32_t part = kNone;  // Of independent_parts(), or else the whole.
+  bool is_hasty = false;
 };
 
 struct CodeReply {
@@ -34,6 +35,7 @@ struct ReplayRequest {
   Variant variant;
   SearchOutcome outcome;
   double seconds = 0;
+  bool is_hasty = false;
 };
 
 struct ProfileRequest {
@@ -60,7 +62,7 @@ double seconds_by_now(double seconds, std::chrono::steady_clock::time_point star
 }
 
 std::string reply_to(const CodeRequest& request) {
-  const Program whole = build_program(request.variant);
+  const Program whole = with_haste(build_program(request.variant), request.is_hasty);
   try {
     return wire::encode(
         CodeReply{.object = generate_code(
@@ -73,7 +75,8 @@ std::string reply_to(const CodeRequest& request) {
 
 std::string reply_to(const ReplayRequest& request) {
   const auto start = std::chrono::steady_clock::now();
-  Result result = make_result(build_program(request.variant), request.outcome, request.seconds);
+  Result result = make_result(with_haste(build_program(request.variant), request.is_hasty), request.outcome,
+                              request.seconds);
   nlohmann::json json = nlohmann::json::parse(result.json);
   json["seconds"] = seconds_by_now(request.seconds, start);
   result.json = json_line(json);
@@ -82,7 +85,7 @@ std::string reply_to(const ReplayRequest& request) {
 
 std::string reply_to(const ProfileRequest& request) {
   try {
-    return json_line(profile_json(profile_states(build_program(request.variant))));
+    return json_line(profile_json(profile_states(with_haste(build_program(request.variant)))));
   } catch (const InputError&) {
     return json_line(nullptr);  // A step has passed a limit of the language.
   }
@@ -103,10 +106,11 @@ std::string reply_to(const BoundsRequest& request) {
 }
 
 // The searches of one job run the same code, so it is compiled once for all of them.
-CodeSource code_from_child(const Variant& variant, uint32_t part, const ChildControl& control) {
+CodeSource code_from_child(const Program& program, uint32_t part, const ChildControl& control) {
   const auto code = [&](CodeEffort effort) {
-    return SharedReply::to("compiling the variant",
-                           wire::encode(ChildRequest(CodeRequest{variant, effort, part})));
+    return SharedReply::to(
+        "compiling the variant",
+        wire::encode(ChildRequest(CodeRequest{program.variant, effort, part, program.is_hasty})));
   };
   return [quick = code(CodeEffort::kQuickToCompile), optimised = code(CodeEffort::kQuickToRun),
           control](CodeEffort effort) {
@@ -129,7 +133,7 @@ bool is_limit(const std::string& reason) {
 
 std::shared_ptr<const Model> compile_job(const Program& program, const CompileOptions& options,
                                          const ChildControl& control, uint32_t part) {
-  return compile(program, options, code_from_child(program.variant, part, control));
+  return compile(program, options, code_from_child(program, part, control));
 }
 
 Result with_larger_bounds(Result result, const Variant& variant, const ChildControl& control) {
@@ -158,7 +162,7 @@ Result with_larger_bounds(Result result, const Variant& variant, const ChildCont
 Result finish_job(const Program& program, const SearchOutcome& outcome, double seconds,
                   const ChildControl& control) {
   if (!outcome.violation) return make_result(program, outcome, seconds);
-  const ChildRequest request = ReplayRequest{program.variant, outcome, seconds};
+  const ChildRequest request = ReplayRequest{program.variant, outcome, seconds, program.is_hasty};
   return wire::decode<Result>(call_child("replaying it", wire::encode(request), control)).value();
 }
 

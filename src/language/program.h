@@ -243,6 +243,8 @@ struct Instruction {
   // A kCut or kAbort that a run may put off for ever, so that it is no way out of a hang by itself. See
   // merge/hang_graph.h.
   bool is_avoidable = false;
+  // While one of these lacks a message, such a kAbort gives up its thread's own work, and is a way out.
+  std::vector<uint32_t> own_streams;
   bool is_late = false;  // A later store of its thread has passed it. See passes/late_loads.cc.
   uint32_t variable = kNone;
   uint32_t id_variable = kNone;
@@ -362,6 +364,9 @@ struct Program {
   // Some thread has a `progress` statement, even one that constants switch off. Then no state is done. The
   // statement is progress once all processes have ended and all streams are delivered.
   bool has_progress = false;
+  // Its search keeps all reductions beside an avoidable `abort`, and is undecided where they could hide a
+  // hang. Only the fast engine can search such a program. See docs/design/stuck.md.
+  bool is_hasty = false;
 
   std::vector<std::string> hosts;
   std::vector<Array> arrays;
@@ -422,10 +427,27 @@ inline bool can_excuse_aborts(const Program& program) {
   return program.loss + program.link_failures + program.nic_failures > 0 && has_step(program, Code::kAbort);
 }
 
-inline bool has_avoidable_end(const Program& program) {
-  return std::ranges::any_of(program.threads, [](const Thread& thread) {
-    return std::ranges::any_of(thread.code, &Instruction::is_avoidable);
+inline bool has_avoidable(const Program& program, Code end) {
+  return std::ranges::any_of(program.threads, [&](const Thread& thread) {
+    return std::ranges::any_of(thread.code,
+                               [&](const Instruction& at) { return at.code == end && at.is_avoidable; });
   });
+}
+
+inline bool has_avoidable_end(const Program& program) {
+  return has_avoidable(program, Code::kCut) || has_avoidable(program, Code::kAbort);
+}
+
+// Whether a run is fair depends on each quiet state that its threads pass, so a search that has to tell may
+// leave none out. Forms can never tell.
+inline bool keeps_fair_runs(const Program& program) {
+  return has_avoidable(program, Code::kCut) ||
+         (has_avoidable(program, Code::kAbort) && !program.is_hasty && program.sequences.empty());
+}
+
+inline Program with_haste(Program program, bool is_hasty = true) {
+  program.is_hasty = is_hasty;
+  return program;
 }
 
 inline bool is_on_lock(const Program& program, const Instruction& at) {

@@ -47,6 +47,9 @@ enum class Doubt : uint8_t {
 inline constexpr uint32_t kDoubts = 5;
 
 // Points::count includes kDoubts points for each class, which come last.
+inline uint32_t first_doubt(const Program& program) {
+  return program.points.count - program.sequences.size() * kDoubts;
+}
 inline uint32_t point_of(const Program& program, uint32_t sequence, Doubt doubt) {
   return program.points.count - (sequence + 1) * kDoubts + static_cast<uint32_t>(doubt);
 }

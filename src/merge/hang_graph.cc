@@ -81,14 +81,25 @@ std::vector<bool> HangGraph::fair_sets(const std::vector<uint32_t>& set_of, uint
   return fair;
 }
 
-std::vector<bool> HangGraph::find_hang(uint32_t states) const {
+std::vector<uint32_t> HangGraph::find_sets(uint32_t states) const {
   boost::adjacency_list<> graph(states);
   for (const Arc& step : steps_) {
     boost::add_edge(step.from, step.to, graph);
   }
-  // A step never leads to a set with a higher number.
   std::vector<uint32_t> set_of(states);
-  const uint32_t sets = boost::strong_components(graph, set_of.data());
+  boost::strong_components(graph, set_of.data());
+  return set_of;
+}
+
+bool HangGraph::has_endless_run(uint32_t states) const {
+  const std::vector<uint32_t> set_of = find_sets(states);
+  return std::ranges::any_of(
+      steps_, [&](const Arc& step) { return step.deed.moves && set_of[step.from] == set_of[step.to]; });
+}
+
+std::vector<bool> HangGraph::find_hang(uint32_t states) const {
+  const std::vector<uint32_t> set_of = find_sets(states);
+  const uint32_t sets = std::ranges::max(set_of) + 1;
   const std::vector<bool> is_hang = fair_sets(set_of, sets);
 
   std::vector<std::pair<uint32_t, uint32_t>> links;

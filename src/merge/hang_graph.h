@@ -33,6 +33,8 @@ class HangGraph {
   // Says of each state whether it is in one hang: of those that lead to no other, the one whose last state
   // comes first. Empty if there is none.
   std::vector<bool> find_hang(uint32_t states) const;
+  // Whether some thread can move for ever, in a run that is fair or not.
+  bool has_endless_run(uint32_t states) const;
 
  private:
   static constexpr size_t kBytesPerStep = 64;  // With what find_hang() takes.
@@ -44,6 +46,8 @@ class HangGraph {
     bool operator==(const Arc&) const = default;
   };
 
+  // By state, its strongly connected set. A step never leads to a set with a higher number.
+  std::vector<uint32_t> find_sets(uint32_t states) const;
   std::vector<bool> can_move(uint32_t thread, uint32_t states) const;
   std::vector<bool> fair_sets(const std::vector<uint32_t>& set_of, uint32_t sets) const;
 

@@ -127,8 +127,8 @@ bool may_split(const Program& program) {
   const bool hides_failed_paths = resets && program.link_failures > 0;
   // A dead adapter's other ends would stay in error, with no thread to reset them, and excuse any `abort`.
   const bool excuses_aborts = resets && program.nic_failures > 0 && has_step(program, Code::kAbort);
-  return !program.has_progress && !has_avoidable_end(program) && !hides_failed_paths && !excuses_aborts &&
-         std::ranges::all_of(program.threads, [](const Thread& thread) {
+  return !program.has_progress && !has_avoidable(program, Code::kCut) && !hides_failed_paths &&
+         !excuses_aborts && std::ranges::all_of(program.threads, [](const Thread& thread) {
            return std::ranges::all_of(thread.code, is_understood);
          });
 }
@@ -168,9 +168,7 @@ std::vector<Team> find_teams(const Plan& plan) {
   const bool splits = all_steps([](const Instruction& at) {
                         return is_understood(at) || at.code == Code::kCut || at.code == Code::kQuiet;
                       }) &&
-                      (!has_step(program, Code::kReset) || all_steps([](const Instruction& at) {
-                        return at.code != Code::kAbort || !at.is_avoidable;
-                      }));
+                      !(has_step(program, Code::kReset) && has_avoidable(program, Code::kAbort));
   Groups groups(plan);
   std::map<uint32_t, Team> by_first_thread = {{0, {}}};
   for (uint32_t id = 0; id < program.threads.size(); ++id) {

@@ -123,8 +123,7 @@ Plan::Plan(const Program& checked, const MergeOptions& options)
   for (EndId end = 0; end < program.ends(); ++end) {
     directions.push_back(plan_direction(*this, end));
   }
-  // Whether a run is fair depends on each quiet state that its threads pass.
-  const bool keeps_every_step = options.keep_all_kinds || has_avoidable_end(program);
+  const bool keeps_every_step = options.keep_all_kinds || keeps_fair_runs(program);
   for (uint32_t thread = 0; thread < program.threads.size(); ++thread) {
     eager.push_back(keeps_every_step ? std::vector<bool>(program.threads[thread].code.size())
                                      : find_eager_steps(program, usage, can_fail, thread));

@@ -66,6 +66,14 @@ def test_a_violation_behind_a_default_bound_has_the_trace_that_check_gives(clust
     assert (tmp_path / "job.trace").read_bytes() == (tmp_path / "alone.trace").read_bytes()
 
 
+@pytest.mark.parametrize("broken, verdict", [("false", "safe"), ("true", "violation")])
+def test_a_search_that_is_repeated_with_every_step_gives_what_check_gives(cluster, broken, verdict):
+    words = [ROOT / "tests/litmus/abort-beside-a-heartbeat-is-a-way-out.ring", f"-DBROKEN={broken}"]
+    [alone] = cluster.jobs("check", *words)
+    [job] = cluster.jobs("submit", *words, "--wait")
+    assert (job["verdict"], facts(job)) == (verdict, facts(alone))
+
+
 def test_a_part_that_does_not_fit_hides_no_violation_in_another(start_cluster, tmp_path):
     (tmp_path / "a.ring").write_text(GUESSER)
     small = start_cluster(0, port_offset=50)

@@ -52,11 +52,15 @@ void expect_same_points(const Program& program, const std::vector<bool>& literal
   }
 }
 
+bool may_be_undecided(const Program& program) {
+  return has_avoidable_end(program) && !keeps_fair_runs(program);
+}
+
 // A plain search over whole packed states, with the reference checker's rules for depth.
 class NativeSearch {
  public:
-  NativeSearch(const Model& model, std::unique_ptr<Expander> expander)
-      : expander_(std::move(expander)), words_(model.state_words()) {
+  NativeSearch(const Model& model, std::unique_ptr<Expander> expander, bool may_be_undecided = false)
+      : expander_(std::move(expander)), words_(model.state_words()), may_be_undecided_(may_be_undecided) {
     kind = model.initial_violation();
     Words frontier(model.initial_state().begin(), model.initial_state().end());
     parents_[frontier] = {};
@@ -72,6 +76,7 @@ class NativeSearch {
   std::vector<uint64_t> levels;
   std::optional<ViolationKind> kind;
   std::vector<StepId> path;
+  bool is_undecided = false;
 
  private:
   Words state_at(std::span<const uint64_t> records, size_t index) const {
@@ -100,7 +105,9 @@ class NativeSearch {
       finish_batch(*expander_, expander_->expand(std::span(frontier).subspan(first, words_ + 1)), take);
     }
     if (const std::optional<Suspect> suspect = expander_->suspect()) {
-      expect(suspect->stuck, "a search for progress was undecided");
+      is_undecided = !suspect->stuck;
+      expect(suspect->stuck || may_be_undecided_, "a search for progress was undecided");
+      if (is_undecided) return {};
       least = {{.kind = ViolationKind::kStuck}, suspect->state};
     }
     if (least ? least->first.step != 0 : !next.empty()) {
@@ -127,6 +134,7 @@ class NativeSearch {
 
   std::unique_ptr<Expander> expander_;
   size_t words_;
+  bool may_be_undecided_;
   std::map<Words, Words> parents_;
 };
 
@@ -148,19 +156,20 @@ Program with_more_room(const Program& program, const Flags& reached) {
   return roomier;
 }
 
+// Such a buffer is never named, though its size shows in the counts. compare_pulled() still holds the verdict
+// against a larger one.
+bool fills_a_private_buffer(Program program, const ReferenceOptions& options) {
+  if (std::ranges::none_of(program.threads, &Thread::stores_privately)) return false;
+  for (Thread& thread : program.threads) thread.stores_privately = !thread.stores_privately;
+  return check_reference(*merged_semantics(program), options).coverage[Points::kStoresFull];
+}
+
 template <typename Flags>
 void expect_bounds_named(const Program& program, const std::vector<uint64_t>& levels, const Flags& reached,
                          std::string_view name) {
   Program roomier = with_more_room(program, reached);
-  // A buffer that nobody can watch is never named, though its size shows in the counts. compare_pulled()
-  // still holds the verdict against a larger one.
-  if (std::ranges::any_of(program.threads, [](const Thread& thread) {
-        return thread.stores_privately &&
-               std::ranges::count(thread.code, Code::kStore, &Instruction::code) != 0;
-      })) {
-    roomier.stores = program.stores;
-  }
   const ReferenceOptions options{.max_states = std::reduce(levels.begin(), levels.end())};
+  if (fills_a_private_buffer(program, options)) roomier.stores = program.stores;
   expect(check_reference(*merged_semantics(roomier), options).levels == levels,
          "{} steps do not name a bound that matters", name);
 }
@@ -185,7 +194,8 @@ void compare_native(const Program& program, const Semantics& semantics, const Re
 std::vector<uint8_t> compare_verdicts(const Program& program, const Semantics& semantics, const Model& model,
                                       bool has_violation, size_t small_depth,
                                       const std::vector<bool>& coverage) {
-  const NativeSearch pulled(model, model.expander());
+  const NativeSearch pulled(model, model.expander(), may_be_undecided(program));
+  if (pulled.is_undecided) return {};
   expect(pulled.kind.has_value() == has_violation, "pulled steps give another verdict");
   if (pulled.kind) {
     // An old value can keep a hang from showing until a load has ended it, and a step that follows at once
@@ -217,6 +227,24 @@ void compare_pulled(const Program& program, const Semantics& semantics, const Re
       expect_same_points(program, roomier.coverage, reached, "with more room, pulled");
     }
   }
+}
+
+// Beside an avoidable `abort` the searches above took every step. A hasty one takes the usual steps, and may
+// be undecided.
+void compare_hasty(const Program& careful, const ReferenceResult& merged, uint64_t max_states,
+                   Comparison& comparison) {
+  const Program program = with_haste(careful);
+  if (keeps_fair_runs(program) == keeps_fair_runs(careful)) return;
+  const std::shared_ptr<const Model> model = compile(program, {Pruning::kChecked});
+  const NativeSearch small(*model, model->small_expander(), true);
+  const std::unique_ptr<Semantics> semantics = merged_semantics(program);
+  expect(small.is_undecided || small.kind.has_value() == !merged.traces.empty(),
+         "hasty steps give another verdict");
+  if (small.kind) make_trace(*semantics, small.path, *small.kind);
+  compare_futures(*model, max_states);
+  compare_verdicts(program, *semantics, *model, !merged.traces.empty(),
+                   small.kind ? small.path.size() : SIZE_MAX, merged.coverage);
+  comparison.reached = pulled_rules_reached(*model);
 }
 
 void compare_situations(const Program& program, MergeOptions options, const ReferenceOptions& all_kinds) {
@@ -262,17 +290,20 @@ void compare_all(const Program& program, uint64_t max_states, bool optimise, Com
   compare_native(program, *semantics, merged, *model, "pruned", true);
   compare_pulled(program, *semantics, merged, *model, max_states);
   comparison.reached = pulled_rules_reached(*model);
+  compare_hasty(program, merged, max_states, comparison);
 }
 
 }  // namespace
 
-Comparison compare_pulled_steps(const Program& program, uint64_t max_states) {
+Comparison compare_pulled_steps(const Program& written, uint64_t max_states) {
+  const Program program = with_haste(written);
   Comparison comparison;
   try {
     const std::shared_ptr<const Model> model = compile(program, {Pruning::kOff});
     comparison.judged = compare_futures(*model, max_states);
     if (comparison.judged) {
-      const NativeSearch small(*model, model->small_expander());
+      const NativeSearch small(*model, model->small_expander(), may_be_undecided(program));
+      if (small.is_undecided) return {};
       comparison.safe = !small.kind;
       comparison.reached = pulled_rules_reached(*model);
       comparison.merged_states = std::reduce(small.levels.begin(), small.levels.end());

@@ -156,6 +156,22 @@ TEST(Parts, TwoPartsThatEachNeedTheOneFaultToFinishDoNotFinishTogether) {
   EXPECT_TRUE(compare_with_whole(two_links("loss = 1", fmt::format(kSenders, "!=").c_str())).proved);
 }
 
+// Alone, a sender that idles still has its path, and one that has lost it must abort.
+TEST(Parts, AnAbortThatCanBePutOffIsJudgedInTheWhole) {
+  const Program program = two_links("link_failures = 1", R"(
+    stream sent: 1;
+    service prober on a { write(link[0], b.data[0], 1); poll(link[0]); }
+    service sender on a {
+      loop { choose { when (true) { } when (true) { break; } } }
+      write(link[1], b.data[1], 1);
+      if (poll(link[1]) != OK) { abort; }
+    }
+    service receiver on b { await (data[1]); deliver(sent, 1); })");
+  ASSERT_EQ(independent_parts(program).programs.size(), 2);
+  ASSERT_EQ(search_on_threads(compile(program), {}).verdict, Verdict::kViolation);
+  EXPECT_FALSE(prove_by_parts(program));
+}
+
 TEST(Parts, LimitsHoldForAllPartsTogether) {
   const Program program = two_writers("", "", "");
   const uint64_t states = prove_by_parts(program).value_or(nullptr).at("states");

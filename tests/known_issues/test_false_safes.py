@@ -79,33 +79,3 @@ def expect_violation(folder, text):
 @pytest.mark.parametrize("name", HARDWARE)
 def test_the_fabric_does_all_that_an_adapter_can(tmp_path, name):
     expect_violation(tmp_path, HARDWARE[name])
-
-
-# The sender hangs after a link failure, and the watchdog need never abort.
-WATCHDOG = """fabric { link_failures = 1; }
-    host a { mem told: bool; mem never: bool; } host b { mem x: bool; }
-    qp data: a <-> b; qp bell: a <-> b { reliable = true; }
-    process sender on a { write(data, b.x, true); if (poll(data) != OK) { await (never); } }
-    service idler on a { loop { choose { when (true) { } when (true) { %s return; } } } }
-    service watchdog on a { %s await (failed(data)); abort; }"""
-
-
-@known_bug("verdicts-04-abort-with-no-fault")
-@pytest.mark.parametrize("signal", [("close(bell);", "await (failed(bell));"),
-                                    ("write(bell, b.x, true);", "poll(bell);")], ids=["failed", "poll"])
-def test_an_abort_that_waits_for_an_idle_service_hides_no_hang(tmp_path, signal):
-    assert check(tmp_path, WATCHDOG % ("told = true;", "await (told);"))["verdict"] == "violation"
-    expect_violation(tmp_path, WATCHDOG % signal)
-
-
-@known_bug("verdicts-04-abort-with-no-fault")
-def test_an_idle_watchdog_that_could_deliver_hides_no_hang(tmp_path):
-    text = """fabric { link_failures = 1; } host a { mem never: bool; } host b { mem x: bool; }
-        qp data: a <-> b; stream log: 1;
-        process sender on a { write(data, b.x, true); if (poll(data) != OK) { await (never); } }
-        service watchdog on a {
-          deliver(log, 1);
-          loop { choose { when (true) { } when (failed(data)) { abort; } when (never) { %s } } }
-        }"""
-    assert check(tmp_path, text % "")["verdict"] == "violation"
-    expect_violation(tmp_path, text % "deliver(log, 1);")

@@ -17,12 +17,14 @@ enum Status : uint8_t {
   kNoMoreChoices,  // Nor is any later choice enabled.
   kTryNextChoice,  // Not enabled, but a later choice may be.
   kAborted,
+  kCutShort,     // Likewise, by an avoidable end.
   kOutOfRounds,  // For this and the next, the bits above the status are the line to blame.
   kTooManyValues,
   kSpilled,         // See layout/storage.h.
   kFirstViolation,  // Plus the kind.
 };
 
+constexpr bool ends_run(int64_t status) { return status == kAborted || status == kCutShort; }
 constexpr int64_t status_of(ViolationKind kind) { return kFirstViolation + static_cast<int64_t>(kind); }
 
 // With kTaken, the bits above the status are a wake set: the threads and directions that may now have an

@@ -31,11 +31,8 @@ Value progress_made(const Codegen& codegen) {
 Value is_done(const Codegen& codegen) {
   const Program& program = codegen.program;
   Value done = processes_ended(codegen) == std::ranges::count(program.threads, false, &Thread::is_service);
-  for (size_t id = 0; id < program.streams.size(); ++id) {
-    const Stream& stream = program.streams[id];
-    const WideCode wide(codegen, stream.sequence);
-    const Value messages = stream.sequence == kNone ? stream.messages : wide.length() + stream.excess;
-    done = done && wide.compare(Op::kEq, codegen.layout.streams[id].delivered.get(codegen.code), messages);
+  for (uint32_t stream = 0; stream < program.streams.size(); ++stream) {
+    done = done && is_delivered(codegen, stream);
   }
   return done;
 }
@@ -243,6 +240,13 @@ class ScanWriter {
 };
 
 }  // namespace
+
+Value is_delivered(const Codegen& codegen, uint32_t id) {
+  const Stream& stream = codegen.program.streams[id];
+  const WideCode wide(codegen, stream.sequence);
+  const Value messages = stream.sequence == kNone ? stream.messages : wide.length() + stream.excess;
+  return wide.compare(Op::kEq, codegen.layout.streams[id].delivered.get(codegen.code), messages);
+}
 
 Value rests_where(const Codegen& codegen, uint32_t thread, const std::function<bool(Pc)>& holds) {
   const ThreadLayout& state = codegen.layout.threads[thread];

@@ -14,6 +14,9 @@ void define_checks(const Codegen& codegen, const std::vector<DirectionCode>& dir
 Function define_quiet(const Codegen& codegen, const std::vector<DirectionCode>& directions,
                       const ActionTable& table, const std::function<Value(const Action&)>& take);
 
+// Whether the stream has had all its messages.
+Value is_delivered(const Codegen& codegen, uint32_t id);
+
 // Whether the thread rests at a pc for which `holds` is true.
 Value rests_where(const Codegen& codegen, uint32_t thread, const std::function<bool(Pc)>& holds);
 

@@ -258,8 +258,8 @@ void ThreadWriter::write_instruction(Pc pc) {
     case Code::kFinishRevoke:
       for (const DirectionCode& direction : directions_) { wait_if(direction.has_unplaced_words(at.number), pc); } break;
     case Code::kDeliver: for_picked(pc, [&](uint32_t stream) { write_delivery(at, stream); }); break;
-    case Code::kAbort: return write_abort();
-    case Code::kCut: return code_.leave(kAborted);
+    case Code::kAbort: return write_abort(at);
+    case Code::kCut: return code_.leave(at.is_avoidable ? kCutShort : kAborted);
     case Code::kFence: wait_if(state_.stores.size(code_), pc); break;
     case Code::kLoadFence: break;
     case Code::kStoreFence: buffer_.fence(); break;

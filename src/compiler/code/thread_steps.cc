@@ -1,6 +1,7 @@
 // The code for each kind of step that a thread can take.
 #include "compiler/code/completion_code.h"
 #include "compiler/code/memory_code.h"
+#include "compiler/code/scan_code.h"
 #include "compiler/code/thread_code.h"
 #include "compiler/code/thread_writer.h"
 #include "compiler/code/wide_code.h"
@@ -184,14 +185,18 @@ void ThreadWriter::write_any(const Instruction& at) const {
   set(at.variable, value(at.value) + choice_);
 }
 
-void ThreadWriter::write_abort() const {
+void ThreadWriter::write_abort(const Instruction& at) const {
   Value in_error = 0;
   for (const DirectionCode& direction : directions_) {
     in_error = in_error || direction.error();
   }
   const Value excused = in_error && codegen_.layout.fault_fired.get(code_);
   code_.reach_if(excused, Points::kAborted);
-  code_.leave(select(excused, kAborted, status_of(ViolationKind::kAbort)));
+  Value is_cut = at.is_avoidable ? 1 : 0;
+  for (const uint32_t stream : at.own_streams) {
+    is_cut = is_cut && is_delivered(codegen_, stream);
+  }
+  code_.leave(select(excused, select(is_cut, kCutShort, kAborted), status_of(ViolationKind::kAbort)));
 }
 
 void ThreadWriter::write_choose(const Instruction& at) const {

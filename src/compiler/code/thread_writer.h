@@ -42,7 +42,7 @@ class ThreadWriter {
   void write_recv(Pc pc, EndId end) const;
   void write_test(Pc pc, Value (DirectionCode::*test)() const) const;
   void write_any(const Instruction& at) const;
-  void write_abort() const;
+  void write_abort(const Instruction& at) const;
   void write_choose(const Instruction& at) const;
 
   const Codegen& codegen_;

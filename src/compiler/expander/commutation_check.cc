@@ -27,7 +27,7 @@ States after(const ActionTable& table, Stepper& stepper, const States& from, uin
         stepper.take_all(
             action, state.data(), [&] { return next.data(); },
             [&](int64_t status, uint32_t) {
-              if (status != kAborted) {
+              if (!ends_run(status)) {
                 to.insert(status == kTaken ? next : std::vector<uint64_t>());
               }
             });

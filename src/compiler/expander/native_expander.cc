@@ -142,7 +142,7 @@ class NativeExpander final : public SlicedExpander {
         }
       } else if (is_finding(status, plain_)) {
         findings_.push_back({record, violation_of(status), step_of(action, choice)});
-      } else if (kPlain && status == kAborted) {
+      } else if (kPlain && ends_run(status)) {
         endings_.push_back({record, step_of(action, choice)});
       }
       if (stepper_.has_next_choice(action, status)) {

@@ -36,7 +36,8 @@ RestJudge::RestJudge(const Plan& plan, const Layout& layout, const ActionTable& 
   for (uint32_t index = 0; index < actions_.size(); ++index) {
     const Action& action = actions_[index];
     Tier tier = kFabric;
-    if (is_avoidable_end(plan.program, action)) {
+    if (action.kind == ActionKind::kThread &&
+        plan.program.threads[action.actor].code[action.pc].is_avoidable) {
       tier = kCuts;
     } else if (action.kind == ActionKind::kThread) {
       const bool delivers = std::ranges::any_of(
@@ -170,7 +171,8 @@ Way RestJudge::walk(uint64_t stop_work) {
     if (!is_enabled(status)) {
       return remember_walk(steps_walked_ + kNever);
     }
-    if (const Way way = way_after(stepper_, status, next_.data(), progress_); way != Way::kUnfinished) {
+    if (const Way way = way_after(stepper_, status, next_.data(), progress_, has_cuts_);
+        way != Way::kUnfinished) {
       return way == Way::kProgress ? remember_walk(steps_walked_ + 1) : way;
     }
     here_.swap(next_);

@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "language/sequences.h"
+
 namespace ringcheck::compiler {
 namespace {
 
@@ -57,7 +59,7 @@ Way WaySearch::take_next_step() {
   if (frame.action == order_.size()) {
     path_.pop_back();
     if (path_.empty()) {
-      return graph_.has_cuts() && graph_.find_hang(states_).empty() ? Way::kProgress : Way::kNone;
+      return graph_.has_cuts() ? way_by_cuts() : Way::kNone;
     }
     const std::span<const uint64_t> parent = state_at(path_.back().state);
     list_actions(parent.data(), StateHash(parent));
@@ -71,12 +73,24 @@ Way WaySearch::take_next_step() {
   if (!is_enabled(status)) {
     return Way::kUnfinished;
   }
-  if (status == kAborted && with_cuts_ != nullptr && is_avoidable_end(*with_cuts_, actions_[action])) {
-    graph_.add_cut(frame.state, actions_[action].actor);
+  const Way way = way_after(stepper_, status, next_.data(), progress_, with_cuts_ != nullptr);
+  const HangGraph::Deed deed = take_deed(actions_[action]);
+  if (way == Way::kCut) {
+    graph_.add_cut(frame.state, deed.thread);
     return Way::kUnfinished;
   }
-  const Way way = way_after(stepper_, status, next_.data(), progress_);
-  return way != Way::kUnfinished ? way : enter(StateHash(next_), take_deed(actions_[action]));
+  return way != Way::kUnfinished ? way : enter(StateHash(next_), deed);
+}
+
+// Once all states have been seen. Where steps were left out, only runs that all end are sure to be cut.
+Way WaySearch::way_by_cuts() const {
+  if (!graph_.find_hang(states_).empty()) {
+    return Way::kNone;
+  }
+  const auto doubts = stepper_.coverage().subspan(first_doubt(*with_cuts_));
+  const bool is_sure = keeps_fair_runs(*with_cuts_) || (!graph_.has_endless_run(states_) &&
+                                                        std::ranges::count(doubts, 0) == std::ssize(doubts));
+  return is_sure ? Way::kProgress : Way::kUndecided;
 }
 
 // The coverage tells what the action has just done, and is cleared for the next.

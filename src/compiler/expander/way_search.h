@@ -6,6 +6,7 @@
 #pragma once
 
 #include <deque>
+#include <utility>
 #include <vector>
 
 #include "compiler/expander/stepper.h"
@@ -25,7 +26,8 @@ enum class Way : uint8_t {
   kUnfinished,
   kProgress,
   kNone,       // The state is stuck.
-  kUndecided,  // A step passes a limit of the language.
+  kUndecided,  // A step passes a limit of the language, or the reductions may hide a fair run.
+  kCut,        // Only of one step: a run goes no further, and that is no way by itself.
   kTooLarge,   // There are too many states.
   kHigher,     // It reached a state above its ceiling.
 };
@@ -37,19 +39,20 @@ inline int64_t begin_way(Stepper& stepper, const uint64_t* root) {
 }
 
 // What the step that gave `status` and `state` settles, or kUnfinished.
-inline Way way_after(Stepper& stepper, int64_t status, const uint64_t* state, int64_t before) {
+inline Way way_after(Stepper& stepper, int64_t status, const uint64_t* state, int64_t before, bool has_cuts) {
   if ((status & kStatusMask) >= kOutOfRounds && (status & kStatusMask) < kFirstViolation) {
     return Way::kUndecided;
   }
+  if (status == kCutShort) {
+    return Way::kCut;
+  }
+  // Beside an avoidable end a hang can have steps that leave it, and one of those may raise a count.
+  const bool is_raised = std::exchange(stepper.coverage()[Points::kCountRaised], 0) != 0;
   const bool progress =
-      status != kTaken || stepper.coverage()[Points::kCountRaised] != 0 ||
+      status != kTaken || (is_raised && !has_cuts) ||
       (before == Kernel::kNothingOwed ? stepper.coverage()[Points::kProgress] != 0
                                       : stepper.run(stepper.kernel->progress, state) != before);
-  return progress ? Way::kProgress : Way::kUnfinished;
-}
-
-inline bool is_avoidable_end(const Program& program, const Action& action) {
-  return action.kind == ActionKind::kThread && program.threads[action.actor].code[action.pc].is_avoidable;
+  return progress ? Way::kProgress : is_raised ? Way::kCut : Way::kUnfinished;
 }
 
 class WaySearch {
@@ -83,6 +86,7 @@ class WaySearch {
   };
 
   Way take_next_step();
+  Way way_by_cuts() const;
   HangGraph::Deed take_deed(const Action& action);
   Way enter(const StateHash& hash, const HangGraph::Deed& deed);
   bool list_actions(const uint64_t* state, const StateHash& hash);

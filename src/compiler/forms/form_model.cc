@@ -132,7 +132,7 @@ class FormExpander final : public Expander {
       steps_.clear();
       failure_.reset();
       is_unsure_ = false;
-      std::fill(reached_ + first_doubt(), reached_ + program_.points.count, 0);
+      std::fill(reached_ + first_doubt(program_), reached_ + program_.points.count, 0);
       record_ = tasks_.back().of;
       record_.push_back(0);
       is_start_ ? start_threads() : collect(begin_inner());
@@ -177,8 +177,6 @@ class FormExpander final : public Expander {
     is_running_ = part.unfinished;
     is_unsure_ = is_unsure_ || (!is_running_ && inner_->suspect());
   }
-
-  uint32_t first_doubt() const { return point_of(program_, program_.sequences.size() - 1, Doubt()); }
 
   // One that a split can settle comes before one that none can.
   std::optional<std::pair<Doubt, uint32_t>> find_doubt() const {

@@ -131,7 +131,7 @@ class PulledExpander final : public SlicedExpander {
       }
     } else if (is_finding(status, task_ == Task::kTakeSteps)) {
       findings_.push_back({record_, violation_of(status), step});
-    } else if (task_ == Task::kTakeSteps && status == kAborted) {
+    } else if (task_ == Task::kTakeSteps && ends_run(status)) {
       endings_.push_back({record_, step});
     }
   }

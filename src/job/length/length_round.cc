@@ -27,7 +27,8 @@ class LengthRound final : public Round {
         progress_(LengthPlan(*program_, part_count(), wire::decode<LengthProgress>(note)).progress()) {
     due_ = {.program = program_, .limits = options.limits};
     if (progress_.length) {
-      due_.program = std::make_shared<const Program>(build_program(at_length(*program_, *progress_.length)));
+      due_.program = std::make_shared<const Program>(
+          with_haste(build_program(at_length(*program_, *progress_.length)), program_->is_hasty));
       due_.name = fmt::format("{}={}", length_name(*program_), *progress_.length);
       return;
     }

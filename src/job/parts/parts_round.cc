@@ -105,11 +105,14 @@ class PartsRound final : public Round {
   Ending finish_part(const SearchOutcome& outcome, double seconds) const {
     const bool is_safe = outcome.verdict == Verdict::kSafe;
     if (outcome.states > max_states_ || !(is_safe || was_cut(outcome))) return go_on_with_whole();
+    const bool aborts = is_safe && outcome.coverage[Points::kAborted] != 0;
+    // That may be all that is left to the part once another has failed its path, and yet be put off for ever.
+    if (aborts && has_avoidable(*due_.program, Code::kAbort)) return go_on_with_whole();
     PartsProgress next = progress_;
     next.due.erase(next.due.begin());
     if (is_safe) {
       add_part(next.proof, outcome);
-      if (outcome.coverage[Points::kAborted] != 0) next.aborting.push_back(due_.part);
+      if (aborts) next.aborting.push_back(due_.part);
     } else {
       next.cut.push_back(due_.part);
     }

@@ -158,12 +158,7 @@ class Marking {
       case Code::kLoadFence:
       case Code::kStoreFence:
       case Code::kChoose:
-        return;
       case Code::kAbort:
-        if (at.is_avoidable) {
-          shapes_.refuse(at.where,
-                         "a service can put off this 'abort' for ever, and a proof has no rule for that");
-        }
         return;
       default:
         shapes_.refuse(at.where, "a proof has no rule for this statement");

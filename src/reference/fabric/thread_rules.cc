@@ -226,7 +226,10 @@ class ThreadRun {
   void abort_run(const Instruction& at) {
     const bool in_error = std::ranges::any_of(state_.ends, &EndState::error);
     if (in_error && state_.fault_fired) {
-      move_.outcome = {.kind = Outcome::kAborted, .cut = at.is_avoidable};
+      const bool gives_up_work = std::ranges::any_of(at.own_streams, [&](uint32_t stream) {
+        return state_.streams[stream].delivered != move_.program.streams[stream].messages;
+      });
+      move_.outcome = {.kind = Outcome::kAborted, .cut = at.is_avoidable && !gives_up_work};
       move_.reach(Points::kAborted);
     } else {
       const char* though = in_error ? "no fault has fired" : "no queue pair is in error";

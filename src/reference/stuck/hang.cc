@@ -82,10 +82,7 @@ std::optional<Hang> nearest_hang(const Fabric& fabric, const LiteralClosure& clo
 }
 
 // A random run would be cut, so the words for a large hang are those for its first state.
-std::optional<Hang> hang_beside_cuts(const Fabric& fabric, const State& start) {
-  if (!steps_without_progress(fabric.program(), start)) {
-    return std::nullopt;
-  }
+Hang hang_beside_cuts(const Fabric& fabric, const State& start) {
   HangMessage message(fabric);
   message.add(start);
   return Hang{.violation = message.violation(start)};
@@ -106,15 +103,14 @@ std::optional<Hang> find_hang(const Fabric& fabric, const State& state, std::str
   if (!closure.is_too_large()) {
     return nearest_hang(fabric, closure);
   }
-  if (has_avoidable_end(fabric.program())) {
-    return hang_beside_cuts(fabric, start);
-  }
   if (!told.empty()) {
     std::optional<Hang> hang = run_into_hang(literal->fabric(), start, 0);
     if (hang && hang->violation.message == told) return hang;
   }
-  const std::optional<uint64_t> distance = steps_without_progress(fabric.program(), start);
-  return distance ? run_into_hang(literal->fabric(), start, *distance) : std::nullopt;
+  const std::optional<Hopelessness> stuck = confirm_stuck(fabric.program(), start);
+  if (!stuck) return std::nullopt;
+  return stuck->can_be_cut ? hang_beside_cuts(fabric, start)
+                           : run_into_hang(literal->fabric(), start, stuck->distance);
 }
 
 }  // namespace ringcheck

@@ -6,8 +6,8 @@
 namespace ringcheck {
 
 // `start` is stuck and has no faults left, and `distance` is the number of literal steps to the farthest
-// state after it. Gives nothing if the run makes progress after all. The same arguments give the same hang.
-// Thread-safe.
+// state after it. Gives nothing if the run makes progress after all, or is cut. The same arguments give the
+// same hang. Thread-safe.
 std::optional<Hang> run_into_hang(const Fabric& fabric, const State& start, uint64_t distance);
 
 // Cuts out each stretch of a run that comes back to a state that it has been in, such as a poll that failed.

@@ -28,7 +28,7 @@ class MergedClosure {
   MergedClosure(const Semantics& merged, const State& start)
       : merged_(&merged), start_(start), has_cuts_(has_avoidable_end(merged.fabric().program())) {}
 
-  std::optional<uint64_t> search() {
+  std::optional<Hopelessness> search() {
     add(kNone, {}, start_);
     HangGraph graph;
     State state;
@@ -45,7 +45,7 @@ class MergedClosure {
     if (graph.has_cuts() && graph.find_hang(nodes_.size()).empty()) {
       return std::nullopt;
     }
-    return steps_back_from(nodes_.size() - 1).size();
+    return Hopelessness{steps_back_from(nodes_.size() - 1).size(), graph.has_cuts()};
   }
 
  private:
@@ -108,17 +108,18 @@ class MergedClosure {
 
 }  // namespace
 
-std::optional<uint64_t> steps_without_progress(const Program& program, const State& start) {
-  uint64_t distance = 0;
+std::optional<Hopelessness> confirm_stuck(const Program& searched, const State& start) {
+  const Program program = with_haste(searched, false);
+  Hopelessness all;
   for (const Team& team : find_teams(Plan(program, {}))) {
     if (!team.has_work) continue;
     std::vector<bool> others = team.has_thread;
     others.flip();
-    const std::optional<uint64_t> own = MergedClosure(*merged_semantics(program, {}, others), start).search();
+    const auto own = MergedClosure(*merged_semantics(program, {}, others), start).search();
     if (!own) return std::nullopt;
-    distance += *own;
+    all = {all.distance + own->distance, all.can_be_cut || own->can_be_cut};
   }
-  return distance;
+  return all;
 }
 
 }  // namespace ringcheck

@@ -10,8 +10,13 @@ namespace ringcheck {
 // More than one search of the fast engine can hold, whatever the size of its states.
 inline constexpr uint32_t kMaxHangStates = 5'000'000;
 
-// Nothing if the state is not stuck, and else the number of literal steps to the farthest state. `start` has
-// no faults left. Throws InputError past kMaxHangStates. Thread-safe.
-std::optional<uint64_t> steps_without_progress(const Program& program, const State& start);
+struct Hopelessness {
+  uint64_t distance = 0;    // The number of literal steps to the farthest state.
+  bool can_be_cut = false;  // Some run comes to an avoidable end.
+};
+
+// Nothing if the state is not stuck. `start` has no faults left. Throws InputError past kMaxHangStates.
+// Thread-safe.
+std::optional<Hopelessness> confirm_stuck(const Program& program, const State& start);
 
 }  // namespace ringcheck

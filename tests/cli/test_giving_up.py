@@ -1,0 +1,39 @@
+"""A service's `abort` that a run may put off hides no hang, whichever searches it takes to tell."""
+import pytest
+from cli_support import ROOT, run_json
+
+BESIDE_A_HEARTBEAT = ROOT / "tests/litmus/abort-beside-a-heartbeat-is-a-way-out.ring"
+
+# The sender hangs at its first error. Its way to the end is as long as the length, and delivers nothing.
+ANY_LENGTH = """param MESSAGES = 3; fabric { link_failures = 1; }
+host a { mem never: bool; } host b { mem x: bool; } qp data: a <-> b;
+process sender on a {
+  var sent: 0..MESSAGES;
+  while (sent < MESSAGES) { write(data, b.x, true); if (poll(data) != OK) { await (never); } sent += 1; }
+}
+service watchdog on a { var tries: 0..MESSAGES; await (failed(data)); %s abort; }"""
+IDLES = "loop { choose { when (true) { } when (true) { break; } } }"
+COUNTS = "loop { choose { when (true) { } when (tries < MESSAGES) { tries += 1; break; } } }"
+
+
+def check(*arguments, status):
+    [result] = run_json("check", *arguments, "--workers", 2, status=status)
+    return result
+
+
+@pytest.mark.parametrize("delay, status", [("", 0), (IDLES, 1), (COUNTS, 1)])
+def test_a_proof_for_any_length_judges_such_an_abort(tmp_path, delay, status):
+    (tmp_path / "a.ring").write_text(ANY_LENGTH % delay)
+    result = check(tmp_path / "a.ring", "-DMESSAGES=any", status=status)
+    assert (result["violation"] or {}).get("kind") == ("stuck" if status else None)
+
+
+def test_a_violation_past_a_doubtful_state_is_the_shortest():
+    assert check(BESIDE_A_HEARTBEAT, "-DBROKEN=true", status=1)["violation"]["minimal"]
+
+
+def test_a_violation_stands_if_the_search_with_every_step_passes_its_limit():
+    states = check(BESIDE_A_HEARTBEAT, "-DBROKEN=true", status=1)["states"]
+    result = check(BESIDE_A_HEARTBEAT, "-DBROKEN=true", "--exhaustive", "--max-states", states // 2, status=1)
+    assert (result["violation"]["kind"], result["violation"]["minimal"]) == ("assertion", False)
+    assert result["states"] <= states // 2

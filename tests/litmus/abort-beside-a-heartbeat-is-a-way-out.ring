@@ -1,0 +1,21 @@
+// A heartbeat can run for ever, but not in a fair run, since the watchdog must then give up.
+// expect: safe
+// expect with BROKEN=true: violation assertion
+param BROKEN = false;
+
+fabric { link_failures = 1; cpu = sc; }
+
+host a { mem never: bool; mem beat: bool; mem rounds: 0..9; }
+host b { mem x: bool; }
+
+qp data: a <-> b;
+
+process sender on a {
+  write(data, b.x, true);
+  if (poll(data) != OK) { await (never); }
+  for (round in 1..9) { rounds = round; }
+  assert(!BROKEN);
+}
+
+service heart on a { while (!never) { beat = !beat; } }
+service watchdog on a { await (failed(data)); never = false; abort; }

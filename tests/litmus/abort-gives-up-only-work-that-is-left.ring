@@ -1,0 +1,36 @@
+// After a link failure the sender hangs, and a service that may idle for ever can give up. That is a way out
+// only while the service still owes a message.
+// expect: violation stuck
+// expect with OWED=2: safe
+// expect with OWED=2 LINGERS=true: violation stuck
+param OWED: 1..2 = 1;
+param LINGERS = false;   // It leaves its work first, and may then idle.
+
+fabric { link_failures = 1; }
+
+host a { mem never: bool; mem sent: bool; }
+host b { mem x: bool; }
+
+qp data: a <-> b;
+
+stream log: OWED;
+
+process sender on a {
+  write(data, b.x, true);
+  if (poll(data) != OK) { await (never); }
+  sent = true;
+}
+
+service logger on a {
+  var logged: 1..2 = 1;
+  deliver(log, 1);
+  loop {
+    choose {
+      when (true) { }
+      when (logged < OWED && sent) { logged += 1; deliver(log, logged); }
+      when (failed(data)) { break; }
+    }
+  }
+  while (LINGERS) { choose { when (true) { } when (true) { break; } } }
+  abort;
+}
