@@ -1,4 +1,5 @@
 """No acknowledged job is lost when a coordinator comes back with an old, empty or damaged disk."""
+import contextlib
 import itertools
 import json
 import os
@@ -30,9 +31,14 @@ def data(cluster, index):
 
 
 def copy_while_running(cluster, index, target):
+    def copy_unless_renamed(source, copy):
+        with contextlib.suppress(FileNotFoundError):
+            shutil.copy2(source, copy)
+
     (etcd,) = cluster.etcd_pids(index)
     os.kill(etcd, signal.SIGSTOP)
-    shutil.copytree(data(cluster, index), target, ignore=shutil.ignore_patterns("*.tmp"))
+    shutil.copytree(data(cluster, index), target, ignore=shutil.ignore_patterns("*.tmp"),
+                    copy_function=copy_unless_renamed)
     os.kill(etcd, signal.SIGCONT)
 
 

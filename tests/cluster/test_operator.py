@@ -8,7 +8,7 @@ import subprocess
 
 import pytest
 from local_cluster import COORDINATORS, RINGCHECK, eventually
-from test_gate import assert_everyone_has, obey, refusal, renew_token, save_job
+from test_gate import assert_everyone_has, copy_while_running, obey, refusal, renew_token, save_job
 
 PORT = 26400
 NO_COMMAND = "bring back or replace each one that is unreachable"
@@ -224,14 +224,17 @@ def test_two_disks_that_went_back_need_a_restore(cluster, tmp_path, second):
     assert int(save_job(cluster, *COORDINATORS)["job"]) > int(lost["job"])
 
 
-@pytest.mark.parametrize("backup", ["of 0.3.0", "written in place"])
+@pytest.mark.parametrize("backup", ["of 0.3.0", "written in place", "taken while it ran"])
 def test_a_backup_that_bears_no_sign_of_a_copy_needs_a_restore(cluster, tmp_path, backup):
     eventually(lambda: '"all_noted":true' in (folder(cluster, 2) / "etcd" / "high-water").read_text())
     save_job(cluster, *COORDINATORS)
     cluster.kill(2)
-    cluster.stop(0)
-    back_up(cluster, 0, tmp_path / "0")
-    start(cluster, 0)
+    if backup == "taken while it ran":
+        copy_while_running(cluster, 0, tmp_path / "0" / "etcd")
+    else:
+        cluster.stop(0)
+        back_up(cluster, 0, tmp_path / "0")
+        start(cluster, 0)
     cluster.await_ready(0, 1)
     save_job(cluster, 0, 1)
     cluster.kill(0, 1)
@@ -246,6 +249,14 @@ def test_a_backup_that_bears_no_sign_of_a_copy_needs_a_restore(cluster, tmp_path
     put_in(cluster, 1)
     start(cluster, *COORDINATORS)
     refusal(cluster, 2, "put back from a copy")
+
+
+def test_two_folders_whose_modes_were_changed_need_no_restore(cluster):
+    job = save_job(cluster, *COORDINATORS)
+    cluster.kill(*COORDINATORS)
+    subprocess.run(["chmod", "-R", "o-rwx", folder(cluster, 0), folder(cluster, 1)], check=True)
+    start(cluster, *COORDINATORS)
+    assert_everyone_has(cluster, job)
 
 
 def test_a_copy_of_the_whole_cluster_starts_and_uses_no_id_again(cluster, tmp_path):

@@ -38,10 +38,44 @@ TEST_F(OwnedFolder, ACopyOfItsMarkIsBehindUntilItHasCaughtUp) {
   copy.note_caught_up();
   EXPECT_FALSE(copy.on_disk().standing.behind);
   EXPECT_EQ(copy.on_disk().entries, 5);
+}
 
-  // As when a backup is poured into the files that are there.
-  fs::last_write_time(dir / "moved/high-water", fs::file_time_type::clock::now() - std::chrono::hours(1));
-  EXPECT_TRUE(HighWater(dir / "moved").on_disk().standing.behind);
+// Each copy is taken while the member runs, and keeps the inode of the mark.
+TEST_F(OwnedFolder, ACopyThatIsPouredIntoItIsBehind) {
+  const std::filesystem::path data = dir / "data";
+  const auto shell = [&](const std::string& command) {
+    ASSERT_EQ(std::system(("cd " + dir.string() + " && " + command).c_str()), 0) << command;
+  };
+  for (const char* pour : {"cp -r backup/. data", "cp -a backup/. data",
+                           "find data -type f ! -name high-water -delete && cp -a backup/. data"}) {
+    std::filesystem::remove_all(dir);
+    std::filesystem::create_directories(data);
+    HighWater high_water(data);
+    high_water.reset({.entries = 5});
+    high_water.raise({.entries = 6});
+    shell("cp -a data backup");
+    high_water.raise({.entries = 7});
+    EXPECT_FALSE(HighWater(data).on_disk().standing.behind);
+    shell(pour);
+    HighWater restarted(data);
+    EXPECT_TRUE(restarted.on_disk().standing.behind) << pour;
+    restarted.reset(restarted.on_disk());
+    restarted.note_caught_up();
+    EXPECT_FALSE(restarted.on_disk().standing.behind) << pour;
+  }
+}
+
+TEST_F(OwnedFolder, IsNoCopyForANewModeOrNewTimes) {
+  namespace fs = std::filesystem;
+  fs::create_directories(dir);
+  HighWater high_water(dir);
+  high_water.reset({.entries = 5});
+  high_water.raise({.entries = 6});
+  for (const fs::directory_entry& file : fs::recursive_directory_iterator(dir)) {
+    fs::last_write_time(file, fs::file_time_type::clock::now() - std::chrono::hours(1));
+    fs::permissions(file, fs::perms::group_read, fs::perm_options::add);
+  }
+  EXPECT_FALSE(HighWater(dir).on_disk().standing.behind);
 }
 
 TEST_F(OwnedFolder, AMarkFromBeforeTheLastStartIsBehindThoughItIsWrittenInPlace) {

@@ -40,7 +40,9 @@ enum class Mutant {
   kOverlookCopies,
   kKeepIds,
   kObeyCopiedWord,
-  kRestoreAtTimeOfWord
+  kRestoreAtTimeOfWord,
+  kStopOnce,
+  kProofWithoutRound
 };
 
 struct Scenario {
@@ -54,6 +56,7 @@ struct Scenario {
   bool damage = false;       // A disk becomes unreadable.
   bool last_copy = false;    // A fault may take the last copy of a committed entry.
   bool early_words = false;  // `restore` is also run unasked, and backups hold its file.
+  bool refusals = false;     // Any disk may refuse the note of a cold stop, and an image may have old notes.
 };
 
 // The terms of a log's entries, as the decimal digits of a number. 0 is the empty log.
@@ -91,6 +94,8 @@ struct Member : Disk {
   bool running = false;
   bool leader = false;
   bool round_has_ticket = false;
+  bool remembers_bench = false;  // Its disk refused the note.
+  std::array<uint8_t, 3> more_padding{};
 };
 
 struct LateOrder {
@@ -184,6 +189,12 @@ bool replicate(World& world, int from, int to) {
   leader.behind = follower.behind = false;
   leader.restore = follower.restore = Word::kNone;
   return true;
+}
+
+bool is_at_second_stop(GateRound round) {
+  if (round.order()->kind != kStop) return false;
+  round.advance({});
+  return round.order() && round.order()->kind == kStartCold;
 }
 
 class Explorer {
@@ -294,7 +305,7 @@ class Explorer {
   void start_etcd(World& world, int index) const {
     Member& member = world.members.at(index);
     member.running = true;
-    member.benched = member.backup = member.leader = false;
+    member.benched = member.remembers_bench = member.backup = member.leader = false;
     member.keeper = kNoMember;
     member.proof = 0;
     draw_ticket(world, index);
@@ -364,8 +375,9 @@ class Explorer {
   bool deliver_next(World& world) {
     GateRound round = rounds_[world.round];
     const GateOrder order = *round.order();
-    const bool skipped = order.stamp && mutant_ == Mutant::kSkipStamps;
-    if (!has_ticket(world, order) || !(skipped || obey(world, order, kThisRound))) return false;
+    const bool skipped = (order.stamp && mutant_ == Mutant::kSkipStamps) ||
+                         (mutant_ == Mutant::kStopOnce && is_at_second_stop(round));
+    if (!skipped && !(has_ticket(world, order) && obey(world, order, kThisRound))) return false;
     world.members.at(order.member).round_has_ticket = true;
     round.advance(report_of(world, order));
     if (round.order()) {
@@ -401,13 +413,20 @@ class Explorer {
   }
 
   void step_gate(const World& world) {
-    if (World next = world; deliver_next(next)) visit(next);
+    const GateOrder order = *rounds_[world.round].order();
+    if (World next = world; deliver_next(next)) {
+      visit(next);
+      if (scenario_.refusals && order.kind == kStop && !world.members.at(order.member).benched) {
+        Member& stopped = next.members.at(order.member);
+        stopped.remembers_bench |= std::exchange(stopped.benched, false);
+        visit(next);
+      }
+    }
     World dropped = world;
     drop_round(dropped);
     visit(dropped);
 
     // A late barrier does only what Raft may do anyway.
-    const GateOrder order = *rounds_[world.round].order();
     const bool matters = order.kind == kSurvey ? order.stamp && scenario_.rejoin : order.kind != kBarrier;
     if (matters && has_ticket(world, order)) {
       dropped.late = {order.kind,
@@ -449,7 +468,8 @@ class Explorer {
     return {member.running, member.log == 0, member.restores,
             Standing{.round_ms = member.round,
                      .keeper = mutant_ == Mutant::kRejoinDespiteReceipt ? kNoMember : member.keeper,
-                     .benched = member.benched && mutant_ != Mutant::kRejoinFromTheBench,
+                     .benched =
+                         (member.benched || member.remembers_bench) && mutant_ != Mutant::kRejoinFromTheBench,
                      .behind = member.behind}};
   }
 
@@ -503,6 +523,7 @@ class Explorer {
 
       const Log proof = std::exchange(member.proof, 0);
       member.receipts = {};
+      member.remembers_bench = false;
       note_receipts(next, victim);
       visit_with_any_disk(next, victim);  // A crash.
       for (const int keeper : {(victim + 1) % 3, (victim + 2) % 3}) {
@@ -533,6 +554,19 @@ class Explorer {
     visit(world);
   }
 
+  // An image with the same log, and the notes of another disk. A receipt names the round, so it does not fit.
+  void put_back_again(World world, int victim) {
+    Disk image = world.members.at(victim);
+    const uint8_t round = std::exchange(image.round, world.members[0].round);
+    image.benched = false;
+    image.backup = true;
+    for (Member& keeper : world.members) {
+      Log& receipt = keeper.receipts.at(victim);
+      if (receipt != 0 && round != image.round && mutant_ != Mutant::kProofWithoutRound) receipt = UINT32_MAX;
+    }
+    put_in(world, victim, image);
+  }
+
   void visit_with_any_disk(World world, int victim) {
     visit(world);
     const Disk disk = world.members.at(victim);
@@ -546,6 +580,7 @@ class Explorer {
       backup.term = log % 10;
       put_in(world, victim, backup);
     }
+    if (scenario_.refusals && victim == 2) put_back_again(world, victim);
     if (scenario_.damage && disk.log != 0)
       put_in(world, victim, {.restores = disk.restores, .damaged = true});
     if (world.shelf_owner == victim) {
@@ -591,6 +626,18 @@ TEST(GateModel, LosesNothingToOldDisks) {
 TEST(GateModel, RejoinLosesNothingNextToABackup) {
   EXPECT_TRUE(check({.provers = 2, .rejoin = true, .images = true}, running_with(12),
                     {Mutant::kRejoinDespiteReceipt, Mutant::kRejoinFromTheBench})
+                  .rejoined());
+}
+
+// Member 1 holds the only copy of an entry, since member 2 was put back from an image.
+TEST(GateModel, RejoinLosesNothingThoughADiskRefusedItsNote) {
+  World first = running_with(12);
+  for (Member& member : first.members) member.running = member.leader = false;
+  first.committed = first.members[1].log = 1222;
+  first.members[2].log = 122;
+  first.members[2].backup = true;
+  EXPECT_TRUE(check({.provers = 4, .rejoin = true, .refusals = true}, first,
+                    {Mutant::kStopOnce, Mutant::kProofWithoutRound})
                   .rejoined());
 }
 

@@ -58,10 +58,4 @@ uint64_t SmallFile::birthmark() const {
   return born_ns ^ std::rotl<uint64_t>(facts.stx_ino, 40);
 }
 
-bool SmallFile::was_last_written() const {
-  struct statx facts{};
-  check(statx(file_, "", AT_EMPTY_PATH, STATX_MTIME | STATX_CTIME, &facts) == 0);
-  return nanoseconds_of(facts.stx_mtime) == nanoseconds_of(facts.stx_ctime);
-}
-
 }  // namespace ringcheck::coordinator

@@ -31,10 +31,6 @@ class SmallFile {
   // restarts.
   uint64_t birthmark() const;
 
-  // Whether its last change was a write. A copy that is poured into an existing file is then given the time
-  // of its original.
-  bool was_last_written() const;
-
  private:
   void check(bool worked) const;
 

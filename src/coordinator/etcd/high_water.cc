@@ -19,12 +19,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HighWaterMark, entries, last_id,
 
 namespace {
 
-// `is_draft` says that the file is about to be renamed, so that its last change may not be a write.
-void write_mark(const std::filesystem::path& path, const HighWaterMark& mark, bool is_draft = false) {
+void write_mark(const std::filesystem::path& path, const HighWaterMark& mark) {
   const SmallFile file(path, O_WRONLY | O_CREAT);
   nlohmann::json json = mark;
   json["birthmark"] = file.birthmark();
-  if (is_draft) json["draft"] = true;
   const std::string text = fmt::format("{:<400}", json.dump());
   file.write(fmt::format("{}\n{}\n", content_hash(text), text));
 }
@@ -45,17 +43,20 @@ void HighWater::raise(HighWaterMark mark) {
   const std::lock_guard lock(mutex_);
   mark.restored_ms = mark_.restored_ms;
   mark.standing = mark_.standing;
-  if (mark.entries > mark_.entries) save(mark);
+  if (mark.entries <= mark_.entries) return;
+  save(mark);
+  tally_.raise(mark.entries);
 }
 
 void HighWater::reset(const HighWaterMark& mark) {
   const std::lock_guard lock(mutex_);
   const std::filesystem::path draft = path_.string() + ".new";
   std::filesystem::remove(draft);
-  write_mark(draft, mark, true);
+  write_mark(draft, mark);
   std::filesystem::rename(draft, path_);
-  save(mark);
-  sync_path(path_);  // With its times.
+  mark_ = mark;
+  tally_.begin(mark.entries);
+  sync_path(path_.parent_path());
 }
 
 void HighWater::note_caught_up() {
@@ -81,8 +82,8 @@ std::optional<HighWaterMark> HighWater::load() const {
   if (!std::getline(std::getline(lines, hash), text) || content_hash(text) != hash) return std::nullopt;
   const auto json = nlohmann::json::parse(text);
   HighWaterMark mark = json;
-  const bool was_touched = !json.contains("draft") && !file.was_last_written();
-  if (json.contains("birthmark") && (json.at("birthmark") != file.birthmark() || was_touched))
+  if (json.contains("birthmark") &&
+      (json.at("birthmark") != file.birthmark() || tally_.shows_a_copy(mark.entries)))
     mark.standing.behind = true;
   return mark;
 }

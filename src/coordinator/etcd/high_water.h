@@ -13,6 +13,7 @@
 #include <optional>
 
 #include "coordinator/common/standing.h"
+#include "coordinator/etcd/tally.h"
 
 namespace ringcheck::coordinator {
 
@@ -28,7 +29,8 @@ struct HighWaterMark {
 // All but mark() throw std::system_error.
 class HighWater {
  public:
-  explicit HighWater(const std::filesystem::path& data_dir) : path_(data_dir / "high-water") {}
+  explicit HighWater(const std::filesystem::path& data_dir)
+      : path_(data_dir / "high-water"), tally_(data_dir) {}
 
   HighWaterMark mark() const;
 
@@ -54,6 +56,7 @@ class HighWater {
   const std::filesystem::path path_;
   mutable std::mutex mutex_;
   HighWaterMark mark_;
+  Tally tally_;
 };
 
 }  // namespace ringcheck::coordinator

@@ -151,9 +151,13 @@ void GateRound::plan_restore(int source) {
             choose_partner((source + 1) % kCoordinatorCount, (source + 2) % kCoordinatorCount), true);
 }
 
+// The third member's disk may have refused the note of its stop, and then only its process remembers. The
+// second stop fails if that process has ended since, and so may have rejoined. Any later process finds both
+// others benched or in this round, so neither is a witness for it (rejoin.h).
+//
 // An empty etcd asks the other for the members, and gives up after 10 s. A large store takes longer to open.
 void GateRound::plan_pair(GateOrder first, int partner, bool partner_is_refilled) {
-  plan_ = {first};
+  plan_ = {{kStop, 0 + 1 + 2 - first.member - partner}, first};
   if (partner_is_refilled) plan_.push_back({kSurvey, first.member});
   first.kind = kStartCold;
   first.member = partner;

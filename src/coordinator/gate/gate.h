@@ -12,8 +12,7 @@
 //            of old disks would look the same, so job ids go on from the clock.
 //   first    As cold, but all three disks are empty. All start, as a new cluster.
 //   restore  As cold, but two disks are lost or are copies, and with them perhaps some jobs. The best starts
-//   only
-//            on the operator's word. From then on, a disk from before the restore counts as lost.
+//            only on the operator's word. From then on, a disk from before it counts as lost.
 //
 // A member draws a new ticket whenever its process starts, its etcd starts or ends, or it is told to stop. It
 // obeys only an order that names its present ticket. So what a round has learnt of a stopped member is still

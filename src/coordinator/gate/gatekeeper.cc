@@ -188,6 +188,8 @@ WalReport Gatekeeper::read_disk() {
   WalReport log = read_wal(folder_.data());
   const HighWaterMark mark = high_water_.on_disk();
   log.disk.restored_ms = mark.restored_ms;
+  // No proof may fit a backup with the same log and the notes of an earlier round: it could witness a rejoin.
+  log.crc ^= static_cast<uint32_t>(mark.standing.round_ms);
   if (!log.disk.empty() && (condemned_ || process_.fails_on_its_data() || log.disk.index < mark.raft_index)) {
     log.disk.damaged = true;
   }

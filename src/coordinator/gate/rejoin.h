@@ -5,13 +5,11 @@
 //
 //   - A cold round may have started an old disk next to the best one. Until that has caught up, the third
 //     member must stay down, or those two could outvote the best.
-//   - A peer may hold a receipt for the log as it is now. If the log moved on, that receipt would later vouch
-//   for
-//     a backup.
+//   - A peer may hold a receipt for the log as it is now. If the log moved on, that receipt would later
+//     vouch for a backup.
 //   - Another disk may have run in this one's place, as when a machine was replaced and is now back. Then a
-//   round
-//     has passed without this disk, and both other members have noted that round. So one of them must be
-//     there to show the same last round.
+//     round has passed without this disk, and both other members have noted that round. So one of them must
+//     be there to show the same last round. That also bars a third member whose disk refused the note.
 #pragma once
 
 #include <array>
