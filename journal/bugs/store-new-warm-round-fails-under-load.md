@@ -11,4 +11,4 @@ which comes a few messages later.
 
 **Cost.** One write for each warm round.
 
-**Test.** None of its own, since it depends on load. Every warm round in `tests/cluster/test_gate.py` takes this path.
+**Test.** `Barrier.PassesThoughTheNewTermIsAppliedLate`, on a stand-in for etcd that applies an entry only when a write needs it. It fails without that write.

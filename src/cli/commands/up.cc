@@ -21,7 +21,6 @@
 namespace ringcheck::cli {
 namespace {
 
-constexpr int kFirstWorkerPort = kCoordinatorCount * kPortsOfCoordinator;
 constexpr double kUpTimeoutS = 120;
 constexpr double kPortTimeoutS = 3;
 
@@ -52,6 +51,12 @@ int first_free_ports(int count) {
   throw InputError(fmt::format("Found no {} free ports in a row; choose the first with --port.", count));
 }
 
+// How far the first port of a node is from the cluster's. The next node's comes just after its last.
+int port_offset(size_t node) {
+  const int coordinators = std::min(static_cast<int>(node), kCoordinatorCount);
+  return coordinators * kPortsOfCoordinator + static_cast<int>(node) - coordinators;
+}
+
 // Brings the list of nodes in line with the options. A running worker is never dropped from it.
 void plan_nodes(LocalCluster& cluster, const UpOptions& options) {
   if (options.workers < 0 && cluster.nodes.empty()) throw InputError("A new cluster needs --workers N.");
@@ -74,7 +79,7 @@ void plan_nodes(LocalCluster& cluster, const UpOptions& options) {
     }
   }
 
-  const int ports = kFirstWorkerPort + static_cast<int>(count) - kCoordinatorCount;
+  const int ports = port_offset(count);
   const int port =
       options.port != 0 ? options.port : (cluster.port != 0 ? cluster.port : first_free_ports(ports));
   if (port != cluster.port && std::ranges::any_of(cluster.nodes, &LocalNode::running)) {
@@ -89,25 +94,20 @@ void plan_nodes(LocalCluster& cluster, const UpOptions& options) {
 
 std::vector<std::string> node_arguments(const LocalCluster& cluster, size_t i, const UpOptions& options) {
   if (i < kCoordinatorCount) return {"--index", std::to_string(i), "--etcd", options.etcd};
-  const size_t worker = i - kCoordinatorCount;
   const auto share = [&](uint64_t bytes) {
     return std::to_string(
         std::max(bytes / (cluster.nodes.size() - kCoordinatorCount), kLeastMemoryLimitBytes));
   };
   return {"--name",   cluster.nodes[i].name,
-          "--port",   std::to_string(cluster.port + kFirstWorkerPort + worker),
+          "--port",   std::to_string(cluster.port + port_offset(i)),
           "--memory", cluster.worker_memory.empty() ? share(cluster.memory_bytes) : cluster.worker_memory,
           "--disk",   share(cluster.disk_bytes)};
 }
 
 // Whoever else holds a node's ports would answer in its place, and a copy of this cluster even with its keys.
 void await_ports(const LocalCluster& cluster, size_t i) {
-  const int index = static_cast<int>(i);
-  const bool is_worker = index >= kCoordinatorCount;
-  const int first =
-      cluster.port + (is_worker ? kFirstWorkerPort + index - kCoordinatorCount : index * kPortsOfCoordinator);
   const Stopwatch watch;
-  for (int port = first; port < first + (is_worker ? 1 : kPortsOfCoordinator); ++port) {
+  for (int port = cluster.port + port_offset(i); port < cluster.port + port_offset(i + 1); ++port) {
     for (; !port_is_free(port); std::this_thread::sleep_for(std::chrono::milliseconds(20))) {
       if (watch.seconds() < kPortTimeoutS) continue;
       throw InputError(

@@ -6,6 +6,7 @@
 #include "base/durable_file.h"
 #include "base/error.h"
 #include "coordinator/common/word.h"
+#include "coordinator/gate/barrier.h"
 #include "coordinator/gate/gate_json.h"
 #include "net/secrets.h"
 
@@ -14,7 +15,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr Duration kBarrierStepTimeout = 2s;
 constexpr Duration kFirstStopTimeout = 20s;  // A stop reads the whole log, so this grows if it is too short.
 
 // A restore spares the administrator's token that was made for it, but none that is older than this.
@@ -257,7 +257,7 @@ GateReport Gatekeeper::obey(const GateOrder& order) {
   if (order.kind == GateOrder::Kind::kStop) {
     stop_etcd(order.warm);
   } else if (order.kind == GateOrder::Kind::kBarrier) {
-    change_leader_and_write(order.partner);
+    change_leader_and_write(etcd_, order.partner);
   } else if (order.kind != GateOrder::Kind::kSurvey) {
     start_on_order(order);
   } else if (self_.running && order.stamp) {
@@ -368,18 +368,6 @@ void Gatekeeper::start_etcd(const char* why, Standing standing, std::optional<ui
   word_.reset();
   disk_lost_ = false;
   process_.start(seed);
-}
-
-// A leader remembers how far the absent member's log went, and etcd panics if that member returns with less.
-// A leader who was elected after the member stopped remembers nothing. The first write makes sure that the
-// term read here is not that of a leader who has already been replaced.
-void Gatekeeper::change_leader_and_write(int partner) const {
-  etcd_.commit({}, kBarrierStepTimeout);
-  const uint64_t term = etcd_.status(kBarrierStepTimeout).term;
-  etcd_.hand_leadership_to(partner, kBarrierStepTimeout);
-  etcd_.commit({}, kBarrierStepTimeout);  // etcd gives the term of the last entry that it has applied.
-  if (etcd_.status(kBarrierStepTimeout).term <= term) throw EtcdError("the term did not rise");
-  etcd_.commit({}, kBarrierStepTimeout);
 }
 
 void Gatekeeper::run_rounds(const std::stop_token& stop) {

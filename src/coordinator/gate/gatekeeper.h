@@ -60,7 +60,6 @@ class Gatekeeper {
   void stop_etcd(bool keeps_proof);
   void start_on_order(const GateOrder& order);
   void start_etcd(const char* why, Standing standing, std::optional<uint64_t> seed = {});
-  void change_leader_and_write(int partner) const;
 
   void run_rounds(const std::stop_token& stop);
   void run_round(const std::stop_token& stop);
