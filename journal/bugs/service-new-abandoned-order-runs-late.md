@@ -1,6 +1,6 @@
 # A paused coordinator carried out an old drain or revocation after later orders
 
-State: partly fixed
+State: fixed
 
 Found by a tester of the operator's tools (a model).
 
@@ -10,8 +10,13 @@ Only submissions have keys. A revocation took its time when it was handled, a dr
 
 Each now first fixes its place, and then checks that its client is still connected. For a revocation the place is its time. For a drain it is a serial from the scheduler, which drops the order if a contrary
 one for the same worker, or an election, has come since. The commands reset a connection that they give up, so the kernel does not deliver it after a cut. A drain costs one more call to the scheduler.
-A proxy that holds a request, and later passes it on without its client's close, would still get it through. So would a close that is lost while the coordinator is both paused and cut off.
 
-Test: `test_orders_that_were_given_up_overturn_no_later_ones` in tests/cluster/test_late_orders.py.
+That left a proxy that holds a request and later passes it on without its client's close, and a close that is lost while the coordinator is paused and cut off. So the client now fixes the place itself, before
+its first try: `drain` and the dashboard read the serial and send it as `after`, and `token --revoke` reads the cluster's time and sends it as `before`. A late drain gets 412, and a late revocation voids
+nothing new. A client that is still there reads the serial again. They are parameters and not fields, since a coordinator of 0.3.0 refuses unknown fields. A program that sends neither has only the first guard.
 
-No test is expected to fail for those two cases. A coordinator cannot tell such a request from a new order, so a test has no other answer to demand until orders carry keys.
+Keys, as submissions have, would not do: they catch a repeat, but not an order that was given up before any copy arrived.
+
+Cost: one more request for each of those commands.
+
+Tests: `test_orders_that_were_given_up_overturn_no_later_ones` and `test_orders_that_a_proxy_passes_on_late_overturn_no_later_ones` in tests/cluster/test_late_orders.py. The second fails on the build before.

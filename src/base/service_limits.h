@@ -33,10 +33,23 @@ static_assert(2 * kMaxTransactionBytes < kMaxPeerMessageBytes, "bytes travel the
 inline constexpr uint32_t kMaxHeaderBytes = 16 << 10;
 inline constexpr size_t kReadBufferBytes = 64 << 10;  // A chunk's header and the trailer must fit too.
 inline constexpr uint64_t kMaxBodyBytes = 32 << 20;
+inline constexpr size_t kMaxBodyValues = 500'000;
 inline constexpr size_t kMaxRequestsOfAll = 4096;
 inline constexpr size_t kMaxRequestsOfUser = 1024;
 inline constexpr size_t kAssuredRequestsOfUser = 64;  // Whatever the others have under way.
 inline constexpr size_t kAnswerPieceBytes = 4 << 20;  // A longer list of jobs is made and sent in pieces.
+
+// Only a submission is parsed in a helper. Any other body is parsed in the coordinator, and so must be small.
+inline constexpr size_t kMaxSmallBodyBytes = 1 << 20;
+inline constexpr size_t kMaxSmallBodyValues = 5000;
+inline constexpr size_t kMaxWorkersInRequest = 4096;
+inline constexpr size_t kParsedValueBytes = 128;  // What a JSON value takes in memory, besides its text.
+
+static_assert(kMaxJobsInRequest < kMaxSmallBodyValues && kMaxWorkersInRequest < kMaxSmallBodyValues);
+
+// A report reads so much of each of its two nights, once parsed. Its rows are at most as much again.
+inline constexpr uint64_t kReportedNightBytes = 64 << 20;
+inline constexpr uint64_t kKeptReportBytes = 16 << 20;
 
 // Each of these holds for requests' bodies, and again for answers that have not been read yet.
 inline constexpr uint64_t kHeldBytesOfAll = 256 << 20;
@@ -73,6 +86,10 @@ static_assert(kMaxBodyBytes <= kHeldBytesOfUser && 2 * kHeldBytesOfUser <= kHeld
 static_assert(kAnswerPieceBytes * kReadingTurns <= kHeldBytesOfUser);
 static_assert(2 * kHeldBytesOfAll + kCheckingTurns * kCheckingBytes + kTraceTurns * kPageBytes <=
               kCoordinatorBytes / 4 * 3);
+static_assert(kStoreTurns * (kMaxSmallBodyBytes + kMaxSmallBodyValues * kParsedValueBytes) +
+                      kReportTurns * 3 * kReportedNightBytes + kKeptReportBytes + kCheckingBytes <=
+                  kCoordinatorBytes / 4,
+              "the last is the helper that compiles for reports and the store");
 static_assert((kCheckingTurns + kTraceTurns) * kHelperTime < kLongestWork, "helpers may share one core");
 static_assert(2 * kSignOfLifeGap < kFirstClientTimeout);
 static_assert(kLongestWork + kLongestHold < kLongestClientWait);

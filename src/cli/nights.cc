@@ -105,7 +105,7 @@ Night compare_night(Client& client, const NightScope& scope, const std::string& 
   Jobs jobs = tonight.jobs;
   add_weakened_outcomes(client, jobs, false);
   judge_night(night, jobs, before.jobs, options.require_covers, [&](const std::string& job) {
-    return client.get(fmt::format("/jobs/{}/variant", job)).get<Variant>();
+    return statement_lines(client.get(fmt::format("/jobs/{}/variant", job)).get<Variant>());
   });
   add_unfinished_submissions(night, jobs, [&](const std::string& user, const std::string& run) {
     const std::string filters =

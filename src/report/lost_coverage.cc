@@ -22,22 +22,19 @@ struct Twins {
   std::vector<std::string> unreached;  // Each as a phrase.
 };
 
-std::map<std::string, Twins> statements_by_text(const json& job, const Variant& variant) {
+std::map<std::string, Twins> statements_by_text(const json& job,
+                                                const std::vector<StatementLine>& statements) {
   std::set<std::tuple<std::string, uint32_t, uint32_t>> unreached;
   for (const json& place : job.at("coverage").at("unreached_statements")) {
     unreached.emplace(place.at("file"), place.at("line"), place.at("column"));
   }
   std::map<std::string, Twins> by_text;
-  const Program program = build_program(variant);
-  for (const auto& [point, where] : program.points.statements) {
-    const std::string& file = variant.files[where.file].name;
-    std::string line = source_line(variant, where);
-    line.erase(0, line.find_first_not_of(" \t"));
-    std::string text = line.substr(0, line.find("//"));
+  for (const StatementLine& one : statements) {
+    std::string text = one.text.substr(0, one.text.find("//"));
     std::erase_if(text, [](char c) { return c == ' ' || c == '\t'; });
-    Twins& twins = by_text[fmt::format("{}\n{}", file, text)];
-    if (unreached.contains({file, where.line, where.column})) {
-      twins.unreached.push_back(fmt::format("{}:{}: {}", file, where.line, line));
+    Twins& twins = by_text[fmt::format("{}\n{}", one.file, text)];
+    if (unreached.contains({one.file, one.line, one.column})) {
+      twins.unreached.push_back(fmt::format("{}:{}: {}", one.file, one.line, one.text));
     } else {
       ++twins.reached;
     }
@@ -50,13 +47,13 @@ std::string searched_job(const json& job) {
   return job.at(job.value("other_text", false) ? "reused_from" : "job");
 }
 
-void add_lost_statements(const json& job, const json& earlier, const VariantOfJob& variant_of,
+void add_lost_statements(const json& job, const json& earlier, const StatementsOfJob& statements_of,
                          std::vector<std::string>& lost) {
   const json& unreached = job.at("coverage").at("unreached_statements");
   if (unreached.empty() || unreached == earlier.at("coverage").at("unreached_statements")) return;
   try {
-    auto before = statements_by_text(earlier, variant_of(searched_job(earlier)));
-    for (const auto& [text, now] : statements_by_text(job, variant_of(searched_job(job)))) {
+    auto before = statements_by_text(earlier, statements_of(searched_job(earlier)));
+    for (const auto& [text, now] : statements_by_text(job, statements_of(searched_job(job)))) {
       if (now.reached >= before[text].reached || now.unreached.size() <= before[text].unreached.size())
         continue;
       const std::set<std::string> lines(now.unreached.begin(), now.unreached.end());
@@ -70,7 +67,19 @@ void add_lost_statements(const json& job, const json& earlier, const VariantOfJo
 
 }  // namespace
 
-std::vector<std::string> lost_coverage(const json& job, const json& earlier, const VariantOfJob& variant_of) {
+std::vector<StatementLine> statement_lines(const Variant& variant) {
+  std::vector<StatementLine> statements;
+  const Program program = build_program(variant);
+  for (const auto& [point, where] : program.points.statements) {
+    std::string text = source_line(variant, where);
+    text.erase(0, text.find_first_not_of(" \t"));
+    statements.push_back({variant.files[where.file].name, where.line, where.column, std::move(text)});
+  }
+  return statements;
+}
+
+std::vector<std::string> lost_coverage(const json& job, const json& earlier,
+                                       const StatementsOfJob& statements_of) {
   std::vector<std::string> lost;
   if (job.at("verdict") != "safe" || earlier.value("coverage", json()).is_null()) return lost;
   std::map<std::string, bool> reached;
@@ -81,7 +90,7 @@ std::vector<std::string> lost_coverage(const json& job, const json& earlier, con
     if (cover.at("reached") == true && !reached[name])
       lost.push_back(fmt::format("the cover \"{}\"{}", name, note));
   }
-  add_lost_statements(job, earlier, variant_of, lost);
+  add_lost_statements(job, earlier, statements_of, lost);
   return lost;
 }
 

@@ -218,7 +218,7 @@ NightRow judge_job(const json& job, bool require_covers) {
 }
 
 void judge_night(Night& night, const std::vector<json>& jobs, const std::vector<json>& before,
-                 bool require_covers, const VariantOfJob& variant_of) {
+                 bool require_covers, const StatementsOfJob& statements_of) {
   night.read = jobs.size();
   std::set<std::string> present;
   const auto place_of = [](const json& job) { return json{identity_of(job), job.at("user"), run_of(job)}; };
@@ -241,7 +241,7 @@ void judge_night(Night& night, const std::vector<json>& jobs, const std::vector<
           fmt::format("Job {} was searched on version {} of the fabric, and this one on version {}.",
                       row.job_before, fabric_version_of(*old), fabric_version_of(job)));
     }
-    row.no_longer_reached = lost_coverage(job, *old, variant_of);
+    row.no_longer_reached = lost_coverage(job, *old, statements_of);
   }
   for (const auto& [identity, job] : earlier.of_anyone) {
     if (night.unread == 0 && !present.contains(identity)) night.gone.push_back(variant_label(*job));

@@ -98,7 +98,7 @@ NightRow judge_job(const nlohmann::json& job, bool require_covers);
 // `before` unless the night is a manifest's. While jobs are unread, none is gone.
 void judge_night(Night& night, const std::vector<nlohmann::json>& jobs,
                  const std::vector<nlohmann::json>& before, bool require_covers,
-                 const VariantOfJob& variant_of);
+                 const StatementsOfJob& statements_of);
 
 // The tags of a user's newest job with this value of kRunTag, whatever its night and the report's filters.
 using NewestTags = std::function<nlohmann::json(const std::string& user, const std::string& run)>;

@@ -112,11 +112,11 @@ class LocalCluster:
         os.kill(pid, signal.SIGTERM)
         eventually(lambda: not is_alive(pid))
 
-    def start_coordinator(self, index, *arguments):
+    def start_coordinator(self, index, *arguments, log_path=None):
         """Starts one coordinator, as `up` would, and returns once it listens."""
         listing = json.loads(self.file.read_text())
         node = listing["nodes"][index]
-        with open(self.dir / "logs" / f"{node['name']}.log", "a") as log:
+        with open(log_path or self.dir / "logs" / f"{node['name']}.log", "a") as log:
             flags = ["--cluster", self.file, "--dir", node["dir"], "--index", str(index), *arguments]
             self.children.append(subprocess.Popen([RINGCHECK, "coordinator", *flags], stdout=log, stderr=log))
         node["pid"] = self.children[-1].pid

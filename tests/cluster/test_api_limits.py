@@ -53,17 +53,17 @@ def begin(cluster, token, route, body=None, **headers):
     return connection
 
 
+def status_mib(cluster, key, node="coordinator-0"):
+    status = Path(f"/proc/{cluster.nodes()[node]['pid']}/status").read_text()
+    return int(status.split(f"{key}:")[1].split()[0]) >> 10
+
+
 @contextlib.contextmanager
 def peak_growth(cluster, node="coordinator-0"):
     """Gives a function for the MiB by which the node has at most grown since."""
-    folder = Path(f"/proc/{cluster.nodes()[node]['pid']}")
-
-    def peak_mib():
-        return int((folder / "status").read_text().split("VmHWM:")[1].split()[0]) >> 10
-
-    (folder / "clear_refs").write_text("5")
-    before = peak_mib()
-    yield lambda: peak_mib() - before
+    Path(f"/proc/{cluster.nodes()[node]['pid']}/clear_refs").write_text("5")
+    before = status_mib(cluster, "VmHWM", node)
+    yield lambda: status_mib(cluster, "VmHWM", node) - before
 
 
 @pytest.mark.parametrize("start", ["1;a=", "2\r\n{}\r\n0\r\nX: "], ids=["extension", "trailer"])
@@ -125,6 +125,54 @@ def test_many_deep_results_take_little_memory(cluster):
         assert cluster.call(0, "/report?user=deep")["unread"] == 0
         assert grown_mib() < 100
     assert len(cluster.jobs("status", *(one["job"] for one in saved[:100]))) == 100
+
+
+@pytest.mark.parametrize("route", ["/wait", "/cancel", "/drain", "/revoke"])
+def test_only_a_submission_may_have_a_large_body(cluster, route):
+    for body, limit in (({"x": [0] * 5000}, "5000 values"), ({"x": "x" * (1 << 20)}, "1 MiB")):
+        status, answer = cluster.api(0, "/api/v1" + route, body)
+        assert status == 413 and limit in answer["error"]["message"]
+
+
+def test_a_wait_holds_few_copies_of_a_large_record(cluster):
+    (job,) = cluster.submit(0, job_of("nonsense", N="7" * 1_000_000) | {"error": "no"}, user="wide")
+    with peak_growth(cluster) as grown_mib:
+        waiting = begin(cluster, cluster.admin_token(), "/wait", {"jobs": [job["job"]] * 300})
+        assert (waiting.getresponse().status, grown_mib() < 100) == (200, True)
+    waiting.close()
+
+
+def test_a_report_reads_and_keeps_a_bounded_number_of_bytes(cluster):
+    failed = job_of("nonsense") | {"error": "\x01" * 65_000, "file": "abcdef"}  # 390 kB as JSON.
+    saved = cluster.submit(0, *[failed] * 30, user="wordy")
+    before = status_mib(cluster, "VmRSS")
+    for length in range(1, 7):
+        assert len(cluster.call(0, f"/report?user=wordy&file={'abcdef'[:length]}")["rows"]) == 30
+    assert status_mib(cluster, "VmRSS") - before < 45
+    for _ in range(2):
+        saved += cluster.submit(0, *[failed] * 75, user="wordy")
+    report = cluster.call(0, "/report?user=wordy")
+    assert 0 < report["unread"] < 30
+    assert [row["job"] for row in report["rows"]] == [job["job"] for job in saved[report["unread"]:]]
+
+
+def test_a_report_has_a_helper_compile_its_texts(start_cluster, monkeypatch):
+    def helpers_page_faults():
+        stat = Path(f"/proc/{cluster.nodes()['coordinator-1']['pid']}/stat").read_text()
+        return int(stat.split(")")[1].split()[8])
+
+    text = "fabric { } host h { mem x: 0..1; } process p on h { for (i in 0..N) { if (i == 2) {\nx = 1;\n}}}"
+    monkeypatch.setenv("TZ", "WEST+12")
+    cluster = start_cluster(1, port_offset=40)
+    finished(cluster, job_of(text.replace("N", "3")))
+    cluster.down()
+    monkeypatch.setenv("TZ", "EAST-12")  # The next night.
+    cluster.up()
+    finished(cluster, job_of(text.replace("N", "1")))
+    before = helpers_page_faults()
+    (row,) = cluster.call(1, "/report")["rows"]
+    assert row["no_longer_reached"] == ["v.ring:2: x = 1;"]
+    assert helpers_page_faults() > before
 
 
 def slow_job():

@@ -1,9 +1,11 @@
 """Revocations and drains, with coordinators that are paused or have no majority."""
+import contextlib
 import http.client
+import http.server
 import json
+import os
 import signal
 import threading
-import time
 
 from local_cluster import COORDINATORS, eventually, litmus_job
 
@@ -26,9 +28,10 @@ def order(cluster, index, route, body):
 
 
 def worker_state(cluster, index):
-    """Once a scheduler has heard from it."""
+    """Of worker-0, once a scheduler has heard from it."""
     def settled():
-        states = [worker["state"] for worker in cluster.api(index, "/api/v1/workers")[1].get("workers", [])]
+        workers = cluster.api(index, "/api/v1/workers")[1].get("workers", [])
+        states = [worker["state"] for worker in workers if worker["name"] == "worker-0"]
         return [state for state in states if state in ("idle", "draining", "drained")]
     return eventually(settled)[0]
 
@@ -51,23 +54,74 @@ def test_orders_that_were_given_up_overturn_no_later_ones(start_cluster):
     assert worker_state(cluster, leader) in ("draining", "drained")
 
 
-def test_a_drain_that_was_refused_never_takes_effect(start_cluster):
-    """Only some pauses fall between the sync and the scheduler's answer, so there are several."""
+@contextlib.contextmanager
+def recording_proxy(cluster, index, orders, cluster_file):
+    """Passes requests to one coordinator, and lists the posts. `cluster_file` leads a client to it."""
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_GET(self, body=None):
+            response, data = cluster.exchange(index, self.path, body)
+            self.send_response(response.status)
+            self.send_header("Content-Length", str(len(data)))
+            self.end_headers()
+            self.wfile.write(data)
+
+        def do_POST(self):
+            orders.append((self.path, self.rfile.read(int(self.headers["Content-Length"]))))
+            self.do_GET(orders[-1][1])
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as proxy:
+        listing = json.loads(cluster.file.read_text())
+        for address in listing["coordinators"]:
+            address["api_port"] = proxy.server_port
+        cluster_file.write_text(json.dumps(listing))
+        threading.Thread(target=proxy.serve_forever).start()
+        try:
+            yield
+        finally:
+            proxy.shutdown()
+
+
+def test_orders_that_a_proxy_passes_on_late_overturn_no_later_ones(start_cluster):
     cluster = start_cluster(1)
-    for draining in (True, False) * 3:
-        order(cluster, 0, "/drain", {"workers": ["worker-0"], "draining": not draining})
+    orders, by_proxy = [], cluster.dir / "proxy.json"
+    with recording_proxy(cluster, 0, orders, by_proxy):
+        for command in (["drain", "worker-0", "--undo"], ["token", "ada", "--revoke"]):
+            assert cluster.run(*command, "--cluster", by_proxy).returncode == 0
+    order(cluster, 1, "/drain", {"workers": ["worker-0"]})
+    token = token_of(cluster, "ada")
+    for path, body in orders:
+        eventually(lambda: cluster.api(0, path, body)[0] in (200, 412))
+    assert cluster.call(0, "/cluster", token=token)["user"] == "ada"
+    assert worker_state(cluster, 0) in ("draining", "drained")
+    assert cluster.run("drain", "worker-0", "--undo").returncode == 0
+    assert worker_state(cluster, 0) == "idle"
+    assert cluster.api(0, "/api/v1/drain?after=7", {"workers": ["worker-0"]})[0] == 400
+    assert cluster.api(0, "/api/v1/revoke?before=nan", {"user": "ada"})[0] == 400
+
+
+def test_a_drain_that_was_refused_never_takes_effect(start_cluster, tmp_path):
+    """The scheduler alone stands still, since it logs the loss of a worker to a pipe that is full."""
+    cluster = start_cluster(2)
+    cluster.kill(*COORDINATORS)
+    with contextlib.ExitStack() as stack:
+        logs = []
+        for index in COORDINATORS:
+            os.mkfifo(tmp_path / str(index))
+            logs.append(os.open(tmp_path / str(index), os.O_RDWR | os.O_NONBLOCK))
+            stack.callback(os.close, logs[-1])
+            cluster.start_coordinator(index, log_path=tmp_path / str(index))
+        cluster.up()
         leader = cluster.await_ready()
         other = (leader + 1) % 3
-        worker_state(cluster, other)  # It leaves a link open, on which the order can be sent.
-        cluster.signal(f"coordinator-{leader}", signal.SIGSTOP)
-        waking = threading.Timer(1.3, cluster.signal, [f"coordinator-{leader}", signal.SIGCONT])
-        waking.start()
-        status, _ = cluster.api(other, "/api/v1/drain", {"workers": ["worker-0"], "draining": draining})
-        waking.join()
-        time.sleep(0.5)
+        with contextlib.suppress(BlockingIOError):
+            while os.write(logs[leader], b"\n"):
+                pass
+        cluster.kill("worker-1")
+        eventually(lambda: cluster.api(other, "/api/v1/workers")[0] == 503)
+        status, _ = cluster.api(other, "/api/v1/drain", {"workers": ["worker-0"]})
+        os.read(logs[leader], 1 << 20)
         assert status in (200, 503, 504)
-        if status == 503:
-            assert worker_state(cluster, other).startswith("drain") != draining
+        assert status != 503 or worker_state(cluster, other) == "idle"
 
 
 def test_a_coordinator_that_starts_alone_remembers_revocations_and_tells_little(start_cluster):

@@ -51,7 +51,7 @@ struct Replica {
              replicas,
              {[] { return true; }, [] { return "no majority"; }, [] {},
               [this](int member) { return member == 2 && third_is_older ? Release() : own_release(); }}};
-  JobStore store{etcd, replicas, log, kQuotaBytes};
+  JobStore store{etcd, replicas, log, {weakenings_of_variant, result_of_trace}, kQuotaBytes};
 };
 
 // The third replica does not follow the log, so it is as stale as a coordinator that was paused.
@@ -100,7 +100,7 @@ class Store : public testing::Test {
   }
   nlohmann::json shown(JobId job) {
     nlohmann::json result;
-    read_results(store(0).blobs(), {record(job)},
+    read_results(store(0).blobs(), store(0).compiling(), {record(job)},
                  [&](size_t, nlohmann::json stored) { result = std::move(stored); });
     return result;
   }
@@ -305,6 +305,29 @@ TEST_F(Store, AJobIsRefusedIfItsWeakenedJobsWouldNotFitAnEntry) {
   job.submission.params = nlohmann::json{{"N", to_base64(net::random_bytes(600'000))}}.dump();
   EXPECT_THAT([&] { store(0).submit({job}); },
               testing::ThrowsMessage<Refusal>(testing::HasSubstr("for each weakening")));
+}
+
+TEST_F(Store, TheQueueKeepsRoomForWeakenedJobsAndForOtherUsers) {
+  const auto submit_as = [&](const std::string& user, int number, size_t weakenings) {
+    const std::string key = std::to_string(number);
+    JobStore::NewJob job{{.user = user, .key = key, .params = "{}", .assumptions = true},
+                         {{{"a.ring", std::string(1'000'000, ' ')}}, {{"N", key}}}};
+    for (size_t i = 0; i < weakenings; ++i) job.submission.weakenings[std::to_string(i)] = "1";
+    return store(0).submit({job}).at(0);
+  };
+  const auto is_full = testing::ThrowsMessage<Refusal>(testing::HasSubstr("the queue is full"));
+  const JobId first = submit_as("ada", 1, 264);
+  submit_as("ada", 2, 264);  // 530 of the 536 such texts that fit.
+  EXPECT_THAT([&] { submit_as("ada", 3, 11); }, is_full);
+  submit_as("bob", 4, 11);
+  EXPECT_THAT([&] { submit_as("bob", 5, 11); }, is_full);
+
+  ASSERT_TRUE(store(0).claim({1, 0, 11}));
+  store(0).save_results({{first, kSafeResult}}, 1);
+  EXPECT_EQ(ending(first)->weakened.size(), 264U);
+  EXPECT_EQ(replicas_[1]->log.read([](const JobIndex& index) { return index.queue_of("ada").jobs; }), 529U);
+  store(0).save_results({{first + 1, {R"({"verdict": "incomplete", "states": 0})"}}}, 1);
+  submit_as("ada", 3, 11);
 }
 
 TEST_F(Store, ALostTextEndsOnlyItsOwnJobAndIsMendedByTheSameText) {

@@ -89,9 +89,10 @@ function coordinators(cluster) {
     ], cluster.coordinators));
 }
 
-async function drain({ worker, verb }) {
-  await confirmAndPost({ question: `${verb} ${worker}?`, consequence: CONSEQUENCES[verb], verb }, "drain",
-    { workers: [worker], draining: verb !== "Resume" });
+// With the serial, a request that is held up on its way overturns no later order.
+async function drain({ worker, verb }, serial) {
+  await confirmAndPost({ question: `${verb} ${worker}?`, consequence: CONSEQUENCES[verb], verb },
+    `drain?after=${serial}`, { workers: [worker], draining: verb !== "Resume" });
 }
 
 // Without a scheduler there is no list of workers, but the coordinators are then what matters most.
@@ -114,8 +115,9 @@ export function workersView({ refresh }) {
     event.preventDefault();
     go("workers", { state: currentRoute().query.state, find: find.value.trim() });
   });
+  let serial = "";
   root.addEventListener("click", ({ target }) => {
-    if (target.dataset.worker) drain(target.dataset).then(refresh);
+    if (target.dataset.worker) drain(target.dataset, serial).then(refresh);
   });
 
   function show({ query, fleet, why }, cluster) {
@@ -126,6 +128,7 @@ export function workersView({ refresh }) {
       patch(list);
       return;
     }
+    serial = fleet.serial ?? "";
     const found = matching(fleet.workers, query);
     patch(top, stateCounts(fleet.workers, query), advice(fleet.workers),
       workerMap(fleet.workers.sort(byName), new Set(found)));

@@ -30,9 +30,21 @@ std::vector<std::string> not_yet_drained(Client& client, const std::vector<std::
   return left;
 }
 
+// With the serial, a try that is held up on its way overturns no later order. An older scheduler gives none.
+void give_order(Client& client, const nlohmann::json& order) {
+  for (;;) {
+    try {
+      client.post("/drain?after=" + url_encoded(client.get("/workers").value("serial", "")), order);
+      return;
+    } catch (const ApiError& error) {
+      if (error.code != "overtaken") throw;
+    }
+  }
+}
+
 ExitStatus run_drain(const DrainOptions& options) {
   Client client(options.client);
-  client.post("/drain", {{"workers", options.names}, {"draining", !options.undo}});
+  give_order(client, {{"workers", options.names}, {"draining", !options.undo}});
   ProgressLine progress;
   while (options.wait) {
     const std::vector<std::string> left = not_yet_drained(client, options.names);

@@ -24,7 +24,9 @@ struct TokenOptions {
 ExitStatus run_token(const TokenOptions& options) {
   coordinator::check_user_name(options.user);
   if (options.revoke) {
-    Client(options.client).post("/revoke", {{"user", options.user}});
+    Client client(options.client);
+    // With the time, a try that is held up on its way voids no later token.
+    client.post("/revoke?before=" + client.get("/cluster").at("time").dump(), {{"user", options.user}});
     print_output(fmt::format("All tokens made for {} until now are revoked.\n", options.user));
     return ExitStatus::kOk;
   }

@@ -3,6 +3,7 @@
 #include <fmt/chrono.h>
 
 #include <nlohmann/json.hpp>
+#include <sstream>
 
 #include "base/build_id.h"
 #include "base/printable.h"
@@ -22,7 +23,6 @@ using nlohmann::json;
 constexpr std::string_view kJobPath = "/api/v1/jobs/";
 constexpr std::chrono::microseconds kRequestCost{500};
 constexpr Duration kRequestBurst = 2s;
-constexpr size_t kMaxWorkersInRequest = 4096;
 constexpr Duration kDrainSavedWithin = 2s;
 
 bool needs_token(const Request& request) {
@@ -58,6 +58,32 @@ std::string problem_for(const Caller& caller, const std::string& problem) {
   return caller.admin() ? problem : problem.substr(0, problem.find("; "));
 }
 
+Refusal bad_parameter(const char* name, const char* source) {
+  return {kBadRequest, fmt::format("`{}` must be the {}", name, source)};
+}
+
+// As the scheduler takes it. Null if the request names none.
+json serial_of_drain(const Request& request) {
+  if (!request.query.contains("after")) return nullptr;
+  std::istringstream text(request.query.at("after"));
+  uint32_t token = 0;
+  char dash = 0;
+  uint64_t orders = 0;
+  if (!(text >> token >> dash >> orders) || dash != '-' || !text.eof())
+    throw bad_parameter("after", "`serial` of /workers");
+  return {{"token", token}, {"orders", orders}};
+}
+
+int64_t time_of_revocation_ms(const Request& request) {
+  const int64_t now_ms = unix_time_ms();
+  if (!request.query.contains("before")) return now_ms;
+  std::istringstream text(request.query.at("before"));
+  double before_s = 0;
+  if (!(text >> before_s) || before_s <= 0 || !text.eof())
+    throw bad_parameter("before", "`time` of /cluster");
+  return std::llround(std::min(before_s, api_time(now_ms)) * 1000);
+}
+
 void require_admin(const Caller& caller) {
   if (!caller.admin()) throw Refusal(kForbidden, "this needs an administrator's token");
 }
@@ -65,7 +91,7 @@ void require_admin(const Caller& caller) {
 }  // namespace
 
 Api::Api(std::string coordinator_key, int index, const Folder& folder, JobLog& log, JobStore& store,
-         const Peers& peers, Leadership& leadership)
+         StoredTexts& texts, const Peers& peers, Leadership& leadership)
     : index_(index),
       key_(std::move(coordinator_key)),
       log_(log),
@@ -73,7 +99,8 @@ Api::Api(std::string coordinator_key, int index, const Folder& folder, JobLog& l
       peers_(peers),
       leadership_(leadership),
       revocations_(folder.path() / "revocations", log),
-      views_(log, store, leadership) {}
+      views_(log, store, leadership),
+      reports_(log, store, views_, texts) {}
 
 void Api::admit(Request& request, std::string_view authorization) {
   if (!needs_token(request)) return;
@@ -156,6 +183,8 @@ json Api::ask_scheduler(const json& question) {
 Response Api::workers(const Request&) {
   json fleet = ask_scheduler({{"ask", "workers"}});
   fleet.erase("jobs");
+  if (const json serial = fleet.value("serial", json()); !serial.is_null())
+    fleet["serial"] = fmt::format("{}-{}", serial.at("token").dump(), serial.at("orders").dump());
   return json_response(fleet);
 }
 
@@ -166,11 +195,13 @@ Response Api::drain(const Request& request) {
   const json names = fields.texts("workers", kMaxWorkersInRequest);
   const bool draining = fields.flag("draining").value_or(true);
   json order = {{"ask", "drain"}, {"workers", names}, {"draining", draining}};
+  const json given_serial = serial_of_drain(request);
   json answer;
   bool sent = false;
   // Each try repeats the order, in case the scheduler has changed. The scheduler drops an order if a contrary
   // one came after its serial was read, and this client was still waiting then. So an order that is held up
-  // anywhere cannot overturn one that its client gave after giving up on it.
+  // anywhere cannot overturn one that its client gave after giving up on it. A proxy may hide that the
+  // client has gone, so the client can read the serial itself.
   const auto deadline = Clock::now() + kDrainSavedWithin;
   try {
     for (;; std::this_thread::sleep_for(20ms)) {
@@ -178,9 +209,11 @@ Response Api::drain(const Request& request) {
           sent ? leadership_.ask({{"ask", "serial"}}) : ask_scheduler({{"ask", "serial"}});
       request.check_wanted();
       if (turn) {
-        order["serial"] = turn->value("serial", json());
-        sent = true;
+        order["serial"] = given_serial.is_null() ? turn->value("serial", json()) : given_serial;
         answer = leadership_.ask(order).value_or(json::object());
+        if (answer.contains("overtaken") && !given_serial.is_null())
+          throw Refusal(kOvertaken, "a contrary order or an election has come since this order was given");
+        sent = true;
         if (answer.value("saved", false)) break;
       }
       if (Clock::now() > deadline) throw Refusal(kFateUnknown, "");
@@ -202,7 +235,7 @@ Response Api::revoke(const Request& request) {
   check_user_name(user);
   // If the client is still there once the time is fixed, it has made no token since on the strength of
   // another coordinator's answer.
-  const Revocation revocation{user, unix_time_ms()};
+  const Revocation revocation{user, time_of_revocation_ms(request)};
   request.check_wanted();
   store_.revoke(revocation);
   return saved_response({{"user", user}});

@@ -15,7 +15,7 @@ namespace ringcheck::coordinator {
 class Api final : public HttpService {
  public:
   Api(std::string coordinator_key, int index, const Folder& folder, JobLog& log, JobStore& store,
-      const Peers& peers, Leadership& leadership);
+      StoredTexts& texts, const Peers& peers, Leadership& leadership);
 
   void admit(Request& request, std::string_view authorization) override;
   void check_caller(const Caller& caller) const override;
@@ -53,7 +53,7 @@ class Api final : public HttpService {
   Leadership& leadership_;
   Revocations revocations_;
   JobViews views_;
-  NightReports reports_{log_, store_, views_};
+  NightReports reports_;
   Helpers helpers_;
 
   // For each user, the time by which the requests so far are paid for. Only admit() uses it.

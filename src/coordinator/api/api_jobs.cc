@@ -49,8 +49,8 @@ Response Api::save(std::vector<JobStore::NewJob> jobs, const std::vector<size_t>
   for (const auto& job : jobs) keys.push_back(job.submission.key);
   try {
     const auto answer = [this, skipped, ids = store_.submit(std::move(jobs))] {
-      return list_jobs(views_, {.other_keys = {{"skipped", skipped}}, .saved = true}, views_.known(ids),
-                       views_.last_live());
+      return list_jobs(views_, {.other_keys = {{"skipped", skipped}}, .saved = true}, ids,
+                       views_.first_known(ids), views_.last_live());
     };
     return {.later = answer, .work = Work::kReading, .saved = true, .keys = std::move(keys)};
   } catch (const Refusal& refusal) {
@@ -72,7 +72,7 @@ Response Api::list(const Request& request) {
   std::vector<Job> jobs;
   const JobQuery::Page page = log_.read([&](const JobIndex& index) {
     JobQuery::Page found = query.page(index, running);
-    for (const JobId id : found.jobs) jobs.push_back(*index.find(id));
+    jobs = first_records(index, found.jobs);
     return found;
   });
   const auto judge = [this](json& job) {
@@ -82,7 +82,7 @@ Response Api::list(const Request& request) {
   const json next = page.more ? json(std::to_string(page.jobs.back())) : json();
   JobList list{.other_keys = {{"total", page.total}, {"next", next}}, .listed = true};
   if (query.judged()) list.amend = judge;
-  return list_jobs(views_, list, jobs, live);
+  return list_jobs(views_, list, page.jobs, jobs, live);
 }
 
 Response Api::summary(const Request& request) {
@@ -100,9 +100,13 @@ Response Api::once_finished(const std::vector<JobId>& jobs, size_t how_many, Dur
                             bool finished_only, bool saved) {
   const auto later = [=, this] {
     const LiveJobs live = finished_only ? views_.last_live() : views_.live();
-    std::vector<Job> records = views_.fresh(jobs);
-    if (finished_only) std::erase_if(records, [](const Job& job) { return !job.ending; });
-    return list_jobs(views_, {.saved = saved}, records, live);
+    views_.refresh(jobs);
+    std::vector<JobId> shown = jobs;
+    const std::vector<Job> records = log_.read([&](const JobIndex& index) {
+      if (finished_only) std::erase_if(shown, [&](JobId id) { return index.unfinished().contains(id); });
+      return first_records(index, shown);
+    });
+    return list_jobs(views_, {.saved = saved}, shown, records, live);
   };
   // A coordinator that has lost its majority ends the wait, so that the client turns to another.
   const auto due = [=, this, seen = uint64_t{0}]() mutable {
@@ -124,7 +128,7 @@ Response Api::wait(const Request& request) {
   const std::vector<JobId> jobs = fields.job_ids("jobs");
   const Duration hold(
       std::llround(std::min(fields.seconds("timeout_s").value_or(0), kMaxHoldSeconds) * 1000));
-  if (hold > 0ms) views_.known(jobs);  // An unknown job is refused before the wait.
+  if (hold > 0ms) views_.first_known(jobs);  // An unknown job is refused before the wait.
   return once_finished(jobs, 1, hold, fields.flag("finished_only").value_or(false), false);
 }
 
@@ -145,8 +149,8 @@ Response Api::about_job(const Request& request, const std::string& rest_of_path)
   if (part == "/progress") return json_response(views_.progress(id));
 
   const LiveJobs live = part.empty() ? views_.live() : nullptr;
-  const Job job = views_.fresh({id})[0];
-  if (part.empty()) return json_response(views_.objects({job}, live)[0]);
+  const Job job = views_.fresh(id);
+  if (part.empty()) return json_response(views_.object(job, live));
   if (part == "/variant") return json_response(store_.load_variant(id));
   if (part != "/trace" && part != "/trace.html") {
     throw Refusal(kNotFound, fmt::format("a job has no {}", printable(part.substr(0, 64))));

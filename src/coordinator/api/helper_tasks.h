@@ -4,6 +4,7 @@
 #include "coordinator/api/helpers.h"
 #include "coordinator/api/http.h"
 #include "coordinator/api/submission.h"
+#include "report/lost_coverage.h"
 
 namespace ringcheck::coordinator {
 
@@ -12,5 +13,22 @@ CheckedJobs check_in_helper(Helpers::Crew& crew, const Request& request);
 
 // As trace_html().
 std::string page_from_helper(const std::string& trace, const Request& request);
+
+// Compiles texts that are in the store already, one at a time. Past a helper's limits it throws InputError.
+class StoredTexts {
+ public:
+  // Whoever holds this saves the start of a helper for each text.
+  std::shared_ptr<Helpers::Crew> crew() { return helpers_.crew(); }
+
+  Compiling for_store();
+  std::vector<StatementLine> statements(const Variant& variant, const std::function<void()>& check_wanted);
+
+ private:
+  template <typename Result, typename Task>
+  Result run(Task task, const std::function<void()>& check_wanted);
+
+  std::timed_mutex turn_;
+  Helpers helpers_;
+};
 
 }  // namespace ringcheck::coordinator

@@ -15,7 +15,6 @@ namespace {
 using nlohmann::json;
 
 constexpr int kMaxJsonDepth = 16;
-constexpr size_t kMaxJsonValues = 500'000;
 
 std::string percent_decoded(std::string_view text) {
   std::string decoded;
@@ -79,8 +78,10 @@ void parse_target(std::string_view target, Request& request) {
   }
 }
 
-json parse_body(const std::string& body) {
-  if (const auto excess = json_excess(body, kMaxJsonDepth, kMaxJsonValues))
+json parse_body(const std::string& body, size_t max_bytes, size_t max_values) {
+  if (body.size() > max_bytes)
+    throw Refusal(kTooLarge, fmt::format("the body of this request may have {} MiB", max_bytes >> 20));
+  if (const auto excess = json_excess(body, kMaxJsonDepth, max_values))
     throw Refusal(kTooLarge, "the body " + *excess);
   try {
     json object = json::parse(body);

@@ -6,6 +6,7 @@
 #include <nlohmann/json_fwd.hpp>
 #include <string>
 
+#include "base/service_limits.h"
 #include "coordinator/api/access.h"
 #include "coordinator/common/clock.h"
 #include "coordinator/common/refusal.h"
@@ -78,7 +79,8 @@ Response refusal_response(const Refusal& refusal);
 // Fills in `path` and `query`. Throws Refusal.
 void parse_target(std::string_view target, Request& request);
 
-// The body as a JSON object, within limits on nesting and on the number of values. Throws Refusal.
-nlohmann::json parse_body(const std::string& body);
+// The body as a JSON object, if it is within the limits. Only a helper may raise them. Throws Refusal.
+nlohmann::json parse_body(const std::string& body, size_t max_bytes = kMaxSmallBodyBytes,
+                          size_t max_values = kMaxSmallBodyValues);
 
 }  // namespace ringcheck::coordinator

@@ -8,24 +8,23 @@ namespace {
 using nlohmann::json;
 
 // `text` is what comes before the first job.
-Response next_piece(const JobViews& views, const JobList& list, const std::vector<Job>& records,
-                    const LiveJobs& live, std::string text) {
+Response next_piece(const JobViews& views, const JobList& list, const std::vector<JobId>& jobs,
+                    const std::vector<Job>& records, const LiveJobs& live, std::string text) {
   size_t done = 0;
   views.each(records, live, list.listed, [&](json object) {
     if (list.amend) list.amend(object);
     text += json_text(object);
-    if (++done < records.size()) text += ',';
+    if (++done < jobs.size()) text += ',';
     return text.size() < kAnswerPieceBytes;
   });
   Response response{.content_type = "application/json", .work = Work::kReading, .saved = list.saved};
-  if (done == records.size()) {
+  if (done == jobs.size()) {
     text += (list.other_keys.empty() ? "]" : "],") + json_text(list.other_keys).substr(1) + "\n";
   } else {
-    std::vector<JobId> rest;
-    while (done < records.size()) rest.push_back(records[done++].submission.job);
-    response.later = [&views, list, rest] {
+    response.later = [&views, list,
+                      rest = std::vector(jobs.begin() + static_cast<ptrdiff_t>(done), jobs.end())] {
       const LiveJobs newer = views.last_live();
-      return next_piece(views, list, views.known(rest), newer, "");
+      return next_piece(views, list, rest, views.first_known(rest), newer, "");
     };
   }
   response.body = std::move(text);
@@ -34,9 +33,9 @@ Response next_piece(const JobViews& views, const JobList& list, const std::vecto
 
 }  // namespace
 
-Response list_jobs(const JobViews& views, const JobList& list, const std::vector<Job>& records,
-                   const LiveJobs& live) {
-  return next_piece(views, list, records, live, R"({"jobs":[)");
+Response list_jobs(const JobViews& views, const JobList& list, const std::vector<JobId>& jobs,
+                   const std::vector<Job>& records, const LiveJobs& live) {
+  return next_piece(views, list, jobs, records, live, R"({"jobs":[)");
 }
 
 }  // namespace ringcheck::coordinator

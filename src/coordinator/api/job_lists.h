@@ -13,13 +13,13 @@ namespace ringcheck::coordinator {
 
 struct JobList {
   nlohmann::json other_keys = nlohmann::json::object();
-  bool listed = false;                           // As JobViews::listed() shows them, and not objects().
+  bool listed = false;                           // As for JobViews::each().
   std::function<void(nlohmann::json&)> amend{};  // For each job.
   bool saved = false;                            // The request has written something.
 };
 
-// The answer, or its first piece. Later pieces read their records anew.
-Response list_jobs(const JobViews& views, const JobList& list, const std::vector<Job>& records,
-                   const LiveJobs& live);
+// The answer, or its first piece. `records` are their first_records(), and later pieces read theirs anew.
+Response list_jobs(const JobViews& views, const JobList& list, const std::vector<JobId>& jobs,
+                   const std::vector<Job>& records, const LiveJobs& live);
 
 }  // namespace ringcheck::coordinator

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/service_limits.h"
 #include "coordinator/common/refusal.h"
 #include "coordinator/store/results.h"
 #include "report/weakenings.h"
@@ -87,6 +88,17 @@ RunningJobs running_jobs(const LiveJobs& live) {
   return running;
 }
 
+std::vector<Job> first_records(const JobIndex& index, std::span<const JobId> jobs) {
+  std::vector<Job> records;
+  uint64_t bytes = 0;
+  for (const JobId id : jobs) {
+    const Job* job = index.find(id);
+    if (job == nullptr) throw Refusal(kNotFound, fmt::format("there is no job {}", id));
+    if (bytes < kAnswerPieceBytes) bytes += memory_of(records.emplace_back(*job).submission);
+  }
+  return records;
+}
+
 JobViews::JobViews(JobLog& log, const JobStore& store, Leadership& leadership)
     : log_(log), store_(store), leadership_(leadership), live_(std::make_shared<json>(json::object())) {}
 
@@ -106,24 +118,21 @@ LiveJobs JobViews::last_live() const {
   return live_;
 }
 
-std::vector<Job> JobViews::fresh(const std::vector<JobId>& jobs) const {
+void JobViews::refresh(const std::vector<JobId>& jobs) const {
   const bool all_finished = log_.read([&](const JobIndex& index) {
     return std::ranges::all_of(jobs,
                                [&](JobId id) { return index.find(id) != nullptr && index.find(id)->ending; });
   });
   if (!all_finished) log_.sync();
-  return known(jobs);
 }
 
-std::vector<Job> JobViews::known(const std::vector<JobId>& jobs) const {
-  return log_.read([&](const JobIndex& index) {
-    std::vector<Job> records;
-    for (const JobId id : jobs) {
-      if (index.find(id) == nullptr) throw Refusal(kNotFound, fmt::format("there is no job {}", id));
-      records.push_back(*index.find(id));
-    }
-    return records;
-  });
+Job JobViews::fresh(JobId job) const {
+  refresh({job});
+  return std::move(first_known({&job, 1})[0]);
+}
+
+std::vector<Job> JobViews::first_known(std::span<const JobId> jobs) const {
+  return log_.read([&](const JobIndex& index) { return first_records(index, jobs); });
 }
 
 void JobViews::each(const std::vector<Job>& jobs, const LiveJobs& live, bool listed,
@@ -144,35 +153,28 @@ void JobViews::each(const std::vector<Job>& jobs, const LiveJobs& live, bool lis
     if (!visit(std::move(object))) throw Enough();
   };
   try {
-    read_results(store_.blobs(), jobs, show, !listed);
+    read_results(store_.blobs(), store_.compiling(), jobs, show, !listed);
   } catch (const Enough&) {
     return;
   }
 }
 
-json JobViews::all(const std::vector<Job>& jobs, const LiveJobs& live, bool listed) const {
-  json objects = json::array();
-  each(jobs, live, listed, [&](json object) {
-    objects.push_back(std::move(object));
+json JobViews::object(const Job& job, const LiveJobs& live) const {
+  json only;
+  each({job}, live, false, [&](json shown) {
+    only = std::move(shown);
     return true;
   });
-  return objects;
-}
-
-json JobViews::listed(const std::vector<Job>& jobs, const LiveJobs& live) const {
-  return all(jobs, live, true);
-}
-json JobViews::objects(const std::vector<Job>& jobs, const LiveJobs& live) const {
-  return all(jobs, live, false);
+  return only;
 }
 
 json JobViews::progress(JobId id) const {
   const json status = leadership_.ask({{"ask", "job"}, {"job", id}}).value_or(json());
-  const Job job = fresh({id})[0];
+  const Job job = fresh(id);
   json source = unfinished_object(status);
   json levels = status.is_null() ? json::array() : status.at("levels");
   if (job.ending) {
-    source = std::move(objects({job}, last_live())[0]);
+    source = object(job, last_live());
     const double seconds = source.at("seconds");
     source["states_per_second"] = seconds > 0 ? static_cast<uint64_t>(job.ending->states / seconds) : 0;
     source["state"] = "finished";

@@ -5,6 +5,7 @@
 #include <memory>
 #include <mutex>
 #include <nlohmann/json_fwd.hpp>
+#include <span>
 #include <vector>
 
 #include "coordinator/api/job_query.h"
@@ -18,6 +19,10 @@ using LiveJobs = std::shared_ptr<const nlohmann::json>;
 
 RunningJobs running_jobs(const LiveJobs& live);
 
+// Copies of the records of the first of these jobs: at least one, and about kAnswerPieceBytes at most.
+// Throws kNotFound if any of the jobs is unknown.
+std::vector<Job> first_records(const JobIndex& index, std::span<const JobId> jobs);
+
 class JobViews {
  public:
   JobViews(JobLog& log, const JobStore& store, Leadership& leadership);
@@ -27,24 +32,22 @@ class JobViews {
   LiveJobs live();
   LiveJobs last_live() const;
 
-  // The newest records. If all have results, which never change, it does not sync.
-  std::vector<Job> fresh(const std::vector<JobId>& jobs) const;
+  // Brings their records up to date. If all have results, which never change, it does not sync.
+  void refresh(const std::vector<JobId>& jobs) const;
+  Job fresh(JobId job) const;
 
-  // The records as this coordinator has them now. Throws kNotFound.
-  std::vector<Job> known(const std::vector<JobId>& jobs) const;
+  // As first_records(), from the index as this coordinator has it now.
+  std::vector<Job> first_known(std::span<const JobId> jobs) const;
 
-  // Throws kUnavailable if a result is unreadable for now. listed() shows that job as waiting for it, and
-  // leaves out all `levels`.
-  nlohmann::json objects(const std::vector<Job>& jobs, const LiveJobs& live) const;
-  nlohmann::json listed(const std::vector<Job>& jobs, const LiveJobs& live) const;
-  // Gives them one at a time, as listed() or else objects() would, for as long as `visit` returns true.
+  // Throws kUnavailable if its result is unreadable for now.
+  nlohmann::json object(const Job& job, const LiveJobs& live) const;
+  // Gives their objects one at a time, for as long as `visit` returns true. If `listed`, they have no
+  // `levels`, and a job whose result is unreadable is shown as waiting for it.
   void each(const std::vector<Job>& jobs, const LiveJobs& live, bool listed,
             const std::function<bool(nlohmann::json)>& visit) const;
   nlohmann::json progress(JobId id) const;
 
  private:
-  nlohmann::json all(const std::vector<Job>& jobs, const LiveJobs& live, bool listed) const;
-
   JobLog& log_;
   const JobStore& store_;
   Leadership& leadership_;

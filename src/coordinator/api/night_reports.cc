@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "base/printable.h"
+#include "base/service_limits.h"
 #include "coordinator/common/refusal.h"
 #include "report/night.h"
 #include "report/result.h"
@@ -15,7 +16,12 @@ namespace {
 
 using nlohmann::json;
 
-constexpr size_t kMostKeptReports = 64;
+uint64_t count_values(const json& value) {
+  uint64_t count = 1;
+  if (!value.is_structured()) return count;
+  for (const json& part : value) count += count_values(part);
+  return count;
+}
 
 // A job that goes on is news only if it has already met a violation that was not expected.
 bool is_news(const NightRow& row, const json* unfinished) {
@@ -34,33 +40,72 @@ std::string NightReports::report(const Parameters& parameters, const std::functi
   const JobQuery query(parameters);
   const uint64_t length = log_.length();
   std::unique_lock lock(mutex_);
-  if (const auto kept = kept_.find(parameters); kept != kept_.end() && kept->second.log_length >= length)
-    return kept->second.text;
+  while (!made_.wait_for(lock, 100ms, [&] { return !under_way_.contains(parameters); })) check_wanted();
+  if (kept_length_ >= length && kept_.contains(parameters)) return kept_.at(parameters);
+  under_way_.insert(parameters);
   lock.unlock();
-  const std::string text = json_line(judge(query, check_wanted));
-  lock.lock();
-  if (kept_.size() > kMostKeptReports) kept_.clear();
-  return kept_.insert_or_assign(parameters, Kept{length, text}).first->second.text;
+  const auto give_way = [&] {
+    lock.lock();
+    under_way_.erase(parameters);
+    made_.notify_all();
+  };
+  std::string text;
+  try {
+    text = json_line(judge(query, check_wanted));
+  } catch (...) {
+    give_way();
+    throw;
+  }
+  give_way();
+  keep(parameters, length, text);
+  return text;
+}
+
+void NightReports::keep(const Parameters& parameters, uint64_t log_length, const std::string& text) {
+  const uint64_t bytes = memory_of(parameters) + text.size();
+  if (log_length < kept_length_ || bytes > kKeptReportBytes) return;
+  if (log_length > kept_length_ || kept_bytes_ + bytes > kKeptReportBytes) {
+    kept_.clear();
+    kept_bytes_ = 0;
+  }
+  kept_length_ = log_length;
+  kept_bytes_ += bytes;
+  kept_[parameters] = text;
+}
+
+// They are given newest first, and come back by ascending id.
+std::vector<json> NightReports::newest_that_fit(std::span<const JobId> jobs) const {
+  std::vector<json> objects;
+  uint64_t bytes = 0;
+  while (objects.size() < jobs.size() && bytes <= kReportedNightBytes) {
+    const LiveJobs live = views_.last_live();
+    views_.each(views_.first_known(jobs.subspan(objects.size())), live, true, [&](json job) {
+      bytes += json_line(job).size() + count_values(job) * kParsedValueBytes;
+      if (bytes > kReportedNightBytes) return false;
+      objects.push_back(std::move(job));
+      return true;
+    });
+  }
+  std::ranges::reverse(objects);
+  return objects;
 }
 
 json NightReports::judge(const JobQuery& query, const std::function<void()>& check_wanted) const {
   const JobQuery::Nights nights =
       log_.read([&](const JobIndex& index) { return query.nights(index, kMostJobsWithoutManifest); });
-  const auto objects = [&](const JobQuery::Page& page) {
-    json all = views_.listed(views_.known({page.jobs.rbegin(), page.jobs.rend()}), views_.last_live());
-    return std::move(all.get_ref<json::array_t&>());
-  };
-  const std::vector<json> jobs = objects(nights.jobs);
+  const std::vector<json> jobs = newest_that_fit(nights.jobs.jobs);
+  std::vector<json> before = newest_that_fit(nights.before.jobs);
   Night night{.date = nights.date,
               .date_before = nights.date_before,
               .unread = nights.jobs.total - jobs.size(),
-              .unread_before = nights.before.total - nights.before.jobs.size()};
-  judge_night(night, jobs, objects(nights.before), false, [&](const std::string& job) {
-    check_wanted();
-    std::vector<JobSpec> specs = store_.load_specs({std::stoull(job)});
-    if (specs.empty()) throw InputError("its text is damaged");
-    return std::move(specs[0].variant);
-  });
+              .unread_before = nights.before.total - before.size()};
+  judge_night(night, jobs, std::exchange(before, {}), false,
+              [&, crew = texts_.crew()](const std::string& job) {
+                check_wanted();
+                std::vector<JobSpec> specs = store_.load_specs({std::stoull(job)});
+                if (specs.empty()) throw InputError("its text is damaged");
+                return texts_.statements(specs[0].variant, check_wanted);
+              });
   add_unfinished_submissions(night, jobs, [&](const std::string& user, const std::string& run) {
     const JobQuery newest({{"user", user}, {"tag", fmt::format("{}:{}", kRunTag, run)}, {"limit", "1"}});
     return log_.read([&](const JobIndex& index) {
@@ -84,7 +129,7 @@ json NightReports::judge(const JobQuery& query, const std::function<void()>& che
       row.standing = NightRow::kUnexpected;
       row.problem = fmt::format("expected {}, but it has met a violation; the search goes on", row.expected);
     }
-    rows.push_back(row_json(night, row));
+    rows.push_back(row_json(night, std::exchange(row, {})));
   }
   return {{"night", night.date.empty() || night.date == "latest" ? json() : json(night.date)},
           {"night_before", night.date_before.empty() ? json() : json(night.date_before)},

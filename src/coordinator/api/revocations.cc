@@ -31,14 +31,16 @@ int64_t Revocations::before_ms(const std::string& user) const {
 void Revocations::keep_copy(const std::stop_token& stop) const {
   std::string copy = revocations_text(remembered_).value_or("");
   const std::string trouble = "the copy of the revocations cannot be saved";
+  std::optional<uint64_t> copied_count;
   for (uint64_t length = 0; !stop.stop_requested(); log_.await_change(length, 1s)) {
     length = log_.length();
-    if (!log_.caught_up()) continue;
+    const uint64_t count = log_.read([](const JobIndex& index) { return index.revocation_count(); });
+    if (!log_.caught_up() || count == copied_count) continue;
     const std::string bytes = log_.read(revocations_text).value_or(copy);
-    if (bytes == copy) continue;
     try {
-      write_durably(file_, bytes, 0600);
+      if (bytes != copy) write_durably(file_, bytes, 0600);
       copy = bytes;
+      copied_count = count;
       log_.troubles().clear(trouble);
     } catch (const std::system_error& error) {
       log_.troubles().note(trouble, error.what());

@@ -135,7 +135,7 @@ std::optional<std::string> named_user(const Fields& fields, const Caller& caller
 }
 
 CheckedJobs read_submission(const std::string& body, const Caller& caller) {
-  const json object = parse_body(body);
+  const json object = parse_body(body, kMaxBodyBytes, kMaxBodyValues);
   const Fields fields(object, {"user", "login", "jobs", "sweep"});
   std::optional<std::string> user = named_user(fields, caller);
   if (!user && caller.admin()) user = fields.text("login", 1024);

@@ -195,11 +195,11 @@ json Leadership::answer(const json& question) {
     const auto status = leading([&] { return fleet_.scheduler->status(question.at("job").get<JobId>()); });
     return status ? json(*status) : json();
   }
-  if (ask == "serial")
-    return leading([&] { return json{{"serial", {{"token", token_.load()}, {"orders", orders_}}}}; });
+  const auto serial = [&] { return json{{"serial", {{"token", token_.load()}, {"orders", orders_}}}}; };
+  if (ask == "serial") return leading(serial);
   if (ask == "drain") {
     return leading([&] {
-      if (is_overtaken(question)) return json::object();
+      if (is_overtaken(question)) return json{{"overtaken", true}};
       ++orders_;
       json unknown = json::array();
       bool saved = true;
@@ -222,7 +222,9 @@ json Leadership::answer(const json& question) {
   }
   if (ask == "workers") {
     status.jobs.clear();
-    return status;
+    json fleet = status;
+    fleet.update(leading(serial));
+    return fleet;
   }
   json jobs = json::object();
   for (JobStatus& job : status.jobs) {

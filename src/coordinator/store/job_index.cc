@@ -18,17 +18,6 @@ std::string user_and_run(const Submission& job) {
   return paired(job.user, run == job.tags.end() ? "" : run->second);
 }
 
-// With its ending, and its places in the look-ups.
-uint64_t memory_of(const Submission& job) {
-  constexpr uint64_t kJobBytes = 1600;
-  constexpr uint64_t kPairBytes = 128;
-  uint64_t bytes = kJobBytes + 2 * (job.user.size() + job.key.size()) + job.file.size() + job.params.size();
-  for (const auto* pairs : {&job.defines, &job.tags, &job.weakenings}) {
-    for (const auto& [name, value] : *pairs) bytes += kPairBytes + name.size() + value.size();
-  }
-  return bytes;
-}
-
 }  // namespace
 
 void JobIndex::apply(Change change) {
@@ -47,6 +36,7 @@ void JobIndex::apply(Change change) {
     ensure(tenure.token > tenure_.token, "scheduler tokens rise");
     tenure_ = tenure;
   }
+  revocation_count_ += change.revocations.size() + change.restores.size();
   for (const Revocation& revocation : change.revocations) {
     revoked_[revocation.user] = std::max(revoked_[revocation.user], revocation.before_ms);
   }
@@ -66,7 +56,8 @@ void JobIndex::add(Submission submission) {
   by_key_.emplace(paired(submission.user, submission.key), submission.job);
   blobs_.insert(submission.text);
   unfinished_.insert(submission.job);
-  unfinished_text_bytes_ += submission.text_bytes;
+  queue_ += load_of(submission);
+  queue_of_user_[submission.user] += load_of(submission);
   memory_bytes_ += memory_of(submission);
   jobs_.push_back({std::move(submission)});
 }
@@ -75,7 +66,8 @@ void JobIndex::end(SavedResult ending) {
   if (unfinished_.erase(ending.job) == 0) return;
   cancelled_.erase(ending.job);
   Job& job = jobs_[place_of(ending.job)];
-  unfinished_text_bytes_ -= job.submission.text_bytes;
+  queue_ -= load_of(job.submission);
+  queue_of_user_[job.submission.user] -= load_of(job.submission);
   if (job.early && ending.verdict != "violation") {
     ending.verdict = "violation";
     ending.trace = job.early->trace;
@@ -105,6 +97,11 @@ const Job* JobIndex::find(JobId job) const {
 const Job* JobIndex::find_by_key(const std::string& user, const std::string& key) const {
   const auto found = by_key_.find(paired(user, key));
   return found == by_key_.end() ? nullptr : find(found->second);
+}
+
+QueueLoad JobIndex::queue_of(const std::string& user) const {
+  const auto found = queue_of_user_.find(user);
+  return found == queue_of_user_.end() ? QueueLoad() : found->second;
 }
 
 const SavedResult* JobIndex::reusable(const std::string& identity, std::string_view build) const {

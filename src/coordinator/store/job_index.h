@@ -10,7 +10,7 @@
 #include <unordered_map>
 #include <unordered_set>
 
-#include "coordinator/store/records.h"
+#include "coordinator/store/queue.h"
 
 namespace ringcheck::coordinator {
 
@@ -45,7 +45,8 @@ class JobIndex {
   bool has_blob(const std::string& name) const { return blobs_.contains(name); }
   const std::set<JobId>& unfinished() const { return unfinished_; }
   uint64_t memory_bytes() const { return memory_bytes_; }  // Roughly.
-  uint64_t unfinished_text_bytes() const { return unfinished_text_bytes_; }
+  QueueLoad queue() const { return queue_; }
+  QueueLoad queue_of(const std::string& user) const;
 
   // The unfinished jobs that were cancelled, and by whom.
   const std::map<JobId, std::string>& cancelled() const { return cancelled_; }
@@ -56,7 +57,8 @@ class JobIndex {
 
   const Tenure& tenure() const { return tenure_; }
   int64_t revoked_before_ms(const std::string& user) const;
-  Change revocations() const;  // All that revoked_before_ms() goes by.
+  Change revocations() const;                                      // All that revoked_before_ms() goes by.
+  uint64_t revocation_count() const { return revocation_count_; }  // It rises whenever those change.
   const Restore& last_restore() const { return last_restore_; }
 
  private:
@@ -69,12 +71,14 @@ class JobIndex {
   std::unordered_map<std::string, JobId> by_identity_;
   std::unordered_set<std::string> blobs_;  // Texts and traces, which many jobs share.
   std::set<JobId> unfinished_;
-  uint64_t unfinished_text_bytes_ = 0;
+  QueueLoad queue_;
+  std::map<std::string, QueueLoad> queue_of_user_;
   uint64_t memory_bytes_ = 0;
   std::map<JobId, std::string> cancelled_;
   std::map<std::string, int64_t> revoked_;
   std::map<std::string, uint64_t> last_repeats_;
   uint64_t repeats_ = 0;
+  uint64_t revocation_count_ = 0;
   Tenure tenure_;
   JobId last_id_ = 0;
   Restore last_restore_;

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "base/build_id.h"
+#include "base/error.h"
 #include "coordinator/common/encoding.h"
 #include "coordinator/common/refusal.h"
 #include "coordinator/store/results.h"
@@ -166,15 +167,18 @@ void check_weakened_jobs_fit(const Submission& job, size_t place) {
     throw Refusal(kTooLarge, "this job's parameters are too large to save once for each weakening", place);
 }
 
-void check_queue(const JobIndex& index, const Change& change) {
-  uint64_t text_bytes = index.unfinished_text_bytes();
-  for (const Submission& job : change.submissions) text_bytes += job.text_bytes;
-  const size_t jobs = index.unfinished().size() + change.submissions.size() - change.endings.size();
-  if (jobs > kMaxUnfinishedJobs || text_bytes > kMaxUnfinishedTextBytes) {
-    throw Refusal(kBusy,
-                  fmt::format("the queue is full: it holds up to {} unfinished jobs, with {} MiB of text",
-                              kMaxUnfinishedJobs, kMaxUnfinishedTextBytes >> 20));
+// A job that ends in the entry which adds it is never queued.
+void check_queue(const JobIndex& index, const Change& change, const std::string& user) {
+  std::set<JobId> ended;
+  for (const SavedResult& ending : change.endings) ended.insert(ending.job);
+  QueueLoad of_all = index.queue();
+  QueueLoad of_user = index.queue_of(user);
+  for (const Submission& job : change.submissions) {
+    if (ended.contains(job.job)) continue;
+    of_all += load_of(job);
+    if (job.user == user) of_user += load_of(job);
   }
+  check_queue_holds(of_all, of_user);
 }
 
 }  // namespace
@@ -186,7 +190,7 @@ struct JobStore::Pending {
     const size_t endings = change.endings.size();
     try {
       if (!refusal) plan_submission(index, blobs, jobs, change);
-      if (change.submissions.size() > submissions) check_queue(index, change);
+      if (change.submissions.size() > submissions) check_queue(index, change, change.submissions.back().user);
     } catch (const Refusal&) {
       refusal = std::current_exception();
       change.submissions.resize(submissions);
@@ -401,14 +405,17 @@ SavedResult JobStore::ending_of(JobId job, const JobResult& result, BlobBatch& b
   ending.cut_short = !record.ending && record.early && is_behind_early_trace(object, record.early->depth);
   if (ending.cut_short) {
     // If it cannot be read now, it is added when the result is.
-    if (add_early_violation(blobs_, *record.early, object))
+    if (add_early_violation(blobs_, compiling_, *record.early, object))
       ending.build = object.value("build", ending.build);
     ending.verdict = "violation";
     ending.trace = record.early->trace;
   }
   if (ending.verdict == "safe" && record.submission.assumptions && record.submission.build != build_id()) {
-    for (const JobSpec& spec : load_specs({job}))
-      ending.weakenings = weakenings_of(build_program(spec.variant));
+    try {
+      for (const JobSpec& spec : load_specs({job})) ending.weakenings = compiling_.weakenings(spec.variant);
+    } catch (const InputError& error) {
+      spdlog::warn("job {} keeps the weakenings that another build listed: {}", job, error.what());
+    }
   }
   ending.result = batch.add(ending.cut_short ? json_line(object) : result.json);
   return ending;

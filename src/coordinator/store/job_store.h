@@ -11,13 +11,11 @@
 #include <vector>
 
 #include "coordinator/store/blobs.h"
+#include "coordinator/store/compiling.h"
 #include "coordinator/store/job_log.h"
 #include "scheduler/store.h"
 
 namespace ringcheck::coordinator {
-
-inline constexpr size_t kMaxUnfinishedJobs = 20000;
-inline constexpr uint64_t kMaxUnfinishedTextBytes = 512 << 20;  // The scheduler holds each job's text.
 
 // The write named a token that is no longer the newest.
 struct Deposed : std::runtime_error {
@@ -26,8 +24,14 @@ struct Deposed : std::runtime_error {
 
 class JobStore {
  public:
-  JobStore(const EtcdClient& etcd, const Replicas& replicas, JobLog& log, uint64_t quota_bytes)
-      : etcd_(etcd), replicas_(replicas), log_(log), blobs_(etcd, replicas, log), quota_bytes_(quota_bytes) {}
+  JobStore(const EtcdClient& etcd, const Replicas& replicas, JobLog& log, Compiling compiling,
+           uint64_t quota_bytes)
+      : etcd_(etcd),
+        replicas_(replicas),
+        log_(log),
+        blobs_(etcd, replicas, log),
+        compiling_(std::move(compiling)),
+        quota_bytes_(quota_bytes) {}
 
   struct NewJob {
     // The store fills in job, text, text_bytes, defines, identity, meaning, submitted_ms and night.
@@ -65,6 +69,7 @@ class JobStore {
   Variant load_variant(JobId job) const;
 
   const Blobs& blobs() const { return blobs_; }
+  const Compiling& compiling() const { return compiling_; }
   Troubles& troubles() const { return log_.troubles(); }
   uint64_t quota_bytes() const { return quota_bytes_; }
 
@@ -84,6 +89,7 @@ class JobStore {
   const Replicas& replicas_;
   JobLog& log_;
   const Blobs blobs_;
+  const Compiling compiling_;
   const uint64_t quota_bytes_;
   std::atomic<uint64_t> serial_ = 0;
 

@@ -39,6 +39,19 @@ const Release& own_release() {
   return kRelease;
 }
 
+uint64_t memory_of(const std::map<std::string, std::string>& pairs) {
+  constexpr uint64_t kPairBytes = 128;
+  uint64_t bytes = 0;
+  for (const auto& [name, value] : pairs) bytes += kPairBytes + name.size() + value.size();
+  return bytes;
+}
+
+uint64_t memory_of(const Submission& job) {
+  constexpr uint64_t kJobBytes = 1600;
+  return kJobBytes + 2 * (job.user.size() + job.key.size()) + job.file.size() + job.params.size() +
+         memory_of(job.defines) + memory_of(job.tags) + memory_of(job.weakenings);
+}
+
 std::vector<std::string> blobs_named_by(const Change& change) {
   std::vector<std::string> names;
   names.reserve(change.submissions.size());

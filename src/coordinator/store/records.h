@@ -42,6 +42,10 @@ struct Submission {
   std::string build;  // That accepted it, and so listed `weakenings`. Empty before 0.4.0.
 };
 
+// The bytes that they take, roughly. A job's include its ending, and its places in the index.
+uint64_t memory_of(const std::map<std::string, std::string>& pairs);
+uint64_t memory_of(const Submission& job);
+
 // How a job ended.
 struct SavedResult {
   JobId job = 0;

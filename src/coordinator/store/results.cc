@@ -5,8 +5,6 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
-#include "language/frontend.h"
-#include "reference/trace/trace.h"
 #include "report/result.h"
 
 namespace ringcheck::coordinator {
@@ -14,23 +12,22 @@ namespace {
 
 using nlohmann::json;
 
-// Null if there is no trace, or it does not replay, or might take too much of the coordinator's memory.
-json replayed_result(const std::optional<std::string>& text) {
+// Null if there is no trace, or it does not replay, or not within a coordinator's limits.
+json replayed_result(const Compiling& compiling, const std::optional<std::string>& text) {
   constexpr size_t kMaxReplayedBytes = 8 << 20;
   try {
     if (!text || text->size() > kMaxReplayedBytes) return nullptr;
-    const Trace trace = read_trace(*text);
-    return json::parse(make_result(build_program(trace.variant), trace).json);
+    return json::parse(compiling.result(*text));
   } catch (const InputError&) {
     return nullptr;
   }
 }
 
 // Null unless the blob is lost, since a verdict may be late but must not change.
-json stand_in(const Blobs& blobs, const Job& job, const std::string& unreadable) {
+json stand_in(const Blobs& blobs, const Compiling& compiling, const Job& job, const std::string& unreadable) {
   if (!blobs.is_lost(unreadable)) return nullptr;
   const std::string trace = job.trace();
-  json result = replayed_result(trace.empty() ? std::nullopt : blobs.try_load(trace));
+  json result = replayed_result(compiling, trace.empty() ? std::nullopt : blobs.try_load(trace));
   if (result.is_null() && !trace.empty() && blobs.was_unreadable(trace) && !blobs.is_lost(trace))
     return nullptr;
   const std::string reason =
@@ -50,13 +47,14 @@ std::string without_levels(const std::string& result) {
   return result.substr(0, key + kKey.size()) + result.substr(result.find(']', key));
 }
 
-json result_of(const Blobs& blobs, const Job& job, const std::optional<std::string>& stored,
-               bool with_levels) {
-  if (!stored) return stand_in(blobs, job, job.ending->result);
+json result_of(const Blobs& blobs, const Compiling& compiling, const Job& job,
+               const std::optional<std::string>& stored, bool with_levels) {
+  if (!stored) return stand_in(blobs, compiling, job, job.ending->result);
   json result = with_levels ? json::parse(*stored) : json::parse(without_levels(*stored));
   // Its scheduler could not read the early trace, or was of a release that has none.
-  if (job.early && result.at("verdict") != "violation" && !add_early_violation(blobs, *job.early, result))
-    return stand_in(blobs, job, job.early->violation);
+  if (job.early && result.at("verdict") != "violation" &&
+      !add_early_violation(blobs, compiling, *job.early, result))
+    return stand_in(blobs, compiling, job, job.early->violation);
   return result;
 }
 
@@ -67,10 +65,11 @@ json bare_result(const Submission& job, const std::string& reason) {
   return json::parse(make_result_without_compiling(variant, {.reason = reason}).json);
 }
 
-bool add_early_violation(const Blobs& blobs, const EarlyTrace& early, json& result) {
+bool add_early_violation(const Blobs& blobs, const Compiling& compiling, const EarlyTrace& early,
+                         json& result) {
   const std::optional<std::string> violation = blobs.try_load(early.violation);
   const std::optional<std::string> trace = blobs.try_load(early.trace);
-  const json replayed = violation ? json() : replayed_result(trace);
+  const json replayed = violation ? json() : replayed_result(compiling, trace);
   if (!violation && replayed.is_null()) return false;
   const bool was_safe = result.at("verdict") == "safe";
   fall_back_on(result, violation ? json::parse(*violation) : replayed.at("violation"));
@@ -91,7 +90,7 @@ bool add_early_violation(const Blobs& blobs, const EarlyTrace& early, json& resu
   return true;
 }
 
-void read_results(const Blobs& blobs, const std::vector<Job>& jobs,
+void read_results(const Blobs& blobs, const Compiling& compiling, const std::vector<Job>& jobs,
                   const std::function<void(size_t place, json stored)>& visit, bool with_levels) {
   std::vector<std::string> names;
   std::vector<size_t> places;
@@ -105,8 +104,8 @@ void read_results(const Blobs& blobs, const std::vector<Job>& jobs,
   blobs.load_each(names, [&](size_t i, const std::optional<std::string>& stored) {
     while (next < places[i]) visit(next++, nullptr);
     const Job& job = jobs[next];
-    visit(next++,
-          job.ending ? result_of(blobs, job, stored, with_levels) : json::parse(stored.value_or("null")));
+    visit(next++, job.ending ? result_of(blobs, compiling, job, stored, with_levels)
+                             : json::parse(stored.value_or("null")));
   });
   while (next < jobs.size()) visit(next++, nullptr);
 }

@@ -6,16 +6,18 @@
 #include <nlohmann/json_fwd.hpp>
 
 #include "coordinator/store/blobs.h"
+#include "coordinator/store/compiling.h"
 
 namespace ringcheck::coordinator {
 
 // Makes `result` a violation, with the build and the fabric that found it. False if that cannot be read.
-bool add_early_violation(const Blobs& blobs, const EarlyTrace& early, nlohmann::json& result);
+bool add_early_violation(const Blobs& blobs, const Compiling& compiling, const EarlyTrace& early,
+                         nlohmann::json& result);
 
 // Gives each job in turn, with its place in `jobs`: its result if it has ended, else its early violation.
 // Null if it has neither, or if that is unreadable for now. A result that is lost is made again from its
 // trace, or else stands as `incomplete`; either has the key `damaged`. Without levels, that key is empty.
-void read_results(const Blobs& blobs, const std::vector<Job>& jobs,
+void read_results(const Blobs& blobs, const Compiling& compiling, const std::vector<Job>& jobs,
                   const std::function<void(size_t place, nlohmann::json stored)>& visit,
                   bool with_levels = true);
 

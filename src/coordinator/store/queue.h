@@ -1,0 +1,27 @@
+// The limits on unfinished jobs. The scheduler holds the text and the parameters of each.
+#pragma once
+
+#include "coordinator/store/records.h"
+
+namespace ringcheck::coordinator {
+
+struct QueueLoad {
+  uint64_t jobs = 0;
+  uint64_t bytes = 0;
+
+  void operator+=(const QueueLoad& more) { *this = {jobs + more.jobs, bytes + more.bytes}; }
+  void operator-=(const QueueLoad& less) { *this = {jobs - less.jobs, bytes - less.bytes}; }
+  bool fits(const QueueLoad& limit) const { return jobs <= limit.jobs && bytes <= limit.bytes; }
+};
+
+inline constexpr QueueLoad kFullQueue = {20'000, 512 << 20};
+inline constexpr QueueLoad kAssuredQueueOfUser = {1000, 16 << 20};  // Though others have filled it.
+inline constexpr QueueLoad kLargestQueue = {30'000, 640 << 20};     // With all that is assured.
+
+// It includes the jobs that would weaken this one, since a `safe` must be saved however full the queue is.
+QueueLoad load_of(const Submission& job);
+
+// Throws Refusal (kBusy) unless the queue may hold `of_all`, of which `of_user` is the submitting user's.
+void check_queue_holds(const QueueLoad& of_all, const QueueLoad& of_user);
+
+}  // namespace ringcheck::coordinator
