@@ -24,6 +24,7 @@ TEST(Records, KeepTheirStoredForm) {
   nlohmann::json saved = nlohmann::json::parse(kSavedEntry);
   saved["change"]["restores"] = nlohmann::json::array();
   saved["change"]["early_traces"] = nlohmann::json::array();
+  saved["change"]["repeats"] = nlohmann::json::array();
   saved["change"]["endings"][0]["cut_short"] = false;
   saved["change"]["endings"][0]["other_text"] = false;
   saved["change"]["endings"][0]["weakened"] = nlohmann::json::array();
