@@ -17,7 +17,7 @@ std::shared_ptr<const Program> frozen(const std::string& name, const ChainDefine
                                       const std::string& more = "") {
   Variant variant = load_variant(RINGCHECK_SOURCE_DIR "/bench/wide-night/" + name + ".ring", defines);
   variant.files[0].text += more;
-  return std::make_shared<const Program>(build_program(variant));
+  return std::make_shared<const Program>(with_haste(build_program(variant)));
 }
 
 struct Chain {
