@@ -1,5 +1,5 @@
 # "No `mod` value wrapped" was said of a position that wraps by `%`
-State: partly fixed
+State: fixed
 
 Found by a trial as a demanding user (a model).
 
@@ -8,11 +8,9 @@ Found by a trial as a demanding user (a model).
 **Cause.** A wrap is seen only where a store has to reduce its value.
 
 **Fix.** What gets a `%`, a `&` or a choice of 0 is left out of the caveat, unless it was seen to wrap. Turning the remainder
-into a wrap was rejected, since that would change what the reductions do. A wrap by hand in an `if` statement still gets the
-caveat: it cannot be told from a reset.
+into a wrap was rejected, since that would change what the reductions do. So is a value that an `if` tests against the end of its range, and
+that one of the arms sets to 0. Any other 0 is a reset, and keeps the caveat.
 
 **Cost.** None.
 
-**Test.** `test_a_value_that_is_reduced_by_hand_is_not_said_never_to_wrap` in tests/cli/test_statements.py.
-
-**Expected to fail.** `test_a_wrap_in_an_if_statement_counts_as_one` in tests/known_issues.
+**Test.** `test_a_value_that_is_reduced_by_hand_is_not_said_never_to_wrap` in tests/cli/test_statements.py, whose two `if`s were seen to fail before, and `test_a_reset_is_no_wrap`.

@@ -30,6 +30,6 @@ and now states `unplaced = 5`. The nights' times are in [the cost of 0.4.0](../c
 **Test.** `tests/cli/test_default_bounds.py`, and `tests/cluster/test_chains.py`.
 
 A tester of the reductions' fixes (a model) found that `replay --on` refused such a trace once its queue pair was renamed; a raised bound is now inherited only by a queue pair of that name. Its search on
-from a blocked execution raises no bound, so after such a rename it can miss what `check` finds.
-
-**Expected to fail.** `test_a_renamed_queue_pair_does_not_pass_for_a_fix` in tests/known_issues, in which `replay --on` exits with 0.
+from a blocked execution raised no bound, so after such a rename it passed an edit that mended nothing. It now tries the trace again with each default that made a step wait raised, up to three times, and
+then leaves the answer to a check of the whole variant. That costs a search of up to 30,000 states for each raise. `test_a_default_bound_does_not_pass_an_edit_that_mends_nothing` in
+tests/cli/test_statements.py was seen to fail before.

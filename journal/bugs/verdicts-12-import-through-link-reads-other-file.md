@@ -1,6 +1,6 @@
 # An import of `../x.ring` from a linked folder read another file
 
-State: partly fixed
+State: fixed
 
 Found by a tester of the commands and the API (a model). With `lib` a link, `lib/../limits.ring` was read as `limits.ring`, so
 another variant than the user's was checked, and was `safe`.
@@ -14,5 +14,5 @@ Cost: one `lstat` for each `..`. Test: `Files.AboveALinkedFolderAreThoseThatTheS
 A tester of the fixes (a model) found that files which import each other through a linked folder were then refused, as their names grew without end. A file's second name now
 adds no further name for a file that the variant holds. The test is `Files.MayImportEachOtherThroughLinkedFolders`.
 
-**What is left.** Another tester (a model) found that such files can be declared out of order, and so refused with "unknown name", where 0.3.0 took them. `visit` follows the imports of a second name
-while the first is still being read. `test_a_second_import_through_a_link_does_nothing` in tests/known_issues shows it, and is expected to fail.
+Another tester (a model) found that such files could be declared out of order, and so refused with "unknown name", where 0.3.0 took them. `visit` followed the imports of a second name
+while the first was still being read. The second now waits for the first. The test is `Files.KeepTheirOrderIfOneIsImportedAgainThroughALink`; the same files were refused before the fix.

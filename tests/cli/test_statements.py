@@ -42,11 +42,20 @@ def test_no_fence_is_advised_beside_a_lock(variant):
     assert "(lock)" not in run("check", variant("cpu = arm;", "", others), status=1).stdout
 
 
-@pytest.mark.parametrize("step", ["n = (n + 1) % 4;", "n = (n + 1) & 3;", "write(q, b.x, i % 4); poll(q);"])
+@pytest.mark.parametrize("step", [
+    "n = (n + 1) % 4;", "n = (n + 1) & 3;", "write(q, b.x, i % 4); poll(q);",
+    "if (n == 3) { n = 0; } else { n += 1; }", "if (n + 1 < 4) { n += 1; } else { n = 0; }"])
 def test_a_value_that_is_reduced_by_hand_is_not_said_never_to_wrap(variant, step):
-    declaration = "var n: mod 4;" if step.startswith("n") else ""
+    declaration = "var n: mod 4;" if "n = " in step else ""
     result, = run_json("check", variant("", f"{declaration} for (i in 1..6) {{ {step} }}"), status=0)
     assert not any("wrapped" in caveat for caveat in result["caveats"])
+
+
+@pytest.mark.parametrize("test", ["n == 2", "i == 3"])
+def test_a_reset_is_no_wrap(variant, test):
+    code = f"var n: mod 4; for (i in 1..6) {{ if ({test}) {{ n = 0; }} else {{ n += 1; }} }}"
+    result, = run_json("check", variant("", code), status=0)
+    assert any("wrapped" in caveat for caveat in result["caveats"])
 
 
 def test_every_verdict_gives_its_chance_of_a_collision():
@@ -68,6 +77,23 @@ def replayed(variant, tmp_path, old, new, status):
 def test_a_fix_is_not_harmless_if_another_violation_follows(variant, tmp_path):
     old, new = (f"write(q, b.x, 1); poll(q); {end}" for end in ("recv(q);", "send(q, 0); assert(false);"))
     assert replayed(variant, tmp_path, [old], [new], status=1)["violation"]["kind"] == "assertion"
+
+
+def test_a_default_bound_does_not_pass_an_edit_that_mends_nothing(tmp_path):
+    text = """fabric { } host tx { } host rx { mem first: bool; mem pad: mod 2; mem told: bool; }
+        qp data: tx <-> rx; qp bell: tx <-> rx;
+        process writer on tx {
+          write(data, rx.first, true); poll(data);
+          for (n in 1..6) { write(data, rx.pad, n); poll(data); }
+          write(bell, rx.told, true); poll(bell);
+        }
+        process reader on rx { await (told); assert(first); }
+        final rx.pad < 2;"""
+    file, trace = tmp_path / "a.ring", tmp_path / "a.trace"
+    file.write_text(text)
+    run("check", file, "--trace-out", trace, status=1)
+    file.write_text(text.replace("data", "renamed"))
+    assert run_json("replay", trace, "--on", file, status=1)[0]["violation"]["kind"] == "assertion"
 
 
 @pytest.mark.parametrize("last, status", [(0, 0), (1, 3)])

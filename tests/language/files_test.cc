@@ -95,6 +95,16 @@ TEST_F(Files, MayImportEachOtherThroughLinkedFolders) {
   EXPECT_EQ(build_program(variant).loss, 7);
 }
 
+TEST_F(Files, KeepTheirOrderIfOneIsImportedAgainThroughALink) {
+  save("real/all.ring", R"(import "../lib/one.ring"; import "../lib/two.ring";)");
+  save("real/one.ring", R"(import "../lib/all.ring"; const ONE = 1;)");
+  save("real/two.ring", "const TWO = ONE + 1;");
+  fs::create_directory_symlink("real", folder_ / "lib");
+  const Variant variant = load_variant(save("main.ring", R"(import "lib/all.ring"; fabric { loss = TWO; })"));
+  fs::remove_all(folder_);
+  EXPECT_EQ(build_program(variant).loss, 2);
+}
+
 TEST_F(Files, ThatAreNoVariantsAreNeverQuoted) {
   fs::create_symlink("private/key", folder_ / "link.ring");
   for (const char* secret : {"hush.hush\n", "//hush\n", "const A = 1; hush\n", "\"hush"}) {

@@ -9,9 +9,11 @@
 #include "cli/options.h"
 #include "cli/terminal.h"
 #include "cli/variants.h"
+#include "job/default_bounds.h"
 #include "language/frontend.h"
 #include "language/tables/settings.h"
 #include "reference/checker/search_on.h"
+#include "report/grounds.h"
 #include "report/result.h"
 #include "report/trace_text.h"
 #include "report/verdict_text.h"
@@ -20,6 +22,7 @@ namespace ringcheck::cli {
 namespace {
 
 constexpr size_t kEventsBeforeBlock = 6;
+constexpr int kMostRaises = 3;
 constexpr uint64_t kStatesToCheck = 2'000'000;
 constexpr std::array<const char*, 3> kTransplantOutcomes = {"blocked", "harmless", "violates"};
 
@@ -49,6 +52,37 @@ Program changed_program(const Trace& trace, const ReplayOptions& options) {
                          [&](const auto& old) { return old.first.ends_with('.' + pair.name); });
   }
   return load_program(options.on, defines);
+}
+
+struct Attempt {
+  Program program;
+  Transplant tried;
+  bool decided = false;
+};
+
+// As in a check, a default bound that made a step wait must not decide, so the trace is tried again with more
+// room.
+Attempt try_with_room(const Program& program, const Trace& trace, const Program& changed) {
+  Bounds raised;
+  for (int raises = 0;; ++raises) {
+    Attempt attempt{raised.empty() ? changed : build_program(with_bounds(changed.variant, raised))};
+    const Program& other = attempt.program;
+    attempt.tried = transplant(program, trace, other);
+    SearchedOn found = search_on(other, attempt.tried);
+    attempt.decided = attempt.tried.result == Transplant::kViolates;
+    if (!found.saw_all) return attempt;
+    found.reached.resize(other.points.count);
+    const Bounds waiting = waiting_defaults(changed, other, {{"bounds", bounds_json(other, found.reached)}});
+    const auto is_reached = [&](const Points::Statement& load) { return found.reached[load.point]; };
+    attempt.decided = waiting.empty() && std::ranges::none_of(other.points.held_loads, is_reached);
+    if (waiting.empty()) return attempt;
+    const std::optional<Bounds> larger = raise_bounds(changed, raised, waiting);
+    if (!larger || raises == kMostRaises) {
+      attempt.tried.explanation += " But a default bound made a step wait there.";
+      return attempt;
+    }
+    raised = *larger;
+  }
 }
 
 // The search on from the old execution has seen only a sample, so only a `safe` can vouch for the rest.
@@ -102,9 +136,9 @@ std::string transplant_text(const Program& program, const Narration& old, const 
 }
 
 ExitStatus replay_changed(const Program& program, const Trace& trace, const ReplayOptions& options) {
-  const Program other = changed_program(trace, options);
-  Transplant tried = transplant(program, trace, other);
-  const bool decided = search_on(other, tried) || check_whole(other, tried);
+  const Program changed = changed_program(trace, options);
+  auto [other, tried, decided] = try_with_room(program, trace, changed);
+  decided = decided || check_whole(changed, tried);
   const Narration old = narrate(program, trace);
   const std::string new_trace = tried.trace ? write_trace(*tried.trace) : "";
   if (options.show.json) {

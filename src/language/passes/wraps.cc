@@ -1,8 +1,10 @@
 // A word that only ever gets constants and copies of other `mod` values never wraps by itself, however long
 // the run. Its source does that, so a result should not ask it of the copy.
 #include <algorithm>
+#include <set>
 
 #include "language/passes/passes.h"
+#include "language/traverse.h"
 
 namespace ringcheck::language {
 namespace {
@@ -25,14 +27,61 @@ bool is_copy(const Program& program, const Thread& thread, ExprId id) {
   });
 }
 
+bool is_zero(const Program& program, ExprId id) {
+  return program.exprs[id].op == Op::kConst && program.exprs[id].value == 0;
+}
+
 // As `n % M`, `n & (M - 1)` or `n == M - 1 ? 0 : n + 1`.
 bool is_remainder(const Program& program, ExprId id) {
   const Expr& expr = program.exprs[id];
-  const auto is_zero = [&](ExprId arm) {
-    return program.exprs[arm].op == Op::kConst && program.exprs[arm].value == 0;
-  };
   return expr.op == Op::kMod || expr.op == Op::kBitAnd ||
-         (expr.op == Op::kCond && is_zero(expr.b) != is_zero(expr.c));
+         (expr.op == Op::kCond && is_zero(program, expr.b) != is_zero(program, expr.c));
+}
+
+// By variable: the declaration of its `mod` type, or of that of the word that is loaded into it.
+std::vector<uint32_t> mods_held(const Program& program, const Thread& thread) {
+  std::vector<uint32_t> held(thread.variables.size());
+  std::ranges::transform(thread.variables, held.begin(), [](const Variable& each) { return each.type.mod; });
+  for (const Instruction& at : thread.code) {
+    if (at.code == Code::kLoad) {
+      held[at.variable] = program.arrays[at.word.array].type.mod;
+    }
+  }
+  return held;
+}
+
+// As in `if (n == M - 1) { n = 0; }` or `if (n + 1 < M) { n += 1; } else { n = 0; }`: a test of the value
+// against its end, one of whose arms sets it to 0. Any other 0 is a reset.
+void find_wraps_in_arms(Program& program, const Thread& thread, const std::vector<uint32_t>& held,
+                        const Instruction& branch) {
+  std::set<uint32_t> tested;
+  std::set<int64_t> constants;
+  for_each_part(program, branch.value, [&](const Expr& part) {
+    if (part.op == Op::kVar && held[part.value] != kNone) {
+      tested.insert(held[part.value]);
+    } else if (part.op == Op::kConst) {
+      constants.insert(part.value);
+    }
+  });
+  if (tested.empty()) {
+    return;
+  }
+  for_each_target(branch, [&](Pc pc) {
+    for (; thread.code[pc].other == kNone && thread.code[pc].next != kNone && thread.code[pc].next > pc;
+         pc = thread.code[pc].next) {
+      const ExprId value = thread.code[pc].value;
+      if (value == kNone || program.exprs[value].op != Op::kWrap) {
+        continue;
+      }
+      const Expr& wrap = program.exprs[value];
+      if (tested.contains(wrap.mod)) {
+        program.points.mods[wrap.mod].is_reduced |=
+            is_zero(program, wrap.a) &&
+            (constants.contains(wrap.value - 1) || constants.contains(wrap.value));
+        return;
+      }
+    }
+  });
 }
 
 }  // namespace
@@ -49,10 +98,13 @@ void find_computed_mods(Program& program) {
   };
   const auto reduces = [&](ExprId value) { return is_remainder(program, value); };
   for (const Thread& thread : program.threads) {
+    const std::vector<uint32_t> held = mods_held(program, thread);
     const auto copies = [&](ExprId value) { return is_copy(program, thread, value); };
     for (const Instruction& at : thread.code) {
       const Post& post = at.post;
-      if (at.code == Code::kCpuFetchAdd || at.code == Code::kCpuCompareSwap) {
+      if (at.code == Code::kBranch) {
+        find_wraps_in_arms(program, thread, held, at);
+      } else if (at.code == Code::kCpuFetchAdd || at.code == Code::kCpuCompareSwap) {
         give(at.word, at.code == Code::kCpuCompareSwap && copies(at.value));
       } else if (at.code == Code::kPost && has_source(post.verb)) {
         give(post.remote, type_of(post.local).wraps);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <map>
 #include <nlohmann/json.hpp>
 #include <optional>
 #include <ranges>
@@ -93,9 +94,27 @@ class Importer {
 
   void visit(uint32_t file) {
     // One file can have two names, through a link or "../folder/". With no disk to ask, its text tells.
-    const bool is_alias = std::ranges::any_of(
-        visited_, [&](uint32_t other) { return files_[other].text == files_[file].text; });
+    const auto first =
+        std::ranges::find(visited_, files_[file].text,
+                          [&](uint32_t other) -> const std::string& { return files_[other].text; });
+    const uint32_t original = first == visited_.end() ? file : *first;
     visited_.push_back(file);
+    if (original == file) {
+      aliases_of_open_[file] = {};
+      read(file, false);
+      const auto aliases = aliases_of_open_.extract(file);
+      for (const uint32_t alias : aliases.mapped()) {
+        read(alias, true);
+      }
+    } else if (const auto open = aliases_of_open_.find(original); open != aliases_of_open_.end()) {
+      open->second.push_back(file);
+    } else {
+      read(file, true);
+    }
+  }
+
+  // An alias declares nothing, but its imports may lead to other files.
+  void read(uint32_t file, bool is_alias) {
     for (Declaration& declaration : parse(files_[file].text, file)) {
       if (declaration.kind == Declaration::kImport) {
         const std::optional<uint32_t> imported = resolve(declaration.name, is_alias);
@@ -112,6 +131,8 @@ class Importer {
   const ImportSource& source_;
   int64_t bytes_ = 0;
   std::vector<uint32_t> visited_;
+  // The files that are being read. Their aliases wait for them, or later imports would come too early.
+  std::map<uint32_t, std::vector<uint32_t>> aliases_of_open_;
   std::vector<Declaration> declarations_;
 };
 
