@@ -1,12 +1,20 @@
 # Under `cpu = arm`, a load that depends on another can give an old value
 
-State: open
+State: partly fixed
 
 Found by a reading of the journal and the documents (a model).
 
-**How it shows.** A consumer loads an index and then the slot at that index, and the producer has a `store_fence` between the two stores. Arm keeps those loads in order, but the
-verdict is a violation. The mistake only adds executions, so it hides none.
+**How it showed.** A consumer loads an index and then the slot at that index, and the producer has a `store_fence` between the two stores. Arm keeps those loads in order, but the
+verdict was a violation. The mistake only adds executions, so it hides none.
 
-**Cause.** Only a fence ends a thread's old values. The model follows dependencies from a load to a later store, and not to a later load. No fix was attempted.
+**Cause.** Only a fence ends a thread's old values.
 
-**Expected to fail.** `test_a_load_that_depends_on_another_gives_no_older_value` in tests/known_issues.
+**Fix.** `passes/dependent_loads.cc` adds a fence where it can prove that this forbids nothing more than the dependency does: the index is the first word loaded since the last fence, and each load up to the next
+fence depends on it. Its header has the argument. On 500 random programs with such loads, held against Arm's axioms, those with an outcome too many fell from 162 to 68, and none lost an outcome. It costs a step for each such load.
+
+**What is left.** With another load nearby, as in a loop with no fence, the old value is still given. A fence there, or a load that always gives the newest value, would be unsound: Arm can run both loads ahead of an earlier one.
+An exact rule needs each thread to know in which order its old values of different words were overwritten. Then no two writes commute, and every reduction needs a new argument. That was not attempted.
+
+**Test.** tests/litmus/arm-dependent-load-is-ordered.ring, whose `safe` was seen to fail before.
+
+**Expected to fail.** `test_a_load_that_depends_on_another_gives_no_older_value` in tests/known_issues has the loop.

@@ -27,6 +27,7 @@
 #include <utility>
 
 #include "language/lowering/apart.h"
+#include "language/passes/dependent_loads.h"
 #include "language/passes/passes.h"
 #include "language/passes/put_off.h"
 #include "language/passes/surroundings.h"
@@ -518,6 +519,7 @@ class LateLoads {
 
 void let_stores_pass_loads(Program& program) {
   for (Thread& thread : program.threads) {
+    order_dependent_loads(program, thread);
     LateLoads(program, thread).run();
   }
 }

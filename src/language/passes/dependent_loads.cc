@@ -1,0 +1,158 @@
+#include "language/passes/dependent_loads.h"
+
+#include <algorithm>
+#include <ranges>
+#include <set>
+
+#include "language/flow_graph.h"
+#include "language/lowering/apart.h"
+#include "language/passes/put_off.h"
+#include "language/passes/surroundings.h"
+
+namespace ringcheck::language {
+namespace {
+
+constexpr size_t kMostInstructionsFollowed = 2'000;  // Each way from one load.
+
+class DependentLoads {
+ public:
+  DependentLoads(const Program& program, const Thread& thread)
+      : program_(program),
+        thread_(thread),
+        around_(program, thread),
+        before_(predecessors(thread)),
+        in_selection_(thread.code.size()) {
+    std::vector<Pc> begins(thread.variables.size(), kNone);
+    for (Pc pc = 0; pc < thread.code.size(); ++pc) {
+      const Instruction& at = thread.code[pc];
+      if (at.code == Code::kBranch && at.text == kSelects) {
+        begins[at.number] = std::min(begins[at.number], pc);
+      } else if (at.variable != kNone && begins[at.variable] != kNone) {
+        std::fill(in_selection_.begin() + begins[at.variable], in_selection_.begin() + pc, true);
+      }
+    }
+  }
+
+  bool is_as_if_fenced(Pc load) const {
+    const Instruction& at = thread_.code[load];
+    if (!around_.can_be_late(at) || is_fixed(at) || at.in_guard || in_selection_[load]) {
+      return false;
+    }
+    std::vector<Pc> between;
+    Pc first = load;
+    do {
+      if (first == 0 || before_[first].size() != 1) {
+        return false;
+      }
+      between.push_back(first = before_[first][0]);
+    } while (!is_step(thread_.code[first].code));
+    const Instruction& source = thread_.code[first];
+    if (!around_.can_be_late(source) || !is_fixed(source)) {
+      return false;
+    }
+    Scalars dependent;
+    for (const Pc pc : between | std::views::reverse) {
+      carry(dependent, thread_.code[pc], source);
+    }
+    return depends(dependent, at) && is_first_since_fence(first) && all_depend(load, dependent, source);
+  }
+
+ private:
+  using Scalars = std::set<uint32_t>;
+
+  bool is_fixed(const Instruction& at) const {
+    return at.word.index == kNone || program_.exprs[at.word.index].op == Op::kConst ||
+           program_.arrays[at.word.array].size == 1;
+  }
+
+  bool loads_word_of(const Instruction& at, const Instruction& source) const {
+    return at.code == Code::kLoad &&
+           clash(program_, cell_of(program_, thread_, at), cell_of(program_, thread_, source)) == true;
+  }
+
+  bool depends(const Scalars& dependent, const Instruction& at) const {
+    return std::ranges::any_of(scalars_read(program_, thread_, at),
+                               [&](uint32_t scalar) { return dependent.contains(scalar); });
+  }
+
+  void carry(Scalars& dependent, const Instruction& at, const Instruction& source) const {
+    if (loads_word_of(at, source) ||
+        ((at.code == Code::kAssign || at.code == Code::kLoad) && depends(dependent, at))) {
+      dependent.insert(at.variable);
+    } else {
+      dependent.erase(at.variable);
+    }
+  }
+
+  bool is_first_since_fence(Pc load) const {
+    std::set<Pc> seen;
+    for (std::vector<Pc> work = before_[load]; !work.empty();) {
+      const Pc pc = work.back();
+      const Instruction& at = thread_.code[pc];
+      work.pop_back();
+      if (kInstructions[at.code].orders_loads || !seen.insert(pc).second) {
+        continue;
+      }
+      const bool is_own = !is_step(at.code) || at.code == Code::kAny || at.code == Code::kChoose ||
+                          (at.code == Code::kLoad && !around_.can_be_late(at));
+      if (!(is_own || loads_word_of(at, thread_.code[load])) || seen.size() > kMostInstructionsFollowed) {
+        return false;
+      }
+      work.insert(work.end(), before_[pc].begin(), before_[pc].end());
+    }
+    return true;
+  }
+
+  bool all_depend(Pc load, const Scalars& at_load, const Instruction& source) const {
+    std::set<std::pair<Pc, Scalars>> seen;
+    for (std::vector<std::pair<Pc, Scalars>> work = {{load, at_load}}; !work.empty();) {
+      const Instruction& at = thread_.code[work.back().first];
+      const bool is_new = seen.insert(work.back()).second;
+      Scalars dependent = std::move(work.back().second);
+      work.pop_back();
+      if (kInstructions[at.code].orders_loads || !is_new) {
+        continue;
+      }
+      if ((around_.can_be_late(at) && !loads_word_of(at, source) &&
+           (is_fixed(at) || !depends(dependent, at))) ||
+          seen.size() > kMostInstructionsFollowed) {
+        return false;
+      }
+      carry(dependent, at, source);
+      for_each_target(at, [&](Pc next) { work.emplace_back(next, dependent); });
+    }
+    return true;
+  }
+
+  const Program& program_;
+  const Thread& thread_;
+  const Surroundings around_;
+  const std::vector<std::vector<Pc>> before_;
+  std::vector<bool> in_selection_;
+};
+
+}  // namespace
+
+void order_dependent_loads(const Program& program, Thread& thread) {
+  const DependentLoads loads(program, thread);
+  std::vector<Instruction> code;
+  std::vector<Pc> moved_to;
+  std::vector<Pc> fences;
+  for (Pc pc = 0; pc < thread.code.size(); ++pc) {
+    moved_to.push_back(code.size());
+    if (loads.is_as_if_fenced(pc)) {
+      fences.push_back(code.size());
+      code.push_back({.code = Code::kLoadFence, .where = thread.code[pc].where, .text = "dependency"});
+    }
+    code.push_back(thread.code[pc]);
+  }
+  for (Instruction& at : code) {
+    for_each_target(at, [&](Pc& target) { target = moved_to[target]; });
+  }
+  for (const Pc fence : fences) {
+    code[fence].next = fence + 1;
+  }
+  thread.code = std::move(code);
+}
+
+}  // namespace ringcheck::language

@@ -1,0 +1,18 @@
+// Arm runs no load ahead of one from which its address is computed. The fabric knows only fences, which end
+// all of a thread's old values, so this pass adds a `load_fence` where one forbids nothing more than that.
+//
+// Let L load a fixed word, and D be the next load, at an index that comes from L. If only loads of L's word
+// stand between the last fence and L, the thread can take L and the new fence at the moment when Arm runs L.
+// If each load from D to the next fence is of that word too, or depends on L as D does, none runs before that
+// moment. And no store passes a load from which an address is computed. Elsewhere D may still give an older
+// value than Arm would, which only adds runs.
+#pragma once
+
+#include "language/program.h"
+
+namespace ringcheck::language {
+
+// Values must be apart. The flow must be simplified, and stays so.
+void order_dependent_loads(const Program& program, Thread& thread);
+
+}  // namespace ringcheck::language
