@@ -7,6 +7,7 @@
 #include <stdexcept>
 
 #include "compiler/compile.h"
+#include "job/parts/parts_round.h"
 #include "language/frontend.h"
 #include "reference/checker/checker.h"
 #include "reference/merged/merged.h"
@@ -18,6 +19,7 @@ namespace {
 
 // Small jobs take more memory the more partitions they have, and a group of 12 can have this many.
 constexpr uint32_t kMostPartitions = 96;
+constexpr uint64_t kShortStates = 20;  // So that a part can use up its first turn.
 
 struct Recipe {
   Shelf shelf;
@@ -47,25 +49,45 @@ const std::vector<Recipe>& recipes() {
        {{"BUG", "NO_VALIDATION"}, {"ADAPTER_FAILURES", "1"}, {"MESSAGES", "3"}}},
       {Shelf::kWide, "cursor-rewind", {{"BUG", "NO_SKIP"}}},
       {Shelf::kWide, "lanes", {{"LANES", "7"}, {"STATES", "4"}}},
+      {Shelf::kDefault, "credit-ring", {{"RINGS", "2"}, {"MESSAGES", "3"}}},
+      {Shelf::kDefault, "credit-ring", {{"RINGS", "2"}, {"BATCH", "3"}}},
+      {Shelf::kDefault, "standby-replay", {{"RINGS", "2"}}},
+      {Shelf::kDefault, "fetch-add-tail", {{"RINGS", "2"}, {"BUG", "BLIND_RETRY"}}},
+      {Shelf::kDefault, "standby-replay", {{"BUG", "VALID_FLAG"}}},
+      {Shelf::kDefault, "fetch-add-tail", {{"FAULTS", "2"}, {"WINDOW", "2"}}},
   };
   return all;
 }
 
-void run_calmly(Specimen& specimen, const SearchLimits& limits) {
+const SearchOutcome& add_search(Specimen& specimen, std::shared_ptr<const Model> model,
+                                const SearchLimits& limits) {
   MemberConfig config = small_config();
   config.limits = limits;
   config.tuning.large_states = 1;
   config.tuning.partitions = kMostPartitions;
-  TestGroup group(specimen.model, config);
+  TestGroup group(model, config);
   group.add_members(1);
   group.assign();
   group.run_until([&] {
     specimen.peak_memory_bytes = std::max(specimen.peak_memory_bytes, group.leader().status().memory_bytes);
     return false;
   });
-  specimen.outcome = group.finish();
-  Result result = make_result(specimen.program, specimen.outcome, 0);
-  specimen.result = {std::move(result.json), std::move(result.trace)};
+  specimen.searches.push_back({std::move(model), limits, group.finish()});
+  return specimen.outcome();
+}
+
+// A round replays a violation in a child process, so that one result is made here.
+Result add_chain(Specimen& specimen, const SearchLimits& limits) {
+  const auto program = std::make_shared<const Program>(specimen.program);
+  Round::Ending ending;
+  do {
+    const std::unique_ptr<Round> round = parts_round(program, {limits}, ending.next, kShortStates);
+    const DueSearch& due = round->due();
+    const SearchOutcome& outcome = add_search(specimen, compile(*due.program), due.limits);
+    if (outcome.violation && due.limits.traces) return make_result(*program, outcome, 0);
+    ending = round->finish(outcome, 0, {});
+  } while (!ending.next.empty());
+  return ending.result;
 }
 
 void hold_against_reference(const Specimen& specimen, const SearchLimits& limits) {
@@ -74,7 +96,7 @@ void hold_against_reference(const Specimen& specimen, const SearchLimits& limits
   };
   const ReferenceResult reference = check_reference(*merged_semantics(specimen.program),
                                                     {.max_states = limits.max_states, .why_stop = too_deep});
-  const SearchOutcome& calm = specimen.outcome;
+  const SearchOutcome& calm = specimen.outcome();
   const Verdict verdict = reference.verdict == ReferenceResult::kSafe        ? Verdict::kSafe
                           : reference.verdict == ReferenceResult::kViolation ? Verdict::kViolation
                                                                              : Verdict::kIncomplete;
@@ -95,9 +117,13 @@ void prepare(Specimen& specimen, const Recipe& recipe) {
                    .max_states = recipe.limits.max_states,
                    .max_depth = recipe.limits.max_depth};
   specimen.program = build_program(specimen.spec.variant);
-  specimen.model = compile(specimen.program, {.pulls = false});  // To have the reference's levels.
-  run_calmly(specimen, recipe.limits);
-  hold_against_reference(specimen, recipe.limits);
+  // Without pulls, it has the reference's levels.
+  const bool pulls = recipe.shelf == Shelf::kDefault;
+  if (!pulls) add_search(specimen, compile(specimen.program, {.pulls = false}), recipe.limits);
+  Result result =
+      pulls ? add_chain(specimen, recipe.limits) : make_result(specimen.program, specimen.outcome(), 0);
+  specimen.result = {std::move(result.json), std::move(result.trace)};
+  if (!pulls) hold_against_reference(specimen, recipe.limits);
 }
 
 }  // namespace
@@ -119,7 +145,7 @@ const Specimen& specimen(Shelf shelf, uint32_t any_number) {
   return *cache[index].specimen;
 }
 
-std::string difference(const Specimen& specimen, const SearchOutcome& outcome) {
+std::string difference(const SearchOutcome& right_outcome, const SearchOutcome& outcome) {
   const auto facts = [](const SearchOutcome& of) {
     constexpr std::array kVerdicts = {"safe", "violation", "incomplete"};
     const FoundViolation found = of.violation.value_or(FoundViolation{});
@@ -130,7 +156,7 @@ std::string difference(const Specimen& specimen, const SearchOutcome& outcome) {
         fmt::format("the trace {} {} {}", name_of(found.kind), found.depth, found.path)};
   };
   const auto got = facts(outcome);
-  const auto wanted = facts(specimen.outcome);
+  const auto wanted = facts(right_outcome);
   const auto [wrong, right] = std::ranges::mismatch(got, wanted);
   return wrong == got.end() ? "" : fmt::format("{}, not {}", *wrong, *right);
 }

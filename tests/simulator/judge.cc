@@ -56,14 +56,14 @@ void Judge::see(Node node, const fleet::Report& report) {
                status.suspects.size());
     if (status.failed_checks > 0)
       fail_unless_lenient(fmt::format("job {} failed a check of its own", run.job));
-    if (!status.finding.empty() && !is_finding_of(specimen_of(run.job).outcome, status.finding))
+    if (!status.finding.empty() && !is_finding_of(specimen_of(run.job).outcome(), status.finding))
       world_.fail(fmt::format("a wrong answer: job {} reports that {}", run.job, status.finding));
     if (status.phase == MemberPhase::kSearching)
       reached_[run.job] = std::max(reached_[run.job], status.level);
     if (status.phase == MemberPhase::kTracing) on_moment(Moment::kTraceWalk, node, run.job);
     if (status.phase == MemberPhase::kNeedsRoom) on_moment(Moment::kNoRoom, node, run.job);
     if (status.phase == MemberPhase::kSearching &&
-        status.level + kLastLevels >= specimen_of(run.job).outcome.depth) {
+        status.level + kLastLevels >= specimen_of(run.job).outcome().depth) {
       on_moment(Moment::kLastLevels, node, run.job);
     }
   }
@@ -141,10 +141,11 @@ void Judge::see_scheduler_log(const std::string& line) {
 JobResult Judge::describe(Node node, JobId job, size_t stage, const SearchOutcome& outcome) {
   const Specimen& specimen = specimen_of(job);
   world_.log("worker {} has the outcome of job {}", node, job);
-  if (const std::string wrong = difference(specimen, outcome); !wrong.empty()) {
+  if (const std::string wrong = difference(specimen.search_at(stage).outcome, outcome); !wrong.empty()) {
     world_.fail(fmt::format("a wrong answer: job {} has {}", job, wrong));
   }
   if (outcome.recoveries > 0) world_.count("outcomes after a recovery");
+  if (!specimen.search_at(stage).limits.traces) world_.count("searches of parts");
   on_moment(Moment::kResult, node, job);
   if (stage + 1 == scenario_.jobs.at(job - 1).searches) return specimen.result;
   world_.count("searches with another to follow");

@@ -173,10 +173,13 @@ void Machine::offload(JobId /*job*/, Action task, Action then) {
 
 // Other nights share the model, so it is never optimised.
 fleet::Compiled Machine::compile(const JobSpec& job, std::stop_token /*stop*/) {
-  return {cluster_.scenario.jobs.at(job.id - 1).specimen->model, [] {},
-          [this, id = job.id, stage = job.stage.size()](const SearchOutcome& outcome, double /*seconds*/) {
-            return cluster_.judge.describe(node, id, stage, outcome);
-          }};
+  const Search& search = cluster_.scenario.jobs.at(job.id - 1).specimen->search_at(job.stage.size());
+  return {.model = search.model,
+          .optimise = [] {},
+          .describe = [this, id = job.id, stage = job.stage.size()](
+                          const SearchOutcome& outcome,
+                          double /*seconds*/) { return cluster_.judge.describe(node, id, stage, outcome); },
+          .limits = search.limits};
 }
 
 void Machine::log(const std::string& line) { cluster_.judge.see_worker_log(node, line); }

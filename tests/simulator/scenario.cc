@@ -39,7 +39,7 @@ SearchTuning draw_tuning(const Scenario& scenario, Dice& dice) {
   return tuning;
 }
 
-void draw_jobs(Scenario& scenario, Dice& dice) {
+void draw_jobs(Scenario& scenario, Shelf usual, Dice& dice) {
   const bool large_fleet = scenario.workers > kSmallFleet;
   const int workers = static_cast<int>(scenario.workers);
   const int jobs = large_fleet ? dice.between(3, 8) : dice.one_of({1, 1, 1, 2, 2, 3, 4});
@@ -47,7 +47,7 @@ void draw_jobs(Scenario& scenario, Dice& dice) {
     const bool on_all = large_fleet && index == 0;
     const Shelf shelf = on_all || dice.chance(5)                    ? Shelf::kShallow
                         : !large_fleet && dice.between(1, 150) == 1 ? Shelf::kWide
-                                                                    : Shelf::kUsual;
+                                                                    : usual;
     const Specimen& drawn = specimen(shelf, dice.between(0, 1 << 20));
     JobSpec spec = drawn.spec;
     spec.id = index + 1;
@@ -58,7 +58,8 @@ void draw_jobs(Scenario& scenario, Dice& dice) {
                    : free_size ? 0
                                : dice.between(std::min(workers, 2), std::min(workers, 9));
     const int at_us = index == 0 ? 2 * kSecond : 2 * kSecond + spread(dice, kMs, 8 * kSecond);
-    scenario.jobs.push_back({&drawn, std::move(spec), at_us, dice.one_of<size_t>({1, 1, 1, 2, 3})});
+    scenario.jobs.push_back({&drawn, std::move(spec), at_us,
+                             std::max(drawn.searches.size(), dice.one_of<size_t>({1, 1, 1, 2, 3}))});
   }
 }
 
@@ -113,7 +114,7 @@ Scenario draw_scenario(uint64_t seed, Dice& dice) {
   scenario.scheduler.regroup_ms = spread(dice, 1, 50);
   if (scenario.workers <= kSmallFleet) scenario.worker.trial_states = spread(dice, 4, 512);
   scenario.worker.tuning = draw_tuning(scenario, dice);
-  draw_jobs(scenario, dice);
+  draw_jobs(scenario, seed % 5 == 4 ? Shelf::kDefault : Shelf::kUsual, dice);
   draw_room(scenario, dice);
   draw_storm(scenario, dice);
   return scenario;
@@ -132,7 +133,7 @@ std::string describe(const Scenario& scenario) {
   text += fmt::format("\nthe workers have {} percent of that memory", scenario.memory_percent);
   for (const Submission& job : scenario.jobs) {
     text += fmt::format("\njob {}: {}, {} states in {} levels, --workers {}", job.spec.id, job.specimen->name,
-                        job.specimen->outcome.states, job.specimen->outcome.level_widths.size(),
+                        job.specimen->outcome().states, job.specimen->outcome().level_widths.size(),
                         job.spec.workers);
   }
   return text;

@@ -22,7 +22,7 @@ struct Submission {
   const Specimen* specimen = nullptr;
   JobSpec spec;
   int at_us = 0;
-  size_t searches = 1;  // It is a chain of so many, which are all the same.
+  size_t searches = 1;  // It is a chain of so many; see Specimen::search_at.
 };
 
 // Of the messages between workers, until the storm is over.

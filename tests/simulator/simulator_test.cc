@@ -14,6 +14,7 @@ TEST(Simulator, HundredsOfNightsKeepEveryPromiseAndMeetEveryPath) {
                            "right results without a trace",
                            "outcomes after a recovery",
                            "searches with another to follow",
+                           "searches of parts",
                            "fault: a worker crashes again and again",
                            "fault: all workers are rebooted in turn",
                            "fault: a worker is drained for good",
