@@ -11,8 +11,9 @@
 namespace ringcheck::fleet {
 namespace {
 
-constexpr double kMemoryFill = 0.8;  // A search begins to overflow at 0.85.
-constexpr double kFullFill = 0.9;    // Of a disk.
+constexpr double kMemoryFill = 0.8;      // A search begins to overflow at 0.85.
+constexpr double kFullFill = 0.9;        // Of a disk.
+constexpr double kEmptyFill = 1.0 / 32;  // Clearing such a disk would hardly make it larger.
 constexpr int64_t kCrowdedMs = 10'000;
 // Guests leave sooner, unless they are on a drained worker with nowhere to go.
 constexpr int64_t kLongestVisitMs = 300'000;
@@ -66,7 +67,7 @@ void try_once_more(State& state, JobEntry& job) {
   state.host.log(
       fmt::format("job {} is out of room on {} worker(s), and tries once more", job.id(), members.size()));
   for (const MemberEntry& member : members) {
-    while (drop_logs(state, *member.worker)) {
+    while (member.worker->disk_fill() > kEmptyFill && drop_logs(state, *member.worker)) {
     }
   }
   state.remove_members(job);

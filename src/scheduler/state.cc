@@ -163,7 +163,7 @@ MemberEntry& State::add_member(JobEntry& job, WorkerEntry& worker, const std::op
                          .compiled_ms = now_ms,
                          .report = running.value_or(TaskReport{})});
   job.changed = true;
-  job.inherited = false;
+  job.inherited = job.gathers = false;
   remove_holder(job, worker);
   return job.members.back();
 }
@@ -234,7 +234,7 @@ void State::keep_only_leader(JobEntry& job) {
 }
 
 void State::add_holder(JobEntry& job, WorkerEntry& worker, std::optional<TaskReport> running) {
-  if (job.holders.empty()) job.gathering_ms = now_ms;
+  if (job.holders.empty() && !std::exchange(job.gathers, job.members.empty())) job.gathering_ms = now_ms;
   job.holders[worker.name] = {&worker, std::move(running)};
   urgent |= worker.holds.insert(job.id()).second;
 }

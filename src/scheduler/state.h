@@ -216,6 +216,7 @@ struct JobEntry {
   int64_t recruited_ms = 0;
   int64_t assigned_ms = 0;
   int64_t gathering_ms = 0;  // When its first holder appeared.
+  bool gathers = false;      // It has had no group since, so a holder that goes and comes back is no news.
   std::optional<int64_t> suspicion_ms;
   uint32_t evictions = 0;        // Of suspects or of all, since a new level last closed.
   uint32_t setbacks = 0;         // The same: its recoveries,

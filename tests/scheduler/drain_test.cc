@@ -225,6 +225,22 @@ TEST(CrashLoops, AJobLeavesAWorkerThatKeepsDyingUnderIt) {
   EXPECT_EQ(fleet.searches[job].result, "safe");
 }
 
+TEST(CrashLoops, OneThatHoldsAJobsLogsDoesNotProlongTheWaitForTheRest) {
+  ModelFleet fleet(6);
+  const JobId job = fleet.submit({.states = 1e8, .workers = 2});
+  fleet.run_for(3);
+  const std::vector<size_t> group = fleet.group_of(job);
+  fleet.stop_scheduler();
+  fleet.kill(group.at(0));
+  fleet.restart(group.at(1));
+  fleet.start_scheduler();
+  for (int turns = 0; turns < 100 && !fleet.searches[job].result; ++turns) {
+    fleet.run_for(2.5);
+    fleet.restart(group.at(1));
+  }
+  EXPECT_EQ(fleet.searches[job].result, "safe");
+}
+
 TEST(CrashLoops, OneKeepsNoJobQueuedHoweverManyWorkersAreAway) {
   ModelFleet fleet(8);
   for (const size_t node : {5, 6, 7}) fleet.kill(node);

@@ -58,7 +58,7 @@ void Judge::see(Node node, const fleet::Report& report) {
       fail_unless_lenient(fmt::format("job {} failed a check of its own", run.job));
     if (!status.finding.empty() && !is_finding_of(specimen_of(run.job).outcome(), status.finding))
       world_.fail(fmt::format("a wrong answer: job {} reports that {}", run.job, status.finding));
-    if (status.phase == MemberPhase::kSearching)
+    if (status.phase == MemberPhase::kSearching && !ended_searches_.contains({run.job, run.identity}))
       reached_[run.job] = std::max(reached_[run.job], status.level);
     if (status.phase == MemberPhase::kTracing) on_moment(Moment::kTraceWalk, node, run.job);
     if (status.phase == MemberPhase::kNeedsRoom) on_moment(Moment::kNoRoom, node, run.job);
@@ -149,6 +149,9 @@ JobResult Judge::describe(Node node, JobId job, size_t stage, const SearchOutcom
   on_moment(Moment::kResult, node, job);
   if (stage + 1 == scenario_.jobs.at(job - 1).searches) return specimen.result;
   world_.count("searches with another to follow");
+  JobSpec ended = scenario_.jobs.at(job - 1).spec;
+  ended.stage.resize(stage);
+  ended_searches_.emplace(job, fleet::identity_of(ended));
   reached_[job] = 0;
   return {.next_stage = std::vector<uint8_t>(stage + 1)};
 }

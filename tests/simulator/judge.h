@@ -72,6 +72,8 @@ class Judge {
   std::set<JobId> cancelled_;
   std::set<JobId> short_of_room_;
   std::map<JobId, uint32_t> reached_;  // The highest level reported since the job last had cause to go back.
+  // Their identities. A member that is slow to stop may still report on one.
+  std::set<std::pair<JobId, std::string>> ended_searches_;
   bool faults_ = false;
   bool disk_faults_ = false;
   bool full_disks_ = false;

@@ -43,10 +43,16 @@ TEST(Simulator, HundredsOfNightsKeepEveryPromiseAndMeetEveryPath) {
   }
 }
 
-// In the first, an outcome reaches a new scheduler after it has begun the search again. In the others, a job
-// fits only with few partitions.
 TEST(Simulator, NightsThatOnceFailedKeepEveryPromise) {
-  for (const uint64_t seed : {9593, 1406, 3248}) EXPECT_EQ(simulate_night(seed).failure, "") << seed;
+  for (const uint64_t seed : {
+           9593,    // An outcome reaches a new scheduler after it has begun the search again.
+           1406,    // A job fits only with few partitions,
+           3248,    // and so does this one.
+           201886,  // A worker with a job's logs crashes again and again.
+           204250,  // A job runs out of memory beside the logs of another, on a nearly empty disk.
+       }) {
+    EXPECT_EQ(simulate_night(seed).failure, "") << seed;
+  }
 }
 
 TEST(Simulator, AThousandWorkersKeepEveryPromise) {
