@@ -204,7 +204,7 @@ def test_a_crash_inside_a_job_restarts_the_worker_in_place(cluster):
 
 
 def freeze_thread(thread):
-    """No signal stops one thread alone, so this does it as a debugger would. False if the thread has ended."""
+    """No signal stops one thread alone, so this does it as a debugger would. False if it has ended."""
     libc = ctypes.CDLL(None)
     return all(libc.ptrace(request, thread, None, None) == 0 for request in (PTRACE_SEIZE, PTRACE_INTERRUPT))
 
