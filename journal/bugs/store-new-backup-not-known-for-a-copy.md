@@ -15,7 +15,7 @@ My first try missed a real upgrade: 0.3.0 leaves a proof at every clean stop, so
 **Not chosen.** Comparing a time in the mark with the file's. A power cut can keep either without the other, on all disks at once, and would then need a `restore`.
 
 **A copy of a running coordinator** that was written over its folder with no times kept, before etcd had started again, still passed. And the test that caught `cp -a`, whether the mark's
-last change was a write, took a `chmod -R` or `chown -R` for a copy: on two folders in one outage that asked for a `restore`, which voids all tokens. Both were reproduced.
+last change was a write, took a `chmod -R` or `chown -R` for a copy: on two folders in one outage that asked for a `restore`, which voids all tokens. Both were reproduced, the second also by a tester of the operator's tools (a model).
 
 No rule on one file's bytes and times can tell these apart, but a copy cannot take a name back. An empty file in `etcd/tally/` is now named after the mark and its own birthmark, and is
 renamed after each rise. A poured copy leaves a name that is ahead of its mark, or makes an old name anew with another birthmark. The test of times is gone.

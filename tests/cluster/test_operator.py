@@ -224,9 +224,32 @@ def test_two_disks_that_went_back_need_a_restore(cluster, tmp_path, second):
     assert int(save_job(cluster, *COORDINATORS)["job"]) > int(lost["job"])
 
 
+def erase_notes(coordinators_folder):
+    """As 0.3.0 does when it starts etcd."""
+    file = coordinators_folder / "etcd" / "high-water"
+    mark = json.loads(file.read_text().splitlines()[1])
+    text = json.dumps({key: mark[key] for key in mark.keys() - {"birthmark", "standing"}})
+    file.write_text(f"{hashlib.sha256(text.encode()).hexdigest()[:32]}\n{text}\n")
+
+
+def await_all_noted(cluster):
+    eventually(lambda: '"all_noted":true' in (folder(cluster, 2) / "etcd" / "high-water").read_text())
+
+
+def test_two_disks_that_an_earlier_release_has_tried_need_no_restore(cluster):
+    await_all_noted(cluster)
+    job = save_job(cluster, *COORDINATORS)
+    assert_everyone_has(cluster, job)
+    cluster.kill(*COORDINATORS)
+    for index in (0, 1):
+        erase_notes(folder(cluster, index))
+    start(cluster, *COORDINATORS)
+    assert_everyone_has(cluster, job)
+
+
 @pytest.mark.parametrize("backup", ["of 0.3.0", "written in place", "taken while it ran"])
 def test_a_backup_that_bears_no_sign_of_a_copy_needs_a_restore(cluster, tmp_path, backup):
-    eventually(lambda: '"all_noted":true' in (folder(cluster, 2) / "etcd" / "high-water").read_text())
+    await_all_noted(cluster)
     save_job(cluster, *COORDINATORS)
     cluster.kill(2)
     if backup == "taken while it ran":
@@ -239,10 +262,7 @@ def test_a_backup_that_bears_no_sign_of_a_copy_needs_a_restore(cluster, tmp_path
     save_job(cluster, 0, 1)
     cluster.kill(0, 1)
     if backup == "of 0.3.0":
-        file = tmp_path / "0" / "etcd" / "high-water"
-        mark = json.loads(file.read_text().splitlines()[1])
-        text = json.dumps({key: mark[key] for key in mark.keys() - {"birthmark", "standing"}})
-        file.write_text(f"{hashlib.sha256(text.encode()).hexdigest()[:32]}\n{text}\n")
+        erase_notes(tmp_path / "0")
         put_in(cluster, 0, tmp_path / "0")
     else:
         subprocess.run(["cp", "-r", f"{tmp_path}/0/.", folder(cluster, 0)], check=True)

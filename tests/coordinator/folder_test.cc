@@ -8,6 +8,7 @@
 #include "base/durable_file.h"
 #include "base/error.h"
 #include "coordinator/etcd/high_water.h"
+#include "coordinator/etcd/tally.h"
 
 namespace ringcheck::coordinator {
 namespace {
@@ -63,6 +64,18 @@ TEST_F(OwnedFolder, ACopyThatIsPouredIntoItIsBehind) {
     restarted.note_caught_up();
     EXPECT_FALSE(restarted.on_disk().standing.behind) << pour;
   }
+}
+
+TEST_F(OwnedFolder, ItsTallyVouchesOnlyOnceItHasRisenAndForNoLowerMark) {
+  using enum Tally::Finding;
+  std::filesystem::create_directories(dir);
+  Tally tally(dir);
+  EXPECT_EQ(tally.examine(5), kNothing);
+  HighWater(dir).reset({.entries = 5, .standing = {.behind = true}});
+  EXPECT_EQ(tally.examine(5), kNothing);
+  tally.begin(6);
+  EXPECT_EQ(tally.examine(5), kCopy);
+  EXPECT_EQ(tally.examine(6), kOriginal);
 }
 
 TEST_F(OwnedFolder, IsNoCopyForANewModeOrNewTimes) {

@@ -55,7 +55,7 @@ void HighWater::reset(const HighWaterMark& mark) {
   write_mark(draft, mark);
   std::filesystem::rename(draft, path_);
   mark_ = mark;
-  tally_.begin(mark.entries);
+  tally_.begin(mark.standing.behind ? 0 : mark.entries);
   sync_path(path_.parent_path());
 }
 
@@ -82,9 +82,12 @@ std::optional<HighWaterMark> HighWater::load() const {
   if (!std::getline(std::getline(lines, hash), text) || content_hash(text) != hash) return std::nullopt;
   const auto json = nlohmann::json::parse(text);
   HighWaterMark mark = json;
-  if (json.contains("birthmark") &&
-      (json.at("birthmark") != file.birthmark() || tally_.shows_a_copy(mark.entries)))
+  const Tally::Finding finding = tally_.examine(mark.entries);
+  if (!json.contains("birthmark")) {
+    mark.standing.notes_erased = finding == Tally::Finding::kOriginal;
+  } else if (json.at("birthmark") != file.birthmark() || finding == Tally::Finding::kCopy) {
     mark.standing.behind = true;
+  }
   return mark;
 }
 

@@ -27,7 +27,8 @@ void Tally::raise(uint64_t entries) {
   if (!error) file_ = next;
 }
 
-bool Tally::shows_a_copy(uint64_t entries_of_mark) const {
+Tally::Finding Tally::examine(uint64_t entries_of_mark) const {
+  Finding finding = Finding::kNothing;
   std::error_code error;
   const std::filesystem::directory_iterator files(folder_, error);
   throw_if_exhausted(error.value());
@@ -35,11 +36,11 @@ bool Tally::shows_a_copy(uint64_t entries_of_mark) const {
     std::istringstream name(file.path().filename());
     uint64_t entries = 0;
     uint64_t birthmark = 0;
-    if ((name >> entries).ignore() >> birthmark &&
-        (entries > entries_of_mark || birthmark != SmallFile(file, O_PATH).birthmark()))
-      return true;
+    if (!((name >> entries).ignore() >> birthmark)) continue;
+    if (entries > entries_of_mark || birthmark != SmallFile(file, O_PATH).birthmark()) return Finding::kCopy;
+    if (entries > 0) finding = Finding::kOriginal;
   }
-  return false;
+  return finding;
 }
 
 }  // namespace ringcheck::coordinator
