@@ -15,9 +15,13 @@ which costs a call for each in every state (not measured). Two of our own costs 
 
 The counts predict time only roughly. 20,000 stores pass and take 40 s, while one invariant of a few thousand terms that passes may take over ten minutes.
 
-Still open: our own analysis comes before the count and is still quadratic in a thread's length. Only the language's 100,000 instructions bound it, at some minutes by extrapolation. On a worker it runs in the
-worker's own process, where a cancel does not end it. A coordinator accepts no variant whose plan takes over 20 s of a processor, which keeps the worst from workers, but that refusal does depend on its speed.
+Our own analysis comes before that count, and is still quadratic. So a variant whose threads have more than 25,000 steps is now refused before any of it: 40,000 steps had given no answer after 45 s.
+On a worker the analysis runs in the worker's own process, where a cancel did not end it. Each walk of a thread's code now heeds the job's stop token (`base/interruption.h`), which costs a
+load for each walk (not measured).
 
-Test: `test_a_variant_that_would_compile_for_hours_is_refused` in tests/cli/test_limits.py.
+Still open: the counts are no bound on seconds, as the invariant above shows, and the loops over pairs of steps heed no cancel. The limit on steps keeps those to seconds, by extrapolation from 10,000 steps.
+
+Tests: `test_a_variant_that_would_compile_for_hours_is_refused` and `test_a_variant_that_would_be_analysed_for_minutes_is_refused` in tests/cli/test_limits.py, and
+`Compiling.AStopEndsTheAnalysisThatPrecedesTheChild`.
 
 No test is expected to fail for what is open, since only a clock shows it.

@@ -1,5 +1,7 @@
 #include "compiler/compile.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
 #include "base/error.h"
@@ -68,11 +70,33 @@ void NativeModel::optimise() const {
 
 }  // namespace compiler
 
+namespace {
+
+constexpr int64_t kMostCompiledSteps = 25'000;
+
+// The analyses take time by the square of the steps, and come before there is any code to count.
+void check_step_count(const Program& program) {
+  int64_t steps = 0;
+  for (const Thread& thread : program.threads) {
+    steps += std::ranges::count_if(thread.code, is_step, &Instruction::code);
+  }
+  if (steps > kMostCompiledSteps) {
+    throw InputError(fmt::format(
+        "the variant would take too long to compile: its threads have {} steps, and the limit is {}; write a "
+        "long thread as a loop",
+        steps, kMostCompiledSteps));
+  }
+}
+
+}  // namespace
+
 void check_state_width(const Program& program) {
+  check_step_count(program);
   [[maybe_unused]] const compiler::Layout layout(Plan(program, {}));
 }
 
 std::string generate_code(const Program& program, CodeEffort effort) {
+  check_step_count(program);
   const Plan plan(program, {});
   const compiler::Layout layout(plan);
   return write_kernel(plan, layout, compiler::ActionTable(plan, layout), effort);
@@ -80,6 +104,7 @@ std::string generate_code(const Program& program, CodeEffort effort) {
 
 std::shared_ptr<const Model> compile(const Program& program, const CompileOptions& options,
                                      CodeSource source) {
+  check_step_count(program);
   if (!program.sequences.empty()) {
     return compiler::compile_forms(program, options, std::move(source));
   }

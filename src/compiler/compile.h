@@ -26,7 +26,8 @@ struct CompileOptions {
   uint32_t refinement = 0;
 };
 
-// Throws InputError if a state of the program is wider than kMaxStateBytes. Quick: it compiles nothing.
+// Throws InputError if a state of the program is wider than kMaxStateBytes, or if it has too many steps to
+// analyse. Quick: it compiles nothing.
 void check_state_width(const Program& program);
 
 enum class CodeEffort : uint8_t { kQuickToCompile, kQuickToRun };

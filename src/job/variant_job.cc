@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
+#include "base/interruption.h"
 #include "base/wire.h"
 #include "job/larger_bounds.h"
 #include "job/length/points.h"
@@ -133,7 +134,12 @@ bool is_limit(const std::string& reason) {
 
 std::shared_ptr<const Model> compile_job(const Program& program, const CompileOptions& options,
                                          const ChildControl& control, uint32_t part) {
-  return compile(program, options, code_from_child(program, part, control));
+  try {
+    const Interruptible analysis(control.stop);
+    return compile(program, options, code_from_child(program, part, control));
+  } catch (const Interrupted&) {
+    throw ChildFailed("analysing the variant was stopped");
+  }
 }
 
 Result with_larger_bounds(Result result, const Variant& variant, const ChildControl& control) {

@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "base/interruption.h"
 #include "language/program.h"
 
 namespace ringcheck {
@@ -47,9 +48,12 @@ void for_each_target(AnInstruction& instruction, Visit visit) {
   }
 }
 
-// Visits `start` once, and likewise what follows each instruction for which `goes_on(pc)` is true.
+// Visits `start` once, and likewise what follows each instruction for which `goes_on(pc)` is true. The
+// analyses that take long do so by walking a thread for each of its steps, so this is where they are called
+// off.
 template <typename GoesOn>
 void walk(const Thread& thread, Pc start, GoesOn goes_on) {
+  Interruptible::end_if_stopped();
   std::vector<bool> seen(thread.code.size());
   seen[start] = true;
   for (std::vector<Pc> work = {start}; !work.empty();) {

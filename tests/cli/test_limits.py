@@ -114,6 +114,13 @@ def test_a_tmpdir_that_is_no_disk_is_named_and_not_used(folder, why):
     assert done.returncode == 2 and why in done.stderr
 
 
+def test_a_variant_that_would_be_analysed_for_minutes_is_refused(tmp_path):
+    stores = "x = y;" * 13_000
+    (tmp_path / "v.ring").write_text(
+        f"fabric {{ }} host h {{ mem x: bool; mem y: bool; }} process p on h {{ {stores} }}")
+    assert "have 26000 steps, and the limit is 25000" in run("check", tmp_path / "v.ring", status=2).stderr
+
+
 def test_a_variant_that_would_compile_for_hours_is_refused(tmp_path):
     term = "(h.x + i + j) % 7 != h.y || (h.z[i % 4] + i) % 3 != h.y + 2 || h.x <= 4 - h.z[1] + h.z[1]"
     (tmp_path / "v.ring").write_text(

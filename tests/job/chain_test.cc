@@ -6,6 +6,7 @@
 #include "compiler/compile.h"
 #include "job/parts/parts_round.h"
 #include "job/threads.h"
+#include "job/variant_job.h"
 #include "language/frontend.h"
 
 namespace ringcheck {
@@ -142,6 +143,13 @@ TEST(Chain, NoPartIsSearchedOnceRandomRunsHaveFoundAViolation) {
       parts_round(program, {}, parts_round(program, {}, "")->finish(hunted, 0, {}).next);
   EXPECT_EQ(next->due().program, program);
   EXPECT_EQ(next->due().limits.max_states, SearchLimits().max_states);
+}
+
+TEST(Compiling, AStopEndsTheAnalysisThatPrecedesTheChild) {
+  std::stop_source stop;
+  stop.request_stop();
+  EXPECT_THAT([&] { compile_job(*frozen("standby-replay", {}), {}, {.stop = stop.get_token()}); },
+              testing::ThrowsMessage<ChildFailed>(testing::StrEq("analysing the variant was stopped")));
 }
 
 }  // namespace

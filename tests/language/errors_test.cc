@@ -93,6 +93,10 @@ TEST(Errors, InDeclarations) {
             "{ w = 1; "
             "write_from(r, a.x, w, signaled = false); }",
             "'ownership' needs frees = poll on 'r'"},
+           {"fabric { ownership = true; frees = ack; } host h { mem w: bool; } host a { mem x: bool; } qp r: "
+            "h <-> a; process p on h { w = 1; for (n in 1..2) { write_from(r, a.x, w, signaled = n == 2); } "
+            "}",
+            "'ownership' needs frees = poll on 'r'"},
            {"proces p on a { }", "did you mean 'process'?"},
            {"const A = B; const B = 1;", "unknown name 'B'"},
            {"const A = 1;\nparam A = 2;", "'A' is already declared on line 1"},
