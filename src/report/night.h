@@ -1,6 +1,7 @@
 // A night's jobs, each held against what was expected of it and against the night before. Thread-safe.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <functional>
 #include <nlohmann/json_fwd.hpp>
@@ -21,6 +22,9 @@ inline constexpr const char* kExpectTag = "expect";
 inline constexpr const char* kCoversTag = "covers";
 inline constexpr const char* kToFollowTag = "to_follow";
 inline constexpr const char* kRepeatsTag = "repeats";
+inline constexpr const char* kPathTag = "path";
+// These tell how a job was sent and not what it is, so two runs may send one key with other values.
+inline constexpr std::array kTagsOfSending = {kToFollowTag, kRepeatsTag, kPathTag};
 
 // The key of a job from `nightly` ends with the id of the job that it replaces, if there is one.
 inline constexpr std::string_view kNightlyKeyPrefix = "nightly/";

@@ -83,6 +83,19 @@ def test_an_option_that_swallows_an_output_leaves_no_green_report(words, tmp_pat
     assert "there is no report" in (tmp_path / "old").read_text()
 
 
+@pytest.mark.parametrize("code, reason", [
+    ("var k: 0..9 = any(0, 1); for (i in 1..9000) { for (j in 1..9000) { k = (k + j) % 7; } } head = k > 3;",
+     "rounds"),
+    ("for (i in 1..9) { assert(slot[i] == 0); } head = 1;", "on Arm")], ids=["rounds", "late loads"])
+def test_a_limit_of_the_model_is_the_incomplete_that_was_expected(code, reason, tmp_path):
+    (tmp_path / "a.ring").write_text(f"""fabric {{ cpu = arm; }}
+        host h {{ mem slot[10]: bool; mem head: bool; }}
+        process p on h {{ {code} }} service writer on h {{ await (head); slot[0] = 1; }}""")
+    (tmp_path / "m.json").write_text(json.dumps({"jobs": [{"file": "a.ring", "expect": "incomplete"}]}))
+    result, = run_json("check", tmp_path / "m.json", status=0)
+    assert reason in result["reason"]
+
+
 def test_running_out_of_memory_is_not_the_incomplete_that_was_expected(tmp_path):
     job = {"file": str(ROOT / "tests/cli/wide-state.ring"), "expect": "incomplete"}
     for limit, status in ({"max_states": 100}, 0), ({}, 3):

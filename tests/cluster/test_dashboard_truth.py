@@ -179,6 +179,17 @@ def test_a_text_that_was_not_kept_cannot_be_edited(page, cluster, tmp_path):
     page.expect("h1", "was not kept")
 
 
+def test_a_cancelled_job_shows_its_chance_of_a_collision_and_its_build(page, cluster):
+    endless = variant_of((ROOT / "examples/lanes.ring").read_text(), LANES="3", STATES="20000")
+    job = cluster.submit(0, {"variant": endless, "exhaustive": True})[0]["job"]
+    cluster.jobs("cancel", job)
+    ended, = cluster.jobs("wait", job)
+    assert ended["bounds"] is None
+    page.go(f"job/{job}")
+    page.expect("#job", "shared a fingerprint")
+    assert ended["build"] in page.text("#job")
+
+
 def test_a_link_into_an_early_trace_tells_that_it_was_replaced(page, cluster):
     early, shortest = finished(cluster, litmus_job()), finished(cluster, litmus_job("blind-retry-ring"))
     pretend_running(page, early)

@@ -252,3 +252,17 @@ def test_a_held_request_replaces_what_a_later_run_kept_only_if_its_run_lives(clu
         release.set()
         assert slow.wait(120) == (-signal.SIGKILL if is_killed else 0)
     assert cluster.run("report", manifest).returncode == (1 if is_killed else 0)
+
+
+def test_a_manifest_replaces_no_job_of_a_namesake_unless_it_states_that_name(cluster, tmp_path):
+    nightly = ["nightly", "--user=twin", "--night=2001-02-03", "--wait"]
+    for folder in "one", "two":
+        (tmp_path / folder).mkdir()
+    one, two = (manifest_of(tmp_path / folder, "twin", "a.ring") for folder in ("one", "two"))
+    (one.parent / "a.ring").write_text(VARIANT.replace("BUG = 0", "BUG = 1"))
+    assert cluster.run(*nightly, one).returncode == 1
+    done = cluster.run(*nightly, two)
+    assert done.returncode == 2 and str(one) in done.stderr
+    assert cluster.run("report", one).returncode == 1
+    two.write_text(json.dumps({"name": "twin", "jobs": [{"file": "a.ring"}]}))
+    assert cluster.run(*nightly, two).returncode == cluster.run("report", two).returncode == 0

@@ -127,13 +127,13 @@ export function methodText({ method, parts, verdict, states }) {
 // Pairs for facts().
 export function grounds({ bounds, assumptions, collision_probability: chance, digest, build,
                           fabric_version: version }) {
-  if (!bounds) return [];
+  if (chance === undefined) return [];
   const settings = (object) => html("div", {}, html("code", {}, assignments(object)));
-  const pairs = bounds.queue_pairs.map(({ name, ...rest }) => [name, settings(rest)]);
+  const pairs = (bounds?.queue_pairs ?? []).map(({ name, ...rest }) => [name, settings(rest)]);
   return [
-    ["Fabric", settings(bounds.fabric)],
+    ["Fabric", bounds && settings(bounds.fabric)],
     ["Queue pairs", pairs.length > 0 && facts(pairs)],
-    ["Assumes", prose(sentence(assumptions.join("; ")))],
+    ["Assumes", bounds && prose(sentence(assumptions.join("; ")))],
     ["Collision", `The chance that two states shared a fingerprint is ${chance.toExponential(0)}.`],
     ["Version", `Fabric ${version}, build ${build}.`],
     ["Digest", digest && html("code", {}, digest)],

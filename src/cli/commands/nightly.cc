@@ -10,7 +10,6 @@
 
 #include <nlohmann/json.hpp>
 #include <ranges>
-#include <utility>
 
 #include "base/error.h"
 #include "cli/manifest.h"
@@ -29,6 +28,7 @@ namespace {
 using nlohmann::json;
 
 constexpr size_t kMostErrorBytes = 4096;
+constexpr size_t kMostPathBytes = 1000;  // It must fit a tag.
 
 struct NightlyOptions {
   ClientOptions client;
@@ -57,8 +57,7 @@ json with_key(json entry) {
 json error_entry(const std::string& file, const Defines& defines, json tags, const std::string& why) {
   print_not_submitted(file, defines, why);
   json entry = job_entry(file, {{{"unread", ""}}, defines}, {}, false);
-  tags.erase(kToFollowTag);
-  tags.erase(kRepeatsTag);
+  for (const char* name : kTagsOfSending) tags.erase(name);
   entry.update({{"tags", tags}, {"error", why.substr(0, kMostErrorBytes)}});
   return with_key(entry);
 }
@@ -150,16 +149,36 @@ void repeat_a_kept_job(Client& client, const std::string& user, const std::vecto
   }
 }
 
+// Two manifests that state no name may be one in two checkouts, or share their file's name by chance.
+void refuse_to_replace_a_namesake(const Manifest& manifest, const std::vector<json>& entries,
+                                  const JobsByEntry& last) {
+  if (manifest.unnamed_path.empty()) return;
+  for (const json& entry : entries) {
+    const auto old = last.find(entry.at("tags").at(kEntryTag));
+    if (old == last.end() || is_job_of(entry, old->second)) continue;
+    const std::string other = old->second.at("tags").value(kPathTag, "");
+    std::error_code error;
+    if (!std::filesystem::exists(other, error) ||
+        std::filesystem::equivalent(other, manifest.unnamed_path, error))
+      continue;
+    throw InputError(fmt::format(
+        "error: this would replace job {}, which is from {}, since both manifests go by the name `{}`. Give "
+        "this one a \"name\": another if it is another manifest, or that one if it is the same.",
+        id_of(old->second), other, manifest.name));
+  }
+}
+
 // One job for each entry, by ascending id.
-Jobs submit_night(Client& client, const std::vector<json>& entries, NightScope scope,
-                  const std::string& night) {
+Jobs submit_night(Client& client, const Manifest& manifest, const std::vector<json>& entries,
+                  const std::string& user, const std::string& night) {
   JobsByEntry last;
   try {
-    const std::string user = std::exchange(scope.user, owner_of_jobs(client, scope.user));
+    const NightScope scope{manifest.name, owner_of_jobs(client, user)};
     repeat_a_kept_job(client, user, entries, last_jobs(client, scope.filters(night)));
     for (bool is_saved = false; !is_saved;) {
       const json cluster = client.get("/cluster");
       last = last_jobs(client, scope.filters(night));
+      refuse_to_replace_a_namesake(manifest, entries, last);
       try {
         submit_changes(client, user, entries, cluster, last);
         is_saved = true;
@@ -191,6 +210,8 @@ ExitStatus run_nightly(const NightlyOptions& options) {
   entries.reserve(manifest.entries.size());
   for (const LoadedEntry& loaded : load_entries(manifest)) {
     entries.push_back(nightly_entry(manifest, loaded, date, !options.no_reuse));
+    if (!manifest.unnamed_path.empty())
+      entries.back()["tags"][kPathTag] = manifest.unnamed_path.substr(0, kMostPathBytes);
   }
   const size_t skipped = manifest.entries.size() - entries.size();
   if (skipped > 0) print_note(skipped_sentence(skipped));
@@ -203,7 +224,7 @@ ExitStatus run_nightly(const NightlyOptions& options) {
     return status(entries);
   }
   Client client(options.client);
-  Jobs jobs = submit_night(client, entries, {manifest.name, options.user}, date);
+  Jobs jobs = submit_night(client, manifest, entries, options.user, date);
   print_note(fmt::format("{}, night of {}: the cluster has its {}.", manifest.name, date,
                          counted(std::ranges::count_if(jobs, compiles), "job")));
   if (!options.wait && options.report.junit.empty() && options.report.html.empty()) {

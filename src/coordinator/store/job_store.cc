@@ -88,10 +88,9 @@ void add_ending(const JobIndex& index, const Blobs& blobs, const Submission& job
 }
 
 bool has_same_content(const Submission& earlier, const Submission& job) {
-  // The others tell how far a `nightly` had come, which differs between two that send the same job.
   const auto lasting_tags = [](const Submission& one) {
     auto tags = one.tags;
-    for (const char* name : {kToFollowTag, kRepeatsTag}) tags.erase(name);
+    for (const char* name : kTagsOfSending) tags.erase(name);
     return tags;
   };
   // A retry may come from another folder, or through another client.
