@@ -1,6 +1,6 @@
 # A third default bound, on the notices at an end with a pool, decided a `safe`
 
-State: partly fixed
+State: fixed
 
 **Found by** a tester of the reductions' fixes (a model), by reading.
 
@@ -13,9 +13,9 @@ State: partly fixed
 My first fix left out a queue pair whose other end gets notices without a pool, since one coverage point served both ends. A developer (a model) showed a false `safe` there within minutes, and
 each kind of end now has a point of its own.
 
-**What remains.** The cap of twice `depth` on stale requests is not raised. It gives a caveat that names `depth`. A variant that needs nine stale writes at once is `safe` at the default depth:
-`test_the_default_depth_does_not_cap_stale_requests` in tests/known_issues shows that, and is expected to fail.
+**The same mistake elsewhere.** The cap of twice `depth` on stale requests hid a bug that needs nine stale writes at once. It now has a point of its own too, and is raised in the same way.
+So is the cap on stale atomics, which makes an accept wait where a reset used to drop some.
 
 **Cost.** Further rounds for such variants. Not measured.
 
-**Test.** `test_the_notices_of_a_pool_are_raised_too` in `tests/cli/test_default_bounds.py`.
+**Test.** `test_the_notices_of_a_pool_are_raised_too` and `test_the_stale_requests_of_many_resets_are_raised_too` in `tests/cli/test_default_bounds.py`.

@@ -180,7 +180,7 @@ Searched search_stages(const Program& program, const CheckOptions& options,
 bool rests_on_defaults(const Program& program, const CheckOptions& options, const Result& result) {
   const nlohmann::json job = nlohmann::json::parse(result.json);
   return options.chooses_steps() && job.at("verdict") == "safe" &&
-         !waiting_defaults(program, program, job).empty();
+         !(waiting_defaults(program, program, job).empty() && needed_late_receives(program, job).empty());
 }
 
 // Such a `safe` stands only if the ordinary job, which raises those bounds, is safe too.

@@ -167,7 +167,7 @@ class KernelWriter {
     finish_step(code_.call(take_eager_steps_, result));
   }
 
-  void time_out(const Action& action) {
+  void time_out(const Action& action, Value choice) {
     const DirectionCode& direction = directions_[action.actor];
     code_.leave_if(!direction.has_requests(), kNotEnabled);
     if (action.kind == ActionKind::kTimeOutByLoss) {
@@ -178,11 +178,16 @@ class KernelWriter {
       layout_.failed_paths.set(code_, program_.queue_pair_of(action.actor).path, 1);
       code_.reach(Points::kLinkFailure);
     }
+    if (fails_alone(program_, action.actor)) {
+      direction.fail_request(choice);
+      return code_.leave(direction.wake_senders());
+    }
     code_.leave(fail_end(directions_, action.actor, kRetryExceeded) | direction.wake_on_accept());
   }
 
   void refuse_notice(EndId end) {
     code_.leave_if(!directions_[end].finds_no_receive(), kNotEnabled);
+    directions_[end].note_empty_pool();
     directions_[end].drop_packets();
     code_.leave(fail_end(directions_, end, kRnrExceeded));
   }
@@ -190,17 +195,19 @@ class KernelWriter {
   void kill_adapter(const Action& action, Value way) {
     const EndId first = action.actor;
     const bool silently = action.choice != 0;
-    Value digits = way - 1;
+    Value digits = silently ? way - 1 : 0;
     layout_.nic_failures.add(code_, -1);
     layout_.failed_paths.set(code_, program_.queue_pair_of(first).path, 1);
     code_.reach(Points::kNicFailure);
     int64_t wakes = 0;
     for (const EndId end : unreliable_ends_of_adapter(program_, first)) {
-      digits = silently ? directions_[end].drop_last_requests(digits) : 0;
-      wakes |= fail_end(directions_, end, kFlushed);
+      Value falls_silent = 0;
       if (silently) {
-        directions_[end].fall_silent();
+        std::tie(digits, falls_silent) = directions_[end].drop_last_requests(digits);
       }
+      wakes |= fail_end(directions_, end, kFlushed);
+      directions_[end].fade();
+      code_.when(falls_silent, [&] { directions_[end].fall_silent(); });
       directions_[peer_of(end)].lose_placement_queue();
     }
     code_.leave(select(digits == 0, wakes, kNoMoreChoices));
@@ -229,13 +236,16 @@ class KernelWriter {
       case ActionKind::kAcknowledge:
         return leave_if_taken(direction->try_acknowledge(), direction->wake_on_accept() | direction->wake_senders());
       case ActionKind::kReturn: return direction->return_result(choice);
-      case ActionKind::kVanish: return direction->drop_packets();
+      case ActionKind::kVanish: return code_.when(direction->late_pieces(), [&] { direction->lose_late_pieces(); }, [&] { direction->drop_packets(); });
       case ActionKind::kTimeOut: case ActionKind::kTimeOutByLoss: case ActionKind::kTimeOutByLinkFailure:
-      case ActionKind::kTimeOutOnFailedPath: return time_out(action);
+      case ActionKind::kTimeOutOnFailedPath: return time_out(action, choice);
       case ActionKind::kDrain: return AdapterMemory(codegen_, action.actor).drain(choice);
       case ActionKind::kKillAdapter: return kill_adapter(action, choice);
       case ActionKind::kExecute: return direction->execute(choice);
+      case ActionKind::kDropAtomics: direction->drop_atomics(); return code_.leave(direction->wake_on_accept());
+      case ActionKind::kFallSilent: return direction->fall_silent();
       case ActionKind::kAcceptStale: return direction->accept_stale(choice);
+      case ActionKind::kDiscard: return direction->discard();
       case ActionKind::kLoseStale: return direction->lose_stale();
       case ActionKind::kOvertake: return code_.leave(select(direction->try_overtake(choice), direction->wake_self(), kNoMoreChoices));
       case ActionKind::kNoReceive: return refuse_notice(action.actor);

@@ -46,6 +46,13 @@ bool is_unwatched(const Program& program, const Usage& usage, uint32_t pair) {
          std::ranges::all_of(usage.ends[2 * pair + 1].posts, is_harmless);
 }
 
+bool is_filled_at_once(const Program& program, uint32_t pool) {
+  return std::ranges::any_of(program.threads, [&](const Thread& thread) {
+    return std::ranges::any_of(
+        thread.code, [&](const Instruction& at) { return at.code == Code::kPostRecv && at.number == pool; });
+  });
+}
+
 bool can_be_searched(const Variant& variant) {
   try {
     check_state_width(build_program(variant));
@@ -63,6 +70,27 @@ Variant with_bounds(Variant variant, const Bounds& bounds) {
   return variant;
 }
 
+std::optional<uint32_t> larger_value(std::string_view name, uint32_t value) {
+  const std::string_view kind = name.substr(0, name.find('.'));
+  const uint32_t most = kind == kStoresName            ? limits::kStores
+                        : kind == kUnplacedOfPair.name ? limits::kUnplaced
+                                                       : limits::kDepth;
+  return value < most ? std::optional(std::clamp(2 * value, kLeastRaisedBound, most)) : std::nullopt;
+}
+
+Bounds needed_late_receives(const Program& searched, const nlohmann::json& result) {
+  const auto missed = result.at("bounds").value("missed_receives", std::vector<std::string>());
+  Bounds needed;
+  for (EndId end = 0; searched.cpu != Cpu::kSc && end < searched.ends(); ++end) {
+    const QueuePair& pair = searched.queue_pair_of(end);
+    const bool can_miss = searched.cpu == Cpu::kArm ? pair.rnr_fails || pair.is_ud()
+                                                    : std::ranges::count(missed, pair.name) != 0;
+    if (can_miss && is_filled_at_once(searched, searched.pool_of(end)))
+      needed.emplace(bound_of(kLateReceivesOfPair, pair), 1);
+  }
+  return needed;
+}
+
 Bounds waiting_defaults(const Program& job, const Program& searched, const nlohmann::json& result) {
   const Usage usage = find_usage(job);
   Bounds waiting;
@@ -78,17 +106,17 @@ Bounds waiting_defaults(const Program& job, const Program& searched, const nlohm
       waiting.emplace(bound_of(kUnplacedOfPair, *pair), searched.queue_pairs[index].unplaced);
     if (wait.contains("pool") && !pair->states_depth)
       waiting.emplace(bound_of(kNoticesOfPair, *pair), pooled_places(searched, index));
+    if (wait.at("queue") == "stale" && !pair->states_depth)
+      waiting.emplace(bound_of(kStaleOfPair, *pair), searched.queue_pairs[index].most_stale());
   }
   return waiting;
 }
 
 std::optional<Bounds> raise_bounds(const Program& job, Bounds raised, const Bounds& waiting) {
   for (const auto& [name, value] : waiting) {
-    const uint32_t most = name == kStoresName                      ? limits::kStores
-                          : name.starts_with(kUnplacedOfPair.name) ? kUnplacedOfPair.high
-                                                                   : kNoticesOfPair.high;
-    if (value >= most) return {};
-    raised[name] = std::clamp(2 * value, kLeastRaisedBound, most);
+    const std::optional<uint32_t> larger = larger_value(name, value);
+    if (!larger) return {};
+    raised[name] = *larger;
   }
   return can_be_searched(with_bounds(job.variant, raised)) ? std::optional(raised) : std::nullopt;
 }
@@ -101,8 +129,10 @@ std::string undecided_by(const Program& job, const Bounds& waiting) {
     if (name == bound_of(kUnplacedOfPair, pair)) {
       reached = fmt::format("`unplaced = {}` on {}", value, pair.name);
       to_state = fmt::format("unplaced = {}", pair.unplaced);
-    } else if (name == bound_of(kNoticesOfPair, pair)) {
-      reached = fmt::format("{} unreceived notices on {}", value, pair.name);
+    } else if (name == bound_of(kNoticesOfPair, pair) || name == bound_of(kStaleOfPair, pair)) {
+      reached = fmt::format("{} {} on {}", value,
+                            name == bound_of(kStaleOfPair, pair) ? "stale requests" : "unreceived notices",
+                            pair.name);
       to_state = fmt::format("depth = {}", pair.depth);
     }
   }

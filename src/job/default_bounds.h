@@ -6,15 +6,22 @@
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
 #include <string>
+#include <string_view>
 
 #include "language/program.h"
 
 namespace ringcheck {
 
-// By the name that -D gives them after its prefix: "stores", "unplaced.link[0]" or "notices.link[0]".
+// By the name that -D gives them after its prefix: "stores", "unplaced.link[0]" and so on.
 using Bounds = std::map<std::string, uint32_t>;
 
 Variant with_bounds(Variant variant, const Bounds& bounds);
+
+// The value to try next for the bound of that name. Nothing, if it is at the language's limit.
+std::optional<uint32_t> larger_value(std::string_view name, uint32_t value);
+
+// The `late_receives` that `result` calls for, which is that of a safe search of `searched`.
+Bounds needed_late_receives(const Program& searched, const nlohmann::json& result);
 
 // The bounds that `job` does not state and that made a step wait in `result`, with their values in
 // `searched`, which is the program that it is of.

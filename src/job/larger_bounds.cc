@@ -18,7 +18,6 @@ namespace {
 using nlohmann::json;
 
 constexpr uint64_t kWorkOfAllSearches = 16'000'000;
-constexpr int64_t kLeastLargerBound = 8;
 constexpr uint64_t kLeastStatesToDecide = 10'000;
 
 // `-D` gives all queue pairs one value, which must not lower that of any.
@@ -28,12 +27,10 @@ int64_t largest_value(const json& bounds, const std::string& name) {
   return value;
 }
 
-void raise_if_waited(const json& bounds, const std::string& name, int64_t limit, LargerBounds& larger) {
+void raise_if_waited(const json& bounds, const std::string& name, LargerBounds& larger) {
   const auto is_named = [&](const json& wait) { return wait.at("bound") == name; };
-  const int64_t value = largest_value(bounds, name);
-  if (value < limit && std::ranges::any_of(bounds.at("waited"), is_named)) {
-    larger.settings[name] = std::clamp(2 * value, kLeastLargerBound, limit);
-  }
+  const std::optional<uint32_t> value = larger_value(name, largest_value(bounds, name));
+  if (value && std::ranges::any_of(bounds.at("waited"), is_named)) larger.settings[name] = *value;
 }
 
 }  // namespace
@@ -42,9 +39,9 @@ std::vector<LargerBounds> larger_bounds_to_try(const json& result) {
   if (result.at("verdict") != "safe") return {};
   // `depth` is a size of the real queue, so the other two are judged at the depth that the variant gives.
   std::vector<LargerBounds> searches(2);
-  raise_if_waited(result.at("bounds"), "stores", limits::kStores, searches[0]);
-  raise_if_waited(result.at("bounds"), "unplaced", limits::kUnplaced, searches[0]);
-  raise_if_waited(result.at("bounds"), "depth", limits::kDepth, searches[1]);
+  raise_if_waited(result.at("bounds"), "stores", searches[0]);
+  raise_if_waited(result.at("bounds"), "unplaced", searches[0]);
+  raise_if_waited(result.at("bounds"), "depth", searches[1]);
   std::erase_if(searches, [](const LargerBounds& larger) { return larger.settings.empty(); });
   for (LargerBounds& larger : searches) larger.work = kWorkOfAllSearches / searches.size();
   return searches;

@@ -20,7 +20,7 @@ using nlohmann::json;
 
 constexpr uint64_t kStatesWhenRaised = 1'000'000;
 constexpr uint64_t kGrowthWhenRaised = 16;
-constexpr uint64_t kLeastGrowthWhenRaised = 4;
+constexpr uint64_t kLeastGrowthWhenRaised = 8;
 
 // The states that a search with raised bounds may have. Each further raise halves that, since it makes a
 // state cost at least twice as much.
@@ -73,7 +73,7 @@ std::shared_ptr<const Model> Stage::compile(CompileOptions options, const ChildC
 Stage::Ending Stage::finish(const SearchOutcome& outcome, double seconds, const ChildControl& control) const {
   if (outcome.unsound && !outcome.violation) return {for_job(make_result(*program(), outcome, seconds))};
   Progress next = progress_;
-  if (next.raised.empty()) next.most_states = std::max(next.most_states, outcome.states);
+  if (next.raises == 0) next.most_states = std::max(next.most_states, outcome.states);
   next.is_broken |= outcome.violation && !has_any_length(*program());
   const bool is_over_budget = limits_.max_states < round_->due().limits.max_states &&
                               outcome.states > limits_.max_states && !outcome.reason.empty();
@@ -115,6 +115,12 @@ Stage::Ending Stage::conclude(Round::Ending ending, const Progress& progress,
                               const ChildControl& control) const {
   const json result = json::parse(ending.result.json);
   if (result.at("verdict") != "safe") return {with_raised(std::move(ending.result))};
+  // This is due once for each pool, so it counts as no raise.
+  if (const Bounds late = needed_late_receives(*roomy_, result); !late.empty() && !options_.as_written) {
+    Progress next{progress.build, progress.raises, progress.raised, progress.waiting, progress.most_states};
+    next.raised.insert(late.begin(), late.end());
+    return {.next = note_of(next)};
+  }
   if (const Bounds waiting = waiting_defaults(*job_, *roomy_, result);
       !waiting.empty() && !options_.as_written) {
     const std::optional<Bounds> raised = raise_bounds(*job_, progress.raised, waiting);

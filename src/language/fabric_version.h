@@ -28,6 +28,10 @@ struct OldRules {
   bool stores_follow_loads = false;      // Under `cpu = arm` too, no store passes an earlier load.
   bool field_updates_load_once = false;  // `word.field += E` loads the word again only after a call.
   bool long_loops_are_endless = false;   // A loop is `endless` after 100,000 rounds without a step.
+  bool errors_drop_atomics = false;      // An atomic that has not run at an error or a reset never runs.
+  bool silence_is_at_death = false;      // An adapter falls silent as it dies, or never.
+  bool stale_packets_are_extra = false;  // No new packet is taken for a duplicate of one.
+  bool srd_fails_whole = false;          // A time-out puts an `srd` end in error.
 };
 
 constexpr OldRules old_rules_of(uint32_t version) {
@@ -37,6 +41,8 @@ constexpr OldRules old_rules_of(uint32_t version) {
   old.progress_is_all = old.records_hide_hosts = version <= 3;
   old.field_updates_load_once = old.long_loops_are_endless = version <= 3;
   old.atomics_are_strict = old.stores_follow_loads = version <= 3;
+  old.errors_drop_atomics = old.silence_is_at_death = old.stale_packets_are_extra = version <= 3;
+  old.srd_fails_whole = version <= 3;
   return old;
 }
 

@@ -23,6 +23,7 @@ Program lowered(const Variant& variant, bool keeps_values_apart) {
     ProgramBuilder builder(program);
     builder.keeps_values_apart = keeps_values_apart;
     lower_declarations(builder, declarations);
+    buffer_receives(program);
     number_points(program, builder.marks);
     if (!builder.length.name.empty()) {
       program.sequences = {{.least_length = builder.length.least()}};

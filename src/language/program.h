@@ -101,6 +101,8 @@ struct Array {
   uint32_t region = kNone;
   bool device = false;   // What adapters write here goes through their device queues.
   bool is_lock = false;  // Nobody declared it: it is what the `atomic` blocks of its host take.
+  // Nor this one, if it names a pool: a store to it adds a receive there as it reaches memory.
+  uint32_t doorbell_of = kNone;
 };
 
 // The values of settings are in the order of their rows' choices, in tables/settings.h.
@@ -123,6 +125,8 @@ struct QueuePair {
   uint32_t depth = 0;
   bool states_depth = false;    // It is not left to the default.
   uint32_t pooled_notices = 0;  // The least that an end with a pool can hold. Only -D sets it.
+  uint32_t stale_requests = 0;  // The least that most_stale() gives. Likewise.
+  bool late_receives = false;   // A `post_recv` to one of its pools is a store. Likewise.
   bool overflows = false;       // when_full = overflow.
   bool frees_on_ack = false;
   uint32_t unplaced = 0;
@@ -155,8 +159,9 @@ struct QueuePair {
     return any_arrival || (delays_notices() && placement == Placement::kAny);
   }
   bool is_loopback() const { return hosts[0] == hosts[1]; }
-  // A reset adds to older stale requests only up to this many, with each `imm` as one more.
-  uint32_t most_stale() const { return 2 * depth; }
+  // A reset adds to older stale requests only up to this many, with each `imm` as one more. Nor does an
+  // end that resets have more atomics that are accepted but have not run.
+  uint32_t most_stale() const { return std::max(2 * depth, stale_requests); }
 };
 
 // A `completions` declaration, which holds its ends' completions; or a pool of `receives`.
@@ -298,7 +303,16 @@ struct Points {
   };
   // A queue's bound made a step wait or a test fail: `unplaced` for the placement queue, else `depth`.
   // The notices of an end with a pool count apart, since their bound is no real number of receives.
-  enum Queue : uint32_t { kSendQueue, kPlacementQueue, kNoticeQueue, kPooledNotices, kQueues };
+  // kEmptyPool is no bound: a notice was refused or dropped because its pool had no receive.
+  enum Queue : uint32_t {
+    kSendQueue,
+    kPlacementQueue,
+    kNoticeQueue,
+    kPooledNotices,
+    kStaleRequests,
+    kEmptyPool,
+    kQueues
+  };
 
   struct Statement {
     uint32_t point = 0;
@@ -408,6 +422,16 @@ struct Program {
 // Whether the end can stop giving completions, because its adapter dies.
 inline bool can_fall_silent(const Program& program, EndId end) {
   return program.nic_failures > 0 && !program.dead_adapters_flush && !program.queue_pair_of(end).reliable;
+}
+
+// Whether a time-out of the end fails only one request.
+inline bool fails_alone(const Program& program, EndId end) {
+  return program.queue_pair_of(end).is_srd() && !program.old.srd_fails_whole;
+}
+
+// The pool that a late `post_recv` adds to, or kNone for any other step.
+inline uint32_t pool_rung_by(const Program& program, const Instruction& at) {
+  return at.word.array == kNone ? kNone : program.arrays[at.word.array].doorbell_of;
 }
 
 // Whether the end's atomics can run ahead of its earlier words, unless they are `strict`.

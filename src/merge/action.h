@@ -27,7 +27,7 @@ enum class ActionKind : uint8_t {
   kAcknowledge,  // Of a request whose acknowledgement does nothing else.
   kReturn,       // Of any other. Choice: which of the words not yet returned.
   kVanish,
-  kTimeOut,
+  kTimeOut,  // Choice, here and in the next three: as its literal step.
   kTimeOutByLoss,
   kTimeOutByLinkFailure,
   kTimeOutOnFailedPath,
@@ -54,6 +54,9 @@ enum class ActionKind : uint8_t {
   kDrop,
   kDropByLoss,
   kDropByLinkFailure,
+  kDropAtomics,
+  kFallSilent,  // The actor is the end.
+  kDiscard,
 };
 
 inline constexpr uint32_t kPerAge = 256;
@@ -113,6 +116,9 @@ constexpr ActionRow action_row(ActionKind kind) {
     case ActionKind::kDrop: return like(StepKind::kDrop, kNever);
     case ActionKind::kDropByLoss: return like(StepKind::kDropByLoss, kNever);
     case ActionKind::kDropByLinkFailure: return like(StepKind::kDropByLinkFailure, kNever);
+    case ActionKind::kDropAtomics: return like(StepKind::kDropAtomics, kNever);
+    case ActionKind::kFallSilent: return like(StepKind::kFallSilent, kNever);
+    case ActionKind::kDiscard: return like(StepKind::kDiscard, kNever);
   }
   return {};
 }

@@ -66,7 +66,8 @@ class Sharing {
     if (is_undeclared(at.code)) {
       touches_.insert({0, program_.words, kNone, true});
     } else if (at.word.array != kNone) {
-      touches_.insert(touch(at.word, 1, thread, writes_word(at.code)));
+      touches_.insert(
+          touch(at.word, 1, pool_rung_by(program_, at) == kNone ? thread : kNone, writes_word(at.code)));
     } else if (post.remote.array != kNone) {
       touches_.insert(touch(post.remote, post.words, kNone, has_target(post.verb)));
       if (has_result(post.verb)) {
@@ -145,12 +146,14 @@ void spread(const Thread& thread, bool forwards, Guards stops, std::vector<bool>
 std::set<Pc> find_in_thread(const Plan& plan, const Sharing& sharing, uint32_t id, bool keep_all_kinds) {
   const Thread& thread = plan.program.threads[id];
   // A post can tell when the stores before it have reached memory: by its completion on an end in error, by
-  // having none on a silent one, or by outliving another thread's reset.
+  // having none on a silent one, by outliving another thread's reset, or by ending `drained`.
   const bool posts_tell = std::ranges::any_of(std::views::iota(0U, plan.program.ends()), [&](EndId end) {
     const EndUsage& usage = plan.usage.ends[end];
     return plan.can_fail[end] && usage.posters().contains(id) &&
            (plan.program.completion_queue_of(end) != kNone || has_other(usage.resetters(), id) ||
             can_fall_silent(plan.program, end) ||
+            (fails_alone(plan.program, end) &&
+             !usage.threads(&EndUse::tests, of(Condition::kIsDrained)).empty()) ||
             !usage.threads(&EndUse::two_way, of(Condition::kCompletion)).empty());
   });
   std::vector<bool> after_seen_store(thread.code.size());

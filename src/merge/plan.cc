@@ -108,6 +108,9 @@ Direction plan_direction(const Plan& plan, EndId end) {
                        return plan.program.exprs[post->fence].range.high != 0;
                      });
   direction.resends = queue_pair.is_srd() && has_sources && plan.program.loss > 0 && !queue_pair.reliable;
+  direction.shows_time_outs = queue_pair.is_srd() && direction.used &&
+                              (has_step(plan.program, Code::kAbort) ||
+                               asked(&EndUse::tests, of(Condition::kInError, Condition::kIsDrained)));
   plan_landings(plan, end, direction);
   return direction;
 }

@@ -117,7 +117,9 @@ EndUse use_of(const Program& program, Code code, EndId end, bool only_waits) {
   const InstructionRow& row = kInstructions[code];
   const Guards two_way = only_waits ? 0 : row.tests;
   const Guards overflows = program.queue_pair_of(end).overflows ? row.waits_for & of(Condition::kRoom) : 0;
-  return {row.waits_for, row.tests, two_way, two_way | overflows, row.enables, row.disables};
+  // Only an `srd` end can be drained and still send.
+  const Guards spared = code == Code::kPost && !fails_alone(program, end) ? of(Condition::kIsDrained) : 0;
+  return {row.waits_for, row.tests, two_way, two_way | overflows, row.enables, row.disables & ~spared};
 }
 
 ThreadSet EndUsage::threads(Guards EndUse::* column, Guards any_of) const {
@@ -252,6 +254,9 @@ Usage find_usage(const Program& program) {
         }
       });
     }
+  }
+  for (uint32_t array = 0; array < program.arrays.size(); ++array) {
+    usage.arrays[array].read |= program.arrays[array].doorbell_of != kNone;
   }
   find_pauses(program, usage);
   return usage;

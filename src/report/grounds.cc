@@ -128,7 +128,7 @@ std::map<std::array<uint32_t, 3>, Assumed> assumed(const Program& program, const
 }  // namespace
 
 json bounds_json(const Program& program, const std::vector<bool>& reached) {
-  constexpr std::array<const char*, Points::kQueues> kQueueNames = {"send", "placement", "notice", "notice"};
+  constexpr std::array kQueueNames = {"send", "placement", "notice", "notice", "stale"};
   json queue_pairs = json::array();
   json waited = json::array();
   if (reached[Points::kStoresFull]) {
@@ -145,8 +145,8 @@ json bounds_json(const Program& program, const std::vector<bool>& reached) {
     queue_pairs.push_back(settings_json(kQueuePairSettings, pair));
     queue_pairs.back()["name"] = pair.name;
     if (pair.has_pieces()) queue_pairs.back()["transport"] = pair.is_srd() ? "srd" : "ud";
-    for (const auto queue :
-         {Points::kSendQueue, Points::kPlacementQueue, Points::kNoticeQueue, Points::kPooledNotices}) {
+    for (const auto queue : {Points::kSendQueue, Points::kPlacementQueue, Points::kNoticeQueue,
+                             Points::kPooledNotices, Points::kStaleRequests}) {
       if (!reached[program.points.full(q, queue)]) continue;
       const bool placement = queue == Points::kPlacementQueue;
       waited.push_back({{"bound", placement ? "unplaced" : "depth"},
@@ -156,8 +156,13 @@ json bounds_json(const Program& program, const std::vector<bool>& reached) {
       if (queue == Points::kPooledNotices) waited.back()["pool"] = true;
     }
   }
-  return {
+  json bounds = {
       {"fabric", settings_json(kFabricSettings, program)}, {"queue_pairs", queue_pairs}, {"waited", waited}};
+  for (uint32_t q = 0; q < program.queue_pairs.size(); ++q) {
+    if (reached[program.points.full(q, Points::kEmptyPool)])
+      bounds["missed_receives"].push_back(program.queue_pairs[q].name);
+  }
+  return bounds;
 }
 
 json assumptions_json(const Program& program, const std::vector<bool>& reached) {

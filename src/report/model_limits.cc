@@ -124,26 +124,19 @@ class ModelLimits {
         !waiting.empty(),
         fmt::format("with `when_full = wait`, a post on {} waits for room, where a real one fails", waiting));
     add_if(has_step(program_, Code::kRecv) && !program_.old.receives_are_endless,
-           "without a pool, an end starts with `depth` receives, and `recv` posts one again");
-    add_if(has_step(program_, Code::kPostRecv), "a `post_recv` takes effect at once");
+           "without a pool, an end starts with `depth` receives, and `recv` posts one again at once");
     add_if(posts([](const Post& post, const QueuePair&) { return is_flush(post.verb); }),
            fmt::format("a flush covers all earlier writes of its queue pair{}", but_devices_));
-    add_if(has_step(program_, Code::kBeginRevoke),
-           "`revoke` waits for all accepted words of its region, even those with the new key");
   }
 
   void add_faults() {
     const std::string reliable = pairs(&QueuePair::reliable);
     add_if(!reliable.empty(), fmt::format("with `reliable`, no fault ever touches {}", reliable));
     add_if(!program_.queue_pairs.empty(), "no host crashes");
-    bool falls_silent = false;
-    for (EndId end = 0; end < program_.ends(); ++end) falls_silent |= can_fall_silent(program_, end);
-    add_if(falls_silent, "an adapter that falls silent does so as it dies, and completes no later post");
-    add_if(posts([](const Post& post, const QueuePair&) { return is_atomic(post.verb); }),
-           "an atomic that has not run when its responder goes into error never runs");
-    add_if(has_step(program_, Code::kReset) && !pairs(&QueuePair::reuses).empty(),
-           "a stale packet does not take the place of a new one");
-    add_if(!pairs(&QueuePair::is_srd).empty(), "with `transport = srd`, a time-out fails the whole end");
+    add_if(has_step(program_, Code::kReset) && posts([](const Post& post, const QueuePair& pair) {
+             return pair.reuses && replies(post.verb);
+           }),
+           "no read, flush or atomic is taken for a duplicate of a stale packet");
   }
 
   const Program& program_;

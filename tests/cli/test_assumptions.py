@@ -55,10 +55,10 @@ def test_the_text():
 
 def test_a_weaker_fabric_that_holds_names_what_the_model_still_assumes(tmp_path):
     (tmp_path / "a.ring").write_text("""fabric { } host tx { } host rx { } qp q: tx <-> rx { reuse = fresh; }
-        process sender on tx { reset(q); }""")
+        process sender on tx { flush(q); reset(q); }""")
     text = one_line(run("check", tmp_path / "a.ring", "--assumptions", status=0).stdout)
     own, weaker = text.split("On a weaker fabric")
-    phrase = "a stale packet does not take the place of a new one"
+    phrase = "no read, flush or atomic is taken for a duplicate of a stale packet"
     assert phrase not in own and phrase in weaker.split("That also assumes:", 1)[1]
 
 

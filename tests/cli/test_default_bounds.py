@@ -104,6 +104,36 @@ def test_the_notices_of_a_pool_are_raised_too(tmp_path, reply):
     check(variant(tmp_path, text % "depth = 4;"), status=0)
 
 
+def test_the_stale_requests_of_many_resets_are_raised_too(tmp_path):
+    # The receiver fails only if all nine writes arrive after the sender's last reset.
+    path = variant(tmp_path, """fabric { cpu = sc; } host tx { } host rx { mem x[9]: bool; mem go: bool; }
+        qp q: tx <-> rx { unplaced = 1; } qp side: tx <-> rx;
+        process sender on tx {
+          for (n in 0..8) { write(q, rx.x[n], true); reset(q); } write(side, rx.go, true);
+        }
+        process receiver on rx {
+          await (go); settle(q);
+          if (forall (i in 0..8) !x[i]) { assert(exists (i in 0..8) !x[i]); }
+        }""")
+    assert check(path, status=1)["raised"] == {"stale.q": 16}
+
+
+@pytest.mark.parametrize("srd", [0, 1])
+def test_a_missed_receive_is_searched_again_with_late_ones(tmp_path, srd):
+    path = ROOT / "tests/litmus/load-passes-late-receive.ring"
+    options = [f"-DSRD={srd}", "--trace-out", tmp_path / "late.trace"]
+    assert check(path, *options, status=1)["raised"] == {"late_receives.q": 1}
+    run("replay", tmp_path / "late.trace", status=1)
+    check(path, *options, "--literal", status=1)
+    assert check(path, *options, "-DFENCE=1", status=0)["raised"] == {"late_receives.q": 1}
+
+
+def test_a_pool_that_is_never_missed_needs_late_receives_only_on_arm():
+    path = ROOT / "tests/litmus/credit-follows-late-receive.ring"
+    assert "raised" not in check(path, "-DSTORE=1", status=0)
+    assert check(path, "-DSTORE=1", "-Dfabric.cpu=arm", status=1)["raised"] == {"late_receives.q": 1}
+
+
 def test_an_option_for_one_queue_pair_repeats_the_search(tmp_path):
     file = variant(tmp_path, LAGS % ("", 6, 0, "first[0] == 1"))
     assert check(file, status=1)["raised"] == {"unplaced.data[0]": 10}

@@ -31,9 +31,10 @@ def test_the_factors_of_a_product_are_exact_and_a_copy_goes_with_its_original():
     assert "in all 35 states" in text and "5.00 5.00 5 variable twins.one, with twins.other" in text
 
 
-@pytest.mark.parametrize("name", ["failback-arm", "faa-revoke", "srd-reorder"])
-def test_a_whole_sample_has_the_states_of_the_search(name):
-    variant = [ROOT / f"bench/coupled-night/{name}.ring", "-DMESSAGES=2"]
+@pytest.mark.parametrize("name, more", [("failback-arm", []), ("faa-revoke", []),
+                                        ("srd-reorder", ["-Dfabric.late_receives.lane[0]=1"])])
+def test_a_whole_sample_has_the_states_of_the_search(name, more):
+    variant = [ROOT / f"bench/coupled-night/{name}.ring", "-DMESSAGES=2", *more]
     [searched] = run_json("check", *variant, "--exhaustive", "--workers", 1, status=0)
     profile = profile_of(*variant)
     assert (profile["states"], profile["depth"]) == (searched["states"], searched["depth"])

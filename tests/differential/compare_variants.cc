@@ -4,6 +4,7 @@
 // --tickets, at outrun values; --rests, at quiet states and the edges of ranges; --timed, for those with
 // timers, datagrams, assumptions and atomic blocks;
 // --reorderings, for those with relaxed atomics or late loads; --protocols, for mutants of the coupled night;
+// --aftermaths, for what outlasts a revocation, an error or a reset;
 // --triggers, for mutants of variants that once lost a run; or
 // --litmus, for `expect` lines. With --pulled before SOURCE, it compares only pulled steps with small ones,
 // which is much quicker. compare_variants SEED [SOURCE]: prints that variant. compare_variants FILE.ring
@@ -17,6 +18,7 @@
 #include "differential/comparison.h"
 #include "differential/dead_rules.h"
 #include "language/frontend.h"
+#include "random/aftermaths.h"
 #include "random/event_loops.h"
 #include "random/generator.h"
 #include "random/mutants.h"
@@ -114,6 +116,7 @@ int main(int argc, char** argv) try {
                           : arguments.back() == "--triggers"    ? ringcheck::mutant_of_trigger
                           : arguments.back() == "--rests"       ? ringcheck::rests_file
                           : arguments.back() == "--reorderings" ? ringcheck::reorderings_file
+                          : arguments.back() == "--aftermaths"  ? ringcheck::random_aftermath
                           : arguments.back() == "--loops"       ? ringcheck::loops_file
                           : arguments.back() == "--timed"       ? ringcheck::timed_file
                           : arguments.back() == "--litmus"      ? ringcheck::litmus_test

@@ -145,7 +145,8 @@ Program with_more_room(const Program& program, const Flags& reached) {
   roomier.stores += reached[Points::kStoresFull] ? 0 : 1;
   for (uint32_t pair = 0; pair < program.queue_pairs.size(); ++pair) {
     const auto named = [&](Points::Queue queue) { return reached[program.points.full(pair, queue)]; };
-    roomier.queue_pairs[pair].depth += named(Points::kSendQueue) || named(Points::kNoticeQueue) ? 0 : 1;
+    roomier.queue_pairs[pair].depth +=
+        named(Points::kSendQueue) || named(Points::kNoticeQueue) || named(Points::kStaleRequests) ? 0 : 1;
     roomier.queue_pairs[pair].unplaced += named(Points::kPlacementQueue) ? 0 : 1;
   }
   // More steps are eager if a shared completion queue cannot overrun, so that must stay as it is.

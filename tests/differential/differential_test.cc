@@ -4,6 +4,7 @@
 
 #include "differential/comparison.h"
 #include "language/frontend.h"
+#include "random/aftermaths.h"
 #include "random/generator.h"
 #include "random/reorderings.h"
 #include "random/rests.h"
@@ -83,6 +84,15 @@ TEST_P(RandomVariants, EnginesAgreeOnReorderings) {
           compare_engines(build_program(Variant{{{"random.ring", text}}, {}}), 5'000, false).disagreement, "")
           << text;
     }
+  }
+}
+
+TEST_P(RandomVariants, EnginesAgreeOnAftermaths) {
+  constexpr int kSeeds = 6;
+  for (int seed = GetParam() * kSeeds; seed < (GetParam() + 1) * kSeeds; ++seed) {
+    const Variant variant = random_aftermath(seed);
+    EXPECT_EQ(compare_engines(build_program(variant), 5'000, false).disagreement, "")
+        << variant.files[0].text;
   }
 }
 

@@ -22,7 +22,7 @@ process receiver on b {
   await (has_notice(q));
   recv(q);
   post_recv(one);
-  if (FENCED) { load_fence; }
+  if (FENCED) { mfence; }
   seen = word;
 }
 

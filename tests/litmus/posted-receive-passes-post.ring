@@ -1,4 +1,4 @@
-// A `post_recv` takes effect at once, so the peer can act on it while a store and a post are still buffered.
+// A `post_recv` can take effect at once, so the peer can act on it while a store and a post are still buffered.
 // expect: violation final
 
 fabric { }

@@ -10,7 +10,7 @@ fabric { link_failures = LASTS; loss = 1 - LASTS; }
 host tx { }
 host rx { mem x: bool; }
 
-qp q: tx <-> rx { reuse = FRESH ? fresh : same; }
+qp q: tx <-> rx { depth = 4; reuse = FRESH ? fresh : same; }
 
 process sender on tx {
   write(q, rx.x, true);

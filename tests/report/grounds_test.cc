@@ -44,8 +44,8 @@ TEST(Grounds, NoOrderIsAssumedThatTheModelDoesNotKeep) {
 TEST(Grounds, EachLimitOfTheModelIsNamedWhereItApplies) {
   const std::string plain = assumed_of(two_hosts_with("", "write(q, b.x, 1);"));
   for (const auto& [fabric, code, phrase] :
-       {std::array{"nic_failures = 1;", "write(q, b.x, 1);", "falls silent"},
-        std::array{"", "fetch_add(q, b.x, 1, y);", "never runs"},
+       {std::array{"", "flush(q); reset(q);", "duplicate of a stale packet"},
+        std::array{"", "write(q, b.x, 1); await (quiet());", "outlasts all"},
         std::array{"", "atomic { y = 1; }", "one lock"}}) {
     EXPECT_THAT(assumed_of(two_hosts_with(fabric, code)), HasSubstr(phrase));
     EXPECT_THAT(plain, Not(HasSubstr(phrase)));

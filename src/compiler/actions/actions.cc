@@ -44,7 +44,9 @@ Choices choices_on(const Plan& plan, const DirectionLayout& state, EndId end, Ac
     return !exists ? Choices::kNone : many ? Choices::kMany : Choices::kOne;
   };
   const bool is_ud = queue_pair.is_ud();
-  const auto fault = [&](uint32_t budget) { return only_if(!is_ud && !queue_pair.reliable && budget > 0); };
+  const auto fault = [&](uint32_t budget) {
+    return only_if(!is_ud && !queue_pair.reliable && budget > 0, queue_pair.is_srd());
+  };
   const auto datagram_fault = [&](uint32_t budget) {
     return only_if(is_ud && !queue_pair.reliable && budget > 0, true);
   };
@@ -52,7 +54,7 @@ Choices choices_on(const Plan& plan, const DirectionLayout& state, EndId end, Ac
   const KindCodes<Due>& dues = state.due_kinds;
   // clang-format off
   switch (kind) {
-    case ActionKind::kThread: case ActionKind::kCommitStore: case ActionKind::kKillAdapter: case ActionKind::kDrain: break;
+    case ActionKind::kThread: case ActionKind::kCommitStore: case ActionKind::kKillAdapter: case ActionKind::kFallSilent: case ActionKind::kDrain: break;
     case ActionKind::kFetch: return only_if(state.item_kinds.has(Item::kSource), !in_order && has_long(has_source, 2));
     case ActionKind::kAccept: case ActionKind::kAcknowledge: return only_if(!eager);
     case ActionKind::kAtomic: return only_if(state.item_kinds.has(Item::kUpdate) && queue_pair.ordered_atomics);
@@ -60,6 +62,7 @@ Choices choices_on(const Plan& plan, const DirectionLayout& state, EndId end, Ac
     case ActionKind::kNoReceive: return only_if(plan.directions[end].can_be_refused);
     case ActionKind::kAnswer: return only_if(plan.directions[end].fences);
     case ActionKind::kExecute: return only_if(plan.directions[end].defers_atomics, true);
+    case ActionKind::kDropAtomics: return only_if(state.abandoned.total_bits() != 0);
     case ActionKind::kPlace: return only_if(true, queue_pair.has_pieces() || ( !in_order && has_long(is_write, queue_pair.placement == Placement::kAny ? 1 : 2)));
     case ActionKind::kSample: return only_if(dues.has(Due::kSample) || (!eager && dues.has(Due::kFlush)), true);
     case ActionKind::kReturn: return plan.directions[end].lands_early ? only_if(dues.has(Due::kReply)) : only_if(dues.has(Due::kResult) || dues.has(Due::kReply), has_long(is_read, 2));
@@ -68,8 +71,9 @@ Choices choices_on(const Plan& plan, const DirectionLayout& state, EndId end, Ac
     case ActionKind::kInvalidate: return only_if(state.revocations.capacity() != 0);
     case ActionKind::kResendWord: return only_if(plan.directions[end].resends, true);
     case ActionKind::kVanish: return only_if(!eager && plan.can_fail[end]);
-    case ActionKind::kTimeOut: return only_if(!is_ud && (plan.can_fail[peer_of(end)] || plan.usage.resets_either_end(end)));
+    case ActionKind::kTimeOut: return only_if(!is_ud && (plan.can_fail[peer_of(end)] || plan.usage.resets_either_end(end)), queue_pair.is_srd());
     case ActionKind::kAcceptStale: return only_if(state.stale.capacity() != 0, true);
+    case ActionKind::kDiscard: return only_if(state.displaced.total_bits() != 0);
     case ActionKind::kLoseStale: return only_if(state.stale.capacity() != 0);
     case ActionKind::kDeny: return only_if(plan.usage.ends[end].posts_keys(), state.stale.capacity() != 0);
     case ActionKind::kPieceAtRequester: return only_if(queue_pair.is_srd() && state.sources.size() + state.results.size() != 0, true);
@@ -124,6 +128,9 @@ std::vector<Action> list_actions(const Plan& plan, const Layout& layout) {
       if (can_fall_silent(program, end)) {
         actions.push_back({ActionKind::kKillAdapter, end, kNone, 1, true});
       }
+    }
+    if (layout.directions[end].fading.total_bits() != 0) {
+      actions.push_back({ActionKind::kFallSilent, end});
     }
   }
   return actions;

@@ -40,6 +40,15 @@ void add_completion_queue(const Program& program, EndId end, Footprint& footprin
   }
 }
 
+void add_pool(const Program& program, uint32_t pool, Footprint& footprint) {
+  if (pool != kNone) {
+    footprint.pools.insert(pool);
+    for (const EndId end : program.pools[pool].ends) {
+      footprint.reaches.insert(end / 2);
+    }
+  }
+}
+
 void add_thread_step(const Plan& plan, uint32_t thread, Pc pc, Footprint& footprint) {
   const Instruction& at = plan.program.threads[thread].code[pc];
   // Any queue pair can use a key, an `abort` tests every end for an error, and `quiet()` sees all.
@@ -58,12 +67,7 @@ void add_thread_step(const Plan& plan, uint32_t thread, Pc pc, Footprint& footpr
     footprint.ends.insert(end);
     footprint.reaches.insert(end / 2);
   }
-  if (at.code == Code::kPostRecv) {
-    footprint.pools.insert(at.number);
-    for (const EndId end : plan.program.pools[at.number].ends) {
-      footprint.reaches.insert(end / 2);
-    }
-  }
+  add_pool(plan.program, at.code == Code::kPostRecv ? at.number : kNone, footprint);
   if (is_on_stream(at.code)) {
     footprint.streams.insert(at.pick.ids.begin(), at.pick.ids.end());
     return;
@@ -243,6 +247,7 @@ Footprint footprint_of(const Plan& plan, const Layout& layout, const Action& act
       if (buffers_store(plan.program, instruction.code)) {
         add_span(plan, instruction.word, 1, footprint.writes);
       }
+      add_pool(plan.program, pool_rung_by(plan.program, instruction), footprint);
     }
     for (const Pc pc : plan.buffered_posts[action.actor]) {
       for (const EndId end : plan.program.threads[action.actor].code[pc].pick.ids) {

@@ -132,13 +132,12 @@ std::pair<Value, Value> DirectionCode::take_completion() const {
   const Value failed =
       codegen_.plan.can_fail[end_] ? completions.size(code_) == state_.failures.get(code_) : 0;
   const Value first = state_.first_failure.get(code_);
-  const Value refused = completions.get(code_, 0, Part::kKind);  // By itself, under `srd`.
+  const Value own = completions.get(code_, 0, Part::kKind);  // The status of one that fails alone.
   state_.places.add(code_, 0 - completions.get(code_, 0, Part::kPlaces));
   state_.failures.add(code_, 0 - failed);
   state_.first_failure.set(code_, select(failed, 0, first));
   completions.remove(code_, 0);
-  return {select(failed, select(first == 0, kFlushed, first + (first >= kFlushed)), refused * kRnrExceeded),
-          id};
+  return {select(failed, select(first == 0, kFlushed, first + (first >= kFlushed)), own), id};
 }
 
 Value DirectionCode::take_notice() const {

@@ -56,12 +56,16 @@ class DirectionCode {
 
   // Atomics that keep no order (direction_execute.cc).
   void execute(Value index);
+  void drop_atomics() const;
+  Value abandoned() const { return state_.abandoned.get(code_); }
 
   // Resets (direction_reset.cc).
   void requester_resets();
   void responder_resets();
   void accept_stale(Value index);
   void lose_stale() const;
+  void discard();
+  Value displaced() const { return state_.displaced.get(code_); }
   Value stale() const { return state_.stale.size(code_); }
   // Whether the responder serves nothing now; and whether the requester can time out without a fault.
   Value is_refused() const;
@@ -80,18 +84,23 @@ class DirectionCode {
   void deny(Value choice) const;  // Leaves unless it can. The caller then puts the responder in error.
   Value denied() const { return state_.denied.get(code_); }
   Value denial_is_next() const;
-  Value has_unplaced_words(uint32_t region) const;
+  void await_words(uint32_t region) const;
+  Value has_awaited_words(uint32_t region) const;
 
   // Posted receives (direction_receives.cc).
   Value pool_is_empty() const;
   Value notices_fill_their_places() const;
   void flush_receives() const;
   Value finds_no_receive() const;
+  void note_empty_pool() const;  // If that is why a notice is now refused or dropped.
 
   // `transport = srd` (direction_srd.cc).
   Value pieces() const { return state_.pieces.size(code_); }
   void move_piece(ActionKind kind, Value choice) const;
   void place_any(Value index);
+  Value late_pieces() const { return state_.late_pieces.get(code_); }
+  void lose_late_pieces() const;
+  void fail_request(Value request) const;  // Leaves unless it can.
 
   // `transport = ud` (direction_ud.cc).
   Value can_move_datagram(ActionKind kind, Value index) const;
@@ -104,13 +113,16 @@ class DirectionCode {
   void drop_packets() const;
   void truncate_items(Value size) const;
   void clear_completions() const;
-  // The two halves of a silent death, around requester_fails(). The first takes its digit of the way, and
-  // gives the rest.
-  Value drop_last_requests(Value digits) const;
+  // A death that may be silent begins so. It takes its digit of the way, and gives the rest and whether the
+  // end falls silent now.
+  std::pair<Value, Value> drop_last_requests(Value digits) const;
+  void fade() const { state_.fading.set(code_, !state_.silent.get(code_)); }
+  Value fading() const { return state_.fading.get(code_); }
   void fall_silent() const;
   Value reaches_no_responder() const;  // It is in error, or the path is cut.
 
   Value error() const { return state_.error.get(code_); }
+  Value has_failed() const { return error() || state_.timed_out.get(code_); }
   Value responder_error() const { return codegen_.layout.directions[peer_of(end_)].error.get(code_); }
   Value placing() const { return state_.placing.get(code_); }
   Value has_packets() const { return state_.items.size(code_) > placing(); }
@@ -121,8 +133,8 @@ class DirectionCode {
   Value has_notice() const { return state_.notices.size(code_) != delayed(); }
   Value notices_full() const { return state_.notices.size(code_) >= state_.notices.capacity(); }
   Value drained() const {
-    return error() && state_.items.size(code_) == 0 && unexecuted() == 0 && stale() == 0 && pieces() == 0 &&
-           delayed() == 0;
+    return has_failed() && state_.items.size(code_) == 0 && unexecuted() == 0 && stale() == 0 &&
+           pieces() == 0 && delayed() == 0;
   }
   Value answered() const { return state_.answered.get(code_); }
   Value unexecuted() const { return state_.unexecuted.size(code_); }
@@ -171,7 +183,8 @@ class DirectionCode {
   void delay_notice() const;
   void drop_delayed_notices() const;
   void write_result(Value index) const;
-  void keep_unexecuted(Value atomics) const;
+  void abandon_atomics() const;
+  void for_each_word_in(uint32_t region, const std::function<void(const Queue&, Value)>& body) const;
   void finish_serving(Value index) const;
   Value is_disconnected() const;
   void push_pieces(const Post& post, const PostOperands& operands) const;
@@ -184,6 +197,8 @@ class DirectionCode {
   void move_at_requester(Value index) const;
   void move_at_responder(Value first, Value index) const;
   void accept_word(Value index) const;
+  Value is_late(Value index) const { return error() || index < late_pieces(); }
+  void complete_alone(Value request, Value status) const;
   void accept_notice(Value first, Value index) const;
   void queue_notice(Queue::Entry entry) const;  // It takes a receive.
   void send_datagram(Value value) const;
@@ -195,6 +210,7 @@ class DirectionCode {
   static void add_grant(const Post& post, const PostOperands& operands, Queue::Entry& entry);
   void clear_grant(const Queue& queue, Value index) const;
   void make_stale() const;
+  void close_last_request() const;
   Value may_arrive_alone(Value stale_index) const;
   void bring_in_stale(Value index) const;
   Value stale_atomics_before(Value index) const;

@@ -39,42 +39,49 @@ void DirectionCode::requester_fails(int64_t first_status) {
     state_.accepted.set(code_, 0);
     state_.first_failure.set(code_, code_.argument());
     state_.error.set(code_, 1);
+    state_.late_pieces.set(code_, 0);
+    state_.timed_out.set(code_, 0);
     state_.denied.set(code_, 0);
   });
 }
 
-Value DirectionCode::drop_last_requests(Value digits) const {
+std::pair<Value, Value> DirectionCode::drop_last_requests(Value digits) const {
   const Value entries = state_.requests.size(code_);
   const Cell requests = code_.cell(0);
   code_.for_range(0, entries, [&](Value index) { requests.set(requests.get() + due(index, Part::kLast)); });
-  const Value base = requests.get() + 1;
+  const Value base = requests.get() + 2;
   const Value rest = divide_signed(digits, base);
   const Cell kept = code_.cell(0);
-  requests.set(digits - rest * base);
+  const Value digit = digits - rest * base;
+  const Value falls_silent = digit <= requests.get();
+  requests.set(select(falls_silent, digit, requests.get()));
   code_.repeat_while([&] { return requests.get() != 0; },
                      [&] {
                        requests.set(requests.get() - due(kept.get(), Part::kLast));
                        kept.set(kept.get() + 1);
                      });
   state_.requests.truncate(code_, kept.get());
-  return rest;
+  return {rest, falls_silent};
 }
 
 // No completion will free the places that are left, so it no longer matters which were unsignaled.
 void DirectionCode::fall_silent() const {
   state_.silent.set(code_, 1);
+  state_.fading.set(code_, 0);
   state_.unsignaled.set(code_, 0);
 }
 
 void DirectionCode::responder_fails() const {
   flush_receives();
-  keep_unexecuted(0);
+  abandon_atomics();
+  lose_late_pieces();
   if (plan_.drops_packets) {
     drop_packets();
   }
 }
 
 void DirectionCode::lose_placement_queue() {
+  drop_atomics();
   drop_delayed_notices();
   code_.repeat_while([&] { return placing() != 0; },
                      [&] { call(Routine::kRemoveItem, 0, [&] { remove_item(0); }); });

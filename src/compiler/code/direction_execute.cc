@@ -7,7 +7,7 @@ namespace {
 
 Queue::Entry atomic_at(Emitter& code, const Queue& queue, Value index, Part extra, Value value) {
   Queue::Entry entry = {{extra, value}};
-  for (const Part part : {Part::kKind, Part::kAddress, Part::kValue, Part::kExpected}) {
+  for (const Part part : {Part::kKind, Part::kAddress, Part::kValue, Part::kExpected, Part::kAwaited}) {
     entry.emplace_back(part, queue.get(code, index, part));
   }
   return entry;
@@ -16,6 +16,10 @@ Queue::Entry atomic_at(Emitter& code, const Queue& queue, Value index, Part extr
 }  // namespace
 
 void DirectionCode::accept_atomic(Value at) const {
+  code_.when(codegen_.plan.usage.ends[end_].resets() && unexecuted() >= queue_pair_.most_stale(), [&] {
+    code_.reach(codegen_.program.points.full(end_ / 2, Points::kStaleRequests));
+    code_.leave(0);
+  });
   const Cell ahead = code_.cell(0);
   code_.for_range(0, plan_.atomics_pass ? at : 0, [&](Value index) {
     const Value passes =
@@ -39,6 +43,7 @@ void DirectionCode::execute(Value index) {
   const Value live = select(atomics.get(code_, index, Part::kStale), -1, index - stale_atomics_before(index));
   state_.items.insert(code_, 0, atomic_at(code_, atomics, index, Part::kLast, 1));
   atomics.remove(code_, index);
+  state_.abandoned.add(code_, 0 - (index < abandoned()));
   const Value old = run_first_item();
   const Value updates = placing() - items;  // Ahead of all that still waits.
 
@@ -69,11 +74,18 @@ void DirectionCode::execute(Value index) {
   code_.leave(wake_on_accept());
 }
 
-// The rest will never run, so no `settle` waits for them.
-void DirectionCode::keep_unexecuted(Value atomics) const {
-  state_.unexecuted.truncate(code_, atomics);
+void DirectionCode::abandon_atomics() const {
+  code_.for_range(0, unexecuted(),
+                  [&](Value index) { state_.unexecuted.set(code_, index, Part::kStale, 1); });
+  state_.abandoned.set(code_, unexecuted());
+}
+
+void DirectionCode::drop_atomics() const {
+  const Value dropped = abandoned();
+  code_.for_range(0, dropped, [&](Value /*index*/) { state_.unexecuted.remove(code_, 0); });
+  state_.abandoned.set(code_, 0);
   for (const auto& [thread, awaited] : state_.settle_atomics) {
-    awaited.set(code_, select(awaited.get(code_) < atomics, awaited.get(code_), atomics));
+    awaited.set(code_, select(awaited.get(code_) < dropped, 0, awaited.get(code_) - dropped));
   }
 }
 

@@ -28,6 +28,10 @@ Value DirectionCode::finds_no_receive() const {
          (plan_.pool == kNone ? notices_fill_their_places() : pool_is_empty());
 }
 
+void DirectionCode::note_empty_pool() const {
+  code_.reach_if(pool_is_empty(), codegen_.program.points.full(end_ / 2, Points::kEmptyPool));
+}
+
 void post_receive(const Codegen& codegen, uint32_t pool) {
   const SharedQueue& declared = codegen.program.pools[pool];
   const Column& posted = codegen.layout.receives[pool];

@@ -74,21 +74,33 @@ Value DirectionCode::denial_is_next() const {
   return unserved.get();
 }
 
-Value DirectionCode::has_unplaced_words(uint32_t region) const {
-  const Cell found = code_.cell(0);
+// Each word and atomic that is accepted for the region, but not yet visible.
+void DirectionCode::for_each_word_in(uint32_t region,
+                                     const std::function<void(const Queue&, Value)>& body) const {
   for (const uint32_t array : state_.targets.arrays()) {
     const Array& target = codegen_.program.arrays[array];
-    const auto inside = [&](const Queue& queue, Value index) {
-      return below(queue.get(code_, index, Part::kAddress) - state_.targets.base(array), target.size);
+    const auto visit_if_inside = [&](const Queue& queue, Value index) {
+      code_.when(!state_.item_kinds.is(queue.get(code_, index, Part::kKind), Item::kNotice) &&
+                     below(queue.get(code_, index, Part::kAddress) - state_.targets.base(array), target.size),
+                 [&] { body(queue, index); });
     };
     if (target.region == region) {
-      code_.for_range(0, placing(), [&](Value index) {
-        found.set(found.get() || (!item_is(index, Item::kNotice) && inside(state_.items, index)));
-      });
-      code_.for_range(0, unexecuted(),
-                      [&](Value index) { found.set(found.get() || inside(state_.unexecuted, index)); });
+      code_.for_range(0, placing(), [&](Value index) { visit_if_inside(state_.items, index); });
+      code_.for_range(0, unexecuted(), [&](Value index) { visit_if_inside(state_.unexecuted, index); });
     }
   }
+}
+
+void DirectionCode::await_words(uint32_t region) const {
+  for_each_word_in(region,
+                   [&](const Queue& queue, Value index) { queue.set(code_, index, Part::kAwaited, 1); });
+}
+
+Value DirectionCode::has_awaited_words(uint32_t region) const {
+  const Cell found = code_.cell(0);
+  for_each_word_in(region, [&](const Queue& queue, Value index) {
+    found.set(found.get() || queue.get(code_, index, Part::kAwaited));
+  });
   return found.get();
 }
 

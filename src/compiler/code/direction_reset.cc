@@ -38,7 +38,7 @@ void DirectionCode::make_stale() const {
                   [&](Value index) { requests.set(requests.get() + queue.get(code_, index, Part::kLast)); });
   code_.for_range(placing(), state_.items.size(code_), [&](Value index) {
     const Value fits = all_fit || requests.get() < queue_pair_.most_stale();
-    code_.reach_if(!fits, codegen_.program.points.full(end_ / 2, Points::kSendQueue));
+    code_.reach_if(!fits, codegen_.program.points.full(end_ / 2, Points::kStaleRequests));
     code_.when(fits, [&] {
       const Value at = stale();
       const Value last =
@@ -59,16 +59,13 @@ void DirectionCode::requester_resets() {
     code_.when(queue_pair_.reuses || !is_disconnected(), [&] { make_stale(); });
     drop_packets();
   }
-  code_.when(unexecuted() > queue_pair_.depth, [&] {
-    code_.reach(codegen_.program.points.full(end_ / 2, Points::kSendQueue));
-    keep_unexecuted(queue_pair_.depth);
-  });
   code_.for_range(0, unexecuted(),
                   [&](Value index) { state_.unexecuted.set(code_, index, Part::kStale, 1); });
   state_.requests.truncate(code_, 0);
   clear_completions();
   end_loans();
-  for (const Column* column : {&state_.accepted, &state_.answered, &state_.severed, &state_.denied}) {
+  for (const Column* column : {&state_.accepted, &state_.displaced, &state_.answered, &state_.severed,
+                               &state_.denied, &state_.fading}) {
     column->set(code_, 0);
   }
   state_.error.set(code_, state_.silent.get(code_));
@@ -86,7 +83,8 @@ void DirectionCode::responder_resets() {
     const Value index = items - 1 - from_back;
     code_.when(item_is(index, Item::kNotice), [&] { remove_item(index); });
   });
-  keep_unexecuted(0);
+  abandon_atomics();
+  state_.displaced.set(code_, 0);
   if (!queue_pair_.reuses) {
     return state_.stale.truncate(code_, 0);
   }
@@ -101,6 +99,14 @@ Value DirectionCode::may_arrive_alone(Value stale_index) const {
   return queue_pair_.reuses || stale_index == 0 || (plan_.word_places != 0 && is_word);
 }
 
+// What is in the placement queue of a request whose rest cannot follow counts as a whole one.
+void DirectionCode::close_last_request() const {
+  code_.when(state_.has_long_requests && placing() > 0, [&] {
+    state_.placing_requests.add(code_, !item(placing() - 1, Part::kLast));
+    state_.items.set(code_, placing() - 1, Part::kLast, 1);
+  });
+}
+
 // Moves the stale packet, and any of its write that must come before it, to the head of those in flight.
 void DirectionCode::bring_in_stale(Value index) const {
   const Queue& queue = state_.stale;
@@ -111,10 +117,7 @@ void DirectionCode::bring_in_stale(Value index) const {
   code_.when(first > 0 && queue.get(code_, index, Part::kLast),
              [&] { queue.set(code_, first - 1, Part::kLast, 1); });
   queue.set(code_, index, Part::kLast, 1);
-  code_.when(state_.has_long_requests && placing() > 0, [&] {
-    state_.placing_requests.add(code_, !item(placing() - 1, Part::kLast));
-    state_.items.set(code_, placing() - 1, Part::kLast, 1);
-  });
+  close_last_request();
   code_.for_range(0, index + 1 - first, [&](Value moved) {
     state_.items.insert(code_, placing() + moved, queue.entry(code_, first));
     queue.remove(code_, first);
@@ -126,12 +129,6 @@ void DirectionCode::accept_stale(Value index) {
   const Value in_flight = state_.items.size(code_) - placing();
   const Value atomics = unexecuted();
   bring_in_stale(index);
-  code_.when(
-      plan_.defers_atomics && item_is_atomic(placing()) && stale_atomics_before(atomics) >= queue_pair_.depth,
-      [&] {
-        code_.reach(codegen_.program.points.full(end_ / 2, Points::kSendQueue));
-        code_.leave(kTryNextChoice);
-      });
   std::vector<std::pair<const Column*, Value>> real;
   for (const Column* column : {&state_.error, &state_.rejoining, &state_.severed, &state_.denied}) {
     real.emplace_back(column, column->get(code_));
@@ -145,7 +142,24 @@ void DirectionCode::accept_stale(Value index) {
                      [&] { code_.leave_if(!try_accept(), kTryNextChoice); });
   code_.when(unexecuted() > atomics, [&] { state_.unexecuted.set(code_, atomics, Part::kStale, 1); });
   Column::set_all(code_, real);
+  state_.displaced.add(code_, !state_.rejoining.get(code_));
   code_.leave(wake_self() | wake_receivers());
+}
+
+void DirectionCode::discard() {
+  const Value at = placing();
+  code_.leave_if(!displaced() || first_untransmitted() <= at || is_refused(), kNotEnabled);
+  code_.leave_if(!item_is(at, Item::kWord) && !item_is(at, Item::kNotice), kNotEnabled);
+  state_.displaced.add(code_, -1);
+  const Value immediate = item_is(at + !item(at, Part::kLast), Item::kImmediate);
+  code_.when(item(at, Part::kLast) || immediate, [&] {
+    close_last_request();
+    note_accepted();
+  });
+  state_.items.remove(code_, at);
+  code_.when(immediate, [&] { state_.items.remove(code_, at); });
+  drop_marks();
+  code_.leave(wake_on_accept());
 }
 
 void DirectionCode::lose_stale() const {

@@ -46,15 +46,15 @@ void DirectionCode::set_piece(Value index, Value stage, Queue::Entry entry) cons
 Value DirectionCode::can_move(ActionKind kind, Value index, Value others_arrived, Value others_done) const {
   using enum PieceStage;
   if (kind == ActionKind::kPieceAtRequester) {
-    return !error() && (piece_is(index, kUnfetched) || piece_is(index, kResult));
+    return !is_late(index) && (piece_is(index, kUnfetched) || piece_is(index, kResult));
   }
   if (kind == ActionKind::kCompleteAny) {
-    return !error() && piece(index, Part::kLast) && others_done &&
+    return !is_late(index) && piece(index, Part::kLast) && others_done &&
            (piece_is(index, kArrived) || piece(index, Part::kKind) >= code_of(kDone));
   }
   if (kind == ActionKind::kResendWord) {  // With the same value, it would be a repeat.
-    const Value resends =
-        !error() && !reaches_no_responder() && piece_is(index, kArrived) && piece(index, Part::kStrict);
+    const Value resends = !is_late(index) && !reaches_no_responder() && piece_is(index, kArrived) &&
+                          piece(index, Part::kStrict);
     const Value source = select(piece(index, Part::kStrict), piece(index, Part::kLocal), 0);
     const Value now = local_memory().read(state_.sources, source);
     code_.when(resends,
@@ -75,7 +75,7 @@ Value DirectionCode::can_move(ActionKind kind, Value index, Value others_arrived
   const Value read = select(piece_is(index, kRead), piece(index, Part::kLast),
                             piece_is(index, kUnsampled) && !piece(index, Part::kAhead));
   return (word && !full) || (notice && (queue_pair_.rnr_fails || !(pool_is_empty() || no_place))) ||
-         (read && !error() && !reaches_no_responder());
+         (read && !is_late(index) && !reaches_no_responder());
 }
 
 void DirectionCode::move_at_requester(Value index) const {
@@ -116,6 +116,7 @@ void DirectionCode::queue_notice(Queue::Entry entry) const {
 }
 
 void DirectionCode::accept_notice(Value first, Value index) const {
+  note_empty_pool();
   const Value refused = pool_is_empty() || notices_fill_their_places();
   code_.when(!refused, [&] {
     const Value words = queue_pair_.early_notice ? 0 : index - first;
@@ -148,11 +149,58 @@ void DirectionCode::move_at_responder(Value first, Value index) const {
   });
 }
 
-void DirectionCode::complete_any(Value first, Value index, Value request) const {
+void DirectionCode::complete_alone(Value request, Value status) const {
   const Value completion = state_.completions.size(code_);
   complete(due(request, Part::kId));
-  state_.completions.set(code_, completion, Part::kKind, piece_is(index, PieceStage::kRefused));
+  state_.completions.set(code_, completion, Part::kKind, status);
   state_.requests.remove(code_, request);
+}
+
+void DirectionCode::lose_late_pieces() const {
+  code_.for_range(0, late_pieces(), [&](Value /*index*/) { state_.pieces.remove(code_, 0); });
+  state_.late_pieces.set(code_, 0);
+}
+
+// What could still arrive of it joins the late pieces.
+void DirectionCode::fail_request(Value request) const {
+  code_.leave_if(request >= state_.requests.size(code_), kNoMoreChoices);
+  const Value late = late_pieces();
+  const Cell late_requests = code_.cell(0);
+  const Cell requests = code_.cell(0);
+  const Cell first = code_.cell(late);
+  const Cell end = code_.cell(late);
+  const Cell can_arrive = code_.cell(0);
+  code_.for_range(0, pieces(), [&](Value index) {
+    const Value last = piece(index, Part::kLast);
+    late_requests.set(late_requests.get() + (last && index < late));
+    first.set(first.get() + (index >= late && requests.get() < request));
+    end.set(end.get() + (index >= late && requests.get() <= request));
+    can_arrive.set(can_arrive.get() ||
+                   (index >= late && requests.get() == request &&
+                    (piece_is(index, PieceStage::kWord) || piece_is(index, PieceStage::kArrived) ||
+                     piece_is(index, PieceStage::kNotice))));
+    requests.set(requests.get() + (last && index >= late));
+  });
+  const Value lingers = !responder_error() && can_arrive.get();
+  code_.when(lingers && late_requests.get() >= queue_pair_.unplaced, [&] {
+    code_.reach(codegen_.program.points.full(end_ / 2, Points::kPlacementQueue));
+    code_.leave(kTryNextChoice);
+  });
+  code_.for_range(first.get(), end.get(), [&](Value index) {
+    const Value from = select(lingers, index, first.get());
+    const Queue::Entry entry = state_.pieces.entry(code_, from);
+    state_.pieces.remove(code_, from);
+    code_.when(lingers, [&] {
+      state_.pieces.insert(code_, late_pieces(), entry);
+      state_.late_pieces.add(code_, 1);
+    });
+  });
+  complete_alone(request, kRetryExceeded);
+  state_.timed_out.set(code_, 1);
+}
+
+void DirectionCode::complete_any(Value first, Value index, Value request) const {
+  complete_alone(request, piece_is(index, PieceStage::kRefused) * kRnrExceeded);
   code_.for_range(first, index + 1, [&](Value) { state_.pieces.remove(code_, first); });
 }
 
@@ -181,7 +229,7 @@ void DirectionCode::move_piece(ActionKind kind, Value choice) const {
     const Value last = piece(index, Part::kLast);
     const Value has_arrived = piece_is(index, PieceStage::kArrived);
     passed.set(passed.get() + can);
-    request.set(request.get() + last);
+    request.set(request.get() + (last && index >= late_pieces()));
     first.set(select(last, index + 1, first.get()));
     arrived.set(last || (arrived.get() && has_arrived));
     done.set(last ||

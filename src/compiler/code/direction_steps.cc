@@ -186,6 +186,7 @@ Value DirectionCode::run_first_item() const {
         {{Part::kKind, state_.item_kinds.code(Item::kUpdate)},
          {Part::kLast, 1},
          {Part::kAddress, address},
+         {Part::kAwaited, item(0, Part::kAwaited)},
          {Part::kValue, codegen_.fit(update, Range(INT64_MIN, INT64_MAX), program.arrays[array].type)}});
     state_.placing.add(code_, 1);
     state_.placing_requests.add(code_, 1);

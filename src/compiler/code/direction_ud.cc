@@ -31,6 +31,7 @@ void DirectionCode::move_datagram(ActionKind kind, Value index) const {
   const Layout& layout = codegen_.layout;
   code_.leave_if(!can_move_datagram(kind, index), kNoMoreChoices);
   if (kSteps[kActions[kind].step].actor == StepRow::kPeer) {
+    note_empty_pool();
     const Value no_place = !pool_is_empty() && notices_fill_their_places();
     code_.reach_if(no_place,
                    codegen_.program.points.full(end_ / 2, codegen_.program.queue_of_notices_from(end_)));

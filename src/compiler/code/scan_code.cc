@@ -183,6 +183,12 @@ class ScanWriter {
         return direction.placing() > action.choice;
       case ActionKind::kExecute:
         return direction.unexecuted() > action.choice;
+      case ActionKind::kDiscard:
+        return direction.displaced() && direction.has_packets();
+      case ActionKind::kDropAtomics:
+        return direction.abandoned();
+      case ActionKind::kFallSilent:
+        return direction.fading();
       case ActionKind::kAcceptStale:
       case ActionKind::kLoseStale:
         return direction.stale() > action.choice;
@@ -215,7 +221,8 @@ class ScanWriter {
       case ActionKind::kReturn:
         return state.accepted.get(code_) > action.choice;
       case ActionKind::kVanish:
-        return direction.error() && (direction.has_packets() || direction.pieces());
+        return direction.late_pieces() ||
+               (direction.error() && (direction.has_packets() || direction.pieces()));
       case ActionKind::kDrain:
         return layout_.devices.at(end).queue.size(code_) > action.choice;
       case ActionKind::kKillAdapter:

@@ -119,6 +119,9 @@ void StoreBuffer::commit(Value store, const std::vector<DirectionCode>& directio
   }
   codegen_.for_word(state_.stored, address, [&](uint32_t array, Value index) {
     write_word(codegen_, array, index, stores.get(code_, store, Part::kValue), thread_);
+    if (const uint32_t pool = codegen_.program.arrays[array].doorbell_of; pool != kNone) {
+      post_receive(codegen_, pool);
+    }
   });
   stores.remove(code_, store);
   const Cell wakes = code_.cell(codegen_.wake_thread(thread_));

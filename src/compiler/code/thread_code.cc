@@ -245,7 +245,7 @@ void ThreadWriter::write_instruction(Pc pc) {
     case Code::kHasCompletion: write_test(pc, &DirectionCode::has_completion); break;
     case Code::kHasNotice: write_test(pc, &DirectionCode::has_notice); break;
     case Code::kHasRoom: write_test(pc, &DirectionCode::has_room); break;
-    case Code::kFailed: write_test(pc, &DirectionCode::error); break;
+    case Code::kFailed: write_test(pc, &DirectionCode::has_failed); break;
     case Code::kDrained: write_test(pc, &DirectionCode::drained); break;
     case Code::kQuiet: set(at.variable, code_.call(quiet_)); break;  // It starts its merged step, so `other` is a copy.
     case Code::kClose: for_picked(pc, [&](EndId end) { wake(fail_end(directions_, end, kFlushed)); }); break;
@@ -254,9 +254,12 @@ void ThreadWriter::write_instruction(Pc pc) {
     case Code::kReset:
       wait_if(state_.stores.size(code_), pc);
       for_picked(pc, [&](EndId end) { wake(reset_end(directions_, end)); }); break;
-    case Code::kBeginRevoke: wait_if(state_.stores.size(code_), pc); change_key(codegen_, at.number); break;
+    case Code::kBeginRevoke:
+      wait_if(state_.stores.size(code_), pc);
+      change_key(codegen_, at.number);
+      for (const DirectionCode& direction : directions_) { direction.await_words(at.number); } break;
     case Code::kFinishRevoke:
-      for (const DirectionCode& direction : directions_) { wait_if(direction.has_unplaced_words(at.number), pc); } break;
+      for (const DirectionCode& direction : directions_) { wait_if(direction.has_awaited_words(at.number), pc); } break;
     case Code::kDeliver: for_picked(pc, [&](uint32_t stream) { write_delivery(at, stream); }); break;
     case Code::kAbort: return write_abort(at);
     case Code::kCut: return code_.leave(at.is_avoidable ? kCutShort : kAborted);

@@ -188,7 +188,7 @@ void ThreadWriter::write_any(const Instruction& at) const {
 void ThreadWriter::write_abort(const Instruction& at) const {
   Value in_error = 0;
   for (const DirectionCode& direction : directions_) {
-    in_error = in_error || direction.error();
+    in_error = in_error || direction.has_failed();
   }
   const Value excused = in_error && codegen_.layout.fault_fired.get(code_);
   code_.reach_if(excused, Points::kAborted);

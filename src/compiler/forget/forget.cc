@@ -44,12 +44,12 @@ void forget_ids(const Forgetting& forgetting, EndId end) {
   }
   const Value completions = state.completions.size(code);
   const Value first_error = completions - state.failures.get(code);
-  code.for_range(of_ok || of_refused ? 0 : first_error, of_errors ? completions : first_error,
-                 [&](Value index) {
-                   const Value refused = state.completions.get(code, index, Part::kKind);
-                   blank_id_if(code, state.completions, index,
-                               index >= first_error || select(refused, of_refused, of_ok));
-                 });
+  code.for_range(of_ok || is_srd ? 0 : first_error, of_errors ? completions : first_error, [&](Value index) {
+    const Value status = state.completions.get(code, index, Part::kKind);
+    blank_id_if(code, state.completions, index,
+                index >= first_error ||
+                    select(status == kRetryExceeded, of_errors, select(status, of_refused, of_ok)));
+  });
   if (of_errors && !is_srd && (of_ok || state.requests.range(Part::kSignaled).low == 0)) {
     code.for_range(0, state.requests.size(code), [&](Value index) {
       blank_id_if(code, state.requests, index, of_ok || !state.requests.get(code, index, Part::kSignaled));
@@ -57,8 +57,8 @@ void forget_ids(const Forgetting& forgetting, EndId end) {
   }
   if (of_errors && is_srd) {
     const Cell request = code.cell(0);
-    code.for_range(0, select(forgetting.directions[end].error(), 0, state.pieces.size(code)),
-                   [&](Value index) {
+    code.for_range(forgetting.directions[end].late_pieces(),
+                   select(forgetting.directions[end].error(), 0, state.pieces.size(code)), [&](Value index) {
                      const auto is = [&](PieceStage stage) {
                        return state.pieces.get(code, index, Part::kKind) == static_cast<int64_t>(stage);
                      };

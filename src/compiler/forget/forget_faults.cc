@@ -26,7 +26,9 @@ void forget_silence(const Forgetting& forgetting, EndId end) {
   const DirectionLayout& state = forgetting.codegen.layout.directions[end];
   forgetting.code.when(
       state.silent.total_bits() != 0 && forgetting.directions[end].error() && !may_post(forgetting, end),
-      [&] { Column::set_all(forgetting.code, {{&state.silent, 0}, {&state.unsignaled, 0}}); });
+      [&] {
+        Column::set_all(forgetting.code, {{&state.silent, 0}, {&state.fading, 0}, {&state.unsignaled, 0}});
+      });
 }
 
 void forget_deaths(const Forgetting& forgetting) {
@@ -38,7 +40,8 @@ void forget_deaths(const Forgetting& forgetting) {
         forget_silence(forgetting, end);
       }
       over = over && stays_in_error(forgetting, end) && !forgetting.directions[peer_of(end)].placing() &&
-             !forgetting.directions[peer_of(end)].delayed() && !may_post(forgetting, end);
+             !forgetting.directions[peer_of(end)].delayed() &&
+             !forgetting.directions[peer_of(end)].unexecuted() && !may_post(forgetting, end);
     }
   }
   forgetting.code.when(over, [&] { forgetting.codegen.layout.nic_failures.set(forgetting.code, 0); });

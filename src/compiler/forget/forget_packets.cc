@@ -38,8 +38,8 @@ class PacketForgetter {
   // Whether nothing could tell if the responder went into error.
   Value peer_is_abandoned() const {
     const DirectionCode& peer = forgetting_.directions[peer_of(end_)];
-    return rules_.peer_error && !peer.has_requests() && !peer.buffered_places() && !direction_.unexecuted() &&
-           !forgetting_.prospects.may_use(peer_of(end_), Use::kAnything);
+    return rules_.peer_error && !peer.has_requests() && !peer.late_pieces() && !peer.buffered_places() &&
+           !direction_.unexecuted() && !forgetting_.prospects.may_use(peer_of(end_), Use::kAnything);
   }
 
   Value has_old_key(Value index) const {

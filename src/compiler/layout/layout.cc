@@ -41,6 +41,7 @@ uint32_t add_items(const Program& program, const Post& post, DirectionLayout& la
     layout.item_kinds.add(kind);
     layout.targets.add(program, post.remote.array);
     layout.items.range(Part::kStrict).include(0, post.strict ? 1 : 0);
+    layout.items.range(Part::kAwaited).include(0, post.region != kNone ? 1 : 0);
     include(values, program.arrays[post.remote.array].type);
   };
   add_grant(program, post, layout.items);
@@ -135,8 +136,16 @@ void lay_out_pieces(const Plan& plan, EndId end, uint32_t placeable, DirectionLa
       Range(0, std::max<int64_t>({layout.targets.size(), layout.sampled.size(), 1}) - 1);
   pieces.range(Part::kLocal) =
       Range(0, std::max<int64_t>({layout.sources.size(), layout.results.size(), 1}) - 1);
-  pieces.lay_out(program.queue_pair_of(end).depth * longest, packer, component);
-  layout.completions.range(Part::kKind) = Range(0, layout.item_kinds.has(Item::kNotice) ? 1 : 0);
+  const QueuePair& queue_pair = program.queue_pair_of(end);
+  const bool paths_fail = program.link_failures + program.nic_failures > 0;
+  const uint32_t late =
+      queue_pair.reliable ? 0 : std::min(queue_pair.unplaced, paths_fail ? UINT32_MAX : program.loss);
+  pieces.lay_out((queue_pair.depth + late) * longest, packer, component);
+  place_counter(layout.timed_out, plan.directions[end].shows_time_outs ? 1 : 0, packer, component);
+  place_counter(layout.late_pieces, int64_t{late} * longest, packer, component);
+  layout.completions.range(Part::kKind) = Range(0, layout.item_kinds.has(Item::kNotice) ? kRnrExceeded
+                                                   : plan.can_fail[end]                 ? kRetryExceeded
+                                                                                        : 0);
 }
 
 void lay_out_completions(const Plan& plan, EndId end, DirectionLayout& layout, Packer& packer,
@@ -161,7 +170,26 @@ void lay_out_completions(const Plan& plan, EndId end, DirectionLayout& layout, P
   counter(layout.denied, usage.posts_keys() ? 1 : 0);
   counter(layout.unsignaled, holds_places ? depth : 0);
   counter(layout.places, depth);
-  counter(layout.silent, can_fall_silent(plan.program, end) && (depth > 0 || usage.resets()) ? 1 : 0);
+  for (Column* column : {&layout.silent, &layout.fading}) {
+    counter(*column, can_fall_silent(plan.program, end) && (depth > 0 || usage.resets()) ? 1 : 0);
+  }
+}
+
+void lay_out_unexecuted(const Plan& plan, EndId end, uint32_t placeable, DirectionLayout& layout,
+                        Packer& packer, size_t component) {
+  const QueuePair& queue_pair = plan.program.queue_pair_of(end);
+  const bool resets = plan.usage.ends[end].resets();
+  const bool abandons = plan.can_fail[peer_of(end)] || plan.usage.ends[peer_of(end)].resets();
+  const uint32_t most = !plan.directions[end].defers_atomics ? 0
+                        : resets                             ? queue_pair.most_stale()
+                                                             : queue_pair.depth;
+  for (const Part part : {Part::kKind, Part::kAddress, Part::kValue, Part::kExpected, Part::kAwaited}) {
+    layout.unexecuted.range(part) = layout.items.range(part);
+  }
+  layout.unexecuted.range(Part::kAhead) = Range(0, placeable);
+  layout.unexecuted.range(Part::kStale) = Range(0, resets || abandons ? 1 : 0);
+  layout.unexecuted.lay_out(most, packer, component);
+  place_counter(layout.abandoned, abandons ? most : 0, packer, component);
 }
 
 void set_request_ranges(const Plan& plan, EndId end, uint32_t most_dues, uint32_t placeable,
@@ -233,17 +261,14 @@ void lay_out_direction(const Plan& plan, EndId end, DirectionLayout& layout, Pac
   layout.stale = layout.items;
   layout.stale.range(Part::kFence) = Range();
   layout.stale.lay_out(stale_requests * longest, packer, component);
+  counter(layout.displaced,
+          queue_pair.reuses && plan.usage.ends[peer_of(end)].resets() ? layout.stale.capacity() : 0);
   counter(layout.rejoining, usage.resets() ? 1 : 0);
   counter(layout.severed, defers && queue_pair.reuses && plan.usage.ends[peer_of(end)].resets() ? 1 : 0);
   layout.items.lay_out((depth + (stale_requests > 0 ? 1 : 0)) * longest + placeable, packer, component);
   counter(layout.placing, placeable);
   counter(layout.placing_requests, longest > 1 && counts_requests ? unplaced : 0);
-  for (const Part part : {Part::kKind, Part::kAddress, Part::kValue, Part::kExpected}) {
-    layout.unexecuted.range(part) = layout.items.range(part);
-  }
-  layout.unexecuted.range(Part::kAhead) = Range(0, placeable);
-  layout.unexecuted.range(Part::kStale) = Range(0, usage.resets() ? 1 : 0);
-  layout.unexecuted.lay_out(!defers ? 0 : usage.resets() ? 2 * depth : depth, packer, component);
+  lay_out_unexecuted(plan, end, placeable, layout, packer, component);
   layout.notices.lay_out(layout.item_kinds.has(Item::kNotice) ? notices : 0, packer, component);
   const uint32_t delayed = plan.directions[end].late_notices ? notices : 0;
   counter(layout.delayed, delayed);

@@ -91,9 +91,12 @@ struct DirectionLayout {
   Column error;      // Of the requester.
   Column rejoining;  // Likewise, as in the reference checker's EndState.
   Column severed;
+  Column displaced;
   Column denied;
   Queue pieces;  // Under `srd`, as in the reference checker. kKind is the stage, and kStrict `resends`.
-  Queue stale;   // Items that were in flight at a reset.
+  Column late_pieces;
+  Column timed_out;
+  Queue stale;  // Items that were in flight at a reset.
 
   // The peer's placement queue, which is the first `placing` items, and then all that is yet to be accepted.
   Queue items;
@@ -105,6 +108,7 @@ struct DirectionLayout {
   Column delayed;                      // So many of the newest notices cannot be received yet.
   Queue revocations;                   // As in the reference checker: kRegion and kAhead.
   Queue unexecuted;                    // Accepted atomics: as they were as items, and kAhead.
+  Column abandoned;                    // As in the reference checker's EndState.
   std::map<uint32_t, Column> settles;  // For each thread that can settle: how many items it still waits for.
   std::map<uint32_t, Column> settle_atomics;  // Likewise, how many of `unexecuted`.
   std::map<uint32_t, Column> settle_notices;  // And how many delayed notices.
@@ -119,6 +123,7 @@ struct DirectionLayout {
   Column first_failure;  // The status of the first of those, as failure_code() gives it.
   Column unsignaled;     // Places held for a later completion.
   Column silent;         // Its adapter has died, and gives no more completions.
+  Column fading;         // It has died, and the end can still fall silent.
   Column places;         // All that are taken in the send queue.
 
   AddressSpace targets;  // Of items.

@@ -160,6 +160,7 @@ enum class Part : uint8_t {
   kKey,
   kStrict,
   kDeviceAhead,
+  kAwaited,  // By a `revoke` of its region.
   kStale
 };
 inline constexpr size_t kParts = static_cast<size_t>(Part::kStale) + 1;

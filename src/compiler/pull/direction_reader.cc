@@ -47,8 +47,14 @@ bool DirectionReader::needs_explicit_steps() {
   const Layout& layout = table_.layout;
   if ((stale_ != 0 && (!facts_.stale_in_order || has_wrong_key(layout, state_, layout_.stale))) ||
       layout_.denied.read(state_) != 0 || layout_.severed.read(state_) != 0 ||
+      layout_.abandoned.read(state_) != 0 || layout_.displaced.read(state_) != 0 ||
       layout_.answered.read(state_) != 0 || has_wrong_key(layout, state_, layout_.items) ||
       has_wrong_key(layout, state_, layout_.requests)) {
+    return true;
+  }
+  // An accept could then have to wait for an atomic to run.
+  if (plan_.defers_atomics && table_.plan.usage.ends[end_].resets() &&
+      layout_.unexecuted.read_size(state_) + items_ - placing_ + stale_ > queue_pair_.most_stale()) {
     return true;
   }
   if (!plan_.fences && !plan_.can_be_refused && plan_.pool == kNone) {

@@ -35,7 +35,9 @@ constexpr auto kDescribed = std::to_array({ActionKind::kFetch,
                                            ActionKind::kGetDenial,
                                            ActionKind::kNoReceive,
                                            ActionKind::kLand,
-                                           ActionKind::kRaise});
+                                           ActionKind::kRaise,
+                                           ActionKind::kDropAtomics,
+                                           ActionKind::kDiscard});
 
 std::vector<uint32_t> words_of(const Plan& plan, const AddressSpace& space) {
   std::vector<uint32_t> words;
@@ -59,10 +61,12 @@ std::vector<Kind> kinds_by_code(const KindCodes<Kind>& codes) {
   return kinds;
 }
 
-// A send that revokes can make any key wrong while no thread moves.
+// A send that revokes can make any key wrong while no thread moves, and a late `post_recv` can fill a pool.
 bool is_never_lazy(const Plan& plan, EndId end) {
   const EndUsage& usage = plan.usage.ends[end];
+  const uint32_t pool = plan.directions[end].pool;
   return plan.program.queue_pair_of(end).has_pieces() ||
+         (pool != kNone && std::ranges::count(plan.program.arrays, pool, &Array::doorbell_of) != 0) ||
          can_overrun(plan.program, plan.program.completion_queue_of(end)) || usage.posts_revocations() ||
          (usage.posts_keys() && std::ranges::any_of(plan.usage.ends, &EndUsage::posts_revocations));
 }
@@ -201,7 +205,9 @@ void PullTable::sort_actions() {
     const Action& action = table.actions[index];
     const auto name = [&](Choices& choices) { (action.choice == 0 ? choices.first : choices.later) = index; };
     const auto add_to = [&](ActionSet& set) { set[index / 64] |= uint64_t{1} << index % 64; };
-    if (action.kind != ActionKind::kThread && action.kind != ActionKind::kKillAdapter) {
+    const bool is_of_death =
+        action.kind == ActionKind::kKillAdapter || action.kind == ActionKind::kFallSilent;
+    if (action.kind != ActionKind::kThread && !is_of_death) {
       add_to(of_fabric);
     }
     if (is_time_out(action.kind) || action.kind == ActionKind::kVanish) {
@@ -222,9 +228,11 @@ void PullTable::sort_actions() {
       name(directions[action.actor].actions[static_cast<size_t>(action.kind)]);
       add_to(queue_pairs[action.actor / 2].actions);
       queue_pairs[action.actor / 2].never_lazy |= std::ranges::count(kDescribed, action.kind) == 0;
-    } else if (action.kind == ActionKind::kKillAdapter) {
+    } else if (is_of_death) {
       add_to(deaths);
-      killed[index] = unreliable_ends_of_adapter(program, action.actor);
+      killed[index] = action.kind == ActionKind::kKillAdapter
+                          ? unreliable_ends_of_adapter(program, action.actor)
+                          : std::vector<EndId>();
     } else {
       name(directions[action.actor].actions[static_cast<size_t>(action.kind)]);
     }
@@ -247,7 +255,7 @@ void PullTable::describe_arrays(std::span<const uint8_t> coverage) {
                                      })
             ? 1
             : 0);
-    is_watched.push_back(0);
+    is_watched.push_back(program.arrays[array].doorbell_of != kNone ? 1 : 0);
     has_device_memory = has_device_memory || program.arrays[array].device;
   }
   for (const std::vector<Property>* properties : {&program.invariants, &program.covers}) {

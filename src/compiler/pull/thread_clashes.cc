@@ -38,7 +38,7 @@ Puller::Pull Puller::list_for_drained(EndId end, State state) {
     }
     return Pull::kNothing;
   }
-  // An error of the responder drops the atomics that it has yet to run.
+  // An error of the responder lets it drop the atomics that it has yet to run.
   const bool is_simple =
       tape_.read_size(direction.stale, state) == 0 && !table_.plan.directions[end].defers_atomics;
   return is_simple ? Pull::kDraining : Pull::kOffer;

@@ -46,6 +46,9 @@ void narrow_picks(Program& program, Thread& thread);
 // Turns the counters of the loops that take a step in every round into jumps. The flow must be simplified.
 void drop_needless_counters(Thread& thread);
 
+// Turns `post_recv` into a store, where QueuePair::late_receives asks for that.
+void buffer_receives(Program& program);
+
 // Sets Thread::stores_privately.
 void find_private_stores(Program& program);
 

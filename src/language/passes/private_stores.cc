@@ -42,7 +42,7 @@ void find_private_stores(Program& program) {
   WordUsers users(program);
   for (uint32_t thread = 0; thread < program.threads.size(); ++thread) {
     for (const Instruction& at : program.threads[thread].code) {
-      users.add(thread, at.word);
+      users.add(pool_rung_by(program, at) == kNone ? thread : WordUsers::kMany, at.word);
       users.add(WordUsers::kMany, at.post.remote, at.post.words);
       users.add(WordUsers::kMany, at.post.local, at.post.words);
     }

@@ -42,7 +42,7 @@ enum class Code : uint8_t {
   kFinishSettle,  // Waits until that has left it.
   kReset,
   kBeginRevoke,   // Changes the key of region `number`.
-  kFinishRevoke,  // Waits for its accepted words.
+  kFinishRevoke,  // Waits for the words that had been accepted for it by then.
   kDeliver,       // Message `value`.
   kAbort,
   kCut,  // The assumption `number` was false, so the run ends.
@@ -115,7 +115,7 @@ constexpr InstructionRow instruction_row(Code code) {
     case kStore: return {.name = "store", .waits_for = of(kStoreRoom), .words = {0, Access::kOperand},
         .enables = of(kCommitStore), .disables = of(kStoreRoom, kStoresCommitted), .commutes = kEagerly, .told = "stores"};
     case kPost: return {.name = "post", .on = kAnEnd, .waits_for = of(kTurnToPost, kRoom), .words = kNoWords,
-        .enables = kTimeOuts | of(kCompletion, kFetch, kTransmit, kAccept, kAnswer, kAcknowledge), .disables = of(kRoom, kPostsSent, kTurnToPost),
+        .enables = kTimeOuts | of(kCompletion, kFetch, kTransmit, kAccept, kAnswer, kAcknowledge), .disables = of(kRoom, kIsDrained, kPostsSent, kTurnToPost),
         .commutes = kEagerly, .told = "posts"};
     case kPoll: return {.name = "poll", .on = kCall, .gives = kStatus, .waits_for = of(kCompletion), .words = kNoWords,
         .enables = of(kRoom), .disables = of(kCompletion), .commutes = kEagerly, .told = "polls", .orders_loads = true};
@@ -138,7 +138,7 @@ constexpr InstructionRow instruction_row(Code code) {
         .enables = of(), .disables = of(), .commutes = kEagerly, .told = "has settled", .orders_loads = true};
     case kReset: return {.name = "reset", .on = kCall, .waits_for = of(kStoresCommitted), .words = kNoWords,
         .enables = kTimeOuts | of(kRoom, kIsDrained, kSettled, kRevoked, kAccept, kNoReceive, kOvertake, kPlace, kSample, kExecute, kVanish, kLosePacket, kLoseAcknowledgement),
-        .disables = kErrorDisables | of(kRoom, kCompletion, kNotice, kInError, kIsDrained, kPlace, kVanish),
+        .disables = kErrorDisables | of(kRoom, kCompletion, kNotice, kInError, kIsDrained, kPlace, kVanish, kKillAdapter),
         .commutes = kOffItsQueuePair, .told = "resets"};
     case kBeginRevoke: return {.name = "revoke", .waits_for = of(kStoresCommitted), .words = kNoWords,
         .enables = of(kAccept, kOvertake, kSample), .disables = of(kRevoked, kAccept, kOvertake, kSample), .commutes = kOffItsQueuePair, .told = "revokes the key of"};

@@ -15,7 +15,7 @@ enum class StepKind : uint8_t {
   kSample,
   kAcknowledge,  // Returns one word of the oldest request's result, if it has one; the last acknowledges.
   kVanish,       // All that an end in error has in flight.
-  kTimeOut,      // The peer is in error, so this is no fault.
+  kTimeOut,      // The peer is in error, so this is no fault. Under `srd`, Step::which is the request.
   kTimeOutByLoss,
   kTimeOutByLinkFailure,
   kTimeOutOnFailedPath,  // No fault either: it is what a failed path does.
@@ -45,6 +45,9 @@ enum class StepKind : uint8_t {
   kDrop,            // Its responder is in error or its path has failed, so this is no fault.
   kDropByLoss,
   kDropByLinkFailure,
+  kDropAtomics,  // Those that had not run when their responder went into error or was reset.
+  kFallSilent,   // Step::which counts the dead adapter's unreliable ends. It costs nothing more.
+  kDiscard,      // A stale packet has used up a sequence number, so a new one is taken for a duplicate.
 };
 
 struct StepRow {
@@ -86,13 +89,13 @@ inline constexpr Guards kTimeOuts = of(StepKind::kTimeOut, StepKind::kTimeOutByL
                                        StepKind::kTimeOutByLinkFailure, StepKind::kTimeOutOnFailedPath);
 // What any step that puts an end in error enables and disables.
 inline constexpr Guards kErrorEnables = of(Condition::kRevoked, Condition::kSettled, Condition::kInError, Condition::kCompletion, Condition::kIsDrained,
-                                           StepKind::kVanish, StepKind::kTimeOut, StepKind::kAccept);
+                                           StepKind::kVanish, StepKind::kTimeOut, StepKind::kAccept, StepKind::kExecute);
 inline constexpr Guards kErrorDisables = kTimeOuts | of(StepKind::kFetch, StepKind::kTransmit, StepKind::kAccept,
     StepKind::kSample, StepKind::kExecute, StepKind::kOvertake, StepKind::kAnswer, StepKind::kNoReceive,
-    StepKind::kAcknowledge, StepKind::kLosePacket, StepKind::kLoseAcknowledgement);
+    StepKind::kAcknowledge, StepKind::kVanish, StepKind::kLosePacket, StepKind::kLoseAcknowledgement);
 
 constexpr StepRow time_out_row(std::string_view name, bool is_fault, Guards enables, std::string_view told) {
-  return {.name = name, .subject = StepRow::kOldestRequest, .is_fault = is_fault, .words = kNoWords,
+  return {.name = name, .subject = StepRow::kOldestRequest, .has_choices = true, .is_fault = is_fault, .words = kNoWords,
           .enables = kErrorEnables | enables, .disables = kErrorDisables, .told = told};
 }
 
@@ -123,7 +126,7 @@ constexpr StepRow step_row(StepKind kind) {
     case kThread: return {.name = "thread", .actor = kAThread, .has_choices = true};
     case kCommitStore: return {.name = "commit_store", .actor = kAThread, .has_choices = true, .words = {0, Access::kOperand},
         .enables = kTimeOuts | of(kStoreRoom, kStoresCommitted, kPostsSent, kTurnToPost, kCompletion, kAccept, kAnswer, kFetch, kTransmit, kAcknowledge),
-        .disables = of(), .told_of_word = "makes visible its store of {word}| = {value}"};
+        .disables = of(kIsDrained, kNoReceive), .told_of_word = "makes visible its store of {word}| = {value}"};
     case kFetch: return {.name = "fetch", .subject = kNextToSend, .has_choices = true,
         .words = {Access::kSource, 0}, .enables = of(kTransmit), .disables = of(),
         .told_of_word = "reads the source {word}| = {value} ({request} on {qp})"};
@@ -146,7 +149,7 @@ constexpr StepRow step_row(StepKind kind) {
         .disables = kTimeOuts | of(kAnswer, kLoseAcknowledgement), .told = "gets the acknowledgement of {request} on {qp}",
         .told_of_word = "gets the result of {request} on {qp}: {word}| = {value}"};
     case kVanish: return {.name = "vanish", .subject = kOldestPacket, .words = kNoWords,
-        .enables = of(kIsDrained), .disables = of(kAccept, kOvertake), .told = "loses all that is still in flight on {qp}"};
+        .enables = kTimeOuts | of(kIsDrained), .disables = of(kAccept, kOvertake), .told = "loses all that is still in flight on {qp}"};
     case kTimeOut: return time_out_row("time_out", false, of(), "times out on {qp}|, because the other end is in error");
     case kTimeOutByLoss: return time_out_row("time_out_by_loss", true, of(), "times out on {qp}|, because a loss outlasts its retries");
     case kTimeOutByLinkFailure: return time_out_row("time_out_by_link_failure", true, of(kTimeOutOnFailedPath),
@@ -159,7 +162,7 @@ constexpr StepRow step_row(StepKind kind) {
         .words = kNoWords, .enables = of(kAccept, kSample), .disables = spend_loss | of(kAccept, kOvertake, kAnswer, kAcknowledge),
         .told = "loses the acknowledgement of {request} on {qp}, and retransmits"};
     case kKillAdapter: return {.name = "kill_adapter", .actor = kAdapter, .has_choices = true, .is_fault = true, .words = kNoWords,
-        .enables = kErrorEnables | of(kSettled, kAccept, kExecute, kTimeOutOnFailedPath),
+        .enables = kErrorEnables | of(kKillAdapter, kTimeOutOnFailedPath),
         .disables = kErrorDisables | of(kPlace, kKillAdapter), .told = "dies"};
     case kExecute: return {.name = "execute", .actor = kPeer, .subject = kUnexecuted, .has_choices = true,
         .words = {Access::kUpdated, 0}, .enables = of(kIsDrained, kSettled, kAccept, kPlace, kRevoked, kAnswer, kAcknowledge, kLoseAcknowledgement),
@@ -200,6 +203,12 @@ constexpr StepRow step_row(StepKind kind) {
         .enables = of(kNotice, kIsDrained, kSettled), .disables = of(kPlace), .told = "raises a notice| of {value} ({request}on {qp})"};
     case kInvalidate: return {.name = "invalidate", .subject = kAcceptedNotice, .words = kNoWords, .told = "revokes a key for {request} on {qp}"};
     case kAcceptDatagram: case kRepeatDatagram: case kDrop: case kDropByLoss: case kDropByLinkFailure: return datagram_row(kind);
+    case kDropAtomics: return {.name = "drop_atomics", .actor = kPeer, .subject = kUnexecuted, .words = kNoWords,
+        .told_of_word = "drops {request} of {word} on {qp}|, which it had accepted but not run"};
+    case kFallSilent: return {.name = "fall_silent", .actor = kAdapter, .has_choices = true, .is_fault = true, .words = kNoWords,
+        .told = "gives no more completions"};
+    case kDiscard: return {.name = "discard", .actor = kPeer, .subject = kOldestPacket, .words = kNoWords,
+        .told = "takes {request} on {qp} for a duplicate|, because a stale packet has used its sequence number"};
   }
   return {};
 }
@@ -218,13 +227,15 @@ constexpr StepKind as_named_in_rows(StepKind kind) {
   using enum StepKind;
   // clang-format off
   switch (kind) {
-    case kAcceptStale: case kDeny: case kPieceAtResponder: case kInvalidate: return kAccept;
+    case kAcceptStale: case kDiscard: case kDeny: case kPieceAtResponder: case kInvalidate: return kAccept;
     case kLoseStale: return kVanish;
     case kGetDenial: return kTimeOut;
     case kPieceAtRequester: return kFetch;
     case kRepeatWord: case kResendWord: return kOvertake;
     case kCompleteAny: case kLand: return kAcknowledge;
     case kDelayNotice: case kRaise: return kPlace;
+    case kDropAtomics: return kExecute;
+    case kFallSilent: return kKillAdapter;
     default: return kSteps[kind].subject == StepRow::kDatagram ? kAccept : kind;
   }
   // clang-format on

@@ -82,7 +82,7 @@ enum class Condition : uint8_t {
   kSettled,     // All that this thread's `settle` noted has left the placement queue.
   kPostsSent,   // This thread's store buffer holds no post.
   kTurnToPost,  // No other thread's store buffer holds a post for this end.
-  kRevoked,     // No word of the region that this thread revokes is accepted but not yet visible.
+  kRevoked,     // All that was accepted for the region before this thread's `revoke` is visible.
 };
 
 // A set of conditions and of kinds of literal step. To enable one is to make it true or possible, for any

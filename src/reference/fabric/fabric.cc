@@ -38,6 +38,9 @@ uint32_t which_limit(const Fabric& fabric, const State& state, Step step) {
   if (step.kind == StepKind::kKillAdapter) {
     return rules::ways_to_die(fabric, state, step.actor);
   }
+  if (step.kind == StepKind::kFallSilent) {
+    return fabric.adapters()[step.actor].unreliable_ends.size();
+  }
   if (step.kind == StepKind::kDrain) {
     return state.device_queues.empty() ? 0 : state.device_queues[step.actor].size();
   }
@@ -45,6 +48,9 @@ uint32_t which_limit(const Fabric& fabric, const State& state, Step step) {
     return state.threads[step.actor].stores.size();
   }
   const EndState& end = state.ends[step.actor];
+  if (is_time_out(step.kind)) {
+    return end.requests.size();
+  }
   if (kSteps[step.kind].subject == StepRow::kItem) {
     return end.placement.size();
   }
@@ -203,13 +209,14 @@ bool Fabric::enabled(const State& state, Step step) const {
       return rules::can_acknowledge(state.ends[actor], which) &&
              !rules::has_too_many_datagrams(program_, state, actor);
     case StepKind::kVanish:
-      return state.ends[actor].error &&
-             !(state.ends[actor].in_flight.empty() && state.ends[actor].pieces.empty());
+      return state.ends[actor].late_pieces != 0 ||
+             (state.ends[actor].error &&
+              !(state.ends[actor].in_flight.empty() && state.ends[actor].pieces.empty()));
     case StepKind::kTimeOut:
     case StepKind::kTimeOutByLoss:
     case StepKind::kTimeOutByLinkFailure:
     case StepKind::kTimeOutOnFailedPath:
-      return rules::can_time_out(program_, state, actor, kind);
+      return rules::time_out_wait(program_, state, step) == Wait::kNot;
     case StepKind::kLosePacket:
     case StepKind::kLoseAcknowledgement:
       return options_.repaired_losses && rules::can_repair_loss(program_, state, actor, kind);
@@ -219,8 +226,14 @@ bool Fabric::enabled(const State& state, Step step) const {
       return which < rules::ways_to_die(*this, state, actor);
     case StepKind::kExecute:
       return rules::can_execute(*this, state, actor, which);
+    case StepKind::kDropAtomics:
+      return state.ends[actor].abandoned != 0;
+    case StepKind::kFallSilent:
+      return rules::end_to_fall_silent(*this, state, step) != kNone;
     case StepKind::kAcceptStale:
       return rules::stale_wait(*this, state, actor, which) == Wait::kNot;
+    case StepKind::kDiscard:
+      return rules::can_discard(program_, state, actor);
     case StepKind::kLoseStale:
       return !state.ends[actor].stale.empty();
     case StepKind::kOvertake:
@@ -232,7 +245,7 @@ bool Fabric::enabled(const State& state, Step step) const {
     case StepKind::kDeny:
       return rules::denied_by(program_, state, step).queue != rules::Denied::kNothing;
     case StepKind::kGetDenial:
-      return rules::can_get_denial(state.ends[actor]);
+      return which == 0 && rules::can_get_denial(state.ends[actor]);
     case StepKind::kPieceAtRequester:
     case StepKind::kPieceAtResponder:
     case StepKind::kRepeatWord:
@@ -274,17 +287,20 @@ Outcome Fabric::apply(State& state, Step step, Observer* observer) const {
     case StepKind::kPlace: rules::place(move, actor, which); break;
     case StepKind::kSample: rules::sample(move, actor, request, which); break;
     case StepKind::kAcknowledge: rules::acknowledge(move, actor, which); break;
-    case StepKind::kVanish: state.ends[actor].in_flight.clear(); state.ends[actor].pieces.clear(); break;
+    case StepKind::kVanish: state.ends[actor].in_flight.clear(); rules::lose_late_pieces(state.ends[actor]); break;
     case StepKind::kTimeOut:
     case StepKind::kTimeOutByLoss:
     case StepKind::kTimeOutByLinkFailure:
-    case StepKind::kTimeOutOnFailedPath: rules::time_out(move, actor, kind); break;
+    case StepKind::kTimeOutOnFailedPath: rules::time_out(move, step); break;
     case StepKind::kLosePacket:
     case StepKind::kLoseAcknowledgement: rules::repair_loss(move, actor, kind); break;
     case StepKind::kDrain: rules::drain(move, actor, which); break;
     case StepKind::kKillAdapter: rules::kill(move, actor, which); break;
     case StepKind::kExecute: rules::execute(move, actor, which); break;
+    case StepKind::kDropAtomics: rules::drop_atomics(state, actor); break;
+    case StepKind::kFallSilent: rules::fall_silent(state.ends[rules::end_to_fall_silent(*this, state, step)]); break;
     case StepKind::kAcceptStale: rules::accept_stale(move, actor, which); break;
+    case StepKind::kDiscard: rules::discard(state, actor); break;
     case StepKind::kLoseStale: rules::lose_stale(state.ends[actor]); break;
     case StepKind::kOvertake: rules::overtake(move, actor, which); break;
     case StepKind::kNoReceive: rules::refuse_notice(move, actor); break;

@@ -8,9 +8,14 @@ namespace ringcheck::rules {
 
 void go_into_error(Move& move, EndId id, Status first) {
   flush_receives(move, id);
-  move.state.ends[peer_of(id)].unexecuted.clear();
+  abandon_atomics(move.program, move.state.ends[peer_of(id)]);
+  if (EndState& peer = move.state.ends[peer_of(id)]; !peer.error) {
+    lose_late_pieces(peer);
+  }
   EndState& end = move.state.ends[id];
   end.error = true;
+  end.late_pieces = 0;
+  end.timed_out = false;
   end.answered = 0;
   end.denied = false;
   Status status = first;
@@ -30,7 +35,7 @@ bool reaches_no_responder(const Program& program, const State& state, EndId requ
 // Lose either, and time out. On a path that has failed it is free, so the two that cost are not offered
 // there: they would reach the same state with less budget.
 
-bool can_time_out(const Program& program, const State& state, EndId end, StepKind kind) {
+static bool can_time_out(const Program& program, const State& state, EndId end, StepKind kind) {
   if (state.ends[end].requests.empty() || state.ends[end].answered != 0 ||
       program.queue_pair_of(end).is_ud()) {
     return false;
@@ -49,7 +54,18 @@ bool can_time_out(const Program& program, const State& state, EndId end, StepKin
          (kind == StepKind::kTimeOutByLinkFailure && state.link_failures > 0);
 }
 
-void time_out(Move& move, EndId end, StepKind kind) {
+Wait time_out_wait(const Program& program, const State& state, Step step) {
+  const bool alone = fails_alone(program, step.actor);
+  if (!can_time_out(program, state, step.actor, step.kind) ||
+      step.which >= (alone ? state.ends[step.actor].requests.size() : 1)) {
+    return Wait::kForOthers;
+  }
+  return alone && has_too_many_late_requests(program, state, step.actor, step.which) ? Wait::kForPlacementRoom
+                                                                                     : Wait::kNot;
+}
+
+void time_out(Move& move, Step step) {
+  const auto [kind, end, which, request] = step;
   if (kind == StepKind::kTimeOutByLoss) {
     --move.state.loss;
     move.reach(Points::kLoss);
@@ -57,6 +73,9 @@ void time_out(Move& move, EndId end, StepKind kind) {
     --move.state.link_failures;
     move.state.failed_paths[move.program.queue_pair_of(end).path] = kPathFailed;
     move.reach(Points::kLinkFailure);
+  }
+  if (fails_alone(move.program, end)) {
+    return fail_request(move.state, end, which);
   }
   go_into_error(move, end, Status::kRetryExceeded);
 }
@@ -104,8 +123,13 @@ void repair_loss(Move& move, EndId end, StepKind kind) {
   }
 }
 
-// Kill an adapter. In way 0 it still gives every completion. In the others it falls silent, and the way less
-// one has a digit for each of its ends: how many of that end's requests complete first.
+// Kill an adapter. In way 0 every end still gives its completions, for now. Any other way, less one, has a
+// digit for each of its ends: how many of that end's requests complete before it falls silent, or one more
+// than all if it does not yet.
+
+static uint32_t ways_of_end(const Program& program, const EndState& end) {
+  return end.requests.size() + (program.old.silence_is_at_death ? 1 : 2);
+}
 
 uint32_t ways_to_die(const Fabric& fabric, const State& state, uint32_t adapter) {
   const std::vector<EndId>& ends = fabric.adapters()[adapter].unreliable_ends;
@@ -114,7 +138,8 @@ uint32_t ways_to_die(const Fabric& fabric, const State& state, uint32_t adapter)
   }
   uint64_t silent_ways = fabric.program().dead_adapters_flush ? 0 : 1;
   for (const EndId end : ends) {
-    silent_ways = std::min<uint64_t>(silent_ways * (state.ends[end].requests.size() + 1), UINT32_MAX - 1);
+    silent_ways =
+        std::min<uint64_t>(silent_ways * ways_of_end(fabric.program(), state.ends[end]), UINT32_MAX - 1);
   }
   return 1 + silent_ways;
 }
@@ -127,15 +152,18 @@ void kill(Move& move, uint32_t adapter, uint32_t way) {
   uint32_t digits = way - 1;
   for (const EndId id : move.fabric.adapters()[adapter].unreliable_ends) {
     EndState& end = state.ends[id];
+    const uint32_t ways = ways_of_end(move.program, end);
+    const uint32_t answered = way == 0 ? kNone : digits % ways;
+    digits /= ways;
     uint32_t unanswered = 0;
-    if (way != 0) {
-      const uint32_t requests = end.requests.size();
-      unanswered = requests - digits % (requests + 1);
-      digits /= requests + 1;
-      end.requests.resize(requests - unanswered);
-      end.silent = true;
+    end.fading = !end.silent && can_fall_silent(move.program, id) && !move.program.old.silence_is_at_death;
+    if (answered <= end.requests.size()) {
+      unanswered = end.requests.size() - answered;
+      end.requests.resize(answered);
+      fall_silent(end);
     }
     go_into_error(move, id, Status::kFlushed);
+    drop_atomics(state, peer_of(id));
     end.unsignaled += unanswered;
     end.notices.resize(end.notices.size() - std::exchange(end.delayed, 0));
     end.revocations.clear();
@@ -143,6 +171,16 @@ void kill(Move& move, uint32_t adapter, uint32_t way) {
       note_departure(state, id, end.placement.size() - 1);
     }
   }
+}
+
+EndId end_to_fall_silent(const Fabric& fabric, const State& state, Step step) {
+  const std::vector<EndId>& ends = fabric.adapters()[step.actor].unreliable_ends;
+  return step.which < ends.size() && state.ends[ends[step.which]].fading ? ends[step.which] : kNone;
+}
+
+void fall_silent(EndState& end) {
+  end.silent = true;
+  end.fading = false;
 }
 
 }  // namespace ringcheck::rules

@@ -72,8 +72,8 @@ std::optional<Violation> first_broken(const Fabric& fabric, const State& state,
 }
 
 void observe_wait(const Program& program, EndId end, Wait wait, Observer& observer) {
-  if (wait == Wait::kForSendRoom || wait == Wait::kForPlacementRoom || wait == Wait::kForNoticeRoom) {
-    observer.reached(program.points.full(end / 2, wait == Wait::kForSendRoom ? Points::kSendQueue
+  if (wait == Wait::kForStaleRoom || wait == Wait::kForPlacementRoom || wait == Wait::kForNoticeRoom) {
+    observer.reached(program.points.full(end / 2, wait == Wait::kForStaleRoom ? Points::kStaleRequests
                                                   : wait == Wait::kForNoticeRoom
                                                       ? program.queue_of_notices_from(end)
                                                       : Points::kPlacementQueue));
@@ -150,6 +150,13 @@ void Fabric::observe(const State& state, Observer& observer) const {
     for (uint32_t piece = 0; piece < state.ends[end].pieces.size(); ++piece) {
       for (const StepKind kind : {StepKind::kPieceAtResponder, StepKind::kRepeatWord}) {
         observe_wait(program_, end, rules::piece_wait(*this, state, {kind, end, piece}), observer);
+      }
+    }
+    for (uint32_t request = 0; state.ends[end].late_pieces != 0 && request < state.ends[end].requests.size();
+         ++request) {
+      for (const StepKind kind :
+           {StepKind::kTimeOutByLoss, StepKind::kTimeOutByLinkFailure, StepKind::kTimeOutOnFailedPath}) {
+        observe_wait(program_, end, rules::time_out_wait(program_, state, {kind, end, request}), observer);
       }
     }
     for (uint32_t index = 0; index < state.ends[end].stale.size(); ++index) {

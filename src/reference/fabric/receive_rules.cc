@@ -26,14 +26,20 @@ void take_receive(Move& move, EndId end) {
   }
 }
 
-void post_receive(Move& move, uint32_t thread, const Instruction& at) {
-  const SharedQueue& pool = move.program.pools[at.number];
-  uint32_t& posted = move.state.receives[at.number];
+void note_missed_receive(const Move& move, EndId requester, Wait wait) {
+  move.reach(move.program.points.full(requester / 2, wait == Wait::kForPool
+                                                         ? Points::kEmptyPool
+                                                         : move.program.queue_of_notices_from(requester)));
+}
+
+void post_receive(Move& move, uint32_t thread, uint32_t index, Location where) {
+  const SharedQueue& pool = move.program.pools[index];
+  uint32_t& posted = move.state.receives[index];
   if (posted == pool.size) {
     move.violate(ViolationKind::kOverflow,
                  fmt::format("{} posts a receive to {}, which already holds its {}",
                              move.program.threads[thread].name, pool.name, pool.size),
-                 at.where);
+                 where);
   } else if (!pool.is_private() || !move.state.ends[pool.ends[0]].error) {
     ++posted;
   }
@@ -61,6 +67,7 @@ bool can_refuse_notice(const Program& program, const State& state, EndId request
 
 // Its last try was refused, and what followed that was out of sequence, so nothing can arrive late.
 void refuse_notice(Move& move, EndId requester) {
+  note_missed_receive(move, requester, receive_wait(move.program, move.state, peer_of(requester)));
   move.state.ends[requester].in_flight.clear();
   go_into_error(move, requester, Status::kRnrExceeded);
 }

@@ -6,6 +6,10 @@
 namespace ringcheck::rules {
 namespace {
 
+uint32_t region_of(const Program& program, uint32_t address) {
+  return std::prev(std::ranges::upper_bound(program.arrays, address, {}, &Array::first))->region;
+}
+
 bool is_awaited(const Request& request) {
   return replies(request.verb) && std::ranges::count(request.data, Datum::kAwaited, &Datum::stage) != 0;
 }
@@ -31,16 +35,27 @@ void change_key(State& state, uint32_t region) {
   state.keys[region] = (state.keys[region] + 1) % Region::kKeys;
 }
 
-bool has_unplaced_words(const Program& program, const State& state, uint32_t region) {
-  const auto inside = [&](uint32_t address) {
-    return std::prev(std::ranges::upper_bound(program.arrays, address, {}, &Array::first))->region == region;
-  };
+void begin_revoke(Move& move, uint32_t region) {
+  change_key(move.state, region);
+  for (EndState& end : move.state.ends) {
+    for (Pending& item : end.placement) {
+      item.awaited |= item.kind != Pending::kNotice && region_of(move.program, item.address) == region;
+    }
+    for (Unexecuted& atomic : end.unexecuted) {
+      atomic.awaited |= region_of(move.program, atomic.packet.address) == region;
+    }
+  }
+}
+
+bool has_awaited_words(const Program& program, const State& state, uint32_t region) {
   return std::ranges::any_of(state.ends, [&](const EndState& end) {
-    return std::ranges::any_of(
-               end.placement,
-               [&](const Pending& item) { return item.kind != Pending::kNotice && inside(item.address); }) ||
-           std::ranges::any_of(end.unexecuted,
-                               [&](const Unexecuted& atomic) { return inside(atomic.packet.address); });
+    return std::ranges::any_of(end.placement,
+                               [&](const Pending& item) {
+                                 return item.awaited && region_of(program, item.address) == region;
+                               }) ||
+           std::ranges::any_of(end.unexecuted, [&](const Unexecuted& atomic) {
+             return atomic.awaited && region_of(program, atomic.packet.address) == region;
+           });
   });
 }
 

@@ -1,5 +1,6 @@
 // The life of a request after its post: transmit, accept, place, sample, land, acknowledge.
 #include <algorithm>
+#include <utility>
 
 #include "reference/fabric/rules.h"
 
@@ -103,7 +104,9 @@ uint32_t answerable(const EndState& end) {
 
 uint32_t request_of(const State& state, Step step) {
   const bool sends = kSteps[step.kind].subject == StepRow::kNextToSend;
-  return sends ? next_to_transmit(state.ends[step.actor]) : step.request;
+  return sends                    ? next_to_transmit(state.ends[step.actor])
+         : is_time_out(step.kind) ? step.which
+                                  : step.request;
 }
 
 bool can_fetch(const Program& program, const State& state, EndId end, uint32_t word) {
@@ -185,6 +188,9 @@ Wait accept_wait(const Fabric& fabric, const State& state, EndId requester) {
     const bool clear = responder.placement.empty() && !update_pending(fabric, state, peer_of(requester));
     return clear ? Wait::kNot : Wait::kForOthers;
   }
+  if (is_atomic(packet.verb) && state.ends[requester].unexecuted.size() >= queue_pair.most_stale()) {
+    return Wait::kForStaleRoom;
+  }
   const bool joins = is_write(packet.verb) || (is_send(packet.verb) && !queue_pair.early_notice);
   if (const Wait wait =
           packet.notice ? receive_wait(fabric.program(), state, peer_of(requester)) : Wait::kNot;
@@ -241,6 +247,15 @@ void accept(Move& move, EndId requester) {
   drop_marks(sender);
 }
 
+Packet skip_packet(EndState& sender) {
+  const Packet packet = take_oldest(sender.in_flight);
+  if (!sender.error) {
+    ++arriving_request(sender).accepted;
+  }
+  drop_marks(sender);
+  return packet;
+}
+
 Wait overtake_wait(const Fabric& fabric, const State& state, EndId requester, uint32_t index) {
   const std::vector<Packet>& packets = state.ends[requester].in_flight;
   if (fabric.word_places(requester) == 0 || index >= packets.size() ||
@@ -272,15 +287,20 @@ void execute(Move& move, EndId requester, uint32_t index) {
   EndState& sender = move.state.ends[requester];
   EndState& responder = move.state.ends[peer_of(requester)];
   const Packet packet = sender.unexecuted[index].packet;
+  const bool awaited = sender.unexecuted[index].awaited;
   const auto is_live = [](const Unexecuted& atomic) { return !atomic.stale; };
   const int64_t live =
       sender.unexecuted[index].stale
           ? -1
           : std::count_if(sender.unexecuted.begin(), sender.unexecuted.begin() + index, is_live);
   sender.unexecuted.erase(sender.unexecuted.begin() + index);
+  sender.abandoned -= index < sender.abandoned ? 1 : 0;
   const size_t items = responder.placement.size();
   const int64_t old = run_atomic(move, packet, peer_of(requester));
   const uint32_t updates = responder.placement.size() - items;  // Ahead of all that still waits.
+  if (updates != 0) {
+    responder.placement.front().awaited = awaited;
+  }
   uint32_t passed = 0;
   for (Request& request : sender.requests) {
     const bool waits = request.accepted > 0 && any_at(request, Datum::kAwaited);
@@ -298,6 +318,26 @@ void execute(Move& move, EndId requester, uint32_t index) {
       thread.settle_atomics -= noted ? 1 : 0;
       thread.settle_ahead += noted || thread.settle_ahead > 0 ? updates : 0;
     }
+  }
+}
+
+void abandon_atomics(const Program& program, EndState& requester) {
+  if (program.old.errors_drop_atomics) {
+    requester.unexecuted.clear();
+  }
+  for (Unexecuted& atomic : requester.unexecuted) {
+    atomic.stale = true;
+  }
+  requester.abandoned = requester.unexecuted.size();
+}
+
+void drop_atomics(State& state, EndId requester) {
+  EndState& end = state.ends[requester];
+  const uint32_t dropped = std::exchange(end.abandoned, 0);
+  end.unexecuted.erase(end.unexecuted.begin(), end.unexecuted.begin() + dropped);
+  for (ThreadState& thread : state.threads) {
+    thread.settle_atomics -=
+        thread.settle_end == peer_of(requester) ? std::min(thread.settle_atomics, dropped) : 0;
   }
 }
 

@@ -22,10 +22,6 @@ void close_last_request(std::vector<Item>& queue) {
   }
 }
 
-void reach_bound(const Move& move, EndId end) {
-  move.reach(move.program.points.full(end / 2, Points::kSendQueue));
-}
-
 void make_stale(Move& move, EndId id) {
   EndState& end = move.state.ends[id];
   const bool all_fit = end.stale.empty();
@@ -34,7 +30,7 @@ void make_stale(Move& move, EndId id) {
         std::ranges::count_if(end.stale, &Packet::last) < move.program.queue_pair_of(id).most_stale()) {
       end.stale.push_back(packet);
     } else {
-      reach_bound(move, id);
+      move.reach(move.program.points.full(id / 2, Points::kStaleRequests));
     }
   };
   std::erase_if(end.in_flight, std::mem_fn(&Packet::is_mark));
@@ -58,9 +54,8 @@ void reset_requester(Move& move, EndId id) {
     make_stale(move, id);
   }
   close_last_request(move.state.ends[peer_of(id)].placement);
-  if (end.unexecuted.size() > queue_pair.depth) {
+  if (move.program.old.errors_drop_atomics && end.unexecuted.size() > queue_pair.depth) {
     end.unexecuted.resize(queue_pair.depth);
-    reach_bound(move, id);
   }
   for (Unexecuted& atomic : end.unexecuted) {
     atomic.stale = true;
@@ -68,8 +63,8 @@ void reset_requester(Move& move, EndId id) {
   end.in_flight.clear();
   end.requests.clear();
   end.completions.clear();
-  end.unsignaled = end.answered = 0;
-  end.severed = end.denied = false;
+  end.unsignaled = end.answered = end.displaced = 0;
+  end.severed = end.denied = end.fading = false;
   end.error = end.silent;
 }
 
@@ -89,7 +84,8 @@ void reset_responder(Move& move, EndId id) {
       note_departure(move.state, id, item);
     }
   }
-  peer.unexecuted.clear();
+  abandon_atomics(move.program, peer);
+  peer.displaced = 0;
   if (!move.program.queue_pair_of(id).reuses) {
     return peer.stale.clear();
   }
@@ -103,10 +99,6 @@ Wait take_stale(Move& move, EndId id, uint32_t index) {
   const uint32_t first = first_stale_accepted(move.program, move.state, id, index);
   if (first == kNone || reaches_no_responder(move.program, move.state, id)) {
     return Wait::kForOthers;
-  }
-  if (is_atomic(end.stale[index].verb) &&
-      std::ranges::count_if(end.unexecuted, &Unexecuted::stale) >= move.program.queue_pair_of(id).depth) {
-    return Wait::kForSendRoom;
   }
   const EndState real = end;
   end.in_flight.assign(real.stale.begin() + first, real.stale.begin() + index + 1);
@@ -169,7 +161,27 @@ Wait stale_wait(const Fabric& fabric, const State& state, EndId requester, uint3
   return take_stale(move, requester, index);
 }
 
-void accept_stale(Move& move, EndId requester, uint32_t index) { take_stale(move, requester, index); }
+void accept_stale(Move& move, EndId requester, uint32_t index) {
+  take_stale(move, requester, index);
+  EndState& end = move.state.ends[requester];
+  if (move.program.queue_pair_of(requester).reuses && !end.rejoining &&
+      !move.program.old.stale_packets_are_extra) {
+    ++end.displaced;
+  }
+}
+
+bool can_discard(const Program& program, const State& state, EndId requester) {
+  const EndState& end = state.ends[requester];
+  return end.displaced != 0 && !end.in_flight.empty() && !replies(end.in_flight.front().verb) &&
+         !is_refused(program, state, requester);
+}
+
+void discard(State& state, EndId requester) {
+  --state.ends[requester].displaced;
+  if (skip_packet(state.ends[requester]).last) {
+    close_last_request(state.ends[peer_of(requester)].placement);
+  }
+}
 
 void lose_stale(EndState& end) {
   end.stale.pop_back();

@@ -29,10 +29,11 @@ enum class Wait : uint8_t {
   kForEver,  // The thread has ended, or rests at an await that can never pass.
   kForOthers,
   kForPool,
-  kForStoreRoom,  // These four are the bounds.
+  kForStoreRoom,  // These are the bounds.
   kForSendRoom,
   kForPlacementRoom,
   kForNoticeRoom,
+  kForStaleRoom,
 };
 
 template <typename Item>
@@ -88,10 +89,15 @@ void transmit(EndState& end);
 std::optional<int64_t> update_of(const Packet& packet, int64_t old);
 Wait accept_wait(const Fabric& fabric, const State& state, EndId requester);
 void accept(Move& move, EndId requester);
+// Takes the oldest packet in flight for accepted, with no more effect than that.
+Packet skip_packet(EndState& sender);
 Wait overtake_wait(const Fabric& fabric, const State& state, EndId requester, uint32_t index);
 void overtake(Move& move, EndId requester, uint32_t index);
 bool can_execute(const Fabric& fabric, const State& state, EndId requester, uint32_t index);
 void execute(Move& move, EndId requester, uint32_t index);
+// Its peer has gone into error or been reset, so the atomics that have yet to run there may or may not.
+void abandon_atomics(const Program& program, EndState& requester);
+void drop_atomics(State& state, EndId requester);
 Wait place_wait(const Program& program, const State& state, EndId end, uint32_t item);
 void place(Move& move, EndId end, uint32_t item);
 bool can_sample(const Program& program, const State& state, EndId requester, uint32_t index, uint32_t word);
@@ -125,10 +131,13 @@ uint32_t first_stale_accepted(const Program& program, const State& state, EndId 
 Wait stale_wait(const Fabric& fabric, const State& state, EndId requester, uint32_t index);
 void accept_stale(Move& move, EndId requester, uint32_t index);
 void lose_stale(EndState& end);
+bool can_discard(const Program& program, const State& state, EndId requester);
+void discard(State& state, EndId requester);
 
 bool has_wrong_key(const State& state, Verb verb, Grant grant);
 void change_key(State& state, uint32_t region);
-bool has_unplaced_words(const Program& program, const State& state, uint32_t region);
+void begin_revoke(Move& move, uint32_t region);
+bool has_awaited_words(const Program& program, const State& state, uint32_t region);
 // What a kDeny would deny: an index in the end's `requests`, `in_flight` or `stale`.
 struct Denied {
   enum Queue : uint8_t { kNothing, kRequests, kInFlight, kStale };
@@ -147,6 +156,12 @@ void make_pieces(EndState& end);
 uint32_t first_piece(const EndState& end, uint32_t piece);
 Wait piece_wait(const Fabric& fabric, const State& state, Step step);
 void move_piece(Move& move, Step step);
+// The first piece of an `srd` end's request.
+uint32_t first_piece_of(const EndState& end, uint32_t request);
+// Whether it cannot time out yet, because `unplaced` requests that have done so are still in flight.
+bool has_too_many_late_requests(const Program& program, const State& state, EndId id, uint32_t request);
+void fail_request(State& state, EndId id, uint32_t request);
+void lose_late_pieces(EndState& end);
 bool can_place_unordered(const std::vector<Pending>& queue, uint32_t item);
 
 // Datagrams, in ud_rules.cc.
@@ -166,20 +181,25 @@ void update_completion_queues(Move& move);
 // Why a notice cannot be accepted at this end.
 Wait receive_wait(const Program& program, const State& state, EndId end);
 void take_receive(Move& move, EndId end);
-void post_receive(Move& move, uint32_t thread, const Instruction& at);
+void post_receive(Move& move, uint32_t thread, uint32_t index, Location where = {});
+// A notice of this end is refused or dropped, for that reason.
+void note_missed_receive(const Move& move, EndId requester, Wait wait);
 void flush_receives(Move& move, EndId end);
 bool can_refuse_notice(const Program& program, const State& state, EndId requester);
 void refuse_notice(Move& move, EndId requester);
 
 // The peer is in error, or the path is cut.
 bool reaches_no_responder(const Program& program, const State& state, EndId requester);
-bool can_time_out(const Program& program, const State& state, EndId end, StepKind kind);
-void time_out(Move& move, EndId end, StepKind kind);
+Wait time_out_wait(const Program& program, const State& state, Step step);
+void time_out(Move& move, Step step);
 bool can_repair_loss(const Program& program, const State& state, EndId end, StepKind kind);
 void repair_loss(Move& move, EndId end, StepKind kind);
 // In how many ways the adapter can die now.
 uint32_t ways_to_die(const Fabric& fabric, const State& state, uint32_t adapter);
 void kill(Move& move, uint32_t adapter, uint32_t way);
+// The end that a kFallSilent names, if it can; else kNone.
+EndId end_to_fall_silent(const Fabric& fabric, const State& state, Step step);
+void fall_silent(EndState& end);
 void go_into_error(Move& move, EndId id, Status first);
 
 }  // namespace ringcheck::rules

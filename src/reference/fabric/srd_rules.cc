@@ -2,6 +2,7 @@
 // pieces take the steps instead, each by itself.
 #include <algorithm>
 #include <span>
+#include <utility>
 
 #include "reference/fabric/rules.h"
 
@@ -13,6 +14,18 @@ using enum PieceStage;
 std::span<const SrdPiece> request_around(const EndState& end, uint32_t piece) {
   const auto last = std::find_if(end.pieces.begin() + piece, end.pieces.end(), std::mem_fn(&SrdPiece::last));
   return {end.pieces.begin() + first_piece(end, piece), last + 1};
+}
+
+// Whether its request is gone.
+bool is_late(const EndState& end, uint32_t piece) { return end.error || piece < end.late_pieces; }
+
+// Whether anything of the request could still arrive if it timed out.
+bool would_linger(const State& state, EndId id, uint32_t request) {
+  const EndState& end = state.ends[id];
+  return !state.ends[peer_of(id)].error &&
+         std::ranges::any_of(request_around(end, first_piece_of(end, request)), [](const SrdPiece& piece) {
+           return piece.stage == kWord || piece.stage == kArrived || piece.stage == kNotice;
+         });
 }
 
 Wait only_if(bool holds) { return holds ? Wait::kNot : Wait::kForOthers; }
@@ -34,7 +47,7 @@ Wait responder_wait(const Fabric& fabric, const State& state, EndId id, uint32_t
     return fabric.program().queue_pair_of(id).rnr_fails ? Wait::kNot
                                                         : receive_wait(fabric.program(), state, peer_of(id));
   }
-  return only_if(!end.error &&
+  return only_if(!is_late(end, index) &&
                  (piece.stage == kRead ? piece.last : piece.stage == kUnsampled && piece.ahead == 0));
 }
 
@@ -49,8 +62,8 @@ void accept_notice(Move& move, EndId id, uint32_t index) {
                                                       .address = words == 0 ? 0 : end.pieces[first].remote,
                                                       .value = end.pieces[index].value,
                                                       .words = words});
-  } else if (wait == Wait::kForNoticeRoom) {
-    move.reach(move.program.points.full(id / 2, move.program.queue_of_notices_from(id)));
+  } else {
+    note_missed_receive(move, id, wait);
   }
   for (uint32_t each = first; each <= index; ++each) {
     end.pieces[each] = {wait == Wait::kNot ? kDone : kRefused, each == index};
@@ -59,8 +72,9 @@ void accept_notice(Move& move, EndId id, uint32_t index) {
 
 void complete_request(Move& move, EndId id, uint32_t index) {
   EndState& end = move.state.ends[id];
-  const auto request = end.requests.begin() + std::count_if(end.pieces.begin(), end.pieces.begin() + index,
-                                                            std::mem_fn(&SrdPiece::last));
+  const auto request =
+      end.requests.begin() + std::count_if(end.pieces.begin() + end.late_pieces, end.pieces.begin() + index,
+                                           std::mem_fn(&SrdPiece::last));
   complete(end, end.pieces[index].stage == kRefused ? Status::kRnrExceeded : Status::kOk, request->id);
   end.requests.erase(request);
   end.pieces.erase(end.pieces.begin() + first_piece(end, index), end.pieces.begin() + index + 1);
@@ -96,10 +110,10 @@ Wait piece_wait(const Fabric& fabric, const State& state, Step step) {
   }
   const SrdPiece& piece = end.pieces[step.which];
   if (step.kind == StepKind::kPieceAtRequester) {
-    return only_if(!end.error && (piece.stage == kUnfetched || piece.stage == kResult));
+    return only_if(!is_late(end, step.which) && (piece.stage == kUnfetched || piece.stage == kResult));
   }
   if (step.kind == StepKind::kCompleteAny) {
-    return only_if(!end.error && piece.last &&
+    return only_if(!is_late(end, step.which) && piece.last &&
                    std::ranges::all_of(request_around(end, step.which), [](const SrdPiece& each) {
                      return each.stage == kArrived || each.stage >= kDone;
                    }));
@@ -111,7 +125,7 @@ Wait piece_wait(const Fabric& fabric, const State& state, Step step) {
     return responder_wait(fabric, state, step.actor, step.which);
   }
   if (step.kind == StepKind::kResendWord) {  // With the same value, it would be a repeat.
-    return only_if(!end.error && piece.stage == kArrived && piece.resends && state.loss > 0 &&
+    return only_if(!is_late(end, step.which) && piece.stage == kArrived && piece.resends && state.loss > 0 &&
                    state.memory[piece.local] != piece.value);
   }
   const bool repeats =
@@ -167,6 +181,41 @@ void move_piece(Move& move, Step step) {
     case kRefused:
       break;
   }
+}
+
+uint32_t first_piece_of(const EndState& end, uint32_t request) {
+  uint32_t piece = end.late_pieces;
+  for (; request > 0; --request) {
+    piece += request_around(end, piece).size();
+  }
+  return piece;
+}
+
+bool has_too_many_late_requests(const Program& program, const State& state, EndId id, uint32_t request) {
+  const EndState& end = state.ends[id];
+  return would_linger(state, id, request) &&
+         std::count_if(end.pieces.begin(), end.pieces.begin() + end.late_pieces,
+                       std::mem_fn(&SrdPiece::last)) >= program.queue_pair_of(id).unplaced;
+}
+
+void fail_request(State& state, EndId id, uint32_t request) {
+  EndState& end = state.ends[id];
+  const auto first = end.pieces.begin() + first_piece_of(end, request);
+  const uint32_t pieces = request_around(end, first - end.pieces.begin()).size();
+  if (would_linger(state, id, request)) {
+    std::rotate(end.pieces.begin() + end.late_pieces, first, first + pieces);
+    end.late_pieces += pieces;
+  } else {
+    end.pieces.erase(first, first + pieces);
+  }
+  end.timed_out = true;
+  complete(end, Status::kRetryExceeded, end.requests[request].id);
+  end.requests.erase(end.requests.begin() + request);
+}
+
+void lose_late_pieces(EndState& end) {
+  end.pieces.erase(end.pieces.begin(),
+                   end.error ? end.pieces.end() : end.pieces.begin() + std::exchange(end.late_pieces, 0));
 }
 
 bool can_place_unordered(const std::vector<Pending>& queue, uint32_t item) {

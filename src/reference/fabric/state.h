@@ -79,15 +79,17 @@ struct Pending {
   uint32_t address = 0;
   int64_t value = 0;
   bool strict = false;
-  uint32_t words = 0;  // Under `srd`, a notice waits only for this many words from `address`.
+  uint32_t words = 0;    // Under `srd`, a notice waits only for this many words from `address`.
+  bool awaited = false;  // By a `revoke` of its region.
   bool operator==(const Pending&) const = default;
 };
 
 // An atomic that was accepted under `atomics = any`, and has yet to run.
 struct Unexecuted {
   Packet packet;
-  bool stale = false;  // Its request has gone with a reset.
-  uint32_t ahead = 0;  // It waits for this many items of the placement queue.
+  bool stale = false;    // No request gets its result.
+  uint32_t ahead = 0;    // It waits for this many items of the placement queue.
+  bool awaited = false;  // By a `revoke` of its region.
   bool operator==(const Unexecuted&) const = default;
 };
 
@@ -142,7 +144,9 @@ struct EndState {
   uint32_t buffered = 0;  // Places in the send queue that are kept for posts in a store buffer.
   // As a requester again.
   std::vector<Unexecuted> unexecuted;  // At its peer.
+  uint32_t abandoned = 0;     // So many of the oldest were there when its peer went into error or was reset.
   std::vector<Packet> stale;  // Those that were in flight at a reset. No word among them has a notice.
+  uint32_t displaced = 0;     // Sequence numbers of this connection that stale packets have used.
   bool rejoining = false;     // It has reset, and its peer has yet to.
   bool severed = false;       // Its peer has reset, and forgotten an atomic that a request still waits for.
   uint32_t answered = 0;      // So many of its oldest reads, atomics and flushes no longer hold up a fence.
@@ -150,9 +154,13 @@ struct EndState {
   bool denied = false;        // Its peer has denied the oldest request that is not wholly served.
   std::vector<SrdPiece> pieces;  // Under `srd`, in place of packets: those of `requests`, or late ones. Under
                                  // `ud`, the datagrams in flight.
+  uint32_t late_pieces = 0;      // So many of the first belong to requests that have timed out. 0 in error.
+  bool timed_out = false;        // A request has, which `failed` shows as it does an error. False in error.
   // Its adapter has died, and gives no more completions. `unsignaled` then counts the places that they would
   // free.
   bool silent = false;
+  bool fading = false;  // Its adapter has died, and it can still fall silent.
+  bool has_failed() const { return error || timed_out; }
   bool operator==(const EndState&) const = default;
 };
 

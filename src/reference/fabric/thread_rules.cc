@@ -115,7 +115,7 @@ class ThreadRun {
       case Code::kPost: post(at, id); break;
       case Code::kPoll: poll(at, id); break;
       case Code::kRecv: give(at, take_oldest(state_.ends[id].notices)); break;
-      case Code::kPostRecv: post_receive(move_, index_, at); break;
+      case Code::kPostRecv: post_receive(move_, index_, at.number, at.where); break;
       case Code::kHasCompletion: test(at, id, Condition::kCompletion); break;
       case Code::kHasNotice: test(at, id, Condition::kNotice); break;
       case Code::kHasRoom: test(at, id, Condition::kRoom); break;
@@ -125,7 +125,7 @@ class ThreadRun {
       case Code::kClose: go_into_error(move_, id, Status::kFlushed); break;
       case Code::kBeginSettle: begin_settle(id); break;
       case Code::kReset: reset(move_, id); break;
-      case Code::kBeginRevoke: change_key(state_, at.number); break;
+      case Code::kBeginRevoke: begin_revoke(move_, at.number); break;
       case Code::kDeliver: deliver(at, id, value(at.value)); break;
       case Code::kAbort: abort_run(at); break;
       case Code::kCut: move_.outcome = {.kind = Outcome::kAborted, .cut = at.is_avoidable}; break;
@@ -224,7 +224,7 @@ class ThreadRun {
   }
 
   void abort_run(const Instruction& at) {
-    const bool in_error = std::ranges::any_of(state_.ends, &EndState::error);
+    const bool in_error = std::ranges::any_of(state_.ends, &EndState::has_failed);
     if (in_error && state_.fault_fired) {
       const bool gives_up_work = std::ranges::any_of(at.own_streams, [&](uint32_t stream) {
         return state_.streams[stream].delivered != move_.program.streams[stream].messages;
@@ -364,11 +364,11 @@ bool holds(const Program& program, const State& state, uint32_t thread, EndId en
     case Condition::kRoom: return send_places(ends[end]) < program.queue_pair_of(end).depth;
     case Condition::kCompletion: return !ends[end].completions.empty();
     case Condition::kNotice: return ends[end].notices.size() > ends[end].delayed;
-    case Condition::kInError: return ends[end].error;
-    case Condition::kIsDrained: return ends[end].error && ends[end].in_flight.empty() && ends[end].stale.empty() && ends[end].pieces.empty() && ends[end].unexecuted.empty() && ends[peer_of(end)].placement.empty() && ends[peer_of(end)].delayed == 0;
+    case Condition::kInError: return ends[end].has_failed();
+    case Condition::kIsDrained: return ends[end].has_failed() && ends[end].in_flight.empty() && ends[end].stale.empty() && ends[end].pieces.empty() && ends[end].unexecuted.empty() && ends[peer_of(end)].placement.empty() && ends[peer_of(end)].delayed == 0;
     case Condition::kRevoked: {
       const Instruction& at = program.threads[thread].code[self.pc];
-      return at.code != Code::kFinishRevoke || !has_unplaced_words(program, state, at.number);
+      return at.code != Code::kFinishRevoke || !has_awaited_words(program, state, at.number);
     }
     case Condition::kSettled: return !self.is_settling();
     case Condition::kPostsSent: return self.posts.empty();
@@ -427,6 +427,10 @@ bool can_commit(const Program& program, const ThreadState& thread, uint32_t stor
 void commit_store(Move& move, uint32_t thread, uint32_t store) {
   ThreadState& self = move.state.threads[thread];
   move.write(self.stores[store].address, self.stores[store].value, thread);
+  if (const uint32_t pool = move.program.arrays[move.fabric.array_of(self.stores[store].address)].doorbell_of;
+      pool != kNone) {
+    post_receive(move, thread, pool);
+  }
   if (store > 0) {
     self.stores[store - 1].fenced = self.stores[store].fenced;
   }

@@ -50,8 +50,8 @@ void move_datagram(Move& move, Step step) {
       take_receive(move, responder);
       state.ends[responder].placement.push_back(
           {.kind = Pending::kNotice, .value = datagrams[step.which].value});
-    } else if (wait == Wait::kForNoticeRoom) {
-      move.reach(move.program.points.full(step.actor / 2, move.program.queue_of_notices_from(step.actor)));
+    } else {
+      note_missed_receive(move, step.actor, wait);
     }
   }
   if (step.kind == StepKind::kDropByLinkFailure) {

@@ -34,7 +34,7 @@ void forget_ids(const Plan& plan, EndState& end, EndId id) {
       completion.id = 0;
     }
   }
-  auto piece = end.pieces.begin();
+  auto piece = end.pieces.begin() + end.late_pieces;
   for (Request& request : end.requests) {
     piece = std::find_if(piece, end.pieces.end(), std::mem_fn(&SrdPiece::last));
     const SrdPiece* last = piece == end.pieces.end() ? nullptr : &*piece++;

@@ -25,7 +25,8 @@ bool deaths_are_dead(const Plan& plan, const Fabric& fabric, const State& state)
   for (EndId end = 0; end < state.ends.size(); ++end) {
     if (!plan.program.queue_pair_of(end).reliable &&
         !(stays_in_error(plan, state, end) && state.ends[end].placement.empty() &&
-          state.ends[end].delayed == 0 && !may_post(plan, fabric, state, end))) {
+          state.ends[end].delayed == 0 && state.ends[peer_of(end)].unexecuted.empty() &&
+          !may_post(plan, fabric, state, end))) {
       return false;
     }
   }
@@ -41,8 +42,9 @@ void forget_faults(const Plan& plan, const Fabric& fabric, State& state) {
   for (EndId id = 0; id < state.ends.size(); ++id) {
     const QueuePair& queue_pair = plan.program.queue_pair_of(id);
     EndState& end = state.ends[id];
-    end.silent = end.silent && (plan.usage.ends[id].resets() ||
-                                (plan.directions[id].used && may_post(plan, fabric, state, id)));
+    if (!plan.usage.ends[id].resets() && !(plan.directions[id].used && may_post(plan, fabric, state, id))) {
+      end.silent = end.fading = false;
+    }
     if (!queue_pair.reliable && plan.directions[id].used && queue_pair.is_ud()) {
       in_use[queue_pair.path] = times_out = true;  // No prospect tells whether a datagram is yet to come.
     } else if (!queue_pair.reliable && plan.directions[id].used && plan.can_fail[id]) {

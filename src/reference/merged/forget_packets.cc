@@ -42,8 +42,8 @@ std::vector<Packet> up_to_old_key(const Plan& plan, const State& state, EndId id
 // Whether nothing could tell if the end went into error.
 bool is_abandoned(const Plan& plan, const Fabric& fabric, const State& state, EndId id) {
   return plan.dead().ends[peer_of(id)].peer_error && state.ends[id].requests.empty() &&
-         state.ends[id].buffered == 0 && state.ends[peer_of(id)].unexecuted.empty() &&
-         !may_use(plan, fabric, state, id, Use::kAnything);
+         state.ends[id].late_pieces == 0 && state.ends[id].buffered == 0 &&
+         state.ends[peer_of(id)].unexecuted.empty() && !may_use(plan, fabric, state, id, Use::kAnything);
 }
 
 // What is left of one request's pieces.

@@ -19,6 +19,7 @@ struct KeyItem {
   uint32_t fenced_by = 0;
   Grant grant;
   bool strict = false;
+  bool awaited = false;
 };
 
 void add_packet(const Packet& packet, std::vector<KeyItem>& items) {
@@ -82,7 +83,7 @@ class KeyWriter {
       put(state_.ends[end].error, state_.ends[end].rejoining, state_.ends[end].severed,
           state_.ends[end].denied);
       put_stale(state_.ends[end]);
-      put(state_.ends[end].pieces.size());
+      put(state_.ends[end].pieces.size(), state_.ends[end].late_pieces);
       for (const SrdPiece& piece : state_.ends[end].pieces) {
         put(piece.stage, piece.last, piece.remote, piece.local, piece.value, piece.ahead, piece.resends);
       }
@@ -136,7 +137,7 @@ class KeyWriter {
 
   void put_completions(EndId id) {
     const EndState& end = state_.ends[id];
-    put(end.silent);
+    put(end.silent, end.fading, end.timed_out && plan_.directions[id].shows_time_outs);
     put(end.unsignaled, end.completions.size());
     for (const Completion& completion : end.completions) {
       put(completion.status, live_id(id, completion.id), completion.places);
@@ -176,7 +177,7 @@ class KeyWriter {
   }
 
   void put_stale(const EndState& end) {
-    put(end.stale.size());
+    put(end.stale.size(), end.displaced);
     for (const Packet& packet : end.stale) {
       std::vector<KeyItem> items;
       add_packet(packet, items);
@@ -193,6 +194,7 @@ class KeyWriter {
       items.push_back({static_cast<KeyItem::Kind>(pending.kind), pending.last, pending.address, pending.value,
                        pending.words});
       items.back().strict = pending.strict;
+      items.back().awaited = pending.awaited;
     }
     put(items.size());
     if (!dead) {
@@ -208,9 +210,9 @@ class KeyWriter {
       }
       add_untransmitted(end, items);
     }
-    put(end.unexecuted.size());
-    for (const auto& [atomic, stale, ahead] : end.unexecuted) {
-      put(stale, atomic.verb, atomic.address, atomic.value, atomic.expected, ahead);
+    put(end.unexecuted.size(), end.abandoned);
+    for (const auto& [atomic, stale, ahead, awaited] : end.unexecuted) {
+      put(stale, atomic.verb, atomic.address, atomic.value, atomic.expected, ahead, awaited);
     }
     if (!items.empty()) {
       items.back().last = true;  // Nothing more of its request can come.
@@ -218,7 +220,7 @@ class KeyWriter {
     put(items.size());
     for (const KeyItem& item : items) {
       put(item.kind, item.last, item.address, item.value, item.expected, item.fenced_by,
-          item.grant.region + 1, item.grant.key, item.strict);
+          item.grant.region + 1, item.grant.key, item.strict, item.awaited);
     }
   }
 

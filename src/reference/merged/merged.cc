@@ -47,7 +47,9 @@ constexpr std::array kOrderOnAnEnd = {ActionKind::kFetch,
                                       ActionKind::kRepeatDatagram,
                                       ActionKind::kDrop,
                                       ActionKind::kDropByLoss,
-                                      ActionKind::kDropByLinkFailure};
+                                      ActionKind::kDropByLinkFailure,
+                                      ActionKind::kDropAtomics,
+                                      ActionKind::kDiscard};
 static_assert(std::ranges::all_of(kActions, [](ActionKind kind) {
   return std::ranges::count(kOrderOnAnEnd, kind) == (is_of_end(kActions[kind].step) ? 1 : 0);
 }));
@@ -80,6 +82,7 @@ class MergedSteps {
     }
     for (uint32_t adapter = 0; adapter < fabric_.adapters().size(); ++adapter) {
       list(ActionKind::kKillAdapter, adapter);
+      list(ActionKind::kFallSilent, adapter);
       list(ActionKind::kDrain, adapter);
     }
   }
@@ -107,12 +110,13 @@ class MergedSteps {
       case ActionKind::kReturn: return list_returns(actor);
       case ActionKind::kVanish: return offer_if(!plan_.directions[actor].eager, take);
       case ActionKind::kTimeOut: case ActionKind::kTimeOutByLoss: case ActionKind::kTimeOutByLinkFailure:
-      case ActionKind::kTimeOutOnFailedPath: return offer_if(fabric_.enabled(state_, literal), take);
+      case ActionKind::kTimeOutOnFailedPath: return list_time_outs(kind, literal);
       case ActionKind::kDrain: return list_drains(actor);
       case ActionKind::kKillAdapter: return list_kill(literal);
       case ActionKind::kAcceptStale: return list_choices(kind, literal, state_.ends[actor].stale.size());
       case ActionKind::kDeny: return list_choices(kind, literal, plan_.program.regions.empty() ? 0 : 2);
-      case ActionKind::kLoseStale: case ActionKind::kGetDenial: return offer_if(fabric_.enabled(state_, literal), take);
+      case ActionKind::kFallSilent: return list_silences(literal);
+      case ActionKind::kDiscard: case ActionKind::kDropAtomics: case ActionKind::kLoseStale: case ActionKind::kGetDenial: return offer_if(fabric_.enabled(state_, literal), take);
       case ActionKind::kPieceAtRequester: case ActionKind::kPieceAtResponder: case ActionKind::kRepeatWord: case ActionKind::kCompleteAny:
       case ActionKind::kAcceptDatagram: case ActionKind::kRepeatDatagram: case ActionKind::kDrop: case ActionKind::kDropByLoss: case ActionKind::kDropByLinkFailure:
       case ActionKind::kResendWord: return offer_each(kind, actor, start_);
@@ -318,6 +322,14 @@ class MergedSteps {
     }
   }
 
+  void list_time_outs(ActionKind kind, Step step) const {
+    for (; step.which < state_.ends[step.actor].requests.size(); ++step.which) {
+      if (fabric_.enabled(state_, step)) {
+        offer(kind, step.actor, step.which, [&](StepBuilder& run) { return run.take(step); });
+      }
+    }
+  }
+
   void list_drains(uint32_t adapter) const {
     std::vector<Step> steps;
     fabric_.list(state_, StepKind::kDrain, adapter, steps);
@@ -336,6 +348,15 @@ class MergedSteps {
     for (; fabric_.enabled(state_, kill); ++kill.which) {
       offer(ActionKind::kKillAdapter, ends.front(), kill.which,
             [&](StepBuilder& run) { return run.take(kill); });
+    }
+  }
+
+  void list_silences(Step step) const {
+    const std::vector<EndId>& ends = fabric_.adapters()[step.actor].unreliable_ends;
+    for (; step.which < ends.size(); ++step.which) {
+      if (fabric_.enabled(state_, step)) {
+        offer(ActionKind::kFallSilent, ends[step.which], 0, [&](StepBuilder& run) { return run.take(step); });
+      }
     }
   }
 

@@ -18,6 +18,9 @@ namespace ringcheck {
 // packet on a failed path, so it is enough that responders hear nothing new.
 inline State without_faults(const Program& program, State state) {
   state.loss = state.link_failures = state.nic_failures = 0;
+  for (EndState& end : state.ends) {
+    end.fading = false;
+  }
   std::ranges::replace(state.failed_paths, kPathFailed, program.old.faults_pass ? kPathWorks : kPathCut);
   return state;
 }

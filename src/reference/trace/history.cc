@@ -77,6 +77,12 @@ void History::follow(const State& before, const State& after, bool ok, uint32_t 
     }
   }
   for (EndId end = 0; end < ends_.size(); ++end) {
+    ends_[end].unexecuted.resize(std::min(ends_[end].unexecuted.size(), after.ends[end].unexecuted.size()));
+    if (std::vector<uint32_t>& pieces = ends_[end].pieces;
+        before.ends[end].late_pieces != 0 && pieces.size() > after.ends[end].pieces.size()) {
+      pieces.erase(pieces.begin(),
+                   pieces.end() - std::ssize(after.ends[end].pieces));  // Its peer has gone into error.
+    }
     if (after.ends[end].silent) {
       ends_[end].completions.resize(after.ends[end].completions.size());
     }
@@ -178,6 +184,14 @@ void History::follow_end(const State& before, const State& after, uint32_t index
       end.placement.erase(end.placement.begin() + event.step.which);
       end.notices.resize(after.ends[id].notices.size(), number);
       break;
+    case StepKind::kDiscard:
+      event.lost = {number};
+      end.in_flight.erase(end.in_flight.begin(), end.in_flight.end() - std::ssize(after.ends[id].in_flight));
+      break;
+    case StepKind::kDropAtomics:
+      event.lost.assign(end.unexecuted.begin(), end.unexecuted.begin() + before.ends[id].abandoned);
+      end.unexecuted.erase(end.unexecuted.begin(), end.unexecuted.begin() + before.ends[id].abandoned);
+      break;
     case StepKind::kSample:
       ++progress.sampled;
       break;
@@ -215,7 +229,7 @@ void History::follow_end(const State& before, const State& after, uint32_t index
     case StepKind::kTimeOutByLoss:
     case StepKind::kTimeOutByLinkFailure:
     case StepKind::kTimeOutOnFailedPath:
-      return fail_all(id, index, event);
+      return after.ends[id].error ? fail_all(id, index, event) : fail_alone(before, after, index, event);
     case StepKind::kThread:
     case StepKind::kCommitStore:
     case StepKind::kAnswer:
@@ -224,6 +238,7 @@ void History::follow_end(const State& before, const State& after, uint32_t index
     case StepKind::kRaise:
     case StepKind::kInvalidate:
     case StepKind::kKillAdapter:
+    case StepKind::kFallSilent:
     case StepKind::kDrain:
       break;
   }
@@ -238,7 +253,10 @@ void History::lose_packets(const State& before, Event& event) {
     }
   }
   end.in_flight.clear();
-  std::ranges::unique_copy(std::exchange(end.pieces, {}), std::back_inserter(event.lost));
+  const EndState& state = before.ends[event.step.actor];
+  const auto kept = state.error ? end.pieces.end() : end.pieces.begin() + state.late_pieces;
+  std::unique_copy(end.pieces.begin(), kept, std::back_inserter(event.lost));
+  end.pieces.erase(end.pieces.begin(), kept);
 }
 
 void History::follow_stale(const State& after, Event& event) {
@@ -279,7 +297,6 @@ void History::follow_reset(const State& before, const State& after, EndId id, ui
   }
   end.in_flight = end.completions = end.notices = {};
   end.stale.resize(after.ends[id].stale.size());
-  end.unexecuted.resize(after.ends[id].unexecuted.size());
   peer.stale.resize(after.ends[peer_of(id)].stale.size());
 }
 
@@ -353,13 +370,26 @@ void History::follow_kill(const State& after, uint32_t index, Event& event) {
 }
 
 void History::fail_all(EndId end, uint32_t index, Event& event) {
-  ends_[peer_of(end)].unexecuted.clear();
   for (const uint32_t number : std::exchange(ends_[end].requests, {})) {
-    stories_[number - 1].failed = index;
-    ends_[end].completions.push_back(number);
-    event.failed.push_back(number);
-    not_repeated_.emplace(progress_[number - 1].payload, number);
+    fail(number, index, event);
   }
+}
+
+void History::fail_alone(const State& before, const State& after, uint32_t index, Event& event) {
+  const EndId id = event.step.actor;
+  EndNumbers& end = ends_[id];
+  const uint32_t late = before.ends[id].late_pieces;
+  std::erase(end.requests, event.request);
+  std::erase(end.pieces, event.request);
+  end.pieces.insert(end.pieces.begin() + late, after.ends[id].late_pieces - late, event.request);
+  fail(event.request, index, event);
+}
+
+void History::fail(uint32_t number, uint32_t index, Event& event) {
+  stories_[number - 1].failed = index;
+  ends_[story(number).end].completions.push_back(number);
+  event.failed.push_back(number);
+  not_repeated_.emplace(progress_[number - 1].payload, number);
 }
 
 Fate History::fate_of(uint32_t number, const State& last) const {
@@ -379,11 +409,11 @@ Fate History::fate_of(uint32_t number, const State& last) const {
     return Fate::kRanInPart;
   }
   const bool may_arrive =
-      !last.ends[peer_of(end)].error && std::ranges::count(ends_[end].in_flight, number) +
-                                                std::ranges::count(ends_[end].stale, number) +
-                                                std::ranges::count(ends_[end].pieces, number) +
-                                                std::ranges::count(ends_[end].unexecuted, number) >
-                                            0;
+      std::ranges::count(ends_[end].unexecuted, number) != 0 ||
+      (!last.ends[peer_of(end)].error && std::ranges::count(ends_[end].in_flight, number) +
+                                                 std::ranges::count(ends_[end].stale, number) +
+                                                 std::ranges::count(ends_[end].pieces, number) >
+                                             0);
   return may_arrive ? Fate::kStillInFlight : Fate::kNeverRan;
 }
 

@@ -72,6 +72,8 @@ class History {
   uint32_t accepted_notice(const State& before, Step step) const;
   void follow_kill(const State& after, uint32_t index, Event& event);
   void fail_all(EndId end, uint32_t index, Event& event);
+  void fail_alone(const State& before, const State& after, uint32_t index, Event& event);
+  void fail(uint32_t number, uint32_t index, Event& event);
   Fate fate_of(uint32_t number, const State& last) const;
 
   const Fabric& fabric_;

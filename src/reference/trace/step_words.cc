@@ -32,6 +32,9 @@ StepWords words_for_thread(const Fabric& fabric, const State& before, Step step,
   if (at.code == Code::kAny && !at.text.empty()) {
     return {at.text, result != 0 ? ": yes" : ": no"};
   }
+  if (const uint32_t pool = pool_rung_by(program, at); pool != kNone) {
+    return {"posts a receive to " + program.pools[pool].name, ", which waits in its store buffer"};
+  }
   if (is_on_lock(program, at)) {
     return {at.code == Code::kStore ? "leaves its atomic block"
             : result == 0           ? "enters an atomic block"
@@ -158,6 +161,13 @@ Subject subject_of(const Fabric& fabric, const State& before, Step step) {
                       : step.which == 1 ? ", and gives no more completions"
                                         : ", and gives only some more completions"};
   }
+  if (step.kind == StepKind::kFallSilent) {
+    return {.remark = " on " +
+                      fabric.program().queue_pair_of(rules::end_to_fall_silent(fabric, before, step)).name};
+  }
+  if (step.kind == StepKind::kDiscard) {
+    return {name_of(before.ends[step.actor].in_flight.front().verb)};
+  }
   if (row.subject == StepRow::kItem) {
     const Pending& item = before.ends[step.actor].placement[step.which];
     return {"", item.kind == Pending::kNotice ? kNone : item.address, item.value};
@@ -195,7 +205,9 @@ Subject subject_of(const Fabric& fabric, const State& before, Step step) {
     return subject;
   }
   if (row.subject == StepRow::kUnexecuted) {
-    return arriving(before, step.actor, before.ends[step.actor].unexecuted[step.which].packet, true);
+    const Packet& atomic = before.ends[step.actor].unexecuted[step.which].packet;
+    return step.kind == StepKind::kExecute ? arriving(before, step.actor, atomic, true)
+                                           : Subject{name_of(atomic.verb), atomic.address};
   }
   const Request& request = before.ends[step.actor].requests[rules::request_of(before, step)];
   const Access words = kVerbs[request.verb].words;
@@ -263,6 +275,12 @@ StepWords words_for(const Fabric& fabric, const State& before, Step step, const 
        step.kind == StepKind::kLand) &&
       subject.address != kNone && fabric.program().arrays[fabric.array_of(subject.address)].device) {
     subject.remark += ", into its device queue";
+  }
+  if (step.kind == StepKind::kCommitStore) {
+    if (const uint32_t pool = fabric.program().arrays[fabric.array_of(subject.address)].doorbell_of;
+        pool != kNone) {
+      return {"makes visible its receive in " + fabric.program().pools[pool].name, subject.remark};
+    }
   }
   const QueuePair none;
   const QueuePair& queue_pair = is_of_end(step.kind) ? fabric.program().queue_pair_of(step.actor) : none;

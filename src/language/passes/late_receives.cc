@@ -1,0 +1,38 @@
+// A real `post_recv` ends in a plain store, to a word that the adapter reads when it needs a receive. So its
+// thread can run on while a notice still misses that receive. Under `late_receives` each such step becomes a
+// store to its pool's doorbell. docs/design/methods.md says why a job needs this only where a pool has run
+// dry.
+#include <algorithm>
+
+#include "language/passes/passes.h"
+
+namespace ringcheck::language {
+
+void buffer_receives(Program& program) {
+  for (uint32_t pool = 0; program.cpu != Cpu::kSc && pool < program.pools.size(); ++pool) {
+    const SharedQueue& declared = program.pools[pool];
+    if (std::ranges::none_of(declared.ends,
+                             [&](EndId end) { return program.queue_pair_of(end).late_receives; })) {
+      continue;
+    }
+    const WordRef doorbell{static_cast<uint32_t>(program.arrays.size())};
+    program.arrays.push_back({.name = "(doorbell of " + declared.name + ")",
+                              .host = declared.host,
+                              .first = program.words++,
+                              .doorbell_of = pool});
+    const ExprId zero = program.exprs.size();
+    program.exprs.push_back({.op = Op::kConst});
+    for (Thread& thread : program.threads) {
+      for (Instruction& at : thread.code) {
+        if (at.code == Code::kPostRecv && at.number == pool) {
+          at.code = Code::kStore;
+          at.word = doorbell;
+          at.value = zero;
+          at.number = 0;
+        }
+      }
+    }
+  }
+}
+
+}  // namespace ringcheck::language
