@@ -12,8 +12,8 @@ Each now first fixes its place, and then checks that its client is still connect
 one for the same worker, or an election, has come since. The commands reset a connection that they give up, so the kernel does not deliver it after a cut. A drain costs one more call to the scheduler.
 
 That left a proxy that holds a request and later passes it on without its client's close, and a close that is lost while the coordinator is paused and cut off. So the client now fixes the place itself, before
-its first try: `drain` and the dashboard read the serial and send it as `after`, and `token --revoke` reads the cluster's time and sends it as `before`. A late drain gets 412, and a late revocation voids
-nothing new. A client that is still there reads the serial again. They are parameters and not fields, since a coordinator of 0.3.0 refuses unknown fields. A program that sends neither has only the first guard.
+its first try: `drain` and the dashboard read the serial, and `token --revoke` the cluster's time, and send it in the header `As-Of`. A late drain gets 412, and a late revocation voids
+nothing new. A client that is still there reads the serial again. A coordinator of 0.3.0 would refuse a new field, and my first try, in the query, changed the targets that proxies match. A program that sends no such header has only the first guard.
 
 Keys, as submissions have, would not do: they catch a repeat, but not an order that was given up before any copy arrived.
 

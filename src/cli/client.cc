@@ -74,8 +74,8 @@ json Client::get(const std::string& target) { return json::parse(get_bytes(targe
 
 std::string Client::get_bytes(const std::string& target) { return call({target, ""}); }
 
-json Client::post(const std::string& target, const json& body) {
-  return json::parse(call({target, request_body(body)}));
+json Client::post(const std::string& target, const json& body, const std::string& as_of) {
+  return json::parse(call({.target = target, .body = request_body(body), .as_of = as_of}));
 }
 
 json Client::long_poll(const std::string& target, const json& body, double hold_s) {
@@ -120,6 +120,7 @@ std::string Client::call(const Call& request) {
       attempt.token = token_;
       attempt.outwait_work = true;
       attempt.body = request.body;
+      attempt.as_of = request.as_of;
       HttpReply reply = http_exchange(attempt);
       ever_answered_ |= reply.status != 0;
       if (reply.status / 100 == 2) return std::move(reply.body);

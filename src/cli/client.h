@@ -38,7 +38,7 @@ class Client {
   // `target` follows /api/v1, as "/jobs/7". These throw ApiError.
   nlohmann::json get(const std::string& target);
   std::string get_bytes(const std::string& target);
-  nlohmann::json post(const std::string& target, const nlohmann::json& body);
+  nlohmann::json post(const std::string& target, const nlohmann::json& body, const std::string& as_of = "");
 
   // A post that the coordinator may hold for `hold_s`. It outwaits a long outage, unless no coordinator has
   // ever answered this client.
@@ -50,6 +50,7 @@ class Client {
     std::string body;  // Empty for a GET.
     double hold_s = 0;
     bool outwait = false;
+    std::string as_of{};
   };
   net::HttpRequest request_to(size_t coordinator, std::string target, double timeout_s) const;
   void find_a_live_coordinator();

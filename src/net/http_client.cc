@@ -47,6 +47,7 @@ http::request<http::string_body> message_of(const HttpRequest& request) {
   if (!request.token.empty()) message.set(http::field::authorization, "Bearer " + request.token);
   message.set(http::field::content_type, "application/json");
   if (request.outwait_work) message.set("Prefer", "processing");
+  if (!request.as_of.empty()) message.set("As-Of", request.as_of);
   message.keep_alive(false);
   message.prepare_payload();
   return message;

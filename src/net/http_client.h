@@ -19,6 +19,7 @@ struct HttpRequest {
   std::string body;                     // JSON for a POST; empty for a GET.
   std::chrono::milliseconds timeout{};  // For the answer to start.
   bool outwait_work = false;  // The time-out starts again whenever the server says that it is at work.
+  std::string as_of{};        // The header `As-Of` of docs/api.md, if given.
 };
 
 struct HttpReply {

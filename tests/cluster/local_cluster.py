@@ -133,14 +133,14 @@ class LocalCluster:
     def admin_token(self):
         return (self.dir / "credentials" / "token").read_text().strip()
 
-    def exchange(self, index, path, body=None, token=None):
+    def exchange(self, index, path, body=None, token=None, headers=None):
         """The response of one coordinator, and its bytes. A body makes it a POST; token="" sends none."""
         token = self.admin_token() if token is None else token
         connection = http.client.HTTPConnection("127.0.0.1", self.address(index)["api_port"], timeout=90)
         try:
             data = body if body is None or isinstance(body, bytes) else json.dumps(body).encode()
             connection.request("GET" if data is None else "POST", path, data,
-                               {"Authorization": f"Bearer {token}"} if token else {})
+                               ({"Authorization": f"Bearer {token}"} if token else {}) | (headers or {}))
             response = connection.getresponse()
             return response, response.read()
         finally:

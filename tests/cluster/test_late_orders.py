@@ -57,17 +57,21 @@ def test_orders_that_were_given_up_overturn_no_later_ones(start_cluster):
 @contextlib.contextmanager
 def recording_proxy(cluster, index, orders, cluster_file):
     """Passes requests to one coordinator, and lists the posts. `cluster_file` leads a client to it."""
+    def dated(request):
+        return {"As-Of": request.headers.get("As-Of", "")}
+
     class Handler(http.server.BaseHTTPRequestHandler):
         def do_GET(self, body=None):
-            response, data = cluster.exchange(index, self.path, body)
+            response, data = cluster.exchange(index, self.path, body, headers=dated(self))
             self.send_response(response.status)
             self.send_header("Content-Length", str(len(data)))
             self.end_headers()
             self.wfile.write(data)
 
         def do_POST(self):
-            orders.append((self.path, self.rfile.read(int(self.headers["Content-Length"]))))
-            self.do_GET(orders[-1][1])
+            body = self.rfile.read(int(self.headers["Content-Length"]))
+            orders.append((self.path, body, None, dated(self)))
+            self.do_GET(body)
 
     with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as proxy:
         listing = json.loads(cluster.file.read_text())
@@ -89,14 +93,14 @@ def test_orders_that_a_proxy_passes_on_late_overturn_no_later_ones(start_cluster
             assert cluster.run(*command, "--cluster", by_proxy).returncode == 0
     order(cluster, 1, "/drain", {"workers": ["worker-0"]})
     token = token_of(cluster, "ada")
-    for path, body in orders:
-        eventually(lambda: cluster.api(0, path, body)[0] in (200, 412))
+    for late in orders:
+        eventually(lambda: cluster.exchange(0, *late)[0].status in (200, 412))
     assert cluster.call(0, "/cluster", token=token)["user"] == "ada"
     assert worker_state(cluster, 0) in ("draining", "drained")
     assert cluster.run("drain", "worker-0", "--undo").returncode == 0
     assert worker_state(cluster, 0) == "idle"
-    assert cluster.api(0, "/api/v1/drain?after=7", {"workers": ["worker-0"]})[0] == 400
-    assert cluster.api(0, "/api/v1/revoke?before=nan", {"user": "ada"})[0] == 400
+    for path, body, *_ in orders:
+        assert cluster.exchange(0, path, body, headers={"As-Of": "nan"})[0].status == 400
 
 
 def test_a_drain_that_was_refused_never_takes_effect(start_cluster, tmp_path):

@@ -37,7 +37,7 @@ export function queryString(parameters) {
   return text && `?${text}`;
 }
 
-async function call(route, { body, token = savedToken(), silenceMs = READ_SILENCE_MS } = {}) {
+async function call(route, { body, headers, token = savedToken(), silenceMs = READ_SILENCE_MS } = {}) {
   const silence = new AbortController();
   let [timer, refusal] = [0, null];
   const heard = () => {
@@ -50,7 +50,7 @@ async function call(route, { body, token = savedToken(), silenceMs = READ_SILENC
     const response = await fetch(`api/v1/${route}`, {
       method: body ? "POST" : "GET",
       body: body && JSON.stringify(body),
-      headers: { Authorization: `Bearer ${token}` },
+      headers: { ...headers, Authorization: `Bearer ${token}` },
       signal: silence.signal,
     });
     const text = await new Response(response.body.pipeThrough(watch)).text();
@@ -78,8 +78,8 @@ export async function get(route, parameters = {}) {
   return parse(await call(route + queryString(parameters)));
 }
 
-export async function post(route, body) {
-  return parse(await call(route, { body, silenceMs: WORK_SILENCE_MS }));
+export async function post(route, body, headers) {
+  return parse(await call(route, { body, headers, silenceMs: WORK_SILENCE_MS }));
 }
 
 // Throws ApiError unless the cluster accepts the token.

@@ -4,7 +4,7 @@ import { post } from "./api.js";
 import { sentence } from "./words.js";
 
 // Resolves when the dialog closes, whether or not the request was sent.
-export function confirmAndPost({ question, consequence, verb }, route, body) {
+export function confirmAndPost({ question, consequence, verb }, route, body, headers) {
   const dialog = byId("confirm");
   const proceed = byId("proceed");
   byId("question").textContent = question;
@@ -13,7 +13,7 @@ export function confirmAndPost({ question, consequence, verb }, route, body) {
   proceed.textContent = verb;
   proceed.onclick = async () => {
     const action = proceed.onclick;
-    const refusal = await post(route, body).then(() => null, (error) => sentence(error.message));
+    const refusal = await post(route, body, headers).then(() => null, (error) => sentence(error.message));
     if (proceed.onclick !== action) return;  // The dialog has gone on to another question.
     if (refusal) byId("refusal").textContent = refusal;
     else dialog.close();

@@ -91,8 +91,8 @@ function coordinators(cluster) {
 
 // With the serial, a request that is held up on its way overturns no later order.
 async function drain({ worker, verb }, serial) {
-  await confirmAndPost({ question: `${verb} ${worker}?`, consequence: CONSEQUENCES[verb], verb },
-    `drain?after=${serial}`, { workers: [worker], draining: verb !== "Resume" });
+  await confirmAndPost({ question: `${verb} ${worker}?`, consequence: CONSEQUENCES[verb], verb }, "drain",
+    { workers: [worker], draining: verb !== "Resume" }, { "As-Of": serial });
 }
 
 // Without a scheduler there is no list of workers, but the coordinators are then what matters most.

@@ -34,7 +34,7 @@ std::vector<std::string> not_yet_drained(Client& client, const std::vector<std::
 void give_order(Client& client, const nlohmann::json& order) {
   for (;;) {
     try {
-      client.post("/drain?after=" + url_encoded(client.get("/workers").value("serial", "")), order);
+      client.post("/drain", order, client.get("/workers").value("serial", ""));
       return;
     } catch (const ApiError& error) {
       if (error.code != "overtaken") throw;

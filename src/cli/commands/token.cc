@@ -26,7 +26,7 @@ ExitStatus run_token(const TokenOptions& options) {
   if (options.revoke) {
     Client client(options.client);
     // With the time, a try that is held up on its way voids no later token.
-    client.post("/revoke?before=" + client.get("/cluster").at("time").dump(), {{"user", options.user}});
+    client.post("/revoke", {{"user", options.user}}, client.get("/cluster").at("time").dump());
     print_output(fmt::format("All tokens made for {} until now are revoked.\n", options.user));
     return ExitStatus::kOk;
   }

@@ -58,29 +58,25 @@ std::string problem_for(const Caller& caller, const std::string& problem) {
   return caller.admin() ? problem : problem.substr(0, problem.find("; "));
 }
 
-Refusal bad_parameter(const char* name, const char* source) {
-  return {kBadRequest, fmt::format("`{}` must be the {}", name, source)};
-}
-
 // As the scheduler takes it. Null if the request names none.
 json serial_of_drain(const Request& request) {
-  if (!request.query.contains("after")) return nullptr;
-  std::istringstream text(request.query.at("after"));
+  if (request.as_of.empty()) return nullptr;
+  std::istringstream text(request.as_of);
   uint32_t token = 0;
   char dash = 0;
   uint64_t orders = 0;
   if (!(text >> token >> dash >> orders) || dash != '-' || !text.eof())
-    throw bad_parameter("after", "`serial` of /workers");
+    throw Refusal(kBadRequest, "`As-Of` must be the `serial` of /workers");
   return {{"token", token}, {"orders", orders}};
 }
 
 int64_t time_of_revocation_ms(const Request& request) {
   const int64_t now_ms = unix_time_ms();
-  if (!request.query.contains("before")) return now_ms;
-  std::istringstream text(request.query.at("before"));
+  if (request.as_of.empty()) return now_ms;
+  std::istringstream text(request.as_of);
   double before_s = 0;
   if (!(text >> before_s) || before_s <= 0 || !text.eof())
-    throw bad_parameter("before", "`time` of /cluster");
+    throw Refusal(kBadRequest, "`As-Of` must be the `time` of /cluster");
   return std::llround(std::min(before_s, api_time(now_ms)) * 1000);
 }
 

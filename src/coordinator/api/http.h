@@ -17,6 +17,7 @@ struct Request {
   std::string method;
   std::string path;
   std::map<std::string, std::string> query;  // Decoded.
+  std::string as_of;                         // That header, or empty.
   std::string body;
   Caller caller;
   // Throws Refusal if the client has gone, or the request has had all its time. Any thread may call it.

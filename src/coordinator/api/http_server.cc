@@ -197,7 +197,8 @@ class HttpServer::Impl {
       co_await discard_input(get_lowest_layer(stream));
     }
 
-    Request request{.method = std::string(parser.get().method_string())};
+    Request request{.method = std::string(parser.get().method_string()),
+                    .as_of = std::string(parser.get()["As-Of"])};
     parse_target(parser.get().target(), request);
     service_.admit(request, parser.get()[http::field::authorization]);
     const std::string& user = request.caller.user;
