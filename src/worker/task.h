@@ -40,6 +40,7 @@ class Task final : public MemberNetwork {
     return searching() && !outcome_ && status_.phase != MemberPhase::kNeedsRoom &&
            status_.phase != MemberPhase::kSuspended;
   }
+  bool is_forming() const { return status_.phase == MemberPhase::kForming; }
   uint64_t memory_bytes() const { return status_.memory_bytes; }
 
   // Its place in the queue for the core, as in stride scheduling: work() moves it back by the time that it

@@ -162,8 +162,10 @@ Task* Worker::first_to_memory() const {
   const auto mebibytes = [](const Task* task) { return task->memory_bytes() >> 20; };
   if (host_.used_disk_bytes() > config_.disk_bytes / 16 * 15) return std::ranges::max(takers, {}, mebibytes);
   // One with hardly any states may be what the child waits for: a search for `stuck` takes memory too.
+  // But one that is forming holds none, and would be refused what its partitions need.
   Task* smallest = std::ranges::min(takers, {}, mebibytes);
-  return mebibytes(smallest) == 0 || std::ranges::none_of(tasks_, kHasChild) ? smallest : nullptr;
+  const bool may_be_awaited = mebibytes(smallest) == 0 && !smallest->is_forming();
+  return may_be_awaited || std::ranges::none_of(tasks_, kHasChild) ? smallest : nullptr;
 }
 
 // The core goes to the task with work whose turn is first. One that has no work saves up no turns.

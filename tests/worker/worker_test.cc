@@ -193,6 +193,18 @@ TEST_F(OneWorker, AJobWaitsForMemoryForAsLongAsTheOneBeforeItGetsOn) {
   EXPECT_LT(waiting.idle_ms, 5000);
 }
 
+TEST_F(OneWorker, AJobThatHasYetToLoadItsStatesLetsAChildHaveTheMemoryFirst) {
+  worker.receive(1, Beat{1});
+  short_of_memory = true;
+  start(1, 7, 20);
+  for (; !tasks.empty(); tasks.pop_front()) tasks.front()();
+  start(1, 8, 20);
+  for (; clock_us < 5'000'000; clock_us += 10'000) worker.work();
+  EXPECT_EQ(sent_on<Report>(1).back().tasks.at(0).status.states, 0);
+  run(5000);
+  EXPECT_EQ(sent_on<Finished>(1).size(), 2);
+}
+
 TEST_F(OneWorker, SaysWhenATrialIsOutgrown) {
   worker.receive(1, Beat{1});
   start(1, 7, 60);
