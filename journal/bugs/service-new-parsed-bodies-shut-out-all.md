@@ -13,3 +13,7 @@ Found by a tester of the service's fixes (a model).
 **Cost.** None: the longest valid list has 4,096 names.
 
 **Test.** `test_only_a_submission_may_have_a_large_body` in tests/cluster/test_api_limits.py, which fails on the build before.
+
+**Under load.** With each coordinator on one core, two users kept 6 to 64 requests under way on each, for 15 s a kind and then 40 s of all kinds: the largest bodies, texts of 30 MB, parameters of 10 MB,
+lists, reports, traces' pages and slow checks. A coordinator with its etcd and helpers held at most 1,487 MiB that no file backs; no limit was enforced. There was no election. None of a third user's 384 `submit`,
+`status` and `cancel` commands failed, and the slowest took 2.5 s. One run, on a small store and with a short queue.

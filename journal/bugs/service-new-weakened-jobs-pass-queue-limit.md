@@ -15,4 +15,4 @@ Sharing one text among a sweep's jobs was not chosen. It would not bound their n
 
 **Cost.** With 11 weakenings, the queue takes 1,666 jobs with `--assumptions` at a time. A queue that an earlier release overfilled is still loaded whole.
 
-**Test.** `Store.TheQueueKeepsRoomForWeakenedJobsAndForOtherUsers`.
+**Test.** `Store.TheQueueKeepsRoomForWeakenedJobsAndForOtherUsers`, which fails if a job counts only once.
