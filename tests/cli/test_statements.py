@@ -79,6 +79,15 @@ def test_a_fix_is_not_harmless_if_another_violation_follows(variant, tmp_path):
     assert replayed(variant, tmp_path, [old], [new], status=1)["violation"]["kind"] == "assertion"
 
 
+def test_a_hang_beside_heartbeats_is_found_again_on_a_variant(tmp_path):
+    file, trace = tmp_path / "a.ring", tmp_path / "a.trace"
+    file.write_text("""fabric { } host h { mem never: bool; mem beat[3]: mod 12; }
+        process waiter on h { await (never); }
+        service pulse[i in 3] on h { loop { var step: 0..1 = any(0, 1); beat[i] += step; } }""")
+    run("check", file, "--trace-out", trace, status=1)
+    assert run_json("replay", trace, "--on", file, status=1)[0]["violation"]["kind"] == "stuck"
+
+
 def test_a_default_bound_does_not_pass_an_edit_that_mends_nothing(tmp_path):
     text = """fabric { } host tx { } host rx { mem first: bool; mem pad: mod 2; mem told: bool; }
         qp data: tx <-> rx; qp bell: tx <-> rx;

@@ -16,9 +16,11 @@
 #include <set>
 #include <unordered_map>
 
+#include "base/error.h"
 #include "language/frontend.h"
 #include "reference/fabric/names.h"
 #include "reference/merged/merged.h"
+#include "reference/stuck/hang.h"
 #include "reference/stuck/progress_search.h"
 #include "reference/stuck/state_set.h"
 #include "reference/trace/step_words.h"
@@ -28,6 +30,7 @@ namespace {
 
 constexpr uint32_t kSpareStates = 200'000;  // Beyond a few for each event.
 constexpr uint32_t kStatesPerEvent = 16;
+constexpr uint32_t kMostLargeSearches = 3;
 
 struct ToldStep {
   std::string actor;
@@ -96,7 +99,8 @@ class Matcher {
       return violates({}, outcome.violation.kind);
     }
     add(state, {});
-    while (!open_.empty() && nodes_.size() < kSpareStates + kStatesPerEvent * old_steps_.size()) {
+    while (!open_.empty() && large_searches_ < kMostLargeSearches &&
+           nodes_.size() < kSpareStates + kStatesPerEvent * old_steps_.size()) {
       const auto furthest = std::prev(open_.end());
       const uint32_t node = furthest->second.front();
       furthest->second.pop_front();
@@ -166,10 +170,24 @@ class Matcher {
     return std::nullopt;
   }
 
+  // A large hang takes the search that confirms a trace, which is too dear to repeat from many states.
+  bool is_stuck() {
+    const ProgressSearch::Answer answer = progress_.from(state_, kSpareStates);
+    if (answer != ProgressSearch::kUndecided) {
+      return answer == ProgressSearch::kImpossible;
+    }
+    ++large_searches_;
+    try {
+      return find_hang(fabric_, state_).has_value();
+    } catch (const InputError&) {
+      large_searches_ = kMostLargeSearches;
+      return false;
+    }
+  }
+
   bool has_old_violation(bool at_the_end) {
     if (kind_ == ViolationKind::kStuck) {
-      return at_the_end && !fabric_.done(state_) && fabric_.quiet(state_) &&
-             progress_.from(state_, kSpareStates) == ProgressSearch::kImpossible;
+      return at_the_end && !fabric_.done(state_) && fabric_.quiet(state_) && is_stuck();
     }
     std::optional<Violation> broken = fabric_.broken_invariant(state_);
     if (!broken && fabric_.done(state_) && fabric_.quiet(state_)) {
@@ -220,13 +238,13 @@ class Matcher {
   }
 
   Transplant harmless() const {
-    return {
-        .result = Transplant::kHarmless,
-        .event = nodes_[furthest_].matched,
-        .explanation = fmt::format("Every event of the old execution is still possible, but {}.",
-                                   open_.empty() ? "without further faults its violation cannot follow"
-                                                 : "its violation was not found in the states that follow"),
-        .run = steps_to(nodes_[furthest_])};
+    return {.result = Transplant::kHarmless,
+            .event = nodes_[furthest_].matched,
+            .explanation = fmt::format("Every event of the old execution is still possible, but {}.",
+                                       open_.empty() && large_searches_ < kMostLargeSearches
+                                           ? "without further faults its violation cannot follow"
+                                           : "its violation was not found in the states that follow"),
+            .run = steps_to(nodes_[furthest_])};
   }
 
   Transplant blocked() {
@@ -265,6 +283,7 @@ class Matcher {
   ViolationKind kind_;
   std::unique_ptr<Semantics> merged_;
   ProgressSearch progress_;
+  uint32_t large_searches_ = 0;
   std::vector<ToldStep> old_steps_;
   std::unordered_map<std::string, uint32_t> last_due_;  // The last event with this text that is not optional.
   std::set<std::string> old_work_;
