@@ -40,4 +40,4 @@ waited for the thread's own late store to that word, where Arm forwards the valu
 `test_a_load_that_the_model_holds_back_leaves_a_variant_undecided` is in tests/cli/test_assumptions.py. `test_a_weakening` now expects `corrupt` from `credit-ring`, which has become its shortest violation on Arm.
 
 Both engines share the pass, so it has two other judges. `ALateLoadOfAWordThatKeepsItsValueChangesNothing` holds it against version 3. And a script that was not kept listed the outcomes of random two-thread programs by Arm's axioms,
-with branches, short circuits, records, arrays and computed addresses. Of 1,144, none missed an outcome, 17 were `incomplete`, and one had an outcome too many, by an index in a short circuit.
+with branches, short circuits, records, arrays and computed addresses. Of 3,894, none missed an outcome, 88 were `incomplete`, and three had an outcome too many: one by an index in a short circuit, and two by [a dependent load](verdicts-new-dependent-load-is-old.md).
