@@ -10,4 +10,4 @@ State: open
 
 **What a fix needs.** The error of the least state would not depend on the group. To find it, members must go on expanding the lesser states one at a time, in slices, since one such step can take seconds. That was not attempted.
 
-No test is expected to fail, since the order of a frontier can depend on timing.
+**Expected to fail.** `test_a_reason_does_not_depend_on_the_group` in tests/cluster/test_searches.py. Its level has 32 such statements, so that the order of a frontier does not matter.

@@ -25,4 +25,6 @@ Cost, in seconds of CPU on one thread of a busy machine, one run each, `--exhaus
 
 Tests: `LeastDepth.*`. The comparisons of random variants now also demand that pulled steps meet a violation no deeper than small ones, except in those two cases.
 
-No test is expected to fail for what stands. Those five variants were not kept, and no litmus test, nor any of 257 other random variants, met a hang deeper than small steps do.
+A tester of the cluster (a model) showed that the second way has no bound: each load that follows makes the trace one step deeper.
+
+**Expected to fail.** `test_a_shortest_hang_on_arm_needs_no_loads_that_come_after_it` in tests/known_issues shows that. The five variants of the first way were not kept.

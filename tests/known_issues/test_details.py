@@ -1,0 +1,21 @@
+"""Results whose verdict is right, and whose trace is not as promised."""
+from known_bugs import check, expect, known_bug
+
+
+@known_bug("verdicts-29-hang-trace-not-minimal")
+def test_a_shortest_hang_on_arm_needs_no_loads_that_come_after_it(tmp_path):
+    """The waiter is lost once it has passed its fence with the flag set, however many loads follow."""
+    text = """fabric { cpu = arm; } host tx { } host rx { mem flag: bool; mem other: 0..1; mem zero: 0..1; }
+        qp q: tx <-> rx;
+        service setter on tx { write(q, rx.flag, true); }
+        service neighbour on rx { other = 1; }
+        process waiter on rx {
+          choose {
+            when (true) { }
+            when (true) { load_fence; for (i in 1..20) { assert(other + zero < 2); } await (!flag); }
+          }
+        }"""
+    small = check(tmp_path, text, "--small-steps", "--exhaustive")["violation"]
+    pulled = check(tmp_path, text, "--exhaustive")["violation"]
+    assert small["kind"] == pulled["kind"] == "stuck"
+    expect(pulled["minimal"] and pulled["depth"] > small["depth"], right=False, known=True)
