@@ -86,12 +86,12 @@ std::optional<FoundViolation> Hunt::take_news() {
 }
 
 bool Hunt::finish(SearchOutcome& outcome) {
-  if (outcome.violation) return true;
   for (const uint64_t end = pack_.work() + kSliceWork;
-       outcome.verdict == Verdict::kIncomplete && may_work(outcome.states); advance()) {
+       outcome.verdict != Verdict::kSafe && may_work(outcome.states); advance()) {
     if (pack_.work() >= end) return false;
   }
-  if (shrinker_) {
+  // Small steps can meet a hang sooner than pulled ones do.
+  if (shrinker_ && (!outcome.violation || shrinker_->depth() < outcome.violation->depth)) {
     outcome.verdict = Verdict::kViolation;
     outcome.violation = shrinker_->violation();
   }

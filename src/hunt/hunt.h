@@ -1,7 +1,7 @@
 // Looks for a violation with random runs beside a job's search, and shrinks the first that it finds.
 //
 // It is one fixed sequence of work. How much of that may be done is counted, from the states that the search
-// has found, and a search that ends without a verdict waits for all of it. So the outcome depends on the
+// has found, and a search that does not end `safe` waits for all of it. So the outcome depends on the
 // variant and the limits alone. The clock decides only how soon the work is done. Not thread-safe.
 #pragma once
 
@@ -29,7 +29,7 @@ class Hunt {
   std::optional<FoundViolation> take_news();
 
   // Works for about a millisecond on what the search's outcome has to wait for. Gives true once nothing is
-  // left, and the outcome then has the violation if it had none.
+  // left, and the outcome then has the violation if it had none, or a deeper one.
   bool finish(SearchOutcome& outcome);
 
  private:

@@ -134,7 +134,16 @@ TEST(Hunt, ALimitGivesTheSameViolationHoweverTheWorkWasPaced) {
                                     testing::Each(testing::Ge(expected.violation->depth))));
 }
 
-TEST(Hunt, AVerdictWaitsForNothingAndKeepsItsTrace) {
+TEST(Hunt, AShallowerRunReplacesAViolationThoughNoTimeHasPassed) {
+  TickingClock stopped(0);
+  Hunt hunt(compile(late_write()), {}, stopped);
+  const SearchOutcome outcome =
+      finished(hunt, {.verdict = Verdict::kViolation, .states = 1'000'000, .violation = {{.depth = 10'000}}});
+  EXPECT_LT(outcome.violation.value().depth, 10'000);
+  EXPECT_FALSE(outcome.violation.value().minimal);
+}
+
+TEST(Hunt, ASafeWaitsForNothingAndAShallowViolationKeepsItsTrace) {
   TickingClock clock(1);
   Hunt hunt(compile(late_write()), {}, clock);
   SearchOutcome safe{.verdict = Verdict::kSafe, .states = 1'000'000};

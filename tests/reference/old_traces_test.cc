@@ -19,7 +19,7 @@ Trace trace_of_0_3_0(const std::string& name) {
 
 TEST(OldTraces, ReplayUnderTheirOwnRulesAlone) {
   for (const char* name : {"long-loop", "record-named-as-host", "field-update", "progress-never-runs",
-                           "waiting-atomic", "load-in-order"}) {
+                           "waiting-atomic", "load-in-order", "assume-in-one-round"}) {
     Trace trace = trace_of_0_3_0(name);
     EXPECT_EQ(replay(build_program(trace.variant), trace).message, trace.violation.message) << name;
     trace.variant.fabric = kFabricVersion;

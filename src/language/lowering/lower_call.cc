@@ -339,7 +339,11 @@ void Lowering::assumption(const Node& call) {
   branch_on(call.children[0], holds, fails);
   out_.place(fails);
   out_.emit({.code = Code::kReach, .where = where, .number = builder_.assumption_mark(number, false)});
-  out_.finish({.code = Code::kCut, .where = where, .number = number});
+  const bool in_loop = std::ranges::any_of(frames_, [](const Frame& frame) { return !frame.loops.empty(); });
+  out_.finish({.code = Code::kCut,
+               .where = where,
+               .is_avoidable = in_loop && builder_.program.old.every_loop_goes_round,
+               .number = number});
   out_.place(holds);
   out_.emit({.code = Code::kReach, .where = where, .number = builder_.assumption_mark(number, true)});
 }
