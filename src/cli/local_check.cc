@@ -73,6 +73,7 @@ ChainOptions chain_options(const CheckOptions& options) {
   return {.limits = {options.max_states, static_cast<uint32_t>(options.max_depth)},
           .exhaustive = options.exhaustive || options.chooses_steps(),
           .as_written = options.chooses_steps(),
+          .every_step = options.small_steps,
           .second_search = !options.no_second_search};
 }
 
@@ -176,11 +177,12 @@ Searched search_stages(const Program& program, const CheckOptions& options,
   }
 }
 
-// Whether a search of the variant as written has left a default bound to decide its `safe`.
+// Whether a search of the variant as written has left a default bound to decide its verdict.
 bool rests_on_defaults(const Program& program, const CheckOptions& options, const Result& result) {
   const nlohmann::json job = nlohmann::json::parse(result.json);
-  return options.chooses_steps() && job.at("verdict") == "safe" &&
-         !(waiting_defaults(program, program, job).empty() && needed_late_receives(program, job).empty());
+  Needs needs;
+  if (job.at("verdict") == "safe") add_needs(needs, program, program, job.at("bounds"));
+  return options.chooses_steps() && (result.lacks_room || !needs.empty());
 }
 
 // Such a `safe` stands only if the ordinary job, which raises those bounds, is safe too.
@@ -189,7 +191,9 @@ Searched search(const Program& program, const CheckOptions& options,
   Searched chosen = search_stages(program, options, last_words);
   if (!rests_on_defaults(program, options, chosen.result)) return chosen;
   Searched ordinary = search_stages(program, options.with_usual_steps(), last_words);
-  return nlohmann::json::parse(ordinary.result.json).at("verdict") == "safe" ? chosen : ordinary;
+  const bool stands =
+      !chosen.result.lacks_room && nlohmann::json::parse(ordinary.result.json).at("verdict") == "safe";
+  return stands ? chosen : ordinary;
 }
 
 // An interrupt only ends the sampling.

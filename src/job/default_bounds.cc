@@ -16,9 +16,20 @@ namespace {
 
 constexpr std::string_view kStoresName = "stores";
 constexpr uint32_t kLeastRaisedBound = 8;
+constexpr uint64_t kStatesWhenRaised = 1'000'000;
+constexpr uint64_t kGrowthWhenRaised = 16;
+constexpr uint64_t kLeastGrowthWhenRaised = 8;
 
 std::string bound_of(const SettingRow<QueuePair>& row, const QueuePair& pair) {
   return fmt::format("{}.{}", row.name, pair.name);
+}
+
+std::string_view kind_of(std::string_view bound) { return bound.substr(0, bound.find('.')); }
+std::string_view pair_name_of(std::string_view bound) { return bound.substr(bound.find('.') + 1); }
+
+const QueuePair* pair_of(const Program& program, std::string_view bound) {
+  const auto pair = std::ranges::find(program.queue_pairs, pair_name_of(bound), &QueuePair::name);
+  return pair == program.queue_pairs.end() ? nullptr : &*pair;
 }
 
 // How many unreceived notices each of its ends that has a pool can hold, at least.
@@ -53,33 +64,8 @@ bool is_filled_at_once(const Program& program, uint32_t pool) {
   });
 }
 
-bool can_be_searched(const Variant& variant) {
-  try {
-    check_state_width(build_program(variant));
-    return true;
-  } catch (const InputError&) {
-    return false;
-  }
-}
-
-}  // namespace
-
-Variant with_bounds(Variant variant, const Bounds& bounds) {
-  for (const auto& [name, value] : bounds)
-    variant.defines[std::string(kSettingPrefix) + name] = std::to_string(value);
-  return variant;
-}
-
-std::optional<uint32_t> larger_value(std::string_view name, uint32_t value) {
-  const std::string_view kind = name.substr(0, name.find('.'));
-  const uint32_t most = kind == kStoresName            ? limits::kStores
-                        : kind == kUnplacedOfPair.name ? limits::kUnplaced
-                                                       : limits::kDepth;
-  return value < most ? std::optional(std::clamp(2 * value, kLeastRaisedBound, most)) : std::nullopt;
-}
-
-Bounds needed_late_receives(const Program& searched, const nlohmann::json& result) {
-  const auto missed = result.at("bounds").value("missed_receives", std::vector<std::string>());
+Bounds needed_late_receives(const Program& searched, const nlohmann::json& bounds) {
+  const auto missed = bounds.value("missed_receives", std::vector<std::string>());
   Bounds needed;
   for (EndId end = 0; searched.cpu != Cpu::kSc && end < searched.ends(); ++end) {
     const QueuePair& pair = searched.queue_pair_of(end);
@@ -91,10 +77,10 @@ Bounds needed_late_receives(const Program& searched, const nlohmann::json& resul
   return needed;
 }
 
-Bounds waiting_defaults(const Program& job, const Program& searched, const nlohmann::json& result) {
+Bounds waiting_defaults(const Program& job, const Program& searched, const nlohmann::json& bounds) {
   const Usage usage = find_usage(job);
   Bounds waiting;
-  for (const nlohmann::json& wait : result.at("bounds").at("waited")) {
+  for (const nlohmann::json& wait : bounds.at("waited")) {
     if (wait.at("bound") == kStoresName) {
       if (!job.states_stores) waiting.emplace(kStoresName, searched.stores);
       continue;
@@ -112,32 +98,88 @@ Bounds waiting_defaults(const Program& job, const Program& searched, const nlohm
   return waiting;
 }
 
-std::optional<Bounds> raise_bounds(const Program& job, Bounds raised, const Bounds& waiting) {
-  for (const auto& [name, value] : waiting) {
+bool can_be_searched(const Program& job, const Bounds& raised) {
+  try {
+    check_state_width(with_bounds(job, raised));
+    return true;
+  } catch (const InputError&) {
+    return false;
+  }
+}
+
+}  // namespace
+
+Variant with_bounds(Variant variant, const Bounds& bounds) {
+  for (const auto& [name, value] : bounds)
+    variant.defines[std::string(kSettingPrefix) + name] = std::to_string(value);
+  return variant;
+}
+
+Program with_bounds(const Program& written, Bounds bounds) {
+  std::erase_if(bounds, [&](const auto& bound) {
+    return kind_of(bound.first) != bound.first && pair_of(written, bound.first) == nullptr;
+  });
+  return bounds.empty() ? written : build_program(with_bounds(written.variant, bounds));
+}
+
+std::optional<uint32_t> larger_value(std::string_view name, uint32_t value) {
+  const std::string_view kind = kind_of(name);
+  const uint32_t most = kind == kStoresName            ? limits::kStores
+                        : kind == kUnplacedOfPair.name ? limits::kUnplaced
+                                                       : limits::kDepth;
+  return value < most ? std::optional(std::clamp(2 * value, kLeastRaisedBound, most)) : std::nullopt;
+}
+
+void add_needs(Needs& needs, const Program& written, const Program& searched, const nlohmann::json& bounds) {
+  needs.late_receives.merge(needed_late_receives(searched, bounds));
+  for (const auto& [name, value] : waiting_defaults(written, searched, bounds))
+    needs.waiting[name] = std::max(needs.waiting[name], value);
+}
+
+Bounds default_notice_bounds(const Program& searched) {
+  Bounds bounds;
+  for (uint32_t pair = 0; pair < searched.queue_pairs.size(); ++pair) {
+    if (has_default_notice_bound(searched, pair))
+      bounds.emplace(bound_of(kNoticesOfPair, searched.queue_pairs[pair]), pooled_places(searched, pair));
+  }
+  return bounds;
+}
+
+std::optional<Bounds> raise_bounds(const Program& job, Bounds raised, const Needs& needs) {
+  if (!needs.late_receives.empty()) {
+    raised.insert(needs.late_receives.begin(), needs.late_receives.end());
+    return raised;
+  }
+  for (const auto& [name, value] : needs.waiting) {
     const std::optional<uint32_t> larger = larger_value(name, value);
     if (!larger) return {};
     raised[name] = *larger;
   }
-  return can_be_searched(with_bounds(job.variant, raised)) ? std::optional(raised) : std::nullopt;
+  return can_be_searched(job, raised) ? std::optional(raised) : std::nullopt;
+}
+
+// Each further raise halves it, since it makes a state cost at least twice as much.
+uint64_t budget_of(uint32_t raises, uint64_t first_states) {
+  const uint32_t halvings = std::min(raises - 1, 8U);
+  return std::max(kStatesWhenRaised >> halvings,
+                  std::max(kGrowthWhenRaised >> halvings, kLeastGrowthWhenRaised) * first_states);
 }
 
 std::string undecided_by(const Program& job, const Bounds& waiting) {
   const auto& [name, value] = *waiting.begin();
   std::string reached = fmt::format("`stores = {}`", value);
   std::string to_state = fmt::format("stores = {}", job.stores);
-  for (const QueuePair& pair : job.queue_pairs) {
-    if (name == bound_of(kUnplacedOfPair, pair)) {
-      reached = fmt::format("`unplaced = {}` on {}", value, pair.name);
-      to_state = fmt::format("unplaced = {}", pair.unplaced);
-    } else if (name == bound_of(kNoticesOfPair, pair) || name == bound_of(kStaleOfPair, pair)) {
-      reached = fmt::format("{} {} on {}", value,
-                            name == bound_of(kStaleOfPair, pair) ? "stale requests" : "unreceived notices",
-                            pair.name);
-      to_state = fmt::format("depth = {}", pair.depth);
-    }
+  const QueuePair* pair = pair_of(job, name);
+  if (kind_of(name) == kUnplacedOfPair.name) {
+    reached = fmt::format("`unplaced = {}` on {}", value, pair_name_of(name));
+    to_state = fmt::format("unplaced = {}", pair != nullptr ? pair->unplaced : value);
+  } else if (name != kStoresName) {
+    const char* things = kind_of(name) == kStaleOfPair.name ? "stale requests" : "unreceived notices";
+    reached = fmt::format("{} {} on {}", value, things, pair_name_of(name));
+    to_state = fmt::format("depth = {}", pair != nullptr ? pair->depth : value);
   }
   return fmt::format(
-      "it is safe up to {}, but a step still waits there, so that bound may hide a violation; "
+      "a default bound leaves it undecided: a step still waits with {}; "
       "to accept a bound, state it, as with `{};` in `fabric {{ }}`",
       reached, to_state);
 }

@@ -17,18 +17,32 @@ using Bounds = std::map<std::string, uint32_t>;
 
 Variant with_bounds(Variant variant, const Bounds& bounds);
 
+// Leaves out the bounds of queue pairs that `written` lacks, as one length of a variant can.
+Program with_bounds(const Program& written, Bounds bounds);
+
 // The value to try next for the bound of that name. Nothing, if it is at the language's limit.
 std::optional<uint32_t> larger_value(std::string_view name, uint32_t value);
 
-// The `late_receives` that `result` calls for, which is that of a safe search of `searched`.
-Bounds needed_late_receives(const Program& searched, const nlohmann::json& result);
+// What the safe searches of a round leave open.
+struct Needs {
+  Bounds waiting;  // The unstated bounds that made a step wait, with the values at which they did.
+  Bounds late_receives;
 
-// The bounds that `job` does not state and that made a step wait in `result`, with their values in
-// `searched`, which is the program that it is of.
-Bounds waiting_defaults(const Program& job, const Program& searched, const nlohmann::json& result);
+  bool empty() const { return waiting.empty() && late_receives.empty(); }
+};
 
-// `raised`, with a larger value for each of `waiting`. Nothing, if that would pass a limit of the language.
-std::optional<Bounds> raise_bounds(const Program& job, Bounds raised, const Bounds& waiting);
+// `bounds` is from the result of a safe search of `searched`, which is `written` with raised bounds.
+void add_needs(Needs& needs, const Program& written, const Program& searched, const nlohmann::json& bounds);
+
+// The bounds of `searched` on which a result can rest that lacks room.
+Bounds default_notice_bounds(const Program& searched);
+
+// `raised`, with the late receives, or else with a larger value for each bound that is waiting. Nothing, if
+// that would pass a limit of the language.
+std::optional<Bounds> raise_bounds(const Program& job, Bounds raised, const Needs& needs);
+
+// The states that a search may have after so many raises, at least one, if it had `first_states` before them.
+uint64_t budget_of(uint32_t raises, uint64_t first_states);
 
 // Why a job is undecided, and what to state. `waiting` is from the last search that was safe.
 std::string undecided_by(const Program& job, const Bounds& waiting);

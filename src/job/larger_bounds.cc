@@ -48,6 +48,7 @@ std::vector<LargerBounds> larger_bounds_to_try(const json& result) {
 }
 
 json search_with(Variant variant, const LargerBounds& larger) {
+  for (const auto& setting : larger.settings) forget_bounds_of_pairs(variant.defines, setting.first);
   const Program program = with_haste(build_program(with_bounds(std::move(variant), larger.settings)));
   const std::shared_ptr<const Model> model = compile(program);
   LoneSearch search(model);

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "job/child_process.h"
+#include "job/default_bounds.h"
 #include "report/result.h"
 #include "search/outcome.h"
 
@@ -16,6 +17,7 @@ struct ChainOptions {
   SearchLimits limits;
   bool exhaustive = false;    // It is not split into parts.
   bool as_written = false;    // Nor are its default bounds raised.
+  bool every_step = false;    // No search is hasty.
   bool second_search = true;  // A `safe` must survive search_literally().
 };
 
@@ -25,6 +27,7 @@ struct DueSearch {
   uint32_t refinement = 0;  // As in CompileOptions.
   SearchLimits limits;      // With no `traces`, a violation is none of the job's.
   std::string name;         // As "MESSAGES=5". It is empty for the program itself.
+  Bounds raised;            // For this search alone.
 };
 
 // How far a search got.
@@ -45,6 +48,7 @@ class Round {
     std::string next_if_too_large;  // If that search does not fit, the note for one that still may, if any.
     Reach whole;                    // If that search is of a part: all that is known of the whole.
     bool speaks_for_larger = true;  // One search of the program with a larger bound can clear that bound.
+    Needs needs;                    // Of the searches of other programs, which `result` does not show.
   };
   // Takes the outcome of the search that is due. Throws as finish_job() does.
   virtual Ending finish(const SearchOutcome& outcome, double seconds, const ChildControl& control) const = 0;

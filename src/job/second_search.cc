@@ -5,7 +5,6 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
-#include "job/length/plan.h"
 #include "language/frontend.h"
 #include "language/length/length.h"
 #include "reference/checker/second_search.h"
@@ -32,7 +31,7 @@ Result after_second_search(Result safe, const Program& program) {
     return trace ? with_trace(json::parse(safe.json), program, *trace) : safe;
   }
   std::set<int64_t> lengths = {least_length(program), least_length(program) + 1, telling_length(program)};
-  std::erase_if(lengths, [&](int64_t length) { return !accepts_length(program, length); });
+  std::erase_if(lengths, [&](int64_t length) { return !program_at_length(program, length); });
   for (const int64_t length : lengths) {
     const Program fixed = build_program(at_length(program, length));
     if (const std::optional<Trace> trace = search_literally(fixed, lengths.size())) {

@@ -18,18 +18,6 @@ namespace {
 
 using nlohmann::json;
 
-constexpr uint64_t kStatesWhenRaised = 1'000'000;
-constexpr uint64_t kGrowthWhenRaised = 16;
-constexpr uint64_t kLeastGrowthWhenRaised = 8;
-
-// The states that a search with raised bounds may have. Each further raise halves that, since it makes a
-// state cost at least twice as much.
-uint64_t budget_of(const Stage::Progress& progress) {
-  const uint32_t halvings = std::min(progress.raises - 1, 8U);
-  return std::max(kStatesWhenRaised >> halvings,
-                  std::max(kGrowthWhenRaised >> halvings, kLeastGrowthWhenRaised) * progress.most_states);
-}
-
 StageNote note_of(const Stage::Progress& progress) {
   const std::string bytes = wire::encode(progress);
   return {bytes.begin(), bytes.end()};
@@ -53,17 +41,17 @@ Stage::Stage(Program job, const ChainOptions& options, const StageNote& note)
     : job_(std::make_shared<const Program>(std::move(job))),
       options_(options),
       progress_(progress_in(note)),
-      roomy_(std::make_shared<const Program>(with_haste(
-          progress_.raised.empty() ? *job_ : build_program(with_bounds(job_->variant, progress_.raised)),
-          !options.as_written && progress_.pace != Progress::kEveryStep))),
-      round_(has_any_length(*roomy_) ? length_round(roomy_, options, progress_.round)
+      roomy_(std::make_shared<const Program>(
+          with_haste(with_bounds(*job_, progress_.raised),
+                     !options.every_step && progress_.pace != Progress::kEveryStep))),
+      round_(has_any_length(*roomy_) ? length_round(job_, progress_.raised, roomy_, options, progress_.round)
                                      : parts_round(roomy_, options, progress_.round)),
       limits_(round_->due().limits) {
   if (progress_.raises > 0 && !progress_.is_broken)
-    limits_.max_states = std::min(limits_.max_states, budget_of(progress_));
+    limits_.max_states = std::min(limits_.max_states, budget_of(progress_.raises, progress_.most_states));
 }
 
-std::string Stage::name() const { return with_values_of(round_->due().name, progress_.raised); }
+std::string Stage::name() const { return with_values_of(round_->due().name, raised()); }
 
 std::shared_ptr<const Model> Stage::compile(CompileOptions options, const ChildControl& control) const {
   options.refinement = round_->due().refinement;
@@ -114,33 +102,50 @@ bool Stage::needs_every_step(const SearchOutcome& outcome) const {
 Stage::Ending Stage::conclude(Round::Ending ending, const Progress& progress,
                               const ChildControl& control) const {
   const json result = json::parse(ending.result.json);
-  if (result.at("verdict") != "safe") return {with_raised(std::move(ending.result))};
-  // This is due once for each pool, so it counts as no raise.
-  if (const Bounds late = needed_late_receives(*roomy_, result); !late.empty() && !options_.as_written) {
-    Progress next{progress.build, progress.raises, progress.raised, progress.waiting, progress.most_states};
-    next.raised.insert(late.begin(), late.end());
-    return {.next = note_of(next)};
-  }
-  if (const Bounds waiting = waiting_defaults(*job_, *roomy_, result);
-      !waiting.empty() && !options_.as_written) {
-    const std::optional<Bounds> raised = raise_bounds(*job_, progress.raised, waiting);
-    if (!raised) return {undecided(with_raised(std::move(ending.result)), waiting)};
-    return {.next = note_of({progress.build, progress.raises + 1, *raised, waiting, progress.most_states,
-                             false, "", progress.pace})};
-  }
+  const bool is_safe = result.at("verdict") == "safe";
+  Needs& needs = ending.needs;
+  if (is_safe) add_needs(needs, *job_, *roomy_, result.at("bounds"));
+  if (ending.result.lacks_room) needs.waiting = default_notice_bounds(*program());
+  if (!needs.empty() && !options_.as_written) return with_more_room(ending.result, needs, progress);
+  if (!is_safe) return {with_raised(std::move(ending.result))};
   if (options_.second_search) ending.result = after_second_search(std::move(ending.result), *roomy_);
   if (ending.speaks_for_larger)
     ending.result = with_larger_bounds(std::move(ending.result), roomy_->variant, control);
   return {with_raised(std::move(ending.result))};
 }
 
+Stage::Ending Stage::with_more_room(const Result& result, const Needs& needs, Progress next) const {
+  next.is_broken = false;
+  next.round.clear();
+  const std::optional<Bounds> raised = raise_bounds(*job_, next.raised, needs);
+  if (!raised) return {undecided(with_raised(result), needs.waiting)};
+  next.raised = *raised;
+  // Late receives are due once for each pool, so they count as no raise.
+  if (needs.late_receives.empty()) {
+    ++next.raises;
+    next.waiting = needs.waiting;
+  }
+  return {.next = note_of(next)};
+}
+
+Bounds Stage::raised() const {
+  Bounds all = round_->due().raised;
+  all.insert(progress_.raised.begin(), progress_.raised.end());
+  return all;
+}
+
 Result Stage::with_raised(Result result) const {
-  if (progress_.raised.empty()) return result;
+  Bounds used = raised();
+  if (used.empty()) return result;
   json object = json::parse(result.json);
   object["params"] = params_json(*job_);
-  object["raised"] = progress_.raised;
-  if (json& violation = object.at("violation"); violation.is_object())
-    violation["with"] = with_values_of(violation.value("with", ""), progress_.raised);
+  object["raised"] = used;
+  if (json& violation = object.at("violation"); violation.is_object()) {
+    std::erase_if(used, [&](const auto& bound) {
+      return !program()->variant.defines.contains(std::string(kSettingPrefix) + bound.first);
+    });
+    violation["with"] = with_values_of(violation.value("with", ""), used);
+  }
   result.json = json_line(object);
   return result;
 }

@@ -61,6 +61,8 @@ class Stage {
  private:
   bool needs_every_step(const SearchOutcome& outcome) const;
   Ending conclude(Round::Ending ending, const Progress& progress, const ChildControl& control) const;
+  Ending with_more_room(const Result& result, const Needs& needs, Progress next) const;
+  Bounds raised() const;
   Result with_raised(Result result) const;
   Result undecided(const Result& result, const Bounds& waiting) const;
 

@@ -419,6 +419,13 @@ struct Program {
   }
 };
 
+// Whether an end of the queue pair has a pool, and so a bound on its notices that hardware lacks and the
+// variant does not state.
+inline bool has_default_notice_bound(const Program& program, uint32_t pair) {
+  return !program.queue_pairs[pair].states_depth &&
+         (program.pool_of(2 * pair) != kNone || program.pool_of(2 * pair + 1) != kNone);
+}
+
 // Whether the end can stop giving completions, because its adapter dies.
 inline bool can_fall_silent(const Program& program, EndId end) {
   return program.nic_failures > 0 && !program.dead_adapters_flush && !program.queue_pair_of(end).reliable;

@@ -26,7 +26,7 @@ std::string length_note(const nlohmann::json& job) {
     return from <= 1 ? "" : fmt::format("The variant allows no {} below {}.", name, from);
   }
   if (length.at("searched").is_null() || length.at("searched") == from) return "";
-  return length.at("skipped") == true ? fmt::format("Some lower values of {} were not searched.", name)
+  return length.at("skipped") == true ? fmt::format("Some lower values of {} were not decided.", name)
                                       : fmt::format("It is safe with every lower {}.", name);
 }
 

@@ -83,7 +83,7 @@ class ModelLimits {
 
   // The settings that are stronger than some hardware is, less what other settings take from them.
   void add_settings() {
-    const std::map<std::string, std::string> weakenings = weakenings_of(program_);
+    const std::map<std::string, std::string> weakenings = weakenings_felt_by(program_);
     const auto add_row = [&](const auto& row) {
       if (row.weaker.assumed.empty() || !weakenings.contains(fmt::format("{}{}", kSettingPrefix, row.name)))
         return;

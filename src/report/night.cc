@@ -55,9 +55,8 @@ std::string outcome_of(const json& job) {
 bool is_at_its_limits(const json& job) {
   static const std::regex kOwnReasons(
       "^the search (passed|reached) its limit of (\\d+ states|depth \\d+)$|^(the|a) search for progress |"
-      "^no proof for every |^it is safe up to |`any` .*has more than |"
-      "^the loops around line \\d+ reach the limit |^no violation "
-      "was found, but on Arm ");
+      "^no proof for every |^a default bound leaves it undecided: |`any` .*has more than |"
+      "^the loops around line \\d+ reach the limit |^no violation was found, but on Arm ");
   const json& reason = job.at("reason");
   return !job.contains("level_samples") && reason.is_string() &&
          std::regex_search(reason.get<std::string>(), kOwnReasons);

@@ -10,6 +10,7 @@
 #include "base/build_id.h"
 #include "compiler/pull/spell_out.h"
 #include "language/frontend.h"
+#include "language/tables/settings.h"
 #include "reference/checker/checker.h"
 #include "reference/merged/merged.h"
 #include "reference/trace/narration.h"
@@ -113,6 +114,23 @@ json unreplayed_json(const FoundViolation& found) {
   return {{"kind", name_of(found.kind)}, {"depth", found.depth}, {"path", path}};
 }
 
+// A full queue of notices never drains by itself, so unlike the other bounds this one can cause a violation.
+bool rests_on_default_bound(const Program& program, const Trace& trace) {
+  Variant roomy = program.variant;
+  for (uint32_t pair = 0; pair < program.queue_pairs.size(); ++pair) {
+    if (has_default_notice_bound(program, pair)) {
+      roomy.defines[fmt::format("{}{}.{}", kSettingPrefix, kNoticesOfPair.name,
+                                program.queue_pairs[pair].name)] = std::to_string(kNoticesOfPair.high);
+    }
+  }
+  try {
+    if (roomy.defines != program.variant.defines) replay(build_program(roomy), trace);
+    return false;
+  } catch (const InputError&) {
+    return true;
+  }
+}
+
 // Returns all of the result but its JSON.
 Result add_violation(json& result, const Program& program, const FoundViolation& found) {
   std::string obstacle = fmt::format("is larger than {} MiB", kMaxTraceBytes >> 20);
@@ -122,6 +140,11 @@ Result add_violation(json& result, const Program& program, const FoundViolation&
     const Trace trace = make_trace(*merged_semantics(program), spelt.steps, found.kind, &spelt.lengths);
     if (trace.depth() != found.depth) {
       throw ReplayError(fmt::format("its path has {} steps", trace.depth()));
+    }
+    if (rests_on_default_bound(program, trace)) {
+      result["verdict"] = "incomplete";
+      result["reason"] = "a default bound on unreceived notices stopped a run; state a larger `depth`";
+      return {.lacks_room = true};
     }
     if (std::string file = write_trace(trace); file.size() <= kMaxTraceBytes) {
       result["violation"] = violation_json(program, trace, found.minimal);
@@ -200,7 +223,9 @@ Result make_result(const Program& program, const ReferenceResult& found, const s
   }
   if (!found.traces.empty()) result["violation"] = result["violations"][0];
   add_grounds(result, program, found.coverage);
-  return finished(result, found.traces.empty() ? "" : write_trace(found.traces[0]));
+  Result made = finished(result, found.traces.empty() ? "" : write_trace(found.traces[0]));
+  made.lacks_room = !found.traces.empty() && rests_on_default_bound(program, found.traces[0]);
+  return made;
 }
 
 Result make_result(const Program& program, const Trace& trace) {

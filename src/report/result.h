@@ -22,9 +22,10 @@ struct Trace;            // reference/trace/trace.h
 inline constexpr int kResultFormatVersion = 1;
 
 struct Result {
-  std::string json;       // One line.
-  std::string trace;      // The trace file; empty if there is none.
-  bool rejected = false;  // The reference checker did not accept the violation's path.
+  std::string json;         // One line.
+  std::string trace;        // The trace file; empty if there is none.
+  bool rejected = false;    // The reference checker did not accept the violation's path.
+  bool lacks_room = false;  // The search met a violation that only a default bound causes.
 };
 
 // Takes `workers` and `recoveries` from the outcome. A violation whose path does not replay, or whose trace

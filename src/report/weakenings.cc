@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "language/length/length.h"
 #include "language/tables/settings.h"
 #include "merge/usage.h"
 #include "report/length_text.h"
@@ -161,7 +162,7 @@ std::string what_holds(const json& safe) {
 
 }  // namespace
 
-std::map<std::string, std::string> weakenings_of(const Program& program) {
+std::map<std::string, std::string> weakenings_felt_by(const Program& program) {
   std::map<std::string, std::string> all;
   for (const auto& row : kFabricSettings) {
     if (program_feels(program, row.weaker.needs)) add_if_weaker(all, row, program);
@@ -173,6 +174,15 @@ std::map<std::string, std::string> weakenings_of(const Program& program) {
       if (pair_feels(program, usage, pair, row.weaker.needs))
         add_if_weaker(all, row, program.queue_pairs[pair]);
     }
+  }
+  return all;
+}
+
+std::map<std::string, std::string> weakenings_of(const Program& job) {
+  std::map<std::string, std::string> all = weakenings_felt_by(job);
+  for (int64_t length = 0; has_any_length(job) && length < least_length(job); ++length) {
+    if (const std::optional<Program> fixed = program_at_length(job, length))
+      all.merge(weakenings_felt_by(*fixed));
   }
   return all;
 }

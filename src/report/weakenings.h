@@ -18,7 +18,10 @@ namespace ringcheck {
 // The name and value of each, to be tried alone. It leaves out a setting that is already at its weakest
 // wherever the program could feel it. A swap has two names and two values, parted by `/`, the new fault
 // first.
-std::map<std::string, std::string> weakenings_of(const Program& program);
+std::map<std::string, std::string> weakenings_felt_by(const Program& program);
+
+// Those, and under `any` also those of each short length, whose code can differ.
+std::map<std::string, std::string> weakenings_of(const Program& job);
 
 // The -D options of one of those.
 std::map<std::string, std::string> defines_of_weakening(const std::string& name, const std::string& value);

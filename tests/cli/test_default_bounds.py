@@ -164,7 +164,7 @@ def test_what_only_more_room_reaches_is_covered(tmp_path):
 def test_endless_waiting_is_undecided_until_the_bound_is_stated(tmp_path):
     result = check(variant(tmp_path, HEARTBEAT % ""), status=3)
     assert result["verdict"] == "incomplete" and "state it, as with `unplaced = 5;`" in result["reason"]
-    assert "safe up to `unplaced = 256` on link" in result["reason"]
+    assert "still waits with `unplaced = 256` on link" in result["reason"]
     check(variant(tmp_path, HEARTBEAT % "unplaced = 5;"), status=0)
 
 
@@ -209,3 +209,79 @@ def test_parts_are_raised_too():
     result = check(ROOT / "bench/wide-night/cursor-rewind.ring", "-DRINGS=2", status=0)
     assert result["method"] == "parts" and len(result["raised"]) == 2
     assert all(wait["bound"] == "depth" for wait in result["bounds"]["waited"])
+
+
+# The header can be late only behind five more writes on its queue pair, which %s picks.
+LATE_HEADER = """param MESSAGES = 3; const SHORT = MESSAGES <= 1; const LANES = %s;
+fabric { } host tx { mem head: 0..MESSAGES; } host rx { mem body[6]: bool; mem tail: 0..MESSAGES; }
+qp bulk[LANES]: tx <-> rx; qp link: tx <-> rx; stream messages: MESSAGES;
+process producer on tx {
+  if (%s) { for (i in 0..5) { write(bulk[LANES - 1], rx.body[i], true); poll(bulk[LANES - 1]); } }
+  for (n in 1..MESSAGES) { await (head == n - 1); write(link, rx.tail, n); poll(link); }
+}
+process consumer on rx {
+  for (n in 1..MESSAGES) {
+    await (tail >= n);
+    %s
+    deliver(messages, n); write(link, tx.head, n); poll(link);
+  }
+}"""
+
+
+@pytest.mark.parametrize("lanes, sends, lane", [("1", "SHORT", 0), ("SHORT ? 2 : 1", "SHORT", 1),
+                                                ("SHORT ? 1 : 2", "true", 0)])
+def test_a_short_length_with_code_or_queue_pairs_of_its_own_is_raised_too(tmp_path, lanes, sends, lane):
+    use = "if (SHORT) { assert(body[0]); } else { await (body[0] || !%s); }" % sends
+    result = check(variant(tmp_path, LATE_HEADER % (lanes, sends, use)), "-DMESSAGES=any", status=1)
+    assert result["violation"]["with"] == f"MESSAGES=1 fabric.unplaced.bulk[{lane}]=10"
+
+
+def test_a_length_is_raised_before_the_next_is_searched(tmp_path):
+    file = variant(tmp_path, LATE_HEADER % ("1", "true", "assert(body[0] && n < 3);"))
+    assert check(file, "-DMESSAGES=any", status=1)["violation"]["with"] == "MESSAGES=1 fabric.unplaced.bulk[0]=10"
+
+
+def test_a_length_that_never_stops_waiting_is_not_called_safe_and_hides_no_later_bug(tmp_path):
+    counter = """param MESSAGES = 3; process counter on tx { for (n in 1..MESSAGES) { assert(n < 2); } }"""
+    result = check(variant(tmp_path, HEARTBEAT % "" + counter), "-DMESSAGES=any", status=1)
+    assert (result["violation"]["with"], result["length"]["skipped"]) == ("MESSAGES=2", True)
+
+
+def test_what_only_a_short_length_assumes_is_named_and_weakened(tmp_path):
+    file = variant(tmp_path, """param MESSAGES = 3; const SHORT = MESSAGES <= 1;
+        fabric { } host tx { } host rx { mem body: bool; } qp link: tx <-> rx;
+        process producer on tx { if (SHORT) { write(link, rx.body, true); send(link, 0); } }
+        process consumer on rx { if (SHORT) { recv(link); assert(body); } }""")
+    short, every = (check(file, f"-DMESSAGES={length}", "--assumptions", status=0) for length in (1, "any"))
+    assert set(short["assumptions"]) <= set(every["assumptions"])
+    assert {"notice"} <= {item["setting"] for item in every["weakenings"] if item["verdict"] == "violation"}
+
+
+def test_the_bound_of_one_queue_pair_is_not_cleared_unraised(tmp_path):
+    file = variant(tmp_path, LAGS % ("", 2, 0, "first[0] == 1"))
+    result = check(file, "-Dfabric.unplaced.data[0]=1", status=0)
+    assert [larger["verdict"] for larger in result["larger_bounds"]] == ["violation"]
+
+
+def test_a_replay_takes_the_users_bound_and_not_the_raised_one(tmp_path):
+    file = variant(tmp_path, LAGS % ("", 6, 0, "first[0] == 1"))
+    check(file, "--trace-out", tmp_path / "a.trace", status=1)
+    run("replay", tmp_path / "a.trace", "-Dfabric.unplaced=1", status=0)
+
+
+@pytest.mark.parametrize("options", [[], ["--literal"], ["--small-steps"]])
+@pytest.mark.parametrize("transport", ["rc", "srd"])
+def test_the_default_bound_on_notices_invents_no_violation(tmp_path, transport, options):
+    text = """fabric { %%s } host tx { mem credit: 0..5; } host rx { mem sent: 0..5; }
+        receives pool on rx: 2 = 0; qp link: tx <-> rx { receives = pool; transport = %s; } qp side: tx <-> rx;
+        process sender on tx {
+          for (n in 1..5) {
+            await (credit == n); send(link, 0); assert(poll(link) == OK); write(side, rx.sent, n); poll(side);
+          }
+        }
+        process reaper on rx {
+          for (n in 1..5) { post_recv(pool); mfence; write(side, tx.credit, n); poll(side); await (sent == n); }
+          for (n in 1..5) { recv(link); }
+        }""" % transport
+    assert check(variant(tmp_path, text % ""), *options, status=0)["raised"]["notices.link"] == 8
+    check(variant(tmp_path, text % "depth = 4;"), *options, status=1)

@@ -55,7 +55,7 @@ LengthComparison judge_proof(const Program& program, const LengthProgress& progr
   std::ranges::transform(allowed, progress.proof->coverage, allowed.begin(), std::bit_or{});
   LengthComparison result{.answer = LengthComparison::kProved};
   for (const int64_t length : lengths) {
-    if (!accepts_length(program, length)) continue;
+    if (!program_at_length(program, length)) continue;
     const Program fixed = build_program(at_length(program, length));
     const SearchOutcome outcome = search_fixed(fixed, max_states);
     const std::string wrong =
@@ -78,7 +78,7 @@ LengthComparison compare_lengths(const Variant& variant, uint64_t max_states) {
     return {};
   }
   const std::vector<Program> parts = parts_to_prove(program).programs;
-  LengthPlan plan(program, std::max<size_t>(parts.size(), 1), std::nullopt);
+  LengthPlan plan(program, program, std::max<size_t>(parts.size(), 1), std::nullopt);
   while (plan.standing() == LengthPlan::Standing::kSearching) {
     const LengthProgress now = plan.progress();
     if (now.length) {
@@ -86,7 +86,7 @@ LengthComparison compare_lengths(const Variant& variant, uint64_t max_states) {
       const SearchOutcome outcome = search_fixed(fixed, max_states);
       if (outcome.verdict == Verdict::kViolation) return {LengthComparison::kBroken, *now.length};
       if (outcome.verdict != Verdict::kSafe) return {LengthComparison::kTooLarge};
-      plan.take_safe_length(fixed, outcome);
+      plan.take_safe_length(fixed, fixed, outcome);
       continue;
     }
     const SearchOutcome outcome =

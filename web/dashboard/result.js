@@ -95,7 +95,7 @@ function stateSources({ states, sources }) {
 function lengths({ verdict, length }) {
   if (!length || (verdict !== "safe" && length.searched === null)) return null;
   const { parameter, from, searched, skipped } = length;
-  const lower = searched === from ? "" : skipped ? " Some lower values were not searched."
+  const lower = searched === from ? "" : skipped ? " Some lower values were not decided."
     : " It is safe with every lower value.";
   return html("p", { class: "reason" }, verdict === "safe"
     ? `It is safe for every ${parameter} from ${from} on.`

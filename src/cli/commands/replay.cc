@@ -37,13 +37,18 @@ struct ReplayOptions {
 // then the user's.
 Program changed_program(const Trace& trace, const ReplayOptions& options) {
   Defines defines = parse_defines(options.defines);
+  Defines inherited = trace.variant.defines;
+  for (const auto& [name, value] : defines) {
+    if (name.starts_with(kSettingPrefix))
+      forget_bounds_of_pairs(inherited, name.substr(kSettingPrefix.size()));
+  }
   if (options.on.empty()) {
-    defines.insert(trace.variant.defines.begin(), trace.variant.defines.end());
+    defines.merge(inherited);
     return build_program({trace.variant.files, defines});
   }
   const std::set<std::string> parameters = parameter_names(options.on);
   Defines of_pairs;  // Those of the form fabric.NAME.PAIR, which count only if it still has that queue pair.
-  for (const auto& old : trace.variant.defines) {
+  for (const auto& old : inherited) {
     if (old.first.starts_with(kSettingPrefix) || parameters.contains(old.first))
       (std::ranges::count(old.first, '.') > 1 ? of_pairs : defines).insert(old);
   }
@@ -65,18 +70,19 @@ struct Attempt {
 Attempt try_with_room(const Program& program, const Trace& trace, const Program& changed) {
   Bounds raised;
   for (int raises = 0;; ++raises) {
-    Attempt attempt{raised.empty() ? changed : build_program(with_bounds(changed.variant, raised))};
+    Attempt attempt{with_bounds(changed, raised)};
     const Program& other = attempt.program;
     attempt.tried = transplant(program, trace, other);
     SearchedOn found = search_on(other, attempt.tried);
     attempt.decided = attempt.tried.result == Transplant::kViolates;
     if (!found.saw_all) return attempt;
     found.reached.resize(other.points.count);
-    const Bounds waiting = waiting_defaults(changed, other, {{"bounds", bounds_json(other, found.reached)}});
+    Needs needs;
+    add_needs(needs, changed, other, bounds_json(other, found.reached));
     const auto is_reached = [&](const Points::Statement& load) { return found.reached[load.point]; };
-    attempt.decided = waiting.empty() && std::ranges::none_of(other.points.held_loads, is_reached);
-    if (waiting.empty()) return attempt;
-    const std::optional<Bounds> larger = raise_bounds(changed, raised, waiting);
+    attempt.decided = needs.empty() && std::ranges::none_of(other.points.held_loads, is_reached);
+    if (needs.waiting.empty()) return attempt;
+    const std::optional<Bounds> larger = raise_bounds(changed, raised, {needs.waiting});
     if (!larger || raises == kMostRaises) {
       attempt.tried.explanation += " But a default bound made a step wait there.";
       return attempt;

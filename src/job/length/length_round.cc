@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <nlohmann/json.hpp>
+#include <utility>
 
 #include "base/wire.h"
 #include "job/length/plan.h"
@@ -21,14 +22,23 @@ using nlohmann::json;
 
 class LengthRound final : public Round {
  public:
-  LengthRound(std::shared_ptr<const Program> program, const ChainOptions& options, const std::string& note)
-      : program_(std::move(program)),
+  LengthRound(std::shared_ptr<const Program> written, const Bounds& raised,
+              std::shared_ptr<const Program> program, const ChainOptions& options, const std::string& note)
+      : written_(std::move(written)),
+        program_(std::move(program)),
         parts_(options.exhaustive ? Parts() : parts_to_prove(*program_)),
-        progress_(LengthPlan(*program_, part_count(), wire::decode<LengthProgress>(note)).progress()) {
+        progress_(
+            LengthPlan(*written_, *program_, part_count(), wire::decode<LengthProgress>(note)).progress()) {
     due_ = {.program = program_, .limits = options.limits};
     if (progress_.length) {
-      due_.program = std::make_shared<const Program>(
-          with_haste(build_program(at_length(*program_, *progress_.length)), program_->is_hasty));
+      fixed_ = build_program(at_length(*written_, *progress_.length));
+      due_.raised = progress_.roomier ? progress_.roomier->raised : raised;
+      due_.program =
+          std::make_shared<const Program>(with_haste(with_bounds(fixed_, due_.raised), program_->is_hasty));
+      if (progress_.roomier && !progress_.roomier->is_broken) {
+        due_.limits.max_states = std::min(
+            due_.limits.max_states, budget_of(progress_.roomier->raises, progress_.roomier->first_states));
+      }
       due_.name = fmt::format("{}={}", length_name(*program_), *progress_.length);
       return;
     }
@@ -43,9 +53,17 @@ class LengthRound final : public Round {
   }
 
   Ending finish(const SearchOutcome& outcome, double seconds, const ChildControl& control) const override {
-    LengthPlan plan(*program_, part_count(), progress_);
+    LengthPlan plan(*written_, *program_, part_count(), progress_);
+    if (const std::optional<RoomierLength> roomier = next_roomier(outcome)) {
+      LengthProgress next = progress_;
+      next.roomier = roomier;
+      return {.next = wire::encode(next)};
+    }
     if (outcome.verdict == Verdict::kSafe) {
-      progress_.length ? plan.take_safe_length(*due_.program, outcome) : plan.take_proof(outcome);
+      progress_.length ? plan.take_safe_length(fixed_, *due_.program, outcome) : plan.take_proof(outcome);
+    } else if (progress_.roomier && !outcome.violation) {
+      // A later length may still have a violation. If none has, the whole round is raised.
+      plan.take_safe_length(fixed_, with_bounds(fixed_, progress_.roomier->safe_at), progress_.roomier->safe);
     } else if (!progress_.length && is_alarm(outcome)) {
       plan.take_alarm(outcome);
     } else {
@@ -56,7 +74,8 @@ class LengthRound final : public Round {
       case LengthPlan::Standing::kProved:
         // A search of forms alone says nothing of a short length at which a bound was felt.
         return {.result = with_length(proved(now, outcome, seconds, control), now),
-                .speaks_for_larger = !waits_at(now.witnessed) && !waits_at(now.unknown)};
+                .speaks_for_larger = !waits_at(now.witnessed) && !waits_at(now.unknown),
+                .needs = now.needs};
       case LengthPlan::Standing::kUndecided:
         return {with_length(undecided(now, seconds), now)};
       default:
@@ -69,6 +88,24 @@ class LengthRound final : public Round {
  private:
   uint32_t part_count() const { return std::max<uint32_t>(parts_.programs.size(), 1); }
 
+  // If the length that is due has to be searched once more.
+  std::optional<RoomierLength> next_roomier(const SearchOutcome& outcome) const {
+    RoomierLength next = progress_.roomier.value_or(RoomierLength{.first_states = outcome.states});
+    if (outcome.violation && !outcome.reason.empty() && progress_.roomier &&
+        !std::exchange(next.is_broken, true))
+      return next;
+    // Once one length has never stopped waiting, the others are left to a round with raised bounds.
+    if (!progress_.length || outcome.verdict != Verdict::kSafe || !progress_.needs.empty())
+      return std::nullopt;
+    Needs needs;
+    add_needs(needs, fixed_, *due_.program,
+              bounds_json(*due_.program, {outcome.coverage.begin(), outcome.coverage.end()}));
+    const std::optional<Bounds> raised =
+        needs.empty() ? std::nullopt : raise_bounds(fixed_, due_.raised, needs);
+    if (!raised) return std::nullopt;
+    return RoomierLength{*raised, next.raises + 1, next.first_states, false, due_.raised, outcome};
+  }
+
   bool waits_at(const std::vector<uint8_t>& points) const {
     return !bounds_json(*program_, {points.begin(), points.end()}).at("waited").empty();
   }
@@ -77,10 +114,11 @@ class LengthRound final : public Round {
     SearchOutcome outcome = progress.alarm.value();
     outcome.verdict = Verdict::kIncomplete;
     outcome.reason = fmt::format(
-        "no proof for every {} was found, though {} up to {} is safe; the proof keeps meeting a run that may "
+        "no proof for every {} was found, though {} up to {} is safe{}; the proof keeps meeting a run that "
+        "may "
         "not exist",
         length_name(*program_), progress.skipped_lengths ? "each one tried" : "each one",
-        progress.longest_safe);
+        progress.longest_safe, progress.needs.empty() ? "" : " within the default bounds");
     return make_result(*program_, outcome, seconds);
   }
 
@@ -109,6 +147,9 @@ class LengthRound final : public Round {
         result["coverage"]["covers"][goal].update({{"reached", false}, {"possible", true}});
       }
     }
+    for (const json phrase : progress.assumed) {
+      if (std::ranges::count(result.at("assumptions"), phrase) == 0) result["assumptions"].push_back(phrase);
+    }
     result["caveats"] = caveats(result);
     return {json_line(result)};
   }
@@ -120,7 +161,7 @@ class LengthRound final : public Round {
         {"parameter", length_name(*program_)},
         {"from", std::min(progress.first_length.value_or(INT64_MAX), least_length(*program_))},
         {"searched", progress.length ? json(*progress.length) : json()},
-        {"skipped", progress.skipped_lengths}};
+        {"skipped", progress.skipped_lengths || (progress.length && !progress.needs.empty())}};
     // What it says of lower lengths rests on their searches too.
     object["collision_probability"] =
         object.at("collision_probability").get<double>() + collision_probability(progress.fixed_states);
@@ -131,16 +172,19 @@ class LengthRound final : public Round {
     return result;
   }
 
+  std::shared_ptr<const Program> written_;
   std::shared_ptr<const Program> program_;
-  Parts parts_;  // Those that are proved one by one, if any.
+  Program fixed_;  // The length that is due, as written.
+  Parts parts_;    // Those that are proved one by one, if any.
   LengthProgress progress_;
 };
 
 }  // namespace
 
-std::unique_ptr<Round> length_round(std::shared_ptr<const Program> program, const ChainOptions& options,
+std::unique_ptr<Round> length_round(std::shared_ptr<const Program> written, const Bounds& raised,
+                                    std::shared_ptr<const Program> program, const ChainOptions& options,
                                     const std::string& note) {
-  return std::make_unique<LengthRound>(std::move(program), options, note);
+  return std::make_unique<LengthRound>(std::move(written), raised, std::move(program), options, note);
 }
 
 }  // namespace ringcheck

@@ -6,7 +6,9 @@
 namespace ringcheck {
 
 // `note` is empty for the first search.
-std::unique_ptr<Round> length_round(std::shared_ptr<const Program> program, const ChainOptions& options,
+// `program` is `written` with the `raised` bounds.
+std::unique_ptr<Round> length_round(std::shared_ptr<const Program> written, const Bounds& raised,
+                                    std::shared_ptr<const Program> program, const ChainOptions& options,
                                     const std::string& note);
 
 }  // namespace ringcheck

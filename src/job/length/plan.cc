@@ -1,12 +1,13 @@
 #include "job/length/plan.h"
 
 #include <algorithm>
+#include <nlohmann/json.hpp>
 
-#include "base/error.h"
 #include "job/length/points.h"
 #include "job/parts/sum.h"
-#include "language/frontend.h"
 #include "language/length/length.h"
+#include "report/grounds.h"
+#include "report/model_limits.h"
 
 namespace ringcheck {
 namespace {
@@ -22,15 +23,6 @@ constexpr uint64_t kAllowancesToSkip = 4;
 
 }  // namespace
 
-bool accepts_length(const Program& program, int64_t length) {
-  try {
-    require_goal(build_program(at_length(program, length)));
-    return true;
-  } catch (const InputError&) {
-    return false;
-  }
-}
-
 // An `abort` can be a violation of a part alone, which no search of the whole would explain.
 Parts parts_to_prove(const Program& program) {
   return has_step(program, Code::kAbort) ? Parts() : independent_parts(program);
@@ -38,8 +30,9 @@ Parts parts_to_prove(const Program& program) {
 
 bool is_alarm(const SearchOutcome& outcome) { return outcome.violation || outcome.maybe_stuck; }
 
-LengthPlan::LengthPlan(const Program& program, uint32_t parts, std::optional<LengthProgress> progress)
-    : program_(program), parts_(parts) {
+LengthPlan::LengthPlan(const Program& written, const Program& program, uint32_t parts,
+                       std::optional<LengthProgress> progress)
+    : written_(written), program_(program), parts_(parts) {
   if (progress) {
     progress_ = *std::move(progress);
     return;
@@ -67,7 +60,7 @@ void LengthPlan::choose_search() {
     const int64_t length = skips ? std::min(now.next_length * 3 / 2, now.last_length) : now.next_length;
     now.skipped_lengths |= length > now.next_length;
     now.next_length = length + 1;
-    if (accepts_length(program_, length)) {
+    if (program_at_length(written_, length)) {
       now.length = length;
       now.first_length = now.first_length.value_or(length);
       return;
@@ -76,11 +69,18 @@ void LengthPlan::choose_search() {
   if (is_last_refinement()) standing_ = Standing::kUndecided;
 }
 
-void LengthPlan::take_safe_length(const Program& fixed, const SearchOutcome& outcome) {
+void LengthPlan::take_safe_length(const Program& written, const Program& fixed,
+                                  const SearchOutcome& outcome) {
+  add_needs(progress_.needs, written, fixed,
+            bounds_json(fixed, {outcome.coverage.begin(), outcome.coverage.end()}));
+  progress_.roomier.reset();
   progress_.longest_safe = *progress_.length;
   progress_.fixed_states += outcome.states;
   add_points(fixed, outcome.coverage, program_, progress_.witnessed);
   if (*progress_.length < least_length(program_)) {
+    for (const std::string& phrase : model_limits(fixed)) {
+      if (std::ranges::count(progress_.assumed, phrase) == 0) progress_.assumed.push_back(phrase);
+    }
     std::vector<uint8_t> unknown(fixed.points.count);
     for (const uint32_t point : outcome.unknown_points) unknown[point] = 1;
     add_points(fixed, unknown, program_, progress_.unknown);

@@ -5,10 +5,21 @@
 #include <optional>
 #include <vector>
 
+#include "job/default_bounds.h"
 #include "merge/parts.h"
 #include "search/outcome.h"
 
 namespace ringcheck {
+
+// The length that is due was safe, but not without its default bounds, and is searched again with more room.
+struct RoomierLength {
+  Bounds raised;
+  uint32_t raises = 0;
+  uint64_t first_states = 0;
+  bool is_broken = false;  // Random runs have met a violation, so no budget cuts the search short.
+  Bounds safe_at;          // The bounds of the last safe search,
+  SearchOutcome safe;      // and its outcome.
+};
 
 // How far a plan has got.
 struct LengthProgress {
@@ -16,6 +27,7 @@ struct LengthProgress {
   std::optional<int64_t> length;
   uint32_t part = 0;
   uint32_t refinement = 0;
+  std::optional<RoomierLength> roomier;
 
   // The searches of fixed lengths.
   std::optional<int64_t> first_length;
@@ -24,15 +36,14 @@ struct LengthProgress {
   int64_t last_length = 0;  // They go on up to here, before forms are searched again.
   bool skipped_lengths = false;
   uint64_t fixed_states = 0;
-  std::vector<uint8_t> witnessed;  // The coverage points that they reached,
-  std::vector<uint8_t> unknown;    // or may have left out.
+  std::vector<uint8_t> witnessed;    // The coverage points that they reached,
+  std::vector<uint8_t> unknown;      // or may have left out.
+  Needs needs;                       // A short length can have code and queue pairs that the forms lack.
+  std::vector<std::string> assumed;  // Likewise what the model assumes of those.
 
   std::optional<SearchOutcome> proof;  // Of the parts before `part`.
   std::optional<SearchOutcome> alarm;  // The latest, unless that part has been proved since.
 };
-
-// A length that `check` would refuse is no variant, as when it breaks a `require`.
-bool accepts_length(const Program& program, int64_t length);
 
 // None, if it is to be proved as a whole.
 Parts parts_to_prove(const Program& program);
@@ -44,14 +55,16 @@ class LengthPlan {
  public:
   enum class Standing : uint8_t { kSearching, kProved, kUndecided };
 
-  // `program` must outlive it. With no `progress`, the first search is due.
-  LengthPlan(const Program& program, uint32_t parts, std::optional<LengthProgress> progress);
+  // `program` is `written` with raised bounds, and both must outlive it. With no `progress`, the first search
+  // is due.
+  LengthPlan(const Program& written, const Program& program, uint32_t parts,
+             std::optional<LengthProgress> progress);
 
   const LengthProgress& progress() const { return progress_; }
   Standing standing() const { return standing_; }
 
-  // Each takes the outcome of the search that was due. `fixed` is the program of its length.
-  void take_safe_length(const Program& fixed, const SearchOutcome& outcome);
+  // Each takes the outcome of the search that was due. `written` and `fixed` are as above, at its length.
+  void take_safe_length(const Program& written, const Program& fixed, const SearchOutcome& outcome);
   void take_proof(const SearchOutcome& outcome);
   void take_alarm(const SearchOutcome& outcome);
 
@@ -60,6 +73,7 @@ class LengthPlan {
   bool has_spent(uint64_t allowances) const;
   void choose_search();
 
+  const Program& written_;
   const Program& program_;
   uint32_t parts_;
   LengthProgress progress_;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "language/frontend.h"
 
 namespace ringcheck {
 
@@ -12,6 +13,16 @@ Variant at_length(const Program& program, int64_t length) {
   Variant variant = program.variant;
   variant.defines[length_name(program)] = std::to_string(length);
   return variant;
+}
+
+std::optional<Program> program_at_length(const Program& program, int64_t length) {
+  try {
+    Program fixed = build_program(at_length(program, length));
+    require_goal(fixed);
+    return fixed;
+  } catch (const InputError&) {
+    return std::nullopt;
+  }
 }
 
 int64_t telling_length(const Program& program) {

@@ -1,6 +1,7 @@
 // The parameter that -D sets to `any`, which is called the length. docs/design/methods.md has the rules.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -20,6 +21,9 @@ inline int64_t least_length(const Program& program) { return program.sequences.f
 
 // The variant with a number in place of `any`.
 Variant at_length(const Program& program, int64_t length);
+
+// Its program. Nothing if `check` would refuse it, as when it breaks a `require`: that length is no variant.
+std::optional<Program> program_at_length(const Program& program, int64_t length);
 
 // A length at which all that the variant's own numbers tell apart can have happened once.
 int64_t telling_length(const Program& program);

@@ -113,7 +113,7 @@ inline void apply_bounds_of_pairs(Program& program) {
       if (pair == program.queue_pairs.end())
         refuse({}, "-D names the unknown queue pair '{}'", name.substr(prefix.size(), limits::kNameBytes));
       row.field.set(*pair, defined_value(row, name, text));
-      (*pair).*row.stated = true;
+      if (row.stated != nullptr) (*pair).*row.stated = true;
     }
   }
 }

@@ -3,6 +3,8 @@
 #pragma once
 
 #include <array>
+#include <map>
+#include <string>
 #include <string_view>
 
 #include "language/limits.h"
@@ -12,6 +14,17 @@ namespace ringcheck {
 
 // `-D fabric.NAME=VALUE` overrides a setting, wherever the variant gives it.
 inline constexpr std::string_view kSettingPrefix = "fabric.";
+
+// Takes out each `-D fabric.NAME.PAIR` that would overrule a new value of `setting` for all queue pairs.
+inline void forget_bounds_of_pairs(std::map<std::string, std::string>& defines, std::string_view setting) {
+  std::erase_if(defines, [&](const auto& define) {
+    const std::string_view name = define.first;
+    const size_t dot = name.find('.', kSettingPrefix.size());
+    if (!name.starts_with(kSettingPrefix) || dot == name.npos) return false;
+    const std::string_view bound = name.substr(kSettingPrefix.size(), dot - kSettingPrefix.size());
+    return bound == setting || (setting == "depth" && (bound == "notices" || bound == "stale"));
+  });
+}
 
 // How `--assumptions` weakens a setting, and what a variant must have for that to matter.
 struct Weaker {
@@ -128,7 +141,7 @@ inline constexpr std::array kQueuePairSettings = {
 
 // `-D fabric.NAME.PAIR=VALUE` sets one of these for one queue pair.
 inline constexpr Pair kUnplacedOfPair{.name = "unplaced", .field = kField<&QueuePair::unplaced>, .low = 1, .high = limits::kUnplaced, .stated = &QueuePair::states_unplaced};
-inline constexpr Pair kNoticesOfPair{.name = "notices", .field = kField<&QueuePair::pooled_notices>, .low = 1, .high = limits::kDepth, .stated = &QueuePair::states_depth};
+inline constexpr Pair kNoticesOfPair{.name = "notices", .field = kField<&QueuePair::pooled_notices>, .low = 1, .high = limits::kDepth};
 inline constexpr Pair kStaleOfPair{.name = "stale", .field = kField<&QueuePair::stale_requests>, .low = 1, .high = limits::kDepth, .stated = &QueuePair::states_depth};
 // Gains the runs in which a notice misses a receive that is still in a store buffer. Off, since it multiplies states.
 // A job turns it on by itself wherever it can matter. See journal/bugs/core-06-executions-that-the-fabric-lacks.md.
