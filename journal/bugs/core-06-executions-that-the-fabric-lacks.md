@@ -25,6 +25,9 @@ The cap on stale requests is [raised like the other defaults](verdicts-new-notic
   A post can then make `drained` false again, which the audit of the tables noticed, so such a post is neither eager nor a fence.
 - Falling silent is the first fault that costs no budget. The reference checker rules out faults by emptying the budgets, so it took that step for a way out of a hang. One random variant in 900 showed that,
   and `falling-silent-is-no-way-out` tests it.
+- I kept a late `srd` request after its notice had arrived, and the completions of an abandoned end. `srd-reorder.ring` then had 144,297 states, and one of its bugs outgrew the test of lengths.
+  Forgetting those completions gave 95,021, and dropping such a request the rest.
+- The rule that puts an abandoned end in error left its mark of a time-out, so the engines counted differently. Two random variants in 400 showed that, and `srd-end-times-out-and-is-abandoned` tests it.
 
 **What remains**, and is under "What the model assumes": a duplicate read, flush or atomic; new packets that a peer which has not reset takes for duplicates; the receive that `recv` gives back
 without a pool; and a doorbell that is later than a store, as EFA's could be for a peer on another adapter. Nor are torn words, UC, ranged flushes or host crashes modelled.
@@ -33,7 +36,7 @@ without a pool; and a doorbell that is later than a store, as EFA's could be for
 
 | variant | before | after | for |
 |---|---|---|---|
-| `srd-reorder.ring` | 27,860 | 144,297, after a first round of nearly as many | time-outs of single requests; late receives alone gave 29,468 |
+| `srd-reorder.ring` | 27,860 | 82,781, after a first round of nearly as many | time-outs of single requests; late receives alone gave 29,468 |
 | `mpsc-tickets.ring` | 7,087 | 12,646 | atomics after an error |
 | `fetch-add-tail.ring` | 139 | 157 | the same |
 | `faa-revoke.ring` | 18,375 | 18,501 | |

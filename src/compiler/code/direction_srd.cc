@@ -127,6 +127,10 @@ void DirectionCode::accept_notice(Value first, Value index) const {
   code_.for_range(first, index + 1, [&](Value each) {
     set_piece(each, select(refused, code_of(PieceStage::kRefused), code_of(PieceStage::kDone)), {});
   });
+  code_.when(index < late_pieces(), [&] {  // Nothing more of it can arrive.
+    code_.for_range(first, index + 1, [&](Value /*each*/) { state_.pieces.remove(code_, first); });
+    state_.late_pieces.add(code_, first - index - 1);
+  });
 }
 
 void DirectionCode::move_at_responder(Value first, Value index) const {

@@ -75,7 +75,7 @@ void forget_queues(const Forgetting& forgetting, EndId end) {
   Emitter& code = forgetting.code;
   const DirectionCode& direction = forgetting.directions[end];
   const DeadRules& rules = forgetting.codegen.plan.dead().ends[end];
-  code.when(rules.completions && direction.error(), [&] {
+  code.when(rules.completions && (fails_alone(forgetting.codegen.program, end) || direction.error()), [&] {
     code.when(!forgetting.prospects.may_use(end, Use::kSendQueue), [&] { direction.clear_completions(); });
   });
   code.when(rules.notices && direction.responder_error(), [&] {

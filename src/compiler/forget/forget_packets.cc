@@ -30,7 +30,7 @@ class PacketForgetter {
                [&] { forget_late_packets(); });
     code_.when(rules_.peer_error && direction_.error() && !direction_.responder_error(), [&] {
       code_.when(!direction_.has_packets() && !direction_.pieces() && peer_is_abandoned(),
-                 [&] { peer_.error.set(code_, 1); });
+                 [&] { Column::set_all(code_, {{&peer_.error, 1}, {&peer_.timed_out, 0}}); });
     });
   }
 

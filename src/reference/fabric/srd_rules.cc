@@ -68,6 +68,10 @@ void accept_notice(Move& move, EndId id, uint32_t index) {
   for (uint32_t each = first; each <= index; ++each) {
     end.pieces[each] = {wait == Wait::kNot ? kDone : kRefused, each == index};
   }
+  if (index < end.late_pieces) {  // Nothing more of it can arrive.
+    end.pieces.erase(end.pieces.begin() + first, end.pieces.begin() + index + 1);
+    end.late_pieces -= index + 1 - first;
+  }
 }
 
 void complete_request(Move& move, EndId id, uint32_t index) {

@@ -48,7 +48,8 @@ void forget_ids(const Plan& plan, EndState& end, EndId id) {
 
 void forget_queues(const Plan& plan, const Fabric& fabric, State& state, EndId id) {
   EndState& end = state.ends[id];
-  if (plan.dead().ends[id].completions && end.error && !may_use(plan, fabric, state, id, Use::kSendQueue)) {
+  if (plan.dead().ends[id].completions && (end.error || fails_alone(plan.program, id)) &&
+      !may_use(plan, fabric, state, id, Use::kSendQueue)) {
     end.completions.clear();
     end.unsignaled = 0;
   }

@@ -337,6 +337,9 @@ void History::follow_piece(const State& before, const State& after, uint32_t ind
       (is_send(story(number).verb) && is_raised)) {
     ++(event.late ? progress.accepted_late : progress.accepted);
   }
+  if (after.ends[id].late_pieces < before.ends[id].late_pieces) {
+    std::erase(ends_[id].pieces, number);
+  }
   progress.accepted -= event.step.kind == StepKind::kResendWord ? 1 : 0;
   progress.sampled += stage == PieceStage::kUnsampled ? 1 : 0;
   follow_arrival(after, id, number);
