@@ -25,6 +25,8 @@ the first two were patched one by one. Its limits gave only a caveat. Loading ev
 - Nothing is worked out in advance. What is wanted runs an instruction at a time, and the run compares indices to find what it waits for. So an array needs no splitting, and has no limit on its size.
 - Wherever the pass runs a load that Arm might not need yet, the run reaches a point of coverage, and `make_result` then gives `incomplete` in place of `safe`. docs/fabric.md lists those places.
 
+Under `any`, that point was at first lost if only a short length had the code, which gave a false `safe`; such a length now ends the round.
+
 Writing the rule down showed two more gaps, which nobody had reported. A store that was put off could run only at a fence, so no thread could answer it before a later load. And a load
 waited for the thread's own late store to that word, where Arm forwards the value. It also settled that the loads left at a fence may run in order: the stores among them run first, in any order, and a load can give an old value.
 

@@ -171,3 +171,16 @@ def test_a_load_that_the_model_holds_back_leaves_a_variant_undecided(tmp_path, r
     assert result["verdict"] == "incomplete" and "can pass the load at a.ring:3" in result["reason"]
     assert result["coverage"]["held_loads"] == [{"file": "a.ring", "line": 3}]
     assert "held_loads" not in run_json("check", tmp_path / "a.ring", "-DFENCE=1", status=0)[0]["coverage"]
+
+
+def test_a_load_that_only_a_short_length_holds_back_leaves_a_proof_undecided(tmp_path):
+    (tmp_path / "a.ring").write_text("""param N = 1; const SHORT = N < 2; fabric { cpu = arm; } stream s: N;
+        host h { mem slot[2]: bool; mem head: bool; }
+        process reader on h {
+          if (SHORT) { var n: 0..1 = any(0, slot[1]); }
+          head = 1;
+          for (i in 1..N) { deliver(s, i); }
+        }
+        process writer on h { await (head); slot[0] = 1; }""")
+    result, = run_json("check", tmp_path / "a.ring", "-DN=any", status=3)
+    assert "can pass the load at a.ring:4" in result["reason"]

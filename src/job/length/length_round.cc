@@ -53,6 +53,12 @@ class LengthRound final : public Round {
   }
 
   Ending finish(const SearchOutcome& outcome, double seconds, const ChildControl& control) const override {
+    // The proof may lack this length's code, so a load that is held here must end the round undecided.
+    const auto is_held = [&](const Points::Statement& load) { return outcome.coverage.at(load.point) != 0; };
+    if (progress_.length && outcome.verdict == Verdict::kSafe &&
+        std::ranges::any_of(due_.program->points.held_loads, is_held)) {
+      return {for_round(finish_job(*due_.program, outcome, seconds, control))};
+    }
     LengthPlan plan(*written_, *program_, part_count(), progress_);
     if (const std::optional<RoomierLength> roomier = next_roomier(outcome)) {
       LengthProgress next = progress_;

@@ -34,7 +34,6 @@ std::vector<std::string> point_names(const Program& program) {
     names[points.wrapped(mod)] = "mod " + place(points.mods[mod].where);
   }
   for (const auto& [point, where] : points.statements) names[point] = "statement " + place(where);
-  for (const auto& [point, where] : points.held_loads) names[point] = "held load " + place(where);
   for (const auto& [point, name] : points.goals) names[point] = "cover " + name;
   return names;
 }
