@@ -116,6 +116,21 @@ constexpr StepRow datagram_row(StepKind kind) {
   }
 }
 
+constexpr StepRow aftermath_row(StepKind kind) {
+  using enum StepKind;
+  using enum StepRow::Actor;
+  using enum StepRow::Subject;
+  switch (kind) {
+    case kDropAtomics: return {.name = "drop_atomics", .actor = kPeer, .subject = kUnexecuted, .words = kNoWords,
+        .told_of_word = "drops {request} of {word} on {qp}|, which it had accepted but not run"};
+    case kFallSilent: return {.name = "fall_silent", .actor = kAdapter, .has_choices = true, .is_fault = true, .words = kNoWords,
+        .told = "gives no more completions"};
+    case kDiscard: return {.name = "discard", .actor = kPeer, .subject = kOldestPacket, .words = kNoWords,
+        .told = "takes {request} on {qp} for a duplicate|, because a stale packet has used its sequence number"};
+    default: return {};
+  }
+}
+
 constexpr StepRow step_row(StepKind kind) {
   using enum StepKind;
   using enum Condition;
@@ -203,12 +218,7 @@ constexpr StepRow step_row(StepKind kind) {
         .enables = of(kNotice, kIsDrained, kSettled), .disables = of(kPlace), .told = "raises a notice| of {value} ({request}on {qp})"};
     case kInvalidate: return {.name = "invalidate", .subject = kAcceptedNotice, .words = kNoWords, .told = "revokes a key for {request} on {qp}"};
     case kAcceptDatagram: case kRepeatDatagram: case kDrop: case kDropByLoss: case kDropByLinkFailure: return datagram_row(kind);
-    case kDropAtomics: return {.name = "drop_atomics", .actor = kPeer, .subject = kUnexecuted, .words = kNoWords,
-        .told_of_word = "drops {request} of {word} on {qp}|, which it had accepted but not run"};
-    case kFallSilent: return {.name = "fall_silent", .actor = kAdapter, .has_choices = true, .is_fault = true, .words = kNoWords,
-        .told = "gives no more completions"};
-    case kDiscard: return {.name = "discard", .actor = kPeer, .subject = kOldestPacket, .words = kNoWords,
-        .told = "takes {request} on {qp} for a duplicate|, because a stale packet has used its sequence number"};
+    case kDropAtomics: case kFallSilent: case kDiscard: return aftermath_row(kind);
   }
   return {};
 }

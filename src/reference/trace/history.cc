@@ -169,15 +169,9 @@ void History::follow_end(const State& before, const State& after, uint32_t index
     case StepKind::kAcceptStale:
     case StepKind::kLoseStale:
       return follow_stale(after, event);
-    case StepKind::kExecute: {
-      ++progress.sampled;
-      progress.ran_late = event.late;
-      end.unexecuted.erase(end.unexecuted.begin() + event.step.which);
-      std::vector<uint32_t>& placement = ends_[peer_of(id)].placement;
-      placement.insert(placement.begin(), after.ends[peer_of(id)].placement.size() - placement.size(),
-                       number);
-      break;
-    }
+    case StepKind::kExecute:
+    case StepKind::kDropAtomics:
+      return follow_atomic(before, after, event);
     case StepKind::kPlace:
     case StepKind::kDelayNotice:
       progress.placed += event.step.kind == StepKind::kPlace ? 1 : 0;
@@ -187,10 +181,6 @@ void History::follow_end(const State& before, const State& after, uint32_t index
     case StepKind::kDiscard:
       event.lost = {number};
       end.in_flight.erase(end.in_flight.begin(), end.in_flight.end() - std::ssize(after.ends[id].in_flight));
-      break;
-    case StepKind::kDropAtomics:
-      event.lost.assign(end.unexecuted.begin(), end.unexecuted.begin() + before.ends[id].abandoned);
-      end.unexecuted.erase(end.unexecuted.begin(), end.unexecuted.begin() + before.ends[id].abandoned);
       break;
     case StepKind::kSample:
       ++progress.sampled;
@@ -242,6 +232,23 @@ void History::follow_end(const State& before, const State& after, uint32_t index
     case StepKind::kDrain:
       break;
   }
+}
+
+void History::follow_atomic(const State& before, const State& after, Event& event) {
+  const EndId id = event.step.actor;
+  std::vector<uint32_t>& atomics = ends_[id].unexecuted;
+  if (event.step.kind == StepKind::kDropAtomics) {
+    event.lost.assign(atomics.begin(), atomics.begin() + before.ends[id].abandoned);
+    atomics.erase(atomics.begin(), atomics.begin() + before.ends[id].abandoned);
+    return;
+  }
+  Progress& progress = progress_[event.request - 1];
+  ++progress.sampled;
+  progress.ran_late = event.late;
+  atomics.erase(atomics.begin() + event.step.which);
+  std::vector<uint32_t>& placement = ends_[peer_of(id)].placement;
+  placement.insert(placement.begin(), after.ends[peer_of(id)].placement.size() - placement.size(),
+                   event.request);
 }
 
 void History::lose_packets(const State& before, Event& event) {

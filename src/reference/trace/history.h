@@ -71,6 +71,7 @@ class History {
   void follow_datagram(const State& before, const State& after, Event& event);
   uint32_t accepted_notice(const State& before, Step step) const;
   void follow_kill(const State& after, uint32_t index, Event& event);
+  void follow_atomic(const State& before, const State& after, Event& event);
   void fail_all(EndId end, uint32_t index, Event& event);
   void fail_alone(const State& before, const State& after, uint32_t index, Event& event);
   void fail(uint32_t number, uint32_t index, Event& event);
