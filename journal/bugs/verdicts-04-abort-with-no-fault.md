@@ -25,6 +25,10 @@ search is repeated with every step. [The design](../../docs/design/stuck.md#avoi
 
 While writing that argument I found that parts would lose a hang: one part fails the path on which another may idle for ever before it times out and aborts. So a part that comes to such an `abort` hands over to the whole.
 
+A tester of this fix (a model) found no false `safe` in it, but two losses, which I mended. Under `cpu = arm`, a watchdog that polled two words was `stuck`, since a fair run could load an old value
+for ever; beside aborts it now cannot. And a proof for any length was lost wherever a thread could spin; forms now take every step once a fixed length has had to. An `abort` behind an assertion that always
+fails also made `--small-steps` take nine times the states of `cursor-rewind`, and is no longer marked.
+
 **Cost.** The wide night's `cursor-rewind` has the same states as before. With 3 slots, 6 messages and an adapter's death it took 3.3 s of CPU against 2.5 s, in one pair of runs on a busy machine.
 A variant in which a thread can loop for ever while only the `abort` is left, as a heartbeat can, takes both searches.
 

@@ -470,10 +470,9 @@ inline bool has_avoidable_end(const Program& program) {
 }
 
 // Whether a run is fair depends on each quiet state that its threads pass, so a search that has to tell may
-// leave none out. Forms can never tell.
+// leave none out.
 inline bool keeps_fair_runs(const Program& program) {
-  return has_avoidable(program, Code::kCut) ||
-         (has_avoidable(program, Code::kAbort) && !program.is_hasty && program.sequences.empty());
+  return has_avoidable(program, Code::kCut) || (has_avoidable(program, Code::kAbort) && !program.is_hasty);
 }
 
 inline Program with_haste(Program program, bool is_hasty = true) {

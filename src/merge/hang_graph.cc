@@ -70,7 +70,7 @@ std::vector<bool> HangGraph::fair_sets(const std::vector<uint32_t>& set_of, uint
       }
     }
     for (const Arc& step : steps_) {
-      if (step.deed == Deed{thread, true} && set_of[step.from] == set_of[step.to]) {
+      if (step.deed.thread == thread && step.deed.moves && set_of[step.from] == set_of[step.to]) {
         starves[set_of[step.from]] = false;
       }
     }
@@ -97,7 +97,13 @@ bool HangGraph::has_endless_run(uint32_t states) const {
       steps_, [&](const Arc& step) { return step.deed.moves && set_of[step.from] == set_of[step.to]; });
 }
 
-std::vector<bool> HangGraph::find_hang(uint32_t states) const {
+std::vector<bool> HangGraph::find_hang(const Program& program, uint32_t states) const {
+  const auto loads_old = [](const Arc& step) { return step.deed.loads_old; };
+  if (has_cuts() && std::ranges::any_of(steps_, loads_old) && !has_avoidable(program, Code::kCut)) {
+    HangGraph settled = *this;
+    std::erase_if(settled.steps_, loads_old);
+    return settled.find_hang(program, states);
+  }
   const std::vector<uint32_t> set_of = find_sets(states);
   const uint32_t sets = std::ranges::max(set_of) + 1;
   const std::vector<bool> is_hang = fair_sets(set_of, sets);

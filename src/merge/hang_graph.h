@@ -7,6 +7,8 @@
 // thread has a move, or a quiet state where it has none. More states or steps only make that more true, so
 // the largest sets are enough, and the answer does not depend on which alike states count as one. Without
 // such ends, any set that no step leaves is a hang.
+//
+// Where all such ends are aborts, a fair run also loads old values only finitely often.
 #pragma once
 
 #include <vector>
@@ -21,6 +23,7 @@ class HangGraph {
   struct Deed {
     uint32_t thread = kNone;  // Whose step it is; kNone for the fabric and the store buffers.
     bool moves = false;       // It does more than try a guard.
+    bool loads_old = false;   // It loads an old value.
     bool operator==(const Deed&) const = default;
   };
 
@@ -32,7 +35,7 @@ class HangGraph {
 
   // Says of each state whether it is in one hang: of those that lead to no other, the one whose last state
   // comes first. Empty if there is none.
-  std::vector<bool> find_hang(uint32_t states) const;
+  std::vector<bool> find_hang(const Program& program, uint32_t states) const;
   // Whether some thread can move for ever, in a run that is fair or not.
   bool has_endless_run(uint32_t states) const;
 

@@ -28,6 +28,11 @@ def test_a_proof_for_any_length_judges_such_an_abort(tmp_path, delay, status):
     assert (result["violation"] or {}).get("kind") == ("stuck" if status else None)
 
 
+def test_a_proof_for_any_length_stands_though_a_thread_spins_until_the_abort(tmp_path):
+    (tmp_path / "a.ring").write_text((ANY_LENGTH % "").replace("await (never);", "while (!never) { }"))
+    check(tmp_path / "a.ring", "-DMESSAGES=any", status=0)
+
+
 def test_a_violation_past_a_doubtful_state_is_the_shortest():
     assert check(BESIDE_A_HEARTBEAT, "-DBROKEN=true", status=1)["violation"]["minimal"]
 

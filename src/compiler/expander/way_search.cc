@@ -84,12 +84,12 @@ Way WaySearch::take_next_step() {
 
 // Once all states have been seen. Where steps were left out, only runs that all end are sure to be cut.
 Way WaySearch::way_by_cuts() const {
-  if (!graph_.find_hang(states_).empty()) {
+  if (!graph_.find_hang(*with_cuts_, states_).empty()) {
     return Way::kNone;
   }
   const auto doubts = stepper_.coverage().subspan(first_doubt(*with_cuts_));
-  const bool is_sure = keeps_fair_runs(*with_cuts_) || (!graph_.has_endless_run(states_) &&
-                                                        std::ranges::count(doubts, 0) == std::ssize(doubts));
+  const bool is_sure = std::ranges::count(doubts, 0) == std::ssize(doubts) &&
+                       (keeps_fair_runs(*with_cuts_) || !graph_.has_endless_run(states_));
   return is_sure ? Way::kProgress : Way::kUndecided;
 }
 
@@ -100,7 +100,8 @@ HangGraph::Deed WaySearch::take_deed(const Action& action) {
     return deed;
   }
   if (action.kind == ActionKind::kThread) {
-    deed = {action.actor, !tries_guard(with_cuts_->threads[action.actor].code[action.pc])};
+    const Instruction& at = with_cuts_->threads[action.actor].code[action.pc];
+    deed = {action.actor, !tries_guard(at), action.choice >= kPerAge && !polls_shared_queue(at)};
   }
   for (const Points::Statement& statement : with_cuts_->points.statements) {
     deed.moves |= std::exchange(stepper_.coverage()[statement.point], 0) != 0;

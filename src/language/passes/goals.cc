@@ -3,6 +3,7 @@
 #include <set>
 #include <utility>
 
+#include "language/evaluate.h"
 #include "language/passes/passes.h"
 #include "language/traverse.h"
 
@@ -35,13 +36,14 @@ void find_avoidable_assumptions(Thread& thread) {
 
 // What a thread can still come to.
 struct Ahead {
-  Ahead(const Thread& thread, Pc from) {
+  Ahead(const Program& program, const Thread& thread, Pc from) {
     walk(thread, from, [&](Pc pc) {
       const Instruction& at = thread.code[pc];
       if (at.code == Code::kAbort) aborts.push_back(pc);
       if (at.code == Code::kDeliver) streams.insert(at.pick.ids.begin(), at.pick.ids.end());
       has_progress = has_progress || at.code == Code::kProgress;
-      return true;
+      return at.code != Code::kAssert ||
+             known_value(program, at.value, [](uint32_t) { return std::nullopt; }) != 0;
     });
   }
 
@@ -51,12 +53,12 @@ struct Ahead {
 };
 
 // A service gives up work of its own only if it has that ahead wherever it may stay before its `abort`.
-void find_avoidable_aborts(Thread& service) {
+void find_avoidable_aborts(const Program& program, Thread& service) {
   for (Pc pc = 0; pc < service.code.size(); ++pc) {
     const Instruction& at = service.code[pc];
     // No other thread can keep it waiting for its own store buffer.
     if (!may_stay(at) || (is_step(at.code) && !is_on_end(at.code))) continue;
-    const Ahead ahead(service, pc);
+    const Ahead ahead(program, service, pc);
     if (ahead.has_progress) continue;
     for (const Pc end : ahead.aborts) {
       Instruction& abort = service.code[end];
@@ -82,7 +84,7 @@ void find_avoidable_ends(Program& program) {
   for (Thread& thread : program.threads) {
     if (thread_has(thread, Code::kCut)) find_avoidable_assumptions(thread);
     if (excuses_aborts && thread.is_service && thread_has(thread, Code::kAbort))
-      find_avoidable_aborts(thread);
+      find_avoidable_aborts(program, thread);
   }
 }
 

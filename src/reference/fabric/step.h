@@ -38,11 +38,12 @@ struct Violation {
 
 struct Outcome {
   enum Kind : uint8_t { kOk, kAborted, kViolation };
-  Kind kind = kOk;        // Unless it is kOk the run is over, and the state is only good for showing.
-  bool progress = false;  // A delivery or a process's end; or `progress`, once no more of those are owed.
-  bool retried = false;   // A thread found a guard false: it passed a kRetry.
-  bool moved = false;     // A thread did more than try a guard.
-  bool cut = false;       // It is kAborted, by an avoidable end.
+  Kind kind = kOk;         // Unless it is kOk the run is over, and the state is only good for showing.
+  bool progress = false;   // A delivery or a process's end; or `progress`, once no more of those are owed.
+  bool retried = false;    // A thread found a guard false: it passed a kRetry.
+  bool moved = false;      // A thread did more than try a guard.
+  bool loads_old = false;  // A thread loaded an old value.
+  bool cut = false;        // It is kAborted, by an avoidable end.
   Violation violation;
   bool ok() const { return kind == kOk; }
 };

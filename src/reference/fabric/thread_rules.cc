@@ -110,7 +110,7 @@ class ThreadRun {
       case Code::kProgress: mark_progress(); break;
       case Code::kEnterLoop: rounds_.enter_loop(at); break;
       case Code::kRound: rounds_.count_round(); break;
-      case Code::kLoad: give(at, load(address(at.word), which)); break;
+      case Code::kLoad: move_.outcome.loads_old = which != 0; give(at, load(address(at.word), which)); break;
       case Code::kStore: store(address(at.word), value(at.value)); break;
       case Code::kPost: post(at, id); break;
       case Code::kPoll: poll(at, id); break;

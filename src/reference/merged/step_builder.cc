@@ -38,9 +38,11 @@ bool StepBuilder::take(Step step) {
   steps.push_back(step);
   const bool progress = outcome.progress;
   const bool moved = outcome.moved;
+  const bool loads_old = outcome.loads_old;
   outcome = fabric.apply(state, step, observer);
   outcome.progress = outcome.progress || progress;
   outcome.moved |= moved;
+  outcome.loads_old |= loads_old;
   return true;
 }
 

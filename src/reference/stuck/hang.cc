@@ -57,7 +57,7 @@ struct LiteralClosure {
 };
 
 std::optional<Hang> nearest_hang(const Fabric& fabric, const LiteralClosure& closure) {
-  const std::vector<bool> hanging = closure.graph.find_hang(closure.states.size());
+  const std::vector<bool> hanging = closure.graph.find_hang(fabric.program(), closure.states.size());
   if (hanging.empty()) {
     return std::nullopt;
   }

@@ -48,7 +48,9 @@ ProgressSearch::Answer ProgressSearch::from(const State& start, uint64_t max_sta
   for (; possible && node != kNone; node = parents[node]) {
     hopeful_.insert(seen[node]);
   }
-  return possible || (graph.has_cuts() && graph.find_hang(seen.size()).empty()) ? kPossible : kImpossible;
+  return possible || (graph.has_cuts() && graph.find_hang(semantics_.fabric().program(), seen.size()).empty())
+             ? kPossible
+             : kImpossible;
 }
 
 }  // namespace ringcheck
