@@ -111,7 +111,8 @@ Manifest manifest_from(const json& root, const std::filesystem::path& path) {
          "must be 1 to 64 letters, digits, dots, dashes and underscores");
   demand(root.value("format", json(1)) == 1, "format", "must be 1");
   Manifest manifest{.name = name, .folder = path.parent_path()};
-  if (!root.contains("name")) manifest.unnamed_path = std::filesystem::absolute(path);
+  manifest.path = std::filesystem::absolute(path);
+  manifest.states_name = root.contains("name");
   ManifestEntry defaults;
   for (const auto& [key, value] : root.items()) {
     if (key != "name" && key != "jobs" && key != "format") apply_setting(defaults, key, value, key);

@@ -22,7 +22,8 @@ struct ManifestEntry {
 struct Manifest {
   std::string name;
   std::filesystem::path folder;
-  std::string unnamed_path;            // Absolute. Empty if it states its name.
+  std::string path;  // Absolute.
+  bool states_name = false;
   std::vector<ManifestEntry> entries;  // With the sweeps expanded. No two have the same file and defines.
 };
 

@@ -263,6 +263,27 @@ def test_a_manifest_replaces_no_job_of_a_namesake_unless_it_states_that_name(clu
     assert cluster.run(*nightly, one).returncode == 1
     done = cluster.run(*nightly, two)
     assert done.returncode == 2 and str(one) in done.stderr
-    assert cluster.run("report", one).returncode == 1
+    assert [cluster.run("report", manifest).returncode for manifest in (one, two)] == [1, 2]
     two.write_text(json.dumps({"name": "twin", "jobs": [{"file": "a.ring"}]}))
     assert cluster.run(*nightly, two).returncode == cluster.run("report", two).returncode == 0
+    assert cluster.run("report", one).returncode == 2
+
+
+@pytest.mark.parametrize("kind", ["copy", "link", "named"])
+def test_no_manifest_passes_on_a_namesakes_job(cluster, tmp_path, kind):
+    nightly = ["nightly", "--user=twin", "--night=2001-02-03", "--wait"]
+    for folder in "one", "two":
+        (tmp_path / folder).mkdir()
+        manifest_of(tmp_path / folder, kind, "a.ring")
+        (tmp_path / folder / "a.ring").write_text(VARIANT.replace("BUG = 0", "BUG = 1"))
+    one, two = (tmp_path / folder / f"{kind}.json" for folder in ("one", "two"))
+    if kind == "link":
+        two.unlink()
+        two.symlink_to(one)
+    elif kind == "named":
+        one.write_text(json.dumps({"name": kind, "jobs": [{"file": "a.ring"}]}))
+    assert [cluster.run(*nightly, manifest).returncode for manifest in (one, two)] == [1, 1]
+    assert cluster.run("report", two).returncode == 1
+    (one.parent / "a.ring").write_text(VARIANT)
+    assert cluster.run(*nightly, one).returncode == cluster.run("report", one).returncode == 0
+    assert cluster.run("report", two).returncode == cluster.run(*nightly, two).returncode == 2

@@ -6,13 +6,13 @@
 // they submitted last. A run that keeps jobs sends one of them again, and from then on the cluster refuses
 // what any earlier run had decided to replace.
 #include <fmt/core.h>
-#include <xxhash.h>
 
 #include <nlohmann/json.hpp>
 #include <ranges>
 
 #include "base/error.h"
 #include "cli/manifest.h"
+#include "cli/namesakes.h"
 #include "cli/nights.h"
 #include "cli/options.h"
 #include "cli/submitter.h"
@@ -41,11 +41,6 @@ struct NightlyOptions {
   ReportOptions report;
 };
 
-std::string content_hash(const std::string& text) {
-  const XXH128_hash_t hash = XXH3_128bits(text.data(), text.size());
-  return fmt::format("{:016x}{:016x}", hash.high64, hash.low64);
-}
-
 json with_key(json entry) {
   entry.erase("key");
   entry["key"] = std::string(kNightlyKeyPrefix) + content_hash(json_line(entry));
@@ -67,7 +62,7 @@ json nightly_entry(const Manifest& manifest, const LoadedEntry& loaded, const st
   const ManifestEntry& listed = *loaded.listed;
   json tags = {{kManifestTag, manifest.name},
                {kRunTag, fmt::format("{}/{}", manifest.name, night)},
-               {kEntryTag, content_hash(variant_label(listed.file, listed.defines))},
+               {kEntryTag, entry_tag(listed)},
                {kExpectTag, listed.expect}};
   if (listed.require_covers) tags[kCoversTag] = "required";
   if (!loaded.error.empty()) return error_entry(listed.file, listed.defines, tags, loaded.error);
@@ -149,18 +144,13 @@ void repeat_a_kept_job(Client& client, const std::string& user, const std::vecto
   }
 }
 
-// Two manifests that state no name may be one in two checkouts, or share their file's name by chance.
 void refuse_to_replace_a_namesake(const Manifest& manifest, const std::vector<json>& entries,
                                   const JobsByEntry& last) {
-  if (manifest.unnamed_path.empty()) return;
   for (const json& entry : entries) {
     const auto old = last.find(entry.at("tags").at(kEntryTag));
     if (old == last.end() || is_job_of(entry, old->second)) continue;
-    const std::string other = old->second.at("tags").value(kPathTag, "");
-    std::error_code error;
-    if (!std::filesystem::exists(other, error) ||
-        std::filesystem::equivalent(other, manifest.unnamed_path, error))
-      continue;
+    const std::string other = namesake_behind(manifest, old->second);
+    if (other.empty()) continue;
     throw InputError(fmt::format(
         "error: this would replace job {}, which is from {}, since both manifests go by the name `{}`. Give "
         "this one a \"name\": another if it is another manifest, or that one if it is the same.",
@@ -210,8 +200,7 @@ ExitStatus run_nightly(const NightlyOptions& options) {
   entries.reserve(manifest.entries.size());
   for (const LoadedEntry& loaded : load_entries(manifest)) {
     entries.push_back(nightly_entry(manifest, loaded, date, !options.no_reuse));
-    if (!manifest.unnamed_path.empty())
-      entries.back()["tags"][kPathTag] = manifest.unnamed_path.substr(0, kMostPathBytes);
+    entries.back()["tags"][kPathTag] = manifest.path.substr(0, kMostPathBytes);
   }
   const size_t skipped = manifest.entries.size() - entries.size();
   if (skipped > 0) print_note(skipped_sentence(skipped));

@@ -2,11 +2,13 @@
 #include <fmt/core.h>
 
 #include <nlohmann/json.hpp>
+#include <optional>
 #include <set>
 #include <utility>
 
 #include "base/error.h"
 #include "cli/manifest.h"
+#include "cli/namesakes.h"
 #include "cli/nights.h"
 #include "cli/options.h"
 #include "cli/terminal.h"
@@ -28,7 +30,9 @@ ExitStatus run_report(const ReportCommandOptions& options) {
   check_report_outputs(options.report);
   NightScope scope{options.manifest, options.user};
   const bool is_path = !is_plain_name(scope.manifest) || scope.manifest.ends_with(".json");
-  if (!scope.manifest.empty() && is_path) scope.manifest = read_manifest(scope.manifest).name;
+  std::optional<Manifest> manifest;
+  if (!scope.manifest.empty() && is_path)
+    scope.manifest = manifest.emplace(read_manifest(scope.manifest)).name;
   if (scope.manifest.empty() && !options.all) scope.most_jobs = kMostJobsWithoutManifest;
   Client client(options.client);
   std::string date = options.night;
@@ -54,7 +58,9 @@ ExitStatus run_report(const ReportCommandOptions& options) {
       tonight.total += night.total;
     }
   }
-  return write_report(compare_night(client, scope, date, tonight, options.report), options.report);
+  Night night = compare_night(client, scope, date, tonight, options.report);
+  if (manifest) add_rows_hidden_by_namesakes(night, client, *manifest, tonight.jobs);
+  return write_report(night, options.report);
 }
 
 Action define_report(CLI::App& app) {
