@@ -25,7 +25,7 @@ search is repeated with every step. [The design](../../docs/design/stuck.md#avoi
 
 While writing that argument I found that parts would lose a hang: one part fails the path on which another may idle for ever before it times out and aborts. So a part that comes to such an `abort` hands over to the whole.
 
-A tester of this fix (a model) found no false `safe` in it, but two losses, which I mended. Under `cpu = arm`, a watchdog that polled two words was `stuck`, since a fair run could load an old value
+A tester of this fix (a model) found no false `safe` in it, but four losses, which I mended. A store behind a late load could be put off for ever, which gave a false `stuck`. A watchdog's countdown cost its square, so a search now remembers the states of the last one whose fair runs were all cut; with two teams that have work it still does not. Under `cpu = arm`, a watchdog that polled two words was `stuck`, since a fair run could load an old value
 for ever; beside aborts it now cannot. And a proof for any length was lost wherever a thread could spin; forms now take every step once a fixed length has had to. An `abort` behind an assertion that always
 fails also made `--small-steps` take nine times the states of `cursor-rewind`, and is no longer marked.
 

@@ -250,6 +250,7 @@ struct Instruction {
   bool is_avoidable = false;
   // While one of these lacks a message, such a kAbort gives up its thread's own work, and is a way out.
   std::vector<uint32_t> own_streams;
+  bool lingers = false;  // A kAny whose value 1 keeps a load waiting, which no fair run does for ever.
   bool is_late = false;  // A later store of its thread has passed it. See passes/late_loads.cc.
   uint32_t variable = kNone;
   uint32_t id_variable = kNone;

@@ -98,10 +98,13 @@ bool HangGraph::has_endless_run(uint32_t states) const {
 }
 
 std::vector<bool> HangGraph::find_hang(const Program& program, uint32_t states) const {
-  const auto loads_old = [](const Arc& step) { return step.deed.loads_old; };
-  if (has_cuts() && std::ranges::any_of(steps_, loads_old) && !has_avoidable(program, Code::kCut)) {
+  const bool has_cut_assumptions = has_cuts() && has_avoidable(program, Code::kCut);
+  const auto is_unfair = [&](const Arc& step) {
+    return step.deed.lingers || (step.deed.loads_old && !has_cut_assumptions);
+  };
+  if (has_cuts() && std::ranges::any_of(steps_, is_unfair)) {
     HangGraph settled = *this;
-    std::erase_if(settled.steps_, loads_old);
+    std::erase_if(settled.steps_, is_unfair);
     return settled.find_hang(program, states);
   }
   const std::vector<uint32_t> set_of = find_sets(states);

@@ -8,7 +8,8 @@
 // the largest sets are enough, and the answer does not depend on which alike states count as one. Without
 // such ends, any set that no step leaves is a hang.
 //
-// Where all such ends are aborts, a fair run also loads old values only finitely often.
+// A fair run also keeps late loads waiting only finitely often. Where all such ends are aborts, the same goes
+// for loading old values.
 #pragma once
 
 #include <vector>
@@ -24,6 +25,7 @@ class HangGraph {
     uint32_t thread = kNone;  // Whose step it is; kNone for the fabric and the store buffers.
     bool moves = false;       // It does more than try a guard.
     bool loads_old = false;   // It loads an old value.
+    bool lingers = false;     // It keeps a late load waiting.
     bool operator==(const Deed&) const = default;
   };
 

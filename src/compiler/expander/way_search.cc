@@ -29,6 +29,11 @@ WaySearch::WaySearch(Stepper& stepper, std::span<const Action> actions, const Pr
 
 void WaySearch::begin(std::span<const uint64_t> root, const Team& team, uint64_t ceiling,
                       uint64_t most_states) {
+  // All that follows a state whose fair runs are cut is such a state too, or a countdown would cost its
+  // square.
+  if (is_all_cut_ && team_ == &team && slot_of(root, StateHash(root)) != 0) {
+    return;
+  }
   release();
   team_ = &team;
   ceiling_ = ceiling;
@@ -59,22 +64,24 @@ Way WaySearch::take_next_step() {
   if (frame.action == order_.size()) {
     path_.pop_back();
     if (path_.empty()) {
-      return graph_.has_cuts() ? way_by_cuts() : Way::kNone;
+      const Way way = graph_.has_cuts() ? way_by_cuts() : Way::kNone;
+      is_all_cut_ = way == Way::kProgress;
+      return way;
     }
     const std::span<const uint64_t> parent = state_at(path_.back().state);
     list_actions(parent.data(), StateHash(parent));
     return Way::kUnfinished;
   }
   const uint32_t action = order_[frame.action];
-  const int64_t status = stepper_.take(action, actions_[action].choice + frame.choice,
-                                       state_at(frame.state).data(), next_.data());
+  const uint32_t choice = actions_[action].choice + frame.choice;
+  const int64_t status = stepper_.take(action, choice, state_at(frame.state).data(), next_.data());
   frame.choice = stepper_.has_next_choice(action, status) ? frame.choice + 1 : 0;
   frame.action += frame.choice == 0 ? 1 : 0;
   if (!is_enabled(status)) {
     return Way::kUnfinished;
   }
   const Way way = way_after(stepper_, status, next_.data(), progress_, with_cuts_ != nullptr);
-  const HangGraph::Deed deed = take_deed(actions_[action]);
+  const HangGraph::Deed deed = take_deed(actions_[action], choice);
   if (way == Way::kCut) {
     graph_.add_cut(frame.state, deed.thread);
     return Way::kUnfinished;
@@ -94,14 +101,15 @@ Way WaySearch::way_by_cuts() const {
 }
 
 // The coverage tells what the action has just done, and is cleared for the next.
-HangGraph::Deed WaySearch::take_deed(const Action& action) {
+HangGraph::Deed WaySearch::take_deed(const Action& action, uint32_t choice) {
   HangGraph::Deed deed;
   if (with_cuts_ == nullptr) {
     return deed;
   }
   if (action.kind == ActionKind::kThread) {
     const Instruction& at = with_cuts_->threads[action.actor].code[action.pc];
-    deed = {action.actor, !tries_guard(at), action.choice >= kPerAge && !polls_shared_queue(at)};
+    deed = {action.actor, !tries_guard(at), action.choice >= kPerAge && !polls_shared_queue(at),
+            at.lingers && choice != 0};
   }
   for (const Points::Statement& statement : with_cuts_->points.statements) {
     deed.moves |= std::exchange(stepper_.coverage()[statement.point], 0) != 0;
@@ -179,6 +187,7 @@ bool WaySearch::is_in_hang(std::span<const uint64_t> state) {
 
 void WaySearch::release() {
   way_ = Way::kUnfinished;
+  is_all_cut_ = false;
   path_.clear();
   graph_ = {};
   if (chunks_.size() > 1) {

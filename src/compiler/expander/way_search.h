@@ -87,7 +87,7 @@ class WaySearch {
 
   Way take_next_step();
   Way way_by_cuts() const;
-  HangGraph::Deed take_deed(const Action& action);
+  HangGraph::Deed take_deed(const Action& action, uint32_t choice);
   Way enter(const StateHash& hash, const HangGraph::Deed& deed);
   bool list_actions(const uint64_t* state, const StateHash& hash);
   std::span<uint64_t> state_at(uint32_t index);
@@ -102,6 +102,7 @@ class WaySearch {
   size_t most_states_ = 0;
   int64_t progress_ = 0;
   Way way_ = Way::kUnfinished;
+  bool is_all_cut_ = false;  // It ended in kProgress after it had seen every state.
 
   size_t states_ = 0;
   std::vector<std::vector<uint64_t>> chunks_;  // The states seen.

@@ -21,11 +21,12 @@ void Appender::branch(ExprId condition, Pc if_true, Pc if_false, Location where)
   emit({.code = Code::kBranch, .where = where, .next = if_true, .other = if_false, .value = condition});
 }
 
-void Appender::either(std::string question, Pc yes, Pc no, Location where) {
+void Appender::either(std::string question, Pc yes, Pc no, Location where, bool lingers) {
   const auto answer = static_cast<uint32_t>(thread_.variables.size());
   thread_.variables.push_back({"", {0, 1}});
   emit({.code = Code::kAny,
         .where = where,
+        .lingers = lingers,
         .variable = answer,
         .value = constant(0, where),
         .last = constant(1, where),

@@ -18,7 +18,7 @@ class Appender {
   void jump(Pc target) { thread_.code[tail_].next = target; }
   void branch(ExprId condition, Pc if_true, Pc if_false, Location where);
   // A step that goes either way. A trace tells it as `question`.
-  void either(std::string question, Pc yes, Pc no, Location where);
+  void either(std::string question, Pc yes, Pc no, Location where, bool lingers = false);
   void copy(uint32_t from, uint32_t to, Location where);  // Of a scalar.
 
   ExprId add(Expr expr);

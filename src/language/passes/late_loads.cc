@@ -5,13 +5,12 @@
 // A load that was put off runs only in these ways, so nothing else can hold a store behind it:
 //
 // 1. Something is *wanted*, and needs it. A branch of a statement, an address, a post and an atomic want
-// their
-//    operands. What is wanted runs one instruction at a time, and each waits only for the scalars that it
-//    names and for older steps on its own cell, which the run finds by comparing indices.
+//    their operands. What is wanted runs one instruction at a time, and each waits only for the scalars that
+//    it names and for older steps on its own cell, which the run finds by comparing indices.
 // 2. No store can follow before the next fence, and the stores that were put off have run, in any order.
 // 3. The thread chooses so, and can also choose otherwise.
 // 4. The model cannot go on as Arm could. The run then reaches one of Points::held_loads, and no `safe`
-// stands.
+//    stands.
 //
 // A load need never run sooner, since it can give an old value. The result is a program like any other, so no
 // engine and no reduction knows of this. It has every run that it had, since each choice can be declined. It
@@ -282,7 +281,7 @@ class LateLoads {
     if (place.phase == kPausing) {
       place.phase = kArriving;
       return out_.either("keeps a load waiting", label_of(place), label_of(leaving(place)),
-                         code_[place.pc].where);
+                         code_[place.pc].where, true);
     }
     take(place);
   }

@@ -43,6 +43,7 @@ struct Outcome {
   bool retried = false;    // A thread found a guard false: it passed a kRetry.
   bool moved = false;      // A thread did more than try a guard.
   bool loads_old = false;  // A thread loaded an old value.
+  bool lingers = false;    // A thread kept a late load waiting.
   bool cut = false;        // It is kAborted, by an avoidable end.
   Violation violation;
   bool ok() const { return kind == kOk; }

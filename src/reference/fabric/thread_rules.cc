@@ -131,7 +131,7 @@ class ThreadRun {
       case Code::kCut: move_.outcome = {.kind = Outcome::kAborted, .cut = at.is_avoidable}; break;
       case Code::kStoreFence: fence_stores(); break;
       case Code::kCpuFetchAdd: case Code::kCpuCompareSwap: run_cpu_atomic(at); break;
-      case Code::kAny: give(at, value(at.value) + which); break;
+      case Code::kAny: move_.outcome.lingers = at.lingers && which != 0; give(at, value(at.value) + which); break;
       case Code::kChoose: return at.arms[which];
       case Code::kJump: case Code::kAwait: case Code::kRetry: case Code::kEnd:
       case Code::kFence: case Code::kLoadFence: case Code::kFinishSettle: case Code::kFinishRevoke: break;  // These only lead on, or wait.

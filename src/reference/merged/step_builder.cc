@@ -39,10 +39,12 @@ bool StepBuilder::take(Step step) {
   const bool progress = outcome.progress;
   const bool moved = outcome.moved;
   const bool loads_old = outcome.loads_old;
+  const bool lingers = outcome.lingers;
   outcome = fabric.apply(state, step, observer);
   outcome.progress = outcome.progress || progress;
   outcome.moved |= moved;
   outcome.loads_old |= loads_old;
+  outcome.lingers |= lingers;
   return true;
 }
 

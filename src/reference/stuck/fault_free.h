@@ -32,7 +32,7 @@ inline bool is_progress(const Outcome& outcome) {
 inline HangGraph::Deed deed_of(const Transition& transition) {
   const Step first = transition.steps[0];
   return {first.kind == StepKind::kThread ? first.actor : kNone, transition.outcome.moved,
-          transition.outcome.loads_old};
+          transition.outcome.loads_old, transition.outcome.lingers};
 }
 
 // Whether the state breaks an invariant or has a step that is progress. Until that shows, `visit` gets its
