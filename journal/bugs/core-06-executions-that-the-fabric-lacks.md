@@ -32,11 +32,12 @@ The cap on stale requests is [raised like the other defaults](verdicts-new-notic
 **What remains**, and is under "What the model assumes": a duplicate read, flush or atomic; new packets that a peer which has not reset takes for duplicates; the receive that `recv` gives back
 without a pool; and a doorbell that is later than a store, as EFA's could be for a peer on another adapter. Nor are torn words, UC, ranged flushes or host crashes modelled.
 
-**Cost**, in states at the files' default sizes:
+**Cost**, in states, at the files' default sizes unless it says otherwise:
 
 | variant | before | after | for |
 |---|---|---|---|
 | `srd-reorder.ring` | 27,860 | 82,781, after a first round of nearly as many | time-outs of single requests; late receives alone gave 29,468 |
+| the same, with three messages and two faults | 30,596 | 255,366, likewise | |
 | `mpsc-tickets.ring` | 7,087 | 12,646 | atomics after an error |
 | `fetch-add-tail.ring` | 139 | 157 | the same |
 | `faa-revoke.ring` | 18,375 | 18,501 | |
