@@ -11,11 +11,12 @@ that list line by line. It read the code for each disagreement. This is a check 
 |---|---|---|
 | A cancel acts within 2 s. | A job that has found a violation first finishes its trace. | [Every violation has a trace](bugs/jobs-02-violation-without-trace.md). |
 | A variant gets a verdict within its default bounds. | It is `incomplete` if a default keeps making a step wait, or if the model cannot follow a late load. | `safe` only within the *stated* bounds: [defaults](bugs/verdicts-03-known-violation-passes.md), [loads](bugs/verdicts-22-arm-store-passes-load.md). |
-| `any` refuses only what its list named. | It also refuses a large constant that can meet a count, and an `abort` that can be put off. | No false `safe`: [constants](bugs/verdicts-08-large-id-taken-for-a-count.md), [`abort`](bugs/verdicts-04-abort-with-no-fault.md). |
+| `any` refuses only what its list named. | It also refuses a large constant that can meet a count. | [No false `safe`](bugs/verdicts-08-large-id-taken-for-a-count.md). |
 | A loop of 100,000 rounds with no step is `endless`. | Only one whose variables repeat is. | [No false violation](bugs/verdicts-25-finite-loop-called-endless.md). |
 | `rejoin` always brings two coordinators back into service. | It is refused where it could lose a job, and two copied disks need a `restore`. | An acknowledged job is saved: [`rejoin`](bugs/store-03-rejoin-beside-unrefilled-backup.md), [copies](bugs/store-10-old-plus-empty-disk.md). |
 | With no fault, no level is repeated. | An independent part that uses up its turn is searched again. The documents count that as another search. | [A large part hides no violation](bugs/jobs-new-large-part-hides-violation.md). |
 | `replay --on` gives 0 for `blocked` and `harmless`. | It gives 3 if it saw only a sample and could not check the whole. | No wrong pass. |
+| An edited variant replaces its job. | Not if its manifest states no name, and the job is from another file of that name. | [No wrong pass](bugs/reports-new-namesake-manifest.md). |
 | `-D` sweeps any list of values. | One that could be a number needs brackets. | [No wrong pass](bugs/reports-03-comma-in-define-makes-sweep.md). |
 
 ### Because 0.3.0 did not keep them either
@@ -24,7 +25,7 @@ that list line by line. It read the code for each disagreement. This is a check 
 |---|---|---|
 | A revoked token stops working everywhere. | A coordinator that was cut off before still tells it which peers it misses and how large the store is. | [It cannot know](bugs/service-11-revoked-token-still-served.md). |
 | A ring's memory does not grow with its messages. | It grows by 13 bytes a level. | [Recovery and the result need every level](bugs/verdicts-34-memory-grows-with-messages.md). |
-| Whatever is within the language's limits is checked. | What would compile for hours is refused. | [It would never have ended](bugs/core-15-compiling-has-no-limit.md). |
+| Whatever is within the language's limits is checked. | What would compile for hours, or has over 25,000 steps, is refused. | [It would never have ended](bugs/core-15-compiling-has-no-limit.md). |
 | A coordinator needs disk for its store, and takes jobs up to three quarters of the quota. | It needs room for four copies, and the memory of the jobs' records counts against the quota. The API has more limits. | [Large stores](bugs/store-new-large-stores.md) passed its disk and its memory. |
 | A result never changes. | One that is damaged on all three disks is marked so. | No copy is left to show. |
 

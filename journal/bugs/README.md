@@ -3,7 +3,17 @@
 Every known bug of 0.3.0, and every one found since. A bug's file tells who found it, how it showed, its cause, its fix and its test.
 The testers are models that did not write the fix.
 
-Of 186 entries: 140 fixed, 29 partly fixed, 15 open, 2 no fix possible.
+Of 205 entries: 178 fixed, 18 partly fixed, 6 open, 3 no fix possible.
+
+An open bug has a test that is expected to fail, which its file names. These have none:
+
+| why | entries |
+|---|---|
+| It is a gap in testing, and no known bug. | [cluster-13](cluster-13-no-checked-run-at-full-scale.md), [cluster-14](cluster-14-two-recovery-paths.md), [cluster-15](cluster-15-power-loss-untested.md), [cluster-16](cluster-16-simulator-omits-default-search.md), [cluster-17](cluster-17-upgrades-outside-ci.md), [core-17](core-17-few-comparisons-of-reductions.md), [core-21](core-21-shared-code-has-no-judge.md), [the campaign's checks](jobs-new-loosened-campaign-checks.md) |
+| It was never reproduced. | [cluster-12](cluster-12-four-unexplained-events.md) |
+| Only a clock or the timing of faults shows it. | [cluster-08](cluster-08-no-headway-in-failing-fleet.md), [cluster-11](cluster-11-times-to-recover-are-missed.md), [core-15](core-15-compiling-has-no-limit.md), [core-16](core-16-searches-that-do-not-end.md), [large stores](store-new-large-stores.md) |
+| It takes gigabytes to show. | [jobs-17](jobs-17-trace-too-large-to-replay.md), [verdicts-34](verdicts-34-memory-grows-with-messages.md) |
+| The program cannot tell it from a case in which it acts rightly, so there is no answer to demand. | [cluster-04](cluster-04-bad-machines-end-job.md), [core-07](core-07-atomic-is-one-lock.md), [an entry on no disk](store-new-entry-lost-on-all-disks.md), [namesakes on two machines](reports-new-namesake-manifest.md) |
 
 ## The checker
 
@@ -11,8 +21,8 @@ Of 186 entries: 140 fixed, 29 partly fixed, 15 open, 2 no fix possible.
 |---|---|---|---|
 | [verdicts-01](verdicts-01-closed-polling-arm-hides-lost-write.md) | A count behind `has_completion` hid a lost write | fixed | yes |
 | [verdicts-02](verdicts-02-false-safe-after-large-job.md) | Code and tables that were loaded far apart | fixed | yes |
-| [verdicts-03](verdicts-03-known-violation-passes.md) | A violation that only a default bound hid passed with status 0 | partly fixed | yes |
-| [verdicts-04](verdicts-04-abort-with-no-fault.md) | A ring that gave up on a healthy fabric was `safe` | partly fixed | yes, and found a gap |
+| [verdicts-03](verdicts-03-known-violation-passes.md) | A violation that only a default bound hid passed with status 0 | fixed | its first fix, not yet its last |
+| [verdicts-04](verdicts-04-abort-with-no-fault.md) | A ring that gave up on a healthy fabric was `safe` | fixed | its first fix, not yet its last |
 | [verdicts-05](verdicts-05-time-out-empties-pools-no-rest.md) | A time-out that flushed a pool hid the rests behind it | fixed | yes |
 | [verdicts-06](verdicts-06-blocked-visible-write-hides-rests.md) | A watched write that could never arrive hid a lost notice | fixed | yes |
 | [verdicts-07](verdicts-07-arm-recv-joined-with-post-recv.md) | A joined `recv` moved a load fence later | fixed | yes |
@@ -20,7 +30,7 @@ Of 186 entries: 140 fixed, 29 partly fixed, 15 open, 2 no fix possible.
 | [verdicts-09](verdicts-09-outrun-counter-wraps-at-64-bits.md) | A 64-bit counter was taken never to fall | fixed | yes |
 | [verdicts-10](verdicts-10-srd-value-range-wraps-at-top.md) | A range of values wrapped at the top of 64 bits | fixed | yes |
 | [verdicts-11](verdicts-11-record-hides-host.md) | A record with a host's name took over `HOST.NAME` | fixed | yes |
-| [verdicts-12](verdicts-12-import-through-link-reads-other-file.md) | An import of `../x.ring` from a linked folder read another file | partly fixed | yes, and found a gap |
+| [verdicts-12](verdicts-12-import-through-link-reads-other-file.md) | An import of `../x.ring` from a linked folder read another file | fixed | its first fix, not yet its last |
 | [verdicts-13](verdicts-13-proof-crashes-below-a-lower-bound.md) | A proof lowered a notice below its range, and the value spilled | fixed | yes |
 | [verdicts-14](verdicts-14-proof-crashes-at-length-zero.md) | A proof reached the length 0 | fixed | yes |
 | [verdicts-15](verdicts-15-assume-hides-hang.md) | An `assume` in a loop hid another thread's deadlock | fixed | yes |
@@ -30,7 +40,7 @@ Of 186 entries: 140 fixed, 29 partly fixed, 15 open, 2 no fix possible.
 | [verdicts-19](verdicts-19-arm-old-value-cycle-missed.md) | The searches disagreed on a cycle that lives on an old value | fixed | yes |
 | [verdicts-20](verdicts-20-progress-hides-lost-message.md) | One `progress;` turned off the check that a stream is delivered | fixed | yes |
 | [verdicts-21](verdicts-21-assumptions-skip-placement-for-reads.md) | `--assumptions` did not try `placement = any` on reads | fixed | yes |
-| [verdicts-22](verdicts-22-arm-store-passes-load.md) | Under `cpu = arm`, a slot that was freed before it was read was `safe` | partly fixed | yes, and found a gap |
+| [verdicts-22](verdicts-22-arm-store-passes-load.md) | Under `cpu = arm`, a slot that was freed before it was read was `safe` | fixed | its first fix, not yet its last |
 | [verdicts-23](verdicts-23-relaxed-atomic-waits-for-its-data.md) | With relaxed ordering, an atomic still waited for the writes before it | fixed | yes |
 | [verdicts-24](verdicts-24-field-add-loads-once-or-twice.md) | `word.field += E` loaded the word once or twice | fixed | yes |
 | [verdicts-25](verdicts-25-finite-loop-called-endless.md) | A finite loop was `endless`, and an endless one `incomplete` | fixed | yes |
@@ -50,7 +60,7 @@ Of 186 entries: 140 fixed, 29 partly fixed, 15 open, 2 no fix possible.
 |---|---|---|---|
 | [store-01](store-01-one-flipped-entry-kills-store.md) | One flipped entry, spread by snapshots, made the store unreadable | fixed | yes, and found a gap |
 | [store-02](store-02-stale-receipt-after-rejoin.md) | A receipt outlived its log after `rejoin` | fixed | yes |
-| [store-03](store-03-rejoin-beside-unrefilled-backup.md) | `rejoin` next to a backup that had not caught up | partly fixed | yes |
+| [store-03](store-03-rejoin-beside-unrefilled-backup.md) | `rejoin` next to a backup that had not caught up | fixed | its first fix, not yet its last |
 | [store-04](store-04-job-log-unreadable-after-restart.md) | Valid submissions made the job log unreadable | fixed | yes |
 | [store-05](store-05-lost-text-stops-scheduling.md) | One lost text stopped all scheduling | fixed | yes |
 | [store-06](store-06-old-disk-rejoins-after-restore.md) | A disk from before a restore passed the gate by `rejoin` | fixed | yes |
@@ -116,7 +126,7 @@ Of 186 entries: 140 fixed, 29 partly fixed, 15 open, 2 no fix possible.
 |---|---|---|---|
 | [reports-01](reports-01-weakened-job-hides-latest-night.md) | A weakened job hid the latest night | fixed | yes |
 | [reports-02](reports-02-unknown-key-in-variant-ignored.md) | An unknown key inside `variant` was ignored | fixed | yes |
-| [reports-03](reports-03-comma-in-define-makes-sweep.md) | `-D MESSAGES=1,000` was a sweep of 1 and 0 | partly fixed | yes |
+| [reports-03](reports-03-comma-in-define-makes-sweep.md) | `-D MESSAGES=1,000` was a sweep of 1 and 0 | fixed | its first fix, not yet its last |
 | [reports-04](reports-04-cut-nightly-passes-after-refusal.md) | A `nightly` that was cut short after a refusal left a report that passed | fixed | yes |
 | [reports-05](reports-05-files-not-written-if-stdout-fails.md) | A failure of standard output lost the trace and the JUnit file | fixed | yes |
 | [reports-06](reports-06-nothing-was-saved-is-false.md) | `submit` said "Nothing was saved" of saved jobs | fixed | yes |
@@ -126,12 +136,12 @@ Of 186 entries: 140 fixed, 29 partly fixed, 15 open, 2 no fix possible.
 | [reports-10](reports-10-chosen-file-matched-wrongly.md) | A chosen file replaced the wrong text | fixed | yes |
 | [reports-11](reports-11-double-click-submits-sweep-twice.md) | A double click submitted a sweep twice | fixed | yes |
 | [reports-12](reports-12-outcome-of-submission-wiped.md) | The outcome of a submission was wiped | fixed | yes |
-| [reports-13](reports-13-no-collision-line.md) | Only a `safe` printed its chance of a collision | partly fixed | yes |
+| [reports-13](reports-13-no-collision-line.md) | Only a `safe` printed its chance of a collision | fixed | its first fix, not yet its last |
 | [reports-14](reports-14-assumes-an-order-that-is-not-kept.md) | `Assumes` stated orders that the model does not keep | fixed | yes |
 | [reports-15](reports-15-flushed-requests-called-acknowledged.md) | Failed requests were said to have been acknowledged | fixed | yes |
 | [reports-16](reports-16-silent-post-called-flushed.md) | A post on a silent adapter was shown as FLUSHED | fixed | yes |
 | [reports-17](reports-17-no-fault-fired-is-false.md) | "No fault fired" was false | fixed | yes |
-| [reports-18](reports-18-wrap-by-remainder-not-seen.md) | "No `mod` value wrapped" was said of a position that wraps by `%` | partly fixed | yes |
+| [reports-18](reports-18-wrap-by-remainder-not-seen.md) | "No `mod` value wrapped" was said of a position that wraps by `%` | fixed | its first fix, not yet its last |
 | [reports-19](reports-19-filtered-report-says-cut-short.md) | A filtered report said that `nightly` was cut short | fixed | yes |
 | [reports-20](reports-20-night-wrong-at-summer-time.md) | `nightly` named the wrong night when clocks changed | fixed | yes |
 | [reports-21](reports-21-large-parameter-shown-wrong.md) | A parameter above 2^53 was shown rounded | fixed | yes |
@@ -148,7 +158,7 @@ Of 186 entries: 140 fixed, 29 partly fixed, 15 open, 2 no fix possible.
 
 | bug | what | state | fix checked by a tester |
 |---|---|---|---|
-| [core-06](core-06-executions-that-the-fabric-lacks.md) | The fabric lacks executions that hardware has | open |  |
+| [core-06](core-06-executions-that-the-fabric-lacks.md) | The fabric lacked executions that hardware has | fixed | not yet |
 | [core-07](core-07-atomic-is-one-lock.md) | Two locks that are written as `atomic` are one | no fix possible |  |
 | [core-09](core-09-answers-from-samples.md) | `replay --on` passed on a sample, and other answers rest on one | fixed | not yet |
 | [core-15](core-15-compiling-has-no-limit.md) | Compiling had no limit on time | partly fixed | not yet |
@@ -159,16 +169,16 @@ Of 186 entries: 140 fixed, 29 partly fixed, 15 open, 2 no fix possible.
 | [core-20](core-20-loosened-comparisons.md) | Comparisons that were loosened after they failed | fixed | not yet |
 | [core-21](core-21-shared-code-has-no-judge.md) | What both engines share has no independent judge | open |  |
 | [cluster-04](cluster-04-bad-machines-end-job.md) | Three bad machines, or the only one, ended a healthy job | partly fixed | not yet |
-| [cluster-05](cluster-05-does-not-fit-though-it-would.md) | "Does not fit" for jobs that would fit | partly fixed | not yet |
+| [cluster-05](cluster-05-does-not-fit-though-it-would.md) | "Does not fit" for jobs that would fit | fixed | not yet |
 | [cluster-08](cluster-08-no-headway-in-failing-fleet.md) | A job in a failing fleet could make no headway | partly fixed | not yet |
 | [cluster-09](cluster-09-sharing-repeats-levels.md) | Jobs that shared a worker repeated levels with no fault | fixed | not yet |
 | [cluster-10](cluster-10-two-coordinators-wait-for-an-operator.md) | Two live coordinators can refuse jobs until an operator acts | no fix possible |  |
 | [cluster-11](cluster-11-times-to-recover-are-missed.md) | The times to recover were missed, and the checks on time were soft | partly fixed | not yet |
 | [cluster-12](cluster-12-four-unexplained-events.md) | Four events were seen once and never explained | open |  |
 | [cluster-13](cluster-13-no-checked-run-at-full-scale.md) | No checked run at full scale | open |  |
-| [cluster-14](cluster-14-two-recovery-paths.md) | Two paths of recovery have never run on real processes | open |  |
+| [cluster-14](cluster-14-two-recovery-paths.md) | Two paths of recovery had never run on real processes | partly fixed | not yet |
 | [cluster-15](cluster-15-power-loss-untested.md) | No test cut the power of the job store | partly fixed | not yet |
-| [cluster-16](cluster-16-simulator-omits-default-search.md) | The simulator does not run the search that users get by default | open |  |
+| [cluster-16](cluster-16-simulator-omits-default-search.md) | The simulator did not run the search that users get by default | partly fixed | not yet |
 | [cluster-17](cluster-17-upgrades-outside-ci.md) | Upgrades were hardly tested in CI | partly fixed | not yet |
 | [cluster-18](cluster-18-shared-worker-key.md) | Workers are trusted with verdicts, and three empty disks forget revocations | open |  |
 
@@ -177,11 +187,11 @@ Of 186 entries: 140 fixed, 29 partly fixed, 15 open, 2 no fix possible.
 | bug | what | state | fix checked by a tester |
 |---|---|---|---|
 | [jobs-new](jobs-new-damaged-waypoints-repeat-search.md) | A disk that always damaged waypoints repeated the search for ever | fixed | not yet |
-| [jobs-new](jobs-new-drain-stops-chain.md) | A drain stops a job between two of its searches | open |  |
+| [jobs-new](jobs-new-drain-stops-chain.md) | A drain stopped a job between two of its searches | fixed | not yet |
 | [jobs-new](jobs-new-finished-search-is-set-aside.md) | A job that was making its result was set aside, and a move counted as a recovery | fixed | not yet |
-| [jobs-new](jobs-new-full-job-is-not-grown.md) | A job that had run out of memory was never given more workers | open |  |
+| [jobs-new](jobs-new-full-job-is-not-grown.md) | A job that had run out of memory was never given more workers | fixed | not yet |
 | [jobs-new](jobs-new-hang-in-the-allocator.md) | A worker that hung inside the allocator never started afresh | fixed | not yet |
-| [jobs-new](jobs-new-large-part-hides-violation.md) | On a cluster, a part that did not fit hid a shallow violation in another | partly fixed | yes |
+| [jobs-new](jobs-new-large-part-hides-violation.md) | A large part hid a shallow violation in another | fixed | its first fix, not yet its last |
 | [jobs-new](jobs-new-loosened-campaign-checks.md) | Checks of the fault campaign were loosened for chains of searches | partly fixed | not yet |
 | [jobs-new](jobs-new-neighbours-end-job-that-fits.md) | Other users' jobs made a job that fits end as too large | fixed | yes |
 | [jobs-new](jobs-new-pause-across-failover-loses-search.md) | A short pause cost a job its search if the scheduler changed meanwhile | fixed | yes |
@@ -195,21 +205,21 @@ Of 186 entries: 140 fixed, 29 partly fixed, 15 open, 2 no fix possible.
 | [reports-new](reports-new-false-date-hides-night.md) | A mistyped date hid the latest night | fixed | yes |
 | [reports-new](reports-new-gaps-in-the-first-fixes.md) | Five gaps in the first fixes of the reports | fixed | yes |
 | [reports-new](reports-new-harmless-though-violation-follows.md) | `replay --on` said `harmless` though a violation followed | fixed | yes |
-| [reports-new](reports-new-killed-nightly-lands-late.md) | A killed `nightly` replaced a newer text's violation | partly fixed | yes |
+| [reports-new](reports-new-killed-nightly-lands-late.md) | A killed `nightly` replaced a newer text's violation | fixed | its first fix, not yet its last |
 | [reports-new](reports-new-misleading-summaries.md) | Two sentences of a summary misled | fixed | not yet |
 | [reports-new](reports-new-nightly-keeps-old-builds-safe.md) | After an upgrade, `nightly` kept the old build's `safe` | fixed | yes |
-| [reports-new](reports-new-option-swallows-wait.md) | An option without its value swallowed `--wait` | partly fixed | yes |
+| [reports-new](reports-new-option-swallows-wait.md) | An option without its value swallowed `--wait` | fixed | its first fix, not yet its last |
 | [reports-new](reports-new-sweep-overwrites-trace.md) | Two variants of one `check` shared a trace file | fixed | yes |
 | [reports-new](reports-new-sweep-skips-whole-file.md) | A sweep skipped all of one file | fixed | yes |
 | [reports-new](reports-new-test-manifest-drops-options.md) | `test --manifest` dropped its options | fixed | yes |
 | [reports-new](reports-new-test-skips-expect-line.md) | `test` skipped some expect lines in silence | fixed | yes |
-| [service-new](service-new-abandoned-order-runs-late.md) | A paused coordinator carried out an old drain or revocation after later orders | partly fixed | not yet |
-| [service-new](service-new-kept-reports-fill-memory.md) | Kept reports can take a coordinator past its 4 GiB | open |  |
-| [service-new](service-new-parsed-bodies-shut-out-all.md) | Very long lists of ids in many requests at once shut out other users | open |  |
+| [service-new](service-new-abandoned-order-runs-late.md) | A paused coordinator carried out an old drain or revocation after later orders | fixed | not yet |
+| [service-new](service-new-kept-reports-fill-memory.md) | Kept reports can take a coordinator past its 4 GiB | fixed | not yet |
+| [service-new](service-new-parsed-bodies-shut-out-all.md) | Very long lists of ids in many requests at once shut out other users | fixed | not yet |
 | [service-new](service-new-refused-drain-takes-effect.md) | A drain that was refused with 503 took effect | fixed | not yet |
-| [service-new](service-new-weakened-jobs-pass-queue-limit.md) | The jobs that `--assumptions` adds pass the limit of the queue | open |  |
-| [store-new](store-new-backup-not-known-for-a-copy.md) | Two ordinary backups were not known for copies | partly fixed | not yet |
-| [store-new](store-new-entry-lost-on-all-disks.md) | An entry of the job log that is damaged on all three disks blocks a start | open |  |
+| [service-new](service-new-weakened-jobs-pass-queue-limit.md) | The jobs that `--assumptions` adds pass the limit of the queue | fixed | not yet |
+| [store-new](store-new-backup-not-known-for-a-copy.md) | Two ordinary backups were not known for copies | fixed | not yet |
+| [store-new](store-new-entry-lost-on-all-disks.md) | An entry of the job log that is damaged on all three disks blocks a start | no fix possible |  |
 | [store-new](store-new-gate-leads.md) | A read-only disk or a lack of descriptors misled the gate | fixed | not yet |
 | [store-new](store-new-half-open-pipe.md) | A connection that was reset at one end stopped the store for two hours | fixed | not yet |
 | [store-new](store-new-large-stores.md) | A large store took too much memory, and is slow to open | partly fixed | not yet |
@@ -220,8 +230,27 @@ Of 186 entries: 140 fixed, 29 partly fixed, 15 open, 2 no fix possible.
 | [store-new](store-new-warm-round-fails-under-load.md) | On a slow machine a warm round failed again and again | fixed | not yet |
 | [verdicts-new](verdicts-new-audit-of-reductions.md) | An audit of the reductions | fixed | not yet |
 | [verdicts-new](verdicts-new-choices-of-moduli.md) | Nested choices of moduli doubled the code with each | fixed | not yet |
-| [verdicts-new](verdicts-new-dependent-load-is-old.md) | Under `cpu = arm`, a load that depends on another can give an old value | open |  |
+| [verdicts-new](verdicts-new-dependent-load-is-old.md) | Under `cpu = arm`, a load that depends on another can give an old value | partly fixed | not yet |
 | [verdicts-new](verdicts-new-far-count-taken-for-delivered.md) | A proof took a message for delivered by a far count | fixed | yes |
-| [verdicts-new](verdicts-new-notices-of-a-pool.md) | A third default bound, on the notices at an end with a pool, decided a `safe` | partly fixed | yes |
+| [verdicts-new](verdicts-new-notices-of-a-pool.md) | A third default bound, on the notices at an end with a pool, decided a `safe` | fixed | its first fix, not yet its last |
 | [verdicts-new](verdicts-new-record-stand-in-outside-range.md) | A notice or an id was replaced by a value that its reader cannot take | fixed | yes |
 | [verdicts-new](verdicts-second-search.md) | Nothing checked a `safe` | fixed | yes |
+| [jobs-new](jobs-new-crash-loop-prolongs-gathering.md) | A worker in a crash loop kept a job queued for ever | fixed | not yet |
+| [jobs-new](jobs-new-drain-hangs-on-other-build.md) | `drain --wait` never returned for a worker of another build | fixed | not yet |
+| [jobs-new](jobs-new-empty-disks-are-cleared.md) | A job lost its logs to clear a disk that was nearly empty | fixed | not yet |
+| [jobs-new](jobs-new-move-refused-beside-a-child.md) | A small job was refused memory as it moved to a busy worker | fixed | not yet |
+| [jobs-new](jobs-new-next-search-wipes-early-trace.md) | A job's next search wiped an early trace that was not yet saved | fixed | not yet |
+| [jobs-new](jobs-new-pause-changes-violation.md) | A pause of one worker changed a job's violation | fixed | not yet |
+| [jobs-new](jobs-new-reason-depends-on-group.md) | The reason of an `incomplete` can depend on the size of its group | open |  |
+| [reports-new](reports-new-cancelled-page-lacks-collision.md) | The page of a cancelled job gave no chance of a collision | fixed | not yet |
+| [reports-new](reports-new-key-with-other-tags.md) | A key that was sent again with other tags gave the old job | fixed | not yet |
+| [reports-new](reports-new-loop-limit-never-passes.md) | An expected `incomplete` failed at the limit on a loop's rounds | fixed | not yet |
+| [reports-new](reports-new-namesake-manifest.md) | A manifest of the same file name hid another's violation | partly fixed | yes, and found a gap; not yet its last fix |
+| [reports-new](reports-new-replay-on-beside-heartbeats.md) | `replay --on` did not end for a hang beside heartbeats | fixed | not yet |
+| [store-new](store-new-going-back-once-needs-restore.md) | After one start of 0.3.0, an upgraded cluster asked for a `restore` | fixed | not yet |
+| [tests-new](tests-new-stopped-child-fails-the-campaign.md) | The campaign's power cut failed by chance, and with it all of CI | fixed | not yet |
+| [verdicts-new](verdicts-new-bound-of-one-pair-overrules.md) | The bound of one queue pair overruled a later one for all | fixed | not yet |
+| [verdicts-new](verdicts-new-notice-bound-invents-violation.md) | The default bound on a pool's notices caused violations | fixed | not yet |
+| [verdicts-new](verdicts-new-old-hang-beside-assumption.md) | Some of 0.3.0's traces of a hang no longer replayed | fixed | not yet |
+| [verdicts-new](verdicts-new-ownership-with-computed-signaled.md) | `ownership` was `safe` where `signaled` was computed and `frees = ack` | fixed | not yet |
+| [verdicts-new](verdicts-new-short-lengths-keep-default-bounds.md) | Under `any`, a default bound still decided a `safe` at a short length | fixed | not yet |

@@ -1,5 +1,5 @@
 # A manifest of the same file name hid another's violation
-State: fixed
+State: partly fixed
 
 Found by a tester of the commands and the tools (a model).
 

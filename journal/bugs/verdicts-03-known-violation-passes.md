@@ -1,6 +1,6 @@
 # A violation that only a default bound hid passed with status 0
 
-State: partly fixed
+State: fixed
 
 **Found by** a trial as a demanding user (a model), and by a reading of the journal.
 
