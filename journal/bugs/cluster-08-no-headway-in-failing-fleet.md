@@ -9,11 +9,16 @@ worker in a crash loop that the job kept taking back, replacements in the order 
 taking a level back.
 
 **Fix.** Those other causes are fixed, each under its own entry. A job that loses every copy again and again still begins again,
-and a job on one worker still has no second copy. Seed 77 was run again with 150 faults, three at once, on five workers of 256
-MiB, and this check held. The failure depended on timing, so that proves little. Seed 2027 was not run again.
+and a job on one worker still has no second copy. Both seeds were run again with their first options, on six cores of a machine at a load of over 100. This check held in all three runs, but the failure depended on timing, so that proves little.
+
+| seed | faults | results | checks that held |
+|---|---|---|---|
+| 77 | 150 | 485 | 35 of 36: [a move was refused memory](jobs-new-move-refused-beside-a-child.md) in the calm phase |
+| 77, with that fixed | 150 | 424 | All 36. Traces first differed from answers that another build had made, and agreed with those of its own. |
+| 2027 | 130 | 460 | 35 of 36: [a redirected move counted as a recovery](jobs-new-redirected-move-counts-as-recovery.md) in the calm phase |
 
 **Cost.** None.
 
 **Test.** The simulator's endless crash loops and rolling reboots, and the campaign's kinds `fleet:`.
 
-No test is expected to fail, since the failure depends on when the faults strike. Neither seed has yet passed all the checks of a campaign on this release.
+No test is expected to fail, since the failure depends on when the faults strike. Seed 2027 has not been run since its last failure was fixed.

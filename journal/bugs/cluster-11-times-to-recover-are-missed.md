@@ -8,7 +8,8 @@ Found by a reading of the journal (a model). CI allowed 20 s for a cancel and fo
 
 **Fix.** `tests/campaign/test_time.py` holds both to 2 s, and `scripts/test` runs it alone.
 The times to search again are still only reported. In seed 77 on
-four busy cores, with three faults at once, 25 of 79 crashes took over 5 s, and neither of the two lone ones.
+four busy cores, with three faults at once, 25 of 79 crashes took over 5 s, and neither of the two lone ones. In three later runs at a load of over 100,
+162 of 273 did, the slowest 193 s, and none of the 11 lone ones took over 3 s.
 
 **Cost.** A few minutes of CI.
 

@@ -95,6 +95,20 @@ TEST(LastTry, AGroupWhosePartitionsTakeItsRoomStartsAgainWithFewer) {
   EXPECT_EQ(group.finish().verdict, Verdict::kSafe);
 }
 
+TEST_F(Moves, OneThatIsRedirectedToANewLeaderIsNoRecovery) {
+  start(1, 20);
+  for (int moves = 0; moves < 2; ++moves) {
+    group.assignment.leaving.push_back(group.assignment.members.at(0));
+    group.assignment.members.clear();
+    group.add_members(1);
+    group.assignment.leader = group.assignment.members.at(0);
+    group.assign();
+    group.run_until([&] { return !group.leader().take_note().empty(); });
+    group.run_for(1'000);
+  }
+  EXPECT_EQ(group.finish().recoveries, 0);
+}
+
 TEST_F(Moves, TheLeaderTellsOfEachEpoch) {
   const auto next_note = [&] {
     std::string note;

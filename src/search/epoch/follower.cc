@@ -141,6 +141,8 @@ void Follower::send_inventory() {
   inventory.news = news_for(setup_, knowledge_, survey_->known_levels, survey_->listed.size());
   inventory.known_levels = knowledge_.ledger.size();
   inventory.group_size = last_members_.size();
+  inventory.lost_peer = !std::ranges::all_of(
+      last_members_, [&](MemberId member) { return std::ranges::binary_search(survey_->listed, member); });
   if (share_ && share_->resumable) {
     inventory.memory_level = share_->level;
     inventory.memory_origin = share_->origin;

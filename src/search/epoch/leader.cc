@@ -339,9 +339,11 @@ void Leader::send_plan(EpochPlan plan) {
   const bool suspended = history.suspensions % 2 == 1;
   // An epoch that a new assignment broke off before it had closed a level has cost nothing.
   const auto is_harmed = [](const Inventory& it) {
-    return it.trouble && it.trouble->kind != TroubleKind::kDeserted;
+    return it.lost_peer || (it.trouble && it.trouble->kind != TroubleKind::kDeserted);
   };
-  const bool harmless = losses_ == 0 && !previous_.empty() && plan.level + 1 >= knowledge_.ledger.size() &&
+  const auto had_plan = [](const Inventory& it) { return it.group_size > 0; };
+  const bool harmless = std::ranges::any_of(survey_.inventories, had_plan) &&
+                        plan.level + 1 >= knowledge_.ledger.size() &&
                         std::ranges::none_of(survey_.inventories, is_harmed);
   const bool recovers = is_recovery(plan) && !suspended && !harmless;
   const bool short_of_room = trouble_of_kind(TroubleKind::kOutOfMemory) != nullptr || *afresh_;

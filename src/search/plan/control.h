@@ -68,6 +68,7 @@ struct Inventory {
   std::optional<Epoch> halted;
   std::optional<Trouble> trouble;
   uint32_t group_size = 0;
+  bool lost_peer = false;  // The survey lacks a member of its last plan.
 
   // The partitions that it last held.
   std::optional<PartitionLayout> layout;
