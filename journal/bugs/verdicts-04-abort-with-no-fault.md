@@ -23,7 +23,7 @@ No such list can be complete. I also considered proving from the code that a rin
 is read from the state. The cost is avoided by a first, *hasty* search with all reductions, which trusts such an `abort` only where no thread can move for ever. Elsewhere it is undecided, and the
 search is repeated with every step. [The design](../../docs/design/stuck.md#avoidable-ends) has the argument. A proof for any length no longer refuses these variants.
 
-While writing that argument I found that parts would lose a hang: one part fails the path on which another may idle for ever before it times out and aborts. So a part that comes to such an `abort` hands over to the whole.
+While writing that argument I found that parts would lose a hang: one part fails the path on which another may idle for ever before it times out and aborts. So where parts share a path that can fail, one that comes to such an `abort` hands over to the whole. Six such rings took 690 states, and now do not end in practice; I found no simple rule that tells when none of their threads can idle.
 
 A tester of this fix (a model) found no false `safe` in it, but four losses, which I mended. A store behind a late load could be put off for ever, which gave a false `stuck`. A watchdog's countdown cost its square, so a search now remembers the states of the last one whose fair runs were all cut; with two teams that have work it still does not. Under `cpu = arm`, a watchdog that polled two words was `stuck`, since a fair run could load an old value
 for ever; beside aborts it now cannot. And a proof for any length was lost wherever a thread could spin; forms now take every step once a fixed length has had to. An `abort` behind an assertion that always

@@ -210,6 +210,7 @@ Parts independent_parts(const Program& program) {
     parts.part_of_thread.push_back(
         std::distance(first_threads.begin(), first_threads.find(first_thread_with(thread))));
   }
+  std::vector<ThreadSet> parts_on_path(program.paths.size());
   for (uint32_t pair = 0; pair < program.queue_pairs.size(); ++pair) {
     ThreadSet posting_parts;
     for (const EndId end : {2 * pair, 2 * pair + 1}) {
@@ -217,6 +218,11 @@ Parts independent_parts(const Program& program) {
         posting_parts.insert(first_thread_with(thread));
     }
     if (posting_parts.size() > 1) parts.shared_pairs.push_back(pair);
+    if (program.link_failures > 0 && !program.queue_pairs[pair].reliable) {
+      ThreadSet& on_path = parts_on_path[program.queue_pairs[pair].path];
+      on_path.insert(posting_parts.begin(), posting_parts.end());
+      parts.share_a_failing_path |= on_path.size() > 1;
+    }
   }
   return parts;
 }

@@ -14,6 +14,7 @@ struct Parts {
   std::vector<Program> programs;
   std::vector<uint32_t> part_of_thread;  // An index into `programs`.
   std::vector<uint32_t> shared_pairs;    // The queue pairs on which several parts post.
+  bool share_a_failing_path = false;     // One part's link failure can cut another off.
 };
 
 Parts independent_parts(const Program& program);

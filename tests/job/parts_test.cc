@@ -172,6 +172,14 @@ TEST(Parts, AnAbortThatCanBePutOffIsJudgedInTheWhole) {
   EXPECT_FALSE(prove_by_parts(program));
 }
 
+TEST(Parts, ServicesThatAbortAreProvedAloneIfNoLinkCanFail) {
+  const Program program = two_links("loss = 1", R"(
+    stream sent[2]: 1;
+    service sender[i in 2] on a { write(link[i], b.data[i], 1); if (poll(link[i]) != OK) { abort; } }
+    service receiver[i in 2] on b { await (data[i]); deliver(sent[i], 1); })");
+  EXPECT_TRUE(compare_with_whole(program).proved);
+}
+
 TEST(Parts, LimitsHoldForAllPartsTogether) {
   const Program program = two_writers("", "", "");
   const uint64_t states = prove_by_parts(program).value_or(nullptr).at("states");

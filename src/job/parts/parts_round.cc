@@ -107,7 +107,8 @@ class PartsRound final : public Round {
     if (outcome.states > max_states_ || !(is_safe || was_cut(outcome))) return go_on_with_whole();
     const bool aborts = is_safe && outcome.coverage[Points::kAborted] != 0;
     // That may be all that is left to the part once another has failed its path, and yet be put off for ever.
-    if (aborts && has_avoidable(*due_.program, Code::kAbort)) return go_on_with_whole();
+    if (aborts && parts_.share_a_failing_path && has_avoidable(*due_.program, Code::kAbort))
+      return go_on_with_whole();
     PartsProgress next = progress_;
     next.due.erase(next.due.begin());
     if (is_safe) {
