@@ -173,6 +173,21 @@ def test_a_load_that_the_model_holds_back_leaves_a_variant_undecided(tmp_path, r
     assert "held_loads" not in run_json("check", tmp_path / "a.ring", "-DFENCE=1", status=0)[0]["coverage"]
 
 
+@pytest.mark.parametrize("reads, status", [
+    ("for (i in 1..8) { assert(slot[i] == 0); }", 0),
+    ("var copy[2]: bool; for (i in 0..1) { copy[i] = slot[i]; } if (copy[1]) { return; } "
+     "assert(!copy[0]);", 1),
+    ("assert(!slot[0] && !slot[slot[1] + 1]);", 1),
+], ids=["eight loads", "an array", "a loaded index in a short circuit"])
+def test_a_load_just_within_the_limits_of_the_model_is_decided(tmp_path, reads, status):
+    (tmp_path / "a.ring").write_text(f"""fabric {{ cpu = arm; }}
+        host h {{ mem slot[10]: bool; mem head: bool; }}
+        process reader on h {{ {reads} head = 1; }}
+        process writer on h {{ await (head); slot[0] = 1; }}""")
+    result, = run_json("check", tmp_path / "a.ring", "--reference", status=status)
+    assert status == 1 or "held_loads" not in result["coverage"]
+
+
 def test_a_load_that_only_a_short_length_holds_back_leaves_a_proof_undecided(tmp_path):
     (tmp_path / "a.ring").write_text("""param N = 1; const SHORT = N < 2; fabric { cpu = arm; } stream s: N;
         host h { mem slot[2]: bool; mem head: bool; }
