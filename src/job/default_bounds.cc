@@ -24,7 +24,6 @@ std::string bound_of(const SettingRow<QueuePair>& row, const QueuePair& pair) {
   return fmt::format("{}.{}", row.name, pair.name);
 }
 
-std::string_view kind_of(std::string_view bound) { return bound.substr(0, bound.find('.')); }
 std::string_view pair_name_of(std::string_view bound) { return bound.substr(bound.find('.') + 1); }
 
 const QueuePair* pair_of(const Program& program, std::string_view bound) {
@@ -57,21 +56,29 @@ bool is_unwatched(const Program& program, const Usage& usage, uint32_t pair) {
          std::ranges::all_of(usage.ends[2 * pair + 1].posts, is_harmless);
 }
 
-bool is_filled_at_once(const Program& program, uint32_t pool) {
-  return std::ranges::any_of(program.threads, [&](const Thread& thread) {
-    return std::ranges::any_of(
-        thread.code, [&](const Instruction& at) { return at.code == Code::kPostRecv && at.number == pool; });
-  });
+ThreadSet filling_at_once(const Program& program, uint32_t pool) {
+  ThreadSet threads;
+  for (uint32_t id = 0; id < program.threads.size(); ++id) {
+    for (const Instruction& at : program.threads[id].code) {
+      if (at.code == Code::kPostRecv && at.number == pool) threads.insert(id);
+    }
+  }
+  return threads;
 }
 
 Bounds needed_late_receives(const Program& searched, const nlohmann::json& bounds) {
   const auto missed = bounds.value("missed_receives", std::vector<std::string>());
+  const Usage usage = find_usage(searched);
   Bounds needed;
   for (EndId end = 0; searched.cpu != Cpu::kSc && end < searched.ends(); ++end) {
     const QueuePair& pair = searched.queue_pair_of(end);
     const bool can_miss = searched.cpu == Cpu::kArm ? pair.rnr_fails || pair.is_ud()
                                                     : std::ranges::count(missed, pair.name) != 0;
-    if (can_miss && is_filled_at_once(searched, searched.pool_of(end)))
+    // A reset empties a pool, and waits only for its own thread's receives.
+    const auto can_matter = [&](uint32_t thread) {
+      return can_miss || has_other(usage.ends[end].resetters(), thread);
+    };
+    if (std::ranges::any_of(filling_at_once(searched, searched.pool_of(end)), can_matter))
       needed.emplace(bound_of(kLateReceivesOfPair, pair), 1);
   }
   return needed;

@@ -15,6 +15,8 @@ namespace ringcheck {
 // By the name that -D gives them after its prefix: "stores", "unplaced.link[0]" and so on.
 using Bounds = std::map<std::string, uint32_t>;
 
+inline std::string_view kind_of(std::string_view bound) { return bound.substr(0, bound.find('.')); }
+
 Variant with_bounds(Variant variant, const Bounds& bounds);
 
 // Leaves out the bounds of queue pairs that `written` lacks, as one length of a variant can.

@@ -47,9 +47,12 @@ std::vector<LargerBounds> larger_bounds_to_try(const json& result) {
   return searches;
 }
 
-json search_with(Variant variant, const LargerBounds& larger) {
-  for (const auto& setting : larger.settings) forget_bounds_of_pairs(variant.defines, setting.first);
-  const Program program = with_haste(build_program(with_bounds(std::move(variant), larger.settings)));
+json search_with(Variant variant, Bounds raised, const LargerBounds& larger) {
+  if (larger.settings.contains("unplaced")) forget_bounds_of_pairs(variant.defines, "unplaced");
+  std::erase_if(
+      raised, [&](const auto& bound) { return larger.settings.contains(std::string(kind_of(bound.first))); });
+  const Program written = build_program(with_bounds(std::move(variant), larger.settings));
+  const Program program = with_haste(with_bounds(written, raised));
   const std::shared_ptr<const Model> model = compile(program);
   LoneSearch search(model);
   while (search.standing() == LoneSearch::Standing::kSearching) {
@@ -57,7 +60,10 @@ json search_with(Variant variant, const LargerBounds& larger) {
     search.work();
   }
   if (search.standing() == LoneSearch::Standing::kSafe) {
-    return json::parse(make_result(program, search.outcome(), 0).json);
+    const json safe = json::parse(make_result(program, search.outcome(), 0).json);
+    Needs needs;
+    add_needs(needs, written, program, safe.at("bounds"));
+    return needs.empty() ? safe : json();
   }
   if (has_any_length(program)) return nullptr;  // An alarm is no violation.
   // Only the full search decides `stuck`, and gives a path to replay. It need not go much further.

@@ -19,9 +19,10 @@ struct LargerBounds {
 // The searches that a result calls for. None unless it is safe and names a bound.
 std::vector<LargerBounds> larger_bounds_to_try(const nlohmann::json& result);
 
-// The result of that search, or null if its work ran out. It generates code, so it belongs in a child
-// process. Throws InputError if the larger bounds pass a limit of the language.
-nlohmann::json search_with(Variant variant, const LargerBounds& larger);
+// The result of that search, with the defaults that the job has `raised`. Null if its work ran out, or if a
+// job would go on from there. It generates code, so it belongs in a child process. Throws InputError if the
+// larger bounds pass a limit of the language.
+nlohmann::json search_with(Variant variant, Bounds raised, const LargerBounds& larger);
 
 // Adds what search_with() found to the key `larger_bounds` of `result`, and rewrites the caveats.
 void add_finding(nlohmann::json& result, const LargerBounds& larger, const nlohmann::json& found);

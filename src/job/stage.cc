@@ -110,7 +110,7 @@ Stage::Ending Stage::conclude(Round::Ending ending, const Progress& progress,
   if (!is_safe) return {with_raised(std::move(ending.result))};
   if (options_.second_search) ending.result = after_second_search(std::move(ending.result), *roomy_);
   if (ending.speaks_for_larger)
-    ending.result = with_larger_bounds(std::move(ending.result), roomy_->variant, control);
+    ending.result = with_larger_bounds(std::move(ending.result), job_->variant, progress_.raised, control);
   return {with_raised(std::move(ending.result))};
 }
 

@@ -50,6 +50,7 @@ struct SampleRequest {
 
 struct BoundsRequest {
   Variant variant;
+  Bounds raised;
   LargerBounds larger;
 };
 
@@ -98,7 +99,7 @@ std::string reply_to(const SampleRequest& request) {
 
 std::string reply_to(const BoundsRequest& request) {
   try {
-    return json_line(search_with(request.variant, request.larger));
+    return json_line(search_with(request.variant, request.raised, request.larger));
   } catch (const InputError&) {
     return json_line(nullptr);
   } catch (const std::bad_alloc&) {
@@ -142,7 +143,8 @@ std::shared_ptr<const Model> compile_job(const Program& program, const CompileOp
   }
 }
 
-Result with_larger_bounds(Result result, const Variant& variant, const ChildControl& control) {
+Result with_larger_bounds(Result result, const Variant& variant, const Bounds& raised,
+                          const ChildControl& control) {
   const auto start = std::chrono::steady_clock::now();
   nlohmann::json json = nlohmann::json::parse(result.json);
   const std::vector<LargerBounds> searches = larger_bounds_to_try(json);
@@ -150,7 +152,7 @@ Result with_larger_bounds(Result result, const Variant& variant, const ChildCont
   for (const LargerBounds& larger : searches) {
     nlohmann::json found;
     try {
-      const ChildRequest request = BoundsRequest{variant, larger};
+      const ChildRequest request = BoundsRequest{variant, raised, larger};
       found = nlohmann::json::parse(call_child("trying larger bounds", wire::encode(request), control));
     } catch (const ChildTooLarge&) {
       if (!control.alone) throw;  // It is tried again once the search has given back its memory.

@@ -7,6 +7,7 @@
 
 #include "compiler/compile.h"
 #include "job/child_process.h"
+#include "job/default_bounds.h"
 #include "report/result.h"
 #include "search/outcome.h"
 
@@ -18,7 +19,8 @@ std::shared_ptr<const Model> compile_job(const Program& program, const CompileOp
                                          const ChildControl& control, uint32_t part = kNone);
 
 // Searches again with larger bounds if the result is a `safe` that names one, and rewrites its caveats.
-Result with_larger_bounds(Result result, const Variant& variant, const ChildControl& control);
+Result with_larger_bounds(Result result, const Variant& variant, const Bounds& raised,
+                          const ChildControl& control);
 // As make_result. Throws as call_child() does, if a replay fails.
 Result finish_job(const Program& program, const SearchOutcome& outcome, double seconds,
                   const ChildControl& control);

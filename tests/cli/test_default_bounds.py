@@ -238,7 +238,8 @@ def test_a_short_length_with_code_or_queue_pairs_of_its_own_is_raised_too(tmp_pa
 
 def test_a_length_is_raised_before_the_next_is_searched(tmp_path):
     file = variant(tmp_path, LATE_HEADER % ("1", "true", "assert(body[0] && n < 3);"))
-    assert check(file, "-DMESSAGES=any", status=1)["violation"]["with"] == "MESSAGES=1 fabric.unplaced.bulk[0]=10"
+    result = check(file, "-DMESSAGES=any", status=1)
+    assert result["violation"]["with"] == "MESSAGES=1 fabric.unplaced.bulk[0]=10"
 
 
 def test_a_length_that_never_stops_waiting_is_not_called_safe_and_hides_no_later_bug(tmp_path):
@@ -269,19 +270,52 @@ def test_a_replay_takes_the_users_bound_and_not_the_raised_one(tmp_path):
     run("replay", tmp_path / "a.trace", "-Dfabric.unplaced=1", status=0)
 
 
-@pytest.mark.parametrize("options", [[], ["--literal"], ["--small-steps"]])
+# Each send has a receive, and the notices are reaped only at the end.
+REAPER = """param N = 5; fabric { %s }
+host tx { mem credit: 0..N; } host rx { mem sent: 0..N; mem note: bool; }
+receives pool on rx: 2 = 0; qp link: tx <-> rx { receives = pool; transport = %s; } qp side: tx <-> rx;
+process sender on tx {
+  for (n in 1..N) {
+    await (credit == n); send(link, 0); assert(poll(link) == OK); write(side, rx.sent, n); poll(side);
+  }
+}
+process reaper on rx {
+  for (n in 1..N) { post_recv(pool); mfence; write(side, tx.credit, n); poll(side); await (sent == n); }
+  for (n in 1..N) { recv(link); }
+}"""
+
+
+@pytest.mark.parametrize("options", [[], ["--literal"], ["--small-steps"], ["-Dfabric.stale.link=8"]])
 @pytest.mark.parametrize("transport", ["rc", "srd"])
 def test_the_default_bound_on_notices_invents_no_violation(tmp_path, transport, options):
-    text = """fabric { %%s } host tx { mem credit: 0..5; } host rx { mem sent: 0..5; }
-        receives pool on rx: 2 = 0; qp link: tx <-> rx { receives = pool; transport = %s; } qp side: tx <-> rx;
-        process sender on tx {
-          for (n in 1..5) {
-            await (credit == n); send(link, 0); assert(poll(link) == OK); write(side, rx.sent, n); poll(side);
-          }
-        }
-        process reaper on rx {
-          for (n in 1..5) { post_recv(pool); mfence; write(side, tx.credit, n); poll(side); await (sent == n); }
-          for (n in 1..5) { recv(link); }
-        }""" % transport
-    assert check(variant(tmp_path, text % ""), *options, status=0)["raised"]["notices.link"] == 8
-    check(variant(tmp_path, text % "depth = 4;"), *options, status=1)
+    result = check(variant(tmp_path, REAPER % ("", transport)), *options, status=0)
+    assert result["raised"]["notices.link"] == 8
+    check(variant(tmp_path, REAPER % ("depth = 4;", transport)), *options, status=1)
+
+
+def test_the_search_with_a_larger_depth_keeps_what_was_raised(tmp_path):
+    logger = """qp log: tx <-> rx { depth = 1; }
+        process logger on tx { write(log, rx.note, true); if (!has_room(log)) { poll(log); } }"""
+    result = check(variant(tmp_path, REAPER % ("", "rc") + logger), "-DN=9", status=0)
+    assert [each["verdict"] for each in result["larger_bounds"] if "depth" in each["settings"]] == ["safe"]
+
+
+def test_a_larger_depth_is_not_called_safe_if_a_default_waits_there(tmp_path):
+    gate = """host far { } qp gate: far <-> h { depth = 1; when_full = wait; }
+        process opener on far {
+          write(gate, h.open, false); if (has_room(gate)) { write(gate, h.open, true); }
+        }"""
+    race = (RACE % ("", EXCLUSIVE)).replace("host h {", "host h { mem open: bool;")
+    race = race.replace("process p[i in 2] on h {", "service p[i in 2] on h { await (open);")
+    file = variant(tmp_path, race + gate)
+    assert [larger["verdict"] for larger in check(file, status=0)["larger_bounds"]] == ["incomplete"]
+    check(file, "-Dfabric.depth=8", status=1)
+
+
+def test_a_late_receive_can_outlive_the_reset_of_another_thread(tmp_path):
+    text = """fabric { } host tx { } host rx { mem begun: bool; mem early: bool; mem over: bool; }
+        receives pool on rx: 1 = 0; qp link: tx <-> rx { receives = pool; }
+        process filler on rx { post_recv(pool); %s early = !begun; over = true; }
+        process resetter on rx { begun = true; reset(link); await (over); if (early) { post_recv(pool); } }"""
+    assert check(variant(tmp_path, text % ""), status=1)["violation"]["kind"] == "overflow"
+    check(variant(tmp_path, text % "mfence;"), status=0)

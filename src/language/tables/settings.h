@@ -142,7 +142,7 @@ inline constexpr std::array kQueuePairSettings = {
 // `-D fabric.NAME.PAIR=VALUE` sets one of these for one queue pair.
 inline constexpr Pair kUnplacedOfPair{.name = "unplaced", .field = kField<&QueuePair::unplaced>, .low = 1, .high = limits::kUnplaced, .stated = &QueuePair::states_unplaced};
 inline constexpr Pair kNoticesOfPair{.name = "notices", .field = kField<&QueuePair::pooled_notices>, .low = 1, .high = limits::kDepth};
-inline constexpr Pair kStaleOfPair{.name = "stale", .field = kField<&QueuePair::stale_requests>, .low = 1, .high = limits::kDepth, .stated = &QueuePair::states_depth};
+inline constexpr Pair kStaleOfPair{.name = "stale", .field = kField<&QueuePair::stale_requests>, .low = 1, .high = limits::kDepth};
 // Gains the runs in which a notice misses a receive that is still in a store buffer. Off, since it multiplies states.
 // A job turns it on by itself wherever it can matter. See journal/bugs/core-06-executions-that-the-fabric-lacks.md.
 inline constexpr Pair kLateReceivesOfPair{.name = "late_receives", .field = kField<&QueuePair::late_receives>, .low = 1, .high = 1, .stated = &QueuePair::late_receives};
