@@ -250,14 +250,39 @@ void judge_night(Night& night, const std::vector<json>& jobs, const std::vector<
   std::ranges::sort(night.gone);
 }
 
-// A `nightly` that was cut short leaves, as its user's newest job of the run, one with jobs still to follow.
-void add_unfinished_submissions(Night& night, const std::vector<json>& jobs, const NewestTags& newest_tags) {
-  std::set<std::pair<std::string, std::string>> runs;
-  for (const json& job : jobs) {
-    if (const std::string run = tag_of(job, kRunTag); !run.empty()) runs.emplace(job.at("user"), run);
+// A job with more to follow is settled by a later one with none, if that ends the same submission or comes
+// from a `nightly` that had seen it. A request that was merely saved late settles nothing.
+std::string left_to_follow(const std::vector<const json*>& jobs, const json& newest_tags) {
+  if (newest_tags.contains(kToFollowTag)) return newest_tags.at(kToFollowTag);
+  uint64_t seen = 0;
+  std::set<std::string> ended;
+  const auto settle = [&](const json& tags, uint64_t id) {
+    const std::string text = tags.value(kSeenTag, "");
+    std::from_chars(text.data(), text.data() + text.size(), id);  // With no such tag, all before it.
+    seen = std::max(seen, id);
+    ended.insert(tags.value(kEndsWithTag, ""));
+  };
+  settle(newest_tags, UINT64_MAX);
+  for (const json* job : jobs | std::views::reverse) {
+    const json& tags = job->at("tags");
+    if (!tags.contains(kToFollowTag)) {
+      settle(tags, id_of(*job));
+    } else if (id_of(*job) > seen && !ended.contains(tags.value(kEndsWithTag, ""))) {
+      return tags.at(kToFollowTag);
+    }
   }
-  for (const auto& [user, run] : runs) {
-    const std::string to_follow = newest_tags(user, run).value(kToFollowTag, "");
+  return "";
+}
+
+void add_unfinished_submissions(Night& night, const std::vector<json>& jobs, const NewestTags& newest_tags) {
+  std::map<std::pair<std::string, std::string>, std::vector<const json*>> runs;
+  for (const json& job : jobs) {
+    if (const std::string run = tag_of(job, kRunTag); !run.empty())
+      runs[{job.at("user"), run}].push_back(&job);
+  }
+  for (const auto& [user_and_run, its_jobs] : runs) {
+    const auto& [user, run] = user_and_run;
+    const std::string to_follow = left_to_follow(its_jobs, newest_tags(user, run));
     if (to_follow.empty()) continue;
     night.rows.push_back(
         {.standing = NightRow::kNotSubmitted,

@@ -23,8 +23,10 @@ inline constexpr const char* kCoversTag = "covers";
 inline constexpr const char* kToFollowTag = "to_follow";
 inline constexpr const char* kRepeatsTag = "repeats";
 inline constexpr const char* kPathTag = "path";
+inline constexpr const char* kSeenTag = "seen";
+inline constexpr const char* kEndsWithTag = "ends_with";
 // These tell how a job was sent and not what it is, so two runs may send one key with other values.
-inline constexpr std::array kTagsOfSending = {kToFollowTag, kRepeatsTag, kPathTag};
+inline constexpr std::array kTagsOfSending = {kToFollowTag, kRepeatsTag, kPathTag, kSeenTag, kEndsWithTag};
 
 // The key of a job from `nightly` ends with the id of the job that it replaces, if there is one.
 inline constexpr std::string_view kNightlyKeyPrefix = "nightly/";
@@ -106,6 +108,10 @@ void judge_night(Night& night, const std::vector<nlohmann::json>& jobs,
 
 // The tags of a user's newest job with this value of kRunTag, whatever its night and the report's filters.
 using NewestTags = std::function<nlohmann::json(const std::string& user, const std::string& run)>;
+
+// How many more jobs a `nightly` had to submit when it stopped; empty if none stopped. `jobs` are some of one
+// user's run, by ascending id, and `newest_tags` those of its newest job of all.
+std::string left_to_follow(const std::vector<const nlohmann::json*>& jobs, const nlohmann::json& newest_tags);
 
 // Adds a row for each `nightly` that submitted some of `jobs` and then stopped.
 void add_unfinished_submissions(Night& night, const std::vector<nlohmann::json>& jobs,

@@ -202,7 +202,7 @@ def test_a_job_saved_under_a_clock_that_was_ahead_hides_no_later_one(start_clust
 
 
 @contextlib.contextmanager
-def holding_proxy(cluster, held, release):
+def holding_proxy(cluster, held, release, passes_on=True):
     """Gives options for a client, whose submissions go to `held` and wait for `release`."""
     class Proxy(http.server.BaseHTTPRequestHandler):
         def do_GET(self):
@@ -210,6 +210,8 @@ def holding_proxy(cluster, held, release):
             if self.path == "/api/v1/jobs" and body:
                 held.append(body)
                 release.wait(120)
+                if not passes_on:
+                    return
             answer, data = cluster.exchange(0, self.path, body)
             with contextlib.suppress(ConnectionError):
                 self.send_response(answer.status)
@@ -252,6 +254,26 @@ def test_a_held_request_replaces_what_a_later_run_kept_only_if_its_run_lives(clu
         release.set()
         assert slow.wait(120) == (-signal.SIGKILL if is_killed else 0)
     assert cluster.run("report", manifest).returncode == (1 if is_killed else 0)
+
+
+def test_a_late_request_does_not_complete_another_runs_night(cluster, tmp_path):
+    nightly = ["nightly", "--user=halves", "--night=2001-02-03"]
+    requests = []
+    for files in ["a.ring"], ["b.ring", "c.ring"]:
+        manifest = manifest_of(tmp_path, "halves", *files)
+        held, release = [], threading.Event()
+        with holding_proxy(cluster, held, release, passes_on=False) as options:
+            killed = subprocess.Popen([RINGCHECK, *nightly, manifest, *options, "--patience=120"])
+            requests.append(eventually(lambda: held)[0]["jobs"])
+            killed.kill()
+            killed.wait()
+    for job in requests[1][0], requests[0][0]:
+        cluster.jobs("wait", cluster.submit(0, job, user="halves")[0]["job"])
+        assert cluster.run("report", manifest).returncode == 2
+        assert cluster.call(0, "/report?user=halves")["counts"]["not_submitted"] == 1
+    manifest_of(tmp_path, "halves", "b.ring")  # So the next run has no job to add.
+    assert cluster.run(*nightly, manifest, "--wait").returncode == 0
+    assert cluster.run("report", manifest).returncode == 0
 
 
 def test_a_manifest_replaces_no_job_of_a_namesake_unless_it_states_that_name(cluster, tmp_path):

@@ -79,12 +79,14 @@ bool is_job_of(const json& entry, const json& job) {
   return job.at("key").get<std::string>().starts_with(entry.at("key").get<std::string>());
 }
 
-// What to submit so that each entry is the last job of its kind, and the newest job has none to follow.
-std::vector<json> changes(const std::vector<json>& entries, const JobsByEntry& last, const json& cluster) {
+// What to submit so that each entry is the last job of its kind, and no job has any left to follow.
+std::vector<json> changes(const std::vector<json>& entries, const JobsByEntry& last, const json& cluster,
+                          bool was_cut_short) {
   const std::string build = cluster.at("build");
   std::vector<json> changed;
   const auto newest = std::ranges::max_element(last, {}, [](const auto& pair) { return id_of(pair.second); });
-  const bool looks_cut_short = newest != last.end() && newest->second.at("tags").contains(kToFollowTag);
+  const bool looks_cut_short =
+      was_cut_short || (newest != last.end() && newest->second.at("tags").contains(kToFollowTag));
   for (const json& entry : entries) {
     const std::string key = entry.at("key");
     const auto old = last.find(entry.at("tags").at(kEntryTag));
@@ -96,19 +98,22 @@ std::vector<json> changes(const std::vector<json>& entries, const JobsByEntry& l
       changed.back()["tags"][kRepeatsTag] = std::to_string(cluster.value("repeats", uint64_t{0}));
     }
   }
-  for (size_t i = 0; i + 1 < changed.size(); ++i) {
-    changed[i]["tags"][kToFollowTag] = std::to_string(changed.size() - 1 - i);
+  for (size_t i = 0; i < changed.size(); ++i) {
+    json& tags = changed[i]["tags"];
+    tags[kSeenTag] = std::to_string(newest == last.end() ? 0 : id_of(newest->second));
+    tags[kEndsWithTag] = content_hash(changed.back().at("key"));
+    if (i + 1 < changed.size()) tags[kToFollowTag] = std::to_string(changed.size() - 1 - i);
   }
   return changed;
 }
 
 // An entry that the cluster refuses is still to follow, as an error, so the rest are counted anew.
 void submit_changes(Client& client, const std::string& user, std::vector<json> entries, const json& cluster,
-                    JobsByEntry& last) {
+                    bool was_cut_short, JobsByEntry& last) {
   const auto saved = [&](const json& job) { last[job.at("tags").at(kEntryTag)] = job; };
   Submitter submitter(client, user);
   while (true) {
-    const std::vector<json> changed = changes(entries, last, cluster);
+    const std::vector<json> changed = changes(entries, last, cluster, was_cut_short);
     const std::optional<RefusedEntry> refused = submitter.submit(changed, saved);
     if (!refused) return;
     const json& entry = refused->entry;
@@ -122,9 +127,15 @@ void submit_changes(Client& client, const std::string& user, std::vector<json> e
   }
 }
 
-JobsByEntry last_jobs(Client& client, const std::string& filters) {
+bool is_cut_short(const Jobs& jobs) {
+  std::vector<const json*> all;
+  for (const json& job : jobs) all.push_back(&job);
+  return !jobs.empty() && !left_to_follow(all, jobs.back().at("tags")).empty();
+}
+
+JobsByEntry last_jobs(const Jobs& jobs) {
   JobsByEntry last;
-  for (const json& job : list_jobs(client, filters, UINT64_MAX).jobs) {
+  for (const json& job : jobs) {
     json& known = last[job.at("tags").value(kEntryTag, "")];
     const bool leaves_a_rival = !known.is_null() && replaced_by(job) < id_of(known);
     known = job;
@@ -164,13 +175,15 @@ Jobs submit_night(Client& client, const Manifest& manifest, const std::vector<js
   JobsByEntry last;
   try {
     const NightScope scope{manifest.name, owner_of_jobs(client, user)};
-    repeat_a_kept_job(client, user, entries, last_jobs(client, scope.filters(night)));
+    const auto saved_jobs = [&] { return list_jobs(client, scope.filters(night), UINT64_MAX).jobs; };
+    repeat_a_kept_job(client, user, entries, last_jobs(saved_jobs()));
     for (bool is_saved = false; !is_saved;) {
       const json cluster = client.get("/cluster");
-      last = last_jobs(client, scope.filters(night));
+      const Jobs saved = saved_jobs();
+      last = last_jobs(saved);
       refuse_to_replace_a_namesake(manifest, entries, last);
       try {
-        submit_changes(client, user, entries, cluster, last);
+        submit_changes(client, user, entries, cluster, is_cut_short(saved), last);
         is_saved = true;
       } catch (const ApiError& error) {
         if (error.code != "overtaken") throw;
