@@ -29,6 +29,9 @@ A tester of this fix (a model) found no false `safe` in it, but four losses, whi
 for ever; beside aborts it now cannot. And a proof for any length was lost wherever a thread could spin; forms now take every step once a fixed length has had to. An `abort` behind an assertion that always
 fails also made `--small-steps` take nine times the states of `cursor-rewind`, and is no longer marked.
 
+I first repeated the search after a violation too, to make it `minimal`. A tester of the scheduler (a model) showed what that did: a cancel in the second search dropped the violation, no such
+variant had an early trace on a cluster, and the clock chose between two traces whose depths count different steps. A violation now stands. That it is not called `minimal` is left to [29](verdicts-29-hang-trace-not-minimal.md).
+
 **Cost.** The wide night's `cursor-rewind` has the same states as before. With 3 slots, 6 messages and an adapter's death it took 3.3 s of CPU against 2.5 s, in one pair of runs on a busy machine.
 A variant in which a thread can loop for ever while only the `abort` is left, as a heartbeat can, takes both searches.
 

@@ -28,3 +28,6 @@ Tests: `LeastDepth.*`. The comparisons of random variants now also demand that p
 A tester of the cluster (a model) showed that the second way has no bound: each load that follows makes the trace one step deeper.
 
 **Expected to fail.** `test_a_shortest_hang_on_arm_needs_no_loads_that_come_after_it` in tests/known_issues shows that. The five variants of the first way were not kept.
+
+Since the fix of [04](verdicts-04-abort-with-no-fault.md), any violation has `minimal` false if it lies deeper than a state in which only a service's `abort` is left and some thread can loop for ever.
+`test_a_violation_behind_a_watchdog_and_a_heartbeat_is_known_to_be_the_shortest` shows that. A thread that uses no queue, and can move in every state of the loop, could be trusted to move; I have not tried that.

@@ -42,8 +42,7 @@ Stage::Stage(Program job, const ChainOptions& options, const StageNote& note)
       options_(options),
       progress_(progress_in(note)),
       roomy_(std::make_shared<const Program>(
-          with_haste(with_bounds(*job_, progress_.raised),
-                     !options.every_step && progress_.pace != Progress::kEveryStep))),
+          with_haste(with_bounds(*job_, progress_.raised), !options.every_step && !progress_.every_step))),
       round_(has_any_length(*roomy_) ? length_round(job_, progress_.raised, roomy_, options, progress_.round)
                                      : parts_round(roomy_, options, progress_.round)),
       limits_(round_->due().limits) {
@@ -69,18 +68,11 @@ Stage::Ending Stage::finish(const SearchOutcome& outcome, double seconds, const 
   if (is_over_budget && next.is_broken) return {.next = note_of(next)};
   if (is_over_budget)
     return {undecided(for_job(make_result(*program(), outcome, seconds)), progress_.waiting)};
-  const auto at_pace = [&](Progress::Pace pace) {
-    next.pace = pace;
-    return note_of(next);
-  };
   if (needs_every_step(outcome)) {
-    return {.next = at_pace(Progress::kEveryStep),
-            .next_if_too_large = outcome.violation ? at_pace(Progress::kHastyAgain) : StageNote()};
+    next.every_step = true;
+    return {.next = note_of(next)};
   }
   Round::Ending ending = round_->finish(outcome, seconds, control);
-  const bool falls_short = ending.next.empty() && outcome.verdict == Verdict::kIncomplete;
-  if (falls_short && progress_.pace == Progress::kEveryStep && progress_.is_broken)
-    return {.next = at_pace(Progress::kHastyAgain)};
   if (ending.next.empty()) return conclude(std::move(ending), next, control);
   const auto note_with = [&](const std::string& round) {
     next.round = round;
@@ -93,10 +85,8 @@ Stage::Ending Stage::finish(const SearchOutcome& outcome, double seconds, const 
 
 // Without `traces` it is a search of a part or of forms, and its round goes on with one that has them.
 bool Stage::needs_every_step(const SearchOutcome& outcome) const {
-  const bool is_undecided =
-      outcome.maybe_stuck || (outcome.violation && !outcome.violation->minimal && outcome.reason.empty());
-  return is_undecided && progress_.pace == Progress::kHasty && limits_.traces &&
-         has_avoidable_end(*program()) && !keeps_fair_runs(*program());
+  return outcome.maybe_stuck && !outcome.violation && limits_.traces && has_avoidable_end(*program()) &&
+         !keeps_fair_runs(*program());
 }
 
 Stage::Ending Stage::conclude(Round::Ending ending, const Progress& progress,

@@ -45,9 +45,6 @@ class Stage {
   Result for_job(Result result) const { return with_raised(round_->for_round(std::move(result))); }
 
   struct Progress {
-    // kHastyAgain: the search with every step was too large, so the hasty one's answer has to do.
-    enum Pace : uint8_t { kHasty, kEveryStep, kHastyAgain };
-
     std::string build;
     uint32_t raises = 0;       // The rounds before this one.
     Bounds raised;             // The defaults that this round has larger values for.
@@ -55,7 +52,7 @@ class Stage {
     uint64_t most_states = 0;  // Of a search in the first round.
     bool is_broken = false;    // This round has met a violation, so no budget cuts it short.
     std::string round;         // The round's note.
-    Pace pace = kHasty;
+    bool every_step = false;   // A hasty search has been undecided.
   };
 
  private:

@@ -33,12 +33,8 @@ def test_a_proof_for_any_length_stands_though_a_thread_spins_until_the_abort(tmp
     check(tmp_path / "a.ring", "-DMESSAGES=any", status=0)
 
 
-def test_a_violation_past_a_doubtful_state_is_the_shortest():
-    assert check(BESIDE_A_HEARTBEAT, "-DBROKEN=true", status=1)["violation"]["minimal"]
-
-
-def test_a_violation_stands_if_the_search_with_every_step_passes_its_limit():
-    states = check(BESIDE_A_HEARTBEAT, "-DBROKEN=true", status=1)["states"]
-    result = check(BESIDE_A_HEARTBEAT, "-DBROKEN=true", "--exhaustive", "--max-states", states // 2, status=1)
-    assert (result["violation"]["kind"], result["violation"]["minimal"]) == ("assertion", False)
-    assert result["states"] <= states // 2
+def test_a_violation_past_a_doubtful_state_ends_the_job_at_once():
+    hasty = check(BESIDE_A_HEARTBEAT, "-DBROKEN=true", status=1)
+    every_step = check(BESIDE_A_HEARTBEAT, "-DBROKEN=true", "--small-steps", status=1)
+    assert hasty["violation"]["kind"] == every_step["violation"]["kind"] == "assertion"
+    assert hasty["states"] < every_step["states"] and hasty["reason"] is None

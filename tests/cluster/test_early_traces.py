@@ -26,6 +26,15 @@ def test_a_limit_gives_the_violation_of_check_on_any_group(cluster, tmp_path):
     assert (job["verdict"], job["has_trace"]) == ("incomplete", False)
 
 
+def test_a_variant_with_a_watchdog_gets_an_early_trace_too(cluster, tmp_path):
+    watched = tmp_path / "watched.ring"
+    watched.write_text(RING.read_text() + "service watchdog on tx { await (failed(link[1])); abort; }")
+    [job] = cluster.jobs("submit", watched, *DEEP[1:], "--workers", 1)
+    eventually(lambda: cluster.call(0, f"/jobs/{job['job']}")["has_trace"])
+    cluster.run("cancel", job["job"])
+    assert cluster.jobs("wait", job["job"])[0]["verdict"] == "violation"
+
+
 def test_a_running_job_shows_a_trace_that_outlasts_all_workers_the_scheduler_and_a_cancel(cluster, tmp_path):
     [job] = cluster.jobs("submit", *DEEP, "--workers", 1)
     route = f"/jobs/{job['job']}"

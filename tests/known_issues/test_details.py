@@ -1,5 +1,5 @@
 """Results whose verdict is right, and whose trace is not as promised."""
-from known_bugs import check, expect, known_bug
+from known_bugs import ROOT, check, expect, known_bug
 
 
 @known_bug("verdicts-29-hang-trace-not-minimal")
@@ -19,3 +19,9 @@ def test_a_shortest_hang_on_arm_needs_no_loads_that_come_after_it(tmp_path):
     pulled = check(tmp_path, text, "--exhaustive")["violation"]
     assert small["kind"] == pulled["kind"] == "stuck"
     expect(pulled["minimal"] and pulled["depth"] > small["depth"], right=False, known=True)
+
+
+@known_bug("verdicts-29-hang-trace-not-minimal")
+def test_a_violation_behind_a_watchdog_and_a_heartbeat_is_known_to_be_the_shortest(tmp_path):
+    text = (ROOT / "tests/litmus/abort-beside-a-heartbeat-is-a-way-out.ring").read_text()
+    expect(check(tmp_path, text, "-DBROKEN=true")["violation"]["minimal"], right=True, known=False)
