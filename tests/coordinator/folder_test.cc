@@ -105,6 +105,39 @@ TEST_F(OwnedFolder, AMarkFromBeforeTheLastStartIsBehindThoughItIsWrittenInPlace)
   EXPECT_TRUE(high_water.on_disk().standing.behind);
 }
 
+// If the tests run as root, this process is another user for as long as it lives.
+struct Unprivileged {
+  static constexpr uid_t kNobody = 65534;
+  const bool was_root = geteuid() == 0 && seteuid(kNobody) == 0;
+  ~Unprivileged() { EXPECT_TRUE(!was_root || seteuid(0) == 0); }
+};
+
+TEST_F(OwnedFolder, AMarkThatMayNotBeReadIsAnErrorAndNotAMissingOne) {
+  namespace fs = std::filesystem;
+  const Unprivileged user;
+  if (geteuid() == 0) GTEST_SKIP() << "there is no user but root";
+  fs::create_directories(dir);
+  HighWater(dir).reset({.entries = 5});
+  for (const char* name : {"high-water", "tally"}) {
+    fs::permissions(dir / name, fs::perms::none);
+    EXPECT_THROW(HighWater(dir).on_disk(), std::system_error) << name;
+    fs::permissions(dir / name, fs::perms::owner_all);
+    EXPECT_EQ(HighWater(dir).on_disk().entries, 5);
+  }
+}
+
+TEST_F(OwnedFolder, ARunAsRootLeavesTheMarkToTheFoldersOwner) {
+  if (!Unprivileged().was_root) GTEST_SKIP() << "it needs root and another user";
+  std::filesystem::create_directories(dir);
+  ASSERT_EQ(chown(dir.c_str(), Unprivileged::kNobody, Unprivileged::kNobody), 0);
+  HighWater(dir).reset({.entries = 5});
+  const Unprivileged user;
+  HighWater high_water(dir);
+  high_water.reset(high_water.on_disk());
+  EXPECT_EQ(high_water.on_disk().entries, 5);
+  EXPECT_FALSE(high_water.on_disk().standing.behind);
+}
+
 TEST_F(OwnedFolder, NoFlippedBitChangesItsOwner) {
   for (int owner = 0; owner < 3; ++owner) {
     std::filesystem::remove_all(dir);

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <bit>
 #include <system_error>
+#include <tuple>
 
 namespace ringcheck::coordinator {
 namespace {
@@ -22,6 +23,17 @@ uint64_t nanoseconds_of(const statx_timestamp& time) {
 void throw_if_exhausted(int error) {
   if (error == EMFILE || error == ENFILE || error == ENOMEM)
     throw std::system_error(error, std::generic_category(), "cannot open a file");
+}
+
+void throw_if_forbidden(int error, const std::filesystem::path& path) {
+  if (error == EACCES || error == EPERM)
+    throw std::system_error(error, std::generic_category(), "cannot read " + path.string());
+}
+
+void give_to_owner_of_folder(const std::filesystem::path& path) {
+  struct stat folder{};
+  if (geteuid() == 0 && stat(path.parent_path().c_str(), &folder) == 0)
+    std::ignore = lchown(path.c_str(), folder.st_uid, folder.st_gid);
 }
 
 SmallFile::SmallFile(std::filesystem::path path, int flags)

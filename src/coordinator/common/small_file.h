@@ -11,6 +11,12 @@ namespace ringcheck::coordinator {
 // passes, and must not be taken for damage to a file.
 void throw_if_exhausted(int error);
 
+// The same if it says that this user may not read `path`.
+void throw_if_forbidden(int error, const std::filesystem::path& path);
+
+// Gives a new file to the owner of its folder, if this process may, so that a run as root locks nobody out.
+void give_to_owner_of_folder(const std::filesystem::path& path);
+
 class SmallFile {
  public:
   // `flags` are those of open(2). Throws as throw_if_exhausted() does.
@@ -18,6 +24,8 @@ class SmallFile {
   ~SmallFile();
   SmallFile(const SmallFile&) = delete;
   SmallFile& operator=(const SmallFile&) = delete;
+
+  int open_error() const { return open_error_; }  // An errno, or 0.
 
   // Empty if it cannot be read.
   std::string read() const;

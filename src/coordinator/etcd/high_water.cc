@@ -53,6 +53,7 @@ void HighWater::reset(const HighWaterMark& mark) {
   const std::filesystem::path draft = path_.string() + ".new";
   std::filesystem::remove(draft);
   write_mark(draft, mark);
+  give_to_owner_of_folder(draft);
   std::filesystem::rename(draft, path_);
   mark_ = mark;
   tally_.begin(mark.standing.behind ? 0 : mark.entries);
@@ -76,6 +77,7 @@ void HighWater::amend(const std::function<void(Standing&)>& change) {
 
 std::optional<HighWaterMark> HighWater::load() const {
   const SmallFile file(path_, O_RDONLY);
+  throw_if_forbidden(file.open_error(), path_);
   std::istringstream lines(file.read());
   std::string hash;
   std::string text;

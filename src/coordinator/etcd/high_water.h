@@ -3,7 +3,8 @@
 //
 // etcd's database has no checksums, and a damaged length makes its log look shorter than it was. So neither
 // can show that it has lost its end, and this mark can. It is on the disk before the answer that relies on it
-// is given. A file that fails its checksum counts as no mark. Thread-safe.
+// is given. A file that fails its checksum counts as no mark. One that this user may not read is an error,
+// since it may be sound. Thread-safe.
 #pragma once
 
 #include <cstdint>

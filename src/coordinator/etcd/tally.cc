@@ -13,8 +13,10 @@ namespace ringcheck::coordinator {
 void Tally::begin(uint64_t entries) {
   std::filesystem::remove_all(folder_);
   std::filesystem::create_directory(folder_);
+  give_to_owner_of_folder(folder_);
   file_ = folder_ / "new";
   birthmark_ = SmallFile(file_, O_WRONLY | O_CREAT).birthmark();
+  give_to_owner_of_folder(file_);
   raise(entries);
   sync_path(folder_);
 }
@@ -32,6 +34,7 @@ Tally::Finding Tally::examine(uint64_t entries_of_mark) const {
   std::error_code error;
   const std::filesystem::directory_iterator files(folder_, error);
   throw_if_exhausted(error.value());
+  throw_if_forbidden(error.value(), folder_);
   for (const std::filesystem::directory_entry& file : files) {
     std::istringstream name(file.path().filename());
     uint64_t entries = 0;

@@ -1,0 +1,17 @@
+# After one run as root, sound disks needed a `restore`
+
+State: fixed
+
+Found by a tester of the job store (a model).
+
+**How it showed.** The coordinators ran once as root, and then as their user. They asked for `restore`, even after `chown -R`. 0.3.0 served.
+
+**Cause.** Each start makes the high-water file and the tally anew, so they became root's. A mark that could not be read counted as none, and an empty one was renamed over it. The tally was then ahead of the mark, as in a copy.
+
+**Fix.** Root gives those files to the owner of their folder. A coordinator that may not read the mark or the tally stops, names the file, and changes neither.
+
+**Not changed.** A long run as root also leaves new files of etcd's, as it did in 0.3.0. While its log cannot be read or written, a disk counts as damaged. Mend the owner and restart the coordinator.
+
+**Cost.** None.
+
+**Tests.** `OwnedFolder.AMarkThatMayNotBeReadIsAnErrorAndNotAMissingOne`, and `ARunAsRootLeavesTheMarkToTheFoldersOwner`, which runs only as root.
