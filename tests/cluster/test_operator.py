@@ -5,6 +5,7 @@ import os
 import shutil
 import signal
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from local_cluster import COORDINATORS, RINGCHECK, eventually
@@ -293,6 +294,24 @@ def test_a_copy_of_the_whole_cluster_starts_and_uses_no_id_again(cluster, tmp_pa
         ids.append(int(save_job(cluster, *COORDINATORS)["job"]))
         cluster.down()
     assert ids[0] < ids[1]
+
+
+def test_a_restore_on_three_copies_voids_the_tokens_and_a_needless_one_says_so(cluster, tmp_path):
+    kept = save_job(cluster, *COORDINATORS)
+    ada = cluster.run("token", "ada").stdout.strip()
+    cluster.kill(*COORDINATORS)
+    for index in COORDINATORS:
+        back_up(cluster, index, tmp_path / str(index))
+        put_in(cluster, index, tmp_path / str(index))
+    with ThreadPoolExecutor(3) as pool:  # Any of them may have the longest log.
+        done = pool.map(lambda index: cluster.run("restore", "--dir", folder(cluster, index)), COORDINATORS)
+    assert [one.returncode for one in done] == [0] * 3
+    start(cluster, *COORDINATORS)
+    await_restore(cluster)
+    assert_everyone_has(cluster, kept)
+    assert cluster.api(0, "/api/v1/jobs", token=ada)[0] == 401
+    eventually(lambda: "has no effect" in cluster.run("restore", "--dir", folder(cluster, 0)).stdout)
+    assert_everyone_has(cluster, kept)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError,

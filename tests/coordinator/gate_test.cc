@@ -723,6 +723,20 @@ TEST(GateRound, StartsBesideOneCopyOrOnThreeButNotTwo) {
   EXPECT_TRUE(started({disks[0], disks[1], {}}, GateObstacle::kTwoDisksLost, {}, 0, {0, 1}).empty());
 }
 
+TEST(GateRound, RestoresFromTheBestOfThreeCopiesOnTheOperatorsWord) {
+  const GateReport best{.disk = {7, 2, 9}, .standing = {.behind = true}};
+  const GateReport older{.disk = {7, 2, 8}, .standing = {.behind = true}};
+  const auto asked = [](GateReport report) {
+    report.restore_ms = 900;
+    return report;
+  };
+  EXPECT_TRUE(starts({older, best, asked(older)}, GateObstacle::kTwoDisksLost).empty());
+  const std::vector<GateOrder> orders = starts({older, asked(best), older});
+  ASSERT_EQ(orders.size(), 2);
+  EXPECT_EQ(std::tuple(orders[0].kind, orders[0].member, orders[0].restored_ms),
+            std::tuple(kStartRestore, 1, 900L));
+}
+
 TEST(GateRound, DoubtsADiskWithoutNotesOnlyIfAllThreeHadThem) {
   const GateReport old{.disk = {7, 2, 8}};
   GateReport upgraded{.disk = {7, 2, 9}, .standing = {.round_ms = 500}};

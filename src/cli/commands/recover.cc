@@ -61,8 +61,14 @@ Action define_restore(CLI::App& app) {
       "Jobs that it lacks are lost.");
   return [dir = add_folder_option(app)] {
     const bool taken = leave_word(*dir, coordinator::kRestoreFile);
+    const std::string refusal =
+        coordinator::take_answer(std::filesystem::path(*dir) / coordinator::kRestoreFile);
+    if (!refusal.empty()) {
+      print_output(printable(refusal) + ".\n");
+      return ExitStatus::kOk;
+    }
     print_output(fmt::format(
-        "{}If the two other disks are lost, this one refills them. Job ids then jump ahead, and "
+        "{}If the two other disks are lost or copies, this one refills them. Job ids then jump ahead, and "
         "every token made until then is void:\n"
         "delete credentials/token and run `ringcheck credentials` or `ringcheck up` for a new "
         "one, and `ringcheck token NAME` for each user once the cluster is ready.\n",

@@ -121,7 +121,9 @@ void GateRound::plan_cold_start() {
   });
   const auto [best, second, worst] = ranking;
   const auto doubts = std::ranges::count_if(ranking, doubtful);
-  const bool moved = doubts == kCoordinatorCount && !lost(worst);  // The whole cluster was copied.
+  // Only the operator can tell three backups from a cluster that was copied to other machines.
+  const bool asked = std::ranges::any_of(members_, [](const GateReport& one) { return one.restore_ms != 0; });
+  const bool moved = doubts == kCoordinatorCount && !lost(worst) && !asked;
   // No leader has term 1, so the first round was cut short, and nothing has been saved.
   const bool unborn = !lost(best) && disk(best).term == 1 && !disk(second).damaged && !disk(worst).damaged;
 

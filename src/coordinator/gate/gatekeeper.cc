@@ -20,6 +20,10 @@ constexpr Duration kFirstStopTimeout = 20s;  // A stop reads the whole log, so t
 // A restore spares the administrator's token that was made for it, but none that is older than this.
 constexpr Duration kOldestSparedToken = 1h;
 
+constexpr const char* kNeedlessRestore =
+    "`restore` has no effect and voids no token, since the coordinators run without it. If two disks went "
+    "back in time, stop all three, empty two folders, and run it on the third";
+
 }  // namespace
 
 Gatekeeper::Gatekeeper(int index, const Folder& folder, EtcdProcess& process, const EtcdClient& etcd,
@@ -148,13 +152,16 @@ std::string Gatekeeper::rejoin_refusal(RejoinBar bar) const {
 void Gatekeeper::drop_needless_restore() {
   const fs::path file = folder_.path() / kRestoreFile;
   if (!fs::exists(file)) return;
-  if (!time_of_word_ms(file)) {
+  const std::optional<int64_t> asked_ms = time_of_word_ms(file);
+  if (!asked_ms) {
     spdlog::error("{} is a copy or cannot be read, so it is ignored; run `ringcheck restore` again",
                   file.string());
     fs::remove(file);
   } else if (peers_.status(index_).ready) {
     etcd_.commit({}, kBarrierStepTimeout);
-    fs::remove(file);
+    const std::string refusal = *asked_ms <= status().restored_ms ? "" : kNeedlessRestore;
+    if (!refusal.empty()) spdlog::warn("{}", refusal);
+    answer_word(file, refusal);
   }
 }
 
