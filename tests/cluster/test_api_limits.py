@@ -1,5 +1,6 @@
 """What one connection or one user can make a coordinator hold and do."""
 import contextlib
+import ctypes
 import http.client
 import json
 import os
@@ -226,6 +227,48 @@ def test_submit_outwaits_a_long_check(start_cluster, tmp_path):
         assert all(map(is_alive, helpers)) and not done.done()
         os.kill(helpers[0], signal.SIGCONT)
     assert (done.result().returncode, len(done.result().stdout.split())) == (0, 25)
+
+
+@contextlib.contextmanager
+def adopting_orphans():
+    """The kernel hangs up a stopped orphan, unless its new parent is of its session, as this process is."""
+    set_child_subreaper = 36
+    assert ctypes.CDLL(None).prctl(set_child_subreaper, ctypes.c_ulong(1)) == 0
+    try:
+        yield
+    finally:
+        ctypes.CDLL(None).prctl(set_child_subreaper, ctypes.c_ulong(0))
+
+
+def stat_of(pid):
+    return Path(f"/proc/{pid}/stat").read_text().split(")")[1].split()
+
+
+def is_at_work(helper):
+    """It has unblocked its signals, which ends its start, and has had 0.2 s of a processor."""
+    stat = stat_of(helper)
+    return stat[29] == "0" and int(stat[11]) >= os.sysconf("SC_CLK_TCK") / 5
+
+
+def test_a_helper_at_work_dies_with_its_coordinator(start_cluster):
+    cluster = start_cluster(0, port_offset=20)
+    cluster.stop(0)
+    cluster.start_coordinator(0)  # In this session.
+    cluster.await_ready(*COORDINATORS)
+    (etcd,) = cluster.etcd_pids(0)
+    connection = begin(cluster, cluster.admin_token(), "/jobs", {"jobs": [slow_job()] * 500})
+    (helper,) = eventually(lambda: list(filter(is_at_work, cluster.children_of(0, helpers=True))))
+    os.kill(helper, signal.SIGSTOP)  # So it cannot end by finishing its work.
+    eventually(lambda: stat_of(helper)[0] == "T")
+    with adopting_orphans(), contextlib.closing(connection):
+        cluster.kill(0)
+        try:
+            eventually(lambda: not is_alive(helper))
+        finally:
+            os.kill(helper, signal.SIGKILL)
+            status = os.waitpid(helper, 0)[1]
+            os.waitpid(etcd, 0)
+    assert os.waitstatus_to_exitcode(status) == -signal.SIGKILL
 
 
 def test_a_wait_tells_nothing_once_its_token_is_revoked(start_cluster):
