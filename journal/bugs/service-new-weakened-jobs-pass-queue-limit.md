@@ -8,11 +8,13 @@ Found by a tester of the service's fixes (a model).
 
 **Cause.** Those jobs are added with no check of the queue, and each gets its own copy of the text.
 
-**Fix.** A `safe` must be saved however full the queue is, so the room is taken at submission: a job counts once for itself and once for each weakening, with its parameters as well as its text.
-A user with at most 1,000 jobs and 16 MiB is served though others have filled the queue, up to 30,000 jobs and 640 MiB in all.
+**Fix.** The scheduler gets weakened jobs only as it has room for them (`JobFeed`), and the rest wait as records, without their text. A `safe` must be saved however full the queue is, so the room for those
+records is taken at submission. A user with at most 1,000 jobs and 16 MiB is served though others have filled the queue, up to 30,000 jobs and 640 MiB in all.
+
+**What failed.** The first fix counted each weakening as a whole job with its text, which [refused ordinary nights](service-new-night-with-assumptions-is-refused.md).
 
 Sharing one text among a sweep's jobs was not chosen. It would not bound their number, nor jobs with different texts.
 
-**Cost.** With 11 weakenings, the queue takes 1,666 jobs with `--assumptions` at a time. A queue that an earlier release overfilled is still loaded whole.
+**Cost.** See that entry. A queue that an earlier release overfilled with submitted jobs is still loaded whole.
 
-**Test.** `Store.TheQueueKeepsRoomForWeakenedJobsAndForOtherUsers`, which fails if a job counts only once.
+**Tests.** `Store.TheQueueKeepsRoomForWeakenedJobsAndForOtherUsers`, and tests/coordinator/job_feed_test.cc.

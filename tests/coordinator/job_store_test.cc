@@ -12,6 +12,7 @@
 #include "coordinator/common/encoding.h"
 #include "coordinator/common/refusal.h"
 #include "coordinator/etcd/etcd_process.h"
+#include "coordinator/leader/job_feed.h"
 #include "coordinator/leader/scheduler_writes.h"
 #include "coordinator/store/results.h"
 #include "coordinator/store/scrubber.h"
@@ -86,6 +87,10 @@ class Store : public testing::Test {
   }
 
   JobStore& store(int index) { return replicas_.at(index)->store; }
+  StoredFleet load_fleet(uint32_t token) {
+    const auto jobs = replicas_[0]->log.read([](const JobIndex& index) { return JobFeed().next(index); });
+    return store(0).load_fleet(token, jobs);
+  }
   JobId submit(const std::string& key) {
     return store(0).submit({{{.user = "ada", .key = key}, {{{"a.ring", key}}, {}}}}).at(0);
   }
@@ -159,7 +164,7 @@ TEST_F(Store, ASchedulerThatMissedItsSuccessorSavesNothing) {
   EXPECT_THROW(store(2).save_roster("late", 1), Deposed);
   EXPECT_THROW(store(2).save_results({{job, kSafeResult}}, 1), Deposed);
   EXPECT_FALSE(ending(job));
-  const StoredFleet fleet = store(0).load_fleet(2);
+  const StoredFleet fleet = load_fleet(2);
   EXPECT_EQ(fleet.roster, "old roster");
   EXPECT_EQ(fleet.jobs.at(0).note, "second");
   EXPECT_EQ(fleet.jobs.at(0).spec.variant.files.at(0).text, "k");
@@ -205,7 +210,7 @@ TEST_F(Store, TheFirstResultStandsWithATraceLargerThanARequest) {
   const SavedResult saved = ending(job).value();
   EXPECT_EQ(store(1).blobs().load_one(saved.result), violation.json);
   EXPECT_TRUE(store(1).blobs().load_one(saved.trace) == violation.trace);
-  EXPECT_TRUE(store(0).load_fleet(1).jobs.empty());
+  EXPECT_TRUE(load_fleet(1).jobs.empty());
 }
 
 TEST_F(Store, AnAnswerAboutTheLogIsBoundedByItsBytesCompressedOrNot) {
@@ -268,7 +273,7 @@ TEST_F(Store, ANewSchedulerGetsEveryNoteButOneThatIsTooLarge) {
   for (JobId job = 1; job <= kJobs; ++job) store(0).save_note(job, std::to_string(job), 1);
   store(0).save_note(1, net::random_bytes(2 << 20), 1);
   store(0).save_roster("roster", 1);
-  const StoredFleet fleet = store(0).load_fleet(1);
+  const StoredFleet fleet = load_fleet(1);
   EXPECT_EQ(fleet.roster, "roster");
   ASSERT_EQ(fleet.jobs.size(), kJobs);
   for (const auto& [spec, note] : fleet.jobs) {
@@ -311,23 +316,25 @@ TEST_F(Store, TheQueueKeepsRoomForWeakenedJobsAndForOtherUsers) {
   const auto submit_as = [&](const std::string& user, int number, size_t weakenings) {
     const std::string key = std::to_string(number);
     JobStore::NewJob job{{.user = user, .key = key, .params = "{}", .assumptions = true},
-                         {{{"a.ring", std::string(1'000'000, ' ')}}, {{"N", key}}}};
+                         {{{"a.ring", ""}}, {{"N", key + std::string(1'000'000, '0')}}}};
     for (size_t i = 0; i < weakenings; ++i) job.submission.weakenings[std::to_string(i)] = "1";
     return store(0).submit({job}).at(0);
   };
   const auto is_full = testing::ThrowsMessage<Refusal>(testing::HasSubstr("the queue is full"));
-  const JobId first = submit_as("ada", 1, 264);
-  submit_as("ada", 2, 264);  // 530 of the 536 such texts that fit.
-  EXPECT_THAT([&] { submit_as("ada", 3, 11); }, is_full);
-  submit_as("bob", 4, 11);
-  EXPECT_THAT([&] { submit_as("bob", 5, 11); }, is_full);
+  const JobId first = submit_as("ada", 0, 9);
+  for (int number = 1; number < 53; ++number) submit_as("ada", number, 9);  // 530 of the 536 that fit.
+  EXPECT_THAT([&] { submit_as("ada", 53, 9); }, is_full);
+  submit_as("bob", 54, 9);
+  EXPECT_THAT([&] { submit_as("bob", 55, 9); }, is_full);
 
   ASSERT_TRUE(store(0).claim({1, 0, 11}));
   store(0).save_results({{first, kSafeResult}}, 1);
-  EXPECT_EQ(ending(first)->weakened.size(), 264U);
-  EXPECT_EQ(replicas_[1]->log.read([](const JobIndex& index) { return index.queue_of("ada").jobs; }), 529U);
-  store(0).save_results({{first + 1, {R"({"verdict": "incomplete", "states": 0})"}}}, 1);
-  submit_as("ada", 3, 11);
+  EXPECT_EQ(ending(first)->weakened.size(), 9U);
+  const QueueLoad load = replicas_[1]->log.read([](const JobIndex& index) { return index.queue_of("ada"); });
+  EXPECT_EQ(std::pair(load.jobs, load.weakened), std::pair(52UL, 53UL * 9));
+  for (const JobId job : {first + 1, first + 2})
+    store(0).save_results({{job, {R"({"verdict": "incomplete", "states": 0})"}}}, 1);
+  submit_as("ada", 53, 9);
 }
 
 TEST_F(Store, ALostTextEndsOnlyItsOwnJobAndIsMendedByTheSameText) {
@@ -335,8 +342,8 @@ TEST_F(Store, ALostTextEndsOnlyItsOwnJobAndIsMendedByTheSameText) {
   const JobId healthy = submit("healthy");
   ASSERT_TRUE(store(0).claim({1, 0, 11}));
   damage_everywhere(first_chunk(record(victim).submission.text));
-  ASSERT_EQ(store(0).load_fleet(1).jobs.size(), 1U);
-  EXPECT_EQ(store(0).load_fleet(1).jobs[0].spec.id, healthy);
+  ASSERT_EQ(load_fleet(1).jobs.size(), 1U);
+  EXPECT_EQ(load_fleet(1).jobs[0].spec.id, healthy);
   EXPECT_THAT(store(0).troubles().lasting(), testing::ElementsAre(testing::HasSubstr("is damaged")));
 
   // A database that is not yet checked may hold it.

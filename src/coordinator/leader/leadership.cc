@@ -100,12 +100,11 @@ bool Leadership::reaches_more_workers() {
 void Leadership::take_office(const Tenure& tenure) {
   token_ = tenure.token;
   if (!store_.claim(tenure)) return;
-  log_.read([&](const JobIndex& index) {
-    fed_up_to_ = index.last_id();
-    unreadable_ = index.unfinished();
-  });
+  feed_ = {};
+  const std::vector<JobId> jobs = log_.read([&](const JobIndex& index) { return feed_.next(index); });
+  unreadable_ = {jobs.begin(), jobs.end()};
   cancels_fed_.clear();
-  StoredFleet stored = store_.load_fleet(tenure.token);
+  StoredFleet stored = store_.load_fleet(tenure.token, jobs);
   for (const StoredJob& job : stored.jobs) unreadable_.erase(job.spec.id);
   spdlog::info("scheduling under token {}, with {} unfinished jobs", tenure.token, stored.jobs.size());
   writes_ = std::make_unique<SchedulerWrites>(
@@ -124,7 +123,8 @@ void Leadership::feed() {
   std::vector<JobId> added;
   std::map<JobId, std::string> cancelled;
   log_.read([&](const JobIndex& index) {
-    added.assign(index.unfinished().upper_bound(fed_up_to_), index.unfinished().end());
+    added = feed_.next(index);
+    for (const JobId job : added) cancels_fed_.erase(job);
     std::erase_if(cancels_fed_, [&](JobId job) { return !index.cancelled().contains(job); });
     for (const auto& cancel : index.cancelled()) {
       if (!cancels_fed_.contains(cancel.first)) cancelled.insert(cancel);
@@ -132,15 +132,14 @@ void Leadership::feed() {
   });
   if (added.empty() && cancelled.empty()) return;
 
-  std::vector<JobSpec> specs = store_.load_specs(added);
   unreadable_.insert(added.begin(), added.end());
+  std::vector<JobSpec> specs = store_.load_specs(added);
   for (const JobSpec& spec : specs) unreadable_.erase(spec.id);
   on_fleet([&] {
     if (!fleet_.scheduler) return;
     for (JobSpec& spec : specs) fleet_.scheduler->add(std::move(spec));
     for (const auto& [job, user] : cancelled) fleet_.scheduler->cancel(job, "cancelled by " + user);
   });
-  if (!added.empty()) fed_up_to_ = added.back();
   for (const auto& cancel : cancelled) cancels_fed_.insert(cancel.first);
 }
 

@@ -16,6 +16,7 @@
 #include <thread>
 
 #include "coordinator/gate/peers.h"
+#include "coordinator/leader/job_feed.h"
 #include "coordinator/leader/scheduler_writes.h"
 #include "coordinator/store/job_store.h"
 #include "scheduler/fleet.h"
@@ -79,7 +80,7 @@ class Leadership {
 
   // The election's thread alone uses these.
   std::unique_ptr<SchedulerWrites> writes_;
-  JobId fed_up_to_ = 0;
+  JobFeed feed_;
   std::set<JobId> cancels_fed_;
   std::set<JobId> unreadable_;  // Unfinished jobs that the scheduler lacks, for want of their text.
   Clock::time_point unreadable_tried_at_;

@@ -507,7 +507,7 @@ void JobStore::save_roster(const std::string& roster, uint32_t token) {
   save_for_scheduler(kRosterKey, compress(roster), token);
 }
 
-StoredFleet JobStore::load_fleet(uint32_t token) const {
+StoredFleet JobStore::load_fleet(uint32_t token, const std::vector<JobId>& jobs) const {
   std::map<std::string, std::string> values;
   // The range holds the notes and the roster. One that is missing costs time only: the workers know the rest.
   for (KeyRange range = {std::string(kNotePrefix), "s"}; range.first != range.end;) {
@@ -516,11 +516,8 @@ StoredFleet JobStore::load_fleet(uint32_t token) const {
         values[key] = try_expand(value).value_or("");
     });
   }
-  const auto unfinished = log_.read([](const JobIndex& index) {
-    return std::vector<JobId>(index.unfinished().begin(), index.unfinished().end());
-  });
   StoredFleet fleet{.token = token, .roster = values[kRosterKey]};
-  for (JobSpec& spec : load_specs(unfinished)) {
+  for (JobSpec& spec : load_specs(jobs)) {
     std::string note = std::move(values[note_key(spec.id)]);
     fleet.jobs.push_back({std::move(spec), std::move(note)});
   }

@@ -64,7 +64,7 @@ class JobStore {
   bool end_unreadable(JobId job, uint32_t token);
 
   // Call it once claim() has succeeded. Like load_specs(), it leaves out jobs whose text is unreadable.
-  StoredFleet load_fleet(uint32_t token) const;
+  StoredFleet load_fleet(uint32_t token, const std::vector<JobId>& jobs) const;
   std::vector<JobSpec> load_specs(const std::vector<JobId>& jobs) const;
   Variant load_variant(JobId job) const;
 

@@ -7,16 +7,17 @@
 namespace ringcheck::coordinator {
 
 QueueLoad load_of(const Submission& job) {
-  const uint64_t jobs = 1 + job.weakenings.size();
-  return {jobs, jobs * (job.text_bytes + memory_of(job.defines))};
+  if (job.weakens != 0) return {.bytes = memory_of(job.defines), .weakened = 1};
+  const uint64_t weakened = job.weakenings.size();
+  return {1, job.text_bytes + (1 + weakened) * memory_of(job.defines), weakened};
 }
 
 void check_queue_holds(const QueueLoad& of_all, const QueueLoad& of_user) {
   if (of_all.fits(of_user.fits(kAssuredQueueOfUser) ? kLargestQueue : kFullQueue)) return;
   throw Refusal(kBusy,
                 fmt::format("the queue is full: it holds up to {} unfinished jobs, with {} MiB of text, "
-                            "counting those that `assumptions` may add",
-                            kFullQueue.jobs, kFullQueue.bytes >> 20));
+                            "and {} more that `assumptions` has added or may add",
+                            kFullQueue.jobs, kFullQueue.bytes >> 20, kFullQueue.weakened));
 }
 
 }  // namespace ringcheck::coordinator

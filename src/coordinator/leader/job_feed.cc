@@ -1,0 +1,66 @@
+#include "coordinator/leader/job_feed.h"
+
+#include <algorithm>
+
+namespace ringcheck::coordinator {
+namespace {
+
+QueueLoad load_in_scheduler(const Submission& job) { return {1, job.text_bytes + memory_of(job.defines)}; }
+
+}  // namespace
+
+std::vector<JobId> JobFeed::next(const JobIndex& index) {
+  std::vector<JobId> jobs;
+  for (auto id = index.unfinished().upper_bound(seen_up_to_); id != index.unfinished().end(); ++id) {
+    seen_up_to_ = *id;
+    const Submission& job = index.find(*id)->submission;
+    if (job.weakens == 0) {
+      jobs.push_back(*id);
+    } else {
+      users_[job.user].waiting.insert(*id);
+      ++waiting_;
+    }
+  }
+  if (waiting_ == 0) return jobs;
+
+  forget_finished(index);
+  for (const auto& [id, user] : index.cancelled()) {
+    if (fed_.contains(id) || index.find(id)->submission.weakens == 0) continue;
+    if (!release(index.find(id)->submission, true)) break;
+    jobs.push_back(id);
+  }
+  for (size_t before = 0; before != waiting_;) {
+    before = waiting_;
+    for (auto& [name, user] : users_) {
+      if (user.waiting.empty()) continue;
+      const JobId id = *user.waiting.begin();
+      if (release(index.find(id)->submission, false) && index.unfinished().contains(id)) jobs.push_back(id);
+    }
+  }
+  std::ranges::sort(jobs);
+  return jobs;
+}
+
+void JobFeed::forget_finished(const JobIndex& index) {
+  std::erase_if(fed_, [&](JobId id) {
+    if (index.unfinished().contains(id)) return false;
+    const Submission& job = index.find(id)->submission;
+    fed_load_ -= load_in_scheduler(job);
+    users_.at(job.user).fed -= load_in_scheduler(job);
+    return true;
+  });
+}
+
+// The load is tested before the job is added, so that none is too large for ever.
+bool JobFeed::release(const Submission& job, bool cancelled) {
+  User& user = users_.at(job.user);
+  if (!fed_load_.fits(cancelled || user.fed.fits(kAssuredFeedOfUser) ? kLargestFeed : kFullFeed))
+    return false;
+  waiting_ -= user.waiting.erase(job.job);
+  fed_.insert(job.job);
+  fed_load_ += load_in_scheduler(job);
+  user.fed += load_in_scheduler(job);
+  return true;
+}
+
+}  // namespace ringcheck::coordinator

@@ -1,0 +1,43 @@
+// Decides when one scheduler gets each unfinished job.
+//
+// A job that was submitted comes at once, since the queue had room for it. The scheduler holds a text for
+// each job, and a `safe` can add many with the same one, so those wait here until it has room. Their users
+// take turns, and some room is kept for users who have few, and for jobs that only need to be cancelled. Not
+// thread-safe.
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "coordinator/store/job_index.h"
+
+namespace ringcheck::coordinator {
+
+// Of the weakened jobs that a scheduler has, as in store/queue.h.
+inline constexpr QueueLoad kFullFeed = {10'000, 192 << 20};
+inline constexpr QueueLoad kAssuredFeedOfUser = {200, 8 << 20};
+inline constexpr QueueLoad kLargestFeed = {15'000, 256 << 20};
+
+class JobFeed {
+ public:
+  // The jobs that the scheduler is to get now, in order. Each comes once.
+  std::vector<JobId> next(const JobIndex& index);
+
+ private:
+  struct User {
+    std::set<JobId> waiting;
+    QueueLoad fed;
+  };
+
+  void forget_finished(const JobIndex& index);
+  bool release(const Submission& job, bool cancelled);
+
+  JobId seen_up_to_ = 0;
+  std::map<std::string, User> users_;
+  size_t waiting_ = 0;
+  std::set<JobId> fed_;  // Only the weakened ones.
+  QueueLoad fed_load_;
+};
+
+}  // namespace ringcheck::coordinator
