@@ -42,7 +42,8 @@ enum class Mutant {
   kObeyCopiedWord,
   kRestoreAtTimeOfWord,
   kStopOnce,
-  kProofWithoutRound
+  kProofWithoutRound,
+  kCopyKeepsMove
 };
 
 struct Scenario {
@@ -57,6 +58,7 @@ struct Scenario {
   bool last_copy = false;    // A fault may take the last copy of a committed entry.
   bool early_words = false;  // `restore` is also run unasked, and backups hold its file.
   bool refusals = false;     // Any disk may refuse the note of a cold stop, and an image may have old notes.
+  bool moves = false;        // Disks note a move.
 };
 
 // The terms of a log's entries, as the decimal digits of a number. 0 is the empty log.
@@ -83,7 +85,8 @@ struct Disk {
   bool cold = false;    // It knows of a cold round since the last copy of an entry was lost.
   bool backup = false;  // Only the operator knows this.
   Word restore = Word::kNone;
-  uint16_t padding = 0;
+  bool moved = false;
+  uint8_t padding = 0;
 };
 
 // Tickets are never drawn twice, so all that matters of one is whether it is still the member's.
@@ -106,6 +109,8 @@ struct LateOrder {
   bool warm = false;
   bool stamp = false;
   bool cold = false;
+  bool moved = false;
+  std::array<uint8_t, 3> padding{};
 };
 
 struct World {
@@ -322,6 +327,7 @@ class Explorer {
     }
     member.behind =
         order.kind != kStartFirst && order.kind != kStartRestore && (member.behind || member.log == 0);
+    member.moved = order.moved && scenario_.moves;
     if (order.kind == kStartFirst && member.log == 0) member.log = member.term = 1;
     if (scenario_.rejoin) member.round = round;
     member.cold =
@@ -366,6 +372,7 @@ class Explorer {
     std::tie(report.disk.term, report.disk.index) = position(told);
     report.disk.damaged = member.damaged;
     report.standing.behind = member.behind;
+    report.standing.moved = member.moved;
     if (member.restore == Word::kGiven ||
         (member.restore == Word::kCopied && mutant_ == Mutant::kObeyCopiedWord))
       report.restore_ms = mutant_ == Mutant::kRestoreAtTimeOfWord ? 1 : world.restores + 1;
@@ -402,7 +409,13 @@ class Explorer {
     for (int one = 0; one < 3; ++one) {
       for (const int other : {(one + 1) % 3, (one + 2) % 3}) {
         if (World next = world; elect(next, one, other)) visit(next);
-        if (World next = world; replicate(next, one, other)) visit(next);
+        if (World next = world; replicate(next, one, other)) {
+          visit(next);
+          if (!scenario_.moves) continue;
+          next.committed = world.committed;  // Only the leader has vouched so far.
+          next.members.at(other).behind = world.members.at(other).behind;
+          visit(next);
+        }
       }
       World next = world;
       Member& member = next.members.at(one);
@@ -435,7 +448,8 @@ class Explorer {
                       kLastRound,
                       order.warm,
                       order.stamp,
-                      order.cold_ms != 0};
+                      order.cold_ms != 0,
+                      order.moved && scenario_.moves};
       ++dropped.faults;
       visit(dropped);
     }
@@ -446,7 +460,8 @@ class Explorer {
                             .warm = late.warm,
                             .stamp = late.stamp,
                             .restored_ms = late.restores,
-                            .cold_ms = late.cold ? 1 : 0};
+                            .cold_ms = late.cold ? 1 : 0,
+                            .moved = late.moved};
     if (obey(next, arrival, late.round)) visit(next);
   }
 
@@ -574,6 +589,7 @@ class Explorer {
     // Its notes are the most trusting that a backup could have.
     Disk backup{.restores = disk.restores, .round = disk.round, .backup = true};
     backup.behind = scenario_.copies && mutant_ != Mutant::kOverlookCopies;
+    backup.moved = mutant_ == Mutant::kCopyKeepsMove;
     backup.restore = scenario_.early_words ? Word::kCopied : Word::kNone;
     for (Log log = disk.log / 10; log != 0 && (scenario_.images || scenario_.copies); log /= 10) {
       backup.log = log;
@@ -656,7 +672,18 @@ TEST(GateModel, OneBadDiskNeedsNoOperator) {
 
 TEST(GateModel, TwoBadDisksLoseNothingWithoutARestore) {
   const Scenario scenario{.copies = true, .damage = true, .last_copy = true};
-  EXPECT_TRUE(check(scenario, running_with(12), {Mutant::kOverlookCopies}).asked_for_a_restore());
+  EXPECT_TRUE(check(scenario, running_with(12), {Mutant::kOverlookCopies, Mutant::kCopyKeepsMove})
+                  .asked_for_a_restore());
+}
+
+TEST(GateModel, AMoveOutlastsACrashAndLosesNothing) {
+  World first = running_with(12);
+  for (Member& member : first.members) {
+    member.running = member.leader = false;
+    member.behind = true;
+  }
+  EXPECT_FALSE(check({.faults = 1, .moves = true}, first, {}).asked_for_a_restore());
+  check({.terms = 4, .faults = 1, .copies = true, .moves = true}, first, {});
 }
 
 TEST(GateModel, TwoImagesUseNoIdAgain) {
@@ -735,6 +762,16 @@ TEST(GateRound, RestoresFromTheBestOfThreeCopiesOnTheOperatorsWord) {
   ASSERT_EQ(orders.size(), 2);
   EXPECT_EQ(std::tuple(orders[0].kind, orders[0].member, orders[0].restored_ms),
             std::tuple(kStartRestore, 1, 900L));
+}
+
+TEST(GateRound, GoesOnWithAMoveOnlyBesideADiskThatHasCaughtUpSince) {
+  GateReport caught_up{.disk = {7, 3, 10}, .standing = {.cold_ms = 500, .moved = true}};
+  const GateReport partner{.disk = {7, 3, 10}, .standing = {.cold_ms = 500, .behind = true, .moved = true}};
+  const GateReport copy{.disk = {7, 2, 8}, .standing = {.behind = true}};
+  EXPECT_EQ(starts({caught_up, partner, copy}).size(), 2);
+  EXPECT_TRUE(starts({caught_up, copy, copy}, GateObstacle::kTwoDisksLost).empty());
+  caught_up.standing.cold_ms = 400;  // The machine from before the move is back.
+  EXPECT_TRUE(starts({caught_up, partner, copy}, GateObstacle::kTwoDisksLost).empty());
 }
 
 TEST(GateRound, DoubtsADiskWithoutNotesOnlyIfAllThreeHadThem) {

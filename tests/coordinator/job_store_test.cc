@@ -322,7 +322,13 @@ TEST_F(Store, TheQueueKeepsRoomForWeakenedJobsAndForOtherUsers) {
   };
   const auto is_full = testing::ThrowsMessage<Refusal>(testing::HasSubstr("the queue is full"));
   const JobId first = submit_as("ada", 0, 9);
-  for (int number = 1; number < 53; ++number) submit_as("ada", number, 9);  // 530 of the 536 that fit.
+  Submission large = record(first).submission;
+  large.job = first + 1;
+  large.key = "large";
+  large.text_bytes = 510'000'000;  // That makes 530 of the 536 MB that fit.
+  replicas_[0]->log.append([&](const JobIndex& index) {
+    return index.find(large.job) == nullptr ? Change{.submissions = {large}} : Change();
+  });
   EXPECT_THAT([&] { submit_as("ada", 53, 9); }, is_full);
   submit_as("bob", 54, 9);
   EXPECT_THAT([&] { submit_as("bob", 55, 9); }, is_full);
@@ -331,9 +337,8 @@ TEST_F(Store, TheQueueKeepsRoomForWeakenedJobsAndForOtherUsers) {
   store(0).save_results({{first, kSafeResult}}, 1);
   EXPECT_EQ(ending(first)->weakened.size(), 9U);
   const QueueLoad load = replicas_[1]->log.read([](const JobIndex& index) { return index.queue_of("ada"); });
-  EXPECT_EQ(std::pair(load.jobs, load.weakened), std::pair(52UL, 53UL * 9));
-  for (const JobId job : {first + 1, first + 2})
-    store(0).save_results({{job, {R"({"verdict": "incomplete", "states": 0})"}}}, 1);
+  EXPECT_EQ(std::pair(load.jobs, load.weakened), std::pair(1UL, 18UL));
+  store(0).save_results({{large.job, {R"({"verdict": "incomplete", "states": 0})"}}}, 1);
   submit_as("ada", 53, 9);
 }
 

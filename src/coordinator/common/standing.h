@@ -18,6 +18,7 @@ struct Standing {
   bool behind = false;        // It was empty or a copy when it came, and has not caught up since.
   bool all_noted = false;     // All three disks have had a `round_ms`, so one without has gone back in time.
   bool notes_erased = false;  // Unless it is the same disk, on which an earlier release has run since.
+  bool moved = false;         // This very disk was started as one of three copies, in the round of `cold_ms`.
 
   // A disk that started with a proof from 0.3.0 has noted none.
   bool shares_round_with(const Standing& other) const { return round_ms != 0 && round_ms == other.round_ms; }

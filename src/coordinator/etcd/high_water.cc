@@ -89,6 +89,7 @@ std::optional<HighWaterMark> HighWater::load() const {
     mark.standing.notes_erased = finding == Tally::Finding::kOriginal;
   } else if (json.at("birthmark") != file.birthmark() || finding == Tally::Finding::kCopy) {
     mark.standing.behind = true;
+    mark.standing.moved = false;
   }
   return mark;
 }

@@ -63,6 +63,18 @@ bool GateRound::clusters_are_mixed() const {
   return std::ranges::any_of(members_, foreign) || std::ranges::count_if(members_, forked) == 2;
 }
 
+// A disk that is still behind since a move has vouched for nothing. So one that has caught up since then
+// holds every job, whatever became of the third.
+bool GateRound::move_was_cut_short() const {
+  return std::ranges::any_of(members_, [&](const GateReport& one) {
+    return one.standing.moved && one.standing.behind &&
+           std::ranges::any_of(members_, [&](const GateReport& other) {
+             return !other.standing.is_in_doubt(all_noted()) &&
+                    other.standing.cold_ms == one.standing.cold_ms;
+           });
+  });
+}
+
 void GateRound::plan_after_survey() {
   const auto running = std::ranges::count_if(members_, &GateReport::running);
   if (running < 2) {
@@ -123,7 +135,8 @@ void GateRound::plan_cold_start() {
   const auto doubts = std::ranges::count_if(ranking, doubtful);
   // Only the operator can tell three backups from a cluster that was copied to other machines.
   const bool asked = std::ranges::any_of(members_, [](const GateReport& one) { return one.restore_ms != 0; });
-  const bool moved = doubts == kCoordinatorCount && !lost(worst) && !asked;
+  const bool moved =
+      (doubts == kCoordinatorCount || (doubts == 2 && move_was_cut_short())) && !lost(worst) && !asked;
   // No leader has term 1, so the first round was cut short, and nothing has been saved.
   const bool unborn = !lost(best) && disk(best).term == 1 && !disk(second).damaged && !disk(worst).damaged;
 
@@ -133,7 +146,8 @@ void GateRound::plan_cold_start() {
     }
   } else if (doubts < 2 || moved || unborn) {
     const int partner = disk(worst).damaged ? second : choose_partner(second, worst);
-    plan_pair({.kind = kStartCold, .member = best, .cold_ms = unborn ? 0 : now_ms_}, partner, lost(partner));
+    plan_pair({.kind = kStartCold, .member = best, .cold_ms = unborn ? 0 : now_ms_, .moved = moved}, partner,
+              lost(partner));
   } else {
     plan_restore(usable(best) ? best : kNoMember);
   }

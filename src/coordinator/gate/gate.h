@@ -58,6 +58,7 @@ struct GateOrder {
   int64_t restored_ms = 0;
   int64_t asked_ms = 0;
   int64_t cold_ms = 0;
+  bool moved = false;  // As in Standing.
 
   bool applies_to(uint64_t present_ticket) const { return kind == Kind::kSurvey || ticket == present_ticket; }
   auto operator<=>(const GateOrder&) const = default;
@@ -105,6 +106,7 @@ class GateRound {
   int64_t last_restore_ms() const;
   bool all_noted() const;
   bool clusters_are_mixed() const;
+  bool move_was_cut_short() const;
 
   int64_t now_ms_;
   int source_ = kNoMember;

@@ -340,7 +340,8 @@ void Gatekeeper::start_on_order(const GateOrder& order) {
                           .asked_ms = order.asked_ms,
                           .behind = order.kind != kStartFirst && order.kind != kStartRestore &&
                                     (refilled || status().standing.is_in_doubt(order.all_noted)),
-                          .all_noted = order.all_noted};
+                          .all_noted = order.all_noted,
+                          .moved = order.moved};
   if (discard || restored) {
     process_.make_folder();
     high_water_.reset({.restored_ms = order.restored_ms, .standing = standing});
