@@ -15,7 +15,7 @@ Two requests for one report at once now compute it once.
 took gigabytes. Records are now copied 4 MiB at a time. Reports, the weakenings of a job from another build, and the replay that stands in for a lost result all compiled in the coordinator.
 They now share one helper process, with the limits of a check.
 
-**Cost.** The report of the tester's night covers its newest 900 jobs or so. `ringcheck report` judges on the client, and has no such limit. Six jobs of the examples counted 16 to 23 kB each, so 1,500 of those fit.
+**Cost.** The report of the tester's night covers its newest 900 jobs or so. `ringcheck report` judges on the client, and has no such limit. Six jobs of the examples counted 16 to 23 kB each, so 1,500 of those fit; [some violations did not](service-new-report-drops-ordinary-night.md).
 
 **Tests.** `test_a_report_reads_and_keeps_a_bounded_number_of_bytes`, `test_a_wait_holds_few_copies_of_a_large_record` and `test_a_report_has_a_helper_compile_its_texts` in
 tests/cluster/test_api_limits.py. Each fails on the build before. That a report is computed once has no test, since only a clock shows it.

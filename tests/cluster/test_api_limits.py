@@ -157,6 +157,24 @@ def test_a_report_reads_and_keeps_a_bounded_number_of_bytes(cluster):
     assert [row["job"] for row in report["rows"]] == [job["job"] for job in saved[report["unread"]:]]
 
 
+def test_a_report_judges_a_night_of_violations_that_leave_much_unreached(cluster):
+    stores = "x = 1;\n" * 700
+    job = job_of("fabric { } host h { mem x: 0..1; } process p on h { assert(x == 1);\n" + stores + "}")
+    assert len(finished(cluster, job)["coverage"]["unreached_statements"]) >= 700
+    cluster.submit(0, *[job] * 200, user="broken")
+    report = cluster.call(0, "/report?user=broken")
+    assert (report["unread"], report["counts"]["unexpected"]) == (0, 200)
+
+
+def test_a_job_has_a_limit_on_its_parameters(cluster):
+    def submit(count):
+        job = job_of("nonsense", **{f"P{i}": "1" for i in range(count)}) | {"error": "no"}
+        return cluster.api(0, "/api/v1/jobs", {"jobs": [job], "user": "many"})
+    assert submit(10_000)[0] == 200
+    status, answer = submit(10_001)
+    assert status == 413 and "10000 parameters" in answer["error"]["message"]
+
+
 def test_a_report_has_a_helper_compile_its_texts(start_cluster, monkeypatch):
     def helpers_page_faults():
         stat = Path(f"/proc/{cluster.nodes()['coordinator-1']['pid']}/stat").read_text()

@@ -23,6 +23,14 @@ uint64_t count_values(const json& value) {
   return count;
 }
 
+// These take most of its room. The judge reads them only of a `safe`, and the coverage of its night before.
+void drop_grounds(json& job, bool is_of_night_before) {
+  if (job.at("verdict") == "safe") return;
+  job.erase("bounds");
+  job.erase("assumptions");
+  if (!is_of_night_before) job.erase("coverage");
+}
+
 // A job that goes on is news only if it has already met a violation that was not expected.
 bool is_news(const NightRow& row, const json* unfinished) {
   if (unfinished != nullptr)
@@ -74,12 +82,13 @@ void NightReports::keep(const Parameters& parameters, uint64_t log_length, const
 }
 
 // They are given newest first, and come back by ascending id.
-std::vector<json> NightReports::newest_that_fit(std::span<const JobId> jobs) const {
+std::vector<json> NightReports::newest_that_fit(std::span<const JobId> jobs, bool of_night_before) const {
   std::vector<json> objects;
   uint64_t bytes = 0;
   while (objects.size() < jobs.size() && bytes <= kReportedNightBytes) {
     const LiveJobs live = views_.last_live();
     views_.each(views_.first_known(jobs.subspan(objects.size())), live, true, [&](json job) {
+      drop_grounds(job, of_night_before);
       bytes += json_line(job).size() + count_values(job) * kParsedValueBytes;
       if (bytes > kReportedNightBytes) return false;
       objects.push_back(std::move(job));
@@ -93,8 +102,8 @@ std::vector<json> NightReports::newest_that_fit(std::span<const JobId> jobs) con
 json NightReports::judge(const JobQuery& query, const std::function<void()>& check_wanted) const {
   const JobQuery::Nights nights =
       log_.read([&](const JobIndex& index) { return query.nights(index, kMostJobsWithoutManifest); });
-  const std::vector<json> jobs = newest_that_fit(nights.jobs.jobs);
-  std::vector<json> before = newest_that_fit(nights.before.jobs);
+  const std::vector<json> jobs = newest_that_fit(nights.jobs.jobs, false);
+  std::vector<json> before = newest_that_fit(nights.before.jobs, true);
   Night night{.date = nights.date,
               .date_before = nights.date_before,
               .unread = nights.jobs.total - jobs.size(),

@@ -27,6 +27,14 @@ constexpr size_t kMaxTagBytes = 1024;
 constexpr size_t kMaxErrorBytes = 64 << 10;
 constexpr uint32_t kMaxGroupSize = 4096;
 
+// A coordinator copies and parses them for each reader of the job.
+void check_param_count(size_t count) {
+  constexpr size_t kMaxParams = 10'000;
+  if (count > kMaxParams)
+    throw Refusal(kTooLarge,
+                  fmt::format("a job may have up to {} parameters, and this has {}", kMaxParams, count));
+}
+
 std::map<std::string, std::string> read_tags(const json* tags) {
   if (tags == nullptr) return {};
   bool fit = tags->is_object() && tags->size() <= kMaxTags;
@@ -67,6 +75,7 @@ JobStore::NewJob check_job(const json& object, const std::string& user) {
   const Fields fields = job_fields(object);
   if (fields.find("variant") == nullptr) throw Refusal(kBadRequest, "a job needs a `variant`");
   Variant variant = read_variant(*fields.find("variant"));
+  check_param_count(variant.defines.size());
   json result;
   json params;
   std::string tokens;
@@ -81,6 +90,7 @@ JobStore::NewJob check_job(const json& object, const std::string& user) {
     require_goal(program);
     check_state_width(program);
     params = params_json(program);
+    check_param_count(params.size());
     tokens = content_hash(tokens_text(program));
     if (assumptions) weakenings = weakenings_of(program);
   }

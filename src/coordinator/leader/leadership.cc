@@ -17,7 +17,6 @@ using nlohmann::json;
 
 constexpr Duration kHolderGrace = 1s;
 constexpr const char* kNotScheduling = "this coordinator cannot schedule";
-constexpr Duration kTimeToGatherWorkers = 5s;
 
 Tenure newest_tenure(const JobLog& log) {
   return log.read([](const JobIndex& index) { return index.tenure(); });
@@ -78,7 +77,7 @@ void Leadership::run(const std::stop_token& stop) {
 
 bool Leadership::should_claim(const Tenure& tenure) {
   if (tenure.token != watched_token_ || leader()) holder_seen_at_ = Clock::now();
-  if (tenure.token != watched_token_) workers_due_at_ = Clock::now() + kTimeToGatherWorkers;
+  if (tenure.token != watched_token_) census_ = {};
   watched_token_ = tenure.token;
   const bool vacant =
       tenure.token == 0 || tenure.coordinator == index_ || Clock::now() - holder_seen_at_ > kHolderGrace;
@@ -86,15 +85,15 @@ bool Leadership::should_claim(const Tenure& tenure) {
 }
 
 bool Leadership::reaches_more_workers() {
-  if (Clock::now() < workers_due_at_) return false;
-  workers_due_at_ = Clock::now() + 1s;
-  const size_t orphans = on_fleet([&] { return fleet_.orphans(); });
-  const std::optional<json> states = orphans > 0 ? ask({{"ask", "states"}}) : std::nullopt;
-  if (!states) return false;
-  size_t reached = 0;
-  for (const char* state : {"idle", "busy", "sick", "draining"}) reached += states->value(state, size_t{0});
-  if (orphans > reached) spdlog::warn("{} workers cannot reach the scheduler, and {} can", orphans, reached);
-  return orphans > reached;
+  const auto orphans = [&] { return on_fleet([&] { return fleet_.orphans(); }); };
+  const auto reached = [&]() -> std::optional<size_t> {
+    const std::optional<json> states = ask({{"ask", "states"}});
+    if (!states) return std::nullopt;
+    size_t count = 0;
+    for (const char* state : {"idle", "busy", "sick", "draining"}) count += states->value(state, size_t{0});
+    return count;
+  };
+  return census_.favours_takeover(Clock::now(), {orphans, reached});
 }
 
 void Leadership::take_office(const Tenure& tenure) {

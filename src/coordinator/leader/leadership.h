@@ -18,6 +18,7 @@
 #include "coordinator/gate/peers.h"
 #include "coordinator/leader/job_feed.h"
 #include "coordinator/leader/scheduler_writes.h"
+#include "coordinator/leader/worker_census.h"
 #include "coordinator/store/job_store.h"
 #include "scheduler/fleet.h"
 
@@ -86,7 +87,7 @@ class Leadership {
   Clock::time_point unreadable_tried_at_;
   uint32_t watched_token_ = 0;
   Clock::time_point holder_seen_at_;
-  Clock::time_point workers_due_at_;  // For the next count.
+  WorkerCensus census_;
 
   std::jthread fleet_thread_;
   std::jthread election_thread_;
