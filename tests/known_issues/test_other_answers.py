@@ -21,3 +21,13 @@ def test_a_hang_is_found_beside_a_clock_that_shares_its_words(tmp_path):
     options = "--exhaustive", "--max-states=100"
     assert check(tmp_path, text % 20, *options)["verdict"] == "violation"
     expect(check(tmp_path, text % 400, *options)["verdict"], right="violation", known="incomplete")
+
+
+@known_bug("verdicts-new-probe-of-a-failed-path-is-undecided")
+def test_a_probe_that_goes_on_over_a_failed_path_gets_a_verdict(tmp_path):
+    text = """fabric { link_failures = 1; %s } host a { } host b { } qp q: a <-> b { transport = srd; }
+        service prober on a { loop { send(q, 0); poll(q); } }
+        service listener on b { loop { recv(q); } }
+        process idle on a { }"""
+    assert check(tmp_path, text % "unplaced = 2; depth = 2;", "--max-states=1500")["verdict"] == "safe"
+    expect(check(tmp_path, text % "", "--max-states=1500")["verdict"], right="safe", known="incomplete")

@@ -1,6 +1,7 @@
 // The scheduler's answer to each Failed, with the test as its workers and its store.
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <deque>
 #include <map>
@@ -250,6 +251,26 @@ TEST_F(Chains, AJobStaysOnADrainingWorkerUntilOthersCanHoldItsLargestSearch) {
   go_on();
   EXPECT_NE(placed.back().worker, 1);
   EXPECT_EQ(worker(1).state, "drained");
+}
+
+// Its last check is expected to fail: journal/bugs/jobs-new-failover-stops-chain-on-draining-worker.md.
+TEST_F(Chains, AJobStaysOnADrainingWorkerThoughTheNoteOfItsSearchIsLost) {
+  add_workers({4});
+  submit();
+  scheduler->drain("1", true);
+  const JobSpec submitted = *placed.back().start.job;
+  const std::string earlier_note = note;
+  go_on();
+  const auto state_after_a_change = [&](const std::string& saved_note) {
+    scheduler.emplace(StoredFleet{.token = ++token, .jobs = {{submitted, saved_note}}}, *this, *this);
+    say_hello(1);
+    scheduler->drain("1", true);
+    run_for(60'000);
+    return worker(1).state;
+  };
+  ASSERT_EQ(state_after_a_change(std::string(note)), "draining");
+  const std::string state = state_after_a_change(earlier_note);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state, "draining"), "\"drained\"");
 }
 
 TEST_F(Chains, TheNextSearchKeepsOffAMachineThatFailedTheLast) {
