@@ -16,3 +16,4 @@ Letting `nightly` outwait a full queue was not chosen: it would run for most of 
 **Cost.** Past 10,000 weakened jobs or 192 MiB of their text, a new scheduler may be given other ones than the last had, and a search that it is not given starts again later. Not measured.
 
 **Tests.** tests/coordinator/job_feed_test.cc. `Store.TheQueueKeepsRoomForWeakenedJobsAndForOtherUsers` demanded the old charge for text; it now fills the queue with parameters, and makes the same demands.
+I saw the new tests fail without the fix.

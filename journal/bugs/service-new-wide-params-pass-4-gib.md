@@ -15,3 +15,4 @@ Found by a tester of the service's fixes (a model).
 **Cost.** The new limit.
 
 **Test.** `test_a_job_has_a_limit_on_its_parameters` in tests/cluster/test_api_limits.py.
+I saw the new tests fail without the fix.

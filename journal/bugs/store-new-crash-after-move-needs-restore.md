@@ -18,3 +18,4 @@ Starting the two as if they had caught up was not chosen. A crash between the tw
 **Cost.** One more note in the high-water file.
 
 **Tests.** `GateModel.AMoveOutlastsACrashAndLosesNothing`, and `GateRound.GoesOnWithAMoveOnlyBesideADiskThatHasCaughtUpSince`.
+I saw the new tests fail without the fix.

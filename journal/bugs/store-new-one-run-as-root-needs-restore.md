@@ -15,3 +15,4 @@ Found by a tester of the job store (a model).
 **Cost.** None.
 
 **Tests.** `OwnedFolder.AMarkThatMayNotBeReadIsAnErrorAndNotAMissingOne`, and `ARunAsRootLeavesTheMarkToTheFoldersOwner`, which runs only as root.
+I saw the new tests fail without the fix.

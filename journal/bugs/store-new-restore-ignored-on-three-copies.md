@@ -17,3 +17,4 @@ The README's advice was wrong for that case, and is now to put back one disk and
 **Cost.** None.
 
 **Tests.** `GateRound.RestoresFromTheBestOfThreeCopiesOnTheOperatorsWord`, and `test_a_restore_on_three_copies_voids_the_tokens_and_a_needless_one_says_so`.
+I saw the new tests fail without the fix.

@@ -13,3 +13,4 @@ Found by a tester of the job store (a model).
 **Cost.** A new scheduler that really cannot reach the workers is replaced up to a second later, besides its time to load. Not measured.
 
 **Test.** `WorkerCensus.GivesASchedulerTimeToGatherWorkersOnceItHasLoadedItsQueue`.
+I saw the new tests fail without the fix.

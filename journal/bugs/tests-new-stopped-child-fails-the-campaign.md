@@ -22,3 +22,4 @@ signal, and limits, timing, load and seed are unchanged. A disk gets its power b
 
 A tester (a model) confirmed that the old test was wrong. That tester also asked for a test that a helper dies with its coordinator, since the new `kill` no longer shows it: a helper that is let run ends by itself.
 That test is `test_a_helper_at_work_dies_with_its_coordinator` in tests/cluster/test_api_limits.py. It stops a helper in the middle of its work, adopts it within the same session, and kills the coordinator.
+I saw it fail without the helper's `prctl`.
