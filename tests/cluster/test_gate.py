@@ -1,5 +1,4 @@
 """No acknowledged job is lost when a coordinator comes back with an old, empty or damaged disk."""
-import contextlib
 import itertools
 import json
 import os
@@ -32,8 +31,11 @@ def data(cluster, index):
 
 def copy_while_running(cluster, index, target):
     def copy_unless_renamed(source, copy):
-        with contextlib.suppress(FileNotFoundError):
+        try:
             shutil.copy2(source, copy)
+        except FileNotFoundError:
+            if os.path.basename(os.path.dirname(source)) != "tally":
+                raise
 
     (etcd,) = cluster.etcd_pids(index)
     os.kill(etcd, signal.SIGSTOP)
