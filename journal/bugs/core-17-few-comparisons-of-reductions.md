@@ -20,7 +20,7 @@ a rule that is no longer needed, and no wrong answer. **None has a test that cat
 |---|---|---|
 | `defer-closed-arm-polls`, `defer-closed-unsignaled` | Every litmus case, 600 seeds of `--loops`, and 40 variants aimed at them | Probably harmless since e028a3d judges every rest, which meets the hang before the poll. That is not proved. |
 | `shared-completions-commute` | About 1,600 of its 4,000 seeds, and 96 variants aimed at it | Cut short. A shared queue keeps no order between ends, so perhaps only an overrun could tell. |
-| `parts-share-one-fault` | `Parts.*` | Not examined. |
+| `parts-share-one-fault` | `Parts.*` | Its test passes for another reason: an `abort` with no fault is a violation, so neither part is `safe`. |
 | `close-comes-before-link-failure` | `PulledRules.*` | Not examined. |
 | `form-way-in-doubt`, `form-knows-what-was-delivered` | forms_test | Not examined. |
 
