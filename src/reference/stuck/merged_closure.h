@@ -17,6 +17,6 @@ struct Hopelessness {
 
 // Nothing if the state is not stuck. `start` has no faults left. Throws InputError past kMaxHangStates.
 // Thread-safe.
-std::optional<Hopelessness> confirm_stuck(const Program& program, const State& start);
+std::optional<Hopelessness> confirm_stuck(const Program& searched, const State& start);
 
 }  // namespace ringcheck
