@@ -32,6 +32,8 @@ fails also made `--small-steps` take nine times the states of `cursor-rewind`, a
 I first repeated the search after a violation too, to make it `minimal`. A tester of the scheduler (a model) showed what that did: a cancel in the second search dropped the violation, no such
 variant had an early trace on a cluster, and the clock chose between two traces whose depths count different steps. A violation now stands. That it is not called `minimal` is left to [29](verdicts-29-hang-trace-not-minimal.md).
 
+A last tester (a model) found that a part whose hasty search was undecided handed over to the whole. It is now repeated by itself.
+
 **Cost.** The wide night's `cursor-rewind` has the same states as before. With 3 slots, 6 messages and an adapter's death it took 3.3 s of CPU against 2.5 s, in one pair of runs on a busy machine.
 A variant in which a thread can loop for ever while only the `abort` is left, as a heartbeat can, takes both searches.
 

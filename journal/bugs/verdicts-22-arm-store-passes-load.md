@@ -43,3 +43,6 @@ waited for the thread's own late store to that word, where Arm forwards the valu
 
 Both engines share the pass, so it has two other judges. `ALateLoadOfAWordThatKeepsItsValueChangesNothing` holds it against version 3. And a script that was not kept listed the outcomes of random two-thread programs by Arm's axioms,
 with branches, short circuits, records, arrays and computed addresses. Of 3,894, none missed an outcome, 88 were `incomplete`, and three had an outcome too many: one by an index in a short circuit, and two by [a dependent load](verdicts-new-dependent-load-is-old.md).
+
+A later tester (a model) found that a load held at a short length ended the job there, and so hid the violation of a longer one. The job now goes on, and only its `safe` is withheld.
+The test is `test_a_load_held_at_a_short_length_hides_no_later_violation`.

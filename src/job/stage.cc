@@ -83,10 +83,10 @@ Stage::Ending Stage::finish(const SearchOutcome& outcome, double seconds, const 
           .whole = ending.whole};
 }
 
-// Without `traces` it is a search of a part or of forms, and its round goes on with one that has them.
+// After a search of forms, the round goes on with fixed lengths.
 bool Stage::needs_every_step(const SearchOutcome& outcome) const {
-  return outcome.maybe_stuck && !outcome.violation && limits_.traces && has_avoidable_end(*program()) &&
-         !keeps_fair_runs(*program());
+  return outcome.maybe_stuck && !outcome.violation && !has_any_length(*program()) &&
+         has_avoidable_end(*program()) && !keeps_fair_runs(*program());
 }
 
 Stage::Ending Stage::conclude(Round::Ending ending, const Progress& progress,

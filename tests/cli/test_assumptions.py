@@ -199,3 +199,16 @@ def test_a_load_that_only_a_short_length_holds_back_leaves_a_proof_undecided(tmp
         process writer on h { await (head); slot[0] = 1; }""")
     result, = run_json("check", tmp_path / "a.ring", "-DN=any", status=3)
     assert "can pass the load at a.ring:4" in result["reason"]
+
+
+def test_a_load_held_at_a_short_length_hides_no_later_violation(tmp_path):
+    (tmp_path / "a.ring").write_text("""param N = 1; fabric { cpu = arm; } stream s: N;
+        host h { mem slot[2]: bool; mem head: bool; }
+        process reader on h {
+          var n: 0..1 = any(0, slot[1]);
+          head = 1;
+          for (i in 1..N) { assert(i < 3); deliver(s, i); }
+        }
+        process writer on h { await (head); slot[0] = 1; }""")
+    result, = run_json("check", tmp_path / "a.ring", "-DN=any", status=1)
+    assert (result["violation"]["with"], result["length"]["skipped"]) == ("N=3", True)

@@ -38,3 +38,14 @@ def test_a_violation_past_a_doubtful_state_ends_the_job_at_once():
     every_step = check(BESIDE_A_HEARTBEAT, "-DBROKEN=true", "--small-steps", status=1)
     assert hasty["violation"]["kind"] == every_step["violation"]["kind"] == "assertion"
     assert hasty["states"] < every_step["states"] and hasty["reason"] is None
+
+
+def test_a_part_in_which_a_thread_spins_until_the_abort_is_still_proved_alone(tmp_path):
+    (tmp_path / "a.ring").write_text("""fabric { link_failures = 1; }
+        host a { mem never[6]: bool; } host b { mem x[6]: 0..4; } qp data[r in 6]: a <-> b { path = r; }
+        process sender[r in 6] on a {
+          for (n in 1..4) { write(data[r], b.x[r], n); if (poll(data[r]) != OK) { while (!never[r]) { } } }
+        }
+        service reader[r in 6] on b { for (n in 1..4) { await (x[r] >= n); } }
+        service watchdog[r in 6] on a { await (failed(data[r])); abort; }""")
+    assert check(tmp_path / "a.ring", "--max-states", 200_000, status=0)["parts"] == 6

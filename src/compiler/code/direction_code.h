@@ -133,8 +133,8 @@ class DirectionCode {
   Value has_notice() const { return state_.notices.size(code_) != delayed(); }
   Value notices_full() const { return state_.notices.size(code_) >= state_.notices.capacity(); }
   Value drained() const {
-    return (error() || (has_failed() && buffered_places() == 0)) && state_.items.size(code_) == 0 &&
-           unexecuted() == 0 && stale() == 0 && pieces() == 0 && delayed() == 0;
+    return has_failed() && state_.items.size(code_) == 0 && unexecuted() == 0 && stale() == 0 &&
+           pieces() == 0 && delayed() == 0;
   }
   Value answered() const { return state_.answered.get(code_); }
   Value unexecuted() const { return state_.unexecuted.size(code_); }

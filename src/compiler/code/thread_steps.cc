@@ -167,7 +167,10 @@ void ThreadWriter::write_test(Pc pc, Value (DirectionCode::*test)() const) const
     if (needs(at.code, of(Condition::kRoom))) {
       code_.reach_if(!holds(), codegen_.program.points.full(end / 2, Points::kSendQueue));
     }
-    const Value result = holds();
+    Value result = holds();
+    if (at.code == Code::kDrained) {  // Out of error, the thread's own buffered posts will still go out.
+      result = result && (direction.error() || direction.buffered_places() == direction.buffered_places(id_));
+    }
     code_.reach_if(at.code == Code::kDrained && result, Points::kDrainedTrue);
     codegen_.note_outcome((result != 0) << kHoldsBit);
     set(at.variable, result);

@@ -53,15 +53,16 @@ class LengthRound final : public Round {
   }
 
   Ending finish(const SearchOutcome& outcome, double seconds, const ChildControl& control) const override {
-    // The proof may lack this length's code, so a load that is held here must end the round undecided.
+    LengthProgress next = progress_;
+    // The proof may lack this length's code, so a load that is held here must keep the round from a `safe`.
     const auto is_held = [&](const Points::Statement& load) { return outcome.coverage.at(load.point) != 0; };
-    if (progress_.length && outcome.verdict == Verdict::kSafe &&
+    if (next.length && next.held.empty() && outcome.verdict == Verdict::kSafe &&
         std::ranges::any_of(due_.program->points.held_loads, is_held)) {
-      return {for_round(finish_job(*due_.program, outcome, seconds, control))};
+      next.held = json::parse(make_result(*due_.program, outcome, seconds).json).at("reason");
+      next.skipped_lengths = true;
     }
-    LengthPlan plan(*written_, *program_, part_count(), progress_);
+    LengthPlan plan(*written_, *program_, part_count(), next);
     if (const std::optional<RoomierLength> roomier = next_roomier(outcome)) {
-      LengthProgress next = progress_;
       next.roomier = roomier;
       return {.next = wire::encode(next)};
     }
@@ -78,6 +79,7 @@ class LengthRound final : public Round {
     const LengthProgress& now = plan.progress();
     switch (plan.standing()) {
       case LengthPlan::Standing::kProved:
+        if (!now.held.empty()) return {with_length(incomplete(now.proof.value(), now.held, seconds), now)};
         // A search of forms alone says nothing of a short length at which a bound was felt.
         return {.result = with_length(proved(now, outcome, seconds, control), now),
                 .speaks_for_larger = !waits_at(now.witnessed) && !waits_at(now.unknown),
@@ -116,16 +118,20 @@ class LengthRound final : public Round {
     return !bounds_json(*program_, {points.begin(), points.end()}).at("waited").empty();
   }
 
-  Result undecided(const LengthProgress& progress, double seconds) const {
-    SearchOutcome outcome = progress.alarm.value();
+  Result incomplete(SearchOutcome outcome, std::string reason, double seconds) const {
     outcome.verdict = Verdict::kIncomplete;
-    outcome.reason = fmt::format(
+    outcome.reason = std::move(reason);
+    return make_result(*program_, outcome, seconds);
+  }
+
+  Result undecided(const LengthProgress& progress, double seconds) const {
+    const std::string reason = fmt::format(
         "no proof for every {} was found, though {} up to {} is safe{}; the proof keeps meeting a run that "
         "may "
         "not exist",
         length_name(*program_), progress.skipped_lengths ? "each one tried" : "each one",
         progress.longest_safe, progress.needs.empty() ? "" : " within the default bounds");
-    return make_result(*program_, outcome, seconds);
+    return incomplete(progress.alarm.value(), reason, seconds);
   }
 
   // Forms stand for runs that may not exist, so a cover counts only once a real run has reached it.
