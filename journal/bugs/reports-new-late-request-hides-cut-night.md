@@ -7,7 +7,7 @@ Found by a tester of the service (a model).
 
 **Cause.** Only the run's newest job was asked whether more were to follow.
 
-**Fix.** Each job now names the newest job that its `nightly` had seen, and the last key that it meant to send. A job with more to follow stays open until one with none ends the same
+**Fix.** Each job now names the newest job that its `nightly` had seen, and a hash of all the night's keys. That was at first only the last key, which two nights can share, as another tester (a model) showed. A job with more to follow stays open until one with none ends the same
 submission, or has seen it. `report`, the API and `nightly` share that rule. I first meant to refuse the late request, as [a replacement is](reports-new-killed-nightly-lands-late.md),
 but two living runs of different texts could then have overtaken each other for ever.
 

@@ -13,6 +13,7 @@ checkouts of one, and still count as one, as the manual says.
 
 That was too little, as a tester of the service (a model) showed: the refused manifest's `report` then passed on the other's job, which 0.3.0 had not done. A named first manifest, a
 copy and a link got round the refusal too. So `report PATH` now fails a variant whose only jobs are of another text from such a file, and folders are compared as well as files.
+A third tester (a model) passed that with other limits, so it now goes by the key, which covers all that a job is.
 
 **Cost.** Whoever edits a variant in a second checkout, within one night and beside the first, must state the manifest's name.
 

@@ -1,24 +1,14 @@
 #include "cli/namesakes.h"
 
 #include <fmt/core.h>
-#include <xxhash.h>
 
 #include <nlohmann/json.hpp>
 #include <set>
 
-#include "language/frontend.h"
+#include "cli/night_entries.h"
 #include "report/verdict_text.h"
 
 namespace ringcheck::cli {
-
-std::string content_hash(const std::string& text) {
-  const XXH128_hash_t hash = XXH3_128bits(text.data(), text.size());
-  return fmt::format("{:016x}{:016x}", hash.high64, hash.low64);
-}
-
-std::string entry_tag(const ManifestEntry& entry) {
-  return content_hash(variant_label(entry.file, entry.defines));
-}
 
 std::string namesake_behind(const Manifest& manifest, const nlohmann::json& job) {
   const std::filesystem::path other = job.at("tags").value(kPathTag, "");
@@ -31,7 +21,7 @@ std::string namesake_behind(const Manifest& manifest, const nlohmann::json& job)
   return is_same ? "" : other;
 }
 
-void add_rows_hidden_by_namesakes(Night& night, Client& client, const Manifest& manifest, const Jobs& jobs) {
+void add_rows_hidden_by_namesakes(Night& night, const Manifest& manifest, const Jobs& jobs) {
   const auto is_foreign = [&](const nlohmann::json& job) { return !namesake_behind(manifest, job).empty(); };
   if (std::ranges::none_of(jobs, is_foreign)) return;
   std::set<std::string> shown;
@@ -42,10 +32,10 @@ void add_rows_hidden_by_namesakes(Night& night, Client& client, const Manifest& 
   }
   for (const LoadedEntry& entry : load_entries(manifest)) {
     const auto stands_for_it = [&](const nlohmann::json& job) {
-      const std::string id = job.at("job");
-      return !is_foreign(job) ||
-             (job.at("tags").value(kExpectTag, "") == entry.listed->expect &&
-              client.get(fmt::format("/jobs/{}/variant", id)) == nlohmann::json(entry.variant));
+      const auto is_same = [&](bool reuse) {
+        return is_job_of(nightly_entry(manifest, entry, run_of(job), reuse), job);
+      };
+      return !is_foreign(job) || (entry.error.empty() && (is_same(true) || is_same(false)));
     };
     const Jobs& rows = by_entry[entry_tag(*entry.listed)];
     if (rows.empty() || std::ranges::any_of(rows, stands_for_it)) continue;

@@ -11,15 +11,10 @@
 
 namespace ringcheck::cli {
 
-// The value of kEntryTag.
-std::string entry_tag(const ManifestEntry& entry);
-
-std::string content_hash(const std::string& text);
-
 // The path of the namesake that submitted this job. Empty if none did.
 std::string namesake_behind(const Manifest& manifest, const nlohmann::json& job);
 
 // Adds a row that fails for each variant whose rows are all of a namesake's other variant.
-void add_rows_hidden_by_namesakes(Night& night, Client& client, const Manifest& manifest, const Jobs& jobs);
+void add_rows_hidden_by_namesakes(Night& night, const Manifest& manifest, const Jobs& jobs);
 
 }  // namespace ringcheck::cli

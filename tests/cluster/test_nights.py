@@ -259,7 +259,7 @@ def test_a_held_request_replaces_what_a_later_run_kept_only_if_its_run_lives(clu
 def test_a_late_request_does_not_complete_another_runs_night(cluster, tmp_path):
     nightly = ["nightly", "--user=halves", "--night=2001-02-03"]
     requests = []
-    for files in ["a.ring"], ["b.ring", "c.ring"]:
+    for files in ["c.ring"], ["b.ring", "a.ring", "c.ring"]:
         manifest = manifest_of(tmp_path, "halves", *files)
         held, release = [], threading.Event()
         with holding_proxy(cluster, held, release, passes_on=False) as options:
@@ -306,6 +306,9 @@ def test_no_manifest_passes_on_a_namesakes_job(cluster, tmp_path, kind):
         one.write_text(json.dumps({"name": kind, "jobs": [{"file": "a.ring"}]}))
     assert [cluster.run(*nightly, manifest).returncode for manifest in (one, two)] == [1, 1]
     assert cluster.run("report", two).returncode == 1
+    if kind == "copy":
+        two.write_text(json.dumps({"max_depth": 50, "jobs": [{"file": "a.ring"}]}))
+        assert cluster.run("report", two).returncode == 2
     (one.parent / "a.ring").write_text(VARIANT)
     assert cluster.run(*nightly, one).returncode == cluster.run("report", one).returncode == 0
     assert cluster.run("report", two).returncode == cluster.run(*nightly, two).returncode == 2

@@ -13,6 +13,7 @@
 #include "base/error.h"
 #include "cli/manifest.h"
 #include "cli/namesakes.h"
+#include "cli/night_entries.h"
 #include "cli/nights.h"
 #include "cli/options.h"
 #include "cli/submitter.h"
@@ -27,7 +28,6 @@ namespace {
 
 using nlohmann::json;
 
-constexpr size_t kMostErrorBytes = 4096;
 constexpr size_t kMostPathBytes = 1000;  // It must fit a tag.
 
 struct NightlyOptions {
@@ -41,43 +41,9 @@ struct NightlyOptions {
   ReportOptions report;
 };
 
-json with_key(json entry) {
-  entry.erase("key");
-  entry["key"] = std::string(kNightlyKeyPrefix) + content_hash(json_line(entry));
-  return entry;
-}
-
-// Takes the place of a variant that does not compile, so that no report shows an earlier text's verdict for
-// it.
-json error_entry(const std::string& file, const Defines& defines, json tags, const std::string& why) {
-  print_not_submitted(file, defines, why);
-  json entry = job_entry(file, {{{"unread", ""}}, defines}, {}, false);
-  for (const char* name : kTagsOfSending) tags.erase(name);
-  entry.update({{"tags", tags}, {"error", why.substr(0, kMostErrorBytes)}});
-  return with_key(entry);
-}
-
-json nightly_entry(const Manifest& manifest, const LoadedEntry& loaded, const std::string& night,
-                   bool reuse) {
-  const ManifestEntry& listed = *loaded.listed;
-  json tags = {{kManifestTag, manifest.name},
-               {kRunTag, fmt::format("{}/{}", manifest.name, night)},
-               {kEntryTag, entry_tag(listed)},
-               {kExpectTag, listed.expect}};
-  if (listed.require_covers) tags[kCoversTag] = "required";
-  if (!loaded.error.empty()) return error_entry(listed.file, listed.defines, tags, loaded.error);
-  json entry = job_entry(listed.file, loaded.variant, listed.limits, reuse);
-  entry["tags"] = tags;
-  return with_key(entry);
-}
-
 using JobsByEntry = std::map<std::string, json>;
 
 bool compiles(const json& entry_or_job) { return !entry_or_job.contains("error"); }
-
-bool is_job_of(const json& entry, const json& job) {
-  return job.at("key").get<std::string>().starts_with(entry.at("key").get<std::string>());
-}
 
 // What to submit so that each entry is the last job of its kind, and no job has any left to follow.
 std::vector<json> changes(const std::vector<json>& entries, const JobsByEntry& last, const json& cluster,
@@ -98,10 +64,13 @@ std::vector<json> changes(const std::vector<json>& entries, const JobsByEntry& l
       changed.back()["tags"][kRepeatsTag] = std::to_string(cluster.value("repeats", uint64_t{0}));
     }
   }
+  std::string keys;
+  for (const json& entry : entries) keys += entry.at("key").get<std::string>();
+  const std::string whole = content_hash(keys);
   for (size_t i = 0; i < changed.size(); ++i) {
     json& tags = changed[i]["tags"];
     tags[kSeenTag] = std::to_string(newest == last.end() ? 0 : id_of(newest->second));
-    tags[kEndsWithTag] = content_hash(changed.back().at("key"));
+    tags[kEndsWithTag] = whole;
     if (i + 1 < changed.size()) tags[kToFollowTag] = std::to_string(changed.size() - 1 - i);
   }
   return changed;

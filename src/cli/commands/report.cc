@@ -59,7 +59,7 @@ ExitStatus run_report(const ReportCommandOptions& options) {
     }
   }
   Night night = compare_night(client, scope, date, tonight, options.report);
-  if (manifest) add_rows_hidden_by_namesakes(night, client, *manifest, tonight.jobs);
+  if (manifest) add_rows_hidden_by_namesakes(night, *manifest, tonight.jobs);
   return write_report(night, options.report);
 }
 

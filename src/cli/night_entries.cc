@@ -1,0 +1,63 @@
+#include "cli/night_entries.h"
+
+#include <fmt/core.h>
+#include <xxhash.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cli/jobs.h"
+#include "report/night.h"
+#include "report/result.h"
+#include "report/verdict_text.h"
+
+namespace ringcheck::cli {
+namespace {
+
+using nlohmann::json;
+
+constexpr size_t kMostErrorBytes = 4096;
+
+json with_key(json entry) {
+  entry.erase("key");
+  entry["key"] = std::string(kNightlyKeyPrefix) + content_hash(json_line(entry));
+  return entry;
+}
+
+}  // namespace
+
+std::string content_hash(const std::string& text) {
+  const XXH128_hash_t hash = XXH3_128bits(text.data(), text.size());
+  return fmt::format("{:016x}{:016x}", hash.high64, hash.low64);
+}
+
+std::string entry_tag(const ManifestEntry& entry) {
+  return content_hash(variant_label(entry.file, entry.defines));
+}
+
+json error_entry(const std::string& file, const Defines& defines, json tags, const std::string& why) {
+  print_not_submitted(file, defines, why);
+  json entry = job_entry(file, {{{"unread", ""}}, defines}, {}, false);
+  for (const char* name : kTagsOfSending) tags.erase(name);
+  entry.update({{"tags", tags}, {"error", why.substr(0, kMostErrorBytes)}});
+  return with_key(entry);
+}
+
+json nightly_entry(const Manifest& manifest, const LoadedEntry& loaded, const std::string& night,
+                   bool reuse) {
+  const ManifestEntry& listed = *loaded.listed;
+  json tags = {{kManifestTag, manifest.name},
+               {kRunTag, fmt::format("{}/{}", manifest.name, night)},
+               {kEntryTag, entry_tag(listed)},
+               {kExpectTag, listed.expect}};
+  if (listed.require_covers) tags[kCoversTag] = "required";
+  if (!loaded.error.empty()) return error_entry(listed.file, listed.defines, tags, loaded.error);
+  json entry = job_entry(listed.file, loaded.variant, listed.limits, reuse);
+  entry["tags"] = tags;
+  return with_key(entry);
+}
+
+bool is_job_of(const json& entry, const json& job) {
+  return job.at("key").get<std::string>().starts_with(entry.at("key").get<std::string>());
+}
+
+}  // namespace ringcheck::cli

@@ -1,0 +1,27 @@
+// What `nightly` submits for each variant of a manifest. A key is a hash of all that the job is. For one
+// thread.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+
+#include "cli/manifest.h"
+
+namespace ringcheck::cli {
+
+std::string content_hash(const std::string& text);
+
+// The value of kEntryTag.
+std::string entry_tag(const ManifestEntry& entry);
+
+// Takes the place of a variant that does not compile, so that no report shows an earlier text's verdict for
+// it. It prints why.
+nlohmann::json error_entry(const std::string& file, const Defines& defines, nlohmann::json tags,
+                           const std::string& why);
+
+nlohmann::json nightly_entry(const Manifest& manifest, const LoadedEntry& loaded, const std::string& night,
+                             bool reuse);
+
+bool is_job_of(const nlohmann::json& entry, const nlohmann::json& job);
+
+}  // namespace ringcheck::cli
