@@ -14,6 +14,7 @@ that list line by line. It read the code for each disagreement. This is a check 
 | `any` refuses only what its list named. | It also refuses a large constant that can meet a count. | [No false `safe`](bugs/verdicts-08-large-id-taken-for-a-count.md). |
 | A loop of 100,000 rounds with no step is `endless`. | Only one whose variables repeat is. | [No false violation](bugs/verdicts-25-finite-loop-called-endless.md). |
 | `rejoin` always brings two coordinators back into service. | It is refused where it could lose a job, and two copied disks need a `restore`. | An acknowledged job is saved: [`rejoin`](bugs/store-03-rejoin-beside-unrefilled-backup.md), [copies](bugs/store-10-old-plus-empty-disk.md). |
+| Independent rings are searched as parts. | Not if they share a path that can fail, and abort in services. | [No hidden hang](bugs/verdicts-new-aborts-of-services-are-slow.md). |
 | With no fault, no level is repeated. | An independent part that uses up its turn is searched again. The documents count that as another search. | [A large part hides no violation](bugs/jobs-new-large-part-hides-violation.md). |
 | `replay --on` gives 0 for `blocked` and `harmless`. | It gives 3 if it saw only a sample and could not check the whole. | No wrong pass. |
 | An edited variant replaces its job. | Not if its manifest states no name, and the job is from another file of that name. | [No wrong pass](bugs/reports-new-namesake-manifest.md). |

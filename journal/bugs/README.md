@@ -3,7 +3,7 @@
 Every known bug of 0.3.0, and every one found since. A bug's file tells who found it, how it showed, its cause, its fix and its test.
 The testers are models that did not write the fix.
 
-Of 205 entries: 178 fixed, 18 partly fixed, 6 open, 3 no fix possible.
+Of 219 entries: 188 fixed, 19 partly fixed, 9 open, 3 no fix possible.
 
 An open bug has a test that is expected to fail, which its file names. These have none:
 
@@ -22,7 +22,7 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [verdicts-01](verdicts-01-closed-polling-arm-hides-lost-write.md) | A count behind `has_completion` hid a lost write | fixed | yes |
 | [verdicts-02](verdicts-02-false-safe-after-large-job.md) | Code and tables that were loaded far apart | fixed | yes |
 | [verdicts-03](verdicts-03-known-violation-passes.md) | A violation that only a default bound hid passed with status 0 | fixed | its first fix, not yet its last |
-| [verdicts-04](verdicts-04-abort-with-no-fault.md) | A ring that gave up on a healthy fabric was `safe` | fixed | its first fix, not yet its last |
+| [verdicts-04](verdicts-04-abort-with-no-fault.md) | A ring that gave up on a healthy fabric was `safe` | fixed | yes, and found a gap |
 | [verdicts-05](verdicts-05-time-out-empties-pools-no-rest.md) | A time-out that flushed a pool hid the rests behind it | fixed | yes |
 | [verdicts-06](verdicts-06-blocked-visible-write-hides-rests.md) | A watched write that could never arrive hid a lost notice | fixed | yes |
 | [verdicts-07](verdicts-07-arm-recv-joined-with-post-recv.md) | A joined `recv` moved a load fence later | fixed | yes |
@@ -40,7 +40,7 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [verdicts-19](verdicts-19-arm-old-value-cycle-missed.md) | The searches disagreed on a cycle that lives on an old value | fixed | yes |
 | [verdicts-20](verdicts-20-progress-hides-lost-message.md) | One `progress;` turned off the check that a stream is delivered | fixed | yes |
 | [verdicts-21](verdicts-21-assumptions-skip-placement-for-reads.md) | `--assumptions` did not try `placement = any` on reads | fixed | yes |
-| [verdicts-22](verdicts-22-arm-store-passes-load.md) | Under `cpu = arm`, a slot that was freed before it was read was `safe` | fixed | its first fix, not yet its last |
+| [verdicts-22](verdicts-22-arm-store-passes-load.md) | Under `cpu = arm`, a slot that was freed before it was read was `safe` | fixed | yes, and found a gap |
 | [verdicts-23](verdicts-23-relaxed-atomic-waits-for-its-data.md) | With relaxed ordering, an atomic still waited for the writes before it | fixed | yes |
 | [verdicts-24](verdicts-24-field-add-loads-once-or-twice.md) | `word.field += E` loaded the word once or twice | fixed | yes |
 | [verdicts-25](verdicts-25-finite-loop-called-endless.md) | A finite loop was `endless`, and an endless one `incomplete` | fixed | yes |
@@ -60,7 +60,7 @@ An open bug has a test that is expected to fail, which its file names. These hav
 |---|---|---|---|
 | [store-01](store-01-one-flipped-entry-kills-store.md) | One flipped entry, spread by snapshots, made the store unreadable | fixed | yes, and found a gap |
 | [store-02](store-02-stale-receipt-after-rejoin.md) | A receipt outlived its log after `rejoin` | fixed | yes |
-| [store-03](store-03-rejoin-beside-unrefilled-backup.md) | `rejoin` next to a backup that had not caught up | fixed | its first fix, not yet its last |
+| [store-03](store-03-rejoin-beside-unrefilled-backup.md) | `rejoin` next to a backup that had not caught up | fixed | yes |
 | [store-04](store-04-job-log-unreadable-after-restart.md) | Valid submissions made the job log unreadable | fixed | yes |
 | [store-05](store-05-lost-text-stops-scheduling.md) | One lost text stopped all scheduling | fixed | yes |
 | [store-06](store-06-old-disk-rejoins-after-restore.md) | A disk from before a restore passed the gate by `rejoin` | fixed | yes |
@@ -126,7 +126,7 @@ An open bug has a test that is expected to fail, which its file names. These hav
 |---|---|---|---|
 | [reports-01](reports-01-weakened-job-hides-latest-night.md) | A weakened job hid the latest night | fixed | yes |
 | [reports-02](reports-02-unknown-key-in-variant-ignored.md) | An unknown key inside `variant` was ignored | fixed | yes |
-| [reports-03](reports-03-comma-in-define-makes-sweep.md) | `-D MESSAGES=1,000` was a sweep of 1 and 0 | fixed | its first fix, not yet its last |
+| [reports-03](reports-03-comma-in-define-makes-sweep.md) | `-D MESSAGES=1,000` was a sweep of 1 and 0 | fixed | yes |
 | [reports-04](reports-04-cut-nightly-passes-after-refusal.md) | A `nightly` that was cut short after a refusal left a report that passed | fixed | yes |
 | [reports-05](reports-05-files-not-written-if-stdout-fails.md) | A failure of standard output lost the trace and the JUnit file | fixed | yes |
 | [reports-06](reports-06-nothing-was-saved-is-false.md) | `submit` said "Nothing was saved" of saved jobs | fixed | yes |
@@ -158,10 +158,10 @@ An open bug has a test that is expected to fail, which its file names. These hav
 
 | bug | what | state | fix checked by a tester |
 |---|---|---|---|
-| [core-06](core-06-executions-that-the-fabric-lacks.md) | The fabric lacked executions that hardware has | fixed | not yet |
+| [core-06](core-06-executions-that-the-fabric-lacks.md) | The fabric lacked executions that hardware has | fixed | yes, and found a gap |
 | [core-07](core-07-atomic-is-one-lock.md) | Two locks that are written as `atomic` are one | no fix possible |  |
 | [core-09](core-09-answers-from-samples.md) | `replay --on` passed on a sample, and other answers rest on one | fixed | not yet |
-| [core-15](core-15-compiling-has-no-limit.md) | Compiling had no limit on time | partly fixed | not yet |
+| [core-15](core-15-compiling-has-no-limit.md) | Compiling had no limit on time | partly fixed | yes |
 | [core-16](core-16-searches-that-do-not-end.md) | Some searches do not end in a night | open |  |
 | [core-17](core-17-few-comparisons-of-reductions.md) | More false `safe`s may hide in the reductions | partly fixed | not yet |
 | [core-18](core-18-audit-of-forms.md) | The audit of forms failed on seven proofs | fixed | not yet |
@@ -187,11 +187,11 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | bug | what | state | fix checked by a tester |
 |---|---|---|---|
 | [jobs-new](jobs-new-damaged-waypoints-repeat-search.md) | A disk that always damaged waypoints repeated the search for ever | fixed | not yet |
-| [jobs-new](jobs-new-drain-stops-chain.md) | A drain stopped a job between two of its searches | fixed | not yet |
+| [jobs-new](jobs-new-drain-stops-chain.md) | A drain stopped a job between two of its searches | fixed | yes, and found a gap |
 | [jobs-new](jobs-new-finished-search-is-set-aside.md) | A job that was making its result was set aside, and a move counted as a recovery | fixed | not yet |
-| [jobs-new](jobs-new-full-job-is-not-grown.md) | A job that had run out of memory was never given more workers | fixed | not yet |
+| [jobs-new](jobs-new-full-job-is-not-grown.md) | A job that had run out of memory was never given more workers | fixed | yes |
 | [jobs-new](jobs-new-hang-in-the-allocator.md) | A worker that hung inside the allocator never started afresh | fixed | not yet |
-| [jobs-new](jobs-new-large-part-hides-violation.md) | A large part hid a shallow violation in another | fixed | its first fix, not yet its last |
+| [jobs-new](jobs-new-large-part-hides-violation.md) | A large part hid a shallow violation in another | fixed | yes |
 | [jobs-new](jobs-new-loosened-campaign-checks.md) | Checks of the fault campaign were loosened for chains of searches | partly fixed | not yet |
 | [jobs-new](jobs-new-neighbours-end-job-that-fits.md) | Other users' jobs made a job that fits end as too large | fixed | yes |
 | [jobs-new](jobs-new-pause-across-failover-loses-search.md) | A short pause cost a job its search if the scheduler changed meanwhile | fixed | yes |
@@ -205,52 +205,66 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [reports-new](reports-new-false-date-hides-night.md) | A mistyped date hid the latest night | fixed | yes |
 | [reports-new](reports-new-gaps-in-the-first-fixes.md) | Five gaps in the first fixes of the reports | fixed | yes |
 | [reports-new](reports-new-harmless-though-violation-follows.md) | `replay --on` said `harmless` though a violation followed | fixed | yes |
-| [reports-new](reports-new-killed-nightly-lands-late.md) | A killed `nightly` replaced a newer text's violation | fixed | its first fix, not yet its last |
+| [reports-new](reports-new-killed-nightly-lands-late.md) | A killed `nightly` replaced a newer text's violation | fixed | yes, and found a gap |
 | [reports-new](reports-new-misleading-summaries.md) | Two sentences of a summary misled | fixed | not yet |
 | [reports-new](reports-new-nightly-keeps-old-builds-safe.md) | After an upgrade, `nightly` kept the old build's `safe` | fixed | yes |
-| [reports-new](reports-new-option-swallows-wait.md) | An option without its value swallowed `--wait` | fixed | its first fix, not yet its last |
+| [reports-new](reports-new-option-swallows-wait.md) | An option without its value swallowed `--wait` | fixed | yes |
 | [reports-new](reports-new-sweep-overwrites-trace.md) | Two variants of one `check` shared a trace file | fixed | yes |
 | [reports-new](reports-new-sweep-skips-whole-file.md) | A sweep skipped all of one file | fixed | yes |
 | [reports-new](reports-new-test-manifest-drops-options.md) | `test --manifest` dropped its options | fixed | yes |
 | [reports-new](reports-new-test-skips-expect-line.md) | `test` skipped some expect lines in silence | fixed | yes |
-| [service-new](service-new-abandoned-order-runs-late.md) | A paused coordinator carried out an old drain or revocation after later orders | fixed | not yet |
-| [service-new](service-new-kept-reports-fill-memory.md) | Kept reports can take a coordinator past its 4 GiB | fixed | not yet |
-| [service-new](service-new-parsed-bodies-shut-out-all.md) | Very long lists of ids in many requests at once shut out other users | fixed | not yet |
+| [service-new](service-new-abandoned-order-runs-late.md) | A paused coordinator carried out an old drain or revocation after later orders | fixed | yes |
+| [service-new](service-new-kept-reports-fill-memory.md) | Kept reports can take a coordinator past its 4 GiB | fixed | yes |
+| [service-new](service-new-parsed-bodies-shut-out-all.md) | Very long lists of ids in many requests at once shut out other users | fixed | yes |
 | [service-new](service-new-refused-drain-takes-effect.md) | A drain that was refused with 503 took effect | fixed | not yet |
-| [service-new](service-new-weakened-jobs-pass-queue-limit.md) | The jobs that `--assumptions` adds pass the limit of the queue | fixed | not yet |
-| [store-new](store-new-backup-not-known-for-a-copy.md) | Two ordinary backups were not known for copies | fixed | not yet |
+| [service-new](service-new-weakened-jobs-pass-queue-limit.md) | The jobs that `--assumptions` adds pass the limit of the queue | fixed | yes, and found a gap |
+| [store-new](store-new-backup-not-known-for-a-copy.md) | Two ordinary backups were not known for copies | fixed | yes |
 | [store-new](store-new-entry-lost-on-all-disks.md) | An entry of the job log that is damaged on all three disks blocks a start | no fix possible |  |
 | [store-new](store-new-gate-leads.md) | A read-only disk or a lack of descriptors misled the gate | fixed | not yet |
 | [store-new](store-new-half-open-pipe.md) | A connection that was reset at one end stopped the store for two hours | fixed | not yet |
 | [store-new](store-new-large-stores.md) | A large store took too much memory, and is slow to open | partly fixed | not yet |
-| [store-new](store-new-refill-spreads-damage-unchecked.md) | A refill took the leader's flipped bit unchecked | fixed | not yet |
+| [store-new](store-new-refill-spreads-damage-unchecked.md) | A refill took the leader's flipped bit unchecked | fixed | yes |
 | [store-new](store-new-restore-discards-sound-disk.md) | The advised `restore` discarded the one sound disk | fixed | yes |
 | [store-new](store-new-unsaveable-writes.md) | A write that could not be saved was tried for ever, with others behind it | fixed | not yet |
 | [store-new](store-new-upgrade-keeps-old-weakenings.md) | A job that was unfinished at an upgrade kept the old build's weakenings | fixed | yes |
 | [store-new](store-new-warm-round-fails-under-load.md) | On a slow machine a warm round failed again and again | fixed | not yet |
 | [verdicts-new](verdicts-new-audit-of-reductions.md) | An audit of the reductions | fixed | not yet |
 | [verdicts-new](verdicts-new-choices-of-moduli.md) | Nested choices of moduli doubled the code with each | fixed | not yet |
-| [verdicts-new](verdicts-new-dependent-load-is-old.md) | Under `cpu = arm`, a load that depends on another can give an old value | partly fixed | not yet |
+| [verdicts-new](verdicts-new-dependent-load-is-old.md) | Under `cpu = arm`, a load that depends on another can give an old value | partly fixed | yes |
 | [verdicts-new](verdicts-new-far-count-taken-for-delivered.md) | A proof took a message for delivered by a far count | fixed | yes |
 | [verdicts-new](verdicts-new-notices-of-a-pool.md) | A third default bound, on the notices at an end with a pool, decided a `safe` | fixed | its first fix, not yet its last |
 | [verdicts-new](verdicts-new-record-stand-in-outside-range.md) | A notice or an id was replaced by a value that its reader cannot take | fixed | yes |
 | [verdicts-new](verdicts-second-search.md) | Nothing checked a `safe` | fixed | yes |
 | [jobs-new](jobs-new-crash-loop-prolongs-gathering.md) | A worker in a crash loop kept a job queued for ever | fixed | not yet |
-| [jobs-new](jobs-new-drain-hangs-on-other-build.md) | `drain --wait` never returned for a worker of another build | fixed | not yet |
+| [jobs-new](jobs-new-drain-hangs-on-other-build.md) | `drain --wait` never returned for a worker of another build | fixed | yes |
 | [jobs-new](jobs-new-empty-disks-are-cleared.md) | A job lost its logs to clear a disk that was nearly empty | fixed | not yet |
 | [jobs-new](jobs-new-move-refused-beside-a-child.md) | A small job was refused memory as it moved to a busy worker | fixed | not yet |
-| [jobs-new](jobs-new-next-search-wipes-early-trace.md) | A job's next search wiped an early trace that was not yet saved | fixed | not yet |
-| [jobs-new](jobs-new-pause-changes-violation.md) | A pause of one worker changed a job's violation | fixed | not yet |
+| [jobs-new](jobs-new-next-search-wipes-early-trace.md) | A job's next search wiped an early trace that was not yet saved | fixed | yes |
+| [jobs-new](jobs-new-pause-changes-violation.md) | A pause of one worker changed a job's violation | fixed | yes |
 | [jobs-new](jobs-new-reason-depends-on-group.md) | The reason of an `incomplete` can depend on the size of its group | open |  |
 | [reports-new](reports-new-cancelled-page-lacks-collision.md) | The page of a cancelled job gave no chance of a collision | fixed | not yet |
 | [reports-new](reports-new-key-with-other-tags.md) | A key that was sent again with other tags gave the old job | fixed | not yet |
 | [reports-new](reports-new-loop-limit-never-passes.md) | An expected `incomplete` failed at the limit on a loop's rounds | fixed | not yet |
-| [reports-new](reports-new-namesake-manifest.md) | A manifest of the same file name hid another's violation | partly fixed | yes, and found a gap; not yet its last fix |
+| [reports-new](reports-new-namesake-manifest.md) | A manifest of the same file name hid another's violation | partly fixed | yes, and found a gap |
 | [reports-new](reports-new-replay-on-beside-heartbeats.md) | `replay --on` did not end for a hang beside heartbeats | fixed | not yet |
-| [store-new](store-new-going-back-once-needs-restore.md) | After one start of 0.3.0, an upgraded cluster asked for a `restore` | fixed | not yet |
-| [tests-new](tests-new-stopped-child-fails-the-campaign.md) | The campaign's power cut failed by chance, and with it all of CI | fixed | not yet |
-| [verdicts-new](verdicts-new-bound-of-one-pair-overrules.md) | The bound of one queue pair overruled a later one for all | fixed | not yet |
-| [verdicts-new](verdicts-new-notice-bound-invents-violation.md) | The default bound on a pool's notices caused violations | fixed | not yet |
-| [verdicts-new](verdicts-new-old-hang-beside-assumption.md) | Some of 0.3.0's traces of a hang no longer replayed | fixed | not yet |
-| [verdicts-new](verdicts-new-ownership-with-computed-signaled.md) | `ownership` was `safe` where `signaled` was computed and `frees = ack` | fixed | not yet |
-| [verdicts-new](verdicts-new-short-lengths-keep-default-bounds.md) | Under `any`, a default bound still decided a `safe` at a short length | fixed | not yet |
+| [store-new](store-new-going-back-once-needs-restore.md) | After one start of 0.3.0, an upgraded cluster asked for a `restore` | fixed | yes |
+| [tests-new](tests-new-stopped-child-fails-the-campaign.md) | The campaign's power cut failed by chance, and with it all of CI | fixed | yes |
+| [verdicts-new](verdicts-new-bound-of-one-pair-overrules.md) | The bound of one queue pair overruled a later one for all | fixed | yes, and found a gap |
+| [verdicts-new](verdicts-new-notice-bound-invents-violation.md) | The default bound on a pool's notices caused violations | fixed | yes, and found a gap |
+| [verdicts-new](verdicts-new-old-hang-beside-assumption.md) | Some of 0.3.0's traces of a hang no longer replayed | fixed | yes |
+| [verdicts-new](verdicts-new-ownership-with-computed-signaled.md) | `ownership` was `safe` where `signaled` was computed and `frees = ack` | fixed | yes |
+| [verdicts-new](verdicts-new-short-lengths-keep-default-bounds.md) | Under `any`, a default bound still decided a `safe` at a short length | fixed | yes |
+| [jobs-new](jobs-new-failover-stops-chain-on-draining-worker.md) | A change of scheduler can stop a job on a draining worker | open |  |
+| [jobs-new](jobs-new-redirected-move-counts-as-recovery.md) | A move that was redirected counted as a recovery | fixed | not yet |
+| [reports-new](reports-new-late-request-hides-cut-night.md) | A late request made a night that was cut short look whole | fixed | yes, and found a gap |
+| [service-new](service-new-night-with-assumptions-is-refused.md) | A night with `assumptions` was refused on an empty queue | fixed | not yet |
+| [service-new](service-new-report-drops-ordinary-night.md) | `GET /report` judged only part of a night of ordinary violations | fixed | not yet |
+| [service-new](service-new-wide-params-pass-4-gib.md) | Reads of a job with 490,000 parameters took a coordinator past 4 GiB | fixed | not yet |
+| [store-new](store-new-crash-after-move-needs-restore.md) | A crash just after a move needed a `restore` | partly fixed | yes, and found a gap |
+| [store-new](store-new-one-run-as-root-needs-restore.md) | After one run as root, sound disks needed a `restore` | fixed | not yet |
+| [store-new](store-new-restore-ignored-on-three-copies.md) | `restore` was dropped in silence when all three folders were backups | fixed | not yet |
+| [store-new](store-new-slow-scheduler-deposed-at-once.md) | A scheduler that was slow to load its queue was deposed at once | fixed | not yet |
+| [verdicts-new](verdicts-new-aborts-of-services-are-slow.md) | A service's `abort` can make a search far larger or slower | open |  |
+| [verdicts-new](verdicts-new-gaps-of-the-new-executions.md) | The fabric's new executions had three gaps | fixed | yes, and found a gap |
+| [verdicts-new](verdicts-new-larger-bounds-ignore-defaults.md) | What a `safe` said of larger bounds ignored the default ones | fixed | not yet |
+| [verdicts-new](verdicts-new-probe-of-a-failed-path-is-undecided.md) | A probe that goes on over a failed path gets no verdict | open |  |

@@ -21,4 +21,4 @@ and a job on one worker still has no second copy. Both seeds were run again with
 
 **Test.** The simulator's endless crash loops and rolling reboots, and the campaign's kinds `fleet:`.
 
-No test is expected to fail, since the failure depends on when the faults strike. Seed 2027 has not been run since its last failure was fixed.
+No test is expected to fail, since the failure depends on when the faults strike. A tester (a model) then ran seed 2027 once, on 3abb462, and all 36 checks held, with 130 faults and 352 results. Of its 61 crashes, 37 took over 5 s to recover from, at a load of over 100.

@@ -1,6 +1,6 @@
 # A crash just after a move needed a `restore`
 
-State: fixed
+State: partly fixed
 
 Found by a tester of the job store (a model).
 
@@ -13,7 +13,8 @@ holds every job, and the round goes on.
 
 Starting the two as if they had caught up was not chosen. A crash between the two starts would leave two in doubt again.
 
-**Not changed.** A second crash, between the two starts of the round that goes on, still needs a `restore`.
+**Not changed.** A second crash, between the two starts of the round that goes on, still needs a `restore`, as another tester (a model) showed.
+The disk that has caught up then has a later round than its partner. `GateRound.GoesOnWithAMoveThoughItsNextRoundStartedOnlyOneDisk` is expected to fail for that.
 
 **Cost.** One more note in the high-water file.
 

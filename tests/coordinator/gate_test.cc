@@ -6,6 +6,7 @@
 #include "coordinator/gate/gate.h"
 
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -772,6 +773,15 @@ TEST(GateRound, GoesOnWithAMoveOnlyBesideADiskThatHasCaughtUpSince) {
   EXPECT_TRUE(starts({caught_up, copy, copy}, GateObstacle::kTwoDisksLost).empty());
   caught_up.standing.cold_ms = 400;  // The machine from before the move is back.
   EXPECT_TRUE(starts({caught_up, partner, copy}, GateObstacle::kTwoDisksLost).empty());
+}
+
+// Expected to fail: journal/bugs/store-new-crash-after-move-needs-restore.md.
+TEST(GateRound, GoesOnWithAMoveThoughItsNextRoundStartedOnlyOneDisk) {
+  const GateReport caught_up{.disk = {7, 3, 10}, .standing = {.cold_ms = 600, .moved = true}};
+  const GateReport partner{.disk = {7, 3, 10}, .standing = {.cold_ms = 500, .behind = true, .moved = true}};
+  const GateReport copy{.disk = {7, 2, 8}, .standing = {.behind = true}};
+  const size_t started = starts({caught_up, partner, copy}, GateObstacle::kTwoDisksLost).size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(started, 2), "started");
 }
 
 TEST(GateRound, DoubtsADiskWithoutNotesOnlyIfAllThreeHadThem) {
