@@ -3,7 +3,7 @@
 Every known bug of 0.3.0, and every one found since. A bug's file tells who found it, how it showed, its cause, its fix and its test.
 The testers are models that did not write the fix.
 
-Of 219 entries: 188 fixed, 19 partly fixed, 9 open, 3 no fix possible.
+Of 221 entries: 188 fixed, 19 partly fixed, 10 open, 4 no fix possible.
 
 An open bug has a test that is expected to fail, which its file names. These have none:
 
@@ -268,3 +268,5 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [verdicts-new](verdicts-new-gaps-of-the-new-executions.md) | The fabric's new executions had three gaps | fixed | yes, and found a gap |
 | [verdicts-new](verdicts-new-larger-bounds-ignore-defaults.md) | What a `safe` said of larger bounds ignored the default ones | fixed | not yet |
 | [verdicts-new](verdicts-new-probe-of-a-failed-path-is-undecided.md) | A probe that goes on over a failed path gets no verdict | open |  |
+| [store-new](store-new-move-during-upgrade.md) | A move in the middle of an upgrade needs a `restore` | no fix possible |  |
+| [verdicts-new](verdicts-new-receive-passes-an-earlier-store.md) | A `post_recv` can pass its thread's earlier store | open |  |

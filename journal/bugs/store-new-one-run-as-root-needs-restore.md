@@ -10,7 +10,10 @@ Found by a tester of the job store (a model).
 
 **Fix.** Root gives those files to the owner of their folder. A coordinator that may not read the mark or the tally stops, names the file, and changes neither.
 
-**Not changed.** A long run as root also leaves new files of etcd's, as it did in 0.3.0. While its log cannot be read or written, a disk counts as damaged. Mend the owner and restart the coordinator.
+A long run as root also leaves new files of etcd's. Another tester (a model) showed that such a log counted as damaged, as in 0.3.0, so that the refusal advised a backup where `chown` would have kept every job.
+A log that may not be read is now an error too, which names its folder. The test is `OwnedFolder.ALogThatMayNotBeReadIsAnErrorAndNoDamage`.
+
+**Not changed.** While its log can be read but not written, a disk counts as damaged. Mend the owner and restart the coordinator.
 
 **Cost.** None.
 

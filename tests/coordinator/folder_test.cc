@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "coordinator/etcd/high_water.h"
 #include "coordinator/etcd/tally.h"
+#include "coordinator/gate/wal.h"
 
 namespace ringcheck::coordinator {
 namespace {
@@ -125,6 +126,16 @@ TEST_F(OwnedFolder, AMarkThatMayNotBeReadIsAnErrorAndNotAMissingOne) {
     fs::permissions(dir / name, fs::perms::owner_all);
     EXPECT_EQ(HighWater(dir).on_disk().entries, 5);
   }
+}
+
+TEST_F(OwnedFolder, ALogThatMayNotBeReadIsAnErrorAndNoDamage) {
+  const Unprivileged user;
+  if (geteuid() == 0) GTEST_SKIP() << "there is no user but root";
+  const std::filesystem::path log = dir / "member" / "wal" / "0.wal";
+  std::filesystem::create_directories(log.parent_path());
+  std::ofstream(log).close();
+  std::filesystem::permissions(log, std::filesystem::perms::none);
+  EXPECT_THROW(read_wal(dir), std::system_error);
 }
 
 TEST_F(OwnedFolder, ARunAsRootLeavesTheMarkToTheFoldersOwner) {

@@ -171,6 +171,7 @@ WalReport read_wal(const fs::path& data_dir) {
     return reader.report();
   } catch (const std::system_error& error) {
     throw_if_exhausted(error.code().value());
+    throw_if_forbidden(error.code().value(), data_dir / "member" / "wal");
     return {{.damaged = true}};
   } catch (const std::runtime_error&) {
     return {{.damaged = true}};
