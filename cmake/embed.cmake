@@ -28,5 +28,7 @@ function(ringcheck_embed target function folder)
             -P ${CMAKE_CURRENT_FUNCTION_LIST_FILE}
     DEPENDS ${files} ${CMAKE_CURRENT_FUNCTION_LIST_FILE}
     VERBATIM)
-  target_sources(${target} PRIVATE ${output})
+  # As a source of TARGET itself, it would hold up all the others until each library that TARGET links is built.
+  add_library(${function} OBJECT ${output})
+  target_sources(${target} PRIVATE $<TARGET_OBJECTS:${function}>)
 endfunction()

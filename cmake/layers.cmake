@@ -12,7 +12,8 @@ add_custom_target(all_tests)
 add_custom_target(threaded_tests)
 
 # ringcheck_test(NAME [THREADED] [LIBRARY...] [SHARDS N]): the *_test.cc files of the current folder, as the test
-# NAME_test. A THREADED test also runs under ThreadSanitizer. SHARDS deals its cases to N processes.
+# NAME_test. A THREADED test also runs under ThreadSanitizer. SHARDS deals its cases to N processes in turn. Give a
+# program enough that no two of its long cases meet. Those with the most start first.
 function(ringcheck_test name)
   cmake_parse_arguments(PARSE_ARGV 1 test THREADED SHARDS "")
   file(GLOB sources CONFIGURE_DEPENDS *_test.cc)
@@ -24,7 +25,7 @@ function(ringcheck_test name)
     math(EXPR last "${test_SHARDS} - 1")
     foreach(shard RANGE ${last})
       add_test(NAME ${name}_test.${shard} COMMAND ${name}_test)
-      set_tests_properties(${name}_test.${shard} PROPERTIES
+      set_tests_properties(${name}_test.${shard} PROPERTIES COST ${test_SHARDS}
                            ENVIRONMENT "GTEST_TOTAL_SHARDS=${test_SHARDS};GTEST_SHARD_INDEX=${shard}")
     endforeach()
   else()

@@ -46,3 +46,15 @@ then, and both were right to:
 
 The tests that kill a worker in mid-search had the opposite risk. Their job of 17 million states took 1.4 s on two
 threads of the busy machine, so on an idle one it might end before the fault. It now has 45 million.
+
+## Waiting on 32 cores
+
+CI took 47 minutes on 32 idle cores, most of them with one or two at work. No test was dropped or made smaller.
+
+- **A generated source held up its whole layer.** CMake makes a target's custom commands wait for every library that it links, and its objects wait for those commands. So the coordinator's
+  units, the longest of all, began only when the other layers were built, in each of the three builds. The embedded files are now object libraries.
+- **Long cases shared a process.** Under AddressSanitizer coordinator_test took 555 s, and three shards of differential_test 364 to 485 s. There are now 80 processes in place of 40, and the litmus files come in five batches.
+  Optimised, on a busy machine, the longest are `GateModel.LosesNothingToOldDisks` with 98 s, and the simulator's thousand workers. One process for each case was not tried: there are 1,750, and two cores would pay for each start.
+- **pytest's longest files started last**, by the alphabet. They now start first, on as many workers as before.
+
+What each change gains by itself was not measured.

@@ -1,2 +1,2 @@
 find_package(Boost 1.81 REQUIRED)
-ringcheck_test(coordinator rc_coordinator Boost::headers)
+ringcheck_test(coordinator rc_coordinator Boost::headers SHARDS 10)

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include <filesystem>
+#include <set>
 
 #include "differential/comparison.h"
 #include "language/frontend.h"
@@ -15,18 +16,25 @@ namespace {
 
 constexpr uint64_t kMaxStates = 20'000;
 
-TEST(Differential, EnginesAgreeOnTheLitmusTestsAndFieldBugs) {
-  int files = 0;
+// Files and seeds come in batches, which run side by side as shards of this test.
+constexpr int kFileBatches = 5;
+class LitmusTestsAndFieldBugs : public testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(Differential, LitmusTestsAndFieldBugs, testing::Range(0, kFileBatches));
+
+TEST_P(LitmusTestsAndFieldBugs, EnginesAgree) {
+  std::set<std::filesystem::path> files;
   for (const char* folder : {"/tests/litmus", "/tests/field-bugs"}) {
-    for (const auto& file : std::filesystem::directory_iterator(RINGCHECK_SOURCE_DIR + std::string(folder))) {
-      const Program program = build_program(load_variant(file.path()));
-      EXPECT_EQ(compare_engines(program, kMaxStates, ++files % 8 == 0).disagreement, "") << file.path();
-    }
+    files.insert(std::filesystem::directory_iterator(RINGCHECK_SOURCE_DIR + std::string(folder)), {});
   }
-  EXPECT_GT(files, 140);
+  EXPECT_GT(files.size(), 140);
+  int number = 0;
+  for (const std::filesystem::path& file : files) {
+    if (++number % kFileBatches != GetParam()) continue;
+    const Program program = build_program(load_variant(file));
+    EXPECT_EQ(compare_engines(program, kMaxStates, number % 8 == 0).disagreement, "") << file;
+  }
 }
 
-// The seeds come in batches, which run side by side as shards of this test.
 class RandomVariants : public testing::TestWithParam<int> {};
 INSTANTIATE_TEST_SUITE_P(Differential, RandomVariants, testing::Range(0, 4));
 

@@ -1,4 +1,4 @@
-ringcheck_test(shard THREADED rc_shard rc_lanes_model rc_compiler rc_language rc_generator SHARDS 6)
+ringcheck_test(shard THREADED rc_shard rc_lanes_model rc_compiler rc_language rc_generator SHARDS 12)
 
 add_executable(shard_bench EXCLUDE_FROM_ALL shard_bench.cc)
 target_link_libraries(shard_bench PRIVATE rc_shard rc_compiler rc_language)

@@ -4,7 +4,7 @@ target_include_directories(rc_simulator PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_compile_definitions(rc_simulator PRIVATE RINGCHECK_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
 target_link_libraries(rc_simulator PUBLIC rc_worker)
 
-ringcheck_test(simulator rc_simulator)
+ringcheck_test(simulator rc_simulator SHARDS 4)
 
 add_executable(simulate_nights simulate_nights.cc)
 target_link_libraries(simulate_nights PRIVATE rc_simulator)
