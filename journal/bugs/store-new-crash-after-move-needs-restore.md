@@ -1,6 +1,6 @@
 # A crash just after a move needed a `restore`
 
-State: partly fixed
+State: fixed
 
 Found by a tester of the job store (a model).
 
@@ -8,15 +8,15 @@ Found by a tester of the job store (a model).
 
 **Cause.** Three disks in doubt were a move, and one was ordinary, but each disk catches up by itself, so a move passes through two.
 
-**Fix.** The disks that a move starts note that; a copy of the note does not count. One that has the note and is still behind has vouched for nothing. So a disk that has caught up since the same cold round
+**Fix.** The disks that a move starts note that; a copy of the note does not count. One that has the note and is still behind has vouched for nothing. So a disk that has caught up since the move began
 holds every job, and the round goes on.
 
 Starting the two as if they had caught up was not chosen. A crash between the two starts would leave two in doubt again.
 
-**Not changed.** A second crash, between the two starts of the round that goes on, still needs a `restore`, as another tester (a model) showed.
-The disk that has caught up then has a later round than its partner. `GateRound.GoesOnWithAMoveThoughItsNextRoundStartedOnlyOneDisk` is expected to fail for that.
+At first the two disks had to name the same cold round. Another tester (a model) showed that a second crash, between the two starts of the round that goes on, gives them different ones, in either order.
+So the note is now the time at which the move began, which later rounds hand on.
 
 **Cost.** One more note in the high-water file.
 
-**Tests.** `GateModel.AMoveOutlastsACrashAndLosesNothing`, and `GateRound.GoesOnWithAMoveOnlyBesideADiskThatHasCaughtUpSince`.
+**Tests.** `GateModel.AMoveOutlastsACrashAndLosesNothing`, `GateRound.GoesOnWithAMoveOnlyBesideADiskThatHasCaughtUpSince`, and `GoesOnWithAMoveThoughItsNextRoundStartedOnlyOneDisk`, which was expected to fail until then.
 I saw the new tests fail without the fix.

@@ -159,6 +159,24 @@ def test_a_disk_that_takes_no_writes_is_left_out_of_a_cold_round(cluster):
     assert cluster.call(2, f"/jobs/{job['job']}")["key"] == job["key"]
 
 
+def test_a_log_that_may_not_be_read_stops_only_its_own_coordinator(cluster, tmp_path):
+    job = save_job(cluster, 2, 0, 1)
+    cluster.kill(2)
+    save_job(cluster, 0, 1)  # So that the others hold all that it has vouched for.
+    cluster.kill(0, 1)
+    (wal,) = (folder(cluster, 2) / "etcd").glob("member/wal/*.wal")
+    wal.chmod(0)
+    command = ["unshare", "--user", RINGCHECK, "coordinator", "--index=2", "--dir", folder(cluster, 2)]
+    with open(tmp_path / "log", "w") as log:  # In that namespace even root is held to a file's mode.
+        cluster.children.append(subprocess.Popen([*command, "--cluster", cluster.file], stderr=log))
+    start(cluster, 0, 1)
+    cluster.await_ready(0, 1)
+    assert f"cannot read {wal.parent}" in (tmp_path / "log").read_text()
+    wal.chmod(0o600)
+    assert_everyone_has(cluster, job)
+    assert not (folder(cluster, 2) / "etcd.damaged").exists()
+
+
 def test_a_backup_of_the_word_to_restore_is_no_word(cluster, tmp_path):
     cluster.kill(*COORDINATORS)
     mask = os.umask(0o077)
@@ -225,10 +243,41 @@ def test_two_disks_that_went_back_need_a_restore(cluster, tmp_path, second):
     assert int(save_job(cluster, *COORDINATORS)["job"]) > int(lost["job"])
 
 
+def notes_in(file):
+    return json.loads(file.read_text().splitlines()[1])
+
+
+@pytest.mark.parametrize("second", ["empty", "image"])
+def test_images_that_the_third_disk_has_outlived_need_a_restore(cluster, tmp_path, second):
+    for index in (0, 1):  # The cluster goes on with a copy, so the original is what an image would be.
+        cluster.stop(index)
+        folder(cluster, index).rename(tmp_path / str(index))
+        shutil.copytree(tmp_path / str(index), folder(cluster, index),
+                        ignore=shutil.ignore_patterns("sockets"))
+        cluster.up()
+    kept = save_job(cluster, *COORDINATORS)
+    ada = cluster.run("token", "ada").stdout.strip()
+    passed = notes_in(folder(cluster, 0) / "etcd" / "high-water")["raft_index"]
+    seen = folder(cluster, 2) / "seen"
+    eventually(lambda: seen.exists() and seen.stat().st_size > 0)
+    eventually(lambda: all(member["index"] >= passed for member in notes_in(seen)))
+    cluster.kill(2)
+    cluster.await_ready(0, 1)
+    cluster.call(0, "/revoke", {"user": "ada"})
+    cluster.kill(0, 1)
+    put_in(cluster, 0, tmp_path / "0")
+    put_in(cluster, 1, tmp_path / "1" if second == "image" else None)
+    start(cluster, *COORDINATORS)
+    obey(cluster, refusal(cluster, 2, "put back from a copy or an image"))
+    await_restore(cluster)
+    assert_everyone_has(cluster, kept)
+    assert cluster.api(0, "/api/v1/jobs", token=ada)[0] == 401
+
+
 def erase_notes(coordinators_folder):
     """As 0.3.0 does when it starts etcd."""
     file = coordinators_folder / "etcd" / "high-water"
-    mark = json.loads(file.read_text().splitlines()[1])
+    mark = notes_in(file)
     text = json.dumps({key: mark[key] for key in mark.keys() - {"birthmark", "standing"}})
     file.write_text(f"{hashlib.sha256(text.encode()).hexdigest()[:32]}\n{text}\n")
 
@@ -315,7 +364,7 @@ def test_a_restore_on_three_copies_voids_the_tokens_and_a_needless_one_says_so(c
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/store-10-old-plus-empty-disk.md and cluster-18-shared-worker-key.md")
+                   reason="journal/bugs/store-new-images-that-no-disk-has-outlived.md")
 @pytest.mark.parametrize("disks", ["copies", "empty"])
 def test_a_revocation_outlasts_all_three_disks(cluster, tmp_path, disks):
     cluster.down()

@@ -28,7 +28,7 @@ class OwnedFolder : public testing::Test {
 TEST_F(OwnedFolder, ACopyOfItsMarkIsBehindUntilItHasCaughtUp) {
   namespace fs = std::filesystem;
   for (const char* name : {"first", "copy"}) fs::create_directories(dir / name);
-  HighWater(dir / "first").reset({.entries = 5, .standing = {.moved = true}});
+  HighWater(dir / "first").reset({.entries = 5, .standing = {.moved_ms = 500}});
   fs::rename(dir / "first", dir / "moved");
   EXPECT_FALSE(HighWater(dir / "moved").on_disk().standing.behind);
 
@@ -37,7 +37,7 @@ TEST_F(OwnedFolder, ACopyOfItsMarkIsBehindUntilItHasCaughtUp) {
   copy.amend([](Standing& standing) { standing.benched = false; });
   copy.reset(copy.on_disk());
   EXPECT_TRUE(copy.on_disk().standing.behind);
-  EXPECT_FALSE(copy.on_disk().standing.moved);
+  EXPECT_EQ(copy.on_disk().standing.moved_ms, 0);
   copy.note_caught_up();
   EXPECT_FALSE(copy.on_disk().standing.behind);
   EXPECT_EQ(copy.on_disk().entries, 5);

@@ -6,7 +6,6 @@
 #include "coordinator/gate/gate.h"
 
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -44,7 +43,8 @@ enum class Mutant {
   kRestoreAtTimeOfWord,
   kStopOnce,
   kProofWithoutRound,
-  kCopyKeepsMove
+  kCopyKeepsMove,
+  kIgnoreSightings
 };
 
 struct Scenario {
@@ -60,6 +60,8 @@ struct Scenario {
   bool early_words = false;  // `restore` is also run unasked, and backups hold its file.
   bool refusals = false;     // Any disk may refuse the note of a cold stop, and an image may have old notes.
   bool moves = false;        // Disks note a move.
+  bool sightings = false;    // Running members note the logs of those that commit.
+  int witness = kNoMember;   // Its disk stays. The others' images are older than what it has noted.
 };
 
 // The terms of a log's entries, as the decimal digits of a number. 0 is the empty log.
@@ -87,7 +89,8 @@ struct Disk {
   bool backup = false;  // Only the operator knows this.
   Word restore = Word::kNone;
   bool moved = false;
-  uint8_t padding = 0;
+  std::array<uint8_t, 3> seen{};
+  std::array<uint8_t, 2> padding{};
 };
 
 // Tickets are never drawn twice, so all that matters of one is whether it is still the member's.
@@ -111,7 +114,8 @@ struct LateOrder {
   bool stamp = false;
   bool cold = false;
   bool moved = false;
-  std::array<uint8_t, 3> padding{};
+  bool went_back = false;
+  std::array<uint8_t, 2> padding{};
 };
 
 struct World {
@@ -195,6 +199,13 @@ bool replicate(World& world, int from, int to) {
   leader.behind = follower.behind = false;
   leader.restore = follower.restore = Word::kNone;
   return true;
+}
+
+World with_sightings(World world, int leader, int follower) {
+  for (Member& witness : world.members) {
+    if (witness.running) witness.seen.at(leader) = witness.seen.at(follower) = length(world.committed);
+  }
+  return world;
 }
 
 bool is_at_second_stop(GateRound round) {
@@ -326,13 +337,13 @@ class Explorer {
       member.damaged = false;
       member.restores = order.restored_ms;
     }
-    member.behind =
-        order.kind != kStartFirst && order.kind != kStartRestore && (member.behind || member.log == 0);
-    member.moved = order.moved && scenario_.moves;
+    member.behind = order.kind != kStartFirst && order.kind != kStartRestore &&
+                    (member.behind || member.log == 0 || order.went_back);
+    member.moved = order.moved_ms != 0 && scenario_.moves;
     if (order.kind == kStartFirst && member.log == 0) member.log = member.term = 1;
     if (scenario_.rejoin) member.round = round;
-    member.cold =
-        order.cold_ms != 0 && scenario_.images && scenario_.last_copy && mutant_ != Mutant::kKeepIds;
+    const bool may_lose_unnoticed = scenario_.images && scenario_.last_copy && scenario_.witness == kNoMember;
+    member.cold = order.cold_ms != 0 && may_lose_unnoticed && mutant_ != Mutant::kKeepIds;
     start_etcd(world, order.member);
   }
 
@@ -367,13 +378,16 @@ class Explorer {
     const Member& member = world.members.at(order.member);
     GateReport report{.ticket = 1, .running = member.running, .leader = member.leader};
     report.disk.restored_ms = member.restores;
-    report.standing.cold_ms = member.cold ? 1 : 0;
+    report.standing.cold_ms = member.cold || scenario_.moves || mutant_ == Mutant::kCopyKeepsMove ? 1 : 0;
     if (order.kind != kStop) return report;
+    report.log_length = scenario_.sightings ? length(member.log) : 0;
+    for (int i = 0; i < 3 && mutant_ != Mutant::kIgnoreSightings; ++i)
+      report.seen.at(i) = {.index = member.seen.at(i)};
     const Log told = mutant_ == Mutant::kIgnoreLogs ? std::min<Log>(member.log, 2) : member.log;
     std::tie(report.disk.term, report.disk.index) = position(told);
     report.disk.damaged = member.damaged;
     report.standing.behind = member.behind;
-    report.standing.moved = member.moved;
+    report.standing.moved_ms = member.moved ? 1 : 0;
     if (member.restore == Word::kGiven ||
         (member.restore == Word::kCopied && mutant_ == Mutant::kObeyCopiedWord))
       report.restore_ms = mutant_ == Mutant::kRestoreAtTimeOfWord ? 1 : world.restores + 1;
@@ -411,7 +425,7 @@ class Explorer {
       for (const int other : {(one + 1) % 3, (one + 2) % 3}) {
         if (World next = world; elect(next, one, other)) visit(next);
         if (World next = world; replicate(next, one, other)) {
-          visit(next);
+          visit(scenario_.sightings && next.members.at(one).leader ? with_sightings(next, one, other) : next);
           if (!scenario_.moves) continue;
           next.committed = world.committed;  // Only the leader has vouched so far.
           next.members.at(other).behind = world.members.at(other).behind;
@@ -450,7 +464,8 @@ class Explorer {
                       order.warm,
                       order.stamp,
                       order.cold_ms != 0,
-                      order.moved && scenario_.moves};
+                      order.moved_ms != 0 && scenario_.moves,
+                      order.went_back};
       ++dropped.faults;
       visit(dropped);
     }
@@ -462,7 +477,8 @@ class Explorer {
                             .stamp = late.stamp,
                             .restored_ms = late.restores,
                             .cold_ms = late.cold ? 1 : 0,
-                            .moved = late.moved};
+                            .moved_ms = late.moved ? 1 : 0,
+                            .went_back = late.went_back};
     if (obey(next, arrival, late.round)) visit(next);
   }
 
@@ -557,6 +573,10 @@ class Explorer {
 
   // If no disk is left that has seen a leader, nothing tells the cluster from a new one.
   void put_in(World world, int victim, const Disk& disk) {
+    if (scenario_.witness != kNoMember &&
+        (victim == scenario_.witness ||
+         length(disk.log) >= world.members.at(scenario_.witness).seen.at(victim)))
+      return;
     Member& member = world.members.at(victim);
     static_cast<Disk&>(member) = disk;
     member.proof = mutant_ == Mutant::kMarkOnDisk ? disk.log : 0;
@@ -677,6 +697,16 @@ TEST(GateModel, TwoBadDisksLoseNothingWithoutARestore) {
                   .asked_for_a_restore());
 }
 
+TEST(GateModel, TwoImagesThatTheThirdDiskHasOutlivedLoseNothingWithoutARestore) {
+  const Scenario scenario{.images = true, .last_copy = true, .sightings = true, .witness = 2};
+  EXPECT_TRUE(check(scenario, running_with(12), {Mutant::kIgnoreSightings}).asked_for_a_restore());
+}
+
+TEST(GateModel, SightingsAskForNoOperatorAfterCrashesAndOneBadDisk) {
+  const Scenario scenario{.bad_disks = 1, .images = true, .sightings = true};
+  EXPECT_FALSE(check(scenario, running_with(12), {}).asked_for_a_restore());
+}
+
 TEST(GateModel, AMoveOutlastsACrashAndLosesNothing) {
   World first = running_with(12);
   for (Member& member : first.members) {
@@ -766,8 +796,8 @@ TEST(GateRound, RestoresFromTheBestOfThreeCopiesOnTheOperatorsWord) {
 }
 
 TEST(GateRound, GoesOnWithAMoveOnlyBesideADiskThatHasCaughtUpSince) {
-  GateReport caught_up{.disk = {7, 3, 10}, .standing = {.cold_ms = 500, .moved = true}};
-  const GateReport partner{.disk = {7, 3, 10}, .standing = {.cold_ms = 500, .behind = true, .moved = true}};
+  GateReport caught_up{.disk = {7, 3, 10}, .standing = {.cold_ms = 500, .moved_ms = 500}};
+  const GateReport partner{.disk = {7, 3, 10}, .standing = {.cold_ms = 500, .behind = true, .moved_ms = 500}};
   const GateReport copy{.disk = {7, 2, 8}, .standing = {.behind = true}};
   EXPECT_EQ(starts({caught_up, partner, copy}).size(), 2);
   EXPECT_TRUE(starts({caught_up, copy, copy}, GateObstacle::kTwoDisksLost).empty());
@@ -775,13 +805,47 @@ TEST(GateRound, GoesOnWithAMoveOnlyBesideADiskThatHasCaughtUpSince) {
   EXPECT_TRUE(starts({caught_up, partner, copy}, GateObstacle::kTwoDisksLost).empty());
 }
 
-// Expected to fail: journal/bugs/store-new-crash-after-move-needs-restore.md.
 TEST(GateRound, GoesOnWithAMoveThoughItsNextRoundStartedOnlyOneDisk) {
-  const GateReport caught_up{.disk = {7, 3, 10}, .standing = {.cold_ms = 600, .moved = true}};
-  const GateReport partner{.disk = {7, 3, 10}, .standing = {.cold_ms = 500, .behind = true, .moved = true}};
-  const GateReport copy{.disk = {7, 2, 8}, .standing = {.behind = true}};
-  const size_t started = starts({caught_up, partner, copy}, GateObstacle::kTwoDisksLost).size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(started, 2), "started");
+  for (const int best : {0, 1, 2}) {
+    std::array<GateReport, 3> reports = {
+        {{.disk = {7, 3, 10}, .standing = {.cold_ms = 500, .moved_ms = 500}},
+         {.disk = {7, 3, 10}, .standing = {.cold_ms = 500, .behind = true, .moved_ms = 500}},
+         {.disk = {7, 3, 10}, .standing = {.behind = true}}}};
+    ++reports.at(best).disk.index;
+    const GateOrder first = starts(reports).at(0);
+    reports.at(first.member).standing.cold_ms = first.cold_ms;
+    reports.at(first.member).standing.moved_ms = first.moved_ms;
+    EXPECT_EQ(starts(reports).size(), 2) << best;
+  }
+}
+
+// Member 2 has seen these, and no log of the three goes past index 20.
+std::vector<GateOrder> starts_beside(const Sightings& seen, GateObstacle obstacle, bool copies = false) {
+  const GateReport disk{.disk = {7, 3, 20, false, 100}, .standing = {.behind = copies}, .log_length = 20};
+  std::array reports = {disk, disk, disk};
+  reports[2].seen = seen;
+  return starts(reports, obstacle);
+}
+
+TEST(GateRound, StartsNobodyIfNoLogGoesAsFarAsOneWasSeenTo) {
+  EXPECT_EQ(starts_beside({{{7, 100, 20}, {7, 100, 20}}}, GateObstacle::kNone).size(), 2);
+  EXPECT_TRUE(starts_beside({{{7, 100, 21}}}, GateObstacle::kTwoDisksLost).empty());
+  EXPECT_TRUE(starts_beside({{{7, 100, 21}}}, GateObstacle::kTwoDisksLost, true).empty());
+  EXPECT_TRUE(starts_beside({{{7, 200, 5}}}, GateObstacle::kTwoDisksLost).empty());
+  // Before the last restore, and in another cluster.
+  EXPECT_EQ(starts_beside({{{7, 0, 99}, {8, 100, 99}}}, GateObstacle::kNone).size(), 2);
+}
+
+TEST(GateRound, TellsAnOldImageThatItIsBehindAndTakesNoneForPartOfAMove) {
+  GateReport image{.disk = {7, 3, 20}, .log_length = 20};
+  GateReport current{.disk = {7, 3, 30}, .log_length = 30, .seen = {{{7, 0, 25}}}};
+  GateReport lagging{.disk = {7, 3, 10}, .log_length = 10};
+  const std::vector<GateOrder> orders = starts({image, current, lagging});
+  ASSERT_EQ(orders.size(), 2);
+  EXPECT_EQ(std::tuple(orders[0].went_back, orders[1].member, orders[1].went_back),
+            std::tuple(false, 0, true));
+  image.standing.behind = current.standing.behind = lagging.standing.behind = true;
+  EXPECT_TRUE(starts({image, current, lagging}, GateObstacle::kTwoDisksLost).empty());
 }
 
 TEST(GateRound, DoubtsADiskWithoutNotesOnlyIfAllThreeHadThem) {

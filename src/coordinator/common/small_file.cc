@@ -1,13 +1,17 @@
 #include "coordinator/common/small_file.h"
 
 #include <fcntl.h>
+#include <fmt/core.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <bit>
+#include <sstream>
 #include <system_error>
 #include <tuple>
+
+#include "coordinator/common/encoding.h"
 
 namespace ringcheck::coordinator {
 namespace {
@@ -59,6 +63,19 @@ std::string SmallFile::read() const {
 
 void SmallFile::write(std::string_view bytes) const {
   check(pwrite(file_, bytes.data(), bytes.size(), 0) == std::ssize(bytes) && fdatasync(file_) == 0);
+}
+
+std::optional<std::string> SmallFile::read_checked() const {
+  std::istringstream lines(read());
+  std::string hash;
+  std::string text;
+  if (!std::getline(std::getline(lines, hash), text) || content_hash(text) != hash) return std::nullopt;
+  return text;
+}
+
+void SmallFile::write_checked(std::string_view line) const {
+  const std::string text = fmt::format("{:<400}", line);
+  write(fmt::format("{}\n{}\n", content_hash(text), text));
 }
 
 void SmallFile::let_all_read() const { check(fchmod(file_, 0644) == 0); }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -30,8 +31,12 @@ class SmallFile {
   // Empty if it cannot be read.
   std::string read() const;
 
+  // What write_checked() wrote, or nothing if that is damaged.
+  std::optional<std::string> read_checked() const;
+
   // All these throw std::system_error.
   void write(std::string_view bytes) const;
+  void write_checked(std::string_view line) const;  // Always of one size, so it works on a full disk too.
   void let_all_read() const;
 
   // Tells this file from its copies, which are made later and as other inodes. No program that copies files

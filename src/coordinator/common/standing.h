@@ -15,10 +15,10 @@ struct Standing {
   int64_t asked_ms = 0;       // When the operator asked for the last restore.
   int keeper = kNoMember;     // The peer that may hold a receipt for this disk.
   bool benched = true;        // A cold round has stopped it, and counts on it to stay down.
-  bool behind = false;        // It was empty or a copy when it came, and has not caught up since.
+  bool behind = false;        // It came empty, or as a copy or an old image, and has not caught up since.
   bool all_noted = false;     // All three disks have had a `round_ms`, so one without has gone back in time.
   bool notes_erased = false;  // Unless it is the same disk, on which an earlier release has run since.
-  bool moved = false;         // This very disk was started as one of three copies, in the round of `cold_ms`.
+  int64_t moved_ms = 0;       // This very disk was started as one of three copies, in a move that began then.
 
   // A disk that started with a proof from 0.3.0 has noted none.
   bool shares_round_with(const Standing& other) const { return round_ms != 0 && round_ms == other.round_ms; }

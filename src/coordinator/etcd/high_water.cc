@@ -3,12 +3,8 @@
 #include "coordinator/etcd/high_water.h"
 
 #include <fcntl.h>
-#include <fmt/format.h>
-
-#include <sstream>
 
 #include "base/durable_file.h"
-#include "coordinator/common/encoding.h"
 #include "coordinator/common/small_file.h"
 #include "coordinator/common/standing_json.h"
 
@@ -23,8 +19,7 @@ void write_mark(const std::filesystem::path& path, const HighWaterMark& mark) {
   const SmallFile file(path, O_WRONLY | O_CREAT);
   nlohmann::json json = mark;
   json["birthmark"] = file.birthmark();
-  const std::string text = fmt::format("{:<400}", json.dump());
-  file.write(fmt::format("{}\n{}\n", content_hash(text), text));
+  file.write_checked(json.dump());
 }
 
 }  // namespace
@@ -78,18 +73,16 @@ void HighWater::amend(const std::function<void(Standing&)>& change) {
 std::optional<HighWaterMark> HighWater::load() const {
   const SmallFile file(path_, O_RDONLY);
   throw_if_forbidden(file.open_error(), path_);
-  std::istringstream lines(file.read());
-  std::string hash;
-  std::string text;
-  if (!std::getline(std::getline(lines, hash), text) || content_hash(text) != hash) return std::nullopt;
-  const auto json = nlohmann::json::parse(text);
+  const std::optional<std::string> text = file.read_checked();
+  if (!text) return std::nullopt;
+  const auto json = nlohmann::json::parse(*text);
   HighWaterMark mark = json;
   const Tally::Finding finding = tally_.examine(mark.entries);
   if (!json.contains("birthmark")) {
     mark.standing.notes_erased = finding == Tally::Finding::kOriginal;
   } else if (json.at("birthmark") != file.birthmark() || finding == Tally::Finding::kCopy) {
     mark.standing.behind = true;
-    mark.standing.moved = false;
+    mark.standing.moved_ms = 0;
   }
   return mark;
 }

@@ -15,6 +15,7 @@ std::optional<GateOrder> GateRound::order() const {
   order.ticket = members_.at(order.member).ticket;
   order.round_ms = now_ms_;
   order.all_noted = all_noted();
+  order.went_back = order.kind >= kStartFirst && went_back(order.member);
   for (const GateReport& one : members_) {
     order.cold_ms = std::max(order.cold_ms, one.standing.cold_ms);
     if (one.disk.restored_ms <= order.restored_ms) continue;
@@ -50,12 +51,31 @@ bool GateRound::all_noted() const {
   return std::ranges::any_of(members_, [](const GateReport& one) { return one.standing.all_noted; });
 }
 
+uint64_t GateRound::cluster() const {
+  return std::max({members_[0].disk.cluster, members_[1].disk.cluster, members_[2].disk.cluster});
+}
+
+Sighting GateRound::furthest_seen(int member) const {
+  Sighting furthest;
+  for (const GateReport& witness : members_) {
+    if (witness.seen.at(member).cluster == cluster()) furthest = std::max(furthest, witness.seen.at(member));
+  }
+  return furthest;
+}
+
+Sighting GateRound::furthest_seen() const {
+  return std::max({furthest_seen(0), furthest_seen(1), furthest_seen(2)});
+}
+
+bool GateRound::reaches(int member, const Sighting& sighting) const {
+  const GateReport& one = members_.at(member);
+  return Sighting{sighting.cluster, one.disk.restored_ms, one.log_length} >= sighting;
+}
+
 // Two disks from before a restore that run together have a history of their own.
 bool GateRound::clusters_are_mixed() const {
-  const uint64_t cluster =
-      std::max({members_[0].disk.cluster, members_[1].disk.cluster, members_[2].disk.cluster});
   const auto foreign = [&](const GateReport& one) {
-    return one.disk.cluster != 0 && one.disk.cluster != cluster;
+    return one.disk.cluster != 0 && one.disk.cluster != cluster();
   };
   const auto forked = [&](const GateReport& one) {
     return one.running && one.disk.restored_ms < last_restore_ms();
@@ -64,15 +84,17 @@ bool GateRound::clusters_are_mixed() const {
 }
 
 // A disk that is still behind since a move has vouched for nothing. So one that has caught up since then
-// holds every job, whatever became of the third.
-bool GateRound::move_was_cut_short() const {
-  return std::ranges::any_of(members_, [&](const GateReport& one) {
-    return one.standing.moved && one.standing.behind &&
-           std::ranges::any_of(members_, [&](const GateReport& other) {
-             return !other.standing.is_in_doubt(all_noted()) &&
-                    other.standing.cold_ms == one.standing.cold_ms;
-           });
-  });
+// holds every job, whatever became of the third. This gives when such a move began, or 0.
+int64_t GateRound::move_to_go_on_with() const {
+  for (const GateReport& one : members_) {
+    const auto has_caught_up_since = [&](const GateReport& other) {
+      return !other.standing.is_in_doubt(all_noted()) && other.standing.cold_ms >= one.standing.moved_ms;
+    };
+    if (one.standing.moved_ms != 0 && one.standing.behind &&
+        std::ranges::any_of(members_, has_caught_up_since))
+      return one.standing.moved_ms;
+  }
+  return 0;
 }
 
 void GateRound::plan_after_survey() {
@@ -122,8 +144,9 @@ void GateRound::plan_cold_start() {
   const auto lost = [&](int member) {
     return !usable(member) || disk(member).restored_ms < last_restore_ms();
   };
+  const auto is_bad = [&](int member) { return lost(member) || went_back(member); };
   const auto doubtful = [&](int member) {
-    return lost(member) || members_.at(member).standing.is_in_doubt(all_noted());
+    return is_bad(member) || members_.at(member).standing.is_in_doubt(all_noted());
   };
   std::array<int, kCoordinatorCount> ranking = {0, 1, 2};
   std::ranges::sort(ranking, std::greater(), [&](int member) {
@@ -133,10 +156,13 @@ void GateRound::plan_cold_start() {
   });
   const auto [best, second, worst] = ranking;
   const auto doubts = std::ranges::count_if(ranking, doubtful);
-  // Only the operator can tell three backups from a cluster that was copied to other machines.
+  const bool nothing_is_missed = std::ranges::any_of(
+      ranking, [&](int member) { return usable(member) && reaches(member, furthest_seen()); });
+  // Only the operator can tell three backups of one moment from a cluster that was copied to other machines.
   const bool asked = std::ranges::any_of(members_, [](const GateReport& one) { return one.restore_ms != 0; });
-  const bool moved =
-      (doubts == kCoordinatorCount || (doubts == 2 && move_was_cut_short())) && !lost(worst) && !asked;
+  int64_t moved_ms = 0;
+  if (doubts >= 2 && !asked && std::ranges::none_of(ranking, is_bad))
+    moved_ms = doubts == kCoordinatorCount ? now_ms_ : move_to_go_on_with();
   // No leader has term 1, so the first round was cut short, and nothing has been saved.
   const bool unborn = !lost(best) && disk(best).term == 1 && !disk(second).damaged && !disk(worst).damaged;
 
@@ -144,10 +170,10 @@ void GateRound::plan_cold_start() {
     for (const int member : ranking) {
       plan_.push_back({.kind = kStartFirst, .member = member, .seed = members_[0].ticket});
     }
-  } else if (doubts < 2 || moved || unborn) {
+  } else if (nothing_is_missed && (doubts < 2 || moved_ms != 0 || unborn)) {
     const int partner = disk(worst).damaged ? second : choose_partner(second, worst);
-    plan_pair({.kind = kStartCold, .member = best, .cold_ms = unborn ? 0 : now_ms_, .moved = moved}, partner,
-              lost(partner));
+    plan_pair({.kind = kStartCold, .member = best, .cold_ms = unborn ? 0 : now_ms_, .moved_ms = moved_ms},
+              partner, lost(partner));
   } else {
     plan_restore(usable(best) ? best : kNoMember);
   }
@@ -160,11 +186,12 @@ void GateRound::plan_restore(int source) {
     return;
   }
   const GateReport& word = members_.at(source);
-  plan_pair({.kind = kStartRestore,
-             .member = source,
-             .restored_ms = std::max(word.restore_ms, last_restore_ms() + 1),
-             .asked_ms = word.asked_ms},
-            choose_partner((source + 1) % kCoordinatorCount, (source + 2) % kCoordinatorCount), true);
+  plan_pair(
+      {.kind = kStartRestore,
+       .member = source,
+       .restored_ms = std::max({word.restore_ms, last_restore_ms() + 1, furthest_seen().restored_ms + 1}),
+       .asked_ms = word.asked_ms},
+      choose_partner((source + 1) % kCoordinatorCount, (source + 2) % kCoordinatorCount), true);
 }
 
 // The third member's disk may have refused the note of its stop, and then only its process remembers. The

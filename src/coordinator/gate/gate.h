@@ -9,10 +9,10 @@
 //            together can do. Both then hold every entry, so no vote of the third can lose one. It starts.
 //   cold     Fewer than two run. All are stopped and their logs compared. The best log holds every entry that
 //            is left anywhere, and its member votes for no shorter one. It starts, with one other. Two images
-//            of old disks would look the same, so job ids go on from the clock.
+//            that no disk exposes (witness.h) would look the same, so job ids go on from the clock.
 //   first    As cold, but all three disks are empty. All start, as a new cluster.
-//   restore  As cold, but two disks are lost or are copies, and with them perhaps some jobs. The best starts
-//            only on the operator's word. From then on, a disk from before it counts as lost.
+//   restore  As cold, but two disks are lost or have gone back, and with them perhaps some jobs. The best
+//            starts only on the operator's word. From then on, a disk from before it counts as lost.
 //
 // A member draws a new ticket whenever its process starts, its etcd starts or ends, or it is told to stop. It
 // obeys only an order that names its present ticket. So what a round has learnt of a stopped member is still
@@ -43,6 +43,16 @@ struct DiskReport {
   auto operator<=>(const DiskReport&) const = default;
 };
 
+// How far a member's log was once seen to go, with committed entries (witness.h).
+struct Sighting {
+  uint64_t cluster = 0;
+  int64_t restored_ms = 0;
+  uint64_t index = 0;
+
+  auto operator<=>(const Sighting&) const = default;
+};
+using Sightings = std::array<Sighting, kCoordinatorCount>;
+
 struct GateOrder {
   enum class Kind : uint8_t { kSurvey, kStop, kBarrier, kStartFirst, kStartCold, kStartWarm, kStartRestore };
   Kind kind = Kind::kSurvey;
@@ -58,7 +68,8 @@ struct GateOrder {
   int64_t restored_ms = 0;
   int64_t asked_ms = 0;
   int64_t cold_ms = 0;
-  bool moved = false;  // As in Standing.
+  int64_t moved_ms = 0;    // As in Standing.
+  bool went_back = false;  // Its log was seen to go further.
 
   bool applies_to(uint64_t present_ticket) const { return kind == Kind::kSurvey || ticket == present_ticket; }
   auto operator<=>(const GateOrder&) const = default;
@@ -75,6 +86,8 @@ struct GateReport {
   int64_t restore_ms = 0;  // After kStop: the time, if the operator has said to restore from this disk.
   int64_t asked_ms = 0;    // When the operator said so.
   Standing standing;
+  uint64_t log_length = 0;  // After kStop. It is more than `disk` says, if it is failing.
+  Sightings seen{};
 
   auto operator<=>(const GateReport&) const = default;
 };
@@ -106,7 +119,12 @@ class GateRound {
   int64_t last_restore_ms() const;
   bool all_noted() const;
   bool clusters_are_mixed() const;
-  bool move_was_cut_short() const;
+  uint64_t cluster() const;
+  Sighting furthest_seen(int member) const;
+  Sighting furthest_seen() const;
+  bool reaches(int member, const Sighting& sighting) const;
+  bool went_back(int member) const { return !reaches(member, furthest_seen(member)); }
+  int64_t move_to_go_on_with() const;
 
   int64_t now_ms_;
   int source_ = kNoMember;

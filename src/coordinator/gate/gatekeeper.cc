@@ -35,6 +35,7 @@ Gatekeeper::Gatekeeper(int index, const Folder& folder, EtcdProcess& process, co
       high_water_(high_water),
       peers_(peers),
       port_(port),
+      witness_(index, folder, etcd, peers),
       self_{.ticket = net::random_id()},
       stop_timeout_(kFirstStopTimeout) {
   asked_for_receipt_.at(index) = true;
@@ -47,6 +48,7 @@ Gatekeeper::Gatekeeper(int index, const Folder& folder, EtcdProcess& process, co
 }
 
 void Gatekeeper::start() {
+  witness_.start();
   keeper_ = std::jthread([this](const std::stop_token& stop) {
     while (rest(stop, 20ms)) {
       try {
@@ -74,6 +76,7 @@ PeerStatus Gatekeeper::status() const {
   status.failing = process_.failing() || unwritable_;
   status.disk_lost = disk_lost_;
   status.folder = folder_.path();
+  status.sighting = witness_.own();
   return status;
 }
 
@@ -100,7 +103,7 @@ void Gatekeeper::look_after_etcd() {
   if (!proof_ || Clock::now() - started_at_ < 1s) return;
 
   const WalReport log = read_disk();
-  if (log != *proof_ || disk_lost_) {
+  if (log != *proof_ || disk_lost_ || !unreadable_.empty()) {
     spdlog::warn("this disk is damaged, or not as etcd left it, so it waits for both other coordinators");
     proof_.reset();
     return;
@@ -125,7 +128,7 @@ void Gatekeeper::hear_rejoin() {
   const WalReport log = read_disk();
   RejoinBar bar = rejoin_bar(index_, peers_.disks());
   if (!disk_lost_ && !reaches_mark(log)) bar = RejoinBar::kOutdated;
-  const std::string refusal = rejoin_refusal(bar);
+  const std::string refusal = unreadable_.empty() ? rejoin_refusal(bar) : unreadable_;
   spdlog::warn("the operator says that this disk is current{}{}", refusal.empty() ? "" : ", but ", refusal);
   if (refusal.empty()) word_ = log;
   answer_word(file, refusal);
@@ -191,9 +194,23 @@ void Gatekeeper::keep_proof() {
   self_ = {.ticket = net::random_id()};
 }
 
+// A log that may not be read may be sound. Its mark stands for it, so that the others can go on.
+WalReport Gatekeeper::read_log(const HighWaterMark& mark) {
+  try {
+    const WalReport log = read_wal(folder_.data());
+    unreadable_.clear();
+    return log;
+  } catch (const std::system_error& error) {
+    if (std::exchange(unreadable_, error.what()) != error.what()) spdlog::error("{}", unreadable_);
+    unwritable_ = true;
+    if (mark.entries == 0) throw;
+    return {{.term = mark.raft_term, .index = mark.raft_index}};
+  }
+}
+
 WalReport Gatekeeper::read_disk() {
-  WalReport log = read_wal(folder_.data());
   const HighWaterMark mark = high_water_.on_disk();
+  WalReport log = read_log(mark);
   log.disk.restored_ms = mark.restored_ms;
   // No proof may fit a backup with the same log and the notes of an earlier round: it could witness a rejoin.
   log.crc ^= static_cast<uint32_t>(mark.standing.round_ms);
@@ -273,6 +290,7 @@ GateReport Gatekeeper::obey(const GateOrder& order) {
     survey_etcd();
   }
   self_.standing = status().standing;
+  self_.seen = witness_.seen();
   return self_;
 }
 
@@ -301,6 +319,7 @@ void Gatekeeper::stop_etcd(bool keeps_proof) {
     }
   }
   self_ = {.ticket = net::random_id(), .disk = read_disk().disk, .failing = status().failing};
+  self_.log_length = unreadable_.empty() ? self_.disk.index : UINT64_MAX;
   if (const std::optional<int64_t> asked_ms = time_of_word_ms(folder_.path() / kRestoreFile)) {
     self_.restore_ms = unix_time_ms();
     self_.asked_ms = std::max(*asked_ms, self_.restore_ms - kOldestSparedToken.count());
@@ -315,6 +334,7 @@ void Gatekeeper::stop_etcd(bool keeps_proof) {
 void Gatekeeper::start_on_order(const GateOrder& order) {
   using enum GateOrder::Kind;
   unwritable_ = true;  // Until etcd has been started.
+  if (!unreadable_.empty()) throw std::runtime_error(unreadable_);
   const bool restored = self_.disk.restored_ms < order.restored_ms;
   const bool discard = self_.disk.damaged || (restored && order.kind != kStartRestore);
   // etcd would take a log without entries for that of a member with no peers, so that goes too.
@@ -335,13 +355,14 @@ void Gatekeeper::start_on_order(const GateOrder& order) {
         "again");
   }
   const bool refilled = discard || self_.disk.empty();
-  const Standing standing{.round_ms = order.round_ms,
-                          .cold_ms = order.cold_ms,
-                          .asked_ms = order.asked_ms,
-                          .behind = order.kind != kStartFirst && order.kind != kStartRestore &&
-                                    (refilled || status().standing.is_in_doubt(order.all_noted)),
-                          .all_noted = order.all_noted,
-                          .moved = order.moved};
+  const Standing standing{
+      .round_ms = order.round_ms,
+      .cold_ms = order.cold_ms,
+      .asked_ms = order.asked_ms,
+      .behind = order.kind != kStartFirst && order.kind != kStartRestore &&
+                (refilled || order.went_back || status().standing.is_in_doubt(order.all_noted)),
+      .all_noted = order.all_noted,
+      .moved_ms = order.moved_ms};
   if (discard || restored) {
     process_.make_folder();
     high_water_.reset({.restored_ms = order.restored_ms, .standing = standing});

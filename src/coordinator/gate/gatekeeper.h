@@ -21,6 +21,7 @@
 #include "coordinator/etcd/etcd_process.h"
 #include "coordinator/etcd/high_water.h"
 #include "coordinator/gate/peers.h"
+#include "coordinator/gate/witness.h"
 
 namespace ringcheck::coordinator {
 
@@ -50,6 +51,7 @@ class Gatekeeper {
   void hear_rejoin();
   std::string rejoin_refusal(RejoinBar bar) const;
   void drop_needless_restore();
+  WalReport read_log(const HighWaterMark& mark);
   WalReport read_disk();
   void amend(const std::function<void(Standing&)>& change);
   void show(const HighWaterMark& mark);
@@ -71,6 +73,7 @@ class Gatekeeper {
   HighWater& high_water_;
   const Peers& peers_;
   PeerPort& port_;
+  Witness witness_;
 
   std::timed_mutex mutex_;
   GateReport self_;
@@ -80,6 +83,7 @@ class Gatekeeper {
   bool no_receipt_is_left_ = false;
   bool benched_ = false;  // As on the disk, which may have refused the note.
   bool condemned_ = false;
+  std::string unreadable_;  // Why the log could not be read the last time, if so.
   Clock::time_point started_at_;
 
   // Only the caller of note_failed_sync() uses these.

@@ -10,7 +10,7 @@ namespace ringcheck::coordinator {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PeerStatus, reachable, running, ready, token, obstacle,
                                                 failing, disk_lost, folder, source, restored_ms, standing,
-                                                release, checking)
+                                                release, checking, sighting)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WalReport, disk, crc)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Receipt, ticket, log)
 
@@ -102,9 +102,8 @@ std::string Peers::command(const char* name, int member) const {
 std::string Peers::advice_to_restore() const {
   const int source = status(0).source;
   if (source != kNoMember) {
-    return "; two disks are damaged or empty, or were put back from a copy, so bring one back, or give up "
-           "the "
-           "jobs that only they held with " +
+    return "; two disks are damaged or empty, or were put back from a copy or an image, so bring one back, "
+           "or give up the jobs that only they held with " +
            command("restore", source);
   }
   if (std::ranges::all_of(disks(), &DiskView::lost))

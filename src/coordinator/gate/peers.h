@@ -28,6 +28,7 @@ struct PeerStatus {
   int source = kNoMember;  // As GateRound::source().
   int64_t restored_ms = 0;
   Standing standing;
+  Sighting sighting;         // As Witness::own().
   std::vector<int> release;  // Empty before 0.4.0.
 
   const char* state() const;
