@@ -1,9 +1,10 @@
-// A manifest that states no name takes its file's, which another manifest may have by chance. A job is a
-// namesake's if it came from another file that still exists. That cannot be told from a second checkout, so
-// neither may replace the other's job, nor pass on it. For one thread.
+// A manifest that states no name takes its file's, which another manifest may have by chance. So a job
+// counts as a namesake's if it came from any other folder, on whichever machine. That cannot be told from a
+// second checkout, so neither may replace a job of the other's that has not passed, nor pass on one. For one
+// thread.
 #pragma once
 
-#include <string>
+#include <vector>
 
 #include "cli/jobs.h"
 #include "cli/manifest.h"
@@ -11,10 +12,14 @@
 
 namespace ringcheck::cli {
 
-// The path of the namesake that submitted this job. Empty if none did.
-std::string namesake_behind(const Manifest& manifest, const nlohmann::json& job);
+// The tags that tell which manifest has sent a job.
+nlohmann::json tags_of_origin(const Manifest& manifest);
 
-// Adds a row that fails for each variant whose rows are all of a namesake's other variant.
+// Throws InputError if one of `entries` would hide a namesake's job among `saved`.
+void refuse_to_hide_a_namesake(const Manifest& manifest, const std::vector<nlohmann::json>& entries,
+                               const Jobs& saved);
+
+// If a namesake has any of these jobs, adds a row that fails for each variant that has none as it is now.
 void add_rows_hidden_by_namesakes(Night& night, const Manifest& manifest, const Jobs& jobs);
 
 }  // namespace ringcheck::cli

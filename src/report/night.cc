@@ -132,6 +132,18 @@ uint64_t replaced_by(const json& job) {
   return std::min(id, id_of(job) - 1);
 }
 
+std::vector<const json*> jobs_that_count(const std::vector<json>& jobs) {
+  const auto place_of = [](const json& job) { return json{identity_of(job), job.at("user"), run_of(job)}; };
+  std::map<json, uint64_t> replaced;  // For each place, the jobs up to this id.
+  for (const json& job : jobs) replaced[place_of(job)] = std::max(replaced[place_of(job)], replaced_by(job));
+  std::vector<const json*> counting;
+  for (const json& job : jobs) {
+    if (!is_weakened(job) && (tag_of(job, kEntryTag).empty() || id_of(job) > replaced.at(place_of(job))))
+      counting.push_back(&job);
+  }
+  return counting;
+}
+
 bool is_date(const std::string& text) {
   std::string form = text;
   std::ranges::replace_if(form, [](char c) { return c >= '0' && c <= '9'; }, '0');
@@ -222,13 +234,9 @@ void judge_night(Night& night, const std::vector<json>& jobs, const std::vector<
                  bool require_covers, const StatementsOfJob& statements_of) {
   night.read = jobs.size();
   std::set<std::string> present;
-  const auto place_of = [](const json& job) { return json{identity_of(job), job.at("user"), run_of(job)}; };
-  std::map<json, uint64_t> replaced;  // For each place, the jobs up to this id.
-  for (const json& job : jobs) replaced[place_of(job)] = std::max(replaced[place_of(job)], replaced_by(job));
   const LastJobs earlier(before, !night.manifest.empty());
-  for (const json& job : jobs) {
-    if (is_weakened(job) || (!tag_of(job, kEntryTag).empty() && id_of(job) <= replaced.at(place_of(job))))
-      continue;
+  for (const json* counting : jobs_that_count(jobs)) {
+    const json& job = *counting;
     present.insert(identity_of(job));
     NightRow& row = night.rows.emplace_back(judge_job(job, require_covers));
     const json* old = earlier.like(job);

@@ -23,10 +23,12 @@ inline constexpr const char* kCoversTag = "covers";
 inline constexpr const char* kToFollowTag = "to_follow";
 inline constexpr const char* kRepeatsTag = "repeats";
 inline constexpr const char* kPathTag = "path";
+inline constexpr const char* kOriginTag = "origin";
 inline constexpr const char* kSeenTag = "seen";
 inline constexpr const char* kEndsWithTag = "ends_with";
 // These tell how a job was sent and not what it is, so two runs may send one key with other values.
-inline constexpr std::array kTagsOfSending = {kToFollowTag, kRepeatsTag, kPathTag, kSeenTag, kEndsWithTag};
+inline constexpr std::array kTagsOfSending = {kToFollowTag, kRepeatsTag, kPathTag,
+                                              kOriginTag,   kSeenTag,    kEndsWithTag};
 
 // The key of a job from `nightly` ends with the id of the job that it replaces, if there is one.
 inline constexpr std::string_view kNightlyKeyPrefix = "nightly/";
@@ -49,6 +51,10 @@ uint64_t id_of(const nlohmann::json& job);
 // A job replaces those of its user, run and entry up to this id: only those that its `nightly` had seen,
 // since a request can be saved long after it was sent.
 uint64_t replaced_by(const nlohmann::json& job);
+
+// Of one user's jobs for one entry in one run of a manifest, those count that none replaces. A weakened job
+// does not count. The order is kept.
+std::vector<const nlohmann::json*> jobs_that_count(const std::vector<nlohmann::json>& jobs);
 
 struct NightRow {
   // Most pressing first.
@@ -99,9 +105,8 @@ std::string skipped_sentence(uint64_t count);
 // One job against what was expected of it. A job without an expectation is expected to be safe.
 NightRow judge_job(const nlohmann::json& job, bool require_covers);
 
-// Fills `rows` and `gone` from jobs by ascending id. Of one user's jobs for one entry in one run of a
-// manifest, those count that none replaces. A weakened job has no row, and a labelled run is no part of
-// `before` unless the night is a manifest's. While jobs are unread, none is gone.
+// Fills `rows` and `gone` from jobs by ascending id, with a row for each that counts. A labelled run is no
+// part of `before` unless the night is a manifest's. While jobs are unread, none is gone.
 void judge_night(Night& night, const std::vector<nlohmann::json>& jobs,
                  const std::vector<nlohmann::json>& before, bool require_covers,
                  const StatementsOfJob& statements_of);

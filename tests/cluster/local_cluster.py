@@ -1,10 +1,12 @@
 """A cluster that `ringcheck up` starts, with the means to call it and to harm it."""
 import contextlib
 import http.client
+import http.server
 import json
 import os
 import signal
 import subprocess
+import threading
 import time
 import zlib
 from pathlib import Path
@@ -145,6 +147,40 @@ class LocalCluster:
             return response, response.read()
         finally:
             connection.close()
+
+    @contextlib.contextmanager
+    def proxy(self, passes):
+        """Gives options that lead a client to coordinator 0, with each post that `passes` returns true for.
+
+        That gets the path, the body and the headers that are passed on.
+        """
+        exchange = self.exchange
+
+        class Handler(http.server.BaseHTTPRequestHandler):
+            def do_GET(self):
+                body = self.rfile.read(int(self.headers.get("Content-Length", 0))) or None
+                headers = {"As-Of": self.headers["As-Of"]} if "As-Of" in self.headers else {}
+                if body and not passes(self.path, body, headers):
+                    return
+                response, data = exchange(0, self.path, body, headers=headers)
+                with contextlib.suppress(ConnectionError):
+                    self.send_response(response.status)
+                    self.send_header("Content-Length", str(len(data)))
+                    self.end_headers()
+                    self.wfile.write(data)
+
+            do_POST = do_GET
+
+        with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+            listing = json.loads(self.file.read_text())
+            for address in listing["coordinators"]:
+                address["api_port"] = server.server_port
+            (self.dir / "proxy.json").write_text(json.dumps(listing))
+            threading.Thread(target=server.serve_forever).start()
+            try:
+                yield ["--cluster", self.dir / "proxy.json"]
+            finally:
+                server.shutdown()
 
     def api(self, index, path, body=None, token=None):
         """The status and the JSON of an answer, or (0, None) without one."""

@@ -177,8 +177,7 @@ def test_a_job_has_a_limit_on_its_parameters(cluster):
 
 def test_a_report_has_a_helper_compile_its_texts(start_cluster, monkeypatch):
     def helpers_page_faults():
-        stat = Path(f"/proc/{cluster.nodes()['coordinator-1']['pid']}/stat").read_text()
-        return int(stat.split(")")[1].split()[8])
+        return int(stat_of(cluster.nodes()["coordinator-1"]["pid"])[8])
 
     text = "fabric { } host h { mem x: 0..1; } process p on h { for (i in 0..N) { if (i == 2) {\nx = 1;\n}}}"
     monkeypatch.setenv("TZ", "WEST+12")

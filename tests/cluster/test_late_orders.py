@@ -1,11 +1,9 @@
 """Revocations and drains, with coordinators that are paused or have no majority."""
 import contextlib
 import http.client
-import http.server
 import json
 import os
 import signal
-import threading
 
 from local_cluster import COORDINATORS, eventually, litmus_job
 
@@ -54,43 +52,17 @@ def test_orders_that_were_given_up_overturn_no_later_ones(start_cluster):
     assert worker_state(cluster, leader) in ("draining", "drained")
 
 
-@contextlib.contextmanager
-def recording_proxy(cluster, index, orders, cluster_file):
-    """Passes requests to one coordinator, and lists the posts. `cluster_file` leads a client to it."""
-    def dated(request):
-        return {"As-Of": request.headers.get("As-Of", "")}
-
-    class Handler(http.server.BaseHTTPRequestHandler):
-        def do_GET(self, body=None):
-            response, data = cluster.exchange(index, self.path, body, headers=dated(self))
-            self.send_response(response.status)
-            self.send_header("Content-Length", str(len(data)))
-            self.end_headers()
-            self.wfile.write(data)
-
-        def do_POST(self):
-            body = self.rfile.read(int(self.headers["Content-Length"]))
-            orders.append((self.path, body, None, dated(self)))
-            self.do_GET(body)
-
-    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as proxy:
-        listing = json.loads(cluster.file.read_text())
-        for address in listing["coordinators"]:
-            address["api_port"] = proxy.server_port
-        cluster_file.write_text(json.dumps(listing))
-        threading.Thread(target=proxy.serve_forever).start()
-        try:
-            yield
-        finally:
-            proxy.shutdown()
-
-
 def test_orders_that_a_proxy_passes_on_late_overturn_no_later_ones(start_cluster):
     cluster = start_cluster(1)
-    orders, by_proxy = [], cluster.dir / "proxy.json"
-    with recording_proxy(cluster, 0, orders, by_proxy):
+    orders = []
+
+    def record(path, body, headers):
+        orders.append((path, body, None, headers))
+        return True
+
+    with cluster.proxy(record) as options:
         for command in (["drain", "worker-0", "--undo"], ["token", "ada", "--revoke"]):
-            assert cluster.run(*command, "--cluster", by_proxy).returncode == 0
+            assert cluster.run(*command, *options).returncode == 0
     order(cluster, 1, "/drain", {"workers": ["worker-0"]})
     token = token_of(cluster, "ada")
     for late in orders:

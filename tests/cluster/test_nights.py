@@ -1,7 +1,6 @@
 """The command and the API pick the same night and the same jobs, and pass neither on a part of them."""
 import contextlib
 import datetime
-import http.server
 import json
 import signal
 import subprocess
@@ -204,34 +203,29 @@ def test_a_job_saved_under_a_clock_that_was_ahead_hides_no_later_one(start_clust
 @contextlib.contextmanager
 def holding_proxy(cluster, held, release, passes_on=True):
     """Gives options for a client, whose submissions go to `held` and wait for `release`."""
-    class Proxy(http.server.BaseHTTPRequestHandler):
-        def do_GET(self):
-            body = json.loads(self.rfile.read(int(self.headers.get("Content-Length", 0))) or "null")
-            if self.path == "/api/v1/jobs" and body:
-                held.append(body)
-                release.wait(120)
-                if not passes_on:
-                    return
-            answer, data = cluster.exchange(0, self.path, body)
-            with contextlib.suppress(ConnectionError):
-                self.send_response(answer.status)
-                self.send_header("Content-Length", str(len(data)))
-                self.end_headers()
-                self.wfile.write(data)
+    def hold(path, body, _):
+        if path != "/api/v1/jobs":
+            return True
+        held.append(json.loads(body))
+        release.wait(120)
+        return passes_on
 
-        do_POST = do_GET
-
-    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Proxy) as server:
-        threading.Thread(target=server.serve_forever).start()
-        listing = json.loads(cluster.file.read_text())
-        for coordinator in listing["coordinators"]:
-            coordinator["api_port"] = server.server_address[1]
-        (cluster.dir / "proxy.json").write_text(json.dumps(listing))
+    with cluster.proxy(hold) as options:
         try:
-            yield ["--cluster", cluster.dir / "proxy.json"]
+            yield options
         finally:
             release.set()
-            server.shutdown()
+
+
+def request_of_killed(cluster, *command):
+    """The jobs of a client's first submission, which never arrives."""
+    held = []
+    with holding_proxy(cluster, held, threading.Event(), passes_on=False) as options:
+        killed = subprocess.Popen([RINGCHECK, *command, *options, "--patience=120"])
+        eventually(lambda: held)
+        killed.kill()
+        killed.wait()
+    return held[0]["jobs"]
 
 
 @pytest.mark.parametrize("is_killed", [True, False])
@@ -261,12 +255,7 @@ def test_a_late_request_does_not_complete_another_runs_night(cluster, tmp_path):
     requests = []
     for files in ["c.ring"], ["b.ring", "a.ring", "c.ring"]:
         manifest = manifest_of(tmp_path, "halves", *files)
-        held, release = [], threading.Event()
-        with holding_proxy(cluster, held, release, passes_on=False) as options:
-            killed = subprocess.Popen([RINGCHECK, *nightly, manifest, *options, "--patience=120"])
-            requests.append(eventually(lambda: held)[0]["jobs"])
-            killed.kill()
-            killed.wait()
+        requests.append(request_of_killed(cluster, *nightly, manifest))
     for job in requests[1][0], requests[0][0]:
         cluster.jobs("wait", cluster.submit(0, job, user="halves")[0]["job"])
         assert cluster.run("report", manifest).returncode == 2
@@ -274,6 +263,29 @@ def test_a_late_request_does_not_complete_another_runs_night(cluster, tmp_path):
     manifest_of(tmp_path, "halves", "b.ring")  # So the next run has no job to add.
     assert cluster.run(*nightly, manifest, "--wait").returncode == 0
     assert cluster.run("report", manifest).returncode == 0
+
+
+def test_a_late_request_of_the_same_texts_does_not_complete_a_night_that_undoes_an_edit(cluster, tmp_path):
+    manifest = manifest_of(tmp_path, "undone", "a.ring", "b.ring", "c.ring")
+    nightly = ["nightly", manifest, "--user=undone", "--night=2001-02-03"]
+
+    def write(text):
+        for file in tmp_path.glob("*.ring"):
+            file.write_text(text)
+
+    def cut_short(saved):
+        jobs = request_of_killed(cluster, *nightly)
+        cluster.jobs("wait", *(job["job"] for job in cluster.submit(0, *jobs[:saved], user="undone")))
+        return jobs[saved:]
+
+    late = cut_short(2)
+    write(VARIANT + "// An edit.")
+    assert cluster.run(*nightly, "--wait").returncode == 0
+    write(VARIANT)
+    cut_short(1)
+    cluster.submit(0, *late, user="undone")
+    assert cluster.run("report", manifest).returncode == 2
+    assert cluster.run(*nightly, "--wait").returncode == cluster.run("report", manifest).returncode == 0
 
 
 def test_a_manifest_replaces_no_job_of_a_namesake_unless_it_states_that_name(cluster, tmp_path):
@@ -311,4 +323,34 @@ def test_no_manifest_passes_on_a_namesakes_job(cluster, tmp_path, kind):
         assert cluster.run("report", two).returncode == 2
     (one.parent / "a.ring").write_text(VARIANT)
     assert cluster.run(*nightly, one).returncode == cluster.run("report", one).returncode == 0
-    assert cluster.run("report", two).returncode == cluster.run(*nightly, two).returncode == 2
+    assert cluster.run("report", two).returncode == 2
+    assert cluster.run(*nightly, two).returncode == cluster.run("report", two).returncode == 1
+    if kind != "named":
+        assert cluster.run("report", one).returncode == cluster.run(*nightly, one).returncode == 2
+
+
+def test_no_manifest_passes_on_a_namesakes_night_that_lacks_one_of_its_variants(cluster, tmp_path):
+    for folder in "one", "two":
+        (tmp_path / folder).mkdir()
+    one = manifest_of(tmp_path / "one", "part", "a.ring")
+    assert cluster.run("nightly", one, "--wait").returncode == 0
+    done = cluster.run("report", manifest_of(tmp_path / "two", "part", "a.ring", "b.ring"))
+    assert done.returncode == 2 and "1 as expected, 1 not submitted" in done.stdout
+
+
+@pytest.mark.parametrize("second_folder", ["one", "two"])
+def test_a_namesake_that_is_out_of_sight_keeps_its_violation(cluster, tmp_path, second_folder):
+    """As on another machine, where the path may be the same."""
+    name = f"far-{second_folder}"
+    nightly = ["nightly", "--user=far", "--night=2001-02-03", "--wait"]
+    (tmp_path / "one").mkdir()
+    manifest = manifest_of(tmp_path / "one", name, "a.ring")
+    (manifest.parent / "a.ring").write_text(VARIANT.replace("BUG = 0", "BUG = 1"))
+    assert cluster.run(*nightly, manifest).returncode == 1
+    moved = manifest.parent.rename(tmp_path / "moved")
+    (tmp_path / second_folder).mkdir()
+    done = cluster.run(*nightly, manifest_of(tmp_path / second_folder, name, "a.ring"))
+    assert done.returncode == 2 and "would hide job" in done.stderr
+    assert cluster.run("report", name).returncode == 1
+    assert cluster.run(*nightly, manifest_of(moved, name, "a.ring")).returncode == 0  # The first, mended.
+    assert cluster.run("report", name).returncode == 0

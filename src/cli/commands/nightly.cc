@@ -28,8 +28,6 @@ namespace {
 
 using nlohmann::json;
 
-constexpr size_t kMostPathBytes = 1000;  // It must fit a tag.
-
 struct NightlyOptions {
   ClientOptions client;
   std::string manifest;
@@ -53,8 +51,10 @@ std::vector<json> changes(const std::vector<json>& entries, const JobsByEntry& l
   const auto newest = std::ranges::max_element(last, {}, [](const auto& pair) { return id_of(pair.second); });
   const bool looks_cut_short =
       was_cut_short || (newest != last.end() && newest->second.at("tags").contains(kToFollowTag));
+  std::string keys;  // With the jobs that they replace, or an undone edit would end like the run before it.
   for (const json& entry : entries) {
     const std::string key = entry.at("key");
+    const size_t before = changed.size();
     const auto old = last.find(entry.at("tags").at(kEntryTag));
     if (old == last.end()) {
       changed.push_back(entry);
@@ -63,9 +63,8 @@ std::vector<json> changes(const std::vector<json>& entries, const JobsByEntry& l
       changed.emplace_back(entry)["key"] = fmt::format("{}{}{}", key, kReplacesInKey, id_of(old->second));
       changed.back()["tags"][kRepeatsTag] = std::to_string(cluster.value("repeats", uint64_t{0}));
     }
+    keys += (changed.size() > before ? changed.back() : old->second).at("key").get<std::string>();
   }
-  std::string keys;
-  for (const json& entry : entries) keys += entry.at("key").get<std::string>();
   const std::string whole = content_hash(keys);
   for (size_t i = 0; i < changed.size(); ++i) {
     json& tags = changed[i]["tags"];
@@ -124,20 +123,6 @@ void repeat_a_kept_job(Client& client, const std::string& user, const std::vecto
   }
 }
 
-void refuse_to_replace_a_namesake(const Manifest& manifest, const std::vector<json>& entries,
-                                  const JobsByEntry& last) {
-  for (const json& entry : entries) {
-    const auto old = last.find(entry.at("tags").at(kEntryTag));
-    if (old == last.end() || is_job_of(entry, old->second)) continue;
-    const std::string other = namesake_behind(manifest, old->second);
-    if (other.empty()) continue;
-    throw InputError(fmt::format(
-        "error: this would replace job {}, which is from {}, since both manifests go by the name `{}`. Give "
-        "this one a \"name\": another if it is another manifest, or that one if it is the same.",
-        id_of(old->second), other, manifest.name));
-  }
-}
-
 // One job for each entry, by ascending id.
 Jobs submit_night(Client& client, const Manifest& manifest, const std::vector<json>& entries,
                   const std::string& user, const std::string& night) {
@@ -150,7 +135,7 @@ Jobs submit_night(Client& client, const Manifest& manifest, const std::vector<js
       const json cluster = client.get("/cluster");
       const Jobs saved = saved_jobs();
       last = last_jobs(saved);
-      refuse_to_replace_a_namesake(manifest, entries, last);
+      refuse_to_hide_a_namesake(manifest, entries, saved);
       try {
         submit_changes(client, user, entries, cluster, is_cut_short(saved), last);
         is_saved = true;
@@ -180,9 +165,10 @@ ExitStatus run_nightly(const NightlyOptions& options) {
         "error: --night must be a date, or 1 to 64 letters, digits, dots, dashes and underscores");
   std::vector<json> entries;
   entries.reserve(manifest.entries.size());
+  const json origin = tags_of_origin(manifest);
   for (const LoadedEntry& loaded : load_entries(manifest)) {
     entries.push_back(nightly_entry(manifest, loaded, date, !options.no_reuse));
-    entries.back()["tags"][kPathTag] = manifest.path.substr(0, kMostPathBytes);
+    entries.back()["tags"].update(origin);
   }
   const size_t skipped = manifest.entries.size() - entries.size();
   if (skipped > 0) print_note(skipped_sentence(skipped));
