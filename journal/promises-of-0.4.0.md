@@ -1,7 +1,7 @@
 # The documents of 0.4.0 against the promises of 0.3.0
 
 A model that read 0.3.0 listed all that it promised, and 16 places where its documents disagreed. Another model, which wrote few of the fixes, held the README and `docs/` against
-that list line by line. It read the code for each disagreement. This is a check of the words: whether the program keeps a promise is the business of the tests and of [the bugs](bugs/README.md).
+that list line by line. It read the code for each disagreement. That was a check of the words: whether the program keeps a promise is the business of the tests and of [the bugs](bugs/README.md).
 
 ## Promises that are weaker
 
@@ -10,11 +10,11 @@ that list line by line. It read the code for each disagreement. This is a check 
 | 0.3.0 promised | now | for the sake of |
 |---|---|---|
 | A cancel acts within 2 s. | A job that has found a violation first finishes its trace. | [Every violation has a trace](bugs/jobs-02-violation-without-trace.md). |
-| A variant gets a verdict within its default bounds. | It is `incomplete` if a default keeps making a step wait, or if the model cannot follow a late load. | `safe` only within the *stated* bounds: [defaults](bugs/verdicts-03-known-violation-passes.md), [loads](bugs/verdicts-22-arm-store-passes-load.md). |
+| A variant gets a verdict within its default bounds. | It is `incomplete` if a default keeps making a step wait. | [`safe` only within the *stated* bounds](#reasons-for-incomplete). |
 | `any` refuses only what its list named. | It also refuses a large constant that can meet a count. | [No false `safe`](bugs/verdicts-08-large-id-taken-for-a-count.md). |
 | A loop of 100,000 rounds with no step is `endless`. | Only one whose variables repeat is. | [No false violation](bugs/verdicts-25-finite-loop-called-endless.md). |
 | `rejoin` always brings two coordinators back into service. | It is refused where it could lose a job, and two copied disks need a `restore`. | An acknowledged job is saved: [`rejoin`](bugs/store-03-rejoin-beside-unrefilled-backup.md), [copies](bugs/store-10-old-plus-empty-disk.md). |
-| Independent rings are searched as parts. | Not if they share a path that can fail, and abort in services. | [No hidden hang](bugs/verdicts-new-aborts-of-services-are-slow.md). |
+| Independent rings are searched as parts. | Not if they share a path that can fail, and abort in services. | [No hidden hang](#independent-parts). |
 | With no fault, no level is repeated. | An independent part that uses up its turn is searched again. The documents count that as another search. | [A large part hides no violation](bugs/jobs-new-large-part-hides-violation.md). |
 | `replay --on` gives 0 for `blocked` and `harmless`. | It gives 3 if it saw only a sample and could not check the whole. | No wrong pass. |
 | An edited variant replaces its job. | Not if its manifest states no name, and the job is from another file of that name. | [No wrong pass](bugs/reports-new-namesake-manifest.md). |
@@ -25,9 +25,7 @@ that list line by line. It read the code for each disagreement. This is a check 
 | 0.3.0 promised | now | why |
 |---|---|---|
 | A revoked token stops working everywhere. | A coordinator that was cut off before still tells it which peers it misses and how large the store is. | [It cannot know](bugs/service-11-revoked-token-still-served.md). |
-| A ring's memory does not grow with its messages. | It grows by 13 bytes a level. | [Recovery and the result need every level](bugs/verdicts-34-memory-grows-with-messages.md). |
-| Whatever is within the language's limits is checked. | What would compile for hours, or has over 25,000 steps, is refused. | [It would never have ended](bugs/core-15-compiling-has-no-limit.md). |
-| A coordinator needs disk for its store, and takes jobs up to three quarters of the quota. | It needs room for four copies, and the memory of the jobs' records counts against the quota. The API has more limits. | [Large stores](bugs/store-new-large-stores.md) passed its disk and its memory. |
+| A coordinator needs disk for its store, and takes jobs up to three quarters of the quota. | It needs room for four copies, and the memory of the jobs' records counts against the quota. [The API has more limits](#the-apis-limits). | [Large stores](bugs/store-new-large-stores.md) passed its disk and its memory. |
 | A result never changes. | One that is damaged on all three disks is marked so. | No copy is left to show. |
 
 ### The price of the fixes
@@ -35,6 +33,45 @@ that list line by line. It read the code for each disagreement. This is a check 
 The measured times of nights and submissions are worse, and [performance](../docs/performance.md) gives the new ones. Nothing shows that the old ones cannot be reached again. This release did no work on speed.
 
 No promise was found weaker for any other reason. Where a bug still breaks one, the promise stands and the README lists the bug.
+
+## Seven promises, tried on the program
+
+Nothing had shown that these must be weaker. So a model ran 0.3.0 and this release on a case of each, or read the code where this says so. Four are broken by bugs, so their old words are back in the documents, with a link to the known issues.
+
+| 0.3.0 promised | 0.3.0 | this release | so |
+|---|---|---|---|
+| A ring's memory does not grow with its messages. | It grew [faster still](bugs/verdicts-34-memory-grows-with-messages.md). | It grows by about 180 bytes a level. | [A bug](bugs/verdicts-34-memory-grows-with-messages.md): the levels could go to disk. |
+| Whatever is within the language's limits is checked. | 26,260 steps are `safe` in 51 s. | They are refused. | [A bug](bugs/core-15-compiling-has-no-limit.md). |
+| `GET /report` judges 1,500 jobs. | It judges 1,500 with 100 unreached statements each. | It judges 849. | [A bug](bugs/service-new-report-reads-part-of-a-night.md). |
+| A request within the listed limits is taken. | A job may set 10,001 parameters. | It gets 413. | [A bug](bugs/service-new-many-parameters-are-refused.md). The other new limits are [below](#the-apis-limits). |
+
+### Reasons for `incomplete`
+
+There are two new ones.
+
+- **A default bound keeps making a step wait.** A heartbeat that stores for ever, beside a thread that reads it, was `safe` after 6 states. It is now `incomplete` at `stores = 255`. The variant states no bound on its store buffer,
+  so it has infinitely many states, and the brief allows `safe` only if all of them were explored. Nor does a short buffer stand for a long one: [one of two words hid a real bug](bugs/verdicts-03-known-violation-passes.md). So the old promise must yield.
+- **The model cannot follow a late load.** Nine loads before a store were `safe`, and are `incomplete`. While the model misses runs, the brief forbids `safe`. But a fuller model would decide, so this is [a bug](bugs/verdicts-new-many-late-loads-are-undecided.md).
+  `results.md` keeps the reason in its list, since users meet it.
+
+### When `minimal` is false
+
+The words of `results.md` are those of 0.3.0, and the code keeps them: a finished search clears `minimal` only if a search for `stuck` was undecided at a lesser depth (`src/search/common/ledger.cc`).
+That search is now undecided in more cases, such as beside a service's `abort` and a heartbeat. Those count as [a bug](bugs/verdicts-29-hang-trace-not-minimal.md).
+
+### Independent parts
+
+Parts that share a path which can fail, and come to an avoidable `abort`, are searched whole. In `Parts.AnAbortThatCanBePutOffIsJudgedInTheWhole` the whole has a violation, because one part fails the path on which the other idles. No part has that run alone.
+So for such variants the old promise gives a false `safe`, and must yield. The rule also takes in parts that never idle, and that is [a bug](bugs/verdicts-new-aborts-of-services-are-slow.md).
+
+### The API's limits
+
+| new limit | why it stands |
+|---|---|
+| All users together have 256 MiB of bodies under way, and they take turns. | The brief has 40 users. At 128 MiB each they would hold 5 GiB, and a coordinator has 4. A user who is alone still gets 128 MiB. |
+| Unread answers, a check's memory, a trace's page and a request's time are bounded. | 0.3.0 named no limit for the first three, and one user could [fill a coordinator's memory](bugs/service-07-unread-answers-fill-memory.md) or [all its checking threads](bugs/service-05-one-variant-blocks-all-submissions.md). The 20 s are now a processor's, which is no less. A variant of 256 threads and 23,000 steps was still taken; none was found that needs 448 MiB. |
+| A body other than a submission has 1 MiB. | The largest that means anything is a drain of 4,096 names of 100 bytes, which is 412 KiB. One with names of 128 bytes was taken. |
+| A request's names, parameters and tags have 1 MiB once compressed. | 0.3.0's code had that limit too, though its documents did not say so. A request is saved whole or not at all, in one entry, and etcd bounds that. |
 
 ## The 16 disagreements
 

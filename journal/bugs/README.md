@@ -3,7 +3,7 @@
 Every known bug of 0.3.0, and every one found since. A bug's file tells who found it, how it showed, its cause, its fix and its test.
 The testers are models that did not write the fix.
 
-Of 221 entries: 188 fixed, 19 partly fixed, 10 open, 4 no fix possible.
+Of 228 entries: 193 fixed, 16 partly fixed, 13 open, 6 no fix possible.
 
 An open bug has a test that is expected to fail, which its file names. These have none:
 
@@ -11,9 +11,9 @@ An open bug has a test that is expected to fail, which its file names. These hav
 |---|---|
 | It is a gap in testing, and no known bug. | [cluster-13](cluster-13-no-checked-run-at-full-scale.md), [cluster-14](cluster-14-two-recovery-paths.md), [cluster-15](cluster-15-power-loss-untested.md), [cluster-16](cluster-16-simulator-omits-default-search.md), [cluster-17](cluster-17-upgrades-outside-ci.md), [core-17](core-17-few-comparisons-of-reductions.md), [core-21](core-21-shared-code-has-no-judge.md), [the campaign's checks](jobs-new-loosened-campaign-checks.md) |
 | It was never reproduced. | [cluster-12](cluster-12-four-unexplained-events.md) |
-| Only a clock or the timing of faults shows it. | [cluster-08](cluster-08-no-headway-in-failing-fleet.md), [cluster-11](cluster-11-times-to-recover-are-missed.md), [core-15](core-15-compiling-has-no-limit.md), [core-16](core-16-searches-that-do-not-end.md), [large stores](store-new-large-stores.md) |
-| It takes gigabytes to show. | [jobs-17](jobs-17-trace-too-large-to-replay.md), [verdicts-34](verdicts-34-memory-grows-with-messages.md) |
-| The program cannot tell it from a case in which it acts rightly, so there is no answer to demand. | [cluster-04](cluster-04-bad-machines-end-job.md), [core-07](core-07-atomic-is-one-lock.md), [an entry on no disk](store-new-entry-lost-on-all-disks.md), [namesakes on two machines](reports-new-namesake-manifest.md) |
+| Only a clock or the timing of faults shows it. | [cluster-08](cluster-08-no-headway-in-failing-fleet.md), [cluster-11](cluster-11-times-to-recover-are-missed.md), [large stores](store-new-large-stores.md) |
+| It takes gigabytes to show. | [jobs-17](jobs-17-trace-too-large-to-replay.md) |
+| The program cannot tell it from a case in which it acts rightly, so there is no answer to demand. | [cluster-04](cluster-04-bad-machines-end-job.md) |
 
 ## The checker
 
@@ -67,7 +67,7 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [store-07](store-07-restore-marker-in-backup.md) | A leftover `restore` file restored by itself, with its old time | fixed | yes |
 | [store-08](store-08-large-queue-blocks-election.md) | A large queue kept every scheduler from taking office | fixed | yes |
 | [store-09](store-09-worker-deletes-foreign-files.md) | A worker deleted other people's files in its folder | fixed | yes |
-| [store-10](store-10-old-plus-empty-disk.md) | One old and one emptied disk lost jobs in silence | partly fixed | yes, and found a gap |
+| [store-10](store-10-old-plus-empty-disk.md) | One old and one emptied disk lost jobs in silence | fixed | its first fix, not yet its last |
 | [store-11](store-11-restore-of-slow-store-never-ends.md) | A restore never ended if the store was slow to open | fixed | yes |
 | [store-12](store-12-going-back-drops-early-trace.md) | Going back a release dropped a violation that had been shown | fixed | yes |
 | [store-13](store-13-rolling-upgrade-fails-valid-job.md) | An older scheduler ended a job that a newer coordinator had accepted | fixed | yes |
@@ -245,7 +245,7 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [reports-new](reports-new-cancelled-page-lacks-collision.md) | The page of a cancelled job gave no chance of a collision | fixed | not yet |
 | [reports-new](reports-new-key-with-other-tags.md) | A key that was sent again with other tags gave the old job | fixed | not yet |
 | [reports-new](reports-new-loop-limit-never-passes.md) | An expected `incomplete` failed at the limit on a loop's rounds | fixed | not yet |
-| [reports-new](reports-new-namesake-manifest.md) | A manifest of the same file name hid another's violation | partly fixed | yes, and found a gap |
+| [reports-new](reports-new-namesake-manifest.md) | A manifest of the same file name hid another's violation | fixed | its first fix, not yet its last |
 | [reports-new](reports-new-replay-on-beside-heartbeats.md) | `replay --on` did not end for a hang beside heartbeats | fixed | not yet |
 | [store-new](store-new-going-back-once-needs-restore.md) | After one start of 0.3.0, an upgraded cluster asked for a `restore` | fixed | yes |
 | [tests-new](tests-new-stopped-child-fails-the-campaign.md) | The campaign's power cut failed by chance, and with it all of CI | fixed | yes |
@@ -260,7 +260,7 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [service-new](service-new-night-with-assumptions-is-refused.md) | A night with `assumptions` was refused on an empty queue | fixed | not yet |
 | [service-new](service-new-report-drops-ordinary-night.md) | `GET /report` judged only part of a night of ordinary violations | fixed | not yet |
 | [service-new](service-new-wide-params-pass-4-gib.md) | Reads of a job with 490,000 parameters took a coordinator past 4 GiB | fixed | not yet |
-| [store-new](store-new-crash-after-move-needs-restore.md) | A crash just after a move needed a `restore` | partly fixed | yes, and found a gap |
+| [store-new](store-new-crash-after-move-needs-restore.md) | A crash just after a move needed a `restore` | fixed | its first fix, not yet its last |
 | [store-new](store-new-one-run-as-root-needs-restore.md) | After one run as root, sound disks needed a `restore` | fixed | not yet |
 | [store-new](store-new-restore-ignored-on-three-copies.md) | `restore` was dropped in silence when all three folders were backups | fixed | not yet |
 | [store-new](store-new-slow-scheduler-deposed-at-once.md) | A scheduler that was slow to load its queue was deposed at once | fixed | not yet |
@@ -270,3 +270,10 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [verdicts-new](verdicts-new-probe-of-a-failed-path-is-undecided.md) | A probe that goes on over a failed path gets no verdict | open |  |
 | [store-new](store-new-move-during-upgrade.md) | A move in the middle of an upgrade needs a `restore` | no fix possible |  |
 | [verdicts-new](verdicts-new-receive-passes-an-earlier-store.md) | A `post_recv` can pass its thread's earlier store | open |  |
+| [service-new](service-new-many-parameters-are-refused.md) | A job that sets over 10,000 parameters is refused | open |  |
+| [service-new](service-new-report-reads-part-of-a-night.md) | `GET /report` judges only part of a night whose `safe` jobs leave much unreached | open |  |
+| [verdicts-new](verdicts-new-many-late-loads-are-undecided.md) | Under `cpu = arm`, a correct ring with many loads before a store gets no verdict | open |  |
+| [reports-new](reports-new-late-request-ends-an-undone-edit.md) | A late request completed a night that undid an edit | fixed | not yet |
+| [reports-new](reports-new-namesakes-that-claim-one-name.md) | A manifest that states another's name replaces its jobs | no fix possible |  |
+| [store-new](store-new-images-that-no-disk-has-outlived.md) | Images that no disk has outlived lose jobs in silence | no fix possible |  |
+| [store-new](store-new-unreadable-log-stops-the-cluster.md) | One log that could not be read stopped all three coordinators | fixed | not yet |

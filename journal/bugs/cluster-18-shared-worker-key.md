@@ -15,4 +15,5 @@ I tried a middle way: a cluster's first entry voided all users' tokens that were
 search is repeated by a machine that is. A key for each worker would allow revoking one, but would not stop its false `safe`, and workers could no longer start from one machine image. That is a
 new feature, and it was not attempted. Nor was the encryption of disks, which belongs to the machine.
 
-So no fix is possible for the three empty disks, and none was attempted for the workers' key. The key has no test that is expected to fail, since there is no command that revokes one worker.
+So no fix is possible for the three empty disks, and none was attempted for the workers' key.
+`test_one_worker_can_be_revoked` in tests/cluster/test_known_issues.py is expected to fail. It gives a worker's name to `/revoke`, for want of a command that is meant for workers, and still gets a verdict from it.

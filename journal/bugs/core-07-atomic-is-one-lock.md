@@ -15,4 +15,4 @@ variant has a block. A second lock can be written with `cpu_compare_swap`.
 
 **Test.** `Grounds.EachLimitOfTheModelIsNamedWhereItApplies` in tests/report/grounds_test.cc.
 
-No test can be expected to fail, since a variant has no way to say that two blocks stand for different locks.
+**Expected to fail.** `test_two_threads_race_under_two_locks` in tests/known_issues, whose twin with `cpu_compare_swap` has the race. It can pass only once a block can name its lock, and must then name one.

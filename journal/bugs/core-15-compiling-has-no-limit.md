@@ -24,4 +24,6 @@ Still open: the counts are no bound on seconds, as the invariant above shows, an
 Tests: `test_a_variant_that_would_compile_for_hours_is_refused` and `test_a_variant_that_would_be_analysed_for_minutes_is_refused` in tests/cli/test_limits.py, and
 `Compiling.AStopEndsTheAnalysisThatPrecedesTheChild`.
 
-No test is expected to fail for what is open, since only a clock shows it.
+The limit on steps is a bug of its own, since it refuses what the language's limits allow and 0.3.0 checks. A variant of 130 threads with 26,260 steps in all is `safe` there after 51 s (one run, on three busy cores).
+
+**Expected to fail.** `test_many_short_threads_are_not_refused` in tests/known_issues shows that. Only a clock shows the rest.

@@ -10,4 +10,7 @@ Found by a reading of the journal and the documents (a model).
 
 None was attempted or run again, since each needs work on speed. The entry's fourth case, of searches that repeat a level, is [cluster-09](cluster-09-sharing-repeats-levels.md).
 
-No test is expected to fail, since only a long wait shows these, and no verdict is wrong.
+No verdict is wrong.
+
+**Expected to fail.** `test_values_that_no_load_tells_apart_count_as_one_however_many_loads_there_are` in tests/known_issues shows the third: a word of 1,001 values takes under 2,000 states if it is loaded in 35 places,
+and 46,002 in 45. Only a long wait shows the other two.

@@ -11,3 +11,5 @@ whose manifest and variant happen to be byte for byte those of the mended one. E
 So something must come from the user, and that is `name`. With none, the safe choice is made: the second run is refused in both histories. With one, the user has said that it is the first history.
 
 The same argument covers two unnamed manifests whose variants are the same in every way, and so share one job. If one of them is mended, the other looks like a checkout that is out of date. `report` fails for it if it is given its path.
+
+**Expected to fail.** `test_a_manifest_that_states_anothers_name_hides_no_violation` in tests/cluster/test_known_issues.py.

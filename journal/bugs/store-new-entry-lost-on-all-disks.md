@@ -10,4 +10,4 @@ Each start reads the whole log. A damaged entry is repaired from another coordin
 only its random id. Whatever a coordinator then served would be wrong for one of them. So it refuses and names the entry, and the way on is a `restore` from a backup. Databases that a
 snapshot replaced are searched first. A command that gives up one entry would lose data too, only less of it, and was not built.
 
-No test is expected to fail, since there is no right answer to demand.
+**Expected to fail.** `test_an_entry_that_no_disk_has_costs_only_its_own_job` in tests/cluster/test_known_issues.py. It asks only that the other jobs are served again.

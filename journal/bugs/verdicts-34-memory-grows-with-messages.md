@@ -10,4 +10,7 @@ doubling. A variant of 300,000 levels on four threads peaks at 114 MiB, where it
 The ledger still grows with the levels, and does not go to disk. Recovery needs every level's digest, and the result lists every level, so it cannot be dropped; the design page now says what a level costs.
 Searches of under 4,096 levels are as before. Tests: `Ledger.ANarrowLevelTakesFewBytes` and `Ledger.PackedRowsAreThoseThatWereRecorded`.
 
-No test is expected to fail for that growth, which takes about 80 million levels to reach 1 GiB. The first of those two tests holds its rate.
+The whole of `check` grows far faster than its ledger, by about 180 bytes a level at its peak. A ring of one slot peaked at 67 MiB with 4,000 levels, at 137 MiB with 360,000, and at 305 MiB with 1,400,000,
+though `--memory` was 256M. So it also passes its limit on memory. The result's list of levels is the likely cause, but that was not traced. Such a search needs a `--max-depth` far above the default.
+
+**Expected to fail.** `test_a_ring_of_one_slot_needs_no_more_memory_for_more_messages` in tests/known_issues.

@@ -8,6 +8,7 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from known_bugs import expect, known_bug
 from local_cluster import COORDINATORS, RINGCHECK, eventually
 from test_gate import assert_everyone_has, copy_while_running, obey, refusal, renew_token, save_job
 
@@ -274,12 +275,16 @@ def test_images_that_the_third_disk_has_outlived_need_a_restore(cluster, tmp_pat
     assert cluster.api(0, "/api/v1/jobs", token=ada)[0] == 401
 
 
+def change_mark(coordinators_folder, change):
+    file = coordinators_folder / "etcd" / "high-water"
+    text = json.dumps(change(notes_in(file)))
+    file.write_text(f"{hashlib.sha256(text.encode()).hexdigest()[:32]}\n{text}\n")
+
+
 def erase_notes(coordinators_folder):
     """As 0.3.0 does when it starts etcd."""
-    file = coordinators_folder / "etcd" / "high-water"
-    mark = notes_in(file)
-    text = json.dumps({key: mark[key] for key in mark.keys() - {"birthmark", "standing"}})
-    file.write_text(f"{hashlib.sha256(text.encode()).hexdigest()[:32]}\n{text}\n")
+    notes = {"birthmark", "standing"}
+    change_mark(coordinators_folder, lambda mark: {key: mark[key] for key in mark.keys() - notes})
 
 
 def await_all_noted(cluster):
@@ -363,9 +368,9 @@ def test_a_restore_on_three_copies_voids_the_tokens_and_a_needless_one_says_so(c
     assert_everyone_has(cluster, kept)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/store-new-images-that-no-disk-has-outlived.md")
-@pytest.mark.parametrize("disks", ["copies", "empty"])
+@pytest.mark.parametrize("disks", [
+    pytest.param("copies", marks=known_bug("store-new-images-that-no-disk-has-outlived")),
+    pytest.param("empty", marks=known_bug("cluster-18-shared-worker-key"))])
 def test_a_revocation_outlasts_all_three_disks(cluster, tmp_path, disks):
     cluster.down()
     for index in COORDINATORS:
@@ -377,12 +382,19 @@ def test_a_revocation_outlasts_all_three_disks(cluster, tmp_path, disks):
     for index in COORDINATORS:
         put_in(cluster, index, tmp_path / str(index) if disks == "copies" else None)
     cluster.up()
-    assert cluster.api(0, "/api/v1/jobs", token=ada)[0] == 401
+    expect(cluster.api(0, "/api/v1/jobs", token=ada)[0], right=401, known=200)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/cluster-10-two-coordinators-wait-for-an-operator.md")
+def serves_unless(cluster, index, words):
+    """True once this coordinator lists its jobs, and False once it refuses with these words."""
+    def outcome():
+        status, answer = cluster.api(index, "/api/v1/jobs")
+        return status if status == 200 or words in str(answer) else None
+    return eventually(outcome) == 200
+
+
+@known_bug("cluster-10-two-coordinators-wait-for-an-operator")
 def test_a_coordinator_that_crashes_while_another_is_away_needs_no_operator(cluster):
     cluster.kill(0, 1)
     start(cluster, 1)
-    eventually(lambda: cluster.call(1, "/cluster")["ready"], 5)
+    expect(serves_unless(cluster, 1, "ringcheck rejoin"), right=True, known=False)

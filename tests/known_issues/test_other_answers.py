@@ -42,3 +42,14 @@ def test_a_post_recv_stays_behind_its_threads_stores(tmp_path):
         process taker on rx { recv(link); assert(marked); }"""
     assert check(tmp_path, text % "mfence;")["verdict"] == "safe"
     expect(check(tmp_path, text % "")["verdict"], right="safe", known="violation")
+
+
+@known_bug("verdicts-new-many-late-loads-are-undecided")
+def test_nine_loads_before_a_store_get_a_verdict_on_arm(tmp_path):
+    text = """fabric { cpu = arm; } host h { mem slot[10]: bool; mem head: bool; }
+        process reader on h { for (i in 1..%d) { assert(!slot[i]); } head = true; }
+        process writer on h { await (head); slot[0] = true; }"""
+    assert check(tmp_path, text % 8)["verdict"] == "safe"
+    result = check(tmp_path, text % 9)
+    expect((result["verdict"], "held_loads" in result["coverage"]),
+           right=("safe", False), known=("incomplete", True))

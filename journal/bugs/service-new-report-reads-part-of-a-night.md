@@ -1,0 +1,14 @@
+# `GET /report` judges only part of a night whose `safe` jobs leave much unreached
+
+State: open
+
+Found by a developer (a model), who ran 0.3.0 and this release side by side on [each promise that had become weaker](../promises-of-0.4.0.md).
+
+**How it shows.** Of 1,500 `safe` jobs with 100 unreached statements each, 849 are judged, and 651 are `unread`. With 40 such statements all are judged, as they are with 100 in 0.3.0.
+The dashboard reads the same report. It does not show such a night as passed.
+
+**Cause.** [The bound on a report's memory](service-new-kept-reports-fill-memory.md) holds for all of a night's results together, though the judge could take them a few at a time.
+
+**Fix.** Not attempted. `ringcheck report` has no such bound.
+
+**Expected to fail.** `test_a_report_judges_a_night_of_safe_jobs_that_leave_much_unreached` in tests/cluster/test_known_issues.py.

@@ -1,0 +1,87 @@
+"""Open bugs that only a cluster shows. Each test waits for the right answer or for the known wrong one."""
+import json
+import shutil
+
+from known_bugs import expect, known_bug
+from local_cluster import COORDINATORS, eventually, litmus_job
+from test_api_limits import finished, job_of
+from test_damage import damage_value, database
+from test_gate import save_job
+from test_nights import VARIANT
+from test_operator import back_up, change_mark, erase_notes, folder, put_in, serves_unless, start
+
+PORT = 25400
+
+
+@known_bug("store-new-move-during-upgrade")
+def test_three_folders_can_be_moved_when_two_have_been_upgraded(start_cluster, tmp_path):
+    """The folders are made what a rolling upgrade from 0.3.0 leaves before its last step."""
+    cluster = start_cluster(0)
+    save_job(cluster, *COORDINATORS)
+    cluster.down()
+    for index in 0, 1:
+        change_mark(folder(cluster, index),
+                    lambda mark: mark | {"standing": mark["standing"] | {"all_noted": False}})
+    erase_notes(folder(cluster, 2))
+    shutil.rmtree(folder(cluster, 2) / "etcd" / "tally")
+    for index in COORDINATORS:
+        back_up(cluster, index, tmp_path / "moved")
+        put_in(cluster, index, tmp_path / "moved")
+    start(cluster, *COORDINATORS)
+    expect(serves_unless(cluster, 0, "ringcheck restore"), right=True, known=False)
+
+
+@known_bug("store-new-entry-lost-on-all-disks")
+def test_an_entry_that_no_disk_has_costs_only_its_own_job(start_cluster):
+    cluster = start_cluster(0)
+    for _ in range(4):
+        save_job(cluster, *COORDINATORS)
+    for index in COORDINATORS:  # An entry that is only in etcd's log would come back sound.
+        eventually(lambda: b"log/%012d" % 4 in database(cluster, index).read_bytes())
+    cluster.down()
+    damage_value(cluster, b"log/%012d" % 3, *COORDINATORS)
+    start(cluster, *COORDINATORS)
+    expect(serves_unless(cluster, 0, "log/%012d is damaged" % 3), right=True, known=False)
+
+
+@known_bug("cluster-18-shared-worker-key")
+def test_one_worker_can_be_revoked(start_cluster):
+    """It is the only worker, so a verdict can only be its own."""
+    cluster = start_cluster(1)
+    cluster.call(0, "/revoke", {"user": "worker-0"})
+    (job,) = cluster.submit(0, litmus_job())
+    answer = cluster.call(0, "/wait", {"jobs": [job["job"]], "timeout_s": 60, "finished_only": True})
+    expect([job["verdict"] for job in answer["jobs"]], right=[], known=["violation"])
+
+
+@known_bug("service-new-report-reads-part-of-a-night")
+def test_a_report_judges_a_night_of_safe_jobs_that_leave_much_unreached(start_cluster):
+    cluster = start_cluster(1)
+    stores = "x = 1;\n" * 700
+    job = job_of("fabric { } host h { mem x: 0..1; } process p on h { if (x == 1) {\n" + stores + "} }")
+    assert finished(cluster, job)["verdict"] == "safe"
+    cluster.submit(0, *[job] * 200)
+    report = cluster.call(0, "/report")
+    assert report["counts"]["as_expected"] + report["unread"] == 201
+    expect(report["unread"] > 0, right=False, known=True)
+
+
+@known_bug("service-new-many-parameters-are-refused")
+def test_a_job_may_set_every_parameter_of_its_variant(start_cluster):
+    names = [f"P{number}" for number in range(10_001)]
+    text = "".join(f"param {name} = 0;" for name in names) + "fabric { } host h { } process p on h { }"
+    job = job_of(text, **dict.fromkeys(names, "1"))
+    status, answer = start_cluster(0).api(0, "/api/v1/jobs", {"jobs": [job]})
+    expect((status, "10000 parameters" in str(answer)), right=(200, False), known=(413, True))
+
+
+@known_bug("reports-new-namesakes-that-claim-one-name")
+def test_a_manifest_that_states_anothers_name_hides_no_violation(start_cluster, tmp_path):
+    cluster = start_cluster(1)
+    for project, bug in ("broken", 1), ("sound", 0):
+        (tmp_path / project).mkdir()
+        (tmp_path / project / "a.ring").write_text(VARIANT.replace("BUG = 0", f"BUG = {bug}"))
+        manifest = tmp_path / project / "night.json"
+        manifest.write_text(json.dumps({"name": "rings", "jobs": [{"file": "a.ring"}]}))
+        assert cluster.run("nightly", manifest, "--night=2001-02-03", "--wait").returncode == bug
+    expect(cluster.run("report").returncode, right=1, known=0)

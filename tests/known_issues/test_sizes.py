@@ -1,0 +1,43 @@
+"""Variants that are refused, or searched at far greater cost, once they pass some size."""
+import subprocess
+import sys
+
+from known_bugs import BINARY, check, expect, known_bug, ringcheck
+
+# A child's peak starts at its parent's, so the parent must be smaller than pytest.
+METER = """import resource, subprocess, sys
+subprocess.check_call(sys.argv[1:], stdout=subprocess.DEVNULL)
+print(resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss)"""
+
+
+@known_bug("core-16-searches-that-do-not-end")
+def test_values_that_no_load_tells_apart_count_as_one_however_many_loads_there_are(tmp_path):
+    text = """fabric { cpu = sc; } host h { mem level: 0..1000; }
+        process setter on h { level = any(1, 1000); }
+        process watcher on h { %s }"""
+    few, many = (check(tmp_path, text % ("await (level > 0);" * loads)) for loads in (35, 45))
+    assert few["verdict"] == many["verdict"] == "safe" and few["states"] < 2000
+    expect(many["states"] > 10 * few["states"], right=False, known=True)
+
+
+@known_bug("core-15-compiling-has-no-limit")
+def test_many_short_threads_are_not_refused(tmp_path):
+    (tmp_path / "a.ring").write_text("""fabric { cpu = sc; } host h { mem x: bool; mem y: bool; }
+        process p[i in 130] on h { %s }""" % ("x = y;" * 100))
+    done = ringcheck("check", tmp_path / "a.ring", "--max-states=1")
+    expect((done.returncode, "too long to compile" in done.stderr), right=(3, False), known=(2, True))
+
+
+def peak_mib(file, messages):
+    command = [BINARY, "check", file, f"-DN={messages}", "--exhaustive", "--workers=1", "--max-depth=1000000"]
+    return int(subprocess.check_output([sys.executable, "-c", METER, *command], timeout=300)) / 1024
+
+
+@known_bug("verdicts-34-memory-grows-with-messages")
+def test_a_ring_of_one_slot_needs_no_more_memory_for_more_messages(tmp_path):
+    (tmp_path / "a.ring").write_text("""param N = 1; fabric { cpu = sc; }
+        host h { mem full: bool; mem slot: 0..N; } stream s: N;
+        process producer on h { for (i in 1..N) { await (!full); slot = i; full = true; } }
+        process consumer on h { for (i in 1..N) { await (full); deliver(s, slot); full = false; } }""")
+    growth_mib = peak_mib(tmp_path / "a.ring", 40_000) - peak_mib(tmp_path / "a.ring", 2000)
+    expect(growth_mib > 8, right=False, known=True)
