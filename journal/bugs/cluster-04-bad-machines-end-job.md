@@ -9,13 +9,17 @@ worker that could have done better was awaited for only ten minutes.
 
 **Fix.** A failure that no job can cause is the machine's: a child that is killed, cannot start or gets no processor time, and
 damaged overflow. It is never charged. The job keeps off that machine for a while, and waits for up to 24 hours if the others will
-not do. Absent workers are awaited as long. What is left is bad RAM that makes a job crash or fail its own checks three times, on
-three machines or on all that there are. That cannot be told from a bug in ringcheck, and a job with such a bug must end, so it
-still ends as `incomplete`, and its reason names both causes.
+not do. Absent workers are awaited as long.
+
+Bad RAM makes a job crash or fail its own checks, as a bug in ringcheck would. Three such machines ended a job in any fleet, and in a busy one they are the likeliest to be free.
+A job must now fail on over half of the workers in service, or on eight. If it gets on elsewhere first, the machines are charged instead.
+
+**What is left.** Eight bad machines, or a majority, still end a job as `incomplete`. So do three, if it has run out of room. No rule avoids that everywhere: for the scheduler, a job that has failed on k machines looks
+the same whether they are bad or it has a bug, and a job with a bug must end. Only the number is a choice. With no bound, one such job would crash all 1,000 workers in turn.
 
 **Cost.** A job that makes the kernel kill its children on every worker, because `--memory` is set too high, now takes a day to
-end.
+end. One that meets a bug in ringcheck is tried up to eight times, where it was three.
 
-**Test.** `Blame.MachinesThatKillChildrenMakeAJobWaitForADay` and `SmallWorker.ADiskThatKeepsDamagingStatesIsItsMachinesFault`.
+**Test.** `Blame.AJobMustFailOnMostWorkersOrOnEight`, which was seen to fail before, `Blame.MachinesThatKillChildrenMakeAJobWaitForADay` and `SmallWorker.ADiskThatKeepsDamagingStatesIsItsMachinesFault`.
 
 No test is expected to fail for what is left, since it would have to demand that a job with such a bug never ends.

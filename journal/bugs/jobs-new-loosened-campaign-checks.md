@@ -18,11 +18,14 @@ a return to an earlier search is a setback. Jobs of any length, which 0.3.0 excu
 the job says that it is finishing its trace, and was not seen doing anything else after the cancel was due. The calm phase
 brings its own job of ten million states, on two workers.
 
+A job that is cancelled while it has a violation and no workers now says so too, with what its trace waits for. Before, the check could have blamed it wrongly.
+`Blame.ACancelledJobSaysWhatItsTraceWaitsFor` was seen to fail without that.
+
+The simulator's judge excused repeated levels once a job had run out of room, even on a roomy fleet, where 0.3.0's did not. To run out of room there now fails the night. None of 3,000 did.
+
 **Left.**
 
 - `violations_are_reported` does not go by the depth of a cancelled job if its variant is of any length, or its violation has `with`. It could now go by `search`.
-- A job says that it is finishing a trace only while it has workers. If it is cancelled while set aside with a violation, waits for over 2 s, and then
-  makes its trace between two views, the check blames it wrongly. No run has shown that.
 - A chain that went back to its start would be seen in the calm phase, but under faults its later searches might get new names, and so new counts.
 - The tester's 12 restarts were not run again. A unit test has their order of events.
 

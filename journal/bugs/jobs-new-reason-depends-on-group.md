@@ -1,6 +1,6 @@
 # The reason of an `incomplete` can depend on the size of its group
 
-State: open
+State: fixed
 
 **Found by** a tester of the cluster (a model).
 
@@ -8,6 +8,11 @@ State: open
 
 **Cause.** A member keeps the first such error that it meets in a level, and then only checks the level's other states. Which it meets first depends on its partitions.
 
-**What a fix needs.** The error of the least state would not depend on the group. To find it, members must go on expanding the lesser states one at a time, in slices, since one such step can take seconds. That was not attempted.
+**Fix.** A level in which a step was given up, and no state is a violation, is expanded again: with no pruning, and one state at a time. Each member keeps the error of the state with the least hash, and takes steps only from
+states with a lesser one. The least of the members' errors then depends on the level alone. The order is by hash because one such step can take seconds: in any order of n states, only about ln(n) set a new least.
 
-**Expected to fail.** `test_a_reason_does_not_depend_on_the_group` in tests/cluster/test_searches.py. Its level has 32 such statements, so that the order of a frontier does not matter.
+An error in checking a state, as opposed to taking a step from it, still ends the search at once.
+
+**Cost.** That one level is searched twice, and each member meets about ln(n) more errors. Only a job that ends `incomplete` for this reason pays. Not measured on a large level.
+
+**Test.** `test_a_reason_does_not_depend_on_the_group` in tests/cluster/test_searches.py, which failed before. The tester's script passes.

@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 
+#include "base/reach.h"
 #include "job/child_process.h"
 #include "job/default_bounds.h"
 #include "report/result.h"
@@ -28,12 +29,6 @@ struct DueSearch {
   SearchLimits limits;      // With no `traces`, a violation is none of the job's.
   std::string name;         // As "MESSAGES=5". It is empty for the program itself.
   Bounds raised;            // For this search alone.
-};
-
-// How far a search got.
-struct Reach {
-  uint64_t states = 0;
-  uint32_t depth = 0;
 };
 
 class Round {

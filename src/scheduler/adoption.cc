@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "scheduler/candidates.h"
+#include "scheduler/fit.h"
 #include "scheduler/repair.h"
 
 namespace ringcheck::fleet {
@@ -44,7 +45,7 @@ bool adopt(State& state, JobEntry& job) {
   if (job.holders.empty()) return !job.inherited || !(state.regrouping() || sits_out(state, job));
   if (newest) job.progress.redo_s = newest->status.redo_s;
   if ((newest || job.inherited) && !gathered(state, job, newest)) return false;
-  job.inherited = false;
+  if (std::exchange(job.inherited, false) && !newest) stay_on_drained(state, job);
   if (!newest) return true;
 
   job.note.recoveries = std::max(job.note.recoveries, newest->recoveries);

@@ -13,10 +13,19 @@ namespace {
 constexpr uint32_t kStrikesToRest = 3;
 constexpr int64_t kRestMs = 60'000;
 constexpr int64_t kFaultyMs = 5000;
+constexpr uint32_t kMostWorkersToTry = 8;  // A job with a bug may crash each, or search for hours on each.
 
 // A worker from an old roster may be of any size.
 bool may_suit(const JobEntry& job, const WorkerEntry& worker) {
   return worker.memory_limit_bytes == 0 || worker.memory_limit_bytes >= job.failures.least_memory_bytes;
+}
+
+// On how many a job must fail. Bad machines end their jobs early, and so are the ones that are free. But a
+// job that has run out of room cannot spare many.
+uint32_t workers_to_try(const State& state, const JobEntry& job) {
+  const uint32_t most =
+      job.note.shortages.empty() ? std::min(state.in_service / 2 + 1, kMostWorkersToTry) : 0;
+  return std::max(state.options.crash_limit, most);
 }
 
 void charge(State& state, JobEntry& job, const WorkerEntry& worker, std::string why) {
@@ -141,7 +150,8 @@ void check_failures(State& state, JobEntry& job) {
   }
   if (failures.least_memory_bytes > 0 && !room && state.in_service > 0 && job.members.empty()) {
     state.give_up(job, fmt::format("{}, and no worker has more", failures.why));
-  } else if (job.note.crashes >= limit && (failures.workers.size() >= limit || !failures.untried)) {
+  } else if (job.note.crashes >= limit &&
+             (failures.workers.size() >= workers_to_try(state, job) || !failures.untried)) {
     if (!failures.result.json.empty()) return state.end(job, failures.result);
     state.give_up(job,
                   fmt::format("It failed {} times, on {} worker(s), without closing a new level; the last "

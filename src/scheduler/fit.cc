@@ -131,16 +131,19 @@ bool can_leave_drained(const JobEntry& job) {
   return can_take_over(job, staying);
 }
 
-void begin_next_search(State& state, JobEntry& job, std::vector<uint8_t> stage) {
-  state.remove_members(job);
-  std::vector<WorkerEntry*> draining;
-  for (const auto& [name, holder] : job.holders) {
-    if (holder.worker->draining && !state.excludes(job, *holder.worker)) draining.push_back(holder.worker);
+void stay_on_drained(State& state, JobEntry& job) {
+  for (const auto& [name, holder] : std::map(job.holders)) {
+    WorkerEntry& worker = *holder.worker;
+    if (worker.draining && !state.excludes(job, worker) && (job.members.empty() || !job.describing))
+      state.add_member(job, worker);
   }
+  if (!job.members.empty() && can_be_served(state, job)) state.remove_members(job);
+}
+
+// A worker that stays is never told to forget the job, so any scheduler hears that it has had it.
+void begin_next_search(State& state, JobEntry& job, std::vector<uint8_t> stage) {
   state.begin_stage(job, std::move(stage));
-  for (WorkerEntry* worker : draining) state.add_member(job, *worker);
-  if (draining.empty() || !can_be_served(state, job)) return;
-  state.remove_members(job);
+  stay_on_drained(state, job);
   state.forget_holders(job);
 }
 
@@ -152,6 +155,8 @@ void check_fit(State& state, JobEntry& job) {
   uint32_t& peak = job.note.peak_need;
   if (const uint32_t need = std::max(job.progress.needed_members, in_memory); need > peak)
     peak = std::max(need, peak + peak / 2);
+  // A lone member has no keeper, so its checkpoints go with it.
+  if (job.keeps_falling_back()) peak = std::max(peak, 2U);
   if (job.size() >= job.wish() && job.size() < job.usable &&
       std::ranges::any_of(job.members, is_on_drained) && !can_leave_drained(job)) {
     peak = job.size() + 1;

@@ -16,8 +16,11 @@ void check_fit(State& state, JobEntry& job);
 // Whether the job can do without its members on draining workers.
 bool can_leave_drained(const JobEntry& job);
 
-// As State::begin_stage. The job could not get a draining worker again, so it stays on those that it had,
-// unless the workers in service could take over.
+// For a job with no group. It is given no draining worker, so it goes back to those among its holders, unless
+// the workers in service could take over.
+void stay_on_drained(State& state, JobEntry& job);
+
+// As State::begin_stage, and then the above.
 void begin_next_search(State& state, JobEntry& job, std::vector<uint8_t> stage);
 
 // If the worker's disk is nearly full and a job runs there, deletes the logs of one that is set aside.

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/reach.h"
 #include "language/program.h"
 
 namespace ringcheck {
@@ -30,9 +31,7 @@ struct JobResult {
   // Unless this is empty, the job has not ended, but needs another search. A trace is then an early one.
   std::vector<uint8_t> next_stage;
   std::vector<uint8_t> stage_if_too_large;  // The search to try if that one does not fit, if any.
-  // If that one is of a part, how far the whole has been searched; otherwise 0.
-  uint64_t whole_states = 0;
-  uint32_t whole_depth = 0;
+  Reach whole;  // If that one is of a part, how far the whole has been searched; otherwise 0.
 };
 
 }  // namespace ringcheck

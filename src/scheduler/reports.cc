@@ -81,9 +81,12 @@ void take_member_report(State& state, JobEntry& job, MemberEntry& member, const 
 
 void take_task(State& state, WorkerEntry& worker, const TaskReport& task) {
   JobEntry* job = state.find(task.job);
-  if (job == nullptr || job->identity != task.identity) {
-    if (job == nullptr || job->member_on(worker) == nullptr) state.order(worker, Forget{task.job});
-    return;
+  if (job == nullptr) return state.order(worker, Forget{task.job});
+  if (job->identity != task.identity) {
+    if (job->member_on(worker) != nullptr) return;
+    // It may be a later search, whose note was not saved. The job may need this worker even if it drains.
+    state.order(worker, Stop{task.job});
+    return state.add_holder(*job, worker);
   }
   if (task.leader) state.note_finding(*job, task.status.finding);
   if (task.failure && worker.recruit.member == task.member) state.add_member(*job, worker);
@@ -246,8 +249,7 @@ void take_result(State& state, WorkerEntry& worker, Finished finished) {
       take_early_trace(state,
                        {finished.job, finished.identity, {finished.result.json, finished.result.trace}});
     begin_next_search(state, *job, std::move(finished.result.next_stage));
-    job->note.whole_states = finished.result.whole_states;
-    job->note.whole_depth = finished.result.whole_depth;
+    job->note.whole = finished.result.whole;
     job->note.stage_if_too_large = std::move(finished.result.stage_if_too_large);
   }
 }

@@ -2,6 +2,10 @@
 
 #include <nlohmann/json.hpp>
 
+namespace ringcheck {
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Reach, states, depth)
+}
+
 namespace ringcheck::fleet {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Shortage, room_bytes, least_memory_bytes, held_bytes)
@@ -9,7 +13,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobNote, large, admitted, group_
                                                 best_levels, best_traced, crashes, deaths, recoveries,
                                                 served_ms, elapsed_ms, stage, identity, peak_bytes,
                                                 cramped_bytes, shortages, troubled_ms, finding, found,
-                                                stage_if_too_large, earlier_bytes, whole_states, whole_depth)
+                                                stage_if_too_large, earlier_bytes, whole)
 
 namespace {
 

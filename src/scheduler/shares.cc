@@ -12,7 +12,6 @@ namespace ringcheck::fleet {
 namespace {
 
 constexpr int64_t kNewMs = 4000;
-constexpr uint32_t kSetbacksToSettle = 3;
 constexpr int64_t kSettledMs = 20'000;
 constexpr double kLevelWeight = 100;
 constexpr uint32_t kWorkersPerBorrower = 8;
@@ -72,7 +71,7 @@ uint32_t most_useful(const State& state, const JobEntry& job, bool trials) {
   if (job.spec->workers > 0) return 0;
   // Spare workers come and go, and a job that keeps being set back would do nothing but move.
   if (job.progress.phase == MemberPhase::kTracing ||
-      (job.setbacks >= kSetbacksToSettle && state.now_ms - job.setback_ms < kSettledMs))
+      (job.keeps_falling_back() && state.now_ms - job.setback_ms < kSettledMs))
     return job.size();
   // A few too many cost little, while a later move to add only those few would never pay.
   const uint32_t useful = job.progress.useful_members;

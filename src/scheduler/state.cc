@@ -318,7 +318,6 @@ void State::end(JobEntry& job, JobResult result) {
 
 void State::begin_stage(JobEntry& job, std::vector<uint8_t> stage) {
   remove_members(job);
-  forget_holders(job);
   JobSpec spec = *job.spec;
   spec.stage = stage;
   job = {.spec = std::make_shared<const JobSpec>(spec),
@@ -332,6 +331,7 @@ void State::begin_stage(JobEntry& job, std::vector<uint8_t> stage) {
                   .earlier_bytes = std::max(job.note.earlier_bytes, job.note.peak_bytes)},
          .early_trace = std::move(job.early_trace),
          .cancel_reason = job.cancel_reason,
+         .holders = std::move(job.holders),
          .excluded = std::move(job.excluded),
          .died = std::move(job.died),
          .failures = {.faulty = std::move(job.failures.faulty), .fault = std::move(job.failures.fault)},
@@ -353,9 +353,9 @@ void State::give_up(JobEntry& job, const std::string& reason) {
                   .recoveries = job.note.recoveries,
                   .collision_probability = collision_probability(job.progress.states),
                   .fingerprint_bits = kFingerprintBits};
-  if (job.note.whole_states > 0) {
-    stopped.states = job.note.whole_states;
-    stopped.depth = job.note.whole_depth;
+  if (job.note.whole.states > 0) {
+    stopped.states = job.note.whole.states;
+    stopped.depth = job.note.whole.depth;
     stopped.collision_probability = collision_probability(stopped.states);
   } else {
     for (const LevelSample& level : job.levels) stopped.level_samples.emplace_back(level.depth, level.width);

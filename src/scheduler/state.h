@@ -141,9 +141,8 @@ struct JobNote {
   int64_t served_ms = 0;                    // The time that it has run, times its members.
   int64_t elapsed_ms = 0;                   // Before its present group formed.
   std::vector<uint8_t> stage;               // As in JobSpec.
-  std::vector<uint8_t> stage_if_too_large;  // These three are as in JobResult.
-  uint64_t whole_states = 0;
-  uint32_t whole_depth = 0;
+  std::vector<uint8_t> stage_if_too_large;  // These two are as in JobResult.
+  Reach whole;
   std::string identity;  // Of the search that all but `admitted` and the totals speak of.
   uint64_t peak_bytes = 0;
   uint64_t earlier_bytes = 0;  // The peak of the job's earlier searches.
@@ -240,6 +239,7 @@ struct JobEntry {
   uint32_t need() const;
   // The members that stay.
   uint32_t size() const;
+  bool keeps_falling_back() const { return setbacks >= 3; }
   // Whether it has workers of its own, and is not giving them up.
   bool runs() const;
   // Whether it is searching, with no change under way.
@@ -356,7 +356,8 @@ struct State {
 
   // Ends the search and queues the result to be saved. The logs stay until it is.
   void end(JobEntry& job, JobResult result);
-  // Drops all that is known of the search, but not of the machines, and queues the job for its next one.
+  // Drops all that is known of the search, but not of the machines, and queues the job for its next one. Its
+  // holders stay, though their logs are now of no use.
   void begin_stage(JobEntry& job, std::vector<uint8_t> stage);
   void give_up(JobEntry& job, const std::string& reason);
 

@@ -19,8 +19,10 @@ std::string delay_of(const State& state, const JobEntry& job) {
   const MemberStatus& progress = job.progress;
   const uint32_t levels = std::max(job.note.best_levels, 1U);
   if (job.result) return "";
-  if (!job.cancel_reason.empty() && !job.note.finding.empty() && !job.members.empty())
-    return fmt::format("its trace, though it was {}: {}", job.cancel_reason, job.note.finding);
+  if (!job.cancel_reason.empty() && !job.note.finding.empty()) {
+    return fmt::format("its trace, though it was {}: {}{}", job.cancel_reason, job.note.finding,
+                       job.members.empty() ? "; that waits for " + job.waiting : "");
+  }
   if (job.members.empty() || job.suspending) {
     if ((job.holders.empty() || job.found) && !job.suspending) return job.waiting;
     return fmt::format("{}; it is set aside at depth {}", job.waiting, levels - 1);

@@ -1,5 +1,7 @@
 #include "shard/shard.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 #include <cmath>
 #include <tuple>
@@ -66,7 +68,8 @@ std::span<uint64_t> Shard::Impl::read_frontier(std::span<uint64_t> room) {
 bool Shard::Impl::gather_batch(size_t max_states) {
   const size_t stride = partitions.record_words();
   const uint64_t kept = kept_states > level.expanded ? *kept_states - level.expanded : UINT64_MAX;
-  const size_t most = std::min({max_states, kStatesPerBatch, kWordsPerBatch / stride, unexpanded, kept});
+  const size_t most =
+      std::min({max_states, singly ? 1 : kStatesPerBatch, kWordsPerBatch / stride, unexpanded, kept});
   batch_room_.resize(std::max(batch_room_.size(), most * stride));
   batch_ = read_frontier(std::span(batch_room_).first(most * stride));
   if (batch_.empty()) {
@@ -94,13 +97,20 @@ void Shard::Impl::expand_frontier(size_t max_states) {
   }
 }
 
+// A step can take seconds to pass a limit, and every state may have one. In whatever order n states come,
+// only about ln(n) have a lesser hash than all before them.
+uint64_t Shard::Impl::batch_rank() const {
+  return singly ? XXH3_64bits(batch_.data(), partitions.state_words() * sizeof(uint64_t)) : 0;
+}
+
 // A search for `stuck` can need much memory for a moment. If it is refused, states go to disk and the batch
 // begins again, which repeats some successors and loses none.
 std::optional<Expansion> Shard::Impl::expand_batch() {
+  const bool only_checks = level.given_up && batch_rank() >= level.given_up->rank;
   try {
     const Refusable refusable;
     const Expansion expansion = batch_state_ == BatchState::kUnfinished ? expander->resume()
-                                : level.given_up                        ? expander->check_states(batch_)
+                                : only_checks                           ? expander->check_states(batch_)
                                                                         : expander->expand(batch_);
     batch_state_ = expansion.unfinished ? BatchState::kUnfinished : BatchState::kNone;
     refusals_ = expansion.unfinished ? refusals_ : 0;
@@ -108,7 +118,8 @@ std::optional<Expansion> Shard::Impl::expand_batch() {
   } catch (const std::bad_alloc&) {
     if (!partitions.file.exists() || ++refusals_ == kMostRefusals) throw;
   } catch (const InputError& error) {
-    if (std::exchange(level.given_up, error.what())) throw;
+    if (only_checks) throw;
+    level.given_up = {batch_rank(), error.what()};
   }
   batch_state_ = BatchState::kRefused;
   return std::nullopt;
@@ -258,9 +269,10 @@ LevelSummary Shard::summary() const {
   return summary;
 }
 
-void Shard::expand_again() {
+void Shard::expand_again(bool singly) {
   impl_->ensure_level_done();
   impl_->masks_cleared = true;
+  impl_->singly = singly;
   impl_->start_level();
 }
 
@@ -268,7 +280,7 @@ void Shard::advance() {
   impl_->ensure_level_done();
   impl_->partitions.advance();
   impl_->count_frontier();
-  impl_->masks_cleared = false;
+  impl_->masks_cleared = impl_->singly = false;
   impl_->start_level();
 }
 

@@ -64,6 +64,13 @@ struct StateFinding {
 
 inline constexpr uint64_t kNoProgress = std::numeric_limits<uint64_t>::max();
 
+// A step that passed a limit of the language.
+struct GivenUp {
+  uint64_t rank = 0;  // A hash of its state if the level is expanded singly, and otherwise 0.
+  std::string why;
+  auto operator<=>(const GivenUp&) const = default;
+};
+
 struct LevelSummary {
   Tally found;
   uint64_t min_progress = kNoProgress;  // Of the states found.
@@ -72,8 +79,8 @@ struct LevelSummary {
   uint64_t probes = 0;  // Successors looked up here. In a group, they add up to the transitions.
   uint64_t work = 0;    // As in Expansion.
   std::optional<StateFinding> least_finding;  // Among the states expanded.
-  // Why a step could not be finished. From then on the shard only checks states, so `found` is not whole.
-  std::optional<std::string> given_up;
+  // From then on the shard only checks the states of no lesser rank, so `found` is not whole.
+  std::optional<GivenUp> given_up;
 };
 
 struct ShardOptions {
@@ -161,7 +168,8 @@ class Shard {
   // Which states report a finding of a step depends on their skip masks, and so on timing. This begins the
   // frontier again with no masks, which gives the least finding whatever came before. The open level keeps
   // its states. Only where advance() is allowed.
-  void expand_again();
+  // `singly` takes one state at a time, which is slower, and gives the least `given_up` too.
+  void expand_again(bool singly = false);
 
   // Closes the open level: its states become the frontier. Needs the frontier all expanded, the level
   // settled, every batch taken and every claim answered.

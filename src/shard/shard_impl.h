@@ -28,6 +28,7 @@ class Shard::Impl {
   shard::Partitions partitions;
   uint64_t frontier_states = 0;
   bool masks_cleared = false;
+  bool singly = false;
 
   // The open level.
   bool level_started = false;
@@ -40,6 +41,7 @@ class Shard::Impl {
   enum class BatchState : uint8_t { kNone, kUnfinished, kRefused };
 
   bool gather_batch(size_t max_states);
+  uint64_t batch_rank() const;
   std::optional<Expansion> expand_batch();
   void take_expansion(const Expansion& expansion);
 

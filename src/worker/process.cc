@@ -58,8 +58,7 @@ JobResult sound_result(const Stage& stage, const SearchOutcome& outcome, double 
             .trace = std::move(early.trace),
             .next_stage = std::move(next),
             .stage_if_too_large = std::move(if_too_large),
-            .whole_states = whole.states,
-            .whole_depth = whole.depth};
+            .whole = whole};
   }
   if (!outcome.unsound) explain_limit(made, stage.program()->variant, control);
   JobResult result{std::move(made.json), std::move(made.trace)};

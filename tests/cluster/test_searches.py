@@ -126,8 +126,6 @@ def test_logs_are_deleted_once_results_are_saved(cluster):
     eventually(lambda: not [*cluster.dir.glob("worker-*/logs/*"), *cluster.dir.glob("worker-*/trash/*")])
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="journal/bugs/jobs-new-reason-depends-on-group.md")
 def test_a_reason_does_not_depend_on_the_group(cluster, tmp_path):
     """One step makes a level of 32 states, and each of those passes a limit on a line of its own."""
     arms = "".join(f"when (true) {{ cpu_fetch_add(way, {n}); n = any(0, n); }}\n" for n in range(32))
@@ -138,5 +136,4 @@ def test_a_reason_does_not_depend_on_the_group(cluster, tmp_path):
     submit = ["submit", tmp_path / "a.ring", "--exhaustive", "--wait"]
     reasons = {cluster.jobs(*submit, "--workers", count)[0]["reason"] for count in (1, 2, 4, 8)}
     assert all("has more than" in reason for reason in reasons)
-    if len(reasons) > 1:
-        pytest.fail(f"the groups gave {reasons}")
+    assert len(reasons) == 1

@@ -1,7 +1,6 @@
 // The scheduler's answer to each Failed, with the test as its workers and its store.
 #include <fmt/core.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <deque>
 #include <map>
@@ -25,6 +24,8 @@ class Blame : public testing::Test, public SchedulerHost, public SchedulerStore 
     if (std::holds_alternative<Refusal>(message)) return;
     ++reports[link].orders_seen;
     std::vector<TaskReport>& tasks = reports[link].tasks;
+    reports[link].logs.clear();
+    if (const auto* stop = std::get_if<Stop>(&message)) reports[link].logs = {stop->job};
     if (const auto* start = std::get_if<Start>(&message)) {
       placed.push_back({link, *start});
       tasks = {{.job = job, .identity = identity_of(*start->job), .member = start->member}};
@@ -150,6 +151,19 @@ TEST_F(Blame, AJobEndsOnlyAfterItFailedOnThreeWorkers) {
   for (const LinkId link : tried) EXPECT_EQ(worker(link).state, "idle");
 }
 
+TEST_F(Blame, AJobMustFailOnMostWorkersOrOnEight) {
+  for (const auto& [more, tries] : {std::pair(9, 5), {31, 8}}) {
+    add_workers(std::vector<uint64_t>(more, 4));
+    submit();
+    std::set<LinkId> tried;
+    while (!saved.contains(job)) {
+      ASSERT_TRUE(tried.insert(placed.back().worker).second);
+      fail(Failed::kUnknown);
+    }
+    EXPECT_EQ(tried.size(), tries);
+  }
+}
+
 TEST_F(Blame, AWorkerThatPassesItsOwnTestIsRestedForWhatItsJobsShow) {
   add_workers({4, 4});
   for (int jobs = 0; jobs < 3; ++jobs) {
@@ -253,7 +267,6 @@ TEST_F(Chains, AJobStaysOnADrainingWorkerUntilOthersCanHoldItsLargestSearch) {
   EXPECT_EQ(worker(1).state, "drained");
 }
 
-// Its last check is expected to fail: journal/bugs/jobs-new-failover-stops-chain-on-draining-worker.md.
 TEST_F(Chains, AJobStaysOnADrainingWorkerThoughTheNoteOfItsSearchIsLost) {
   add_workers({4});
   submit();
@@ -269,8 +282,22 @@ TEST_F(Chains, AJobStaysOnADrainingWorkerThoughTheNoteOfItsSearchIsLost) {
     return worker(1).state;
   };
   ASSERT_EQ(state_after_a_change(std::string(note)), "draining");
-  const std::string state = state_after_a_change(earlier_note);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state, "draining"), "\"drained\"");
+  ASSERT_EQ(placed.size(), 2);
+  EXPECT_EQ(state_after_a_change(earlier_note), "draining");
+  EXPECT_EQ(placed.size(), 3);
+  EXPECT_EQ(scheduler->status(job)->workers, 1);
+}
+
+TEST_F(Chains, AJobStaysOnADrainingWorkerThoughTheOrderToStartItsSearchIsLost) {
+  add_workers({4});
+  submit();
+  scheduler->drain("1", true);
+  scheduler->receive(1, Finished{job, task().identity, {.next_stage = {1}}});
+  change_scheduler();
+  scheduler->drain("1", true);
+  run_for(60'000);
+  EXPECT_EQ(placed.size(), 2);
+  EXPECT_EQ(scheduler->status(job)->workers, 1);
 }
 
 TEST_F(Chains, TheNextSearchKeepsOffAMachineThatFailedTheLast) {
@@ -318,7 +345,7 @@ TEST_F(Chains, TheWholeIsSearchedIfAPartDoesNotFit) {
 TEST_F(Chains, AJobThatIsCancelledInAPartGivesTheReachOfTheWhole) {
   add_workers({4});
   submit();
-  go_on({.whole_states = 777, .whole_depth = 7});
+  go_on({.whole = {777, 7}});
   run_for(1000);
   change_scheduler();
   run_for(2000);
@@ -362,6 +389,18 @@ TEST_F(Blame, ACancelWaitsForTheWalkBackThatANewSchedulerHasYetToHearOf) {
   run_for(5000);
   finish();
   EXPECT_EQ(saved[job], "done");
+}
+
+TEST_F(Blame, ACancelledJobSaysWhatItsTraceWaitsFor) {
+  add_workers({4});
+  submit();
+  find_violation();
+  fail(Failed::kSickWorker);
+  scheduler->cancel(job, "cancelled by ada");
+  run_for(3000);
+  EXPECT_EQ(scheduler->status(job)->waiting,
+            "its trace, though it was cancelled by ada: a violation was found; that waits for a worker to be "
+            "in service");
 }
 
 TEST_F(Blame, MachinesThatKillChildrenMakeAJobWaitForADay) {

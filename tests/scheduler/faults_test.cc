@@ -156,6 +156,19 @@ TEST(Losses, AJobThatKeepsBeingSetBackTakesNoSpareWorkersUntilItGetsOn) {
   EXPECT_EQ(fleet.group_of(job).size(), 5);
 }
 
+TEST(Losses, AJobThatKeepsLosingItsOnlyWorkerGetsASecond) {
+  ModelFleet fleet(1);
+  const JobId job = fleet.submit({.states = 2e10, .live_share = 0.001, .levels = 1});
+  for (int losses = 0; losses < 3; ++losses) {
+    fleet.run_for(10);
+    ASSERT_EQ(fleet.group_of(job).size(), 1);
+    fleet.restart(0);
+  }
+  fleet.add_node();
+  fleet.run_for(5);
+  EXPECT_EQ(fleet.group_of(job).size(), 2);
+}
+
 TEST(Findings, AJobThatDoesNotFitStillTellsOfItsViolation) {
   ModelFleet fleet{2};
   const JobId job = fleet.submit({.states = 1e9, .workers = 2});

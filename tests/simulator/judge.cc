@@ -99,7 +99,7 @@ void Judge::see_worker_log(Node node, const std::string& line) {
     world_.count("epochs deserted");
   } else if (mentions(line, "out of memory") && scenario_.memory != Memory::kRoomy) {
     world_.count("epochs out of memory");
-    short_of_room_.insert(job);
+    note_shortage(job);
   } else if (mentions(line, "a piece of the log is missing or damaged") && disk_faults_) {
     world_.count("damaged logs found");
   } else if (mentions(line, "cannot write its checkpoint") && (small_disks || full_disks_ || disk_faults_)) {
@@ -119,18 +119,23 @@ void Judge::see_plan(const std::string& line) {
     return std::strtoul(&line[line.find(words) + words.size()], nullptr, 10);
   };
   const JobId job = number_after("job ");
-  if (line.ends_with("out of memory")) short_of_room_.insert(job);
+  if (line.ends_with("out of memory")) note_shortage(job);
   if (faults_ || short_of_room_.contains(job) || mentions(line, "was not kept")) reached_[job] = 0;
   if (reached_[job] > 0) world_.count("epochs planned before any fault");
   if (number_after("from level ") < reached_[job])
     fail_unless_lenient("levels are repeated with no fault: " + line);
 }
 
+void Judge::note_shortage(JobId job) {
+  if (scenario_.memory == Memory::kRoomy)
+    fail_unless_lenient(fmt::format("job {} is out of room on a roomy fleet", job));
+  short_of_room_.insert(job);
+}
+
 void Judge::see_scheduler_log(const std::string& line) {
   world_.log("scheduler: {}", line);
   if (mentions(line, "could not reach each other")) world_.count("members evicted");
-  if (mentions(line, " is out of room"))
-    short_of_room_.insert(std::strtoul(&line[line.find(' ')], nullptr, 10));
+  if (mentions(line, " is out of room")) note_shortage(std::strtoul(&line[line.find(' ')], nullptr, 10));
   if (mentions(line, "is set aside")) world_.count("jobs set aside");
   // No level here takes minutes.
   if (mentions(line, "stood still") || mentions(line, "has not finished its level in time"))

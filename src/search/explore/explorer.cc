@@ -281,13 +281,15 @@ void Explorer::close_level(const RoundReport& all) {
   }
   // After a step was given up, every state was still checked, but not every step.
   const std::optional<StateFinding> finding = all.least_finding();
-  if (all.given_up &&
-      !end_.check(finding && finding->step == 0, all.given_up->c_str(), TroubleKind::kBadVariant)) {
+  const bool gives_up = all.given_up && !(finding && finding->step == 0);
+  if (gives_up && !end_.check(!singly_, all.given_up->why.c_str(), TroubleKind::kBadVariant)) {
     return;
   }
-  // Which failing steps are met depends on the skip masks, and so on timing. Without masks, all are.
-  if (finding && finding->step != 0 && !masks_cleared_) {
-    shard_.expand_again();
+  // Which failing steps are met depends on the skip masks, and so on timing. Without masks, all are. Which
+  // step is given up depends on the order of states too.
+  if (gives_up || (finding && finding->step != 0 && !masks_cleared_)) {
+    singly_ = gives_up;
+    shard_.expand_again(singly_);
     masks_cleared_ = true;
     pausing_ = false;
     return;

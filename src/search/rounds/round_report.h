@@ -57,8 +57,8 @@ struct RoundReport {
   uint64_t transitions = 0;
   std::optional<StateFinding> finding;
   std::optional<Suspect> suspect;
-  std::optional<std::string> given_up;  // As in LevelSummary.
-  std::vector<uint8_t> coverage;        // Empty unless it has something new.
+  std::optional<GivenUp> given_up;
+  std::vector<uint8_t> coverage;  // Empty unless it has something new.
 
   // In a walk.
   std::map<uint32_t, uint64_t> distances;  // How many of the nearest states are at each.
