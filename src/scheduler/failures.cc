@@ -53,9 +53,11 @@ void start_afresh(State& state, JobEntry& job, WorkerEntry& leader) {
 
 }  // namespace
 
-void take_failure(State& state, JobEntry& job, WorkerEntry& worker, const Failed& failed) {
-  // Beside the search, a child does not show what the worker can hold.
-  const bool hemmed_in = job.found && !job.describing;
+void take_failure(State& state, JobEntry& job, WorkerEntry& worker, const TaskReport& task) {
+  const Failed& failed = task.failure.value();
+  // Beside the search, a child does not show what the worker can hold. A Hello tells of its failure before
+  // the outcome follows.
+  const bool hemmed_in = (job.found || task.searched) && !task.describes;
   if (failed.cause == Failed::kSickWorker) {
     worker.complaint = failed.why;
   } else if (failed.cause == Failed::kMachine) {

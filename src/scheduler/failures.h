@@ -6,7 +6,8 @@
 
 namespace ringcheck::fleet {
 
-void take_failure(State& state, JobEntry& job, WorkerEntry& worker, const Failed& failed);
+// For a report with a failure.
+void take_failure(State& state, JobEntry& job, WorkerEntry& worker, const TaskReport& task);
 // A machine has failed the job. That ends it only once it has closed no new level for as long as an absent
 // worker stays registered.
 void note_trouble(State& state, JobEntry& job, const std::string& what);

@@ -92,7 +92,8 @@ struct Finished {
   JobResult result;
 };
 
-// A search has ended, and what is left is to make its result. Sent again after each Hello.
+// A search has ended, and what is left is to make its result. Sent again after each Hello, unless it has
+// proved unsound.
 struct Searched {
   JobId job = 0;
   std::string identity;

@@ -73,7 +73,7 @@ void take_member_report(State& state, JobEntry& job, MemberEntry& member, const 
   if (!member.report.compiled) member.compiled_ms = state.now_ms;
   state.urgent |= task.outgrown && !member.report.outgrown;
   member.report = task;
-  if (task.failure) return take_failure(state, job, *member.worker, *task.failure);
+  if (task.failure) return take_failure(state, job, *member.worker, task);
   if (!task.leader || member.id != job.leader || !task.compiled) return;
   job.progress_term = task.term;
   take_progress(state, job, task.status);

@@ -34,6 +34,7 @@ class Task final : public MemberNetwork {
   // Whether a child process is compiling or replaying for it.
   bool has_child() const { return member_ == nullptr || optimising_ != optimised_ || describing_; }
   const std::optional<Searched>& searched() const { return searched_; }
+  bool is_unsound() const { return failure_ && failure_->cause == Failed::kUnsound; }
   const std::optional<Sighted>& sighted() const { return sighted_; }
   bool searching() const { return member_ != nullptr; }
   bool takes_memory() const {

@@ -71,7 +71,7 @@ void Worker::hear(LinkId link, const Beat& beat) {
                           std::exchange(config_.crashed_in, {}), reported_, host_.scratch() != nullptr});
   for (const auto& [job, task] : tasks_) {
     if (task->sighted()) host_.send(link_, *task->sighted());
-    if (task->searched()) host_.send(link_, *task->searched());
+    if (task->searched() && !task->is_unsound()) host_.send(link_, *task->searched());
   }
   for (const auto& [job, finished] : results_) host_.send(link_, finished);
 }

@@ -29,6 +29,7 @@ class Blame : public testing::Test, public SchedulerHost, public SchedulerStore 
     if (const auto* start = std::get_if<Start>(&message)) {
       placed.push_back({link, *start});
       tasks = {{.job = job, .identity = identity_of(*start->job), .member = start->member}};
+      tasks[0].describes = start->found.has_value();
     } else if (const auto* assign = std::get_if<Assign>(&message)) {
       tasks.at(0).term = assign->group->assignment.term;
       tasks.at(0).group_size = 1;
@@ -201,6 +202,20 @@ TEST_F(Blame, ANewSchedulerHearsOfAFailureThatTheLastOneMissed) {
   change_scheduler();
   run_for(500);
   EXPECT_EQ(placed.back().worker, 2);
+}
+
+TEST_F(Blame, AReplayBesideItsSearchProvesNothingThoughItsFailureOvertakesTheOutcome) {
+  add_workers({4});
+  submit();
+  const Searched searched{job, task().identity, *violation, "a violation was found"};
+  task().searched = true;
+  task().failure = Failed{Failed::kSmallWorker, "it broke"};
+  say_hello(1);
+  scheduler->receive(1, searched);
+  run_for(300);
+  EXPECT_TRUE(saved.empty());
+  ASSERT_EQ(placed.size(), 2);
+  EXPECT_TRUE(placed.back().start.found);
 }
 
 TEST_F(Blame, AMemberFromBeforeAWipeIsNotAdopted) {

@@ -36,9 +36,11 @@ class OneWorker : public testing::Test, public WorkerHost {
   Compiled compile(const JobSpec& job, std::stop_token) override {
     if (job.max_depth == 0) throw InputError("it is too wide");
     if (job.max_depth == 3) throw std::bad_alloc();
-    return {
-        lanes_model({.length = job.max_depth / 3}), [] {},
-        [](const SearchOutcome& outcome, double) { return JobResult{std::to_string(outcome.states), ""}; }};
+    return {lanes_model({.length = job.max_depth / 3}), [] {},
+            [this](const SearchOutcome& outcome, double) {
+              if (unsound) throw Unsound("its trace did not replay", {});
+              return JobResult{std::to_string(outcome.states), ""};
+            }};
   }
   std::string test_machine() override { return sickness; }
   std::string take_disk_fault() override { return std::exchange(disk_fault, {}); }
@@ -72,6 +74,7 @@ class OneWorker : public testing::Test, public WorkerHost {
 
   uint64_t clock_us = 0;
   bool short_of_memory = false;
+  bool unsound = false;
   std::unique_ptr<MemoryScratch> overflow;
   std::string sickness;
   std::string disk_fault;
@@ -125,6 +128,17 @@ TEST_F(OneWorker, TellsEachSchedulerTheOutcomeOfItsSearch) {
   run(1000);
   worker.receive(2, Beat{2});
   for (const LinkId link : {1, 2}) EXPECT_EQ(sent_on<Searched>(link).at(0).outcome.states, 1000);
+}
+
+TEST_F(OneWorker, DoesNotRepeatAnOutcomeThatHasProvedUnsound) {
+  unsound = true;
+  worker.receive(1, Beat{1});
+  start(1, 7, 10);
+  run(1000);
+  worker.receive(2, Beat{2});
+  EXPECT_EQ(sent_on<Searched>(1).size(), 1);
+  EXPECT_TRUE(sent_on<Hello>(2).at(0).report.tasks.at(0).failure);
+  EXPECT_TRUE(sent_on<Searched>(2).empty());
 }
 
 TEST_F(OneWorker, AMemberThatWillDoNoMoreCountsAsIdle) {
