@@ -74,6 +74,7 @@ int compare_seeds(Variant (*variant_of)(uint64_t), uint64_t first, uint64_t coun
   uint64_t failed = 0;
   uint64_t deferring = 0;
   uint64_t outrunning = 0;
+  std::map<Haste, uint64_t> hasty;
   for (uint64_t seed = first; seed < first + count; ++seed) {
     const Program program = build_program(variant_of(seed));
     const Comparison result = only_pulled ? compare_pulled_steps(program, kMaxPulledStates)
@@ -86,6 +87,7 @@ int compare_seeds(Variant (*variant_of)(uint64_t), uint64_t first, uint64_t coun
     safe += result.safe ? 1 : 0;
     deferring += result.judged && result.reached.deferred_polls ? 1 : 0;
     outrunning += result.judged && result.reached.outrun_values ? 1 : 0;
+    ++hasty[result.haste];
     if (!result.disagreement.empty()) {
       ++failed;
       fmt::print("seed {} ({} states): {}\n", seed, result.merged_states, result.disagreement);
@@ -95,6 +97,8 @@ int compare_seeds(Variant (*variant_of)(uint64_t), uint64_t first, uint64_t coun
   fmt::print("{} variants, {} judged by {} steps, {} safe, {} disagreements\n", count, judged,
              only_pulled ? "small" : "literal", safe, failed);
   fmt::print("{} with deferred polls\n{} with outrun values\n", deferring, outrunning);
+  fmt::print("{} with hasty searches that were decided\n{} with undecided ones\n", hasty[Haste::kDecided],
+             hasty[Haste::kUndecided]);
   for (const auto& [rule, variants] : rules) {
     fmt::print("{} with dead {}\n", variants, rule);
   }

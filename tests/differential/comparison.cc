@@ -52,10 +52,6 @@ void expect_same_points(const Program& program, const std::vector<bool>& literal
   }
 }
 
-bool may_be_undecided(const Program& program) {
-  return has_avoidable_end(program) && !keeps_fair_runs(program);
-}
-
 // A plain search over whole packed states, with the reference checker's rules for depth.
 class NativeSearch {
  public:
@@ -191,12 +187,12 @@ void compare_native(const Program& program, const Semantics& semantics, const Re
   }
 }
 
-// Gives the coverage of the search by pulled steps.
-std::vector<uint8_t> compare_verdicts(const Program& program, const Semantics& semantics, const Model& model,
-                                      bool has_violation, size_t small_depth,
-                                      const std::vector<bool>& coverage) {
+// Gives the coverage of the search by pulled steps, or nothing if that is undecided.
+std::optional<std::vector<uint8_t>> compare_verdicts(const Program& program, const Semantics& semantics,
+                                                     const Model& model, bool has_violation,
+                                                     size_t small_depth, const std::vector<bool>& coverage) {
   const NativeSearch pulled(model, model.expander(), may_be_undecided(program));
-  if (pulled.is_undecided) return {};
+  if (pulled.is_undecided) return std::nullopt;
   expect(pulled.kind.has_value() == has_violation, "pulled steps give another verdict");
   if (pulled.kind) {
     // An old value can keep a hang from showing until a load has ended it, and a step that follows at once
@@ -211,7 +207,7 @@ std::vector<uint8_t> compare_verdicts(const Program& program, const Semantics& s
   } else {
     expect_same_points(program, coverage, pulled.coverage(), "pulled");
   }
-  return {pulled.coverage().begin(), pulled.coverage().end()};
+  return std::vector(pulled.coverage().begin(), pulled.coverage().end());
 }
 
 void compare_pulled(const Program& program, const Semantics& semantics, const ReferenceResult& merged,
@@ -219,7 +215,8 @@ void compare_pulled(const Program& program, const Semantics& semantics, const Re
   compare_futures(model, max_states);
   const std::vector<uint8_t> reached =
       compare_verdicts(program, semantics, model, !merged.traces.empty(),
-                       merged.traces.empty() ? 0 : merged.traces[0].depth(), merged.coverage);
+                       merged.traces.empty() ? 0 : merged.traces[0].depth(), merged.coverage)
+          .value();
   if (merged.traces.empty()) {
     const ReferenceResult roomier =
         check_reference(*merged_semantics(with_more_room(program, reached)), {.max_states = max_states});
@@ -242,9 +239,11 @@ void compare_hasty(const Program& careful, const ReferenceResult& merged, uint64
   expect(small.is_undecided || small.kind.has_value() == !merged.traces.empty(),
          "hasty steps give another verdict");
   if (small.kind) make_trace(*semantics, small.path, *small.kind);
-  compare_futures(*model, max_states);
-  compare_verdicts(program, *semantics, *model, !merged.traces.empty(),
-                   small.kind ? small.path.size() : SIZE_MAX, merged.coverage);
+  const Compared futures = compare_futures(*model, max_states);
+  const auto reached = compare_verdicts(program, *semantics, *model, !merged.traces.empty(),
+                                        small.kind ? small.path.size() : SIZE_MAX, merged.coverage);
+  const bool is_decided = reached && !small.is_undecided && futures != Compared::kUndecided;
+  comparison.haste = is_decided ? Haste::kDecided : Haste::kUndecided;
   comparison.reached = pulled_rules_reached(*model);
 }
 
@@ -296,20 +295,28 @@ void compare_all(const Program& program, uint64_t max_states, bool optimise, Com
 
 }  // namespace
 
+bool may_be_undecided(const Program& program) {
+  return has_avoidable_end(program) && !keeps_fair_runs(program);
+}
+
 Comparison compare_pulled_steps(const Program& written, uint64_t max_states) {
   const Program program = with_haste(written);
   Comparison comparison;
   try {
     const std::shared_ptr<const Model> model = compile(program, {Pruning::kOff});
-    comparison.judged = compare_futures(*model, max_states);
+    const Compared futures = compare_futures(*model, max_states);
+    if (futures == Compared::kUndecided && may_be_undecided(program)) return {.haste = Haste::kUndecided};
+    comparison.judged = futures == Compared::kAll;
     if (comparison.judged) {
       const NativeSearch small(*model, model->small_expander(), may_be_undecided(program));
-      if (small.is_undecided) return {};
+      if (small.is_undecided) return {.haste = Haste::kUndecided};
       comparison.safe = !small.kind;
       comparison.reached = pulled_rules_reached(*model);
       comparison.merged_states = std::reduce(small.levels.begin(), small.levels.end());
-      compare_verdicts(program, *merged_semantics(program), *model, small.kind.has_value(), small.path.size(),
-                       {small.coverage().begin(), small.coverage().end()});
+      const auto reached =
+          compare_verdicts(program, *merged_semantics(program), *model, small.kind.has_value(),
+                           small.path.size(), {small.coverage().begin(), small.coverage().end()});
+      if (may_be_undecided(program)) comparison.haste = reached ? Haste::kDecided : Haste::kUndecided;
     }
   } catch (const std::exception& error) {
     comparison.disagreement = error.what();

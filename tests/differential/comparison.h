@@ -14,6 +14,9 @@
 
 namespace ringcheck {
 
+// Whether there were hasty searches. An undecided one gives no verdict to compare.
+enum class Haste : uint8_t { kNone, kDecided, kUndecided };
+
 struct Comparison {
   std::string disagreement;  // Empty if there is none.
   bool judged = false;       // The literal search ended within the limit.
@@ -21,7 +24,11 @@ struct Comparison {
   uint64_t literal_states = 0;
   uint64_t merged_states = 0;
   PulledRules reached;
+  Haste haste = Haste::kNone;
 };
+
+// Whether its searches are hasty ones, which give up where only fair runs could tell a hang.
+bool may_be_undecided(const Program& program);
 
 Comparison compare_engines(const Program& program, uint64_t max_states, bool optimise);
 

@@ -114,6 +114,8 @@ class Futures {
     index_of({model.initial_state().begin(), model.initial_state().end()});
   }
 
+  bool is_too_large() const { return states_.size() > max_states_; }
+
   // Nothing if there are too many states, or a search for progress is undecided.
   std::optional<std::vector<Future>> by(Expander& expander) {
     std::vector<Future> futures;
@@ -134,7 +136,7 @@ class Futures {
         }
       });
       const std::optional<Suspect> suspect = expander.suspect();
-      if (states_.size() > max_states_ || (suspect && !suspect->stuck)) {
+      if (is_too_large() || (suspect && !suspect->stuck)) {
         return {};
       }
       if (suspect) {
@@ -312,15 +314,16 @@ PulledRules pulled_rules_reached(const Model& model) {
   return reached;
 }
 
-bool compare_futures(const Model& model, uint64_t max_states) {
+Compared compare_futures(const Model& model, uint64_t max_states) {
   if (model.initial_violation()) {
-    return true;
+    return Compared::kAll;
   }
   const auto& native = dynamic_cast<const compiler::NativeModel&>(model);
   Futures futures(native, max_states);
+  const auto why_not = [&] { return futures.is_too_large() ? Compared::kTooLarge : Compared::kUndecided; };
   const std::optional<std::vector<Future>> small = futures.by(*model.small_expander());
   if (!small) {
-    return false;
+    return why_not();
   }
   futures.take_deferred_polls();
   const std::optional<std::vector<Future>> pulled = futures.by(*model.expander());
@@ -341,7 +344,7 @@ bool compare_futures(const Model& model, uint64_t max_states) {
                               : "the end of" + futures.run(index, SIZE_MAX, bit)));
     }
   }
-  return pulled.has_value();
+  return pulled ? Compared::kAll : why_not();
 }
 
 }  // namespace ringcheck

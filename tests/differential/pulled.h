@@ -7,9 +7,11 @@
 
 namespace ringcheck {
 
+enum class Compared : uint8_t { kAll, kTooLarge, kUndecided };
+
 // From each state, both must be able to reach the same kinds of violation, `stuck` above all, and the same
-// states of the threads. Throws std::logic_error if they cannot. Gives false if there are too many states.
-bool compare_futures(const Model& model, uint64_t max_states);
+// states of the threads. Throws std::logic_error if they cannot.
+Compared compare_futures(const Model& model, uint64_t max_states);
 
 struct PulledRules {
   bool deferred_polls = false;

@@ -1,6 +1,9 @@
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "compiler/compile.h"
+#include "compiler/native_model.h"
 #include "differential/comparison.h"
 #include "language/frontend.h"
 #include "random/event_loops.h"
@@ -30,21 +33,43 @@ TEST(PulledRules, OutrunValuesAgreeWithSmallSteps) {
   expect_agreement(random_ticket_draws, &PulledRules::outrun_values);
 }
 
-// After the `close`, the writer times out for free. Nothing else pulls its time-out, and a thread that can
-// always go on leaves no rests to judge.
+// After the `close`, the writer times out for free. The rests meet the failure too, so only a successor shows
+// that the search goes on from it. The second queue pair keeps the path from being forgotten.
 TEST(PulledRules, ALinkCanFailBeforeItsResponderCloses) {
   const Program program = build_program(Variant{{{"a.ring", R"(
       fabric { link_failures = 1; }
-      host a { } host b { mem x: bool; } qp q: a <-> b;
+      host a { mem y: bool; } host b { mem x: bool; } qp q: a <-> b { path = 0; } qp r: b <-> a { path = 0; }
       process writer on a { write(q, b.x, true); }
-      process closer on b { close(q); })"}},
+      process closer on b { close(q); write(r, a.y, true); })"}},
                                                 {}});
   const std::shared_ptr<const Model> model = compile(program);
   const std::unique_ptr<Expander> expander = model->expander();
   std::vector<uint64_t> record(model->initial_state().begin(), model->initial_state().end());
   record.push_back(0);
-  finish_batch(*expander, expander->expand(record), [](const Expansion&) {});
-  EXPECT_NE(expander->coverage()[Points::kLinkFailure], 0);
+  const compiler::Layout& layout = dynamic_cast<const compiler::NativeModel&>(*model).layout;
+  std::set<uint64_t> failed_paths;
+  finish_batch(*expander, expander->expand(record), [&](const Expansion& part) {
+    for (size_t first = 0; first < part.records.size(); first += record.size()) {
+      failed_paths.insert(layout.failed_paths.read(&part.records[first]));
+    }
+  });
+  EXPECT_EQ(failed_paths, (std::set<uint64_t>{0, 1}));
+}
+
+// Only the poll of the first queue turns the arm to the second, where the error is.
+TEST(PulledRules, APollThatTurnsItsArmToAnotherQueueIsAStep) {
+  const Program program = build_program(Variant{{{"a.ring", R"(
+      fabric { loss = 1; }
+      host a { } host b { mem x[2]: bool; } qp q[i in 2]: a <-> b { reliable = i == 0; }
+      service writer on a {
+        var turn: mod 2;
+        write(q[0], b.x[0], true); write(q[1], b.x[1], true);
+        loop { choose { when (has_completion(q[turn])) { assert(poll(q[turn]) == OK); turn += 1; } } }
+      })"}},
+                                                {}});
+  const Comparison result = compare_pulled_steps(program, 10'000);
+  EXPECT_EQ(result.disagreement, "");
+  EXPECT_TRUE(result.judged && !result.safe);
 }
 
 }  // namespace

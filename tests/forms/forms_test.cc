@@ -116,20 +116,26 @@ TEST(Forms, KeepANoticeAboveItsLowerBoundAmongLowerWords) {
                0);
 }
 
+// The right message must be proved, or any alarm would do for the wrong one.
 TEST(Forms, TakeNoMessageInASmallWordForDelivered) {
-  const Variant variant = of_any_length(R"(
-      host a { mem number: 0..2 = 2; } host b { mem copy: 0..2; mem go: bool; } qp q: a <-> b; stream m: MESSAGES;
+  const auto alarm_with = [](const std::string& first_message) {
+    return search(of_any_length("const FIRST = " + first_message + R"(;
+      host a { mem number: 0..2 = FIRST; } host b { mem copy: 0..2; mem go: bool; mem count: 0..MESSAGES; }
+      qp q: a <-> b; stream m: MESSAGES;
       process starter on a { write(q, b.go, true); }
       process p on b {
         read(q, a.number, copy); poll(q);
-        var n: 0..MESSAGES;
-        while (n < MESSAGES) {
+        while (count < MESSAGES) {
           await (go);
+          var n: 0..MESSAGES = count;
           if (1 - n > 0) { deliver(m, copy); } else { deliver(m, n + 1); }
-          n += 1;
+          count = n + 1;
         }
-      })");
-  EXPECT_NE(search(variant).violation, std::nullopt);
+      })"))
+        .violation;
+  };
+  EXPECT_EQ(alarm_with("1"), std::nullopt);
+  EXPECT_NE(alarm_with("2"), std::nullopt);
 }
 
 TEST(Forms, NeverMakeTheLengthShorterThanItsLeast) {
@@ -161,6 +167,22 @@ TEST(Forms, TakeACountThatOnlyRisesAsAWayToTheEnd) {
   EXPECT_EQ(
       alarm_of("var n: 0..MESSAGES; while (n < MESSAGES) { n += 1; a = n; if (n - 7 == 0) { n -= 1; } }"),
       ViolationKind::kStuck);
+}
+
+// It hangs at the length 14 alone. A case settles only the next test, and the other seems a way out.
+TEST(Forms, TakeNoStepInDoubtAsAWay) {
+  EXPECT_EQ(alarm_of(R"(
+      var n: 0..MESSAGES;
+      while (n < MESSAGES) {
+        n += 1; a = n;
+        loop {
+          var k: 0..1 = any(0, 1);
+          if (n - 7 != 0) { break; }
+          k = any(0, 1);
+          if (MESSAGES - n - 7 != 0) { break; }
+        }
+      })"),
+            ViolationKind::kStuck);
 }
 
 TEST(Forms, GiveUpOnACountThatStraysFromItsLevel) {

@@ -1,0 +1,47 @@
+// An undecided search has no verdict to compare, so the other tests would pass if every hasty one gave up.
+#include <gtest/gtest.h>
+
+#include "differential/comparison.h"
+#include "language/frontend.h"
+#include "random/event_loops.h"
+#include "support/expectations.h"
+
+namespace ringcheck {
+namespace {
+
+std::map<Haste, int> count_hasty(const std::vector<Variant>& variants) {
+  std::map<Haste, int> counts;
+  for (const Variant& variant : variants) {
+    const Program program = build_program(variant);
+    if (!may_be_undecided(with_haste(program))) continue;
+    const Comparison result = compare_pulled_steps(program, 5'000);
+    EXPECT_EQ(result.disagreement, "") << variant.files[0].text;
+    ++counts[result.haste];
+  }
+  std::cout << counts[Haste::kDecided] << " decided, " << counts[Haste::kUndecided] << " undecided\n";
+  return counts;
+}
+
+TEST(HastySearches, DecideNearlyAllRandomEventLoops) {
+  std::vector<Variant> variants;
+  for (uint64_t seed = 0; seed < 300; ++seed) {
+    variants.push_back({{{"random.ring", random_event_loop(seed)}}, {}});
+  }
+  std::map<Haste, int> counts = count_hasty(variants);
+  EXPECT_GE(counts[Haste::kDecided], 10);
+  EXPECT_LE(counts[Haste::kUndecided], counts[Haste::kDecided] / 5);
+}
+
+// Several are hangs behind an `abort`, which no hasty search may decide.
+TEST(HastySearches, DecideMostLitmusCases) {
+  std::vector<Variant> variants;
+  for (const Expectation& line : all_expectations()) {
+    variants.push_back(load_variant(line.file, line.defines));
+  }
+  std::map<Haste, int> counts = count_hasty(variants);
+  EXPECT_GT(counts[Haste::kUndecided], 0);
+  EXPECT_LT(counts[Haste::kUndecided], counts[Haste::kDecided]);
+}
+
+}  // namespace
+}  // namespace ringcheck
