@@ -70,6 +70,17 @@ TEST(LeastDepth, AStepOfTheFabricFailsThoughNobodyLooks) {
   }
 }
 
+// A time-out can cut the queue in hundreds of ways. States that gave up on those would take small steps.
+TEST(Limits, ADeepQueueThatCanTimeOutStaysPulled) {
+  for (const std::string settings : {"", "atomics = ordered; landing = ordered;"}) {
+    const Program program = built("fabric { loss = 1; frees = ack; " + settings + R"( }
+      host a { mem old: 0..16; } host b { mem slot[16]: bool; mem tail: 0..16; } qp q: a <-> b { depth = 32; }
+      process p on a { for (i in 0..15) { write(q, b.slot[i], true, signaled = false); fetch_add(q, b.tail, 1, old); } }
+      service s on b { await (tail == 16); for (i in 0..15) { assert(slot[i]); } })");
+    EXPECT_EQ(search_on_threads(compile(program), {.limits = {.max_states = 100}}).verdict, Verdict::kSafe);
+  }
+}
+
 // Together, the heartbeats have more states than one search for a way can hold, the more so as each is wide.
 TEST(LargeHang, IsFoundBesideHeartbeats) {
   for (const char* beat :

@@ -55,7 +55,12 @@ void Events::list_results(EndId end, std::vector<EventId>& list) const {
 
 void Events::list_cut_off(EndId end, std::vector<EventId>& list) const {
   list_pending(lanes(end).returns, list);
+  const size_t first = list.size();
   list_pending(lanes(end).acknowledgements, list);
+  // Acknowledgements run their atomics, so as above the last comes first.
+  if (!lanes(end).atomics.empty()) {
+    std::reverse(list.begin() + first, list.end());
+  }
   list_service(peer_of(end), list);
 }
 

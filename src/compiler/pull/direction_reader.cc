@@ -303,6 +303,10 @@ void DirectionReader::add_acknowledgement(const Request& request) {
     }
   }
   Event& last = shapes_.events[id];
+  // Its atomic may need the earlier ones with their updates, and then none of those holds others up.
+  if (request.kind == Due::kExecuteOnly) {
+    last.needs = {request.service, request.before, plan_.lands_early ? results : request.packets};
+  }
   last.automatic = last.automatic || (last.kind == ActionKind::kAcknowledge && plan_.eager);
   last.follows = {lanes_.acknowledgements.first, id};
   if (lanes_.completion == kNone && due(request.end - 1, Part::kSignaled) != 0) {

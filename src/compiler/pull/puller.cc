@@ -12,6 +12,9 @@ constexpr int64_t kMostWords = 1 << 21;
 // A proof is worth a slow state, since one that takes small steps leaves every later message with all of
 // those.
 constexpr int64_t kBudgetsOfAForm = 8;
+// A time-out cuts a queue of n requests in some n^2 ways. So the rests after each have a budget of their own,
+// and all of them together have so many.
+constexpr int64_t kBudgetsOfAllRests = 16;
 
 }  // namespace
 
@@ -89,8 +92,17 @@ inline void Puller::take_steps(const uint64_t* state) {
   }
 }
 
-void Puller::find_rests() {
-  const auto pull = [&] { tape_.pull(root_of_rests(), 0, [&] { branch_at_errors(State::kFirst); }); };
+void Puller::find_rests(int64_t budget) {
+  int64_t left = kBudgetsOfAllRests * budget;
+  const auto pull = [&] {
+    if (tape_.budget < 0) {
+      return;
+    }
+    const auto kept = static_cast<int64_t>(tape_.steps.size() + tape_.rests.size() + tape_.starts.size());
+    const int64_t granted = tape_.budget = std::min({budget, left, std::max(budget, most_events_) - kept});
+    tape_.pull(root_of_rests(), 0, [&] { branch_at_errors(State::kFirst); });
+    left -= granted - tape_.budget;
+  };
   pull();
   explicit_ = backlog_.explicit_queue_pairs();
   const auto has_steps = [&](uint32_t queue_pair) { return std::ranges::count(explicit_, queue_pair) != 0; };
@@ -107,11 +119,12 @@ int64_t Puller::expand(const uint64_t* state) {
   tape_.begin();
   tape_.budget = 0;
   const int64_t flags = tape_.open(state, true);
-  tape_.budget += (table_.program.sequences.empty() ? 1 : kBudgetsOfAForm) *
-                  std::min<int64_t>(kMostEvents + kMostTriesOfAnEvent * backlog_.size(), most_events_);
+  const int64_t budget = (table_.program.sequences.empty() ? 1 : kBudgetsOfAForm) *
+                         std::min<int64_t>(kMostEvents + kMostTriesOfAnEvent * backlog_.size(), most_events_);
+  tape_.budget += budget;
   take_steps(state);
   if ((tape_.flags & Tape::kNeverQuiet) == 0) {
-    find_rests();
+    find_rests(budget);
   } else if (backlog_.size() != 0) {
     // It has no rests, but an event that fails must be met in the first state that has it.
     tape_.pull(root_of_rests(), 1, [&] { finish_events(0, 0, State::kFirst); });

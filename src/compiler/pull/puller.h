@@ -38,7 +38,7 @@ class Puller final : private Histories::Listener {
   void take_steps(const uint64_t* state);
   void take_thread_action(const Move& move, const uint64_t* state);
   void take_visible_events();
-  void find_rests();
+  void find_rests(int64_t budget);
 
   // All the rest is part of a pull, and goes by the tape.
 
