@@ -1,15 +1,21 @@
-# A service's `abort` can make a search far larger or slower
-State: open
+# A service's `abort` could make a search far larger or slower
+State: partly fixed
 
-Found by a tester of the fix of [verdicts-04](verdicts-04-abort-with-no-fault.md) (a model), whose price it is. No verdict is wrong.
+Found by a tester of the fix of [verdicts-04](verdicts-04-abort-with-no-fault.md) (a model), whose price it is. No verdict was wrong.
 
-**How it shows.**
+**How it showed.**
 
-- Rings that share only a path that can fail, and abort in services, are searched whole. Six of them took 690 states in 0.3.0, and now do not end in practice.
-- A watchdog that counts 4,000 rounds before its `abort` took 0.7 s, and now had not ended after 25 s.
+- Rings that share only a path that can fail, and abort in services, were searched whole. Six of them took 690 states in 0.3.0, and did not end in practice.
+- A watchdog that counts 4,000 rounds before its `abort` took 0.7 s, and had not ended after 25 s.
 
-**Cause.** One part can fail the path on which another idles, so the parts alone would miss a hang. And beside such an `abort`, no search for a way is remembered, so each state of the countdown searches the rest of it.
+**Cause.** One part can fail the path on which another idles, so the parts alone would miss a hang. And beside such an `abort`, only the last search for a way is remembered.
 
-**Fix.** Rings with paths of their own are parts again. No simple rule was found for the others, and the countdown was not attempted.
+**Fix.** Such a part is searched a second time, with one `send` of another part on each shared path, which can fail that path at any time. The tester's six rings take 666 states.
+I first looked for a rule that tells when no thread of a part can idle, and found none. Searching the parts in pairs would have squared their states.
 
-**Expected to fail.** The last check of `Parts.ServicesThatAbortAndNeverIdleAreProvedAloneThoughTheyShareAPath` in tests/job/parts_test.cc. Only a clock shows the countdown.
+A countdown is linear if its team is the only one with work. With two such teams it is still quadratic. One remembered search for each team would not help, since the other team's state is part of every state that is remembered.
+That costs time and never a verdict, and only a clock shows it.
+
+**Cost.** Such a part is searched twice, and its result counts both searches.
+
+**Tests.** `Parts.ServicesThatAbortAndNeverIdleAreProvedAloneThoughTheyShareAPath` was expected to fail before. `Parts.AnAbortThatCanBePutOffIsJudgedInTheWhole` needs the second search.

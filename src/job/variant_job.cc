@@ -66,10 +66,9 @@ double seconds_by_now(double seconds, std::chrono::steady_clock::time_point star
 std::string reply_to(const CodeRequest& request) {
   const Program whole = with_haste(build_program(request.variant), request.is_hasty);
   try {
-    return wire::encode(
-        CodeReply{.object = generate_code(
-                      request.part == kNone ? whole : independent_parts(whole).programs.at(request.part),
-                      request.effort)});
+    return wire::encode(CodeReply{
+        .object = generate_code(request.part == kNone ? whole : independent_parts(whole).at(request.part),
+                                request.effort)});
   } catch (const InputError& error) {
     return wire::encode(CodeReply{.refusal = error.what()});
   }

@@ -156,6 +156,36 @@ Program part_of(Program program, Groups& groups, uint32_t first_thread) {
   return program;
 }
 
+struct Poster {
+  uint32_t part = 0;
+  uint32_t thread = 0;
+  EndId end = 0;
+};
+
+// The thread is one of another part, so it has nothing but such sends to do.
+void add_send(Program& part, const Poster& poster) {
+  const auto zero = static_cast<ExprId>(part.exprs.size());
+  part.exprs.push_back({.range = {0, 0}});
+  std::vector<Instruction>& code = part.threads[poster.thread].code;
+  code.back() = {.code = Code::kPost,
+                 .next = static_cast<Pc>(code.size()),
+                 .pick = {.ids = {poster.end}},
+                 .post = {.verb = Verb::kSend, .notice = zero, .signaled = zero, .fence = zero, .id = zero}};
+  code.push_back({.code = Code::kEnd});
+}
+
+void expose(Parts& parts, const std::map<uint32_t, std::vector<Poster>>& posters_of_path) {
+  for (uint32_t part = 0; part < parts.programs.size(); ++part) {
+    const auto is_own = [&](const Poster& poster) { return poster.part == part; };
+    for (const auto& [path, posters] : posters_of_path) {
+      const auto other = std::ranges::find_if_not(posters, is_own);
+      if (other == posters.end() || std::ranges::none_of(posters, is_own)) continue;
+      if (parts.exposed.empty()) parts.exposed = parts.programs;
+      add_send(parts.exposed[part], *other);
+    }
+  }
+}
+
 }  // namespace
 
 std::vector<Team> find_teams(const Plan& plan) {
@@ -210,20 +240,20 @@ Parts independent_parts(const Program& program) {
     parts.part_of_thread.push_back(
         std::distance(first_threads.begin(), first_threads.find(first_thread_with(thread))));
   }
-  std::vector<ThreadSet> parts_on_path(program.paths.size());
+  std::map<uint32_t, std::vector<Poster>> posters_of_path;  // Of those that can fail.
   for (uint32_t pair = 0; pair < program.queue_pairs.size(); ++pair) {
     ThreadSet posting_parts;
     for (const EndId end : {2 * pair, 2 * pair + 1}) {
-      for (const uint32_t thread : plan.usage.ends[end].posters())
+      for (const uint32_t thread : plan.usage.ends[end].posters()) {
         posting_parts.insert(first_thread_with(thread));
+        if (program.link_failures > 0 && !program.queue_pairs[pair].reliable)
+          posters_of_path[program.queue_pairs[pair].path].push_back(
+              {parts.part_of_thread[thread], thread, end});
+      }
     }
     if (posting_parts.size() > 1) parts.shared_pairs.push_back(pair);
-    if (program.link_failures > 0 && !program.queue_pairs[pair].reliable) {
-      ThreadSet& on_path = parts_on_path[program.queue_pairs[pair].path];
-      on_path.insert(posting_parts.begin(), posting_parts.end());
-      parts.share_a_failing_path |= on_path.size() > 1;
-    }
   }
+  if (has_avoidable(program, Code::kAbort)) expose(parts, posters_of_path);
   return parts;
 }
 

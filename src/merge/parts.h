@@ -14,7 +14,14 @@ struct Parts {
   std::vector<Program> programs;
   std::vector<uint32_t> part_of_thread;  // An index into `programs`.
   std::vector<uint32_t> shared_pairs;    // The queue pairs on which several parts post.
-  bool share_a_failing_path = false;     // One part's link failure can cut another off.
+  // By part, where a service's `abort` may be put off and one part's link failure can cut another off: the
+  // part, with a send of the others on each path that they share with it. Otherwise it is empty.
+  std::vector<Program> exposed;
+
+  // Counts through `programs`, and then through `exposed`.
+  const Program& at(uint32_t index) const {
+    return index < programs.size() ? programs[index] : exposed.at(index - programs.size());
+  }
 };
 
 Parts independent_parts(const Program& program);

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <cstdlib>
 #include <nlohmann/json.hpp>
@@ -173,16 +172,14 @@ TEST(Parts, AnAbortThatCanBePutOffIsJudgedInTheWhole) {
   EXPECT_FALSE(prove_by_parts(program));
 }
 
-// Its last check is expected to fail: journal/bugs/verdicts-new-aborts-of-services-are-slow.md.
 TEST(Parts, ServicesThatAbortAndNeverIdleAreProvedAloneThoughTheyShareAPath) {
   const Program program = two_links("link_failures = 1", R"(
     stream got[2]: 1;
     service sender[i in 2] on a { write(link[i], b.data[i], 1); if (poll(link[i]) != OK) { abort; } }
     service receiver[i in 2] on b { await (data[i]); deliver(got[i], 1); })");
   ASSERT_EQ(independent_parts(program).programs.size(), 2);
-  ASSERT_EQ(search_on_threads(compile(program), {}).verdict, Verdict::kSafe);
-  const bool is_proved = static_cast<bool>(prove_by_parts(program));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_proved), "is_proved");
+  EXPECT_TRUE(compare_with_whole(program).proved);
+  EXPECT_EQ(prove_by_parts(program).value_or(nullptr).at("parts"), 2);
 }
 
 TEST(Parts, ServicesThatAbortAreProvedAloneIfNoLinkCanFail) {

@@ -20,8 +20,9 @@ constexpr uint64_t kTurnGrowth = 32;
 struct PartsProgress {
   enum Phase : uint8_t { kShort, kParts, kWhole };
   Phase phase = kShort;
-  Reach whole;                // Of the short search.
-  std::vector<uint32_t> due;  // The parts that have yet to have this turn, the next one first,
+  Reach whole;  // Of the short search.
+  std::vector<uint32_t>
+      due;  // As for Parts::at(), those that have yet to have this turn, the next one first,
   std::vector<uint32_t> cut;  // and those that have used it up.
   uint64_t turn_states = 0;
   std::optional<SearchOutcome> proof;  // Of all other parts.
@@ -46,12 +47,13 @@ class PartsRound final : public Round {
       due_.limits.max_states = states_before_parts;
     } else {
       due_.part = progress_.due.at(0);
-      due_.program = std::make_shared<const Program>(parts_.programs.at(due_.part));
+      due_.program = std::make_shared<const Program>(parts_.at(due_.part));
       max_states_ -= progress_.proof ? progress_.proof->states : 0;
       const bool is_last = progress_.due.size() + progress_.cut.size() == 1;
       due_.limits.max_states = is_last ? max_states_ : std::min(max_states_, progress_.turn_states);
       due_.limits.traces = false;
-      due_.name = fmt::format("part {} of {}", due_.part + 1, parts_.programs.size());
+      due_.name =
+          fmt::format("part {} of {}", due_.part % parts_.programs.size() + 1, parts_.programs.size());
     }
   }
 
@@ -102,20 +104,25 @@ class PartsRound final : public Round {
     return !outcome.reason.empty() && outcome.states > due_.limits.max_states;
   }
 
+  // Its `abort` may be all that is left to it once another has failed its path, and yet be put off for ever.
+  void take_aborting_part(PartsProgress& next) const {
+    next.aborting.push_back(due_.part);
+    if (!parts_.exposed.empty() && has_avoidable(*due_.program, Code::kAbort))
+      next.due.push_back(due_.part + parts_.programs.size());
+  }
+
   Ending finish_part(const SearchOutcome& outcome, double seconds) const {
     const bool is_safe = outcome.verdict == Verdict::kSafe;
     if (outcome.states > max_states_ || !(is_safe || was_cut(outcome))) return go_on_with_whole();
-    const bool aborts = is_safe && outcome.coverage[Points::kAborted] != 0;
-    // That may be all that is left to the part once another has failed its path, and yet be put off for ever.
-    if (aborts && parts_.share_a_failing_path && has_avoidable(*due_.program, Code::kAbort))
-      return go_on_with_whole();
     PartsProgress next = progress_;
     next.due.erase(next.due.begin());
-    if (is_safe) {
-      add_part(next.proof, outcome);
-      if (aborts) next.aborting.push_back(due_.part);
-    } else {
+    if (!is_safe) {
       next.cut.push_back(due_.part);
+    } else if (due_.part >= parts_.programs.size()) {
+      add_counts(next.proof.value(), outcome);  // The sends that expose a part are not the variant's.
+    } else {
+      add_part(next.proof, outcome);
+      if (outcome.coverage[Points::kAborted] != 0) take_aborting_part(next);
     }
     if (!next.due.empty() || !next.cut.empty()) return go_on_with_part(std::move(next));
     SearchOutcome& proof = next.proof.value();

@@ -47,6 +47,11 @@ void add_part(std::optional<SearchOutcome>& sum, const SearchOutcome& part) {
   const bool done = whole.coverage[Points::kDone] != 0 && part.coverage[Points::kDone] != 0;
   std::ranges::transform(whole.coverage, part.coverage, whole.coverage.begin(), std::bit_or{});
   whole.coverage[Points::kDone] = done ? 1 : 0;
+  add_counts(whole, part);
+  ++whole.parts;
+}
+
+void add_counts(SearchOutcome& whole, const SearchOutcome& part) {
   whole.level_widths.resize(std::max(whole.level_widths.size(), part.level_widths.size()));
   std::ranges::transform(part.level_widths, whole.level_widths, whole.level_widths.begin(), std::plus{});
   whole.states += part.states;
@@ -56,7 +61,6 @@ void add_part(std::optional<SearchOutcome>& sum, const SearchOutcome& part) {
   whole.collision_probability = collision_probability(whole.states);
   whole.workers = std::max(whole.workers, part.workers);
   whole.recoveries = std::max(whole.recoveries, part.recoveries);
-  ++whole.parts;
 }
 
 void settle_unknown_points(const Parts& parts, SearchOutcome& whole) {

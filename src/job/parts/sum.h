@@ -10,6 +10,8 @@ namespace ringcheck {
 
 // Adds one more safe part to the outcome of those before it, if there are any.
 void add_part(std::optional<SearchOutcome>& sum, const SearchOutcome& part);
+// Likewise, but for the coverage and the number of parts.
+void add_counts(SearchOutcome& whole, const SearchOutcome& part);
 // Once all are added: leaves in `unknown_points` what no part reached, and the whole may.
 void settle_unknown_points(const Parts& parts, SearchOutcome& whole);
 
