@@ -34,16 +34,42 @@ void find_avoidable_assumptions(Thread& thread) {
   }
 }
 
-// What a thread can still come to.
+// Whether it compares a length of `any` with a constant. Each fixed length folds that, and so loses code.
+bool tests_length(const Program& program, const Instruction& at) {
+  const auto is_test = [&](const Expr& expr) {
+    std::set<Op> inside;
+    for (const ExprId operand : {expr.a, expr.b}) {
+      for_each_part(program, operand, [&](const Expr& part) { inside.insert(part.op); });
+    }
+    return inside.contains(Op::kLength) && !inside.contains(Op::kVar) && !inside.contains(Op::kWord);
+  };
+  bool found = false;
+  for_each_operand(at, [&](ExprId operand) {
+    for_each_part(program, operand, [&](const Expr& part) {
+      found = found || (part.op >= Op::kMin && part.op <= Op::kGe && is_test(part));
+    });
+  });
+  return found;
+}
+
+// The aborts that a thread can still come to at some length, and the work that it can come to at every one.
 struct Ahead {
   Ahead(const Program& program, const Thread& thread, Pc from) {
-    walk(thread, from, [&](Pc pc) {
-      const Instruction& at = thread.code[pc];
-      if (at.code == Code::kAbort) aborts.push_back(pc);
-      if (at.code == Code::kDeliver) streams.insert(at.pick.ids.begin(), at.pick.ids.end());
-      has_progress = has_progress || at.code == Code::kProgress;
+    const auto goes_on = [&](const Instruction& at) {
       return at.code != Code::kAssert ||
              known_value(program, at.value, [](uint32_t) { return std::nullopt; }) != 0;
+    };
+    walk(thread, from, [&](Pc pc) {
+      if (thread.code[pc].code == Code::kAbort) aborts.push_back(pc);
+      return goes_on(thread.code[pc]);
+    });
+    walk(thread, from, [&](Pc pc) {
+      const Instruction& at = thread.code[pc];
+      const bool can_fold = at.code == Code::kBranch || at.code == Code::kAssert || at.code == Code::kDeliver;
+      if (can_fold && tests_length(program, at)) return false;
+      if (at.code == Code::kDeliver) streams.insert(at.pick.ids.begin(), at.pick.ids.end());
+      has_progress = has_progress || at.code == Code::kProgress;
+      return goes_on(at);
     });
   }
 

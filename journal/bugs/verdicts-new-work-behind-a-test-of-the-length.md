@@ -1,0 +1,12 @@
+# "Safe for every N", though one length hangs
+State: fixed
+
+Found by a tester who read the reductions (a model). A watchdog's only `progress` stood behind `N != 5`. `N=5` was `stuck`, and `N=any` was safe.
+
+**Cause.** A service's `abort` is a way out while its code can still come to work of its own. A fixed length folds the test and loses that code. Under `any` the test stays, so the work counted at every length.
+
+**Fix.** Work counts only if no branch, assertion or choice of a stream on the way to it compares the length with a constant. That can only turn a proof into an alarm.
+
+**Cost.** None for a variant without such a test.
+
+**Test.** `test_a_proof_for_any_length_counts_no_work_that_one_length_switches_off`, which the build before the fix fails.
