@@ -30,4 +30,8 @@ A tester of the cluster (a model) showed that the second way has no bound: each 
 **Expected to fail.** `test_a_shortest_hang_on_arm_needs_no_loads_that_come_after_it` in tests/known_issues shows that. The five variants of the first way were not kept.
 
 Since the fix of [04](verdicts-04-abort-with-no-fault.md), any violation has `minimal` false if it lies deeper than a state in which only a service's `abort` is left and some thread can loop for ever.
-`test_a_violation_behind_a_watchdog_and_a_heartbeat_is_known_to_be_the_shortest` shows that. A thread that uses no queue, and can move in every state of the loop, could be trusted to move; I have not tried that.
+That is mended where the thread that must give up uses only words and `failed`, and the CPU is not Arm: eager steps cannot change whether such a thread can move, so a loop in which it always can, and never does, is unfair.
+`test_a_violation_behind_a_watchdog_and_a_heartbeat_is_known_to_be_the_shortest` failed before. To trust every thread would be a false `safe`, which `abort-waits-for-room-that-comes-and-goes.ring` shows; I saw it pass with that rule.
+
+`test_a_violation_behind_a_watchdog_that_posts_and_a_heartbeat_is_known_to_be_the_shortest` is expected to fail. I considered stopping at the first doubt and taking every step from the start, which would always give a shortest trace.
+But that search can be hundreds of times larger, so a violation that is found today would become no verdict.

@@ -6,6 +6,16 @@
 #include <set>
 
 namespace ringcheck {
+namespace {
+
+// No eager step changes a word or puts an end in error. Under `arm`, one changes what old values there are.
+bool ignores_eager_steps(const Instruction& at) {
+  return !is_step(at.code) || is_fence(at.code) || at.code == Code::kLoad || at.code == Code::kStore ||
+         at.code == Code::kFailed || at.code == Code::kAny || at.code == Code::kChoose ||
+         at.code == Code::kAbort;
+}
+
+}  // namespace
 
 // The millions of values of an `any` often all lead to one state.
 void HangGraph::add_step(uint32_t from, uint32_t to, const Deed& deed) {
@@ -44,6 +54,25 @@ std::vector<bool> HangGraph::can_move(uint32_t thread, uint32_t states) const {
   return able;
 }
 
+void HangGraph::drop_starving(uint32_t thread, const std::vector<uint32_t>& set_of,
+                              const std::vector<bool>& counts, std::vector<bool>& sets) const {
+  const std::vector<bool> able = can_move(thread, set_of.size());
+  std::vector<bool> starves(sets.size(), true);
+  for (uint32_t state = 0; state < set_of.size(); ++state) {
+    if (counts[state] && !able[state]) {
+      starves[set_of[state]] = false;
+    }
+  }
+  for (const Arc& step : steps_) {
+    if (step.deed.thread == thread && step.deed.moves && set_of[step.from] == set_of[step.to]) {
+      starves[set_of[step.from]] = false;
+    }
+  }
+  for (uint32_t set = 0; set < sets.size(); ++set) {
+    sets[set] = sets[set] && !starves[set];
+  }
+}
+
 std::vector<bool> HangGraph::fair_sets(const std::vector<uint32_t>& set_of, uint32_t sets) const {
   std::vector<bool> is_quiet(set_of.size(), true);
   std::set<uint32_t> threads;
@@ -62,21 +91,7 @@ std::vector<bool> HangGraph::fair_sets(const std::vector<uint32_t>& set_of, uint
     fair[set_of[state]] = fair[set_of[state]] || is_quiet[state];
   }
   for (const uint32_t thread : threads) {
-    const std::vector<bool> able = can_move(thread, set_of.size());
-    std::vector<bool> starves(sets, true);
-    for (uint32_t state = 0; state < set_of.size(); ++state) {
-      if (is_quiet[state] && !able[state]) {
-        starves[set_of[state]] = false;
-      }
-    }
-    for (const Arc& step : steps_) {
-      if (step.deed.thread == thread && step.deed.moves && set_of[step.from] == set_of[step.to]) {
-        starves[set_of[step.from]] = false;
-      }
-    }
-    for (uint32_t set = 0; set < sets; ++set) {
-      fair[set] = fair[set] && !starves[set];
-    }
+    drop_starving(thread, set_of, is_quiet, fair);
   }
   return fair;
 }
@@ -91,10 +106,20 @@ std::vector<uint32_t> HangGraph::find_sets(uint32_t states) const {
   return set_of;
 }
 
-bool HangGraph::has_endless_run(uint32_t states) const {
+bool HangGraph::may_hide_fair_run(const Program& program, uint32_t states) const {
   const std::vector<uint32_t> set_of = find_sets(states);
-  return std::ranges::any_of(
-      steps_, [&](const Arc& step) { return step.deed.moves && set_of[step.from] == set_of[step.to]; });
+  std::vector<bool> is_endless(std::ranges::max(set_of) + 1);
+  for (const Arc& step : steps_) {
+    if (step.deed.moves && set_of[step.from] == set_of[step.to]) {
+      is_endless[set_of[step.from]] = true;
+    }
+  }
+  for (uint32_t thread = 0; program.cpu != Cpu::kArm && thread < program.threads.size(); ++thread) {
+    if (std::ranges::all_of(program.threads[thread].code, ignores_eager_steps)) {
+      drop_starving(thread, set_of, std::vector<bool>(states, true), is_endless);
+    }
+  }
+  return std::ranges::count(is_endless, true) != 0;
 }
 
 std::vector<bool> HangGraph::find_hang(const Program& program, uint32_t states) const {

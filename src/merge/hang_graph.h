@@ -38,8 +38,8 @@ class HangGraph {
   // Says of each state whether it is in one hang: of those that lead to no other, the one whose last state
   // comes first. Empty if there is none.
   std::vector<bool> find_hang(const Program& program, uint32_t states) const;
-  // Whether some thread can move for ever, in a run that is fair or not.
-  bool has_endless_run(uint32_t states) const;
+  // Whether some thread can move for ever in a run that eager steps may have made look unfair.
+  bool may_hide_fair_run(const Program& program, uint32_t states) const;
 
  private:
   static constexpr size_t kBytesPerStep = 64;  // With what find_hang() takes.
@@ -54,6 +54,9 @@ class HangGraph {
   // By state, its strongly connected set. A step never leads to a set with a higher number.
   std::vector<uint32_t> find_sets(uint32_t states) const;
   std::vector<bool> can_move(uint32_t thread, uint32_t states) const;
+  // Takes out of `sets` those in which the thread never moves, though it can in each state that `counts`.
+  void drop_starving(uint32_t thread, const std::vector<uint32_t>& set_of, const std::vector<bool>& counts,
+                     std::vector<bool>& sets) const;
   std::vector<bool> fair_sets(const std::vector<uint32_t>& set_of, uint32_t sets) const;
 
   std::vector<Arc> steps_;

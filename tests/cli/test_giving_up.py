@@ -13,6 +13,7 @@ process sender on a {
 }
 service watchdog on a { var tries: 0..MESSAGES; await (failed(data)); %s abort; }"""
 IDLES = "loop { choose { when (true) { } when (true) { break; } } }"
+SWITCHES_OFF = "loop { choose { when (true) { } when (true) { break; } when (MESSAGES != 5) { progress; } } }"
 COUNTS = "loop { choose { when (true) { } when (tries < MESSAGES) { tries += 1; break; } } }"
 
 
@@ -33,9 +34,31 @@ def test_a_proof_for_any_length_stands_though_a_thread_spins_until_the_abort(tmp
     check(tmp_path / "a.ring", "-DMESSAGES=any", status=0)
 
 
+def test_a_proof_for_any_length_counts_no_work_that_one_length_switches_off(tmp_path):
+    (tmp_path / "a.ring").write_text(ANY_LENGTH % SWITCHES_OFF + "service pulse on b { loop { progress; mfence; } }")
+    assert check(tmp_path / "a.ring", "-DMESSAGES=any", status=1)["violation"]["with"] == "MESSAGES=5"
+
+
+def test_a_proof_for_any_length_finds_the_delivery_behind_a_raised_count(tmp_path):
+    (tmp_path / "a.ring").write_text("""param MESSAGES = 3; fabric { link_failures = 1; unplaced = 2; }
+        host a { } host b { mem tail: 0..MESSAGES; } qp data: a <-> b; stream out: MESSAGES;
+        process sender on a { for (n in 1..MESSAGES) { write(data, b.tail, n); if (poll(data) != OK) { abort; } } }
+        service reader on b {
+          var taken: 0..MESSAGES;
+          loop {
+            choose { when (true) { } when (failed(data)) { abort; } when (tail > taken) { taken += 1; deliver(out, taken); } }
+          }
+        }""")
+    check(tmp_path / "a.ring", "-DMESSAGES=any", status=0)
+
+
+def test_a_violation_behind_a_watchdog_and_a_heartbeat_is_known_to_be_the_shortest():
+    assert check(BESIDE_A_HEARTBEAT, "-DBROKEN=true", status=1)["violation"]["minimal"]
+
+
 def test_a_violation_past_a_doubtful_state_ends_the_job_at_once():
-    hasty = check(BESIDE_A_HEARTBEAT, "-DBROKEN=true", status=1)
-    every_step = check(BESIDE_A_HEARTBEAT, "-DBROKEN=true", "--small-steps", status=1)
+    hasty = check(BESIDE_A_HEARTBEAT, "-DBROKEN=true", "-DREPORTS=true", status=1)
+    every_step = check(BESIDE_A_HEARTBEAT, "-DBROKEN=true", "-DREPORTS=true", "--small-steps", status=1)
     assert hasty["violation"]["kind"] == every_step["violation"]["kind"] == "assertion"
     assert hasty["states"] < every_step["states"] and hasty["reason"] is None
 

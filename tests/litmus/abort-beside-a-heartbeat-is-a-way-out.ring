@@ -1,7 +1,9 @@
 // A heartbeat can run for ever, but not in a fair run, since the watchdog must then give up.
 // expect: safe
+// expect with REPORTS=true: safe
 // expect with BROKEN=true: violation assertion
 param BROKEN = false;
+param REPORTS = false;   // The watchdog then uses a queue.
 
 fabric { link_failures = 1; cpu = sc; }
 
@@ -9,6 +11,7 @@ host a { mem never: bool; mem beat: bool; mem rounds: 0..9; }
 host b { mem x: bool; }
 
 qp data: a <-> b;
+qp log: a <-> b { reliable = true; }
 
 process sender on a {
   write(data, b.x, true);
@@ -18,4 +21,4 @@ process sender on a {
 }
 
 service heart on a { while (!never) { beat = !beat; } }
-service watchdog on a { await (failed(data)); never = false; abort; }
+service watchdog on a { await (failed(data)); never = false; if (REPORTS) { send(log, 0); } abort; }

@@ -33,8 +33,12 @@ RestJudge::RestJudge(const Plan& plan, const Layout& layout, const ActionTable& 
       next_(layout.words) {
   tiers_.fill(std::vector<uint64_t>(stepper_.candidates.size()));
   std::map<uint32_t, Deliverer> deliverers;
+  const bool skips_old_values = doubts_old_values(plan.program);
   for (uint32_t index = 0; index < actions_.size(); ++index) {
     const Action& action = actions_[index];
+    if (skips_old_values && loads_old(plan.program, action)) {
+      continue;
+    }
     Tier tier = kFabric;
     if (action.kind == ActionKind::kThread &&
         plan.program.threads[action.actor].code[action.pc].is_avoidable) {
@@ -171,8 +175,9 @@ Way RestJudge::walk(uint64_t stop_work) {
     if (!is_enabled(status)) {
       return remember_walk(steps_walked_ + kNever);
     }
+    // A raised count cuts a search short, but a walk has a limit of its own.
     if (const Way way = way_after(stepper_, status, next_.data(), progress_, has_cuts_);
-        way != Way::kUnfinished) {
+        way != Way::kUnfinished && (way != Way::kCut || status != kTaken)) {
       return way == Way::kProgress ? remember_walk(steps_walked_ + 1) : way;
     }
     here_.swap(next_);

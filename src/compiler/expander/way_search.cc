@@ -24,8 +24,17 @@ StateHash::StateHash(std::span<const uint64_t> state) {
   rest = hash.low64;
 }
 
+bool loads_old(const Program& program, const Action& action) {
+  return action.kind == ActionKind::kThread && action.choice >= kPerAge &&
+         !polls_shared_queue(program.threads[action.actor].code[action.pc]);
+}
+
 WaySearch::WaySearch(Stepper& stepper, std::span<const Action> actions, const Program* with_cuts)
-    : stepper_(stepper), actions_(actions), with_cuts_(with_cuts), next_(stepper.words) {}
+    : stepper_(stepper),
+      actions_(actions),
+      with_cuts_(with_cuts),
+      doubts_old_values_(with_cuts != nullptr && doubts_old_values(*with_cuts)),
+      next_(stepper.words) {}
 
 void WaySearch::begin(std::span<const uint64_t> root, const Team& team, uint64_t ceiling,
                       uint64_t most_states) {
@@ -34,19 +43,24 @@ void WaySearch::begin(std::span<const uint64_t> root, const Team& team, uint64_t
   if (is_all_cut_ && team_ == &team && slot_of(root, StateHash(root)) != 0) {
     return;
   }
-  release();
   team_ = &team;
   ceiling_ = ceiling;
   most_states_ = std::min(
       most_states, kMostBytes / (root.size_bytes() + sizeof(Frame) + kMostSlotsPerState * sizeof(uint32_t)));
+  old_ = doubts_old_values_ ? Old::kNotMet : Old::kTrusted;
+  start(root);
+}
+
+void WaySearch::start(std::span<const uint64_t> root) {
+  std::ranges::copy(root, next_.begin());
+  release();
   states_ = 0;
   slots_.assign(kFirstSlots, 0);
-  progress_ = begin_way(stepper_, root.data());
-  std::ranges::copy(root, next_.begin());
+  progress_ = begin_way(stepper_, next_.data());
   if (with_cuts_ != nullptr) {
     std::ranges::fill(stepper_.coverage(), 0);
   }
-  way_ = enter(StateHash(root), {});
+  way_ = enter(StateHash(next_), {});
 }
 
 Way WaySearch::resume(uint64_t stop_work) {
@@ -55,6 +69,9 @@ Way WaySearch::resume(uint64_t stop_work) {
       return way_;
     }
     way_ = take_next_step();
+    if (way_ == Way::kProgress && old_ == Old::kTaken && !is_all_cut_) {
+      way_ = Way::kUndecided;
+    }
   }
   return way_;
 }
@@ -63,6 +80,11 @@ Way WaySearch::take_next_step() {
   Frame& frame = path_.back();
   if (frame.action == order_.size()) {
     path_.pop_back();
+    if (path_.empty() && old_ == Old::kLeftOut) {
+      old_ = Old::kTaken;
+      start(state_at(0));
+      return way_;
+    }
     if (path_.empty()) {
       const Way way = graph_.has_cuts() ? way_by_cuts() : Way::kNone;
       is_all_cut_ = way == Way::kProgress;
@@ -82,6 +104,11 @@ Way WaySearch::take_next_step() {
   }
   const Way way = way_after(stepper_, status, next_.data(), progress_, with_cuts_ != nullptr);
   const HangGraph::Deed deed = take_deed(actions_[action], choice);
+  if (deed.loads_old && (old_ == Old::kNotMet || old_ == Old::kLeftOut)) {
+    old_ = Old::kLeftOut;
+    stepper_.coverage()[Points::kProgress] = 0;
+    return Way::kUnfinished;
+  }
   if (way == Way::kCut) {
     graph_.add_cut(frame.state, deed.thread);
     return Way::kUnfinished;
@@ -96,7 +123,7 @@ Way WaySearch::way_by_cuts() const {
   }
   const auto doubts = stepper_.coverage().subspan(first_doubt(*with_cuts_));
   const bool is_sure = std::ranges::count(doubts, 0) == std::ssize(doubts) &&
-                       (keeps_fair_runs(*with_cuts_) || !graph_.has_endless_run(states_));
+                       (keeps_fair_runs(*with_cuts_) || !graph_.may_hide_fair_run(*with_cuts_, states_));
   return is_sure ? Way::kProgress : Way::kUndecided;
 }
 
@@ -108,8 +135,7 @@ HangGraph::Deed WaySearch::take_deed(const Action& action, uint32_t choice) {
   }
   if (action.kind == ActionKind::kThread) {
     const Instruction& at = with_cuts_->threads[action.actor].code[action.pc];
-    deed = {action.actor, !tries_guard(at), action.choice >= kPerAge && !polls_shared_queue(at),
-            at.lingers && choice != 0};
+    deed = {action.actor, !tries_guard(at), loads_old(*with_cuts_, action), at.lingers && choice != 0};
   }
   for (const Points::Statement& statement : with_cuts_->points.statements) {
     deed.moves |= std::exchange(stepper_.coverage()[statement.point], 0) != 0;

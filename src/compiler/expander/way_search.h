@@ -55,6 +55,15 @@ inline Way way_after(Stepper& stepper, int64_t status, const uint64_t* state, in
   return progress ? Way::kProgress : is_raised ? Way::kCut : Way::kUnfinished;
 }
 
+// Whether the action loads an old value.
+bool loads_old(const Program& program, const Action& action);
+
+// A hasty search leaves threads more old values than some of its runs have, so a way that loads one may not
+// be theirs.
+inline bool doubts_old_values(const Program& program) {
+  return has_avoidable_end(program) && !keeps_fair_runs(program);
+}
+
 class WaySearch {
  public:
   // A search that would take more than this is too large.
@@ -85,6 +94,7 @@ class WaySearch {
     uint32_t choice = 0;  // Past the action's first.
   };
 
+  void start(std::span<const uint64_t> root);
   Way take_next_step();
   Way way_by_cuts() const;
   HangGraph::Deed take_deed(const Action& action, uint32_t choice);
@@ -96,12 +106,15 @@ class WaySearch {
   Stepper& stepper_;
   std::span<const Action> actions_;
   const Program* with_cuts_;
+  bool doubts_old_values_;
   HangGraph graph_;  // Filled only then.
   const Team* team_ = nullptr;
   uint64_t ceiling_ = 0;
   size_t most_states_ = 0;
   int64_t progress_ = 0;
   Way way_ = Way::kUnfinished;
+  // Old values that are in doubt are left out at first. If there is no way without them, it starts again.
+  enum class Old : uint8_t { kTrusted, kNotMet, kLeftOut, kTaken } old_ = Old::kTrusted;
   bool is_all_cut_ = false;  // It ended in kProgress after it had seen every state.
 
   size_t states_ = 0;
