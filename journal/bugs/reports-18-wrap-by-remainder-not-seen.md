@@ -14,3 +14,5 @@ that one of the arms sets to 0. Any other 0 is a reset, and keeps the caveat.
 **Cost.** None.
 
 **Test.** `test_a_value_that_is_reduced_by_hand_is_not_said_never_to_wrap` in tests/cli/test_statements.py, whose two `if`s were seen to fail before, and `test_a_reset_is_no_wrap`.
+
+A tester who read the reductions (a model) showed that a remainder still went unseen if it came by way of a variable or a routine's result. Those are now followed. Two more cases of the same test failed before that.

@@ -44,10 +44,12 @@ def test_no_fence_is_advised_beside_a_lock(variant):
 
 @pytest.mark.parametrize("step", [
     "n = (n + 1) % 4;", "n = (n + 1) & 3;", "write(q, b.x, i % 4); poll(q);",
+    "var t: 0..4 = (n + 1) % 4; n = t;", "n = following(n);",
     "if (n == 3) { n = 0; } else { n += 1; }", "if (n + 1 < 4) { n += 1; } else { n = 0; }"])
 def test_a_value_that_is_reduced_by_hand_is_not_said_never_to_wrap(variant, step):
     declaration = "var n: mod 4;" if "n = " in step else ""
-    result, = run_json("check", variant("", f"{declaration} for (i in 1..6) {{ {step} }}"), status=0)
+    routine = "fn following(v: 0..3) -> 0..3 { return (v + 1) % 4; }"
+    result, = run_json("check", variant("", f"{declaration} for (i in 1..6) {{ {step} }}", routine), status=0)
     assert not any("wrapped" in caveat for caveat in result["caveats"])
 
 

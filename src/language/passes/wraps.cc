@@ -31,11 +31,27 @@ bool is_zero(const Program& program, ExprId id) {
   return program.exprs[id].op == Op::kConst && program.exprs[id].value == 0;
 }
 
-// As `n % M`, `n & (M - 1)` or `n == M - 1 ? 0 : n + 1`.
-bool is_remainder(const Program& program, ExprId id) {
-  const Expr& expr = program.exprs[id];
-  return expr.op == Op::kMod || expr.op == Op::kBitAnd ||
-         (expr.op == Op::kCond && is_zero(program, expr.b) != is_zero(program, expr.c));
+// As `n % M`, `n & (M - 1)` or `n == M - 1 ? 0 : n + 1`, also by way of variables and routines' results.
+bool is_remainder(const Program& program, const Thread& thread, ExprId start) {
+  std::set<int64_t> followed;
+  for (std::vector<ExprId> work = {start}; !work.empty();) {
+    const Expr& expr = program.exprs[work.back()];
+    work.pop_back();
+    if (expr.op == Op::kMod || expr.op == Op::kBitAnd ||
+        (expr.op == Op::kCond && is_zero(program, expr.b) != is_zero(program, expr.c))) {
+      return true;
+    }
+    if (expr.op == Op::kFit) {
+      work.push_back(expr.a);
+    } else if (expr.op == Op::kCond) {
+      work.insert(work.end(), {expr.b, expr.c});
+    } else if (expr.op == Op::kVar && followed.insert(expr.value).second) {
+      for (const Instruction& at : thread.code) {
+        if (at.code == Code::kAssign && at.variable == expr.value) work.push_back(at.value);
+      }
+    }
+  }
+  return false;
 }
 
 // By variable: the declaration of its `mod` type, or of that of the word that is loaded into it.
@@ -96,9 +112,9 @@ void find_computed_mods(Program& program) {
       mods[type.mod].is_computed = true;
     }
   };
-  const auto reduces = [&](ExprId value) { return is_remainder(program, value); };
   for (const Thread& thread : program.threads) {
     const std::vector<uint32_t> held = mods_held(program, thread);
+    const auto reduces = [&](ExprId value) { return is_remainder(program, thread, value); };
     const auto copies = [&](ExprId value) { return is_copy(program, thread, value); };
     for (const Instruction& at : thread.code) {
       const Post& post = at.post;
