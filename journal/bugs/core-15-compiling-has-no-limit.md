@@ -15,7 +15,7 @@ which costs a call for each in every state (not measured). Two of our own costs 
 
 The counts predict time only roughly. 20,000 stores pass and take 40 s, while one invariant of a few thousand terms that passes may take over ten minutes.
 
-Our own analysis comes before that count, and is still quadratic. So a variant whose threads have more than 25,000 steps is now refused before any of it: 40,000 steps had given no answer after 45 s.
+Our own analysis comes before that count, and is still quadratic. So a variant with a thread of more than 25,000 steps is now refused before any of it: 40,000 steps had given no answer after 45 s.
 On a worker the analysis runs in the worker's own process, where a cancel did not end it. Each walk of a thread's code now heeds the job's stop token (`base/interruption.h`), which costs a
 load for each walk (not measured).
 
@@ -24,6 +24,5 @@ Still open: the counts are no bound on seconds, as the invariant above shows, an
 Tests: `test_a_variant_that_would_compile_for_hours_is_refused` and `test_a_variant_that_would_be_analysed_for_minutes_is_refused` in tests/cli/test_limits.py, and
 `Compiling.AStopEndsTheAnalysisThatPrecedesTheChild`.
 
-The limit on steps is a bug of its own, since it refuses what the language's limits allow and 0.3.0 checks. A variant of 130 threads with 26,260 steps in all is `safe` there after 51 s (one run, on three busy cores).
-
-**Expected to fail.** `test_many_short_threads_are_not_refused` in tests/known_issues shows that. Only a clock shows the rest.
+The limit on steps first counted all threads together, and so refused 130 short ones that 0.3.0 checks in 51 s. The keeper of the known issues (a model) found that. It now counts each thread by itself,
+and the language's limit on code bounds the rest. `Compiling.ManyShortThreadsAreNotRefused` failed before. Only a clock shows what is still open.

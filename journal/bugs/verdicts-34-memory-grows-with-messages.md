@@ -11,6 +11,6 @@ The ledger still grows with the levels, and does not go to disk. Recovery needs 
 Searches of under 4,096 levels are as before. Tests: `Ledger.ANarrowLevelTakesFewBytes` and `Ledger.PackedRowsAreThoseThatWereRecorded`.
 
 The whole of `check` grows far faster than its ledger, by about 180 bytes a level at its peak. A ring of one slot peaked at 67 MiB with 4,000 levels, at 137 MiB with 360,000, and at 305 MiB with 1,400,000,
-though `--memory` was 256M. So it also passes its limit on memory. The result's list of levels is the likely cause, but that was not traced. Such a search needs a `--max-depth` far above the default.
+though `--memory` was 256M. So it also passes its limit on memory. Sampled over a run of 1,200,000 levels, it grew from 64 to 82 MiB during the search, and to 210 MiB in the last second, while the result and its list of levels were parsed and copied. Such a search needs a `--max-depth` far above the default.
 
 **Expected to fail.** `test_a_ring_of_one_slot_needs_no_more_memory_for_more_messages` in tests/known_issues.

@@ -72,19 +72,18 @@ void NativeModel::optimise() const {
 
 namespace {
 
-constexpr int64_t kMostCompiledSteps = 25'000;
+constexpr int64_t kMostStepsOfAThread = 25'000;
 
-// The analyses take time by the square of the steps, and come before there is any code to count.
+// The analyses take time by the square of a thread's steps, and come before there is any code to count.
 void check_step_count(const Program& program) {
-  int64_t steps = 0;
   for (const Thread& thread : program.threads) {
-    steps += std::ranges::count_if(thread.code, is_step, &Instruction::code);
-  }
-  if (steps > kMostCompiledSteps) {
-    throw InputError(fmt::format(
-        "the variant would take too long to compile: its threads have {} steps, and the limit is {}; write a "
-        "long thread as a loop",
-        steps, kMostCompiledSteps));
+    if (const int64_t steps = std::ranges::count_if(thread.code, is_step, &Instruction::code);
+        steps > kMostStepsOfAThread) {
+      throw InputError(
+          fmt::format("the variant would take too long to compile: {} has {} steps, and the limit is {}; "
+                      "write it as a loop",
+                      thread.name, steps, kMostStepsOfAThread));
+    }
   }
 }
 

@@ -118,7 +118,7 @@ def test_a_variant_that_would_be_analysed_for_minutes_is_refused(tmp_path):
     stores = "x = y;" * 13_000
     (tmp_path / "v.ring").write_text(
         f"fabric {{ }} host h {{ mem x: bool; mem y: bool; }} process p on h {{ {stores} }}")
-    assert "have 26000 steps, and the limit is 25000" in run("check", tmp_path / "v.ring", status=2).stderr
+    assert "p has 26000 steps, and the limit is 25000" in run("check", tmp_path / "v.ring", status=2).stderr
 
 
 def test_a_variant_that_would_compile_for_hours_is_refused(tmp_path):

@@ -1,4 +1,4 @@
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include <nlohmann/json.hpp>
@@ -143,6 +143,17 @@ TEST(Chain, NoPartIsSearchedOnceRandomRunsHaveFoundAViolation) {
       parts_round(program, {}, parts_round(program, {}, "")->finish(hunted, 0, {}).next);
   EXPECT_EQ(next->due().program, program);
   EXPECT_EQ(next->due().limits.max_states, SearchLimits().max_states);
+}
+
+// The analysis would take a minute, so it is enough that it begins.
+TEST(Compiling, ManyShortThreadsAreNotRefused) {
+  const std::string text =
+      fmt::format("fabric {{ }} host h {{ mem x: bool; mem y: bool; }} process p[i in 130] on h {{ {} }}",
+                  fmt::join(std::vector<std::string>(100, "x = y;"), ""));
+  std::stop_source stop;
+  stop.request_stop();
+  EXPECT_THROW(compile_job(build_program({{{"t.ring", text}}, {}}), {}, {.stop = stop.get_token()}),
+               ChildFailed);
 }
 
 TEST(Compiling, AStopEndsTheAnalysisThatPrecedesTheChild) {
