@@ -352,6 +352,11 @@ struct Points {
   std::vector<Goal> goals;            // The user's covers.
   // Under `arm`, by line: a load had to run, though hardware would let more stores pass it.
   std::vector<Statement> held_loads;
+  // The first of them that a search has reached, or null. `reached` is by point.
+  const Statement* first_held_load(const auto& reached) const {
+    const auto held = std::ranges::find_if(held_loads, [&](const Statement& load) -> bool { return reached.at(load.point); });
+    return held == held_loads.end() ? nullptr : &*held;
+  }
   uint32_t count = 0;
 };
 

@@ -67,15 +67,12 @@ json unknown_keys(const json& result, const Program& program, std::vector<bool> 
 
 // Runs that Arm has and the model lacks may hide a violation, so they leave the variant undecided.
 void withhold_safe_for_held_loads(json& result, const Program& program, const std::vector<bool>& reached) {
-  const std::vector<Points::Statement>& loads = program.points.held_loads;
-  const auto held =
-      std::ranges::find_if(loads, [&](const Points::Statement& load) { return reached[load.point]; });
-  if (result["verdict"] != "safe" || held == loads.end()) return;
+  const Points::Statement* held = program.points.first_held_load(reached);
+  if (result["verdict"] != "safe" || held == nullptr) return;
   result["verdict"] = "incomplete";
   result["reason"] = fmt::format(
       "no violation was found, but on Arm more stores can pass the load at {}:{} than the model can try; put "
-      "a "
-      "`load_fence` behind it",
+      "a `load_fence` behind it",
       program.variant.files[held->where.file].name, held->where.line);
 }
 

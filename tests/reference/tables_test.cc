@@ -36,7 +36,7 @@ std::vector<Guards> open_guards(const Fabric& fabric, const State& state) {
     const auto condition = static_cast<Condition>(std::countr_zero(conditions));
     const bool own = (of(condition) & kOfOneThread) != 0;
     for (uint32_t actor = 0; actor < (own ? program.threads.size() : program.ends()); ++actor) {
-      open[actor] |= rules::holds(program, state, own ? actor : 0, actor, condition) ? of(condition) : 0;
+      open[actor] |= rules::holds(fabric, state, own ? actor : 0, actor, condition) ? of(condition) : 0;
     }
   }
   return open;

@@ -79,8 +79,7 @@ Attempt try_with_room(const Program& program, const Trace& trace, const Program&
     found.reached.resize(other.points.count);
     Needs needs;
     add_needs(needs, changed, other, bounds_json(other, found.reached));
-    const auto is_reached = [&](const Points::Statement& load) { return found.reached[load.point]; };
-    attempt.decided = needs.empty() && std::ranges::none_of(other.points.held_loads, is_reached);
+    attempt.decided = needs.empty() && other.points.first_held_load(found.reached) == nullptr;
     if (needs.waiting.empty()) return attempt;
     const std::optional<Bounds> larger = raise_bounds(changed, raised, {needs.waiting});
     if (!larger || raises == kMostRaises) {

@@ -55,9 +55,8 @@ class LengthRound final : public Round {
   Ending finish(const SearchOutcome& outcome, double seconds, const ChildControl& control) const override {
     LengthProgress next = progress_;
     // The proof may lack this length's code, so a load that is held here must keep the round from a `safe`.
-    const auto is_held = [&](const Points::Statement& load) { return outcome.coverage.at(load.point) != 0; };
     if (next.length && next.held.empty() && outcome.verdict == Verdict::kSafe &&
-        std::ranges::any_of(due_.program->points.held_loads, is_held)) {
+        due_.program->points.first_held_load(outcome.coverage) != nullptr) {
       next.held = json::parse(make_result(*due_.program, outcome, seconds).json).at("reason");
       next.skipped_lengths = true;
     }

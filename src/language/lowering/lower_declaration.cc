@@ -34,11 +34,10 @@ void find_lending_ends(Program& program) {
   for (const Instruction* at : posts) {
     for (const EndId end : at->pick.ids) {
       const QueuePair& pair = program.queue_pair_of(end);
-      // No range is known yet, so only a constant is surely true. The traces of releases that took more still
-      // replay.
+      // No range is known yet, so only a constant is surely true.
       const Expr& signaled = program.exprs[at->post.signaled];
       const bool may_be_unsignaled =
-          signaled.op == Op::kConst ? signaled.value == 0 : program.variant.fabric > 3;
+          signaled.op == Op::kConst ? signaled.value == 0 : !program.old.trusts_signaled;
       if (program.lends(end) && !pair.holds_places() && may_be_unsignaled) {
         refuse(at->where, "this post can be unsignaled, so 'ownership' needs frees = poll on '{}'",
                pair.name);

@@ -22,13 +22,12 @@ class DependentLoads {
         around_(program, thread),
         before_(predecessors(thread)),
         in_selection_(thread.code.size()) {
-    std::vector<Pc> begins(thread.variables.size(), kNone);
     for (Pc pc = 0; pc < thread.code.size(); ++pc) {
       const Instruction& at = thread.code[pc];
-      if (at.code == Code::kBranch && at.text == kSelects) {
-        begins[at.number] = std::min(begins[at.number], pc);
-      } else if (at.variable != kNone && begins[at.variable] != kNone) {
-        std::fill(in_selection_.begin() + begins[at.variable], in_selection_.begin() + pc, true);
+      const bool selects = at.code == Code::kBranch && at.text == kSelects;
+      const Pc last = selects ? end_of_selection(thread.code, pc) : kNone;
+      for (Pc within = pc; last != kNone && within < last; ++within) {
+        in_selection_[within] = true;
       }
     }
   }

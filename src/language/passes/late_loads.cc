@@ -240,14 +240,12 @@ class LateLoads {
   std::optional<Item> selection_from(Pc branch) const {
     using enum Code;
     constexpr std::array kCodes = {kBranch, kAssign, kEvaluate, kLoad};
-    const auto last =
-        std::ranges::find(code_.rbegin(), code_.rend(), code_[branch].number, &Instruction::variable);
-    const Item rest{.pc = branch, .last = static_cast<Pc>(code_.rend() - last - 1), .is_selection = true};
+    const Item rest{.pc = branch, .last = end_of_selection(code_, branch), .is_selection = true};
     const auto computes = [&](const Instruction& at) {
       return std::ranges::count(kCodes, at.code) != 0 &&
              (at.variable == kNone || thread_.variables[at.variable].name.empty());
     };
-    return last != code_.rend() && std::ranges::all_of(rest_of(rest), computes) ? std::optional(rest)
+    return rest.last != kNone && std::ranges::all_of(rest_of(rest), computes) ? std::optional(rest)
                                                                                 : std::nullopt;
   }
 

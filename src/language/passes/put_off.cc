@@ -49,6 +49,11 @@ std::vector<uint32_t> scalars_read(const Program& program, const Thread& thread,
   return {read.begin(), read.end()};
 }
 
+Pc end_of_selection(std::span<const Instruction> code, Pc branch) {
+  const auto last = std::ranges::find(code.rbegin(), code.rend(), code[branch].number, &Instruction::variable);
+  return last == code.rend() ? kNone : static_cast<Pc>(code.rend() - last - 1);
+}
+
 std::optional<size_t> Backlog::giving(uint32_t copy) const {
   const auto found = std::ranges::find(items_, copy, &Item::result);
   return found == items_.end() ? std::nullopt : std::optional<size_t>(found - items_.begin());

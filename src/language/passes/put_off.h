@@ -9,6 +9,7 @@
 #include <compare>
 #include <map>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "language/passes/appender.h"
@@ -28,6 +29,9 @@ Cell cell_of(const Program& program, const Thread& thread, const Instruction& at
 std::optional<bool> clash(const Program& program, const Cell& a, const Cell& b);
 
 std::vector<uint32_t> scalars_read(const Program& program, const Thread& thread, const Instruction& at);
+
+// The last instruction of the selection to which the branch at that pc belongs. kNone if none sets its value.
+Pc end_of_selection(std::span<const Instruction> code, Pc branch);
 
 class Backlog {
  public:

@@ -6,8 +6,8 @@
 namespace ringcheck::rules {
 namespace {
 
-uint32_t region_of(const Program& program, uint32_t address) {
-  return std::prev(std::ranges::upper_bound(program.arrays, address, {}, &Array::first))->region;
+uint32_t region_of(const Fabric& fabric, uint32_t address) {
+  return fabric.program().arrays[fabric.array_of(address)].region;
 }
 
 bool is_awaited(const Request& request) {
@@ -39,22 +39,22 @@ void begin_revoke(Move& move, uint32_t region) {
   change_key(move.state, region);
   for (EndState& end : move.state.ends) {
     for (Pending& item : end.placement) {
-      item.awaited |= item.kind != Pending::kNotice && region_of(move.program, item.address) == region;
+      item.awaited |= item.kind != Pending::kNotice && region_of(move.fabric, item.address) == region;
     }
     for (Unexecuted& atomic : end.unexecuted) {
-      atomic.awaited |= region_of(move.program, atomic.packet.address) == region;
+      atomic.awaited |= region_of(move.fabric, atomic.packet.address) == region;
     }
   }
 }
 
-bool has_awaited_words(const Program& program, const State& state, uint32_t region) {
+bool has_awaited_words(const Fabric& fabric, const State& state, uint32_t region) {
   return std::ranges::any_of(state.ends, [&](const EndState& end) {
     return std::ranges::any_of(end.placement,
                                [&](const Pending& item) {
-                                 return item.awaited && region_of(program, item.address) == region;
+                                 return item.awaited && region_of(fabric, item.address) == region;
                                }) ||
            std::ranges::any_of(end.unexecuted, [&](const Unexecuted& atomic) {
-             return atomic.awaited && region_of(program, atomic.packet.address) == region;
+             return atomic.awaited && region_of(fabric, atomic.packet.address) == region;
            });
   });
 }

@@ -46,7 +46,7 @@ Item take_oldest(std::vector<Item>& queue) {
 // Evaluates an expression of `thread`, or a property if that is kNone.
 Evaluation evaluate_in(const Fabric& fabric, const State& state, uint32_t thread, ExprId expr);
 
-bool holds(const Program& program, const State& state, uint32_t thread, EndId end, Condition condition);
+bool holds(const Fabric& fabric, const State& state, uint32_t thread, EndId end, Condition condition);
 Wait thread_wait(const Fabric& fabric, const State& state, uint32_t thread);
 // The greatest Step::which of a thread that need not wait.
 uint64_t last_choice(const Fabric& fabric, const State& state, uint32_t thread);
@@ -137,7 +137,7 @@ void discard(State& state, EndId requester);
 bool has_wrong_key(const State& state, Verb verb, Grant grant);
 void change_key(State& state, uint32_t region);
 void begin_revoke(Move& move, uint32_t region);
-bool has_awaited_words(const Program& program, const State& state, uint32_t region);
+bool has_awaited_words(const Fabric& fabric, const State& state, uint32_t region);
 // What a kDeny would deny: an index in the end's `requests`, `in_flight` or `stale`.
 struct Denied {
   enum Queue : uint8_t { kNothing, kRequests, kInFlight, kStale };

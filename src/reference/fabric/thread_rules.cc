@@ -247,7 +247,7 @@ class ThreadRun {
   }
 
   void test(const Instruction& at, EndId end, Condition condition) {
-    const bool result = holds(move_.program, state_, index_, end, condition);
+    const bool result = holds(move_.fabric, state_, index_, end, condition);
     if (result && condition == Condition::kIsDrained) {
       move_.reach(Points::kDrainedTrue);
     } else if (!result && condition == Condition::kRoom) {
@@ -354,7 +354,8 @@ class ThreadRun {
 
 }  // namespace
 
-bool holds(const Program& program, const State& state, uint32_t thread, EndId end, Condition condition) {
+bool holds(const Fabric& fabric, const State& state, uint32_t thread, EndId end, Condition condition) {
+  const Program& program = fabric.program();
   const ThreadState& self = state.threads[thread];
   const std::vector<EndState>& ends = state.ends;
   // clang-format off
@@ -368,7 +369,7 @@ bool holds(const Program& program, const State& state, uint32_t thread, EndId en
     case Condition::kIsDrained: return ends[end].has_failed() && (ends[end].error || std::ranges::count(self.posts, end, &BufferedPost::end) == 0) && ends[end].in_flight.empty() && ends[end].stale.empty() && ends[end].pieces.empty() && ends[end].unexecuted.empty() && ends[peer_of(end)].placement.empty() && ends[peer_of(end)].delayed == 0;
     case Condition::kRevoked: {
       const Instruction& at = program.threads[thread].code[self.pc];
-      return at.code != Code::kFinishRevoke || !has_awaited_words(program, state, at.number);
+      return at.code != Code::kFinishRevoke || !has_awaited_words(fabric, state, at.number);
     }
     case Condition::kSettled: return !self.is_settling();
     case Condition::kPostsSent: return self.posts.empty();
@@ -384,7 +385,7 @@ Wait thread_wait(const Fabric& fabric, const State& state, uint32_t thread) {
   const EndId end = is_on_end(code) ? fabric.picked(state, thread) : kNone;
   for (Guards left = kInstructions[code].waits_for; left != 0; left &= left - 1) {
     const auto condition = static_cast<Condition>(std::countr_zero(left));
-    if (holds(fabric.program(), state, thread, end, condition)) {
+    if (holds(fabric, state, thread, end, condition)) {
       continue;
     }
     if (condition != Condition::kRoom) {

@@ -110,7 +110,7 @@ class MergedSteps {
       case ActionKind::kReturn: return list_returns(actor);
       case ActionKind::kVanish: return offer_if(!plan_.directions[actor].eager, take);
       case ActionKind::kTimeOut: case ActionKind::kTimeOutByLoss: case ActionKind::kTimeOutByLinkFailure:
-      case ActionKind::kTimeOutOnFailedPath: return list_time_outs(kind, literal);
+      case ActionKind::kTimeOutOnFailedPath: return list_choices(kind, literal, state_.ends[actor].requests.size());
       case ActionKind::kDrain: return list_drains(actor);
       case ActionKind::kKillAdapter: return list_kill(literal);
       case ActionKind::kAcceptStale: return list_choices(kind, literal, state_.ends[actor].stale.size());
@@ -123,7 +123,7 @@ class MergedSteps {
       case ActionKind::kLand: return list_landings(actor);
       case ActionKind::kRaise: case ActionKind::kInvalidate:
         return offer_if(plan_.directions[actor].late_notices, [&](StepBuilder& run) { return run.take({literal.kind, peer_of(actor)}); });
-      case ActionKind::kExecute: return list_executions(actor);
+      case ActionKind::kExecute: return list_choices(kind, literal, state_.ends[actor].unexecuted.size());
       case ActionKind::kNoReceive: return offer_if(fabric_.enabled(state_, literal), take);
       case ActionKind::kOvertake: return list_overtakes(actor);
       case ActionKind::kAnswer: return offer_if(plan_.directions[actor].fences && !merged::packets_are_dead(plan_, state_, actor), take);
@@ -226,14 +226,6 @@ class MergedSteps {
     }
   }
 
-  void list_executions(EndId end) const {
-    for (uint32_t which = 0; which < state_.ends[end].unexecuted.size(); ++which) {
-      if (const Step execute{StepKind::kExecute, end, which}; fabric_.enabled(state_, execute)) {
-        offer(ActionKind::kExecute, end, which, [&](StepBuilder& run) { return run.take(execute); });
-      }
-    }
-  }
-
   void list_placements(EndId end) const {
     const std::vector<Pending>& queue = state_.ends[peer_of(end)].placement;
     for (uint32_t item = 0; item < queue.size(); ++item) {
@@ -318,12 +310,6 @@ class MergedSteps {
   // The action's choice is its literal step's.
   void list_choices(ActionKind kind, Step step, uint32_t choices) const {
     for (; step.which < choices; ++step.which) {
-      offer(kind, step.actor, step.which, [&](StepBuilder& run) { return run.take(step); });
-    }
-  }
-
-  void list_time_outs(ActionKind kind, Step step) const {
-    for (; step.which < state_.ends[step.actor].requests.size(); ++step.which) {
       if (fabric_.enabled(state_, step)) {
         offer(kind, step.actor, step.which, [&](StepBuilder& run) { return run.take(step); });
       }

@@ -63,18 +63,18 @@ Violation replay_to(const Fabric& fabric, const Trace& trace, ViolationKind kind
                     std::vector<Step>* continuation) {
   const Replayed replayed = run_steps(fabric, trace.steps());
   if (!replayed.obstacle.empty()) {
-    throw ReplayError("the trace does not replay: " + replayed.obstacle);
+    throw ReplayError(replayed.obstacle);
   }
   std::optional<Violation> violation;
   try {
     violation =
         violation_at(fabric, replayed, kind, trace.confirmed ? trace.violation.message : "", continuation);
   } catch (const InputError& error) {
-    throw ReplayError(fmt::format("the trace does not replay: {}", error.what()));
+    throw ReplayError(error.what());
   }
   if (!violation || violation->kind != kind) {
     throw ReplayError(fmt::format(
-        "the trace does not replay: it should end in a violation of kind {}, but {}", name_of(kind),
+        "it should end in a violation of kind {}, but {}", name_of(kind),
         violation ? fmt::format("ends in {}", name_of(violation->kind)) : "does not"));
   }
   return *violation;
@@ -202,7 +202,7 @@ Trace make_trace(const Semantics& semantics, std::span<const StepId> path, Viola
     }
     if (!next) {
       throw ReplayError(
-          fmt::format("the trace does not replay: step {} of {}, with the id {}, is not enabled",
+          fmt::format("step {} of {}, with the id {}, is not enabled",
                       trace.depth() + 1, path.size(), id));
     }
     state = std::move(*next);
@@ -227,7 +227,7 @@ Violation replay(const Program& program, const Trace& trace, std::vector<Step>* 
   // A stuck state can lead to several hangs, so its line is only that of the one that was shown.
   if (met.kind != ViolationKind::kStuck &&
       (met.where.file != trace.violation.where.file || met.where.line != trace.violation.where.line)) {
-    throw ReplayError(fmt::format("the trace does not replay: its violation is on line {}, not on line {}",
+    throw ReplayError(fmt::format("its violation is on line {}, not on line {}",
                                   met.where.line, trace.violation.where.line));
   }
   return met;
