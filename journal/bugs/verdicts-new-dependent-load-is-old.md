@@ -15,6 +15,9 @@ fence depends on it. Its header has the argument. On 500 random programs with su
 **What is left.** With another load nearby, as in a loop with no fence, the old value is still given. A fence there, or a load that always gives the newest value, would be unsound: Arm can run both loads ahead of an earlier one.
 An exact rule needs each thread to know in which order its old values of different words were overwritten. Then no two writes commute, and every reduction needs a new argument. That was not attempted.
 
+Two cheaper ways were worked through on paper, and dropped. With a fence before each dependent load, and leave to put that load off, a loop collects one late load a round, so it is `incomplete` from the ninth message on.
+Rejecting each trace in which a dependent load is old turns the false violation into `incomplete`, and can hide a true one behind it.
+
 **Test.** tests/litmus/arm-dependent-load-is-ordered.ring, whose `safe` was seen to fail before.
 
 **Expected to fail.** `test_a_load_that_depends_on_another_gives_no_older_value` in tests/known_issues has the loop.

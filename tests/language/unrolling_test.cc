@@ -189,6 +189,17 @@ TEST(Lengths, MayBeKnownOnlyToARun) {
   }
   EXPECT_EQ(steps_of("var n: 2..3 = any(2, 3); read(link, rx.slot[0], buffer[0], words = n);").size(), 3);
 }
+
+TEST(LateLoads, ALoopOnOneWordIsNotCopied) {
+  const auto size_under = [](const std::string& cpu) {
+    return build("fabric { cpu = " + cpu +
+                 "; } host h { mem z: bool; } process p[i in 2] on h { for (n in 1..3) { z = !z; } }")
+        .threads[0]
+        .code.size();
+  };
+  EXPECT_EQ(size_under("arm"), size_under("tso"));
+}
+
 // NOLINTEND(bugprone-suspicious-missing-comma)
 
 }  // namespace

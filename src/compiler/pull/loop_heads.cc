@@ -1,8 +1,6 @@
 #include "compiler/pull/loop_heads.h"
 
-#include <map>
-#include <set>
-
+#include "language/flow_graph.h"
 #include "language/traverse.h"
 
 namespace ringcheck::compiler {
@@ -23,46 +21,59 @@ bool counts_up(const Program& program, const Thread& thread, const Instruction& 
          program.exprs[sum.b].range.low > 0;
 }
 
-// The instructions on the cycles through `start` that pass nothing that is `cut`.
-std::set<Pc> cycles_through(const Thread& thread, const std::vector<bool>& cut, Pc start) {
-  std::map<Pc, std::vector<Pc>> sources;
-  walk(thread, start, [&](Pc pc) {
-    if (!cut[pc]) {
-      for_each_target(thread.code[pc], [&](Pc next) { sources[next].push_back(pc); });
+class Loops {
+ public:
+  Loops(const Program& program, const Thread& thread) : thread_(thread), before_(predecessors(thread)) {
+    for (const Instruction& at : thread.code) {
+      counts_up_.push_back(counts_up(program, thread, at));
     }
-    return !cut[pc];
-  });
-  std::set<Pc> found;
-  for (std::vector<Pc> work = {start}; !work.empty();) {
-    const Pc pc = work.back();
-    work.pop_back();
-    std::ranges::copy_if(sources[pc], std::back_inserter(work),
-                         [&](Pc source) { return found.insert(source).second; });
   }
-  return found;
-}
 
-// An instruction that raises a variable which nothing else on those cycles sets can be passed only so often.
-bool can_loop_for_ever(const Program& program, const Thread& thread, std::vector<bool> cut, Pc start) {
-  for (;;) {
-    const std::set<Pc> cycles = cycles_through(thread, cut, start);
-    std::set<uint32_t> set_otherwise;
-    for (const Pc pc : cycles) {
-      if (const Instruction& at = thread.code[pc]; !counts_up(program, thread, at)) {
-        set_otherwise.insert({at.variable, at.id_variable, at.which_variable});
+  // An instruction that raises a variable which nothing else on the cycles sets can be passed only so often.
+  bool can_loop_for_ever(std::vector<bool> cut, Pc start) const {
+    for (;;) {
+      const std::vector<Pc> cycles = cycles_through(cut, start);
+      std::vector<bool> set_otherwise(thread_.variables.size());
+      for (const Pc pc : cycles) {
+        const Instruction& at = thread_.code[pc];
+        for (const uint32_t variable : {at.variable, at.id_variable, at.which_variable}) {
+          if (variable != kNone && !counts_up_[pc]) {
+            set_otherwise[variable] = true;
+          }
+        }
+      }
+      bool cuts = false;
+      for (const Pc pc : cycles) {
+        cut[pc] = counts_up_[pc] && !set_otherwise[thread_.code[pc].variable];
+        cuts = cuts || cut[pc];
+      }
+      if (!cuts) {
+        return !cycles.empty();
       }
     }
-    bool cuts = false;
-    for (const Pc pc : cycles) {
-      cut[pc] =
-          counts_up(program, thread, thread.code[pc]) && !set_otherwise.contains(thread.code[pc].variable);
-      cuts = cuts || cut[pc];
-    }
-    if (!cuts) {
-      return !cycles.empty();
-    }
   }
-}
+
+ private:
+  // The instructions on the cycles through `start` that pass nothing that is `cut`.
+  std::vector<Pc> cycles_through(const std::vector<bool>& cut, Pc start) const {
+    std::vector<bool> follows(cut.size());
+    walk(thread_, start, [&](Pc pc) -> bool { return follows[pc] = !cut[pc]; });
+    std::vector<Pc> found;
+    for (size_t done = 0; done <= found.size(); ++done) {
+      for (const Pc source : before_[done == 0 ? start : found[done - 1]]) {
+        if (follows[source]) {
+          follows[source] = false;
+          found.push_back(source);
+        }
+      }
+    }
+    return found;
+  }
+
+  const Thread& thread_;
+  const std::vector<std::vector<Pc>> before_;
+  std::vector<bool> counts_up_;
+};
 
 }  // namespace
 
@@ -74,6 +85,7 @@ std::vector<bool> find_loop_heads(const Program& program, const Thread& thread,
     heads.push_back(at.code == Code::kChoose || at.code == Code::kAbort || at.code == Code::kCut ||
                     (at.in_guard && is_step(at.code)));
   }
+  const Loops loops(program, thread);
   // A loop is best cut where the thread often waits anyway.
   for (const bool only_waiting : {true, false}) {
     for (Pc pc = 0; pc < heads.size(); ++pc) {
@@ -81,7 +93,7 @@ std::vector<bool> find_loop_heads(const Program& program, const Thread& thread,
       const bool waits =
           (kInstructions[code].waits_for & of(Condition::kCompletion, Condition::kNotice)) != 0;
       if (is_step(code) && !eager[pc] && !heads[pc] && (waits || !only_waiting)) {
-        heads[pc] = can_loop_for_ever(program, thread, heads, pc);
+        heads[pc] = loops.can_loop_for_ever(heads, pc);
       }
     }
   }

@@ -22,16 +22,18 @@ void Appender::branch(ExprId condition, Pc if_true, Pc if_false, Location where)
 }
 
 void Appender::either(std::string question, Pc yes, Pc no, Location where, bool lingers) {
-  const auto answer = static_cast<uint32_t>(thread_.variables.size());
-  thread_.variables.push_back({"", {0, 1}});
+  if (answer_ == kNone) {
+    answer_ = static_cast<uint32_t>(thread_.variables.size());
+    thread_.variables.push_back({"", {0, 1}});
+  }
   emit({.code = Code::kAny,
         .where = where,
         .lingers = lingers,
-        .variable = answer,
+        .variable = answer_,
         .value = constant(0, where),
         .last = constant(1, where),
         .text = std::move(question)});
-  branch(add({.op = Op::kVar, .value = answer, .where = where}), yes, no, where);
+  branch(add({.op = Op::kVar, .value = answer_, .where = where}), yes, no, where);
 }
 
 void Appender::copy(uint32_t from, uint32_t to, Location where) {

@@ -35,6 +35,7 @@ class Appender {
   Program& program_;
   Thread& thread_;
   std::map<std::pair<uint32_t, uint32_t>, uint32_t> spares_;
+  uint32_t answer_ = kNone;  // Of every either().
   Pc tail_ = kNone;
 };
 

@@ -51,7 +51,7 @@ class LateLoads {
   void run() {
     std::vector<std::pair<Pc, size_t>> starts;
     for (Pc pc = 0; pc < code_.size(); ++pc) {
-      if (around_.can_be_late(code_[pc]) && !code_[pc].in_guard && around_.store_follows(pc)) {
+      if (around_.can_be_late(code_[pc]) && !code_[pc].in_guard && around_.store_can_pass(pc)) {
         starts.emplace_back(pc, node_of({.pc = pc, .phase = kStarting}));
       }
     }
@@ -246,7 +246,7 @@ class LateLoads {
              (at.variable == kNone || thread_.variables[at.variable].name.empty());
     };
     return rest.last != kNone && std::ranges::all_of(rest_of(rest), computes) ? std::optional(rest)
-                                                                                : std::nullopt;
+                                                                              : std::nullopt;
   }
 
   // What happens at a place.

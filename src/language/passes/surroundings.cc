@@ -4,11 +4,13 @@
 #include <array>
 
 #include "language/flow_graph.h"
+#include "language/passes/put_off.h"
 
 namespace ringcheck::language {
 
 Surroundings::Surroundings(const Program& program, const Thread& self)
     : program_(program),
+      self_(self),
       changes_(program.arrays.size()),
       is_shared_(program.arrays.size()),
       takes_turns_(program.streams.size()),
@@ -62,6 +64,18 @@ void Surroundings::note_other(const Instruction& at) {
 bool Surroundings::is_seen_store(const Instruction& at) const {
   return at.code == Code::kPost || at.code == Code::kPostRecv ||
          (writes_word(at.code) && is_shared_[at.word.array]);
+}
+
+bool Surroundings::store_can_pass(Pc load) const {
+  const Cell word = cell_of(program_, self_, self_.code[load]);
+  bool found = false;
+  walk(self_, load, [&](Pc pc) {
+    const Instruction& at = self_.code[pc];
+    found = found || (store_follows_[pc] && is_seen_store(at) &&
+                      clash(program_, word, cell_of(program_, self_, at)) != true);
+    return !found && store_follows_[pc];
+  });
+  return found;
 }
 
 // A failed guard counts, since a run can leave out its failed tries.

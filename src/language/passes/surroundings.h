@@ -18,6 +18,8 @@ class Surroundings {
   bool is_seen_store(const Instruction& at) const;
   // Whether one can come at that pc or later, ahead of the next fence for loads.
   bool store_follows(Pc pc) const { return store_follows_[pc]; }
+  // Whether one of those may be to another word than that of the load at that pc.
+  bool store_can_pass(Pc load) const;
 
   // A store or `deliver` that the model cannot leave for later, though Arm can.
   bool cannot_wait(const Instruction& at) const;
@@ -36,6 +38,7 @@ class Surroundings {
   bool orders_loads(const Instruction& at) const;
 
   const Program& program_;
+  const Thread& self_;
   std::vector<bool> changes_;
   std::vector<bool> is_shared_;
   std::vector<bool> takes_turns_;  // Others deliver on it too, so it matters when a `deliver` is taken.

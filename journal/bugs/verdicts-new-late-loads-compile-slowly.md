@@ -1,0 +1,22 @@
+# A tiny variant under `cpu = arm` could take half a minute to compile
+
+State: partly fixed
+
+Found by a tester of [late loads](verdicts-22-arm-store-passes-load.md) (a model). 0.3.0 took under a second.
+
+**Cause.** A loop that loads and stores with no fence is copied once for each backlog of late loads, up to 3,000 places. In the tester's variants, such as `while (k < sent) { k += 1; z = !z; }`, all of that was for nothing: each store was to the
+word that had been loaded, so none could pass. And the search for loop heads, which walks the code once for each step, kept its sets in trees.
+
+**Fix.** A load starts a backlog only if a store to what may be another word can follow it. If none can, running it at once loses nothing, since later loads can give old values. The walks use vectors, and the pass's choices share one variable.
+
+| the tester's three variants, in seconds of processor time | | | |
+|---|---|---|---|
+| with only the vectors and the one variable, and the attempt below | 16.7 | 5.2 | 19.7 |
+| with the whole fix | 0.4 | 0.3 | 0.9 |
+
+**What failed.** Numbering the copies of a variable without gaps, so that a loop meets the same backlog under the same names, halved one thread's code. But it tripled the code of threads that reach the limit of places anyway.
+
+**What is left.** Where stores really can pass, the copies stay. Two threads that each run a loop like `for (n in 1..2) { out[n] = slot[n] + t; slot[n] = 0; }` take 30 s, and about ten such threads would pass the limit on steps.
+A `load_fence` in the loop ends it. A fix to try: allow few late loads at first, and more only if a search reaches that limit, as with the default bounds.
+
+**Test.** `LateLoads.ALoopOnOneWordIsNotCopied`. No test is expected to fail for what is left, since only a clock shows it.
