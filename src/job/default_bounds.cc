@@ -152,6 +152,15 @@ Bounds default_notice_bounds(const Program& searched) {
   return bounds;
 }
 
+Bounds all_late_receives(const Program& searched) {
+  Bounds bounds;
+  for (EndId end = 0; searched.cpu != Cpu::kSc && end < searched.ends(); ++end) {
+    if (!filling_at_once(searched, searched.pool_of(end)).empty())
+      bounds.emplace(bound_of(kLateReceivesOfPair, searched.queue_pair_of(end)), 1);
+  }
+  return bounds;
+}
+
 std::optional<Bounds> raise_bounds(const Program& job, Bounds raised, const Needs& needs) {
   if (!needs.late_receives.empty()) {
     raised.insert(needs.late_receives.begin(), needs.late_receives.end());

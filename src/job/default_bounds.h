@@ -39,6 +39,9 @@ void add_needs(Needs& needs, const Program& written, const Program& searched, co
 // The bounds of `searched` on which a result can rest that lacks room.
 Bounds default_notice_bounds(const Program& searched);
 
+// What makes every `post_recv` of `searched` late.
+Bounds all_late_receives(const Program& searched);
+
 // `raised`, with the late receives, or else with a larger value for each bound that is waiting. Nothing, if
 // that would pass a limit of the language.
 std::optional<Bounds> raise_bounds(const Program& job, Bounds raised, const Needs& needs);

@@ -312,6 +312,34 @@ def test_a_larger_depth_is_not_called_safe_if_a_default_waits_there(tmp_path):
     check(file, "-Dfabric.depth=8", status=1)
 
 
+PASSES_A_STORE = """fabric { } host tx { } host rx { mem marked: bool; }
+    receives pool on rx: 1 = 0; qp link: tx <-> rx { receives = pool; }
+    process sender on tx { send(link, 0); }
+    process filler on rx { %s }
+    process taker on rx { recv(link); assert(marked); }"""
+
+
+@pytest.mark.parametrize("cpu", ["tso", "arm"])
+@pytest.mark.parametrize("steps", [[], ["--literal"]])
+def test_a_post_recv_stays_behind_its_threads_stores(tmp_path, cpu, steps):
+    options = [f"-Dfabric.cpu={cpu}", *steps]
+    path = variant(tmp_path, PASSES_A_STORE % "marked = true; post_recv(pool);")
+    assert check(path, *options, status=0)["raised"] == {"late_receives.link": 1}
+    path = variant(tmp_path, PASSES_A_STORE % "post_recv(pool); marked = true;")
+    assert "raised" not in check(path, *options, status=1)
+
+
+def test_a_post_recv_stays_behind_its_threads_posts():
+    path = ROOT / "tests/litmus/posted-receive-passes-post.ring"
+    assert check(path, status=0)["raised"] == {"late_receives.q": 1}
+
+
+def test_random_runs_have_late_receives(tmp_path):
+    run("simulate", ROOT / "tests/litmus/load-passes-late-receive.ring", "--runs=100000", status=1)
+    path = variant(tmp_path, PASSES_A_STORE % "marked = true; post_recv(pool);")
+    assert run_json("simulate", path, "--runs=2000", status=3)[0]["violation"] is None
+
+
 def test_a_late_receive_can_outlive_the_reset_of_another_thread(tmp_path):
     text = """fabric { } host tx { } host rx { mem begun: bool; mem early: bool; mem over: bool; }
         receives pool on rx: 1 = 0; qp link: tx <-> rx { receives = pool; }

@@ -8,6 +8,7 @@
 #include "cli/terminal.h"
 #include "cli/variants.h"
 #include "hunt/simulate.h"
+#include "job/default_bounds.h"
 #include "job/variant_job.h"
 #include "language/length/length.h"
 
@@ -42,8 +43,9 @@ ExitStatus show_simulation(const Program& program, const Simulation& simulation,
 
 ExitStatus run_simulate(const SimulateOptions& options) {
   check_outputs(options.show);
-  const Program program = load_program(options.file, parse_defines(options.defines));
-  require_fixed_length(program, "`simulate`");
+  const Program written = load_program(options.file, parse_defines(options.defines));
+  require_fixed_length(written, "`simulate`");
+  const Program program = with_bounds(written, all_late_receives(written));
   const Stopwatch watch;
   const std::atomic<bool>& interrupted = catch_interrupts();
   const bool unbounded = options.seconds == 0 && options.runs.runs == UINT64_MAX;

@@ -97,6 +97,7 @@ void Lowering::call_statement(const Node& call) {
     cpu_atomic(call);
   } else if (name == "post_recv") {
     expect_arguments(call, 1, 1);
+    out_.emit({.code = Code::kJump, .where = call.where});  // For buffer_receives() to make its barrier of.
     out_.emit({.code = Code::kPostRecv,
                .where = call.where,
                .number = named_pool(builder_, *scope_, call.children[0], thread_.host)});

@@ -1,7 +1,7 @@
-// A real `post_recv` ends in a plain store, to a word that the adapter reads when it needs a receive. So its
-// thread can run on while a notice still misses that receive. Under `late_receives` each such step becomes a
-// store to its pool's doorbell. docs/design/methods.md says why a job needs this only where a pool has run
-// dry.
+// A real `post_recv` ends in a barrier and a plain store, to a word that the adapter reads when it needs a
+// receive. So its thread can run on while a notice still misses that receive. Under `late_receives` each such
+// step becomes a store to its pool's doorbell. docs/design/methods.md says why a job needs this only where a
+// pool has run dry.
 #include <algorithm>
 
 #include "language/passes/passes.h"
@@ -23,8 +23,9 @@ void buffer_receives(Program& program) {
     const ExprId zero = program.exprs.size();
     program.exprs.push_back({.op = Op::kConst});
     for (Thread& thread : program.threads) {
-      for (Instruction& at : thread.code) {
-        if (at.code == Code::kPostRecv && at.number == pool) {
+      for (Pc pc = 0; pc < thread.code.size(); ++pc) {
+        if (Instruction& at = thread.code[pc]; at.code == Code::kPostRecv && at.number == pool) {
+          thread.code[pc - 1].code = program.cpu == Cpu::kArm ? Code::kStoreFence : Code::kJump;
           at.code = Code::kStore;
           at.word = doorbell;
           at.value = zero;
