@@ -29,8 +29,7 @@ The cap on stale requests is [raised like the other defaults](verdicts-new-notic
   Forgetting those completions gave 95,021, and dropping such a request the rest.
 - The rule that puts an abandoned end in error left its mark of a time-out, so the engines counted differently. Two random variants in 400 showed that, and `srd-end-times-out-and-is-abandoned` tests it.
 
-**What remains**, and is under "What the model assumes": a duplicate read, flush or atomic; new packets that a peer which has not reset takes for duplicates; the receive that `recv` gives back
-without a pool; and a doorbell that is later than a store, as EFA's could be for a peer on another adapter. Nor are torn words, UC, ranged flushes or host crashes modelled.
+**What remained** has [an entry of its own](verdicts-new-what-the-model-assumes.md), which also replaces the rule for duplicates.
 
 **Cost**, in states, at the files' default sizes unless it says otherwise:
 

@@ -192,6 +192,15 @@ class KernelWriter {
     code_.leave(fail_end(directions_, end, kRnrExceeded));
   }
 
+  void discard(EndId end) {
+    directions_[end].discard();
+    const Cell wakes = code_.cell(directions_[end].wake_on_accept());
+    code_.when(!directions_[end].error(),
+               [&] { wakes.set(wakes.get() | fail_end(directions_, end, kRetryExceeded)); });
+    directions_[end].drop_oldest_packet();
+    code_.leave(wakes.get());
+  }
+
   void kill_adapter(const Action& action, Value way) {
     const EndId first = action.actor;
     const bool silently = action.choice != 0;
@@ -245,7 +254,7 @@ class KernelWriter {
       case ActionKind::kDropAtomics: direction->drop_atomics(); return code_.leave(direction->wake_on_accept());
       case ActionKind::kFallSilent: return direction->fall_silent();
       case ActionKind::kAcceptStale: return direction->accept_stale(choice);
-      case ActionKind::kDiscard: return direction->discard();
+      case ActionKind::kDiscard: return discard(action.actor);
       case ActionKind::kLoseStale: return direction->lose_stale();
       case ActionKind::kOvertake: return code_.leave(select(direction->try_overtake(choice), direction->wake_self(), kNoMoreChoices));
       case ActionKind::kNoReceive: return refuse_notice(action.actor);

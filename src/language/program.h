@@ -354,7 +354,8 @@ struct Points {
   std::vector<Statement> held_loads;
   // The first of them that a search has reached, or null. `reached` is by point.
   const Statement* first_held_load(const auto& reached) const {
-    const auto held = std::ranges::find_if(held_loads, [&](const Statement& load) -> bool { return reached.at(load.point); });
+    const auto held = std::ranges::find_if(
+        held_loads, [&](const Statement& load) -> bool { return reached.at(load.point); });
     return held == held_loads.end() ? nullptr : &*held;
   }
   uint32_t count = 0;

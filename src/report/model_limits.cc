@@ -78,6 +78,9 @@ class ModelLimits {
                           : program_.cpu == Cpu::kArm
                               ? arm_phrase()
                               : "the CPU is sequentially consistent, which is stronger than x86");
+    add_if(program_.cpu == Cpu::kArm &&
+               (has_step(program_, Code::kCpuFetchAdd) || has_step(program_, Code::kCpuCompareSwap)),
+           "a CPU atomic keeps its order with stores, which a relaxed one need not");
     add_if(program_.old.post_is_fence, "a post drains the store buffer");
   }
 
@@ -134,9 +137,9 @@ class ModelLimits {
     add_if(!reliable.empty(), fmt::format("with `reliable`, no fault ever touches {}", reliable));
     add_if(!program_.queue_pairs.empty(), "no host crashes");
     add_if(has_step(program_, Code::kReset) && posts([](const Post& post, const QueuePair& pair) {
-             return pair.reuses && replies(post.verb);
+             return pair.reuses && is_atomic(post.verb);
            }),
-           "no read, flush or atomic is taken for a duplicate of a stale packet");
+           "a duplicate atomic gets a stale one's result only on the same word, and before that one has run");
   }
 
   const Program& program_;

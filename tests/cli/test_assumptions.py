@@ -54,11 +54,11 @@ def test_the_text():
 
 
 def test_a_weaker_fabric_that_holds_names_what_the_model_still_assumes(tmp_path):
-    (tmp_path / "a.ring").write_text("""fabric { } host tx { } host rx { } qp q: tx <-> rx { reuse = fresh; }
-        process sender on tx { flush(q); reset(q); }""")
+    (tmp_path / "a.ring").write_text("""fabric { } host tx { mem got: 0..1; } host rx { mem x: 0..1; }
+        qp q: tx <-> rx { reuse = fresh; } process sender on tx { fetch_add(q, rx.x, 1, got); reset(q); }""")
     text = one_line(run("check", tmp_path / "a.ring", "--assumptions", status=0).stdout)
     own, weaker = text.split("On a weaker fabric")
-    phrase = "no read, flush or atomic is taken for a duplicate of a stale packet"
+    phrase = "a duplicate atomic gets a stale one's result only on the same word"
     assert phrase not in own and phrase in weaker.split("That also assumes:", 1)[1]
 
 

@@ -12,3 +12,17 @@ def test_two_threads_race_under_two_locks(tmp_path):
     spelled_out = check(tmp_path, text % "if (cpu_compare_swap(other_lock, 0, 1) == 0)")
     assert spelled_out["violation"]["kind"] == "final"
     expect(check(tmp_path, text % "atomic")["verdict"], right="violation", known="safe")
+
+
+@known_bug("verdicts-new-what-the-model-assumes")
+def test_a_duplicate_atomic_gets_the_result_of_another_word(tmp_path):
+    text = """fabric { cpu = sc; } host tx { mem ready: bool; mem got: 0..1; mem sure: bool; }
+        host rx { mem asked: bool; mem x: 0..1; mem y: 0..1; } qp q: tx <-> rx; qp side: tx <-> rx;
+        process sender on tx {
+          compare_swap(q, rx.%s, 1, 1, got); reset(q); write(side, rx.asked, true); await (ready);
+          fetch_add(q, rx.x, 1, got); sure = poll(q) == OK && got == 0;
+        }
+        process receiver on rx { await (asked); reset(q); write(side, tx.ready, true); }
+        final !tx.sure || rx.x == 1;"""
+    assert check(tmp_path, text % "x")["verdict"] == "violation"
+    expect(check(tmp_path, text % "y")["verdict"], right="violation", known="safe")

@@ -44,7 +44,8 @@ TEST(Grounds, NoOrderIsAssumedThatTheModelDoesNotKeep) {
 TEST(Grounds, EachLimitOfTheModelIsNamedWhereItApplies) {
   const std::string plain = assumed_of(two_hosts_with("", "write(q, b.x, 1);"));
   for (const auto& [fabric, code, phrase] :
-       {std::array{"", "flush(q); reset(q);", "duplicate of a stale packet"},
+       {std::array{"", "fetch_add(q, b.x, 1, y); reset(q);", "a duplicate atomic"},
+        std::array{"cpu = arm;", "cpu_fetch_add(y, 1);", "a CPU atomic"},
         std::array{"", "write(q, b.x, 1); await (quiet());", "outlasts all"},
         std::array{"", "atomic { y = 1; }", "one lock"}}) {
     EXPECT_THAT(assumed_of(two_hosts_with(fabric, code)), HasSubstr(phrase));

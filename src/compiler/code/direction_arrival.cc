@@ -64,6 +64,7 @@ Value DirectionCode::try_overtake(Value word) {
         const Value full = count_placing(Item::kWord) >= plan_.word_places;
         code_.reach_if(full, codegen_.program.points.full(end_ / 2, Points::kPlacementQueue));
         code_.leave_if(full, 0);
+        count_sequence_number(index == placing());
         overtake(index);
         code_.leave(1);
       });

@@ -64,7 +64,10 @@ class DirectionCode {
   void responder_resets();
   void accept_stale(Value index);
   void lose_stale() const;
-  void discard();
+  void discard();  // Comes back, with the packet still in flight, only if it needs a reply and gets none.
+  void drop_oldest_packet();
+  void count_sequence_number(Value is_oldest) const;
+  Value peer_is_rejoining() const;
   Value displaced() const { return state_.displaced.get(code_); }
   Value stale() const { return state_.stale.size(code_); }
   // Whether the responder serves nothing now; and whether the requester can time out without a fault.

@@ -6,9 +6,11 @@
 
 namespace ringcheck::compiler {
 
-Value DirectionCode::is_disconnected() const {
-  return state_.rejoining.get(code_) || codegen_.layout.directions[peer_of(end_)].rejoining.get(code_);
+Value DirectionCode::peer_is_rejoining() const {
+  return codegen_.layout.directions[peer_of(end_)].rejoining.get(code_);
 }
+
+Value DirectionCode::is_disconnected() const { return state_.rejoining.get(code_) || peer_is_rejoining(); }
 
 Value DirectionCode::is_refused() const {
   return reaches_no_responder() || denied() ||
@@ -64,11 +66,12 @@ void DirectionCode::requester_resets() {
   state_.requests.truncate(code_, 0);
   clear_completions();
   end_loans();
-  for (const Column* column : {&state_.accepted, &state_.displaced, &state_.answered, &state_.severed,
-                               &state_.denied, &state_.fading}) {
+  for (const Column* column :
+       {&state_.accepted, &state_.answered, &state_.severed, &state_.denied, &state_.fading}) {
     column->set(code_, 0);
   }
   state_.error.set(code_, state_.silent.get(code_));
+  state_.displaced.set(code_, displaced() || !peer_is_rejoining());
   const Column& peer_rejoining = codegen_.layout.directions[peer_of(end_)].rejoining;
   state_.rejoining.set(code_, !peer_rejoining.get(code_));
   peer_rejoining.set(code_, 0);
@@ -142,24 +145,46 @@ void DirectionCode::accept_stale(Value index) {
                      [&] { code_.leave_if(!try_accept(), kTryNextChoice); });
   code_.when(unexecuted() > atomics, [&] { state_.unexecuted.set(code_, atomics, Part::kStale, 1); });
   Column::set_all(code_, real);
-  state_.displaced.add(code_, !state_.rejoining.get(code_));
+  state_.displaced.set(code_, 1);
   code_.leave(wake_self() | wake_receivers());
+}
+
+void DirectionCode::count_sequence_number(Value is_oldest) const {
+  state_.displaced.set(code_, (displaced() && !is_oldest) || peer_is_rejoining());
+}
+
+void DirectionCode::drop_oldest_packet() {
+  state_.items.remove(code_, placing());
+  drop_marks();
 }
 
 void DirectionCode::discard() {
   const Value at = placing();
-  code_.leave_if(!displaced() || first_untransmitted() <= at || is_refused(), kNotEnabled);
-  code_.leave_if(!item_is(at, Item::kWord) && !item_is(at, Item::kNotice), kNotEnabled);
-  state_.displaced.add(code_, -1);
-  const Value immediate = item_is(at + !item(at, Part::kLast), Item::kImmediate);
-  code_.when(item(at, Part::kLast) || immediate, [&] {
-    close_last_request();
-    note_accepted();
+  code_.leave_if(!displaced() || peer_is_rejoining() || first_untransmitted() <= at || is_refused(),
+                 kNotEnabled);
+  code_.when(item_is(at, Item::kWord) || item_is(at, Item::kNotice), [&] {
+    const Value immediate = item_is(at + !item(at, Part::kLast), Item::kImmediate);
+    code_.when(item(at, Part::kLast) || immediate, [&] {
+      close_last_request();
+      note_accepted();
+    });
+    code_.when(immediate, [&] { state_.items.remove(code_, at); });
+    drop_oldest_packet();
+    code_.leave(wake_on_accept());
   });
-  state_.items.remove(code_, at);
-  code_.when(immediate, [&] { state_.items.remove(code_, at); });
-  drop_marks();
-  code_.leave(wake_on_accept());
+  code_.leave_if(answered(), kNotEnabled);
+  const Queue& atomics = state_.unexecuted;
+  code_.when(!error() && item_is_atomic(at) && unexecuted() > abandoned(), [&] {
+    const Value newest = unexecuted() - 1;
+    code_.when(atomics.get(code_, newest, Part::kStale) &&
+                   atomics.get(code_, newest, Part::kAddress) == item(at, Part::kAddress),
+               [&] {
+                 atomics.set(code_, newest, Part::kStale, 0);
+                 note_accepted();
+                 drop_oldest_packet();
+                 code_.leave(wake_on_accept());
+               });
+  });
 }
 
 void DirectionCode::lose_stale() const {

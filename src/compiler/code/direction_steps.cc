@@ -129,6 +129,7 @@ void DirectionCode::accept() {
 
 Value DirectionCode::try_accept() {
   const Value taken = call(Routine::kAccept, 0, [&] { accept(); });
+  code_.when(state_.displaced.total_bits() != 0 ? taken : 0, [&] { count_sequence_number(1); });
   drop_marks();
   return taken;
 }
@@ -201,6 +202,7 @@ void DirectionCode::run_atomic() {
   code_.leave_if(!has_packets() || !item_is_atomic(0) || item(0, Part::kFence) || is_refused() ||
                      update_waits() || item_has_wrong_key(state_.items, 0),
                  kNotEnabled);
+  count_sequence_number(1);
   const Value old = run_first_item();
   code_.when(!error(), [&] {
     const Value index = state_.accepted.get(code_);

@@ -52,6 +52,10 @@ bool DirectionReader::needs_explicit_steps() {
       has_wrong_key(layout, state_, layout_.requests)) {
     return true;
   }
+  // An accept would then use up a sequence number of the next connection.
+  if (layout_.displaced.total_bits() != 0 && layout.directions[peer_of(end_)].rejoining.read(state_) != 0) {
+    return true;
+  }
   // An accept could then have to wait for an atomic to run.
   if (plan_.defers_atomics && table_.plan.usage.ends[end_].resets() &&
       layout_.unexecuted.read_size(state_) + items_ - placing_ + stale_ > queue_pair_.most_stale()) {

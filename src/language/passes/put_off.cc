@@ -50,7 +50,8 @@ std::vector<uint32_t> scalars_read(const Program& program, const Thread& thread,
 }
 
 Pc end_of_selection(std::span<const Instruction> code, Pc branch) {
-  const auto last = std::ranges::find(code.rbegin(), code.rend(), code[branch].number, &Instruction::variable);
+  const auto last =
+      std::ranges::find(code.rbegin(), code.rend(), code[branch].number, &Instruction::variable);
   return last == code.rend() ? kNone : static_cast<Pc>(code.rend() - last - 1);
 }
 

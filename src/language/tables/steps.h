@@ -47,7 +47,7 @@ enum class StepKind : uint8_t {
   kDropByLinkFailure,
   kDropAtomics,  // Those that had not run when their responder went into error or was reset.
   kFallSilent,   // Step::which counts the dead adapter's unreliable ends. It costs nothing more.
-  kDiscard,      // A stale packet has used up a sequence number, so a new one is taken for a duplicate.
+  kDiscard,      // A reset has left sequence numbers used, so a new packet is taken for a duplicate.
 };
 
 struct StepRow {
@@ -126,7 +126,7 @@ constexpr StepRow aftermath_row(StepKind kind) {
     case kFallSilent: return {.name = "fall_silent", .actor = kAdapter, .has_choices = true, .is_fault = true, .words = kNoWords,
         .told = "gives no more completions"};
     case kDiscard: return {.name = "discard", .actor = kPeer, .subject = kOldestPacket, .words = kNoWords,
-        .told = "takes {request} on {qp} for a duplicate|, because a stale packet has used its sequence number"};
+        .told = "takes {request} on {qp} for a duplicate|, because a reset has left its sequence number used"};
     default: return {};
   }
 }

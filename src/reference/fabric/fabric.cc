@@ -300,7 +300,7 @@ Outcome Fabric::apply(State& state, Step step, Observer* observer) const {
     case StepKind::kDropAtomics: rules::drop_atomics(state, actor); break;
     case StepKind::kFallSilent: rules::fall_silent(state.ends[rules::end_to_fall_silent(*this, state, step)]); break;
     case StepKind::kAcceptStale: rules::accept_stale(move, actor, which); break;
-    case StepKind::kDiscard: rules::discard(state, actor); break;
+    case StepKind::kDiscard: rules::discard(move, actor); break;
     case StepKind::kLoseStale: rules::lose_stale(state.ends[actor]); break;
     case StepKind::kOvertake: rules::overtake(move, actor, which); break;
     case StepKind::kNoReceive: rules::refuse_notice(move, actor); break;

@@ -209,6 +209,7 @@ void accept(Move& move, EndId requester) {
   EndState& responder = move.state.ends[peer_of(requester)];
   const Packet packet = take_oldest(sender.in_flight);
   const bool early = move.program.queue_pair_of(requester).early_notice;
+  count_sequence_number(move, requester, true);
 
   if (is_write(packet.verb)) {
     const bool last = (packet.last && (!packet.notice || early)) || move.fabric.word_places(requester) != 0;
@@ -267,6 +268,7 @@ Wait overtake_wait(const Fabric& fabric, const State& state, EndId requester, ui
 }
 
 void overtake(Move& move, EndId requester, uint32_t index) {
+  count_sequence_number(move, requester, index == 0);
   Packet& packet = move.state.ends[requester].in_flight[index];
   move.state.ends[peer_of(requester)].placement.push_back(
       {Pending::kWord, true, packet.address, packet.value, packet.strict});

@@ -14,6 +14,17 @@ bool is_disconnected(const State& state, EndId end) {
   return state.ends[end].rejoining || state.ends[peer_of(end)].rejoining;
 }
 
+bool reuses_sequence_numbers(const Program& program, EndId end) {
+  return program.queue_pair_of(end).reuses && !program.old.stale_packets_are_extra;
+}
+
+// Whether the oldest packet, as a duplicate, would be answered with the result of the newest stale atomic.
+bool takes_stale_result(const EndState& end) {
+  const Packet& packet = end.in_flight.front();
+  return !end.error && is_atomic(packet.verb) && end.unexecuted.size() > end.abandoned &&
+         end.unexecuted.back().stale && end.unexecuted.back().packet.address == packet.address;
+}
+
 // What has arrived of a request whose rest cannot follow counts as a whole one.
 template <typename Item>
 void close_last_request(std::vector<Item>& queue) {
@@ -63,7 +74,8 @@ void reset_requester(Move& move, EndId id) {
   end.in_flight.clear();
   end.requests.clear();
   end.completions.clear();
-  end.unsignaled = end.answered = end.displaced = 0;
+  end.unsignaled = end.answered = 0;
+  end.displaced |= reuses_sequence_numbers(move.program, id) && !move.state.ends[peer_of(id)].rejoining;
   end.severed = end.denied = end.fading = false;
   end.error = end.silent;
 }
@@ -85,7 +97,7 @@ void reset_responder(Move& move, EndId id) {
     }
   }
   abandon_atomics(move.program, peer);
-  peer.displaced = 0;
+  peer.displaced = false;
   if (!move.program.queue_pair_of(id).reuses) {
     return peer.stale.clear();
   }
@@ -163,23 +175,33 @@ Wait stale_wait(const Fabric& fabric, const State& state, EndId requester, uint3
 
 void accept_stale(Move& move, EndId requester, uint32_t index) {
   take_stale(move, requester, index);
-  EndState& end = move.state.ends[requester];
-  if (move.program.queue_pair_of(requester).reuses && !end.rejoining &&
-      !move.program.old.stale_packets_are_extra) {
-    ++end.displaced;
-  }
+  move.state.ends[requester].displaced = reuses_sequence_numbers(move.program, requester);
+}
+
+// What a responder accepts between its own reset and its peer's counts towards the next connection.
+void count_sequence_number(Move& move, EndId requester, bool is_oldest) {
+  bool& displaced = move.state.ends[requester].displaced;
+  displaced = (displaced && !is_oldest) || (reuses_sequence_numbers(move.program, requester) &&
+                                            move.state.ends[peer_of(requester)].rejoining);
 }
 
 bool can_discard(const Program& program, const State& state, EndId requester) {
   const EndState& end = state.ends[requester];
-  return end.displaced != 0 && !end.in_flight.empty() && !replies(end.in_flight.front().verb) &&
-         !is_refused(program, state, requester);
+  return end.displaced && !state.ends[peer_of(requester)].rejoining && !end.in_flight.empty() &&
+         !is_refused(program, state, requester) &&
+         (end.answered == 0 || !replies(end.in_flight.front().verb));
 }
 
-void discard(State& state, EndId requester) {
-  --state.ends[requester].displaced;
-  if (skip_packet(state.ends[requester]).last) {
-    close_last_request(state.ends[peer_of(requester)].placement);
+void discard(Move& move, EndId requester) {
+  EndState& end = move.state.ends[requester];
+  const bool needs_reply = replies(end.in_flight.front().verb);
+  if (takes_stale_result(end)) {
+    end.unexecuted.back().stale = false;
+  } else if (needs_reply && !end.error) {
+    go_into_error(move, requester, Status::kRetryExceeded);
+  }
+  if (skip_packet(end).last && !needs_reply) {
+    close_last_request(move.state.ends[peer_of(requester)].placement);
   }
 }
 

@@ -132,7 +132,9 @@ Wait stale_wait(const Fabric& fabric, const State& state, EndId requester, uint3
 void accept_stale(Move& move, EndId requester, uint32_t index);
 void lose_stale(EndState& end);
 bool can_discard(const Program& program, const State& state, EndId requester);
-void discard(State& state, EndId requester);
+void discard(Move& move, EndId requester);
+// The responder accepts a packet, which `is_oldest` in flight or overtakes.
+void count_sequence_number(Move& move, EndId requester, bool is_oldest);
 
 bool has_wrong_key(const State& state, Verb verb, Grant grant);
 void change_key(State& state, uint32_t region);

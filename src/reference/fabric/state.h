@@ -146,7 +146,7 @@ struct EndState {
   std::vector<Unexecuted> unexecuted;  // At its peer.
   uint32_t abandoned = 0;     // So many of the oldest were there when its peer went into error or was reset.
   std::vector<Packet> stale;  // Those that were in flight at a reset. No word among them has a notice.
-  uint32_t displaced = 0;     // Sequence numbers of this connection that stale packets have used.
+  bool displaced = false;     // A reset has left its peer ahead of it in their sequence numbers.
   bool rejoining = false;     // It has reset, and its peer has yet to.
   bool severed = false;       // Its peer has reset, and forgotten an atomic that a request still waits for.
   uint32_t answered = 0;      // So many of its oldest reads, atomics and flushes no longer hold up a fence.

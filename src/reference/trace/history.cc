@@ -181,6 +181,7 @@ void History::follow_end(const State& before, const State& after, uint32_t index
     case StepKind::kDiscard:
       event.lost = {number};
       end.in_flight.erase(end.in_flight.begin(), end.in_flight.end() - std::ssize(after.ends[id].in_flight));
+      if (after.ends[id].error) fail_all(id, index, event);
       break;
     case StepKind::kSample:
       ++progress.sampled;

@@ -210,6 +210,9 @@ std::string Summary::why_failed(uint32_t number) const {
   if (step.kind == StepKind::kNoReceive) {
     return fmt::format("a notice on {} found no receive, with rnr = fail", queue_pair);
   }
+  if (step.kind == StepKind::kDiscard) {
+    return queue_pair + " timed out, because with reuse = same its peer took a request for a duplicate";
+  }
   if (step.kind == StepKind::kCompleteAny) {
     return "with transport = srd, a missing receive fails that request alone";
   }

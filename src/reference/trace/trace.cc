@@ -73,9 +73,9 @@ Violation replay_to(const Fabric& fabric, const Trace& trace, ViolationKind kind
     throw ReplayError(error.what());
   }
   if (!violation || violation->kind != kind) {
-    throw ReplayError(fmt::format(
-        "it should end in a violation of kind {}, but {}", name_of(kind),
-        violation ? fmt::format("ends in {}", name_of(violation->kind)) : "does not"));
+    throw ReplayError(
+        fmt::format("it should end in a violation of kind {}, but {}", name_of(kind),
+                    violation ? fmt::format("ends in {}", name_of(violation->kind)) : "does not"));
   }
   return *violation;
 }
@@ -202,8 +202,7 @@ Trace make_trace(const Semantics& semantics, std::span<const StepId> path, Viola
     }
     if (!next) {
       throw ReplayError(
-          fmt::format("step {} of {}, with the id {}, is not enabled",
-                      trace.depth() + 1, path.size(), id));
+          fmt::format("step {} of {}, with the id {}, is not enabled", trace.depth() + 1, path.size(), id));
     }
     state = std::move(*next);
   }
@@ -227,8 +226,8 @@ Violation replay(const Program& program, const Trace& trace, std::vector<Step>* 
   // A stuck state can lead to several hangs, so its line is only that of the one that was shown.
   if (met.kind != ViolationKind::kStuck &&
       (met.where.file != trace.violation.where.file || met.where.line != trace.violation.where.line)) {
-    throw ReplayError(fmt::format("its violation is on line {}, not on line {}",
-                                  met.where.line, trace.violation.where.line));
+    throw ReplayError(fmt::format("its violation is on line {}, not on line {}", met.where.line,
+                                  trace.violation.where.line));
   }
   return met;
 }
