@@ -9,6 +9,7 @@
 
 #include "base/printable.h"
 #include "cli/interrupt.h"
+#include "cli/named_files.h"
 #include "cli/nights.h"
 #include "cli/side_by_side.h"
 #include "cli/terminal.h"
@@ -26,14 +27,18 @@ constexpr size_t kMostTraceNameBytes = 160;  // It is part of a file's name, whi
 
 // As "ring.SLOTS=2". Two files of one name are told apart by their folders, and what is still alike by a
 // number.
-std::string trace_name(const ManifestEntry& listed, std::set<std::string>& taken) {
+std::string trace_name(const ManifestEntry& listed, const ShowOptions& show, std::set<std::string>& taken) {
   std::string name =
       std::filesystem::path(listed.file).replace_extension().lexically_normal().relative_path();
   for (const auto& [key, value] : listed.defines) name += fmt::format(".{}={}", key, value);
   std::ranges::replace(name, '/', '-');
   name.resize(std::min(name.size(), kMostTraceNameBytes));
+  const auto is_taken = [&](const std::string& own) {
+    const ShowOptions files = with_files_for(own, show);
+    return !taken.insert(own).second || is_named_file(files.trace_out) || is_named_file(files.html);
+  };
   std::string own = name;
-  for (size_t number = 2; !taken.insert(own).second; ++number) own = fmt::format("{}~{}", name, number);
+  for (size_t number = 2; is_taken(own); ++number) own = fmt::format("{}~{}", name, number);
   return own;
 }
 
@@ -78,7 +83,8 @@ class LocalRun {
          loaded_ | std::views::drop(night_.rows.size()) | std::views::take(lanes * kAttemptsPerLane)) {
       attempts.push_back(
           {entry.error.empty() ? &entry.variant : nullptr,
-           options_of_entry(*entry.listed, trace_name(*entry.listed, trace_names_), options_)});
+           options_of_entry(*entry.listed, trace_name(*entry.listed, options_.show, trace_names_),
+                            options_)});
     }
     if (lanes > 1) {
       const InterruptDeadline deadline([&] { return report(); });

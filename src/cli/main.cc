@@ -11,6 +11,7 @@
 #include "base/printable.h"
 #include "cli/command.h"
 #include "cli/missing_values.h"
+#include "cli/named_files.h"
 #include "cli/terminal.h"
 #include "coordinator/helper_main.h"
 #include "job/variant_job.h"
@@ -66,7 +67,10 @@ ExitStatus run(int argc, char** argv) {
   const std::vector<std::string> words(argv + 1, argv + argc);
   try {
     app.parse(argc, argv);
-    for (const CLI::App* command : app.get_subcommands()) require_values(*command, words);
+    for (const CLI::App* command : app.get_subcommands()) {
+      require_values(*command, words);
+      note_named_files(*command);
+    }
   } catch (const CLI::Success& request) {  // --help or --version.
     app.exit(request);
     return ExitStatus::kOk;

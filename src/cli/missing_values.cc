@@ -41,12 +41,20 @@ bool is_variant_or_manifest(const std::string& path) {
   }
 }
 
+// A manifest with a slip in it, or a trace. No report or page begins like that.
+bool would_lose_json(const CLI::Option& option, const std::string& path) {
+  std::error_code error;
+  char first = 0;
+  if (path.ends_with(".json") && std::filesystem::is_regular_file(path, error)) std::ifstream(path) >> first;
+  return (option.get_name() == "--junit" || option.get_name() == "--html") && (first == '{' || first == '/');
+}
+
 void refuse_swallowed_input(const CLI::Option& option, const CLI::Option& inputs,
                             std::span<const std::string> words) {
   for (const std::string& value : words_after(option.get_name(), words)) {
     const bool only_names_it =
         option.get_type_name() != "FILE" && std::ranges::count(inputs.results(), value) > 0;
-    if (only_names_it || !is_variant_or_manifest(value)) continue;
+    if (only_names_it || !(is_variant_or_manifest(value) || would_lose_json(option, value))) continue;
     throw CLI::ValidationError(option.get_name(),
                                fmt::format("its value is missing, since {} is a file to check", value));
   }

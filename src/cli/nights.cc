@@ -58,8 +58,7 @@ void add_report_options(CLI::App& app, ReportOptions& options) {
 }
 
 void check_report_outputs(const ReportOptions& options) {
-  const bool same = !options.junit.empty() && options.junit == options.html;
-  if (same || (options.json && (options.junit == "-" || options.html == "-"))) {
+  if (options.json && (options.junit == "-" || options.html == "-")) {
     throw InputError("error: --json, --junit and --html each need an output of their own");
   }
   check_writable(options.junit);

@@ -20,9 +20,6 @@ void check_outputs(const ShowOptions& options) {
   if (options.json && (options.trace_out == "-" || options.html == "-")) {
     throw InputError("error: --json needs standard output to itself, so name a file for the trace");
   }
-  if (!options.html.empty() && options.html == options.trace_out) {
-    throw InputError("error: --html and --trace-out name the same file");
-  }
   check_writable(options.trace_out);
   check_writable(options.html);
 }

@@ -68,6 +68,29 @@ def test_an_option_without_its_value_swallows_no_file(command, option, first, tm
     assert (tmp_path / first).read_text() == text
 
 
+@pytest.mark.parametrize("words", [
+    ["check", BLIND_RETRY, "--trace-out=out", "--html=./out"],
+    ["check", BLIND_RETRY, "--junit=out", "--html=out"],
+    ["report", "--junit=out", "--html=here/out"], ["check", "m.json", "--junit=here/m.json"],
+    ["replay", "m.json", "--html=m.json"], ["report", "--cluster=m.json", "--junit=m.json"]])
+def test_no_output_takes_the_place_of_another_file_of_the_command(words, tmp_path):
+    (tmp_path / "here").symlink_to(".")
+    (tmp_path / "m.json").write_text("{}")
+    assert "names the same file" in run(*words, status=2, cwd=tmp_path).stderr
+    assert (tmp_path / "m.json").read_text() == "{}" and not (tmp_path / "out").exists()
+
+
+def test_a_report_overwrites_no_trace_and_no_broken_manifest(tmp_path):
+    shutil.copy(BLIND_RETRY, tmp_path / "a.ring")
+    run("check", "a.ring", "--trace-out", "bug.json", "--junit", "bug.a.json", status=1, cwd=tmp_path)
+    assert ElementTree.parse(tmp_path / "bug.a.json").getroot().get("failures") == "1"
+    (tmp_path / "broken.json").write_text('{"jobs": [')
+    for file in "bug.a~2.json", "broken.json":
+        run("check", "--junit", file, "a.ring", status=2, cwd=tmp_path)
+    assert (tmp_path / "broken.json").read_text() == '{"jobs": ['
+    run("replay", "bug.a~2.json", "--trace-out", "bug.a~2.json", status=1, cwd=tmp_path)
+
+
 @pytest.mark.parametrize("key", [["--key", WEAK_SAFE], [f"--key={BLIND_RETRY}"], ["--key", "night/a.ring"]])
 def test_a_key_may_be_meant_to_name_a_file(key, tmp_path):
     assert "none.json" in run("submit", *key, WEAK_SAFE, "--cluster", tmp_path / "none.json", status=2).stderr
