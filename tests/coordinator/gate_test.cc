@@ -795,6 +795,14 @@ TEST(GateRound, RestoresFromTheBestOfThreeCopiesOnTheOperatorsWord) {
             std::tuple(kStartRestore, 1, 900L));
 }
 
+TEST(GateRound, RestoresFromThreeDisksWithoutNotesOnTheOperatorsWord) {
+  const GateReport old{.disk = {7, 2, 8}};
+  GateReport asked{.disk = {7, 2, 9}, .restore_ms = 900};
+  EXPECT_EQ(starts({old, asked, old}).at(0).kind, kStartRestore);
+  const GateReport noted{.disk = {7, 2, 8}, .standing = {.round_ms = 500}};
+  EXPECT_EQ(starts({noted, asked, noted}).at(0).kind, kStartCold);
+}
+
 TEST(GateRound, GoesOnWithAMoveOnlyBesideADiskThatHasCaughtUpSince) {
   GateReport caught_up{.disk = {7, 3, 10}, .standing = {.cold_ms = 500, .moved_ms = 500}};
   const GateReport partner{.disk = {7, 3, 10}, .standing = {.cold_ms = 500, .behind = true, .moved_ms = 500}};

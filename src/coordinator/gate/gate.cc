@@ -144,9 +144,11 @@ void GateRound::plan_cold_start() {
   const auto lost = [&](int member) {
     return !usable(member) || disk(member).restored_ms < last_restore_ms();
   };
+  // A disk without notes may be a backup of 0.3.0, and the operator's word says that there are such.
+  const bool asked = std::ranges::any_of(members_, [](const GateReport& one) { return one.restore_ms != 0; });
   const auto is_bad = [&](int member) { return lost(member) || went_back(member); };
   const auto doubtful = [&](int member) {
-    return is_bad(member) || members_.at(member).standing.is_in_doubt(all_noted());
+    return is_bad(member) || members_.at(member).standing.is_in_doubt(all_noted() || asked);
   };
   std::array<int, kCoordinatorCount> ranking = {0, 1, 2};
   std::ranges::sort(ranking, std::greater(), [&](int member) {
@@ -159,7 +161,6 @@ void GateRound::plan_cold_start() {
   const bool nothing_is_missed = std::ranges::any_of(
       ranking, [&](int member) { return usable(member) && reaches(member, furthest_seen()); });
   // Only the operator can tell three backups of one moment from a cluster that was copied to other machines.
-  const bool asked = std::ranges::any_of(members_, [](const GateReport& one) { return one.restore_ms != 0; });
   int64_t moved_ms = 0;
   if (doubts >= 2 && !asked && std::ranges::none_of(ranking, is_bad))
     moved_ms = doubts == kCoordinatorCount ? now_ms_ : move_to_go_on_with();
