@@ -86,18 +86,25 @@ def test_a_drain_that_was_refused_never_takes_effect(start_cluster, tmp_path):
             logs.append(os.open(tmp_path / str(index), os.O_RDWR | os.O_NONBLOCK))
             stack.callback(os.close, logs[-1])
             cluster.start_coordinator(index, log_path=tmp_path / str(index))
-        cluster.up()
-        leader = cluster.await_ready()
-        other = (leader + 1) % 3
-        with contextlib.suppress(BlockingIOError):
-            while os.write(logs[leader], b"\n"):
-                pass
-        cluster.kill("worker-1")
-        eventually(lambda: cluster.api(other, "/api/v1/workers")[0] == 503)
-        status, _ = cluster.api(other, "/api/v1/drain", {"workers": ["worker-0"]})
-        os.read(logs[leader], 1 << 20)
-        assert status in (200, 503, 504)
-        assert status != 503 or worker_state(cluster, other) == "idle"
+
+        def drain_is_refused():
+            """It need not be, if another scheduler takes over first."""
+            cluster.up()
+            leader = cluster.await_ready()
+            other = (leader + 1) % 3
+            order(cluster, other, "/drain", {"workers": ["worker-0"], "draining": False})
+            with contextlib.suppress(BlockingIOError):
+                while os.write(logs[leader], b"\n"):
+                    pass
+            cluster.kill("worker-1")
+            eventually(lambda: cluster.api(other, "/api/v1/workers")[0] == 503)
+            status, _ = cluster.api(other, "/api/v1/drain", {"workers": ["worker-0"]})
+            os.read(logs[leader], 1 << 20)
+            assert status in (200, 503, 504)
+            return status == 503
+
+        eventually(drain_is_refused, 300)
+        assert [worker_state(cluster, index) for index in COORDINATORS] == ["idle"] * 3
 
 
 def test_a_coordinator_that_starts_alone_remembers_revocations_and_tells_little(start_cluster):

@@ -1,9 +1,14 @@
 #include "coordinator/common/folder.h"
 
-#include <gtest/gtest.h>
+#include <fcntl.h>
+#include <gmock/gmock.h>
+#include <linux/capability.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <fstream>
+#include <map>
 
 #include "base/durable_file.h"
 #include "base/error.h"
@@ -12,6 +17,25 @@
 #include "coordinator/gate/wal.h"
 
 namespace ringcheck::coordinator {
+namespace {
+
+thread_local std::map<ino_t, uid_t> offered_to;
+
+struct stat facts_of(const std::filesystem::path& path) {
+  struct stat facts{};
+  lstat(path.c_str(), &facts);
+  return facts;
+}
+
+}  // namespace
+
+// The linker sends the coordinator's calls of lchown() here.
+// NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming)
+extern "C" int __wrap_lchown(const char* path, uid_t user, gid_t group) {
+  offered_to[facts_of(path).st_ino] = user;
+  return fchownat(AT_FDCWD, path, user, group, AT_SYMLINK_NOFOLLOW);
+}
+
 namespace {
 
 class OwnedFolder : public testing::Test {
@@ -107,17 +131,25 @@ TEST_F(OwnedFolder, AMarkFromBeforeTheLastStartIsBehindThoughItIsWrittenInPlace)
   EXPECT_TRUE(high_water.on_disk().standing.behind);
 }
 
-// If the tests run as root, this process is another user for as long as it lives.
-struct Unprivileged {
-  static constexpr uid_t kNobody = 65534;
-  const bool was_root = geteuid() == 0 && seteuid(kNobody) == 0;
-  ~Unprivileged() { EXPECT_TRUE(!was_root || seteuid(0) == 0); }
+// While it lives, this thread is held to a file's mode, even as root.
+class Unprivileged {
+ public:
+  Unprivileged() {
+    EXPECT_EQ(syscall(SYS_capget, &header_, before_.data()), 0);
+    auto none = before_;
+    for (__user_cap_data_struct& word : none) word.effective = 0;
+    EXPECT_EQ(syscall(SYS_capset, &header_, none.data()), 0);
+  }
+  ~Unprivileged() { EXPECT_EQ(syscall(SYS_capset, &header_, before_.data()), 0); }
+
+ private:
+  __user_cap_header_struct header_{.version = _LINUX_CAPABILITY_VERSION_3};
+  std::array<__user_cap_data_struct, 2> before_{};
 };
 
 TEST_F(OwnedFolder, AMarkThatMayNotBeReadIsAnErrorAndNotAMissingOne) {
   namespace fs = std::filesystem;
   const Unprivileged user;
-  if (geteuid() == 0) GTEST_SKIP() << "there is no user but root";
   fs::create_directories(dir);
   HighWater(dir).reset({.entries = 5});
   for (const char* name : {"high-water", "tally"}) {
@@ -130,7 +162,6 @@ TEST_F(OwnedFolder, AMarkThatMayNotBeReadIsAnErrorAndNotAMissingOne) {
 
 TEST_F(OwnedFolder, ALogThatMayNotBeReadIsAnErrorAndNoDamage) {
   const Unprivileged user;
-  if (geteuid() == 0) GTEST_SKIP() << "there is no user but root";
   const std::filesystem::path log = dir / "member" / "wal" / "0.wal";
   std::filesystem::create_directories(log.parent_path());
   std::ofstream(log).close();
@@ -138,16 +169,20 @@ TEST_F(OwnedFolder, ALogThatMayNotBeReadIsAnErrorAndNoDamage) {
   EXPECT_THROW(read_wal(dir), std::system_error);
 }
 
+// Only a root that has other users can give the folder away. Anyone can see that each file was offered.
 TEST_F(OwnedFolder, ARunAsRootLeavesTheMarkToTheFoldersOwner) {
-  if (!Unprivileged().was_root) GTEST_SKIP() << "it needs root and another user";
+  constexpr uid_t kNobody = 65534;
   std::filesystem::create_directories(dir);
-  ASSERT_EQ(chown(dir.c_str(), Unprivileged::kNobody, Unprivileged::kNobody), 0);
+  const uid_t owner = chown(dir.c_str(), kNobody, kNobody) == 0 ? kNobody : geteuid();
+  offered_to.clear();
   HighWater(dir).reset({.entries = 5});
-  const Unprivileged user;
-  HighWater high_water(dir);
-  high_water.reset(high_water.on_disk());
-  EXPECT_EQ(high_water.on_disk().entries, 5);
-  EXPECT_FALSE(high_water.on_disk().standing.behind);
+  std::map<ino_t, uid_t> owners;
+  for (const std::filesystem::path& path : std::filesystem::recursive_directory_iterator(dir))
+    owners[facts_of(path).st_ino] = facts_of(path).st_uid;
+  EXPECT_THAT(owners, testing::AllOf(testing::SizeIs(3), testing::Each(testing::Pair(testing::_, owner))));
+  EXPECT_EQ(offered_to, owners);
+  EXPECT_EQ(HighWater(dir).on_disk().entries, 5);
+  EXPECT_FALSE(HighWater(dir).on_disk().standing.behind);
 }
 
 TEST_F(OwnedFolder, NoFlippedBitChangesItsOwner) {

@@ -36,7 +36,7 @@ void throw_if_forbidden(int error, const std::filesystem::path& path) {
 
 void give_to_owner_of_folder(const std::filesystem::path& path) {
   struct stat folder{};
-  if (geteuid() == 0 && stat(path.parent_path().c_str(), &folder) == 0)
+  if (stat(path.parent_path().c_str(), &folder) == 0)
     std::ignore = lchown(path.c_str(), folder.st_uid, folder.st_gid);
 }
 
