@@ -1,6 +1,6 @@
 # `GET /report` judges only part of a night whose `safe` jobs leave much unreached
 
-State: open
+State: fixed
 
 Found by a developer (a model), who ran 0.3.0 and this release side by side on [each promise that had become weaker](../promises-of-0.4.0.md).
 
@@ -9,6 +9,11 @@ The dashboard reads the same report. It does not show such a night as passed.
 
 **Cause.** [The bound on a report's memory](service-new-kept-reports-fill-memory.md) holds for all of a night's results together, though the judge could take them a few at a time.
 
-**Fix.** Not attempted. `ringcheck report` has no such bound.
+**Fix.** Nearly all of that memory was the lists of unreached statements, at five values for each. A report now keeps each list as text, and parses one only when it differs from the night before.
+Judging a few jobs at a time was not chosen, since each would have to be read twice.
 
-**Expected to fail.** `test_a_report_judges_a_night_of_safe_jobs_that_leave_much_unreached` in tests/cluster/test_known_issues.py.
+**Not changed.** The bound stays. By the sizes, 1,500 jobs reach it with about 900 unreached statements each; that was not measured. `ringcheck report` has no such bound.
+
+**Cost.** None.
+
+**Test.** `test_a_report_judges_a_night_that_leaves_much_unreached` in tests/cluster/test_api_limits.py. The build before leaves 37 of its 200 `safe` jobs unread.

@@ -128,6 +128,14 @@ def test_many_deep_results_take_little_memory(cluster):
     assert len(cluster.jobs("status", *(one["job"] for one in saved[:100]))) == 100
 
 
+def test_the_levels_of_a_very_deep_job_take_little_more_memory_than_their_text(cluster):
+    job = finished(cluster, job_of(DEEP, N="400000") | {"max_depth": 10_000_000})
+    with peak_growth(cluster) as grown_mib:
+        levels = cluster.call(0, f"/jobs/{job['job']}/progress")["levels"]
+        assert grown_mib() < 25
+    assert len(levels) > 400_000 and levels == [list(level) for level in enumerate(job["levels"])]
+
+
 @pytest.mark.parametrize("route", ["/wait", "/cancel", "/drain", "/revoke"])
 def test_only_a_submission_may_have_a_large_body(cluster, route):
     for body, limit in (({"x": [0] * 5000}, "5000 values"), ({"x": "x" * (1 << 20)}, "1 MiB")):
@@ -157,13 +165,15 @@ def test_a_report_reads_and_keeps_a_bounded_number_of_bytes(cluster):
     assert [row["job"] for row in report["rows"]] == [job["job"] for job in saved[report["unread"]:]]
 
 
-def test_a_report_judges_a_night_of_violations_that_leave_much_unreached(cluster):
+@pytest.mark.parametrize("guard, standing", [("assert(x == 1); if (x == 1)", "unexpected"),
+                                             ("if (x == 1)", "as_expected")])
+def test_a_report_judges_a_night_that_leaves_much_unreached(cluster, guard, standing):
     stores = "x = 1;\n" * 700
-    job = job_of("fabric { } host h { mem x: 0..1; } process p on h { assert(x == 1);\n" + stores + "}")
+    job = job_of("fabric { } host h { mem x: 0..1; } process p on h { " + guard + " {\n" + stores + "} }")
     assert len(finished(cluster, job)["coverage"]["unreached_statements"]) >= 700
-    cluster.submit(0, *[job] * 200, user="broken")
-    report = cluster.call(0, "/report?user=broken")
-    assert (report["unread"], report["counts"]["unexpected"]) == (0, 200)
+    cluster.submit(0, *[job] * 200, user=standing)
+    report = cluster.call(0, f"/report?user={standing}")
+    assert (report["unread"], report["counts"][standing]) == (0, 200)
 
 
 def test_a_job_has_a_limit_on_its_parameters(cluster):

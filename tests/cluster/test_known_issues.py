@@ -4,7 +4,7 @@ import shutil
 
 from known_bugs import expect, known_bug
 from local_cluster import COORDINATORS, eventually, litmus_job
-from test_api_limits import finished, job_of
+from test_api_limits import job_of
 from test_damage import damage_value, database
 from test_gate import save_job
 from test_nights import VARIANT
@@ -52,18 +52,6 @@ def test_one_worker_can_be_revoked(start_cluster):
     (job,) = cluster.submit(0, litmus_job())
     answer = cluster.call(0, "/wait", {"jobs": [job["job"]], "timeout_s": 60, "finished_only": True})
     expect([job["verdict"] for job in answer["jobs"]], right=[], known=["violation"])
-
-
-@known_bug("service-new-report-reads-part-of-a-night")
-def test_a_report_judges_a_night_of_safe_jobs_that_leave_much_unreached(start_cluster):
-    cluster = start_cluster(1)
-    stores = "x = 1;\n" * 700
-    job = job_of("fabric { } host h { mem x: 0..1; } process p on h { if (x == 1) {\n" + stores + "} }")
-    assert finished(cluster, job)["verdict"] == "safe"
-    cluster.submit(0, *[job] * 200)
-    report = cluster.call(0, "/report")
-    assert report["counts"]["as_expected"] + report["unread"] == 201
-    expect(report["unread"] > 0, right=False, known=True)
 
 
 @known_bug("service-new-many-parameters-are-refused")

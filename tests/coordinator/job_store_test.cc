@@ -126,6 +126,21 @@ JobResult early_result(int depth) {
   return {R"({"violation": {"depth": )" + std::to_string(depth) + "}}", "trace " + std::to_string(depth)};
 }
 
+TEST_F(Store, ANightIsResumedOnAFullStoreButLeavesRoomForResults) {
+  const JobId job = submit("nightly/a");
+  Replica& own = *replicas_[0];
+  own.etcd.commit({.puts = {{"filler", std::string(900'000, 'x')}}}, 10s);
+  const auto used_bytes = [&] { return own.etcd.status(10s).used_bytes; };
+  while (used_bytes() < 900'000) std::this_thread::sleep_for(10ms);
+  const auto send_at = [&](uint64_t percent_full, const std::string& key) {
+    JobStore full(own.etcd, own.replicas, own.log, {}, used_bytes() * 100 / percent_full);
+    return full.submit({{{.user = "ada", .key = key}, {{{"a.ring", key}}, {}}}}).at(0);
+  };
+  EXPECT_THROW(send_at(80, "nightly/b"), Refusal);
+  EXPECT_EQ(send_at(80, "nightly/a"), job);
+  EXPECT_THROW(send_at(100, "nightly/a"), Refusal);
+}
+
 TEST_F(Store, AJobThatEndsWithoutAViolationGetsItsShortestEarlyTrace) {
   const JobId cancelled = submit("cancelled");
   const JobId whole = submit("whole");

@@ -128,7 +128,7 @@ Response Api::wait(const Request& request) {
   const std::vector<JobId> jobs = fields.job_ids("jobs");
   const Duration hold(
       std::llround(std::min(fields.seconds("timeout_s").value_or(0), kMaxHoldSeconds) * 1000));
-  if (hold > 0ms) views_.first_known(jobs);  // An unknown job is refused before the wait.
+  if (hold > 0ms) log_.read([&](const JobIndex& index) { require_known(index, jobs); });
   return once_finished(jobs, 1, hold, fields.flag("finished_only").value_or(false), false);
 }
 
@@ -146,11 +146,11 @@ Response Api::about_job(const Request& request, const std::string& rest_of_path)
   const size_t slash = std::min(rest_of_path.find('/'), rest_of_path.size());
   const JobId id = parse_job_id(rest_of_path.substr(0, slash));
   const std::string part = rest_of_path.substr(slash);
-  if (part == "/progress") return json_response(views_.progress(id));
+  if (part == "/progress") return json_text_response(views_.progress(id));
 
   const LiveJobs live = part.empty() ? views_.live() : nullptr;
   const Job job = views_.fresh(id);
-  if (part.empty()) return json_response(views_.object(job, live));
+  if (part.empty()) return json_text_response(job_text(views_.object(job, live)));
   if (part == "/variant") return json_response(store_.load_variant(id));
   if (part != "/trace" && part != "/trace.html") {
     throw Refusal(kNotFound, fmt::format("a job has no {}", printable(part.substr(0, 64))));

@@ -112,7 +112,8 @@ Result StoredTexts::run(Task task, const std::function<void()>& check_wanted) {
 
 Compiling StoredTexts::for_store() {
   return {[this](const Variant& variant) { return run<WeakeningValues>(WeakeningsTask{variant}, [] {}); },
-          [this](const std::string& trace) { return run<std::string>(ReplayTask{trace}, [] {}); }};
+          [this](const std::string& trace) { return run<std::string>(ReplayTask{trace}, [] {}); },
+          [this] { return crew(); }};
 }
 
 std::vector<StatementLine> StoredTexts::statements(const Variant& variant,

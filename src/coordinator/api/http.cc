@@ -50,9 +50,11 @@ std::string json_text(const json& value) {
   return value.dump(-1, ' ', false, json::error_handler_t::replace);
 }
 
-Response json_response(const json& body) {
-  return {.content_type = "application/json", .body = json_text(body) + "\n"};
+Response json_text_response(std::string text) {
+  return {.content_type = "application/json", .body = std::move(text) + "\n"};
 }
+
+Response json_response(const json& body) { return json_text_response(json_text(body)); }
 
 Response refusal_response(const Refusal& refusal) {
   json error = {{"code", refusal.kind.code}, {"message", refusal.what()}};

@@ -74,6 +74,7 @@ class HttpService {
 Refusal current_refusal();
 
 std::string json_text(const nlohmann::json& value);
+Response json_text_response(std::string text);
 Response json_response(const nlohmann::json& body);
 Response refusal_response(const Refusal& refusal);
 

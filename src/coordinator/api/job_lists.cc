@@ -13,7 +13,7 @@ Response next_piece(const JobViews& views, const JobList& list, const std::vecto
   size_t done = 0;
   views.each(records, live, list.listed, [&](json object) {
     if (list.amend) list.amend(object);
-    text += json_text(object);
+    text += job_text(std::move(object));
     if (++done < jobs.size()) text += ',';
     return text.size() < kAnswerPieceBytes;
   });

@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
+#include <ranges>
 
 #include "base/service_limits.h"
+#include "coordinator/api/http.h"
 #include "coordinator/common/refusal.h"
 #include "coordinator/store/results.h"
 #include "report/weakenings.h"
@@ -42,6 +44,18 @@ json unfinished_object(const json& status) {
   if (status.at("running") == true) object["state"] = "running";
   if (!status.at("waiting").get<std::string>().empty()) object["waiting"] = status.at("waiting");
   return object;
+}
+
+// From "1,3" to "[0,1],[1,3]".
+std::string with_depths(std::string_view widths) {
+  std::string pairs;
+  uint64_t depth = 0;
+  for (const auto width : widths | std::views::split(',')) {
+    fmt::format_to(std::back_inserter(pairs), "{}[{},{}]", depth == 0 ? "" : ",", depth,
+                   std::string_view(width.begin(), width.end()));
+    ++depth;
+  }
+  return pairs;
 }
 
 json id_or_null(JobId job) { return job == 0 ? json() : json(std::to_string(job)); }
@@ -88,13 +102,28 @@ RunningJobs running_jobs(const LiveJobs& live) {
   return running;
 }
 
+void require_known(const JobIndex& index, std::span<const JobId> jobs) {
+  for (const JobId id : jobs) {
+    if (index.find(id) == nullptr) throw Refusal(kNotFound, fmt::format("there is no job {}", id));
+  }
+}
+
+std::string job_text(json job) {
+  if (!job.contains("levels") || !job.at("levels").is_string()) return json_text(job);
+  std::string text = std::move(job.at("levels").get_ref<std::string&>());
+  job.erase("levels");
+  std::string rest = json_text(job);
+  rest.pop_back();
+  text.insert(0, rest + R"(,"levels":[)");
+  return std::move(text) + "]}";
+}
+
 std::vector<Job> first_records(const JobIndex& index, std::span<const JobId> jobs) {
+  require_known(index, jobs);
   std::vector<Job> records;
   uint64_t bytes = 0;
   for (const JobId id : jobs) {
-    const Job* job = index.find(id);
-    if (job == nullptr) throw Refusal(kNotFound, fmt::format("there is no job {}", id));
-    if (bytes < kAnswerPieceBytes) bytes += memory_of(records.emplace_back(*job).submission);
+    if (bytes < kAnswerPieceBytes) bytes += memory_of(records.emplace_back(*index.find(id)).submission);
   }
   return records;
 }
@@ -168,7 +197,7 @@ json JobViews::object(const Job& job, const LiveJobs& live) const {
   return only;
 }
 
-json JobViews::progress(JobId id) const {
+std::string JobViews::progress(JobId id) const {
   const json status = leadership_.ask({{"ask", "job"}, {"job", id}}).value_or(json());
   const Job job = fresh(id);
   json source = unfinished_object(status);
@@ -179,14 +208,15 @@ json JobViews::progress(JobId id) const {
     source["states_per_second"] = seconds > 0 ? static_cast<uint64_t>(job.ending->states / seconds) : 0;
     source["state"] = "finished";
     levels = source.value("level_samples", json::array());
-    for (const json& width : source.at("levels")) levels.push_back({levels.size(), width});
+    if (const json& widths = source.at("levels"); widths.is_string())
+      levels = with_depths(widths.get_ref<const std::string&>());
   }
   json progress = {{"job", std::to_string(id)}, {"levels", std::move(levels)}};
   for (const char* key :
        {"state", "states", "depth", "seconds", "states_per_second", "workers", "recoveries"}) {
     progress[key] = source.at(key);
   }
-  return progress;
+  return job_text(std::move(progress));
 }
 
 }  // namespace ringcheck::coordinator

@@ -19,8 +19,14 @@ using LiveJobs = std::shared_ptr<const nlohmann::json>;
 
 RunningJobs running_jobs(const LiveJobs& live);
 
+// Throws kNotFound unless the index has them all.
+void require_known(const JobIndex& index, std::span<const JobId> jobs);
+
+// A job's object as JSON. Its `levels` may be text, as read_results() gives them.
+std::string job_text(nlohmann::json job);
+
 // Copies of the records of the first of these jobs: at least one, and about kAnswerPieceBytes at most.
-// Throws kNotFound if any of the jobs is unknown.
+// Throws as require_known() does.
 std::vector<Job> first_records(const JobIndex& index, std::span<const JobId> jobs);
 
 class JobViews {
@@ -45,7 +51,7 @@ class JobViews {
   // `levels`, and a job whose result is unreadable is shown as waiting for it.
   void each(const std::vector<Job>& jobs, const LiveJobs& live, bool listed,
             const std::function<bool(nlohmann::json)>& visit) const;
-  nlohmann::json progress(JobId id) const;
+  std::string progress(JobId id) const;  // As JSON.
 
  private:
   JobLog& log_;

@@ -89,6 +89,8 @@ std::vector<json> NightReports::newest_that_fit(std::span<const JobId> jobs, boo
     const LiveJobs live = views_.last_live();
     views_.each(views_.first_known(jobs.subspan(objects.size())), live, true, [&](json job) {
       drop_grounds(job, of_night_before);
+      pack_unreached(job);
+      // Escapes count too, since the answer may hold these strings.
       bytes += json_line(job).size() + count_values(job) * kParsedValueBytes;
       if (bytes > kReportedNightBytes) return false;
       objects.push_back(std::move(job));

@@ -21,8 +21,11 @@ std::vector<JobId> JobFeed::next(const JobIndex& index) {
       ++waiting_;
     }
   }
-  if (waiting_ == 0) return jobs;
+  const std::array<uint64_t, 3> state = {index.last_id(), index.unfinished().size(),
+                                         index.cancelled().size()};
+  if (waiting_ == 0 || state == stalled_at_) return jobs;
 
+  const size_t waited = waiting_;
   forget_finished(index);
   for (const auto& [id, user] : index.cancelled()) {
     if (fed_.contains(id) || index.find(id)->submission.weakens == 0) continue;
@@ -37,6 +40,7 @@ std::vector<JobId> JobFeed::next(const JobIndex& index) {
       if (release(index.find(id)->submission, false) && index.unfinished().contains(id)) jobs.push_back(id);
     }
   }
+  if (waiting_ == waited) stalled_at_ = state;
   std::ranges::sort(jobs);
   return jobs;
 }

@@ -6,6 +6,7 @@
 // thread-safe.
 #pragma once
 
+#include <array>
 #include <map>
 #include <set>
 #include <vector>
@@ -33,6 +34,8 @@ class JobFeed {
   void forget_finished(const JobIndex& index);
   bool release(const Submission& job, bool cancelled);
 
+  // The index's last id, and how many jobs were unfinished and cancelled, when nothing could be released.
+  std::array<uint64_t, 3> stalled_at_{};
   JobId seen_up_to_ = 0;
   std::map<std::string, User> users_;
   size_t waiting_ = 0;

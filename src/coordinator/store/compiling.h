@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <map>
+#include <memory>
 #include <string>
 
 #include "language/program.h"
@@ -17,6 +18,8 @@ std::string result_of_trace(const std::string& trace);
 struct Compiling {
   std::function<decltype(weakenings_of_variant)> weakenings;
   std::function<decltype(result_of_trace)> result;
+  // Calls share a helper for as long as what this gives is held.
+  std::function<std::shared_ptr<void>()> hold = [] { return nullptr; };
 };
 
 }  // namespace ringcheck::coordinator

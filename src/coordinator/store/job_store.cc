@@ -234,7 +234,7 @@ std::vector<JobId> JobStore::submit(std::vector<NewJob> jobs) {
     mine.plan(index, blobs_, change);
   });
   if (mine.missing) {
-    check_space(texts);
+    check_space(texts, quota_bytes_ / 4 * 3);
     blobs_.save(texts);
     read_reusable(mine.jobs);
     await_append(mine);
@@ -257,8 +257,10 @@ std::vector<JobId> JobStore::submit(std::vector<NewJob> jobs) {
   });
 }
 
+// A night that was saved can be resumed on a full store, until half of the room for results is gone.
 void JobStore::save_repeat(const Submission& job) {
   if (!job.key.starts_with(kNightlyKeyPrefix)) return;
+  check_space({}, quota_bytes_ / 8 * 7);
   const uint64_t before = log_.read([](const JobIndex& index) { return index.repeats(); });
   log_.append([&](const JobIndex& index) {
     Change change;
@@ -343,12 +345,12 @@ void JobStore::top_up(std::vector<Pending*>& batch) {
 }
 
 // The last quarter of the quota is kept for the results of jobs that were acknowledged.
-void JobStore::check_space(const BlobBatch& texts) const {
+void JobStore::check_space(const BlobBatch& texts, uint64_t most_bytes) const {
   uint64_t used_bytes = 0;
   log_.persist([&](Duration timeout) { used_bytes = log_.used_bytes(etcd_.status(timeout).used_bytes); });
   uint64_t new_bytes = 0;
   for (const auto& text : texts.frames()) new_bytes += text.second.size();
-  if (used_bytes + new_bytes > quota_bytes_ / 4 * 3) {
+  if (used_bytes + new_bytes > most_bytes) {
     throw Refusal(kStoreFull,
                   fmt::format("the job store holds {} MiB of its {} MiB and takes no more jobs; restart "
                               "the coordinators with a larger --store-quota",
@@ -424,7 +426,8 @@ void JobStore::save_results(const std::vector<std::pair<JobId, JobResult>>& resu
   BlobBatch batch;
   std::vector<SavedResult> endings;
   endings.reserve(results.size());
-  for (const auto& [job, result] : results) endings.push_back(ending_of(job, result, batch));
+  for (const auto helper = compiling_.hold(); const auto& [job, result] : results)
+    endings.push_back(ending_of(job, result, batch));
   blobs_.save(batch);
   bool weakens = true;
   const auto plan = [&](const JobIndex& index) {

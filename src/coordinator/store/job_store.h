@@ -83,7 +83,7 @@ class JobStore {
   std::vector<Pending*> append_pending();
   void top_up(std::vector<Pending*>& batch);
   void save_for_scheduler(const std::string& key, const std::string& value, uint32_t token);
-  void check_space(const BlobBatch& texts) const;
+  void check_space(const BlobBatch& texts, uint64_t most_bytes) const;
 
   const EtcdClient& etcd_;
   const Replicas& replicas_;

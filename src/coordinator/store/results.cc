@@ -38,19 +38,23 @@ json stand_in(const Blobs& blobs, const Compiling& compiling, const Job& job, co
   return result;
 }
 
-// A deep result is nearly all levels, which take long to parse. No string holds a bare quote, so this text is
-// the key, and a list of numbers ends at the first bracket.
-std::string without_levels(const std::string& result) {
+// A deep result is nearly all levels, which take long and much memory to parse. No string holds a bare quote,
+// so this text is the key, and a list of numbers ends at the first bracket.
+json parse_all_but_levels(const std::string& stored, bool keeps_levels) {
   constexpr std::string_view kKey = R"(,"levels":[)";
-  const size_t key = result.find(kKey);
-  if (key == std::string::npos) return result;
-  return result.substr(0, key + kKey.size()) + result.substr(result.find(']', key));
+  const size_t key = stored.find(kKey);
+  if (key == std::string::npos) return json::parse(stored);
+  const size_t begin = key + kKey.size();
+  const size_t end = stored.find(']', key);
+  json result = json::parse(stored.substr(0, begin) + stored.substr(end));
+  if (keeps_levels && end > begin) result["levels"] = stored.substr(begin, end - begin);
+  return result;
 }
 
 json result_of(const Blobs& blobs, const Compiling& compiling, const Job& job,
                const std::optional<std::string>& stored, bool with_levels) {
   if (!stored) return stand_in(blobs, compiling, job, job.ending->result);
-  json result = with_levels ? json::parse(*stored) : json::parse(without_levels(*stored));
+  json result = parse_all_but_levels(*stored, with_levels);
   // Its scheduler could not read the early trace, or was of a release that has none.
   if (job.early && result.at("verdict") != "violation" &&
       !add_early_violation(blobs, compiling, *job.early, result))

@@ -16,7 +16,8 @@ bool add_early_violation(const Blobs& blobs, const Compiling& compiling, const E
 
 // Gives each job in turn, with its place in `jobs`: its result if it has ended, else its early violation.
 // Null if it has neither, or if that is unreadable for now. A result that is lost is made again from its
-// trace, or else stands as `incomplete`; either has the key `damaged`. Without levels, that key is empty.
+// trace, or else stands as `incomplete`; either has the key `damaged`. Its `levels` are an empty list, or if
+// they are asked for and it has any, the text between their brackets.
 void read_results(const Blobs& blobs, const Compiling& compiling, const std::vector<Job>& jobs,
                   const std::function<void(size_t place, nlohmann::json stored)>& visit,
                   bool with_levels = true);
