@@ -95,7 +95,8 @@ void take_shortage(State& state, JobEntry& job) {
   if (std::ranges::any_of(job.members, visits)) return;
   const auto size = static_cast<uint32_t>(std::ranges::count(job.members, false, &MemberEntry::leaving));
   job.note.too_few = std::max(job.note.too_few, size);
-  job.note.cramped_bytes = std::max(job.note.cramped_bytes, shortage_of(job).room_bytes);
+  const Shortage shortage = shortage_of(job);
+  job.note.cramped_bytes = std::max(job.note.cramped_bytes, shortage.room_bytes);
   find_candidates(state, job);
   if (call_back(job) || job.size() < std::min(job.wish(), job.usable)) return;
   if (leave_failing_disks(state, job)) return state.remove_members(job);
@@ -103,9 +104,12 @@ void take_shortage(State& state, JobEntry& job) {
                        state.now_ms - job.exclusive_ms.value_or(state.now_ms) < kLongestVisitMs;
   if (crowded && job.exclusive_ms && state.now_ms - job.assigned_ms < kCrowdedMs) return;
   if (crowded && !job.exclusive_ms) job.exclusive_ms = state.now_ms;
-  if (!std::exchange(job.retried_room, true) || crowded) return try_once_more(state, job);
-  job.note.shortages.push_back(shortage_of(job));
-  job.retried_room = false;
+  // A group that has grown since its last try is still laid out for fewer, and gets a try of its own.
+  const bool retried = shortage.room_bytes <= job.retried_room_bytes;
+  job.retried_room_bytes = std::max(job.retried_room_bytes, shortage.room_bytes);
+  if (!retried || crowded) return try_once_more(state, job);
+  job.note.shortages.push_back(shortage);
+  job.retried_room_bytes = 0;
   state.remove_members(job);
 }
 

@@ -37,7 +37,7 @@ void take_progress(State& state, JobEntry& job, const MemberStatus& status) {
     note.best_traced = std::max(note.best_traced, status.traced_steps);
     acquit(state, job);
     note.deaths.clear();
-    job.retried_room = false;
+    job.retried_room_bytes = 0;
     note.troubled_ms = 0;
     job.evictions = job.setbacks = 0;
     if (status.term == job.term && !job.changed) state.forget_holders(job);

@@ -271,7 +271,7 @@ void State::publish(JobEntry& job) {
   auto group = std::make_shared<Group>();
   Assignment& assignment = group->assignment = {.term = job.term, .leader = job.leader};
   assignment.suspend = job.suspending;
-  assignment.last_try = job.retried_room;
+  assignment.last_try = job.retried_room_bytes > 0;
   assignment.losses_per_worker_s = job.told_losses = losses;
   group->trial = !job.note.large;
   group->recoveries = job.note.recoveries;

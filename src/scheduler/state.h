@@ -217,10 +217,11 @@ struct JobEntry {
   int64_t gathering_ms = 0;  // When its first holder appeared.
   bool gathers = false;      // It has had no group since, so a holder that goes and comes back is no news.
   std::optional<int64_t> suspicion_ms;
-  uint32_t evictions = 0;        // Of suspects or of all, since a new level last closed.
-  uint32_t setbacks = 0;         // The same: its recoveries,
-  int64_t setback_ms = 0;        // and when the last was.
-  bool retried_room = false;     // The same: it ran out of room on all workers, and was given another try.
+  uint32_t evictions = 0;  // Of suspects or of all, since a new level last closed.
+  uint32_t setbacks = 0;   // The same: its recoveries,
+  int64_t setback_ms = 0;  // and when the last was.
+  // The same: the most room on which it ran out, with all workers, and was given another try.
+  uint64_t retried_room_bytes = 0;
   int64_t crowded_until_ms = 0;  // Other jobs have lately run beside a member.
   // Since when its workers have taken no guests, as it ran out of room beside some.
   std::optional<int64_t> exclusive_ms;

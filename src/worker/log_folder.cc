@@ -2,11 +2,13 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <unistd.h>
 
 #include <atomic>
 #include <charconv>
+#include <fstream>
 #include <map>
 #include <regex>
 
@@ -21,6 +23,7 @@ namespace fs = std::filesystem;
 
 constexpr size_t kOpenFiles = 64;
 constexpr const char* kTestFile = "ringcheck-disk-test";
+constexpr const char* kLimitFile = "ringcheck-disk-limit";
 
 std::vector<fs::path> entries_of(const fs::path& dir) {
   std::vector<fs::path> paths;
@@ -84,6 +87,23 @@ uint64_t delete_own_files(const fs::path& folder) {
   }
   rmdir(folder.c_str());
   return freed_bytes;
+}
+
+// A disk that is full for a while must not make a worker small for life, as jobs would end for want of room.
+// So the limit outlasts the process, and writes that the disk refuses within it make jobs wait.
+uint64_t default_limit_bytes(const fs::path& dir, uint64_t used_bytes) {
+  const fs::space_info space = fs::space(dir / "logs");
+  const uint64_t free_bytes = (space.available + used_bytes) / 10 * 9;
+  uint64_t earlier_bytes = 0;
+  std::ifstream(dir / kLimitFile) >> earlier_bytes;
+  // One that this disk could never have given came with the folder from another.
+  if (earlier_bytes >= free_bytes && earlier_bytes <= space.capacity / 10 * 9) return earlier_bytes;
+  try {
+    write_durably(dir / kLimitFile, fmt::format("{}\n", free_bytes), 0600);
+  } catch (const std::system_error& error) {
+    spdlog::warn("the limit on disk is not saved for a restart: {}", error.what());
+  }
+  return free_bytes;
 }
 
 // A checkpoint has hundreds of files. Once all are on their way to the device, one commit of the file
@@ -215,7 +235,7 @@ LogFolder::LogFolder(const fs::path& dir, uint64_t limit_bytes) : logs_(dir / "l
   for (const auto& [number, folder] : own_folders(trash_)) delete_own_files(folder);
   uint64_t used_bytes = 0;
   for (const auto& [job, folder] : own_folders(logs_)) used_bytes += size_of_files(folder);
-  quota_.emplace(limit_bytes > 0 ? limit_bytes : (fs::space(logs_).available + used_bytes) / 10 * 9);
+  quota_.emplace(limit_bytes > 0 ? limit_bytes : default_limit_bytes(dir, used_bytes));
   quota_->count(used_bytes);
   scratch_ = scratch_in(dir, *quota_);
 }

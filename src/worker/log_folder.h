@@ -37,7 +37,8 @@ class DiskFault {
 class LogFolder {
  public:
   // Creates and locks the folder. Throws InputError if it cannot, as when another worker uses it.
-  // All logs and scratch files together keep to `limit_bytes`, or if that is 0, to most of what is free.
+  // All logs and scratch files together keep to `limit_bytes`, or if that is 0, to most of what is free, or
+  // was at an earlier start if that is more.
   explicit LogFolder(const std::filesystem::path& dir, uint64_t limit_bytes = 0);
   ~LogFolder();
 

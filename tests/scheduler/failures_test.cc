@@ -260,6 +260,31 @@ TEST_F(Blame, AnOutcomeFromOutsideTheGroupEndsItsSearch) {
   EXPECT_TRUE(placed.back().start.found);
 }
 
+TEST_F(Blame, AGroupThatGrowsDuringItsSecondTryForRoomGetsAnother) {
+  const auto run_out_of_room = [&] {
+    const size_t starts = placed.size();
+    for (int turns = 0; turns < 1000 && placed.size() == starts && saved.empty(); ++turns) {
+      for (auto& [link, report] : reports) {
+        for (TaskReport& each : report.tasks) {
+          each.compiled = each.outgrown = true;
+          each.status.phase = MemberPhase::kNeedsRoom;
+        }
+      }
+      run_for(100);
+    }
+    return placed.size() - starts;
+  };
+  add_workers({4});
+  submit();
+  ASSERT_EQ(run_out_of_room(), 1);
+  add_workers({4});
+  run_for(300);
+  ASSERT_EQ(scheduler->status(job)->workers, 2);
+  EXPECT_EQ(run_out_of_room(), 2);
+  EXPECT_EQ(run_out_of_room(), 0);
+  EXPECT_THAT(saved[job], HasSubstr("It does not fit"));
+}
+
 using Chains = Blame;
 
 TEST_F(Chains, AJobStaysOnADrainingWorkerUntilOthersCanHoldItsLargestSearch) {

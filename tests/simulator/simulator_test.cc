@@ -48,6 +48,7 @@ TEST(Simulator, NightsThatOnceFailedKeepEveryPromise) {
            9593,    // An outcome reaches a new scheduler after it has begun the search again.
            1406,    // A job fits only with few partitions,
            3248,    // and so does this one.
+           3693,    // A worker comes back during a job's second try for room.
            201886,  // A worker with a job's logs crashes again and again.
            204250,  // A job runs out of memory beside the logs of another, on a nearly empty disk.
        }) {

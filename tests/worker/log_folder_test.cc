@@ -109,6 +109,26 @@ TEST_F(RealFolder, LeavesOtherPeoplesFilesAlone) {
   for (const std::string& name : foreign) EXPECT_TRUE(std::filesystem::exists(dir / name)) << name;
 }
 
+TEST_F(RealFolder, ARestartDoesNotLowerTheDefaultLimit) {
+  const auto limit_bytes = [&](uint64_t given_bytes = 0) {
+    return LogFolder(dir, given_bytes).quota().limit_bytes();
+  };
+  const std::filesystem::path file = dir / "ringcheck-disk-limit";
+  const uint64_t first_bytes = limit_bytes();
+  uint64_t saved_bytes = 0;
+  std::ifstream(file) >> saved_bytes;
+  EXPECT_EQ(saved_bytes, first_bytes);
+
+  const uint64_t empty_disk_bytes = std::filesystem::space(dir).capacity / 10 * 9;
+  std::ofstream(file) << empty_disk_bytes;
+  EXPECT_EQ(limit_bytes(1000), 1000);
+  EXPECT_EQ(limit_bytes(), empty_disk_bytes);
+  for (const char* text : {"1", "18446744073709551615", "damaged"}) {
+    std::ofstream(file) << text;
+    EXPECT_THAT(limit_bytes(), testing::AllOf(testing::Gt(1), testing::Le(empty_disk_bytes))) << text;
+  }
+}
+
 TEST_F(RealFolder, ClearsAwayWhatAnEarlierWorkerLeft) {
   for (const char* name : {"logs/3/layout", "logs/3/ledger", "logs/3/pieces-4"}) put_file(dir / name);
   put_file(dir / "trash/99" / run(1));
