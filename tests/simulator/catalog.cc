@@ -7,8 +7,11 @@
 #include <stdexcept>
 
 #include "compiler/compile.h"
+#include "hunt/hunt.h"
+#include "job/length/length_round.h"
 #include "job/parts/parts_round.h"
 #include "language/frontend.h"
+#include "language/length/length.h"
 #include "reference/checker/checker.h"
 #include "reference/merged/merged.h"
 #include "report/result.h"
@@ -26,6 +29,12 @@ struct Recipe {
   std::string example;
   std::map<std::string, std::string> defines;
   SearchLimits limits;
+  bool in_full = false;  // With optimised code and random runs, which are dear.
+};
+
+// The clock only paces random runs beside a search.
+struct StoppedClock final : MemberClock {
+  uint64_t now_us() override { return 0; }
 };
 
 const std::vector<Recipe>& recipes() {
@@ -55,12 +64,14 @@ const std::vector<Recipe>& recipes() {
       {Shelf::kDefault, "fetch-add-tail", {{"RINGS", "2"}, {"BUG", "BLIND_RETRY"}}},
       {Shelf::kDefault, "standby-replay", {{"BUG", "VALID_FLAG"}}},
       {Shelf::kDefault, "fetch-add-tail", {{"FAULTS", "2"}, {"WINDOW", "2"}}},
+      {Shelf::kDefault, "fetch-add-tail", {{"RINGS", "2"}, {"BUG", "NO_SETTLE"}}, {}, true},
+      {Shelf::kDefault, "credit-ring", {{"MESSAGES", "any"}}},
   };
   return all;
 }
 
 const SearchOutcome& add_search(Specimen& specimen, std::shared_ptr<const Model> model,
-                                const SearchLimits& limits) {
+                                const SearchLimits& limits, bool hunts = false) {
   MemberConfig config = small_config();
   config.limits = limits;
   config.tuning.large_states = 1;
@@ -72,19 +83,32 @@ const SearchOutcome& add_search(Specimen& specimen, std::shared_ptr<const Model>
     specimen.peak_memory_bytes = std::max(specimen.peak_memory_bytes, group.leader().status().memory_bytes);
     return false;
   });
-  specimen.searches.push_back({std::move(model), limits, group.finish()});
+  SearchOutcome outcome = group.finish();
+  if (hunts) {
+    StoppedClock clock;
+    for (Hunt hunt(model, limits, clock); !hunt.finish(outcome);) {
+    }
+  }
+  specimen.searches.push_back({std::move(model), limits, std::move(outcome), hunts});
   return specimen.outcome();
 }
 
 // A round replays a violation in a child process, so that one result is made here.
-Result add_chain(Specimen& specimen, const SearchLimits& limits) {
+Result add_chain(Specimen& specimen, const Recipe& recipe) {
+  if (has_any_length(specimen.program)) specimen.program.points.goals.clear();  // A child would sample them.
   const auto program = std::make_shared<const Program>(specimen.program);
   Round::Ending ending;
   do {
-    const std::unique_ptr<Round> round = parts_round(program, {limits}, ending.next, kShortStates);
+    const std::unique_ptr<Round> round =
+        has_any_length(*program) ? length_round(program, {}, program, {recipe.limits}, ending.next)
+                                 : parts_round(program, {recipe.limits}, ending.next, kShortStates);
     const DueSearch& due = round->due();
-    const SearchOutcome& outcome = add_search(specimen, compile(*due.program), due.limits);
-    if (outcome.violation && due.limits.traces) return make_result(*program, outcome, 0);
+    const std::shared_ptr<const Model> model = compile(*due.program, {.refinement = due.refinement});
+    if (recipe.in_full) model->optimise();
+    const SearchOutcome& outcome =
+        add_search(specimen, model, due.limits, recipe.in_full && due.limits.traces);
+    if (outcome.violation && due.limits.traces && outcome.reason.empty())
+      return make_result(*program, outcome, 0);
     ending = round->finish(outcome, 0, {});
   } while (!ending.next.empty());
   return ending.result;
@@ -120,8 +144,7 @@ void prepare(Specimen& specimen, const Recipe& recipe) {
   // Without pulls, it has the reference's levels.
   const bool pulls = recipe.shelf == Shelf::kDefault;
   if (!pulls) add_search(specimen, compile(specimen.program, {.pulls = false}), recipe.limits);
-  Result result =
-      pulls ? add_chain(specimen, recipe.limits) : make_result(specimen.program, specimen.outcome(), 0);
+  Result result = pulls ? add_chain(specimen, recipe) : make_result(specimen.program, specimen.outcome(), 0);
   specimen.result = {std::move(result.json), std::move(result.trace)};
   if (!pulls) hold_against_reference(specimen, recipe.limits);
 }

@@ -17,6 +17,7 @@ struct Search {
   std::shared_ptr<const Model> model;
   SearchLimits limits;
   SearchOutcome outcome;  // Of a calm run on one worker.
+  bool hunts = false;     // It has random runs beside it.
 };
 
 struct Specimen {

@@ -79,9 +79,8 @@ void Coordinator::save_result(JobId job, const JobResult& result, Done done) {
   cluster_.store.save_result(token, job, result, on_thread(std::move(done)));
 }
 
-// No simulated job has random runs.
-void Coordinator::save_early_trace(JobId /*job*/, const JobResult& /*result*/, Done done) {
-  on_thread(std::move(done))(WriteFate::kUnknown);
+void Coordinator::save_early_trace(JobId job, const JobResult& /*result*/, Done done) {
+  cluster_.store.save_early_trace(token, job, on_thread(std::move(done)));
 }
 
 void Coordinator::save_note(JobId job, const std::string& note, Done done) {

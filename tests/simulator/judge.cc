@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "language/length/length.h"
+#include "report/result.h"
 #include "search/links/frame.h"
 #include "search/log/piece.h"
 
@@ -16,9 +18,12 @@ bool mentions(std::string_view text, std::string_view part) {
   return text.find(part) != std::string_view::npos;
 }
 
-bool is_finding_of(const SearchOutcome& right, const std::string& finding) {
-  return right.violation && mentions(finding, name_of(right.violation->kind)) &&
-         finding.ends_with(fmt::format(" depth {}", right.violation->depth));
+bool is_finding_of(const Specimen& specimen, const std::string& finding) {
+  return std::ranges::any_of(specimen.searches, [&](const Search& search) {
+    const std::optional<FoundViolation>& right = search.outcome.violation;
+    return search.limits.traces && right && mentions(finding, name_of(right->kind)) &&
+           finding.ends_with(fmt::format(" depth {}", right->depth));
+  });
 }
 
 bool leaves_out(const Assignment& now, const Assignment& before) {
@@ -56,7 +61,7 @@ void Judge::see(Node node, const fleet::Report& report) {
                status.suspects.size());
     if (status.failed_checks > 0)
       fail_unless_lenient(fmt::format("job {} failed a check of its own", run.job));
-    if (!status.finding.empty() && !is_finding_of(specimen_of(run.job).outcome(), status.finding))
+    if (!status.finding.empty() && !is_finding_of(specimen_of(run.job), status.finding))
       world_.fail(fmt::format("a wrong answer: job {} reports that {}", run.job, status.finding));
     if (status.phase == MemberPhase::kSearching && !ended_searches_.contains({run.job, run.identity}))
       reached_[run.job] = std::max(reached_[run.job], status.level);
@@ -145,12 +150,14 @@ void Judge::see_scheduler_log(const std::string& line) {
 // A result is a function of the outcome, apart from its statistics, so a right one need not be made again.
 JobResult Judge::describe(Node node, JobId job, size_t stage, const SearchOutcome& outcome) {
   const Specimen& specimen = specimen_of(job);
+  if (outcome.states == 0) return describe_early(job, outcome);
   world_.log("worker {} has the outcome of job {}", node, job);
   if (const std::string wrong = difference(specimen.search_at(stage).outcome, outcome); !wrong.empty()) {
     world_.fail(fmt::format("a wrong answer: job {} has {}", job, wrong));
   }
   if (outcome.recoveries > 0) world_.count("outcomes after a recovery");
-  if (!specimen.search_at(stage).limits.traces) world_.count("searches of parts");
+  if (!specimen.search_at(stage).limits.traces)
+    world_.count(has_any_length(specimen.program) ? "searches of forms" : "searches of parts");
   on_moment(Moment::kResult, node, job);
   if (stage + 1 == scenario_.jobs.at(job - 1).searches) return specimen.result;
   world_.count("searches with another to follow");
@@ -158,7 +165,20 @@ JobResult Judge::describe(Node node, JobId job, size_t stage, const SearchOutcom
   ended.stage.resize(stage);
   ended_searches_.emplace(job, fleet::identity_of(ended));
   reached_[job] = 0;
-  return {.next_stage = std::vector<uint8_t>(stage + 1)};
+  JobResult next =
+      outcome.violation && specimen.search_at(stage).hunts ? describe_early(job, outcome) : JobResult();
+  next.next_stage.resize(stage + 1);
+  return next;
+}
+
+JobResult Judge::describe_early(JobId job, const SearchOutcome& outcome) {
+  const Specimen& specimen = specimen_of(job);
+  Result result =
+      make_result(specimen.program, {.verdict = Verdict::kViolation, .violation = outcome.violation}, 0);
+  const std::optional<FoundViolation>& right = specimen.outcome().violation;
+  if (result.trace.empty() || !right || outcome.violation.value().depth < right->depth)
+    world_.fail(fmt::format("a wrong answer: job {} has the early result {}", job, result.json));
+  return {std::move(result.json), std::move(result.trace)};
 }
 
 void Judge::see_saved(JobId job, const JobResult& result) {

@@ -64,6 +64,7 @@ class Judge {
   const Specimen& specimen_of(JobId job) const { return *scenario_.jobs.at(job - 1).specimen; }
   void see_plan(const std::string& line);
   void note_shortage(JobId job);
+  JobResult describe_early(JobId job, const SearchOutcome& outcome);
   void fail_unless_lenient(const std::string& why);
 
   World& world_;

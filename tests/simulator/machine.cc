@@ -171,7 +171,7 @@ void Machine::offload(JobId /*job*/, Action task, Action then) {
                 });
 }
 
-// Other nights share the model, so it is never optimised.
+// Other nights share the model, so it is optimised before them or never.
 fleet::Compiled Machine::compile(const JobSpec& job, std::stop_token /*stop*/) {
   const Search& search = cluster_.scenario.jobs.at(job.id - 1).specimen->search_at(job.stage.size());
   return {.model = search.model,
@@ -179,6 +179,7 @@ fleet::Compiled Machine::compile(const JobSpec& job, std::stop_token /*stop*/) {
           .describe = [this, id = job.id, stage = job.stage.size()](
                           const SearchOutcome& outcome,
                           double /*seconds*/) { return cluster_.judge.describe(node, id, stage, outcome); },
+          .hunts = search.hunts,
           .limits = search.limits};
 }
 

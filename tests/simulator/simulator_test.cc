@@ -15,6 +15,8 @@ TEST(Simulator, HundredsOfNightsKeepEveryPromiseAndMeetEveryPath) {
                            "outcomes after a recovery",
                            "searches with another to follow",
                            "searches of parts",
+                           "searches of forms",
+                           "early traces saved",
                            "fault: a worker crashes again and again",
                            "fault: all workers are rebooted in turn",
                            "fault: a worker is drained for good",

@@ -64,8 +64,20 @@ void Store::write(uint32_t token, const Action& commit, const SchedulerStore::Do
 
 void Store::save_result(uint32_t token, JobId job, const JobResult& result,
                         const SchedulerStore::Done& done) {
-  const auto commit = [this, job, result] {
-    if (unfinished_.erase(job) > 0) cluster_.judge.see_saved(job, result);
+  const auto commit = [this, token, job, result] {
+    if (unfinished_.erase(job) == 0) return;
+    if (result.trace.empty() && has_early_trace_[job] == token && !early_traces_.contains(job))
+      cluster_.world.fail(fmt::format("job {} has lost its early trace", job));
+    cluster_.judge.see_saved(job, result);
+  };
+  write(token, commit, done);
+}
+
+void Store::save_early_trace(uint32_t token, JobId job, const SchedulerStore::Done& done) {
+  has_early_trace_[job] = std::max(has_early_trace_[job], token);
+  const auto commit = [this, job] {
+    if (unfinished_.contains(job) && early_traces_.insert(job).second)
+      cluster_.world.count("early traces saved");
   };
   write(token, commit, done);
 }

@@ -29,6 +29,7 @@ class Store {
   // Each takes effect later, if `token` is then the newest, and tells `done` later still or, if the fate is
   // unknown, perhaps before.
   void save_result(uint32_t token, JobId job, const JobResult& result, const SchedulerStore::Done& done);
+  void save_early_trace(uint32_t token, JobId job, const SchedulerStore::Done& done);
   void save_note(uint32_t token, JobId job, const std::string& note, const SchedulerStore::Done& done);
   void save_roster(uint32_t token, const std::string& roster, const SchedulerStore::Done& done);
 
@@ -39,6 +40,8 @@ class Store {
   Cluster& cluster_;
   uint32_t token_ = 0;
   std::map<JobId, StoredJob> unfinished_;
+  std::map<JobId, uint32_t> has_early_trace_;  // The token of the last scheduler to have one.
+  std::set<JobId> early_traces_;
   std::string roster_;
   uint64_t lease_end_us_ = 0;
   uint64_t suspended_until_us_ = 0;
