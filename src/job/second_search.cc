@@ -2,8 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <map>
 #include <nlohmann/json.hpp>
-#include <set>
 
 #include "language/frontend.h"
 #include "language/length/length.h"
@@ -30,10 +30,12 @@ Result after_second_search(Result safe, const Program& program) {
     const std::optional<Trace> trace = search_literally(program);
     return trace ? with_trace(json::parse(safe.json), program, *trace) : safe;
   }
-  std::set<int64_t> lengths = {least_length(program), least_length(program) + 1, telling_length(program)};
-  std::erase_if(lengths, [&](int64_t length) { return !program_at_length(program, length); });
-  for (const int64_t length : lengths) {
-    const Program fixed = build_program(at_length(program, length));
+  std::map<int64_t, Program> lengths;
+  for (const int64_t length : {least_length(program), least_length(program) + 1, telling_length(program)}) {
+    if (std::optional<Program> fixed = program_at_length(program, length))
+      lengths.emplace(length, std::move(*fixed));
+  }
+  for (const auto& [length, fixed] : lengths) {
     if (const std::optional<Trace> trace = search_literally(fixed, lengths.size())) {
       json result = json::parse(safe.json);
       result["length"].update({{"searched", length}, {"skipped", true}});

@@ -35,18 +35,25 @@ def test_a_proof_for_any_length_stands_though_a_thread_spins_until_the_abort(tmp
 
 
 def test_a_proof_for_any_length_counts_no_work_that_one_length_switches_off(tmp_path):
-    (tmp_path / "a.ring").write_text(ANY_LENGTH % SWITCHES_OFF + "service pulse on b { loop { progress; mfence; } }")
+    pulse = "service pulse on b { loop { progress; mfence; } }"
+    (tmp_path / "a.ring").write_text(ANY_LENGTH % SWITCHES_OFF + pulse)
     assert check(tmp_path / "a.ring", "-DMESSAGES=any", status=1)["violation"]["with"] == "MESSAGES=5"
 
 
 def test_a_proof_for_any_length_finds_the_delivery_behind_a_raised_count(tmp_path):
     (tmp_path / "a.ring").write_text("""param MESSAGES = 3; fabric { link_failures = 1; unplaced = 2; }
         host a { } host b { mem tail: 0..MESSAGES; } qp data: a <-> b; stream out: MESSAGES;
-        process sender on a { for (n in 1..MESSAGES) { write(data, b.tail, n); if (poll(data) != OK) { abort; } } }
+        process sender on a {
+          for (n in 1..MESSAGES) { write(data, b.tail, n); if (poll(data) != OK) { abort; } }
+        }
         service reader on b {
           var taken: 0..MESSAGES;
           loop {
-            choose { when (true) { } when (failed(data)) { abort; } when (tail > taken) { taken += 1; deliver(out, taken); } }
+            choose {
+              when (true) { }
+              when (failed(data)) { abort; }
+              when (tail > taken) { taken += 1; deliver(out, taken); }
+            }
           }
         }""")
     check(tmp_path / "a.ring", "-DMESSAGES=any", status=0)

@@ -68,7 +68,8 @@ def test_a_violation_behind_a_default_bound_has_the_trace_that_check_gives(clust
 
 @pytest.mark.parametrize("broken, verdict", [("false", "safe"), ("true", "violation")])
 def test_a_search_that_is_repeated_with_every_step_gives_what_check_gives(cluster, broken, verdict):
-    words = [ROOT / "tests/litmus/abort-beside-a-heartbeat-is-a-way-out.ring", "-DREPORTS=true", f"-DBROKEN={broken}"]
+    file = ROOT / "tests/litmus/abort-beside-a-heartbeat-is-a-way-out.ring"
+    words = [file, "-DREPORTS=true", f"-DBROKEN={broken}"]
     [alone] = cluster.jobs("check", *words)
     [job] = cluster.jobs("submit", *words, "--wait")
     assert (job["verdict"], facts(job)) == (verdict, facts(alone))

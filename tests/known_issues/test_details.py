@@ -24,4 +24,5 @@ def test_a_shortest_hang_on_arm_needs_no_loads_that_come_after_it(tmp_path):
 @known_bug("verdicts-29-hang-trace-not-minimal")
 def test_a_violation_behind_a_watchdog_that_posts_and_a_heartbeat_is_known_to_be_the_shortest(tmp_path):
     text = (ROOT / "tests/litmus/abort-beside-a-heartbeat-is-a-way-out.ring").read_text()
-    expect(check(tmp_path, text, "-DBROKEN=true", "-DREPORTS=true")["violation"]["minimal"], right=True, known=False)
+    violation = check(tmp_path, text, "-DBROKEN=true", "-DREPORTS=true")["violation"]
+    expect(violation["minimal"], right=True, known=False)
