@@ -112,23 +112,6 @@ json unreplayed_json(const FoundViolation& found) {
   return {{"kind", name_of(found.kind)}, {"depth", found.depth}, {"path", path}};
 }
 
-// A full queue of notices never drains by itself, so unlike the other bounds this one can cause a violation.
-bool rests_on_default_bound(const Program& program, const Trace& trace) {
-  Variant roomy = program.variant;
-  for (uint32_t pair = 0; pair < program.queue_pairs.size(); ++pair) {
-    if (has_default_notice_bound(program, pair)) {
-      roomy.defines[fmt::format("{}{}.{}", kSettingPrefix, kNoticesOfPair.name,
-                                program.queue_pairs[pair].name)] = std::to_string(kNoticesOfPair.high);
-    }
-  }
-  try {
-    if (roomy.defines != program.variant.defines) replay(build_program(roomy), trace);
-    return false;
-  } catch (const InputError&) {
-    return true;
-  }
-}
-
 // Returns all of the result but its JSON.
 Result add_violation(json& result, const Program& program, const FoundViolation& found) {
   std::string obstacle = fmt::format("is larger than {} MiB", kMaxTraceBytes >> 20);
@@ -168,6 +151,24 @@ Result add_violation(json& result, const Program& program, const FoundViolation&
 Result finished(const json& result, std::string trace) { return {json_line(result), std::move(trace)}; }
 
 }  // namespace
+
+// A full queue of notices never drains by itself, so unlike the other bounds this one can cause a violation.
+bool rests_on_default_bound(const Program& program, const Trace& trace) {
+  Variant variant = program.variant;
+  bool has_default = false;
+  for (uint32_t pair = 0; pair < program.queue_pairs.size(); ++pair) {
+    if (has_default_notice_bound(program, pair)) {
+      has_default = true;
+      variant.defines[fmt::format("{}{}.{}", kSettingPrefix, kNoticesOfPair.name,
+                                  program.queue_pairs[pair].name)] = std::to_string(kNoticesOfPair.high);
+    }
+  }
+  try {
+    return has_default && replay(build_program(variant), trace).is_at_default_bound;
+  } catch (const InputError&) {
+    return true;
+  }
+}
 
 std::string json_line(const json& value) { return value.dump(-1, ' ', true, json::error_handler_t::replace); }
 

@@ -31,6 +31,9 @@ struct Result {
   bool is_in_doubt() const { return lacks_room || needs_late_receives; }
 };
 
+// Whether the violation may be gone with more room for a pool's notices than the default.
+bool rests_on_default_bound(const Program& program, const Trace& trace);
+
 // Takes `workers` and `recoveries` from the outcome. A violation whose path does not replay, or whose trace
 // passes kMaxTraceBytes, gives `incomplete`, with the path under the key `unreplayed`. Takes milliseconds, or
 // up to seconds for a trace of `stuck`.

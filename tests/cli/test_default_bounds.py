@@ -293,6 +293,44 @@ def test_the_default_bound_on_notices_invents_no_violation(tmp_path, transport, 
     check(variant(tmp_path, REAPER % ("depth = 4;", transport)), *options, status=1)
 
 
+# The consumer gives each receive back at once, and takes the notices at the end.
+HOARDER = """param K = 6; param BUG = 0; fabric { } host tx { } host rx { mem told: 0..K; } stream all: K;
+    receives pool on rx: 2; qp link: tx <-> rx { receives = pool; } qp side: tx <-> rx;
+    process sender on tx {
+      for (n in 1..K) {
+        send(link, n); poll(link); write(side, rx.told, n); flush(side); poll(side); poll(side);
+      }
+    }
+    process taker on rx {
+      for (n in 1..K) { await (told >= n); assert(!BUG); post_recv(pool); }
+      for (n in 1..K) { deliver(all, recv(link)); }
+    }"""
+
+
+def test_a_hang_at_the_most_notices_is_undecided(tmp_path):
+    result = check(variant(tmp_path, HOARDER), "-DK=256", "-Dfabric.notices.link=255", status=3)
+    assert "unreceived notices" in result["reason"]
+
+
+def test_a_replay_on_the_fix_invents_no_violation(tmp_path):
+    trace = tmp_path / "a.trace"
+    check(variant(tmp_path, HOARDER), "-DBUG=1", "--trace-out", trace, status=1)
+    run("replay", trace, "-DBUG=0", status=0)
+    broken = variant(tmp_path, PASSES_A_STORE % "post_recv(pool); marked = true;")
+    check(broken, "--trace-out", trace, status=1)
+    mended = variant(tmp_path, PASSES_A_STORE % "marked = true; post_recv(pool);")
+    run("replay", trace, "--on", mended, status=0)
+
+
+def test_a_replay_on_a_variant_needs_no_step_that_passes_a_limit(tmp_path):
+    path = variant(tmp_path, """fabric { cpu = sc; } host tx { mem size: 0..20000000 = 20000000; }
+        host rx { mem x: bool; } qp link: tx <-> rx; final !rx.x;
+        process writer on tx { write(link, rx.x, true); }
+        service picker on tx { var n: 0..20000000 = size; n = any(0, n); }""")
+    check(path, "--trace-out", tmp_path / "a.trace", status=1)
+    run("replay", tmp_path / "a.trace", "--on", path, status=1)
+
+
 def test_the_search_with_a_larger_depth_keeps_what_was_raised(tmp_path):
     logger = """qp log: tx <-> rx { depth = 1; }
         process logger on tx { write(log, rx.note, true); if (!has_room(log)) { poll(log); } }"""

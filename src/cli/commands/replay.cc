@@ -13,6 +13,7 @@
 #include "language/frontend.h"
 #include "language/tables/settings.h"
 #include "reference/checker/search_on.h"
+#include "reference/trace/early_receives.h"
 #include "report/grounds.h"
 #include "report/result.h"
 #include "report/trace_text.h"
@@ -74,14 +75,21 @@ Attempt try_with_room(const Program& program, const Trace& trace, const Program&
     const Program& other = attempt.program;
     attempt.tried = transplant(program, trace, other);
     SearchedOn found = search_on(other, attempt.tried);
-    attempt.decided = attempt.tried.result == Transplant::kViolates;
-    if (!found.saw_all) return attempt;
-    found.reached.resize(other.points.count);
     Needs needs;
-    add_needs(needs, changed, other, bounds_json(other, found.reached));
-    attempt.decided = needs.empty() && other.points.first_held_load(found.reached) == nullptr;
-    if (needs.waiting.empty()) return attempt;
-    const std::optional<Bounds> larger = raise_bounds(changed, raised, {needs.waiting});
+    if (const std::optional<Trace>& broken = attempt.tried.trace) {
+      if (rests_on_default_bound(other, *broken)) needs.waiting = default_notice_bounds(other);
+      if (takes_early_receive(other, *broken)) needs.late_receives = all_late_receives(other);
+      attempt.decided = needs.empty();
+      if (attempt.decided) return attempt;
+      attempt.tried = {.event = attempt.tried.event, .explanation = "No violation is sure to follow."};
+    } else if (found.saw_all) {
+      found.reached.resize(other.points.count);
+      add_needs(needs, changed, other, bounds_json(other, found.reached));
+      attempt.decided = needs.empty() && other.points.first_held_load(found.reached) == nullptr;
+      needs.late_receives.clear();
+    }
+    if (needs.empty()) return attempt;
+    const std::optional<Bounds> larger = raise_bounds(changed, raised, needs);
     if (!larger || raises == kMostRaises) {
       attempt.tried.explanation += " But a default bound made a step wait there.";
       return attempt;

@@ -27,9 +27,9 @@ class Surroundings {
   bool can_be_passed(Pc pc) const { return can_be_passed_[pc]; }
   bool may_wait_for_room(const Instruction& at) const;
 
-  // The steps that no store passes, and that pass none.
+  // The steps that pass no earlier store, and let no later one do so.
   static bool orders_stores(Code code) {
-    return code == Code::kPost || code == Code::kStoreFence || is_cpu_atomic(code);
+    return code == Code::kPost || code == Code::kPostRecv || code == Code::kStoreFence || is_cpu_atomic(code);
   }
 
  private:

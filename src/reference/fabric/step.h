@@ -33,7 +33,8 @@ constexpr EndId scene_of(Step step) {
 struct Violation {
   ViolationKind kind = ViolationKind::kAssertion;
   std::string message;
-  Location where;  // Line 0 if no one line is to blame.
+  Location where;                    // Line 0 if no one line is to blame.
+  bool is_at_default_bound = false;  // A hang in which a notice waits at the default bound of a pool's end.
 };
 
 struct Outcome {

@@ -117,6 +117,8 @@ Violation HangMessage::violation(const State& rest) const {
     };
     add_if(room_tested_[end] && sending_blocked_[end], "send", "depth", pair.depth);
     add_if(notices_blocked_[end], "notice", "depth", pair.depth);
+    violation.is_at_default_bound |=
+        notices_blocked_[end] && program.pool_of(end) != kNone && !pair.states_depth;
     add_if(placement_blocked_[end], "placement", "unplaced", pair.unplaced);
   }
   for (size_t stream = 0; stream < program.streams.size(); ++stream) {

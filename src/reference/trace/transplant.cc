@@ -111,6 +111,7 @@ class Matcher {
         return std::move(*found);
       }
     }
+    if (limit_) throw InputError(*limit_);
     return nodes_[furthest_].matched == old_steps_.size() ? harmless() : blocked();
   }
 
@@ -134,6 +135,17 @@ class Matcher {
     }
   }
 
+  // A step that passes a limit of the language may take no part in the violation, which then still stands.
+  bool is_within_limits(const auto& act) {
+    try {
+      act();
+      return true;
+    } catch (const InputError& error) {
+      limit_ = error;
+      return false;
+    }
+  }
+
   std::optional<Transplant> expand(uint32_t index) {
     const Node node = nodes_[index];
     const ToldStep* due = node.matched < old_steps_.size() ? &old_steps_[node.matched] : nullptr;
@@ -142,10 +154,17 @@ class Matcher {
       return violates(node, kind_);
     }
     std::vector<Step> steps;
-    fabric_.list_all(state_, steps);
+    for (const StepKind kind : kSteps) {
+      for (uint32_t actor = 0; actor < fabric_.actors(kind); ++actor) {
+        is_within_limits([&] { fabric_.list(state_, kind, actor, steps); });
+      }
+    }
     for (const Step step : steps) {
       Outcome outcome;
-      const ToldStep told = perform(fabric_, state_, step, next_, outcome);
+      ToldStep told;
+      if (!is_within_limits([&] { told = perform(fabric_, state_, step, next_, outcome); })) {
+        continue;
+      }
       const std::string text = told.text();
       const bool matches = due != nullptr && text == due->text();
       if (!matches && due != nullptr && node.matched == nodes_[furthest_].matched) {
@@ -295,6 +314,7 @@ class Matcher {
   State state_;
   State next_;
   std::string bytes_;
+  std::optional<InputError> limit_;
 };
 
 }  // namespace
