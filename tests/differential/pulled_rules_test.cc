@@ -1,3 +1,4 @@
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include <set>
@@ -54,6 +55,27 @@ TEST(PulledRules, ALinkCanFailBeforeItsResponderCloses) {
     }
   });
   EXPECT_EQ(failed_paths, (std::set<uint64_t>{0, 1}));
+}
+
+// The `send` can only time out. No verdict shows this rule, since the rests meet such a hang before the poll.
+TEST(PulledRules, NoPollIsDeferredThatClosesItsArmBeforeAnError) {
+  constexpr auto kText = R"(
+      fabric {{ loss = 1; }}
+      host a {{ }} host b {{ mem x: bool; }} receives none on b: 1 = 0; qp q: a <-> b {{ receives = none; }}
+      service writer on a {{
+        var polled: 0..3;
+        write(q, b.x, true); send(q, 1, signaled = {});
+        loop {{ choose {{ when ({}) {{ if (poll(q) != OK) {{ break; }} polled += 1; }} }} }}
+      }})";
+  for (const bool signaled : {false, true}) {
+    const auto defers = [&](const char* guard) {
+      const Variant variant{{{"a.ring", fmt::format(kText, signaled, guard)}}, {}};
+      return pulled_rules_reached(*compile(build_program(variant))).deferred_polls;
+    };
+    EXPECT_TRUE(defers("polled < 2 && has_completion(q)")) << signaled;
+    EXPECT_FALSE(defers("polled < 1 && has_completion(q)")) << signaled;
+    EXPECT_FALSE(defers("has_completion(q) && polled < 1")) << signaled;
+  }
 }
 
 // Only the poll of the first queue turns the arm to the second, where the error is.
