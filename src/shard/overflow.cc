@@ -30,6 +30,7 @@ size_t spill_bytes(const Arena& arena) {
 }  // namespace
 
 Overflow::Moved Overflow::make_room(std::span<Partition* const> partitions) {
+  if (pause_ == 0) file_.forget_refusals();
   if (pause_ > 0) {
     --pause_;
   } else if (file_.exists() && arena_.crowded()) {

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "shard/group.h"
+#include "shard/store/page_file.h"
 #include "support/lanes_model.h"
 #include "support/memory_scratch.h"
 
@@ -115,6 +116,19 @@ TEST_F(Overflowing, RefusesStatesOnceTheDiskIsFullToo) {
   group.members[0]->abandon_level();
   EXPECT_EQ(group.audit(), total);
   EXPECT_GT(small.quota.used_bytes(), 250 << 10);
+}
+
+TEST_F(Overflowing, AsksAFullDiskOnlyOnceForEachSizeOfPageAtATime) {
+  MemoryScratch full(0);
+  ShardOptions options = tight(full);
+  options.memory_budget_bytes = SIZE_MAX;
+  Group group(model_, {.partitions = 8}, 1, options);
+  run(group, 25);
+  Shard& shard = *group.members[0];
+  shard.set_memory_budget(shard.memory_bytes());
+  EXPECT_FALSE(shard.make_room());
+  EXPECT_GT(full.refusals, 0);
+  EXPECT_LE(full.refusals, std::bit_width(kSegmentBytes / kLeastPageBytes));
 }
 
 TEST_F(Overflowing, BelievesNoDamagedPage) {

@@ -19,6 +19,7 @@ class MemoryScratch final : public Scratch {
   DiskQuota quota;
   std::atomic<uint64_t> written_bytes = 0;
   std::atomic<uint64_t> reads = 0;
+  std::atomic<uint64_t> refusals = 0;
   uint64_t damaged_read = 0;  // The read of this number, from 1, has a bit flipped in each kilobyte.
 
  private:
@@ -29,7 +30,10 @@ class MemoryScratch final : public Scratch {
 
     bool write(uint64_t offset, std::span<const char> bytes) override {
       const size_t size = std::max(bytes_.size(), offset + bytes.size());
-      if (!scratch_.quota.take(size - bytes_.size())) return false;
+      if (!scratch_.quota.take(size - bytes_.size())) {
+        ++scratch_.refusals;
+        return false;
+      }
       bytes_.resize(size);
       std::ranges::copy(bytes, bytes_.data() + offset);
       scratch_.written_bytes += bytes.size();

@@ -18,7 +18,11 @@ std::optional<uint64_t> PageFile::write(std::span<const char> page) {
   if (!file_) file_ = scratch_->create();
   FreePages& free = free_pages(page.size());
   const uint64_t offset = free.empty() ? end_ : free.top();
-  if (!file_->write(offset, page)) return std::nullopt;
+  if (free.empty() && page.size() >= refused_bytes_) return std::nullopt;
+  if (!file_->write(offset, page)) {
+    if (free.empty()) refused_bytes_ = page.size();
+    return std::nullopt;
+  }
   if (free.empty()) {
     end_ += page.size();
   } else {

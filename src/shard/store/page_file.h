@@ -31,6 +31,9 @@ class PageFile {
   // A page is a power of two from kLeastPageBytes to kSegmentBytes. Gives its offset, or nothing if the disk
   // is full.
   std::optional<uint64_t> write(std::span<const char> page);
+  // A full disk can take milliseconds to refuse a write. So once the file could not grow by a page, it asks
+  // only for smaller ones until this is called.
+  void forget_refusals() { refused_bytes_ = SIZE_MAX; }
   void release(uint64_t offset, size_t bytes);
 
   // Any part of a page. Throws ScratchError if it cannot be read.
@@ -51,6 +54,7 @@ class PageFile {
   Scratch* scratch_;
   std::unique_ptr<ScratchFile> file_;
   uint64_t end_ = 0;
+  size_t refused_bytes_ = SIZE_MAX;
   std::vector<char> block_;
   std::optional<uint64_t> block_offset_;
   uint64_t used_bytes_ = 0;
