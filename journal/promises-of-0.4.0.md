@@ -20,6 +20,10 @@ that list line by line. It read the code for each disagreement. That was a check
 | An edited variant replaces its job. | Not if its manifest states no name, and the job is from another file of that name. | [No wrong pass](bugs/reports-new-namesake-manifest.md). |
 | `-D` sweeps any list of values. | One that could be a number needs brackets. | [No wrong pass](bugs/reports-03-comma-in-define-makes-sweep.md). |
 
+Of the repeated part there is an argument, and no proof that nothing better exists. Nobody knows beforehand which part has the violation. To search each part to its end repeats nothing, but
+can keep a shallow violation waiting for days. To take turns and repeat nothing, the states of all unfinished parts must be kept at once, and a job whose parts fit only one at a time would then not fit.
+Keeping them while there is room would spare most repeats. It needs several sets of logs for one job, and was not attempted.
+
 ### Because 0.3.0 did not keep them either
 
 | 0.3.0 promised | now | why |

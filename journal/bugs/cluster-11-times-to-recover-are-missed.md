@@ -11,6 +11,9 @@ The times to search again are still only reported. In seed 77 on
 four busy cores, with three faults at once, 25 of 79 crashes took over 5 s, and neither of the two lone ones. In three later runs at a load of over 100,
 162 of 273 did, the slowest 193 s, and none of the 11 lone ones took over 3 s.
 
+No scheduler can hold those times at any load. The new member must compile the job and load its part, which takes as long as its processor and disk do, and a second fault begins the recovery again.
+What the scheduler decides is held on a simulated clock, by `Faults.ACrashedMemberIsReplacedWithinFiveSeconds` and the two tests of silence beside it. 0.3.0 also gave the times as targets.
+
 **Cost.** A few minutes of CI.
 
 **Test.** `test_unequal_workers_keep_the_promises_of_time`.

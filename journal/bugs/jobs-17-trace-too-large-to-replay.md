@@ -14,4 +14,5 @@ parsed a second time.
 
 **Test.** `TraceFile.OneOfOver64MiBIsReadBack`.
 
-**What is left.** A violation whose trace passes 512 MiB still has none. No test shows that, since writing such a trace takes gigabytes.
+**What is left.** A violation whose trace passes 512 MiB still has none. Some limit must remain: a trace lists every literal step, a variant can make as many as it likes, and
+each coordinator must hold the trace whole. A denser format would only move the limit, and was not tried. The reason names the violation's kind and depth, and the result has its path. No test shows that, since writing such a trace takes gigabytes.

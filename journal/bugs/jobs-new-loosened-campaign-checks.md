@@ -25,7 +25,8 @@ The simulator's judge excused repeated levels once a job had run out of room, ev
 
 **Left.**
 
-- `violations_are_reported` does not go by the depth of a cancelled job if its variant is of any length, or its violation has `with`. It could now go by `search`.
+- `violations_are_reported` does not go by the depth of a cancelled job if its variant is of any length, or its violation has `with`. 0.3.0's check did, and was wrong for them: an earlier search of such a job can rightly close
+  levels beyond the violation's. The load's `pull-credits` is safe to depth 13 with 4 messages, and breaks at depth 9 with 5. It cannot go by `search` either, which does not say whether a search is the job's last. Such a job is still caught if its reason names the violation, or if it had shown a trace.
 - A chain that went back to its start would be seen in the calm phase, but under faults its later searches might get new names, and so new counts.
 - The tester's 12 restarts were not run again. A unit test has their order of events.
 
