@@ -14,7 +14,6 @@ that list line by line. It read the code for each disagreement. That was a check
 | `any` refuses only what its list named. | It also refuses a large constant that can meet a count. | [No false `safe`](bugs/verdicts-08-large-id-taken-for-a-count.md). |
 | A loop of 100,000 rounds with no step is `endless`. | Only one whose variables repeat is. | [No false violation](bugs/verdicts-25-finite-loop-called-endless.md). |
 | `rejoin` always brings two coordinators back into service. | It is refused where it could lose a job, and two copied disks need a `restore`. | An acknowledged job is saved: [`rejoin`](bugs/store-03-rejoin-beside-unrefilled-backup.md), [copies](bugs/store-10-old-plus-empty-disk.md). |
-| Independent rings are searched as parts. | Not if they share a path that can fail, and abort in services. | [No hidden hang](#independent-parts). |
 | With no fault, no level is repeated. | An independent part that uses up its turn is searched again. The documents count that as another search. | [A large part hides no violation](bugs/jobs-new-large-part-hides-violation.md). |
 | `replay --on` gives 0 for `blocked` and `harmless`. | It gives 3 if it saw only a sample and could not check the whole. | No wrong pass. |
 | An edited variant replaces its job. | Not if its manifest states no name, and the job is from another file of that name. | [No wrong pass](bugs/reports-new-namesake-manifest.md). |
@@ -40,13 +39,13 @@ No promise was found weaker for any other reason. Where a bug still breaks one, 
 
 ## Seven promises, tried on the program
 
-Nothing had shown that these must be weaker. So a model ran 0.3.0 and this release on a case of each, or read the code where this says so. Four are broken by bugs, so their old words are back in the documents, with a link to the known issues.
+Nothing had shown that these must be weaker. So a model ran 0.3.0 and this release on a case of each, or read the code where this says so. Bugs broke the four in the table, so their old words are back in the documents, with a link to the known issues where the bug is still open.
 
 | 0.3.0 promised | 0.3.0 | this release | so |
 |---|---|---|---|
 | A ring's memory does not grow with its messages. | It grew [faster still](bugs/verdicts-34-memory-grows-with-messages.md). | It grows by about 180 bytes a level. | [A bug](bugs/verdicts-34-memory-grows-with-messages.md): the levels could go to disk. |
-| Whatever is within the language's limits is checked. | 26,260 steps are `safe` in 51 s. | They are refused. | [A bug](bugs/core-15-compiling-has-no-limit.md). |
-| `GET /report` judges 1,500 jobs. | It judges 1,500 with 100 unreached statements each. | It judges 849. | [A bug](bugs/service-new-report-reads-part-of-a-night.md). |
+| Whatever is within the language's limits is checked. | 130 threads with 26,260 steps are `safe` in 51 s. | They were refused. | [A bug](bugs/core-15-compiling-has-no-limit.md), fixed but for a single thread of that length. |
+| `GET /report` judges 1,500 jobs. | It judges 1,500 with 100 unreached statements each. | It judged 849. | [A bug](bugs/service-new-report-reads-part-of-a-night.md), fixed but for far larger results. |
 | A request within the listed limits is taken. | A job may set 10,001 parameters. | It gets 413. | [A bug](bugs/service-new-many-parameters-are-refused.md). The other new limits are [below](#the-apis-limits). |
 
 ### Reasons for `incomplete`
@@ -61,12 +60,12 @@ There are two new ones.
 ### When `minimal` is false
 
 The words of `results.md` are those of 0.3.0, and the code keeps them: a finished search clears `minimal` only if a search for `stuck` was undecided at a lesser depth (`src/search/common/ledger.cc`).
-That search is now undecided in more cases, such as beside a service's `abort` and a heartbeat. Those count as [a bug](bugs/verdicts-29-hang-trace-not-minimal.md).
+That search is now undecided in more cases, such as beside a heartbeat and the `abort` of a service that posts. Those count as [a bug](bugs/verdicts-29-hang-trace-not-minimal.md).
 
 ### Independent parts
 
-Parts that share a path which can fail, and come to an avoidable `abort`, are searched whole. In `Parts.AnAbortThatCanBePutOffIsJudgedInTheWhole` the whole has a violation, because one part fails the path on which the other idles. No part has that run alone.
-So for such variants the old promise gives a false `safe`, and must yield. The rule also takes in parts that never idle, and that is [a bug](bugs/verdicts-new-aborts-of-services-are-slow.md).
+Parts that share a path which can fail, and come to an avoidable `abort`, were searched whole, since the parts alone would miss a hang. That was more than was needed, and [a bug](bugs/verdicts-new-aborts-of-services-are-slow.md).
+They are parts again, so the old promise holds.
 
 ### The API's limits
 

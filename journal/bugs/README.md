@@ -3,16 +3,17 @@
 Every known bug of 0.3.0, and every one found since. A bug's file tells who found it, how it showed, its cause, its fix and its test.
 The testers are models that did not write the fix.
 
-Of 228 entries: 193 fixed, 16 partly fixed, 13 open, 6 no fix possible.
+Of 243 entries: 209 fixed, 20 partly fixed, 8 open, 6 no fix possible.
 
 An open bug has a test that is expected to fail, which its file names. These have none:
 
 | why | entries |
 |---|---|
-| It is a gap in testing, and no known bug. | [cluster-13](cluster-13-no-checked-run-at-full-scale.md), [cluster-14](cluster-14-two-recovery-paths.md), [cluster-15](cluster-15-power-loss-untested.md), [cluster-16](cluster-16-simulator-omits-default-search.md), [cluster-17](cluster-17-upgrades-outside-ci.md), [core-17](core-17-few-comparisons-of-reductions.md), [core-21](core-21-shared-code-has-no-judge.md), [the campaign's checks](jobs-new-loosened-campaign-checks.md) |
+| It is a gap in testing, and no known bug. | [cluster-13](cluster-13-no-checked-run-at-full-scale.md), [cluster-15](cluster-15-power-loss-untested.md), [cluster-16](cluster-16-simulator-omits-default-search.md), [cluster-17](cluster-17-upgrades-outside-ci.md), [core-17](core-17-few-comparisons-of-reductions.md), [core-21](core-21-shared-code-has-no-judge.md), [the campaign's checks](jobs-new-loosened-campaign-checks.md) |
 | It was never reproduced. | [cluster-12](cluster-12-four-unexplained-events.md) |
-| Only a clock or the timing of faults shows it. | [cluster-08](cluster-08-no-headway-in-failing-fleet.md), [cluster-11](cluster-11-times-to-recover-are-missed.md), [large stores](store-new-large-stores.md) |
+| Only a clock or the timing of faults shows it. | [cluster-08](cluster-08-no-headway-in-failing-fleet.md), [cluster-11](cluster-11-times-to-recover-are-missed.md), [large stores](store-new-large-stores.md), [two countdowns](verdicts-new-aborts-of-services-are-slow.md), [compiling late loads](verdicts-new-late-loads-compile-slowly.md) |
 | It takes gigabytes to show. | [jobs-17](jobs-17-trace-too-large-to-replay.md) |
+| It takes a full disk, or a machine whose memory is taken. | [a worker that starts small](jobs-new-restart-on-full-disk-ends-jobs.md) |
 | The program cannot tell it from a case in which it acts rightly, so there is no answer to demand. | [cluster-04](cluster-04-bad-machines-end-job.md) |
 
 ## The checker
@@ -176,7 +177,7 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [cluster-11](cluster-11-times-to-recover-are-missed.md) | The times to recover were missed, and the checks on time were soft | partly fixed | not yet |
 | [cluster-12](cluster-12-four-unexplained-events.md) | Four events were seen once and never explained | open |  |
 | [cluster-13](cluster-13-no-checked-run-at-full-scale.md) | No checked run at full scale | open |  |
-| [cluster-14](cluster-14-two-recovery-paths.md) | Two paths of recovery had never run on real processes | partly fixed | not yet |
+| [cluster-14](cluster-14-two-recovery-paths.md) | Two paths of recovery had never run on real processes | fixed | not yet |
 | [cluster-15](cluster-15-power-loss-untested.md) | No test cut the power of the job store | partly fixed | not yet |
 | [cluster-16](cluster-16-simulator-omits-default-search.md) | The simulator did not run the search that users get by default | partly fixed | not yet |
 | [cluster-17](cluster-17-upgrades-outside-ci.md) | Upgrades were hardly tested in CI | partly fixed | not yet |
@@ -241,7 +242,7 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [jobs-new](jobs-new-move-refused-beside-a-child.md) | A small job was refused memory as it moved to a busy worker | fixed | not yet |
 | [jobs-new](jobs-new-next-search-wipes-early-trace.md) | A job's next search wiped an early trace that was not yet saved | fixed | yes |
 | [jobs-new](jobs-new-pause-changes-violation.md) | A pause of one worker changed a job's violation | fixed | yes |
-| [jobs-new](jobs-new-reason-depends-on-group.md) | The reason of an `incomplete` can depend on the size of its group | open |  |
+| [jobs-new](jobs-new-reason-depends-on-group.md) | The reason of an `incomplete` can depend on the size of its group | fixed | not yet |
 | [reports-new](reports-new-cancelled-page-lacks-collision.md) | The page of a cancelled job gave no chance of a collision | fixed | not yet |
 | [reports-new](reports-new-key-with-other-tags.md) | A key that was sent again with other tags gave the old job | fixed | not yet |
 | [reports-new](reports-new-loop-limit-never-passes.md) | An expected `incomplete` failed at the limit on a loop's rounds | fixed | not yet |
@@ -254,7 +255,7 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [verdicts-new](verdicts-new-old-hang-beside-assumption.md) | Some of 0.3.0's traces of a hang no longer replayed | fixed | yes |
 | [verdicts-new](verdicts-new-ownership-with-computed-signaled.md) | `ownership` was `safe` where `signaled` was computed and `frees = ack` | fixed | yes |
 | [verdicts-new](verdicts-new-short-lengths-keep-default-bounds.md) | Under `any`, a default bound still decided a `safe` at a short length | fixed | yes |
-| [jobs-new](jobs-new-failover-stops-chain-on-draining-worker.md) | A change of scheduler can stop a job on a draining worker | open |  |
+| [jobs-new](jobs-new-failover-stops-chain-on-draining-worker.md) | A change of scheduler can stop a job on a draining worker | fixed | not yet |
 | [jobs-new](jobs-new-redirected-move-counts-as-recovery.md) | A move that was redirected counted as a recovery | fixed | not yet |
 | [reports-new](reports-new-late-request-hides-cut-night.md) | A late request made a night that was cut short look whole | fixed | yes, and found a gap |
 | [service-new](service-new-night-with-assumptions-is-refused.md) | A night with `assumptions` was refused on an empty queue | fixed | not yet |
@@ -264,16 +265,31 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [store-new](store-new-one-run-as-root-needs-restore.md) | After one run as root, sound disks needed a `restore` | fixed | not yet |
 | [store-new](store-new-restore-ignored-on-three-copies.md) | `restore` was dropped in silence when all three folders were backups | fixed | not yet |
 | [store-new](store-new-slow-scheduler-deposed-at-once.md) | A scheduler that was slow to load its queue was deposed at once | fixed | not yet |
-| [verdicts-new](verdicts-new-aborts-of-services-are-slow.md) | A service's `abort` can make a search far larger or slower | open |  |
+| [verdicts-new](verdicts-new-aborts-of-services-are-slow.md) | A service's `abort` could make a search far larger or slower | partly fixed | not yet |
 | [verdicts-new](verdicts-new-gaps-of-the-new-executions.md) | The fabric's new executions had three gaps | fixed | yes, and found a gap |
 | [verdicts-new](verdicts-new-larger-bounds-ignore-defaults.md) | What a `safe` said of larger bounds ignored the default ones | fixed | not yet |
 | [verdicts-new](verdicts-new-probe-of-a-failed-path-is-undecided.md) | A probe that goes on over a failed path gets no verdict | open |  |
 | [store-new](store-new-move-during-upgrade.md) | A move in the middle of an upgrade needs a `restore` | no fix possible |  |
-| [verdicts-new](verdicts-new-receive-passes-an-earlier-store.md) | A `post_recv` can pass its thread's earlier store | open |  |
+| [verdicts-new](verdicts-new-receive-passes-an-earlier-store.md) | A `post_recv` could pass its thread's earlier store | fixed | not yet |
 | [service-new](service-new-many-parameters-are-refused.md) | A job that sets over 10,000 parameters is refused | open |  |
-| [service-new](service-new-report-reads-part-of-a-night.md) | `GET /report` judges only part of a night whose `safe` jobs leave much unreached | open |  |
+| [service-new](service-new-report-reads-part-of-a-night.md) | `GET /report` judges only part of a night whose `safe` jobs leave much unreached | partly fixed | not yet |
 | [verdicts-new](verdicts-new-many-late-loads-are-undecided.md) | Under `cpu = arm`, a correct ring with many loads before a store gets no verdict | open |  |
 | [reports-new](reports-new-late-request-ends-an-undone-edit.md) | A late request completed a night that undid an edit | fixed | not yet |
 | [reports-new](reports-new-namesakes-that-claim-one-name.md) | A manifest that states another's name replaces its jobs | no fix possible |  |
 | [store-new](store-new-images-that-no-disk-has-outlived.md) | Images that no disk has outlived lose jobs in silence | no fix possible |  |
 | [store-new](store-new-unreadable-log-stops-the-cluster.md) | One log that could not be read stopped all three coordinators | fixed | not yet |
+| [jobs-new](jobs-new-cut-makes-replay-too-large.md) | A short cut turned a violation into `incomplete` | fixed | not yet |
+| [jobs-new](jobs-new-full-ext4-disk-freezes-job.md) | A job stood still on a full ext4 disk | fixed | not yet |
+| [jobs-new](jobs-new-grown-group-gets-one-try.md) | A job that had fitted ended as too large, without its trace | fixed | not yet |
+| [jobs-new](jobs-new-restart-on-full-disk-ends-jobs.md) | A worker that restarted on a full disk ended jobs as too large | partly fixed | not yet |
+| [reports-new](reports-new-output-overwrites-another-file.md) | An output could overwrite another, or an input | fixed | not yet |
+| [service-new](service-new-deep-progress-passes-4-gib.md) | The progress of one very deep job took a coordinator past 4 GiB | fixed | not yet |
+| [store-new](store-new-repeats-ignore-the-quota.md) | A resumed night was written whatever the store's size | fixed | not yet |
+| [verdicts-new](verdicts-new-deep-queues-take-small-steps.md) | A deep queue that can time out got no verdict | fixed | not yet |
+| [verdicts-new](verdicts-new-hasty-search-misses-a-hang.md) | Beside a service's `abort`, a deferred poll or an old value hid a hang | fixed | not yet |
+| [verdicts-new](verdicts-new-late-loads-compile-slowly.md) | A tiny variant under `cpu = arm` could take half a minute to compile | partly fixed | not yet |
+| [verdicts-new](verdicts-new-late-receive-passes-no-load.md) | Under `cpu = arm`, a late `post_recv` passed no load | fixed | not yet |
+| [verdicts-new](verdicts-new-no-proof-beside-an-idle-arm.md) | A consumer that may idle and abort lost its proof for any length | fixed | not yet |
+| [verdicts-new](verdicts-new-notice-bound-still-invents-violations.md) | The default bound on notices still invented hangs | fixed | not yet |
+| [verdicts-new](verdicts-new-what-the-model-assumes.md) | Adapters can do things that the model leaves out | partly fixed | not yet |
+| [verdicts-new](verdicts-new-work-behind-a-test-of-the-length.md) | "Safe for every N", though one length hangs | fixed | not yet |

@@ -25,4 +25,6 @@ Tests: `test_a_variant_that_would_compile_for_hours_is_refused` and `test_a_vari
 `Compiling.AStopEndsTheAnalysisThatPrecedesTheChild`.
 
 The limit on steps first counted all threads together, and so refused 130 short ones that 0.3.0 checks in 51 s. The keeper of the known issues (a model) found that. It now counts each thread by itself,
-and the language's limit on code bounds the rest. `Compiling.ManyShortThreadsAreNotRefused` failed before. Only a clock shows what is still open.
+and the language's limit on code bounds the rest. `Compiling.ManyShortThreadsAreNotRefused` failed before.
+
+**Expected to fail.** `test_a_long_thread_within_the_limits_of_the_language_is_not_refused` in tests/known_issues. Only a clock shows the rest.

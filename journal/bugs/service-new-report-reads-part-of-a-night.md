@@ -1,6 +1,6 @@
 # `GET /report` judges only part of a night whose `safe` jobs leave much unreached
 
-State: fixed
+State: partly fixed
 
 Found by a developer (a model), who ran 0.3.0 and this release side by side on [each promise that had become weaker](../promises-of-0.4.0.md).
 
@@ -17,3 +17,5 @@ Judging a few jobs at a time was not chosen, since each would have to be read tw
 **Cost.** None.
 
 **Test.** `test_a_report_judges_a_night_that_leaves_much_unreached` in tests/cluster/test_api_limits.py. The build before leaves 37 of its 200 `safe` jobs unread.
+
+**Expected to fail.** `test_a_report_judges_a_night_however_large_its_results` in tests/cluster/test_known_issues.py shows the bound.

@@ -54,6 +54,17 @@ def test_one_worker_can_be_revoked(start_cluster):
     expect([job["verdict"] for job in answer["jobs"]], right=[], known=["violation"])
 
 
+@known_bug("service-new-report-reads-part-of-a-night")
+def test_a_report_judges_a_night_however_large_its_results(start_cluster):
+    """Long errors fill it sooner than unreached statements do."""
+    cluster = start_cluster(0)
+    for _ in range(3):
+        cluster.submit(0, *[job_of("nonsense") | {"error": "\x01" * 65_000}] * 70)
+    report = cluster.call(0, "/report")
+    assert len(report["rows"]) + report["unread"] == 210
+    expect(report["unread"] > 0, right=False, known=True)
+
+
 @known_bug("service-new-many-parameters-are-refused")
 def test_a_job_may_set_every_parameter_of_its_variant(start_cluster):
     names = [f"P{number}" for number in range(10_001)]

@@ -2,7 +2,7 @@
 import subprocess
 import sys
 
-from known_bugs import BINARY, check, expect, known_bug
+from known_bugs import BINARY, check, expect, known_bug, ringcheck
 
 # A child's peak starts at its parent's, so the parent must be smaller than pytest.
 METER = """import resource, subprocess, sys
@@ -18,6 +18,14 @@ def test_values_that_no_load_tells_apart_count_as_one_however_many_loads_there_a
     few, many = (check(tmp_path, text % ("await (level > 0);" * loads)) for loads in (35, 45))
     assert few["verdict"] == many["verdict"] == "safe" and few["states"] < 2000
     expect(many["states"] > 10 * few["states"], right=False, known=True)
+
+
+@known_bug("core-15-compiling-has-no-limit")
+def test_a_long_thread_within_the_limits_of_the_language_is_not_refused(tmp_path):
+    (tmp_path / "a.ring").write_text("""fabric { cpu = sc; } host h { mem x: bool; mem y: bool; }
+        process p on h { %s }""" % ("x = y;" * 12_600))
+    done = ringcheck("check", tmp_path / "a.ring", "--max-states=1")
+    expect((done.returncode, "too long to compile" in done.stderr), right=(3, False), known=(2, True))
 
 
 def peak_mib(file, messages):
