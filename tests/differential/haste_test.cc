@@ -23,9 +23,9 @@ std::map<Haste, int> count_hasty(const std::vector<Variant>& variants) {
 }
 
 TEST(HastySearches, DecideNearlyAllRandomEventLoops) {
-  std::vector<Variant> variants;
-  for (uint64_t seed = 0; seed < 300; ++seed) {
-    variants.push_back({{{"random.ring", random_event_loop(seed)}}, {}});
+  std::vector<Variant> variants(300);
+  for (uint64_t seed = 0; seed < variants.size(); ++seed) {
+    variants[seed] = {{{"random.ring", random_event_loop(seed)}}, {}};
   }
   std::map<Haste, int> counts = count_hasty(variants);
   EXPECT_GE(counts[Haste::kDecided], 10);

@@ -39,7 +39,8 @@ constexpr auto kProtocolEdits = std::to_array<Change>({
 // clang-format on
 
 constexpr auto kTriggers = std::to_array<std::string_view>(
-    {"arm-recv-orders-no-write-before-its-post-recv", "record-id-of-an-error-fits-its-variable",
+    {"abort-does-not-excuse-a-hang-behind-a-poll", "abort-does-not-excuse-a-hang-behind-an-old-value",
+     "arm-recv-orders-no-write-before-its-post-recv", "record-id-of-an-error-fits-its-variable",
      "record-notice-keeps-a-value-that-was-sent", "srd-values-at-the-top-of-64-bits",
      "stuck-once-a-count-closes-the-guard-behind-its-test", "ticket-wraps-at-64-bits",
      "time-out-flushes-a-pool-under-a-notice", "watched-write-waits-for-ever"});
