@@ -11,32 +11,27 @@ survives a [short literal search](verdicts-second-search.md).
 
 **What is left.** That search sees only the start of a large variant. Random variants are small, so code for large sizes is barely compared. No test is expected to fail, since no such variant is known.
 
-## Planted bugs, on 3abb462
+## Planted bugs
 
-All 215 of tests/mutants/bugs.toml apply. There was time for 93, none of them the simulator's: 86 were caught, 6 survived, and one run was cut short. A survivor shows a gap in the tests or
-a rule that is no longer needed, and no wrong answer. **None has a test that catches it yet.** Whether they survived on 0.3.0 is not known.
+Each of the 221 in tests/mutants/bugs.toml has been caught by the tests that it names. That was not one run on one commit. The table had 215: 86 were caught on 3abb462, and 117 on 2999b4d.
+To save time, seeds of `compare_variants` that took over a second were passed over in the second run. The other twelve follow. None showed a wrong answer in the product.
 
-| Bug | Survived | Notes |
+| Survivor | Why | Now |
 |---|---|---|
-| `defer-closed-arm-polls`, `defer-closed-unsignaled` | Every litmus case, 600 seeds of `--loops`, and 40 variants aimed at them | Probably harmless since e028a3d judges every rest, which meets the hang before the poll. That is not proved. |
-| `shared-completions-commute` | About 1,600 of its 4,000 seeds, and 96 variants aimed at it | Cut short. A shared queue keeps no order between ends, so perhaps only an overrun could tell. |
-| `parts-share-one-fault` | `Parts.*` | Its test passes for another reason: an `abort` with no fault is a violation, so neither part is `safe`. |
-| `close-comes-before-link-failure` | `PulledRules.*` | Not examined. |
-| `form-way-in-doubt`, `form-knows-what-was-delivered` | forms_test | Not examined. |
+| `form-way-in-doubt` | A hang behind one test in doubt is found once its case is split. It takes two. | `Forms.TakeNoStepInDoubtAsAWay` |
+| `form-knows-what-was-delivered` | Its variant raised an alarm with the right message too. | The test has a variant that is proved with the right one. |
+| `close-comes-before-link-failure` | Its test looked at coverage, which the rests now give. | The test looks for a successor whose path has failed. |
+| `defer-closed-arm-polls`, `defer-closed-unsignaled`, `guard-closes-behind-its-test` | Since e028a3d, each rest after a time-out is judged, before any poll. Polls that commute with the other arms change no hang. No variant that we tried gets another verdict. | The condition stays as a second guard. `PulledRules.NoPollIsDeferredThatClosesItsArmBeforeAnError` tests the rule itself. |
+| `defer-queue-is-shared` | No random event loop caught it. | The litmus test `poll-of-an-event-loop-makes-room-for-another-thread` |
+| `late-notice-is-dead` | Neither the random variants nor a litmus test caught it. | The litmus test `srd-notice-arrives-after-its-sender-has-closed` |
+| `outrun-counter-falls` | The edit was wrong: a negative addend overflowed the next test, which then refused it. | The edit is mended. |
+| `result-not-repeated` | The simulator catches it. With `--answers-only` the scheduler's breaking of deadlocks masks it. | It names only the simulator. |
+| `parts-share-one-fault` | Harmless. A part has no `assume` or `progress`, and may not abort without a fault, so a safe one finishes without any. `finish_together` is needless, and can only send a job back to the whole. | Replaced by `part-puts-off-an-abort`. |
+| `shared-completions-commute` | Harmless by argument, after 1,600 seeds and 96 variants aimed at it. A shared queue keeps no order between ends. Two polls clash by their ends. Two steps that fill it overrun in either order, and one that overruns before a poll does so in the state before. | The clash stays. Replaced by `timed-test-commutes`. |
 
-`differential-litmus` had 600 seeds for 649 cases. It now has enough, and tests/mutants/test_table.py keeps it so.
+Six more are new: two of deferred polls, three of hasty searches and one of parts. `shared-post-eager` is caught only by seed 3,607 of 4,000, so a change to the generator may lose it.
 
-Caught: `assume-excuses-any-hang`, `assume-keeps-eager-steps`, `assume-keeps-pulled-steps`, `contested-store-is-eager`, `cover-is-never-watched`, `defer-knows-other-counters`, `defer-never-meets`,
-`defer-past-a-clash`, `denial-passes-acknowledgements`, `failed-cpu-compare-writes`, `finished-work-excuses-abort`, `first-landing-commutes`, `form-count-strays`, `form-end-never-in-doubt`,
-`form-equal-at-least-gap`, `form-final-in-doubt`, `form-fixed-number-turns`, `form-gap-never-in-doubt`, `form-gives-up-at-empty-any`, `form-lowers-a-notice`, `form-lowers-the-length`,
-`form-phase-read-freely`, `form-phase-unchecked`, `form-residue-of-open-end`, `form-turns-a-dead-lap-bit`, `form-turns-a-sorted-queue`, `haste-trusts-its-fair-runs`,
-`large-number-posted-among-counts`, `large-number-read-as-count`, `late-read-is-never-denied`, `length-short-ones-skipped`, `load-fence-does-nothing`, `oldest-value-never-loaded`,
-`only-oldest-atomic-runs`, `outrun-counter-overflows`, `outrun-scalar-skips-an-operand`, `outrun-ticket-has-no-class`, `part-excuses-abort`, `part-misses-end-of-span`, `post-recv-outlives-error`,
-`pull-any-two-words-alike`, `pull-close-always-follows`, `pull-close-cuts-nothing`, `pull-cut-history-is-lost`, `pull-death-loses-every-word`, `pull-device-read-accepted-late`,
-`pull-explicit-words-are-hidden`, `pull-full-queue-blocks`, `pull-late-packets-all-vanish`, `pull-load-stops-at-first-write`, `pull-loop-has-no-head`, `pull-no-drain-for-a-read`,
-`pull-poll-sees-no-time-out`, `pull-pool-never-runs-out`, `pull-post-recv-always-follows`, `pull-race-has-no-doubt`, `pull-reads-clash-with-nothing`, `pull-reset-cuts-no-result`,
-`pull-rests-have-no-time-out`, `pull-revoke-cuts-no-accept`, `pull-source-never-changes`, `pull-store-passes-reads`, `pull-time-out-cuts-no-result`, `pull-time-out-cuts-no-service`,
-`pull-time-out-fetches-nothing`, `pull-update-holds-up-nothing`, `pull-view-never-comes-back`, `pull-words-arrive-as-posted`, `pull-words-in-posting-order`, `pull-wrong-key-stays-lazy`,
-`refused-notice-arrives-late`, `reset-drops-new-packets`, `result-waits-for-completion`, `revoke-commutes`, `source-addresses-wrap`, `spill-is-not-noted`, `stale-packets-keep-order`,
-`tables-within-32-bits`, `tape-keeps-half-a-pull`, `tape-misses-a-shape`, `tape-misses-later-users`, `tape-misses-traits`, `ud-post-recv-follows`, `unlike-atomics-in-order`,
-`write-commutes-with-load`, `writes-commute`.
+## Undecided comparisons
+
+A hasty search that is undecided has no verdict, and the comparisons dropped it in silence. `compare_variants` now counts those, and `HastySearches.*` bounds them: at most a sixth of the hasty random event loops, and
+under half of the hasty litmus cases. They were 0 of 12 and 7 of 37. Among 400 mutants of `--triggers`, two of whose originals are hangs behind an `abort`, they were 18 of 64.
