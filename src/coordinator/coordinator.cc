@@ -68,7 +68,7 @@ void run_coordinator(const CoordinatorOptions& options) {
                        return port.call(member, "copy", request, timeout);
                      },
                      [&] { return !kept.replaced().empty(); }});
-  port.handle("copy", [&](const nlohmann::json& request) { return replicas.answer(request); });
+  port.handle("copy", 12, [&](const nlohmann::json& request) { return replicas.answer(request); });
   JobLog log(etcd, replicas,
              {[&] { return peers.majority_runs(); }, [&] { return peers.problem(); },
               [&] { gate.note_failed_sync(); },

@@ -44,7 +44,7 @@ Gatekeeper::Gatekeeper(int index, const Folder& folder, EtcdProcess& process, co
   // It may have come with an image of a disk.
   if (fs::exists(folder.path() / kRejoinFile))
     answer_word(folder.path() / kRejoinFile, "it was only just starting, so run the command again");
-  port_.handle("gate", [this](const nlohmann::json& order) { return obey(order.get<GateOrder>()); });
+  port_.handle("gate", 2, [this](const nlohmann::json& order) { return obey(order.get<GateOrder>()); });
 }
 
 void Gatekeeper::start() {

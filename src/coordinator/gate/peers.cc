@@ -22,7 +22,7 @@ const char* PeerStatus::state() const {
 
 void Peers::start(std::function<PeerStatus()> own_status) {
   own_status_ = std::move(own_status);
-  port_.handle("status", [this](const nlohmann::json& request) {
+  port_.handle("status", 2, [this](const nlohmann::json& request) {
     if (request.is_null()) return nlohmann::json(own_status_());
     Receipt next = request.at("receipt");
     const std::lock_guard lock(mutex_);

@@ -43,7 +43,7 @@ Leadership::Leadership(int index, const FleetOptions& options, const EtcdClient&
       port_(port),
       io_(std::make_unique<boost::asio::io_context>()),
       fleet_(*io_, options) {
-  port_.handle("scheduler", [this](const json& question) { return answer(question); });
+  port_.handle("scheduler", 4, [this](const json& question) { return answer(question); });
 }
 
 Leadership::~Leadership() = default;

@@ -1,5 +1,6 @@
-// A message is one frame of JSON. The caller sends {"to", "call", "request"} and gets one message
-// back, any number of times. If the call is "etcd", the link instead becomes a pipe to that member's etcd.
+// A message is one frame of JSON. The caller sends {"to", "call", "request", "timeout_ms"} and gets one
+// message back, any number of times. If the call is "etcd", the link instead becomes a pipe to that member's
+// etcd.
 #include "coordinator/link/peer_port.h"
 
 #include <netinet/tcp.h>
@@ -28,14 +29,19 @@ constexpr Duration kGreetingTimeout = 3s;
 constexpr Duration kIdleTimeout = 30s;
 constexpr int kProbeIntervalS = 1;
 
-awaitable<void> send_message(net::Link& link, const json& message) {
-  const std::string text = message.dump(-1, ' ', false, json::error_handler_t::replace);
+// One thread serves all links, etcd's too, so answers are made and parsed on others. They can be long.
+std::string text_of_message(const json& message) {
+  return message.dump(-1, ' ', false, json::error_handler_t::replace);
+}
+
+awaitable<void> send_message(net::Link& link, std::string_view text) {
   link.write_frame({reinterpret_cast<const uint8_t*>(text.data()), text.size()});
   return link.flush();
 }
 
-awaitable<json> receive_message(net::Link& link) {
-  co_return json::parse(co_await link.read_frame(kMaxPeerMessageBytes));
+awaitable<std::string> receive_message(net::Link& link) {
+  const auto frame = co_await link.read_frame(kMaxPeerMessageBytes);
+  co_return std::string(frame.begin(), frame.end());
 }
 
 awaitable<void> copy_inward(net::Link& link, EtcdSocket& etcd) {
@@ -153,16 +159,20 @@ class PeerPort::Impl {
   void stop() {
     io_.stop();
     if (thread_.joinable()) thread_.join();
-    pool_.stop();
-    pool_.join();
+    for (auto& [name, pool] : pools_) {
+      pool.stop();
+      pool.join();
+    }
   }
 
   std::optional<json> call(int member, const std::string& name, const json& request, Duration timeout) {
     try {
-      if (member == index_) return handlers.at(name)(request);
-      json message = {{"to", member}, {"call", name}, {"request", request}};
-      auto answer = asio::co_spawn(io_, exchange(member, std::move(message), timeout), asio::use_future);
-      if (answer.wait_for(timeout) == std::future_status::ready) return answer.get();
+      if (member == index_) return handlers_.at(name)(request);
+      const json message = {
+          {"to", member}, {"call", name}, {"request", request}, {"timeout_ms", timeout.count()}};
+      auto answer =
+          asio::co_spawn(io_, exchange(member, text_of_message(message), timeout), asio::use_future);
+      if (answer.wait_for(timeout) == std::future_status::ready) return json::parse(answer.get());
     } catch (const std::exception& error) {
       spdlog::debug("the call {} to coordinator {} failed: {}", name, member, error.what());
     }
@@ -171,7 +181,10 @@ class PeerPort::Impl {
 
   CoordinatorAddress address(int member) const { return addresses_.at(member)->address(); }
 
-  std::map<std::string, Handler> handlers;
+  void handle(const std::string& name, size_t threads, Handler handler) {
+    handlers_[name] = std::move(handler);
+    pools_.try_emplace(name, threads);
+  }
 
  private:
   struct SpareLink {
@@ -188,7 +201,7 @@ class PeerPort::Impl {
 
   // A handshake costs far more than a call, so links that served well are kept, but not until the other end
   // gives up on them. When one fails the peer may have restarted, so the others go too.
-  awaitable<json> exchange(int member, json message, Duration timeout) {
+  awaitable<std::string> exchange(int member, std::string message, Duration timeout) {
     std::vector<SpareLink>& spares = spare_links_.at(member);
     std::erase_if(spares,
                   [](const SpareLink& spare) { return Clock::now() - spare.since > kIdleTimeout / 2; });
@@ -202,7 +215,7 @@ class PeerPort::Impl {
     }
     try {
       co_await send_message(*link, message);
-      json answer = co_await receive_message(*link);
+      std::string answer = co_await receive_message(*link);
       link->expire_never();
       spares.push_back({std::move(link), Clock::now()});
       co_return answer;
@@ -214,13 +227,16 @@ class PeerPort::Impl {
 
   awaitable<void> carry(EtcdSocket etcd, int member) {
     const PeerLink link = co_await open(member, kGreetingTimeout);
-    const json message = {{"to", member}, {"call", "etcd"}};
+    const std::string message = text_of_message({{"to", member}, {"call", "etcd"}});
     co_await send_message(*link, message);
     join_pipe(link, std::move(etcd));
   }
 
-  awaitable<json> run_handler(json message) {
-    co_return handlers.at(message.at("call"))(message.at("request"));
+  // Calls that were given up would keep a backlog from ever ending. Up to 0.3.0 they name no time.
+  awaitable<std::string> run_handler(json message, Clock::time_point came_at) {
+    if (Clock::now() - came_at > Duration(message.value("timeout_ms", INT32_MAX)))
+      throw std::runtime_error("the caller no longer waits");
+    co_return text_of_message(handlers_.at(message.at("call"))(message.at("request")));
   }
 
   awaitable<void> serve(tcp::socket socket) {
@@ -228,11 +244,13 @@ class PeerPort::Impl {
     link->expire_after(kGreetingTimeout);
     co_await link->accept(lobby_);
     for (;;) {
-      json message = co_await receive_message(*link);
+      json message = json::parse(co_await receive_message(*link));
       if (message.at("to") != index_) co_return;
       if (message.at("call") == "etcd") break;
       link->expire_never();
-      const json answer = co_await asio::co_spawn(pool_, run_handler(std::move(message)), use_awaitable);
+      asio::thread_pool& pool = pools_.at(message.at("call"));
+      const std::string answer =
+          co_await asio::co_spawn(pool, run_handler(std::move(message), Clock::now()), use_awaitable);
       link->expire_after(kIdleTimeout);
       co_await send_message(*link, answer);
     }
@@ -248,7 +266,8 @@ class PeerPort::Impl {
   net::Lobby lobby_;
   asio::io_context io_;
   std::array<std::vector<SpareLink>, kCoordinatorCount> spare_links_;
-  asio::thread_pool pool_{12};
+  std::map<std::string, Handler> handlers_;
+  std::map<std::string, asio::thread_pool> pools_;
   std::thread thread_;
 };
 
@@ -258,8 +277,8 @@ PeerPort::PeerPort(const std::filesystem::path& cluster_file, int index, const s
 
 PeerPort::~PeerPort() { stop(); }
 
-void PeerPort::handle(const std::string& name, Handler handler) {
-  impl_->handlers[name] = std::move(handler);
+void PeerPort::handle(const std::string& name, size_t threads, Handler handler) {
+  impl_->handle(name, threads, std::move(handler));
 }
 CoordinatorAddress PeerPort::address(int member) const { return impl_->address(member); }
 void PeerPort::start() { impl_->start(); }

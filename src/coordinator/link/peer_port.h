@@ -21,7 +21,7 @@ namespace ringcheck::coordinator {
 
 class PeerPort {
  public:
-  // Runs on one of a few threads, and may block. If it throws, the call fails.
+  // It may block, since each has threads of its own. If it throws, the call fails.
   using Handler = std::function<nlohmann::json(const nlohmann::json& request)>;
 
   // Listens at once. Throws InputError if it cannot.
@@ -30,7 +30,7 @@ class PeerPort {
   ~PeerPort();
 
   // Set every handler before start(), and keep them valid until stop() has returned.
-  void handle(const std::string& name, Handler handler);
+  void handle(const std::string& name, size_t threads, Handler handler);
   void start();
   void stop();
 
