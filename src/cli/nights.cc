@@ -15,7 +15,8 @@
 namespace ringcheck::cli {
 
 std::string night_before(Client& client, const NightScope& scope, const std::string& date, int days_ahead) {
-  const nlohmann::json summary = client.get(fmt::format("/summary?by_tag={}{}", kRunTag, scope.filters()));
+  const std::string by_run = scope.manifest.empty() ? "" : fmt::format("&by_tag={}", kRunTag);
+  const nlohmann::json summary = client.get("/summary?" + scope.filters().substr(1) + by_run);
   std::set<std::string> dates;
   const auto consider = [&](const std::string& night) {
     if (is_date(night) && (night < date || !is_date(date))) dates.insert(night);

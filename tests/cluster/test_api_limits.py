@@ -176,6 +176,17 @@ def test_a_report_judges_a_night_that_leaves_much_unreached(cluster, guard, stan
     assert (report["unread"], report["counts"][standing]) == (0, 200)
 
 
+def test_a_summary_counts_a_bounded_number_of_bytes_by_tag(cluster):
+    for batch in range(16):
+        jobs = [job_of("nonsense") | {"error": "no", "tags": {"long": f"{batch}-{i}".ljust(1000, "x"),
+                                                              "batch": str(batch)}} for i in range(1000)]
+        cluster.submit(0, *jobs, user="tagged")
+    status, answer = cluster.api(0, "/api/v1/summary?by_tag=long")
+    assert status == 413 and "add a filter" in answer["error"]["message"]
+    assert len(cluster.call(0, "/summary?by_tag=long&tag=batch:3")["by_tag"]) == 1000
+    assert cluster.call(0, "/summary?by_tag=batch")["by_tag"] == {str(batch): 1000 for batch in range(16)}
+
+
 def test_a_job_has_a_limit_on_its_parameters(cluster):
     def submit(count):
         job = job_of("nonsense", **{f"P{i}": "1" for i in range(count)}) | {"error": "no"}

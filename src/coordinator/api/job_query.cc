@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "base/printable.h"
+#include "base/service_limits.h"
 #include "coordinator/api/fields.h"
 #include "coordinator/common/clock.h"
 #include "coordinator/common/refusal.h"
@@ -179,6 +180,8 @@ json JobQuery::summary(const JobIndex& index, const RunningJobs& running) const 
   JobCounts weakened;
   std::map<std::string, JobCounts> users;
   std::map<std::string, size_t> by_tag;
+  constexpr size_t kMostTagBytes = 16 << 20;
+  size_t tag_bytes = 0;
   for (const Job& job : index.jobs()) {
     if (job.submission.weakens != 0 && matches_time(job, night) &&
         any_kind.matches_apart_from_time(job, running))
@@ -188,8 +191,12 @@ json JobQuery::summary(const JobIndex& index, const RunningJobs& running) const 
     first_ms = std::min(first_ms, job.submission.submitted_ms);
     if (job.ending) last_ms = std::max(last_ms, job.ending->finished_ms);
     users[job.submission.user].add(job, running);
-    if (const auto tag = job.submission.tags.find(by_tag_); tag != job.submission.tags.end())
-      ++by_tag[tag->second];
+    const auto tag = job.submission.tags.find(by_tag_);
+    if (tag != job.submission.tags.end() && ++by_tag[tag->second] == 1)
+      tag_bytes += tag->second.size() + kParsedValueBytes;
+    if (tag_bytes > kMostTagBytes)
+      throw Refusal(kTooLarge, fmt::format("the values of that tag take over {} MiB; add a filter",
+                                           kMostTagBytes >> 20));
   }
   json summary = all;
   summary["first_submitted_at"] = all.jobs > 0 ? json(api_time(first_ms)) : json();
