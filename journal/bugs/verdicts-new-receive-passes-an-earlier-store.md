@@ -1,19 +1,20 @@
-# A `post_recv` could pass its thread's earlier store
+# A `post_recv` can pass its thread's earlier store
 
-State: fixed
+State: tried and failed
 
-Found by a tester of the fixes to the fabric (a model). 0.3.0 has it too.
+Found by a tester of the fixes to the fabric (a model). It is a documented rule of 0.3.0's fabric, and errs on the side of a violation.
 
-**How it showed.** One thread sets a word and then posts a receive. Another takes the notice and finds the word unset, which is a violation that no x86 has.
+**How it shows.** One thread sets a word and then posts a receive. Another takes the notice and finds the word unset, which is a violation that no x86 has. With `-D fabric.late_receives.PAIR=1` it is `safe`.
+A cover can likewise be called reached.
 
-**Cause.** In a job's first round a `post_recv` takes effect at once, even while its thread's store buffer is not empty. Late receives followed only a `safe`. Under `cpu = arm` a late one passed older stores too, as it lacked the barrier that drivers put before a doorbell.
+**Cause.** In a job's first round a `post_recv` takes effect at once, even while its thread's store buffer is not empty. Late receives follow only a `safe`.
 
-**Fix.** A violation whose trace takes a receive while a store from before its `post_recv` is still buffered does not stand, and the job goes on to the round with late receives. Under `arm`, a late receive has a `store_fence` before it.
+**What failed.** A violation whose trace took such a receive was set aside, and the job went on to the round with late receives. That mended the tester's variant. But the trace of a true bug can take such a receive
+by the way, and was then dropped too. A ring of 24 slots under `cpu = arm` that stores a count before each `post_recv` needed 23,067,914 states to find its failing assertion again, for 872,513. A larger one would
+have ended with no violation, and so would a cancelled job. That is worse than a false alarm which the manual describes, so the fix was undone.
 
-**Rejected.** Making a pool late from the start wherever a `post_recv` can follow a store is simpler. But such a pool pulls no steps and its doorbells fill the store buffer, so correct rings that have a verdict could lose it.
-The price is that the first round of a `safe` job can still reach a cover only in this way.
+Making every such pool late from the start costs as much, and correct rings would pay it too. Making `post_recv` a fence would lose the runs in which a load passes those stores.
 
-**Cost.** One more replay of each trace of a variant with a pool, and one more round for such a violation. Not measured.
+**What stays.** Under `cpu = arm` a late receive has a `store_fence` before it, as drivers put one before a doorbell: `test_a_late_receive_stays_behind_its_threads_stores`. `simulate` has late receives.
 
-**Tests.** `test_a_post_recv_stays_behind_its_threads_stores` and `test_a_post_recv_stays_behind_its_threads_posts` in tests/cli/test_default_bounds.py, which fail on the program from before.
-`posted-receive-passes-post.ring` expected this very violation. The second test now runs it, and needs the first round to find it, which is what the file was written for.
+**Expected to fail.** `test_a_post_recv_stays_behind_its_threads_stores` in tests/known_issues.

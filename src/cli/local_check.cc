@@ -182,7 +182,7 @@ bool rests_on_defaults(const Program& program, const CheckOptions& options, cons
   const nlohmann::json job = nlohmann::json::parse(result.json);
   Needs needs;
   if (job.at("verdict") == "safe") add_needs(needs, program, program, job.at("bounds"));
-  return options.chooses_steps() && (result.is_in_doubt() || !needs.empty());
+  return options.chooses_steps() && (result.lacks_room || !needs.empty());
 }
 
 // Such a `safe` stands only if the ordinary job, which raises those bounds, is safe too.
@@ -192,7 +192,7 @@ Searched search(const Program& program, const CheckOptions& options,
   if (!rests_on_defaults(program, options, chosen.result)) return chosen;
   Searched ordinary = search_stages(program, options.with_usual_steps(), last_words);
   const bool stands =
-      !chosen.result.is_in_doubt() && nlohmann::json::parse(ordinary.result.json).at("verdict") == "safe";
+      !chosen.result.lacks_room && nlohmann::json::parse(ordinary.result.json).at("verdict") == "safe";
   return stands ? chosen : ordinary;
 }
 

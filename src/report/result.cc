@@ -13,7 +13,6 @@
 #include "language/tables/settings.h"
 #include "reference/checker/checker.h"
 #include "reference/merged/merged.h"
-#include "reference/trace/early_receives.h"
 #include "reference/trace/narration.h"
 #include "report/caveats.h"
 #include "report/grounds.h"
@@ -127,11 +126,6 @@ Result add_violation(json& result, const Program& program, const FoundViolation&
       result["reason"] = "a default bound on unreceived notices stopped a run; state a larger `depth`";
       return {.lacks_room = true};
     }
-    if (takes_early_receive(program, trace)) {
-      result["verdict"] = "incomplete";
-      result["reason"] = "a `post_recv` passed an earlier store in a run; put an `mfence` before it";
-      return {.needs_late_receives = true};
-    }
     if (std::string file = write_trace(trace); file.size() <= kMaxTraceBytes) {
       result["violation"] = violation_json(program, trace, found.minimal);
       return {.trace = std::move(file)};
@@ -229,7 +223,6 @@ Result make_result(const Program& program, const ReferenceResult& found, const s
   add_grounds(result, program, found.coverage);
   Result made = finished(result, found.traces.empty() ? "" : write_trace(found.traces[0]));
   made.lacks_room = !found.traces.empty() && rests_on_default_bound(program, found.traces[0]);
-  made.needs_late_receives = !found.traces.empty() && takes_early_receive(program, found.traces[0]);
   return made;
 }
 

@@ -22,13 +22,10 @@ struct Trace;            // reference/trace/trace.h
 inline constexpr int kResultFormatVersion = 1;
 
 struct Result {
-  std::string json;                  // One line.
-  std::string trace;                 // The trace file; empty if there is none.
-  bool rejected = false;             // The reference checker did not accept the violation's path.
-  bool lacks_room = false;           // The search met a violation that only a default bound causes.
-  bool needs_late_receives = false;  // It met one in which a `post_recv` passes an earlier store.
-
-  bool is_in_doubt() const { return lacks_room || needs_late_receives; }
+  std::string json;         // One line.
+  std::string trace;        // The trace file; empty if there is none.
+  bool rejected = false;    // The reference checker did not accept the violation's path.
+  bool lacks_room = false;  // The search met a violation that only a default bound causes.
 };
 
 // Whether the violation may be gone with more room for a pool's notices than the default.

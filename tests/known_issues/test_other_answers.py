@@ -33,6 +33,17 @@ def test_a_probe_that_goes_on_over_a_failed_path_gets_a_verdict(tmp_path):
     expect(check(tmp_path, text % "", "--max-states=1500")["verdict"], right="safe", known="incomplete")
 
 
+@known_bug("verdicts-new-receive-passes-an-earlier-store")
+def test_a_post_recv_stays_behind_its_threads_stores(tmp_path):
+    text = """fabric { } host tx { } host rx { mem marked: bool; }
+        receives pool on rx: 1 = 0; qp link: tx <-> rx { receives = pool; }
+        process sender on tx { send(link, 0); }
+        process filler on rx { marked = true; %s post_recv(pool); }
+        process taker on rx { recv(link); assert(marked); }"""
+    assert check(tmp_path, text % "mfence;")["verdict"] == "safe"
+    expect(check(tmp_path, text % "")["verdict"], right="safe", known="violation")
+
+
 @known_bug("verdicts-new-many-late-loads-are-undecided")
 def test_nine_loads_before_a_store_get_a_verdict_on_arm(tmp_path):
     text = """fabric { cpu = arm; } host h { mem slot[10]: bool; mem head: bool; }

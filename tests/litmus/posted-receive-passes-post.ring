@@ -1,5 +1,5 @@
-// A `post_recv` that takes effect at once lets the peer act while a store and a post are still buffered. A late one does not.
-// expect with fabric.late_receives.q=1: safe
+// A `post_recv` can take effect at once, so the peer can act on it while a store and a post are still buffered.
+// expect: violation final
 
 fabric { }
 

@@ -13,7 +13,6 @@
 #include "language/frontend.h"
 #include "language/tables/settings.h"
 #include "reference/checker/search_on.h"
-#include "reference/trace/early_receives.h"
 #include "report/grounds.h"
 #include "report/result.h"
 #include "report/trace_text.h"
@@ -78,7 +77,6 @@ Attempt try_with_room(const Program& program, const Trace& trace, const Program&
     Needs needs;
     if (const std::optional<Trace>& broken = attempt.tried.trace) {
       if (rests_on_default_bound(other, *broken)) needs.waiting = default_notice_bounds(other);
-      if (takes_early_receive(other, *broken)) needs.late_receives = all_late_receives(other);
       attempt.decided = needs.empty();
       if (attempt.decided) return attempt;
       attempt.tried = {.event = attempt.tried.event, .explanation = "No violation is sure to follow."};
