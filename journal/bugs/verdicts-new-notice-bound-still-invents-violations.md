@@ -7,7 +7,7 @@ Found by a tester of the core (a model), in two gaps of [the first fix](verdicts
 | how it showed | cause | fix |
 |---|---|---|
 | A correct ring with 256 unreceived notices was `stuck`. | A trace stood if it replayed with the most places, 255, though those stopped the run too. | A hang in which a notice waits for such a place does not stand. The job ends `incomplete`. |
-| `replay -D` said that a correct fix violates. | It took every violation as decided. | It asks as a job does, and tries again with more room, or with late receives. |
+| `replay -D` said that a correct fix violates. | It took every violation as decided. | It asks as a job does, and tries again with more room. |
 
 My first try looked at the end of the run into the hang, which is cut short after 5,000 steps.
 

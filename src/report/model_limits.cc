@@ -128,6 +128,13 @@ class ModelLimits {
         fmt::format("with `when_full = wait`, a post on {} waits for room, where a real one fails", waiting));
     add_if(has_step(program_, Code::kRecv) && !program_.old.receives_are_endless,
            "without a pool, an end starts with `depth` receives, and `recv` posts one again at once");
+    const auto is_doorbell = [](const Array& array) { return array.doorbell_of != kNone; };
+    add_if(has_step(program_, Code::kPostRecv) || std::ranges::any_of(program_.arrays, is_doorbell),
+           "a `post_recv` takes effect no later than a store");
+    add_if(posts([](const Post& post, const QueuePair& pair) {
+             return pair.any_arrival && !pair.has_pieces() && is_atomic(post.verb);
+           }),
+           "an atomic never arrives ahead of an earlier write");
     add_if(posts([](const Post& post, const QueuePair&) { return is_flush(post.verb); }),
            fmt::format("a flush covers all earlier writes of its queue pair{}", but_devices_));
   }
@@ -140,6 +147,9 @@ class ModelLimits {
              return pair.reuses && is_atomic(post.verb);
            }),
            "a duplicate atomic gets a stale one's result only on the same word, and before that one has run");
+    add_if(has_step(program_, Code::kReset) &&
+               posts([](const Post&, const QueuePair& pair) { return pair.reuses; }),
+           "no request runs twice because its responder has reset");
   }
 
   const Program& program_;

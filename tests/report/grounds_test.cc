@@ -45,12 +45,18 @@ TEST(Grounds, EachLimitOfTheModelIsNamedWhereItApplies) {
   const std::string plain = assumed_of(two_hosts_with("", "write(q, b.x, 1);"));
   for (const auto& [fabric, code, phrase] :
        {std::array{"", "fetch_add(q, b.x, 1, y); reset(q);", "a duplicate atomic"},
+        std::array{"", "write(q, b.x, 1); reset(q);", "runs twice"},
+        std::array{"placement = any;", "write(q, b.x, 1); fetch_add(q, b.x, 1, y);", "never arrives ahead"},
         std::array{"cpu = arm;", "cpu_fetch_add(y, 1);", "a CPU atomic"},
         std::array{"", "write(q, b.x, 1); await (quiet());", "outlasts all"},
         std::array{"", "atomic { y = 1; }", "one lock"}}) {
     EXPECT_THAT(assumed_of(two_hosts_with(fabric, code)), HasSubstr(phrase));
     EXPECT_THAT(plain, Not(HasSubstr(phrase)));
   }
+  EXPECT_THAT(plain, Not(HasSubstr("`post_recv`")));
+  const std::string pooled = R"(fabric { } host a { } host b { } receives pool on a: 1 = 0;
+    qp q: a <-> b { receives = pool; } process p on a { post_recv(pool); })";
+  EXPECT_THAT(assumed_of(build_program({{{"t.ring", pooled}}, {}})), HasSubstr("`post_recv` takes effect"));
 }
 
 TEST(Grounds, TheSettingsNameAnUnorderedTransport) {
