@@ -29,6 +29,8 @@ To save time, seeds of `compare_variants` that took over a second were passed ov
 | `parts-share-one-fault` | Harmless. A part has no `assume` or `progress`, and may not abort without a fault, so a safe one finishes without any. `finish_together` is needless, and can only send a job back to the whole. | Replaced by `part-puts-off-an-abort`. |
 | `shared-completions-commute` | Harmless by argument, after 1,600 seeds and 96 variants aimed at it. A shared queue keeps no order between ends. Two polls clash by their ends. Two steps that fill it overrun in either order, and one that overruns before a poll does so in the state before. | The clash stays. Replaced by `timed-test-commutes`. |
 
+The 86 were run again after the last changes to hasty searches and pulled steps. One had come to survive, `tape-misses-later-users`, and now has `Tape.TellsApartTheLaterEventsOnAWord`. The 117 were not run again.
+
 Six more are new: two of deferred polls, three of hasty searches and one of parts. `shared-post-eager` is caught only by seed 3,607 of 4,000, so a change to the generator may lose it.
 
 ## Undecided comparisons

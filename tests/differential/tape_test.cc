@@ -82,6 +82,20 @@ TEST(Tape, PlaysWhatThePullerWouldDoOnRandomVariants) {
   EXPECT_GT(compared, 4'000);
 }
 
+// States differ only in whether the fourth and fifth writes go to the word of the first three.
+TEST(Tape, TellsApartTheLaterEventsOnAWord) {
+  const Variant variant{{{"a.ring", R"(
+      fabric { }
+      host a { } host b { mem x[2]: 0..5; } qp q: a <-> b { depth = 8; unplaced = 8; signaled = false; }
+      process writer on a {
+        write(q, b.x[0], 1); write(q, b.x[0], 2); write(q, b.x[0], 3);
+        for (n in 4..5) { var slot: 0..1 = any(0, 1); write(q, b.x[slot], n); }
+      }
+      process reader on b { var seen: 0..5 = x[0]; x[0] = 0; assert(x[1] + seen != 11); })"}},
+                        {}};
+  EXPECT_GT(compare_on(variant, 2'000), 15);
+}
+
 TEST(Tape, PlaysWhatThePullerWouldDoOnProtocols) {
   size_t compared = 0;
   for (uint64_t seed = 0; seed < 12; ++seed) {
