@@ -13,3 +13,5 @@ So something must come from the user, and that is `name`. With none, the safe ch
 The same argument covers two unnamed manifests whose variants are the same in every way, and so share one job. If one of them is mended, the other looks like a checkout that is out of date. `report` fails for it if it is given its path.
 
 **Expected to fail.** `test_a_manifest_that_states_anothers_name_hides_no_violation` in tests/cluster/test_known_issues.py.
+
+It also covers two unnamed manifests on one machine, if the first was deleted or overwritten before the second runs. That is just what an edit or a fresh checkout leaves, and a mended variant must replace its job there.

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/utsname.h>
 
 #include <map>
 #include <nlohmann/json.hpp>
@@ -16,15 +17,24 @@ namespace {
 
 constexpr size_t kMostPathBytes = 1000;  // It must fit a tag.
 
-// A path would not do: two machines can have the same, and one workspace can serve two projects in turn.
-std::string origin_of(const Manifest& manifest) {
-  const std::filesystem::path path = manifest.path;
-  return content_hash(fmt::format("{}/{}", coordinator::SmallFile(path.parent_path(), O_PATH).birthmark(),
-                                  path.filename().string()));
+// Containers can share a host's name, but not the folder at their root.
+std::string this_machine() {
+  utsname names{};
+  uname(&names);
+  return content_hash(fmt::format("{}/{}", names.nodename, coordinator::SmallFile("/", O_PATH).birthmark()));
 }
 
-bool is_of_a_namesake(const nlohmann::json& job, const std::string& own_origin) {
-  return job.at("tags").value(kOriginTag, own_origin) != own_origin;
+bool is_of_a_namesake(const nlohmann::json& job, const Manifest& manifest) {
+  static const std::string kHere = this_machine();
+  if (manifest.states_name) return false;
+  if (job.at("tags").value(kOriginTag, kHere) != kHere) return true;
+  const std::filesystem::path other = job.at("tags").value(kPathTag, "");
+  const std::filesystem::path own = manifest.path;
+  std::error_code error;
+  // Two links to one list find their variants in two folders.
+  return std::filesystem::exists(other, error) &&
+         !(std::filesystem::equivalent(other, own, error) &&
+           std::filesystem::equivalent(other.parent_path(), own.parent_path(), error));
 }
 
 std::string describe_origin(const nlohmann::json& job) {
@@ -34,18 +44,16 @@ std::string describe_origin(const nlohmann::json& job) {
 }  // namespace
 
 nlohmann::json tags_of_origin(const Manifest& manifest) {
-  return {{kPathTag, manifest.path.substr(0, kMostPathBytes)}, {kOriginTag, origin_of(manifest)}};
+  return {{kPathTag, manifest.path.substr(0, kMostPathBytes)}, {kOriginTag, this_machine()}};
 }
 
 void refuse_to_hide_a_namesake(const Manifest& manifest, const std::vector<nlohmann::json>& entries,
                                const Jobs& saved) {
-  if (manifest.states_name) return;
   std::map<std::string, const nlohmann::json*> by_tag;
   for (const nlohmann::json& entry : entries) by_tag[entry.at("tags").at(kEntryTag)] = &entry;
   for (const nlohmann::json* job : jobs_that_count(saved)) {
     const auto own = by_tag.find(job->at("tags").value(kEntryTag, ""));
-    if (own == by_tag.end() || is_job_of(*own->second, *job) ||
-        !is_of_a_namesake(*job, own->second->at("tags").at(kOriginTag)) ||
+    if (own == by_tag.end() || is_job_of(*own->second, *job) || !is_of_a_namesake(*job, manifest) ||
         judge_job(*job, true).standing == NightRow::kAsExpected)
       continue;
     throw InputError(
@@ -57,10 +65,7 @@ void refuse_to_hide_a_namesake(const Manifest& manifest, const std::vector<nlohm
 }
 
 void add_rows_hidden_by_namesakes(Night& night, const Manifest& manifest, const Jobs& jobs) {
-  if (manifest.states_name) return;
-  const auto is_foreign = [own = origin_of(manifest)](const nlohmann::json& job) {
-    return is_of_a_namesake(job, own);
-  };
+  const auto is_foreign = [&](const nlohmann::json& job) { return is_of_a_namesake(job, manifest); };
   const auto foreign = std::ranges::find_if(jobs, is_foreign);
   if (foreign == jobs.end()) return;
   std::multimap<std::string, const nlohmann::json*> by_entry;

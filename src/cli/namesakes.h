@@ -1,7 +1,7 @@
-// A manifest that states no name takes its file's, which another manifest may have by chance. So a job
-// counts as a namesake's if it came from any other folder, on whichever machine. That cannot be told from a
-// second checkout, so neither may replace a job of the other's that has not passed, nor pass on one. For one
-// thread.
+// A manifest that states no name takes its file's, which another manifest may have by chance. So a job counts
+// as a namesake's if it came from another machine, or from another file that still exists. That cannot be
+// told from a second checkout, so neither may replace a job of the other's that has not passed, nor pass on
+// one. For one thread.
 #pragma once
 
 #include <vector>

@@ -338,19 +338,19 @@ def test_no_manifest_passes_on_a_namesakes_night_that_lacks_one_of_its_variants(
     assert done.returncode == 2 and "1 as expected, 1 not submitted" in done.stdout
 
 
-@pytest.mark.parametrize("second_folder", ["one", "two"])
-def test_a_namesake_that_is_out_of_sight_keeps_its_violation(cluster, tmp_path, second_folder):
-    """As on another machine, where the path may be the same."""
-    name = f"far-{second_folder}"
+def test_a_namesake_on_another_machine_hides_no_violation_and_a_fresh_checkout_mends_one(cluster, tmp_path):
     nightly = ["nightly", "--user=far", "--night=2001-02-03", "--wait"]
     (tmp_path / "one").mkdir()
-    manifest = manifest_of(tmp_path / "one", name, "a.ring")
+    manifest = manifest_of(tmp_path / "one", "far", "a.ring")
     (manifest.parent / "a.ring").write_text(VARIANT.replace("BUG = 0", "BUG = 1"))
     assert cluster.run(*nightly, manifest).returncode == 1
-    moved = manifest.parent.rename(tmp_path / "moved")
-    (tmp_path / second_folder).mkdir()
-    done = cluster.run(*nightly, manifest_of(tmp_path / second_folder, name, "a.ring"))
+    manifest_of(manifest.parent, "far", "a.ring")  # The other machine has this at the same path.
+    elsewhere = ["unshare", "--map-root-user", "--uts", "sh", "-c",
+                 'hostname elsewhere && exec "$@"', "-", RINGCHECK]
+    done = subprocess.run([*elsewhere, *nightly, manifest, "--cluster", cluster.file],
+                          capture_output=True, text=True)
     assert done.returncode == 2 and "would hide job" in done.stderr
-    assert cluster.run("report", name).returncode == 1
-    assert cluster.run(*nightly, manifest_of(moved, name, "a.ring")).returncode == 0  # The first, mended.
-    assert cluster.run("report", name).returncode == 0
+    assert cluster.run("report", "far").returncode == 1
+    checkout = manifest.parent.rename(tmp_path / "two")
+    assert cluster.run(*nightly, checkout / "far.json").returncode == 0
+    assert cluster.run("report", "far").returncode == 0
