@@ -53,7 +53,7 @@ CI took 47 minutes on 32 idle cores, most of them with one or two at work. No te
 
 - **A generated source held up its whole layer.** CMake makes a target's custom commands wait for every library that it links, and its objects wait for those commands. So the coordinator's
   units, the longest of all, began only when the other layers were built, in each of the three builds. The embedded files are now object libraries.
-- **Long cases shared a process.** Under AddressSanitizer coordinator_test took 555 s, and three shards of differential_test 364 to 485 s. There are now 80 processes in place of 40, and the litmus files come in five batches.
+- **Long cases shared a process.** Under AddressSanitizer coordinator_test took 555 s, and three shards of differential_test 364 to 485 s. There are now 88 processes in place of 40, and the litmus files come in five batches.
   Optimised, on a busy machine, the longest are `GateModel.LosesNothingToOldDisks` with 98 s, and the simulator's thousand workers. One process for each case was not tried: there are 1,750, and two cores would pay for each start.
 - **pytest's longest files started last**, by the alphabet. They now start first, on as many workers as before.
 

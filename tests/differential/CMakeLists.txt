@@ -6,7 +6,7 @@ add_library(rc_dead_rules STATIC dead_rules.cc)
 target_include_directories(rc_dead_rules PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(rc_dead_rules PUBLIC rc_reference)
 
-ringcheck_test(differential rc_comparison rc_dead_rules rc_expectations rc_generator SHARDS 24)
+ringcheck_test(differential rc_comparison rc_dead_rules rc_expectations rc_generator SHARDS 32)
 
 add_executable(compare_variants compare_variants.cc)
 target_link_libraries(compare_variants PRIVATE rc_comparison rc_dead_rules rc_expectations rc_generator)
