@@ -172,7 +172,16 @@ void find_candidates(const State& state, JobEntry& job) {
   const Workers all = workers_where(state, [&](const WorkerEntry& worker) {
     return worker.in_service() && !job.failures.bar(worker, state.now_ms);
   });
-  Workers chosen = job.describing || job.note.shortages.empty() ? all : untried_group(job, all);
+  const auto worth_a_try = [&](const Workers& some) {
+    return job.describing || job.note.shortages.empty() ? some : untried_group(job, some);
+  };
+  // Nothing shows that a machine has been mended, and to fail there again can cost the whole search.
+  Workers sound = all;
+  std::erase_if(sound, [&](const WorkerEntry* worker) {
+    return job.failures.faulty.contains(worker->name) && worker->resident != &job;
+  });
+  Workers chosen = worth_a_try(sound);
+  if (chosen.empty()) chosen = worth_a_try(all);
   // A group that is still searching makes do with what there is.
   if (chosen.empty() && !job.members.empty()) chosen = all;
   shun_small(job, chosen);

@@ -443,6 +443,19 @@ TEST_F(Blame, ACancelledJobSaysWhatItsTraceWaitsFor) {
             "in service");
 }
 
+TEST_F(Blame, AJobGoesBackToAMachineThatFailedItOnlyIfItMust) {
+  add_workers({4, 4});
+  submit();
+  fail(Failed::kMachine);
+  task().outgrown = true;
+  reach({.phase = MemberPhase::kSearching, .needed_members = 2});
+  run_for(600'000);
+  ASSERT_EQ(placed.size(), 2);
+  fail(Failed::kSickWorker);
+  ASSERT_EQ(placed.size(), 3);
+  EXPECT_EQ(placed.back().worker, 1);
+}
+
 TEST_F(Blame, MachinesThatKillChildrenMakeAJobWaitForADay) {
   add_workers({4, 4, 4});
   submit();
