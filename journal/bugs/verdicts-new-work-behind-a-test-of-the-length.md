@@ -5,7 +5,8 @@ Found by a tester who read the reductions (a model). A watchdog's only `progress
 
 **Cause.** A service's `abort` is a way out while its code can still come to work of its own. A fixed length folds the test and loses that code. Under `any` the test stays, so the work counted at every length.
 
-**Fix.** Work counts only if no branch, assertion or choice of a stream on the way to it compares the length with a constant. That can only turn a proof into an alarm.
+**Fix.** Work counts only if no branch, assertion or choice of a stream on the way to it could be decided by the length alone. That can only turn a proof into an alarm.
+My first fix looked for comparisons, and its tester (a model) got past it with `if (N - 5)`. The rule now follows the folding itself.
 
 **Cost.** None for a variant without such a test.
 

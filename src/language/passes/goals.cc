@@ -34,22 +34,22 @@ void find_avoidable_assumptions(Thread& thread) {
   }
 }
 
-// Whether it compares a length of `any` with a constant. Each fixed length folds that, and so loses code.
-bool tests_length(const Program& program, const Instruction& at) {
-  const auto is_test = [&](const Expr& expr) {
-    std::set<Op> inside;
-    for (const ExprId operand : {expr.a, expr.b}) {
-      for_each_part(program, operand, [&](const Expr& part) { inside.insert(part.op); });
-    }
-    return inside.contains(Op::kLength) && !inside.contains(Op::kVar) && !inside.contains(Op::kWord);
+// Whether a fixed length may make a constant of an expression that holds a length of `any`, or decide its
+// truth.
+bool length_decides(const Program& program, ExprId id) {
+  if (id == kNone) return false;
+  const Expr& expr = program.exprs[id];
+  if (expr.op == Op::kVar || expr.op == Op::kWord) return false;
+  const auto decides = [&](ExprId operand) { return length_decides(program, operand); };
+  if (expr.op == Op::kAnd || expr.op == Op::kOr) return decides(expr.a) || decides(expr.b);
+  if (expr.op == Op::kCond) return decides(expr.a);
+  const auto is_fixed = [&](ExprId operand) {
+    return operand == kNone || program.exprs[operand].op == Op::kConst;
   };
-  bool found = false;
-  for_each_operand(at, [&](ExprId operand) {
-    for_each_part(program, operand, [&](const Expr& part) {
-      found = found || (part.op >= Op::kMin && part.op <= Op::kGe && is_test(part));
-    });
-  });
-  return found;
+  const bool first = decides(expr.a);
+  const bool second = decides(expr.b);
+  return expr.op == Op::kLength ||
+         ((first || second) && (first || is_fixed(expr.a)) && (second || is_fixed(expr.b)));
 }
 
 // The aborts that a thread can still come to at some length, and the work that it can come to at every one.
@@ -65,8 +65,9 @@ struct Ahead {
     });
     walk(thread, from, [&](Pc pc) {
       const Instruction& at = thread.code[pc];
-      const bool can_fold = at.code == Code::kBranch || at.code == Code::kAssert || at.code == Code::kDeliver;
-      if (can_fold && tests_length(program, at)) return false;
+      const bool tests = at.code == Code::kBranch || at.code == Code::kAssert;
+      if (length_decides(program, tests ? at.value : at.code == Code::kDeliver ? at.pick.index : kNone))
+        return false;
       if (at.code == Code::kDeliver) streams.insert(at.pick.ids.begin(), at.pick.ids.end());
       has_progress = has_progress || at.code == Code::kProgress;
       return goes_on(at);
