@@ -5,7 +5,7 @@ that list line by line. It read the code for each disagreement. That was a check
 
 ## Promises that are weaker
 
-### To keep one of the brief's
+### To keep one that matters more
 
 | 0.3.0 promised | now | for the sake of |
 |---|---|---|
@@ -53,8 +53,8 @@ Nothing had shown that these must be weaker. So a model ran 0.3.0 and this relea
 There are two new ones.
 
 - **A default bound keeps making a step wait.** A heartbeat that stores for ever, beside a thread that reads it, was `safe` after 6 states. It is now `incomplete` at `stores = 255`. The variant states no bound on its store buffer,
-  so it has infinitely many states, and the brief allows `safe` only if all of them were explored. Nor does a short buffer stand for a long one: [one of two words hid a real bug](bugs/verdicts-03-known-violation-passes.md). So the old promise must yield.
-- **The model cannot follow a late load.** Nine loads before a store were `safe`, and are `incomplete`. While the model misses runs, the brief forbids `safe`. But a fuller model would decide, so this is [a bug](bugs/verdicts-new-many-late-loads-are-undecided.md).
+  so it has infinitely many states, and `safe` is allowed only if all of them were explored. Nor does a short buffer stand for a long one: [one of two words hid a real bug](bugs/verdicts-03-known-violation-passes.md). So the old promise must yield.
+- **The model cannot follow a late load.** Nine loads before a store were `safe`, and are `incomplete`. While the model misses runs, it may not say `safe`. But a fuller model would decide, so this is [a bug](bugs/verdicts-new-many-late-loads-are-undecided.md).
   `results.md` keeps the reason in its list, since users meet it.
 
 ### When `minimal` is false
@@ -71,7 +71,7 @@ They are parts again, so the old promise holds.
 
 | new limit | why it stands |
 |---|---|
-| All users together have 256 MiB of bodies under way, and they take turns. | The brief has 40 users. At 128 MiB each they would hold 5 GiB, and a coordinator has 4. A user who is alone still gets 128 MiB. |
+| All users together have 256 MiB of bodies under way, and they take turns. | A cluster must serve 40 users. At 128 MiB each they would hold 5 GiB, and a coordinator has 4. A user who is alone still gets 128 MiB. |
 | Unread answers, a check's memory, a trace's page and a request's time are bounded. | 0.3.0 named no limit for the first three, and one user could [fill a coordinator's memory](bugs/service-07-unread-answers-fill-memory.md) or [all its checking threads](bugs/service-05-one-variant-blocks-all-submissions.md). The 20 s are now a processor's, which is no less. A variant of 256 threads and 23,000 steps was still taken; none was found that needs 448 MiB. |
 | A body other than a submission has 1 MiB. | The largest that means anything is a drain of 4,096 names of 100 bytes, which is 412 KiB. One with names of 128 bytes was taken. |
 | A request's names, parameters and tags have 1 MiB once compressed. | 0.3.0's code had that limit too, though its documents did not say so. A request is saved whole or not at all, in one entry, and etcd bounds that. |
@@ -81,21 +81,21 @@ They are parts again, so the old promise holds.
 | | the documents said both | settled as |
 |---|---|---|
 | 1 | A leader short of memory changes no verdict, and it makes a `safe` `incomplete`. | The stronger. A part that does not fit leads to the whole search, as in `check`, so the exception for methods is deleted. Only a bound's caveat can differ. |
-| 2 | No failure of a machine becomes a result, and a partition or a full disk can end a job. | The stronger, for 24 hours. The job then ends `incomplete`, because the brief also has every job end. |
+| 2 | No failure of a machine becomes a result, and a partition or a full disk can end a job. | The stronger, for 24 hours. The job then ends `incomplete`, because every job must also end. |
 | 3 | A job that is stopped in the walk back is `incomplete`, and it is a `violation`. | The stronger. A cancel waits for the walk. Ctrl-C keeps an early trace, and `commands.md` now says so. |
 | 4 | A violation from an early trace is always reused, never, and only at a limit. | Only at a limit, where it depends on the variant alone. All three pages now agree with the code. |
 | 5 | A hang's trace ends at the first hopeless state, and some steps later. | The stronger. What [still breaks it](bugs/verdicts-29-hang-trace-not-minimal.md) counts as a bug. |
 | 6 | A failure always gives a completion, and a silent adapter gives none. | The second, which is the harsher fabric, and so the stronger `safe`. `language.md` has the exception. |
 | 7 | `flush` and its kin mean visible, and they do not wait for device memory. | The second, likewise. |
-| 8 | `any` works but for sums and packing, and much else is refused. | The list in `language.md`, which the README now sums up. The brief does not ask for `any`. |
+| 8 | `any` works but for sums and packing, and much else is refused. | The list in `language.md`, which the README now sums up. No requirement asks for `any`. |
 | 9 | Levels are repeated in four cases, and also for a missing waypoint. | Five cases, all for want of room or for a level that does not end. `promises.md` covered them already. |
-| 10 | A trace costs a few percent, and it can cost a second search. | The second, which was measured. The brief promises the shortest trace, and no price. The changelog withdraws the first. |
+| 10 | A trace costs a few percent, and it can cost a second search. | The second, which was measured. The shortest trace is required, at whatever price. The changelog withdraws the first. |
 | 11 | A group has up to 256 members, and any number. | `--workers` takes up to 4,096. Spare workers join up to half the partitions, which is usually 256. `scheduler.md` says both. |
 | 12 | The engines' options change no verdict, and they agree only where both decide. | Both. None turns `safe` into `violation` or back, and `incomplete` proves nothing. |
 | 13 | The portable `check` needs a folder for scratch files, and it does not. | The stronger. It was run with a `TMPDIR` that does not exist. |
 | 14 | After a power cut all three coordinators must be back, and two suffice. | The stronger, with `rejoin`. `test_after_a_power_cut_two_may_rejoin_in_any_order` holds it. |
 | 15 | No job can freeze a worker, and a job is charged if it hangs one. | The stronger. A worker that hangs starts afresh by itself. |
-| 16 | Every violation is decided breadth-first, and a stopped job's comes from random runs. | Both. Every finished search gives the shortest trace, as the brief asks, and a stopped one keeps the trace that it has shown. |
+| 16 | Every violation is decided breadth-first, and a stopped job's comes from random runs. | Both. Every finished search gives the shortest trace, as is required, and a stopped one keeps the trace that it has shown. |
 
 ## Exceptions that are gone
 

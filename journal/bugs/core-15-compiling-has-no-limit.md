@@ -24,7 +24,7 @@ Still open: the counts are no bound on seconds, as the invariant above shows, an
 Tests: `test_a_variant_that_would_compile_for_hours_is_refused` and `test_a_variant_that_would_be_analysed_for_minutes_is_refused` in tests/cli/test_limits.py, and
 `Compiling.AStopEndsTheAnalysisThatPrecedesTheChild`.
 
-The limit on steps first counted all threads together, and so refused 130 short ones that 0.3.0 checks in 51 s. The keeper of the known issues (a model) found that. It now counts each thread by itself,
+The limit on steps first counted all threads together, and so refused 130 short ones that 0.3.0 checks in 51 s. A developer (a model) found that, in trying 0.3.0's promises on this release. It now counts each thread by itself,
 and the language's limit on code bounds the rest. `Compiling.ManyShortThreadsAreNotRefused` failed before.
 
 **Expected to fail.** `test_a_long_thread_within_the_limits_of_the_language_is_not_refused` in tests/known_issues. Only a clock shows the rest.

@@ -13,7 +13,7 @@ survives a [short literal search](verdicts-second-search.md).
 
 ## Planted bugs
 
-Each of the 221 in tests/mutants/bugs.toml has been caught by the tests that it names. That was not one run on one commit. The table had 215: 86 were caught on 3abb462, and 117 on 2999b4d.
+Each of the 222 in tests/mutants/bugs.toml has been caught by the tests that it names. That was not one run on one commit. The table had 215: 86 were caught on 3abb462, and 117 on 2999b4d.
 To save time, seeds of `compare_variants` that took over a second were passed over in the second run. The other twelve follow. None showed a wrong answer in the product.
 
 | Survivor | Why | Now |
@@ -31,7 +31,7 @@ To save time, seeds of `compare_variants` that took over a second were passed ov
 
 The 86 were run again after the last changes to hasty searches and pulled steps. One had come to survive, `tape-misses-later-users`, and now has `Tape.TellsApartTheLaterEventsOnAWord`. The 117 were not run again.
 
-Six more are new: two of deferred polls, three of hasty searches and one of parts. `shared-post-eager` is caught only by seed 3,607 of 4,000, so a change to the generator may lose it.
+Seven more are new: two of deferred polls, four of hasty searches and one of parts. `shared-post-eager` is caught only by seed 3,607 of 4,000, so a change to the generator may lose it.
 
 ## Undecided comparisons
 

@@ -2,7 +2,7 @@
 
 State: fixed
 
-Found by a tester's lead about `--junit` (a model), and a search for its kind.
+Found by a tester of `--junit` (a model), and by a search for its kind.
 
 **How it showed.** `check a.ring --trace-out bug.json --junit bug.a.json` wrote the trace and then the report to one file. `check m.json --junit=m.json` destroyed the manifest, and `--junit` could do the same to a
 cluster file, a trace, or a manifest with a syntax error. `--html=./out` beside `--trace-out=out` lost the trace.

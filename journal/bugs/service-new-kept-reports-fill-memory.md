@@ -13,7 +13,7 @@ Two requests for one report at once now compute it once.
 
 **The same kind.** Lists, waits and reports copied all their jobs' records before the first piece. A job that records an error may have parameters of many megabytes, so one `/wait` that named it 1,000 times
 took gigabytes. Records are now copied 4 MiB at a time. Reports, the weakenings of a job from another build, and the replay that stands in for a lost result all compiled in the coordinator.
-They now share one helper process, with the limits of a check.
+They now share one helper process, with the limits of a check. A batch of results keeps that helper for all its calls, which spares only time, and has no test of its own.
 
 **Cost.** The report of the tester's night covers its newest 900 jobs or so. `ringcheck report` judges on the client, and has no such limit. Six jobs of the examples counted 16 to 23 kB each, so 1,500 of those fit; [some violations did not](service-new-report-drops-ordinary-night.md).
 

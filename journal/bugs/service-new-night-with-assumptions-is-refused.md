@@ -10,6 +10,7 @@ Found by a tester of the service's fixes (a model).
 
 **Fix.** A submitted job counts once, as in 0.3.0. Weakened jobs have a limit of their own, 400,000, which is over 18 for each job of a full queue. Their text is bounded where it is held:
 the scheduler gets at most 15,000 of them, with 256 MiB, at a time.
+While none of the others can be given to it, they are looked at again only after a job has come, ended or been cancelled. That spares only time, and has no test of its own.
 
 Letting `nightly` outwait a full queue was not chosen: it would run for most of the night, and not help the API's other clients.
 
