@@ -360,6 +360,17 @@ def test_a_late_receive_stays_behind_its_threads_stores(tmp_path, cpu):
     check(variant(tmp_path, PASSES_A_STORE % "post_recv(pool); marked = true;"), *options, status=1)
 
 
+def test_a_receive_that_passes_a_store_is_no_way_out_of_a_hang(tmp_path):
+    text = """fabric { } host tx { } host rx { mem marked: bool; }
+        receives pool on rx: 1 = 0; qp link: tx <-> rx { receives = pool; depth = 1; when_full = wait; }
+        service sender on tx { loop { send(link, 0); poll(link); } }
+        service filler on rx { loop { %s mfence; await (!marked); } }
+        process taker on rx { loop { recv(link); if (!marked) { break; } marked = false; } }"""
+    result = check(variant(tmp_path, text % "marked = true; post_recv(pool);"), status=1)
+    assert (result["violation"]["kind"], result["raised"]) == ("stuck", {"late_receives.link": 1})
+    assert "raised" not in check(variant(tmp_path, text % "post_recv(pool); marked = true;"), status=0)
+
+
 def test_random_runs_have_late_receives(tmp_path):
     run("simulate", ROOT / "tests/litmus/load-passes-late-receive.ring", "--runs=100000", status=1)
     path = variant(tmp_path, PASSES_A_STORE % "marked = true; post_recv(pool);")

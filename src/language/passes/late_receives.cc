@@ -7,8 +7,20 @@
 #include "language/passes/passes.h"
 
 namespace ringcheck::language {
+namespace {
+
+void add_barriers(Thread& thread) {
+  for (Pc pc = 0; pc < thread.code.size(); ++pc) {
+    if (thread.code[pc].code == Code::kPostRecv) thread.code[pc - 1].code = Code::kStoreFence;
+  }
+}
+
+}  // namespace
 
 void buffer_receives(Program& program) {
+  if (program.cpu == Cpu::kArm && !program.old.stores_follow_loads) {
+    std::ranges::for_each(program.threads, add_barriers);
+  }
   for (uint32_t pool = 0; program.cpu != Cpu::kSc && pool < program.pools.size(); ++pool) {
     const SharedQueue& declared = program.pools[pool];
     if (std::ranges::none_of(declared.ends,
@@ -23,9 +35,8 @@ void buffer_receives(Program& program) {
     const ExprId zero = program.exprs.size();
     program.exprs.push_back({.op = Op::kConst});
     for (Thread& thread : program.threads) {
-      for (Pc pc = 0; pc < thread.code.size(); ++pc) {
-        if (Instruction& at = thread.code[pc]; at.code == Code::kPostRecv && at.number == pool) {
-          thread.code[pc - 1].code = program.cpu == Cpu::kArm ? Code::kStoreFence : Code::kJump;
+      for (Instruction& at : thread.code) {
+        if (at.code == Code::kPostRecv && at.number == pool) {
           at.code = Code::kStore;
           at.word = doorbell;
           at.value = zero;
