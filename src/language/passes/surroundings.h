@@ -14,7 +14,8 @@ class Surroundings {
 
   // A load of a word that others write.
   bool can_be_late(const Instruction& at) const { return at.code == Code::kLoad && changes_[at.word.array]; }
-  // Ringing a doorbell is a store too.
+  // A store that others can see. Ringing a doorbell is one too. A test counts as one, since it has no old
+  // values by which to pass a load.
   bool is_seen_store(const Instruction& at) const;
   // Whether one can come at that pc or later, ahead of the next fence for loads.
   bool store_follows(Pc pc) const { return store_follows_[pc]; }
