@@ -21,7 +21,7 @@ has yet to run. So no value reaches a word that it could not reach before, and n
 
 `simulate` had no late receives, and now always has them: `test_random_runs_have_late_receives`.
 
-**Cost.** Only for a variant that resets under `reuse = same`, which no example and no ring of the nights does. Not measured. A requester times out on any duplicate that the table does not answer, though a real responder may still have its result.
+**Cost.** Only for a variant that resets under `reuse = same`, which no example and no ring of the nights does. Not measured. These rules made two false `safe`s of their own, by [answered reads](verdicts-new-answered-read-ends-the-duplicates.md) and by [endless discards](verdicts-new-endless-discards-hide-a-hang.md).
 
 The program from before gives the other verdict on each of these tests.
 
@@ -38,10 +38,11 @@ The program from before gives the other verdict on each of these tests.
 | what | why |
 |---|---|
 | A duplicate atomic gets the result of one on another word, or of one that has run, as all have under `atomics = ordered`. | That needs a saved result in the state, through which values flow between words. Ranges, dead values and forms would each need a new argument. The duplicate times out instead. |
+| A new read or flush takes the response to a stale one, which has its sequence number and no address. A tester of the fabric (a model) found that `Assumes` had lost its phrase for this, which is back. | Values would flow between words in the same way. |
 | A responder resets with a request unacknowledged, and runs its retransmission again. | Not attempted: a request keeps no copy of what it has sent. No source was checked. |
 | EFA's doorbell is a posted write, which a later store may pass on x86 too. | Not attempted. `cpu = arm` has those runs. |
 | Torn words, UC, ranged flushes and host crashes. | The language has no way to say them. |
 
-`reuse = fresh` rules out the first two.
+`reuse = fresh` rules out the first three.
 
 **Expected to fail.** `test_a_duplicate_atomic_gets_the_result_of_another_word` in tests/known_issues.

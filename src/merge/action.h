@@ -57,6 +57,7 @@ enum class ActionKind : uint8_t {
   kDropAtomics,
   kFallSilent,  // The actor is the end.
   kDiscard,
+  kCatchUp,
 };
 
 inline constexpr uint32_t kPerAge = 256;
@@ -119,6 +120,7 @@ constexpr ActionRow action_row(ActionKind kind) {
     case ActionKind::kDropAtomics: return like(StepKind::kDropAtomics, kNever);
     case ActionKind::kFallSilent: return like(StepKind::kFallSilent, kNever);
     case ActionKind::kDiscard: return like(StepKind::kDiscard, kNever);
+    case ActionKind::kCatchUp: return like(StepKind::kCatchUp, kNever);
   }
   return {};
 }

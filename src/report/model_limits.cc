@@ -59,6 +59,12 @@ class ModelLimits {
     return false;
   }
 
+  bool has_test() const {
+    return std::ranges::any_of(program_.threads, [](const Thread& thread) {
+      return std::ranges::any_of(thread.code, is_test, &Instruction::code);
+    });
+  }
+
   std::string arm_phrase() const {
     if (program_.old.stores_follow_loads) return "the CPU orders like Arm, but no store passes a load";
     return has_step(program_, Code::kDeliver) && has_step(program_, Code::kPost)
@@ -81,6 +87,8 @@ class ModelLimits {
     add_if(program_.cpu == Cpu::kArm &&
                (has_step(program_, Code::kCpuFetchAdd) || has_step(program_, Code::kCpuCompareSwap)),
            "a CPU atomic keeps its order with stores, which a relaxed one need not");
+    add_if(program_.cpu == Cpu::kArm && has_test(),
+           "a test such as `has_notice` passes a load only where a store could, and never in a guard");
     add_if(program_.old.post_is_fence, "a post drains the store buffer");
   }
 
@@ -147,6 +155,10 @@ class ModelLimits {
              return pair.reuses && is_atomic(post.verb);
            }),
            "a duplicate atomic gets a stale one's result only on the same word, and before that one has run");
+    add_if(has_step(program_, Code::kReset) && posts([](const Post& post, const QueuePair& pair) {
+             return pair.reuses && is_sampled(post.verb);
+           }),
+           "no read or flush gets the response to a stale one");
     add_if(has_step(program_, Code::kReset) &&
                posts([](const Post&, const QueuePair& pair) { return pair.reuses; }),
            "no request runs twice because its responder has reset");

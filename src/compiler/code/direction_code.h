@@ -66,7 +66,9 @@ class DirectionCode {
   void lose_stale() const;
   void discard();  // Comes back, with the packet still in flight, only if it needs a reply and gets none.
   void drop_oldest_packet();
-  void count_sequence_number(Value is_oldest) const;
+  void catch_up();
+  Value may_be_duplicate() const;
+  void count_sequence_number(Value shows_agreement) const;
   Value peer_is_rejoining() const;
   Value displaced() const { return state_.displaced.get(code_); }
   Value stale() const { return state_.stale.size(code_); }

@@ -149,8 +149,18 @@ void DirectionCode::accept_stale(Value index) {
   code_.leave(wake_self() | wake_receivers());
 }
 
-void DirectionCode::count_sequence_number(Value is_oldest) const {
-  state_.displaced.set(code_, (displaced() && !is_oldest) || peer_is_rejoining());
+void DirectionCode::count_sequence_number(Value shows_agreement) const {
+  state_.displaced.set(code_, (displaced() && !shows_agreement) || peer_is_rejoining());
+}
+
+Value DirectionCode::may_be_duplicate() const {
+  return displaced() && !peer_is_rejoining() && first_untransmitted() > placing() && !is_refused();
+}
+
+void DirectionCode::catch_up() {
+  code_.leave_if(!may_be_duplicate(), kNotEnabled);
+  state_.displaced.set(code_, 0);
+  code_.leave(wake_self());
 }
 
 void DirectionCode::drop_oldest_packet() {
@@ -160,8 +170,7 @@ void DirectionCode::drop_oldest_packet() {
 
 void DirectionCode::discard() {
   const Value at = placing();
-  code_.leave_if(!displaced() || peer_is_rejoining() || first_untransmitted() <= at || is_refused(),
-                 kNotEnabled);
+  code_.leave_if(!may_be_duplicate(), kNotEnabled);
   code_.when(item_is(at, Item::kWord) || item_is(at, Item::kNotice), [&] {
     const Value immediate = item_is(at + !item(at, Part::kLast), Item::kImmediate);
     code_.when(item(at, Part::kLast) || immediate, [&] {

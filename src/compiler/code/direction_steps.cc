@@ -128,8 +128,11 @@ void DirectionCode::accept() {
 }
 
 Value DirectionCode::try_accept() {
+  const bool counts = state_.displaced.total_bits() != 0;
+  const Cell is_probe = code_.cell(0);
+  code_.when(counts ? has_packets() : 0, [&] { is_probe.set(item_is(placing(), Item::kProbe)); });
   const Value taken = call(Routine::kAccept, 0, [&] { accept(); });
-  code_.when(state_.displaced.total_bits() != 0 ? taken : 0, [&] { count_sequence_number(1); });
+  code_.when(counts ? taken : 0, [&] { count_sequence_number(!is_probe.get()); });
   drop_marks();
   return taken;
 }

@@ -184,6 +184,7 @@ class ScanWriter {
       case ActionKind::kExecute:
         return direction.unexecuted() > action.choice;
       case ActionKind::kDiscard:
+      case ActionKind::kCatchUp:
         return direction.displaced() && direction.has_packets();
       case ActionKind::kDropAtomics:
         return direction.abandoned();

@@ -37,7 +37,8 @@ constexpr auto kDescribed = std::to_array({ActionKind::kFetch,
                                            ActionKind::kLand,
                                            ActionKind::kRaise,
                                            ActionKind::kDropAtomics,
-                                           ActionKind::kDiscard});
+                                           ActionKind::kDiscard,
+                                           ActionKind::kCatchUp});
 
 std::vector<uint32_t> words_of(const Plan& plan, const AddressSpace& space) {
   std::vector<uint32_t> words;

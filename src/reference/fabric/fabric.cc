@@ -234,6 +234,8 @@ bool Fabric::enabled(const State& state, Step step) const {
       return rules::stale_wait(*this, state, actor, which) == Wait::kNot;
     case StepKind::kDiscard:
       return rules::can_discard(program_, state, actor);
+    case StepKind::kCatchUp:
+      return rules::may_be_duplicate(program_, state, actor);
     case StepKind::kLoseStale:
       return !state.ends[actor].stale.empty();
     case StepKind::kOvertake:
@@ -301,6 +303,7 @@ Outcome Fabric::apply(State& state, Step step, Observer* observer) const {
     case StepKind::kFallSilent: rules::fall_silent(state.ends[rules::end_to_fall_silent(*this, state, step)]); break;
     case StepKind::kAcceptStale: rules::accept_stale(move, actor, which); break;
     case StepKind::kDiscard: rules::discard(move, actor); break;
+    case StepKind::kCatchUp: state.ends[actor].displaced = false; break;
     case StepKind::kLoseStale: rules::lose_stale(state.ends[actor]); break;
     case StepKind::kOvertake: rules::overtake(move, actor, which); break;
     case StepKind::kNoReceive: rules::refuse_notice(move, actor); break;

@@ -209,7 +209,8 @@ void accept(Move& move, EndId requester) {
   EndState& responder = move.state.ends[peer_of(requester)];
   const Packet packet = take_oldest(sender.in_flight);
   const bool early = move.program.queue_pair_of(requester).early_notice;
-  count_sequence_number(move, requester, true);
+  // A duplicate read or flush can be answered too, so one that is served shows nothing.
+  count_sequence_number(move, requester, !is_sampled(packet.verb));
 
   if (is_write(packet.verb)) {
     const bool last = (packet.last && (!packet.notice || early)) || move.fabric.word_places(requester) != 0;

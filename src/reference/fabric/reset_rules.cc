@@ -179,16 +179,21 @@ void accept_stale(Move& move, EndId requester, uint32_t index) {
 }
 
 // What a responder accepts between its own reset and its peer's counts towards the next connection.
-void count_sequence_number(Move& move, EndId requester, bool is_oldest) {
+void count_sequence_number(Move& move, EndId requester, bool shows_agreement) {
   bool& displaced = move.state.ends[requester].displaced;
-  displaced = (displaced && !is_oldest) || (reuses_sequence_numbers(move.program, requester) &&
-                                            move.state.ends[peer_of(requester)].rejoining);
+  displaced = (displaced && !shows_agreement) || (reuses_sequence_numbers(move.program, requester) &&
+                                                  move.state.ends[peer_of(requester)].rejoining);
+}
+
+bool may_be_duplicate(const Program& program, const State& state, EndId requester) {
+  const EndState& end = state.ends[requester];
+  return end.displaced && !state.ends[peer_of(requester)].rejoining && !end.in_flight.empty() &&
+         !is_refused(program, state, requester);
 }
 
 bool can_discard(const Program& program, const State& state, EndId requester) {
   const EndState& end = state.ends[requester];
-  return end.displaced && !state.ends[peer_of(requester)].rejoining && !end.in_flight.empty() &&
-         !is_refused(program, state, requester) &&
+  return may_be_duplicate(program, state, requester) &&
          (end.answered == 0 || !replies(end.in_flight.front().verb));
 }
 

@@ -131,10 +131,11 @@ uint32_t first_stale_accepted(const Program& program, const State& state, EndId 
 Wait stale_wait(const Fabric& fabric, const State& state, EndId requester, uint32_t index);
 void accept_stale(Move& move, EndId requester, uint32_t index);
 void lose_stale(EndState& end);
+bool may_be_duplicate(const Program& program, const State& state, EndId requester);
 bool can_discard(const Program& program, const State& state, EndId requester);
 void discard(Move& move, EndId requester);
 // The responder accepts a packet, which `is_oldest` in flight or overtakes.
-void count_sequence_number(Move& move, EndId requester, bool is_oldest);
+void count_sequence_number(Move& move, EndId requester, bool shows_agreement);
 
 bool has_wrong_key(const State& state, Verb verb, Grant grant);
 void change_key(State& state, uint32_t region);

@@ -49,7 +49,8 @@ constexpr std::array kOrderOnAnEnd = {ActionKind::kFetch,
                                       ActionKind::kDropByLoss,
                                       ActionKind::kDropByLinkFailure,
                                       ActionKind::kDropAtomics,
-                                      ActionKind::kDiscard};
+                                      ActionKind::kDiscard,
+                                      ActionKind::kCatchUp};
 static_assert(std::ranges::all_of(kActions, [](ActionKind kind) {
   return std::ranges::count(kOrderOnAnEnd, kind) == (is_of_end(kActions[kind].step) ? 1 : 0);
 }));
@@ -116,7 +117,7 @@ class MergedSteps {
       case ActionKind::kAcceptStale: return list_choices(kind, literal, state_.ends[actor].stale.size());
       case ActionKind::kDeny: return list_choices(kind, literal, plan_.program.regions.empty() ? 0 : 2);
       case ActionKind::kFallSilent: return list_silences(literal);
-      case ActionKind::kDiscard: case ActionKind::kDropAtomics: case ActionKind::kLoseStale: case ActionKind::kGetDenial: return offer_if(fabric_.enabled(state_, literal), take);
+      case ActionKind::kDiscard: case ActionKind::kCatchUp: case ActionKind::kDropAtomics: case ActionKind::kLoseStale: case ActionKind::kGetDenial: return offer_if(fabric_.enabled(state_, literal), take);
       case ActionKind::kPieceAtRequester: case ActionKind::kPieceAtResponder: case ActionKind::kRepeatWord: case ActionKind::kCompleteAny:
       case ActionKind::kAcceptDatagram: case ActionKind::kRepeatDatagram: case ActionKind::kDrop: case ActionKind::kDropByLoss: case ActionKind::kDropByLinkFailure:
       case ActionKind::kResendWord: return offer_each(kind, actor, start_);

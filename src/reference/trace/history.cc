@@ -228,6 +228,7 @@ void History::follow_end(const State& before, const State& after, uint32_t index
     case StepKind::kLand:
     case StepKind::kRaise:
     case StepKind::kInvalidate:
+    case StepKind::kCatchUp:
     case StepKind::kKillAdapter:
     case StepKind::kFallSilent:
     case StepKind::kDrain:

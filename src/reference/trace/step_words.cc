@@ -165,7 +165,7 @@ Subject subject_of(const Fabric& fabric, const State& before, Step step) {
     return {.remark = " on " +
                       fabric.program().queue_pair_of(rules::end_to_fall_silent(fabric, before, step)).name};
   }
-  if (step.kind == StepKind::kDiscard) {
+  if (step.kind == StepKind::kDiscard || step.kind == StepKind::kCatchUp) {
     return {name_of(before.ends[step.actor].in_flight.front().verb)};
   }
   if (row.subject == StepRow::kItem) {
