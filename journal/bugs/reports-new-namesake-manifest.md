@@ -25,3 +25,6 @@ Each time `report` had excused some kind of row, so it now excuses none.
 
 **Tests.** In tests/cluster/test_nights.py: `test_a_manifest_replaces_no_job_of_a_namesake_unless_it_states_that_name`, `test_no_manifest_passes_on_a_namesakes_job`, `test_a_namesake_on_another_machine_hides_no_violation_and_a_fresh_checkout_mends_one`
 and `test_no_manifest_passes_on_a_namesakes_night_that_lacks_one_of_its_variants`. All were seen to fail without their fix.
+
+The tester of that fix (a model) ran a manifest as `../rings.json` from a folder that was then removed, and through a link that was then moved. The saved path led nowhere, so the manifest counted as deleted and its violation was hidden.
+The path now has its folder resolved, and one that cannot be looked up, or that its tag had to cut or recode, counts as a namesake's. `test_a_namesake_is_known_though_the_way_to_it_is_gone` failed before.

@@ -111,7 +111,9 @@ Manifest manifest_from(const json& root, const std::filesystem::path& path) {
          "must be 1 to 64 letters, digits, dots, dashes and underscores");
   demand(root.value("format", json(1)) == 1, "format", "must be 1");
   Manifest manifest{.name = name, .folder = path.parent_path()};
-  manifest.path = std::filesystem::absolute(path);
+  // It must name the file for as long as that exists, whatever becomes of the links and folders on the way.
+  manifest.path =
+      std::filesystem::weakly_canonical(std::filesystem::absolute(path).parent_path()) / path.filename();
   manifest.states_name = root.contains("name");
   ManifestEntry defaults;
   for (const auto& [key, value] : root.items()) {

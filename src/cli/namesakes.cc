@@ -24,6 +24,11 @@ std::string this_machine() {
   return content_hash(fmt::format("{}/{}", names.nodename, coordinator::SmallFile("/", O_PATH).birthmark()));
 }
 
+// A tag cuts a long path, and replaces what is not UTF-8.
+bool is_garbled(const std::string& path) {
+  return path.size() >= kMostPathBytes || path.find("\uFFFD") != std::string::npos;
+}
+
 bool is_of_a_namesake(const nlohmann::json& job, const Manifest& manifest) {
   static const std::string kHere = this_machine();
   if (manifest.states_name) return false;
@@ -31,9 +36,9 @@ bool is_of_a_namesake(const nlohmann::json& job, const Manifest& manifest) {
   const std::filesystem::path other = job.at("tags").value(kPathTag, "");
   const std::filesystem::path own = manifest.path;
   std::error_code error;
+  if (!std::filesystem::exists(other, error)) return error || is_garbled(other);
   // Two links to one list find their variants in two folders.
-  return std::filesystem::exists(other, error) &&
-         !(std::filesystem::equivalent(other, own, error) &&
+  return !(std::filesystem::equivalent(other, own, error) &&
            std::filesystem::equivalent(other.parent_path(), own.parent_path(), error));
 }
 

@@ -303,6 +303,21 @@ def test_a_manifest_replaces_no_job_of_a_namesake_unless_it_states_that_name(clu
     assert cluster.run("report", one).returncode == 2
 
 
+@pytest.mark.parametrize("way", ["link", "build"])
+def test_a_namesake_is_known_though_the_way_to_it_is_gone(cluster, tmp_path, way):
+    nightly = ["nightly", "--user=twin", "--night=2001-02-03", "--wait"]
+    for folder in "one", "two":
+        (tmp_path / folder).mkdir()
+    one, two = (manifest_of(tmp_path / folder, f"by-{way}", "a.ring") for folder in ("one", "two"))
+    (one.parent / "a.ring").write_text(VARIANT.replace("BUG = 0", "BUG = 1"))
+    passage = one.parent / way
+    passage.mkdir() if way == "build" else passage.symlink_to(one.parent)
+    assert cluster.run(*nightly, passage / (".." if way == "build" else ".") / one.name).returncode == 1
+    passage.rmdir() if way == "build" else passage.unlink()
+    done = cluster.run(*nightly, two)
+    assert done.returncode == 2 and str(one) in done.stderr
+
+
 @pytest.mark.parametrize("kind", ["copy", "link", "named"])
 def test_no_manifest_passes_on_a_namesakes_job(cluster, tmp_path, kind):
     nightly = ["nightly", "--user=twin", "--night=2001-02-03", "--wait"]
