@@ -7,6 +7,9 @@ Found by a tester who read the reductions (a model). It came with the fix of [04
 
 **Fix.** The walk, which comes first and has a limit of its own, goes past such a step. A way that it finds is a real one. The tester's three variants are proved, with pulled and with small steps.
 
-**Cost.** None was seen.
+The tester of that fix (a model) showed that a consumer which spins on two loads keeps the walk to itself, and still lost its proof. So a job whose last hasty refinement raises an alarm of a hang now begins again with every step, which proves all seven of the tester's rings.
+To do so at the first doubt could have lost proofs that a refinement gives. To let all threads take turns in the walk mended only one of the seven.
 
-**Test.** `test_a_proof_for_any_length_finds_the_delivery_behind_a_raised_count`, which the build before the fix fails.
+**Cost.** Such a job first goes through all its refinements.
+
+**Tests.** `test_a_proof_for_any_length_finds_the_delivery_behind_a_raised_count` and `test_a_consumer_that_spins_and_aborts_is_proved_for_any_length`. The build before each fix fails its test.

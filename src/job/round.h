@@ -43,6 +43,7 @@ class Round {
     std::string next_if_too_large;  // If that search does not fit, the note for one that still may, if any.
     Reach whole;                    // If that search is of a part: all that is known of the whole.
     bool speaks_for_larger = true;  // One search of the program with a larger bound can clear that bound.
+    bool maybe_stuck = false;       // It has no proof, only because some form may or may not be stuck.
     Needs needs;                    // Of the searches of other programs, which `result` does not show.
   };
   // Takes the outcome of the search that is due. Throws as finish_job() does.

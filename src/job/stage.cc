@@ -18,6 +18,10 @@ namespace {
 
 using nlohmann::json;
 
+bool is_hasty_beside_cuts(const Program& program) {
+  return has_avoidable_end(program) && !keeps_fair_runs(program);
+}
+
 StageNote note_of(const Stage::Progress& progress) {
   const std::string bytes = wire::encode(progress);
   return {bytes.begin(), bytes.end()};
@@ -73,6 +77,11 @@ Stage::Ending Stage::finish(const SearchOutcome& outcome, double seconds, const 
     return {.next = note_of(next)};
   }
   Round::Ending ending = round_->finish(outcome, seconds, control);
+  if (ending.maybe_stuck && is_hasty_beside_cuts(*roomy_)) {
+    next.every_step = true;
+    next.round.clear();
+    return {.next = note_of(next)};
+  }
   if (ending.next.empty()) return conclude(std::move(ending), next, control);
   const auto note_with = [&](const std::string& round) {
     next.round = round;
@@ -83,10 +92,10 @@ Stage::Ending Stage::finish(const SearchOutcome& outcome, double seconds, const 
           .whole = ending.whole};
 }
 
-// After a search of forms, the round goes on with fixed lengths.
+// After a search of forms, the round first goes on with fixed lengths and further refinements.
 bool Stage::needs_every_step(const SearchOutcome& outcome) const {
   return outcome.maybe_stuck && !outcome.violation && !has_any_length(*program()) &&
-         has_avoidable_end(*program()) && !keeps_fair_runs(*program());
+         is_hasty_beside_cuts(*program());
 }
 
 Stage::Ending Stage::conclude(Round::Ending ending, const Progress& progress,

@@ -60,6 +60,24 @@ def test_a_proof_for_any_length_finds_the_delivery_behind_a_raised_count(tmp_pat
     check(tmp_path / "a.ring", "-DMESSAGES=any", status=0)
 
 
+def test_a_consumer_that_spins_and_aborts_is_proved_for_any_length(tmp_path):
+    (tmp_path / "a.ring").write_text("""param MESSAGES = 3; fabric { loss = 1; unplaced = 2; }
+        host a { } host b { mem tail: 0..MESSAGES; mem over: bool; } stream out: MESSAGES;
+        qp data: a <-> b; qp side: a <-> b { path = 1; reliable = true; }
+        process sender on a {
+          var sent: 0..MESSAGES;
+          while (sent < MESSAGES) {
+            choose { when (has_room(data)) { write(data, b.tail, sent + 1); sent += 1; } }
+            if (poll(data) != OK) { write(side, b.over, true); return; }
+          }
+        }
+        service reader on b {
+          var taken: 0..MESSAGES;
+          loop { if (tail > taken) { taken += 1; deliver(out, taken); } if (over) { abort; } }
+        }""")
+    check(tmp_path / "a.ring", "-DMESSAGES=any", status=0)
+
+
 def test_a_violation_behind_a_watchdog_and_a_heartbeat_is_known_to_be_the_shortest():
     assert check(BESIDE_A_HEARTBEAT, "-DBROKEN=true", status=1)["violation"]["minimal"]
 

@@ -84,7 +84,8 @@ class LengthRound final : public Round {
                 .speaks_for_larger = !waits_at(now.witnessed) && !waits_at(now.unknown),
                 .needs = now.needs};
       case LengthPlan::Standing::kUndecided:
-        return {with_length(undecided(now, seconds), now)};
+        return {.result = with_length(undecided(now, seconds), now),
+                .maybe_stuck = now.alarm.value().maybe_stuck};
       default:
         return {.next = wire::encode(now)};
     }

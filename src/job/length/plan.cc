@@ -98,6 +98,7 @@ void LengthPlan::take_proof(const SearchOutcome& outcome) {
 // The way to an alarm takes a step for each message, but for those that a form can be ahead of its run.
 void LengthPlan::take_alarm(const SearchOutcome& outcome) {
   progress_.alarm = outcome;
+  progress_.alarm->maybe_stuck |= outcome.violation && outcome.violation->kind == ViolationKind::kStuck;
   progress_.alarm->violation.reset();
   const int64_t longest = telling_length(program_) + outcome.depth;
   const int64_t likely = (telling_length(program_) << progress_.refinement++) +
