@@ -7,13 +7,16 @@ Found by a tester of the fabric (a model).
 
 **Cause.** A load passes another by giving an old value, and tests have none. A load was [put off](verdicts-22-arm-store-passes-load.md) only where a store could follow.
 
-**Fix.** A test outside a guard counts as a store for that purpose.
+**What failed.** The first fix counted a test as a store, so that loads were put off for it. That misses the usual form, `if (over && !has_notice(q))`, since the branch needs the load's value. It was taken out again.
 
-**Still open.** A test in a guard, or behind a branch on the load, as in `if (over && !has_notice(q))`, stays behind the load. Arm lets it run first. A late load cannot give that run, since the branch needs its value.
-It needs old answers for tests, or a pass that takes the test early and keeps its answer through the tries of a guard. Neither was attempted, for want of time. `Assumes` names the limit, and a `load_fence` mends the real code.
+**Fix.** A pass of the front end, `passes/early_tests.cc`, also takes the test before each load that it can pass, and lets the real test give that answer if it was false. The result is an ordinary program, so no reduction needs a new argument.
 
-**Cost.** Only under `arm`. Of 107 examples, litmus tests and rings of the nights that have a test or a `post_recv`, run with `cpu = arm`, none that was decided lost its verdict.
+**Still open.** A test in a guard gives no old answer, because a guard may neither choose nor change anything. A choice made before the guard would hold for all its tries, and invent a hang. That needs old answers in both fabrics, which was not attempted.
+A test also passes no other test, and gives no old `true`, which matters only if threads share an end. `Assumes` names the first two, and a `load_fence` mends the real code.
 
-**Tests.** `arm-test-passes-load.ring`, which the program from before calls `safe`.
+**Cost.** Only under `arm`, and only with a test outside a guard. Of 107 examples, litmus tests and rings of the nights with a test or a `post_recv`, run with `cpu = arm`, none that was decided lost its verdict.
+`nccl-port-failover` finds its violation there in 75,997 states, for 42,248.
 
-**Expected to fail.** `test_a_test_passes_the_load_on_which_it_depends_on_arm` in tests/known_issues.
+**Tests.** `arm-test-passes-load.ring`, whose four violations the program from before calls `safe`. Its safe cases show that a fence or a true answer ends the old one.
+
+**Expected to fail.** `test_a_test_in_a_guard_passes_a_load_on_arm` in tests/known_issues.

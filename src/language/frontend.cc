@@ -64,6 +64,7 @@ Program build_loose_program(const Variant& variant) {
   find_avoidable_ends(program);
   if (has_late_loads) {
     let_stores_pass_loads(program);
+    let_tests_pass_loads(program);
   }
   return program;
 }

@@ -88,7 +88,7 @@ class ModelLimits {
                (has_step(program_, Code::kCpuFetchAdd) || has_step(program_, Code::kCpuCompareSwap)),
            "a CPU atomic keeps its order with stores, which a relaxed one need not");
     add_if(program_.cpu == Cpu::kArm && has_test(),
-           "a test such as `has_notice` passes a load only where a store could, and never in a guard");
+           "a test such as `has_notice` passes no other test, and in a guard no load");
     add_if(program_.old.post_is_fence, "a post drains the store buffer");
   }
 

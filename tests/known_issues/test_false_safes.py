@@ -29,11 +29,9 @@ def test_a_duplicate_atomic_gets_the_result_of_another_word(tmp_path):
 
 
 @known_bug("verdicts-new-test-passes-no-load")
-def test_a_test_passes_the_load_on_which_it_depends_on_arm(tmp_path):
+def test_a_test_in_a_guard_passes_a_load_on_arm(tmp_path):
     text = """fabric { cpu = arm; } host tx { } host rx { mem over: bool; }
         qp q: tx <-> rx { landing = ordered; } process sender on tx { send(q, 0); write(q, rx.over, true); }
-        process receiver on rx { var is_last: bool = over; %s }"""
-    independent = "var has_one: bool = has_notice(q); assert(!is_last || has_one);"
-    assert check(tmp_path, text % independent)["verdict"] == "violation"
-    expect(check(tmp_path, text % "if (is_last) { assert(has_notice(q)); }")["verdict"],
-           right="violation", known="safe")
+        service receiver on rx { %s (over && !has_notice(q)) %s } process idle on rx { }"""
+    assert check(tmp_path, text % ("loop { if", "{ assert(false); } }"))["verdict"] == "violation"
+    expect(check(tmp_path, text % ("await", "; assert(false);"))["verdict"], right="violation", known="safe")

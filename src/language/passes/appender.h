@@ -21,6 +21,7 @@ class Appender {
   void either(std::string question, Pc yes, Pc no, Location where, bool lingers = false);
   void copy(uint32_t from, uint32_t to, Location where);  // Of a scalar.
 
+  ExprId constant(int64_t value, Location where);
   ExprId add(Expr expr);
   // It reads `names.at(v)` in place of each variable v that `names` has.
   ExprId renamed(ExprId id, const std::map<uint32_t, uint32_t>& names);
@@ -30,8 +31,6 @@ class Appender {
   const Thread& thread() const { return thread_; }
 
  private:
-  ExprId constant(int64_t value, Location where);
-
   Program& program_;
   Thread& thread_;
   std::map<std::pair<uint32_t, uint32_t>, uint32_t> spares_;

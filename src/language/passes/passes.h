@@ -49,6 +49,9 @@ void drop_needless_counters(Thread& thread);
 // Turns `post_recv` into a store, where QueuePair::late_receives asks for that.
 void buffer_receives(Program& program);
 
+// For `cpu = arm`. It must follow let_stores_pass_loads(), which needs the code in the order of its text.
+void let_tests_pass_loads(Program& program);
+
 // Sets Thread::stores_privately.
 void find_private_stores(Program& program);
 

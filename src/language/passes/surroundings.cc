@@ -62,7 +62,7 @@ void Surroundings::note_other(const Instruction& at) {
 }
 
 bool Surroundings::is_seen_store(const Instruction& at) const {
-  return at.code == Code::kPost || at.code == Code::kPostRecv || (is_test(at.code) && !at.in_guard) ||
+  return at.code == Code::kPost || at.code == Code::kPostRecv ||
          (writes_word(at.code) && is_shared_[at.word.array]) || pool_rung_by(program_, at) != kNone;
 }
 

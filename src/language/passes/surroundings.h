@@ -14,8 +14,7 @@ class Surroundings {
 
   // A load of a word that others write.
   bool can_be_late(const Instruction& at) const { return at.code == Code::kLoad && changes_[at.word.array]; }
-  // A store that others can see. Ringing a doorbell is one too. A test counts as one, since it has no old
-  // values by which to pass a load.
+  // Ringing a doorbell is a store too.
   bool is_seen_store(const Instruction& at) const;
   // Whether one can come at that pc or later, ahead of the next fence for loads.
   bool store_follows(Pc pc) const { return store_follows_[pc]; }
@@ -27,6 +26,7 @@ class Surroundings {
   // Whether a later store could pass the store or `deliver` at that pc.
   bool can_be_passed(Pc pc) const { return can_be_passed_[pc]; }
   bool may_wait_for_room(const Instruction& at) const;
+  bool orders_loads(const Instruction& at) const;
 
   // The steps that pass no earlier store, and let no later one do so.
   static bool orders_stores(Code code) {
@@ -36,7 +36,6 @@ class Surroundings {
  private:
   void note(const WordRef& word, bool is_written);
   void note_other(const Instruction& at);
-  bool orders_loads(const Instruction& at) const;
 
   const Program& program_;
   const Thread& self_;
