@@ -16,5 +16,7 @@ Making every such pool late from the start costs as much, and correct rings woul
 
 **What stays.** Under `cpu = arm` a late receive has a `store_fence` before it, as drivers put one before a doorbell: `test_a_late_receive_stays_behind_its_threads_stores`. `simulate` has late receives.
 A later tester (a model) found that the first round lacked that fence, so a later store passed an earlier one there. Every `post_recv` now has it: `arm-post-recv-orders-stores.ring`, a violation with the program from before.
+The same tester found that late receives filled the default store buffer of `simulate`, which then missed a violation that 0.3.0 finds. It now has room for eight stores there:
+`test_late_receives_crowd_no_store_out_of_random_runs`, seen to fail without that.
 
 **Expected to fail.** `test_a_post_recv_stays_behind_its_threads_stores` in tests/known_issues.

@@ -174,7 +174,9 @@ Bounds all_late_receives(const Program& searched) {
     if (!filling_at_once(searched, searched.pool_of(end)).empty())
       bounds.emplace(bound_of(kLateReceivesOfPair, searched.queue_pair_of(end)), 1);
   }
-  return bounds;
+  if (bounds.empty() || searched.states_stores) return bounds;
+  const Needs room{.waiting = {{std::string(kStoresName), searched.stores}}};
+  return raise_bounds(searched, bounds, room).value_or(bounds);
 }
 
 std::optional<Bounds> raise_bounds(const Program& job, Bounds raised, const Needs& needs) {

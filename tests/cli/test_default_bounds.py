@@ -377,6 +377,18 @@ def test_random_runs_have_late_receives(tmp_path):
     assert run_json("simulate", path, "--runs=2000", status=3)[0]["violation"] is None
 
 
+def test_late_receives_crowd_no_store_out_of_random_runs(tmp_path):
+    text = """fabric { %s } host tx { } host rx { mem x: bool; mem y: bool; mem saw: 0..2; }
+        receives pool on rx: 2 = 0; qp link: tx <-> rx { receives = pool; }
+        process filler on rx {
+          x = true; post_recv(pool); post_recv(pool); if (y) { cpu_fetch_add(saw, 1); }
+        }
+        process other on rx { y = true; mfence; if (x) { cpu_fetch_add(saw, 1); } }
+        final rx.saw > 0;"""
+    run("simulate", variant(tmp_path, text % ""), "--runs=20000", status=1)
+    run("simulate", variant(tmp_path, text % "stores = 2;"), "--runs=20000", status=3)
+
+
 def test_a_late_receive_can_outlive_the_reset_of_another_thread(tmp_path):
     text = """fabric { } host tx { } host rx { mem begun: bool; mem early: bool; mem over: bool; }
         receives pool on rx: 1 = 0; qp link: tx <-> rx { receives = pool; }

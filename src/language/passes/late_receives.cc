@@ -4,6 +4,7 @@
 // pool has run dry.
 #include <algorithm>
 
+#include "base/error.h"
 #include "language/passes/passes.h"
 
 namespace ringcheck::language {
@@ -11,7 +12,9 @@ namespace {
 
 void add_barriers(Thread& thread) {
   for (Pc pc = 0; pc < thread.code.size(); ++pc) {
-    if (thread.code[pc].code == Code::kPostRecv) thread.code[pc - 1].code = Code::kStoreFence;
+    if (thread.code[pc].code != Code::kPostRecv) continue;
+    ensure(pc > 0 && thread.code[pc - 1].code == Code::kJump, "a post_recv has a place for its barrier");
+    thread.code[pc - 1].code = Code::kStoreFence;
   }
 }
 

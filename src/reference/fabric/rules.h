@@ -134,7 +134,7 @@ void lose_stale(EndState& end);
 bool may_be_duplicate(const Program& program, const State& state, EndId requester);
 bool can_discard(const Program& program, const State& state, EndId requester);
 void discard(Move& move, EndId requester);
-// The responder accepts a packet, which `is_oldest` in flight or overtakes.
+// The responder accepts a packet. It `shows_agreement` if it comes in order and is no read or flush.
 void count_sequence_number(Move& move, EndId requester, bool shows_agreement);
 
 bool has_wrong_key(const State& state, Verb verb, Grant grant);
