@@ -16,7 +16,7 @@ that list line by line. It read the code for each disagreement. That was a check
 | `rejoin` always brings two coordinators back into service. | It is refused where it could lose a job, and two copied disks need a `restore`. | An acknowledged job is saved: [`rejoin`](bugs/store-03-rejoin-beside-unrefilled-backup.md), [copies](bugs/store-10-old-plus-empty-disk.md). |
 | With no fault, no level is repeated. | An independent part that uses up its turn is searched again. The documents count that as another search. | [A large part hides no violation](bugs/jobs-new-large-part-hides-violation.md). |
 | `replay --on` gives 0 for `blocked` and `harmless`. | It gives 3 if it saw only a sample and could not check the whole. | No wrong pass. |
-| An edited variant replaces its job. | Not if its manifest states no name, and the job is from another file of that name. | [No wrong pass](bugs/reports-new-namesake-manifest.md). |
+| An edited variant replaces its job. | Not if its manifest states no name, and the job has not passed and is from another machine or another file of that name. | [No wrong pass](bugs/reports-new-namesake-manifest.md). |
 | `-D` sweeps any list of values. | One that could be a number needs brackets. | [No wrong pass](bugs/reports-03-comma-in-define-makes-sweep.md). |
 
 Of the repeated part there is an argument, and no proof that nothing better exists. Nobody knows beforehand which part has the violation. To search each part to its end repeats nothing, but

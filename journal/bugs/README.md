@@ -3,7 +3,7 @@
 Every known bug of 0.3.0, and every one found since. A bug's file tells who found it, how it showed, its cause, its fix and its test.
 The testers are models that did not write the fix.
 
-Of 243 entries: 209 fixed, 20 partly fixed, 8 open, 6 no fix possible.
+Of 250 entries: 212 fixed, 23 partly fixed, 8 open, 6 no fix possible, 1 tried and failed.
 
 An open bug has a test that is expected to fail, which its file names. These have none:
 
@@ -11,9 +11,8 @@ An open bug has a test that is expected to fail, which its file names. These hav
 |---|---|
 | It is a gap in testing, and no known bug. | [cluster-13](cluster-13-no-checked-run-at-full-scale.md), [cluster-15](cluster-15-power-loss-untested.md), [cluster-16](cluster-16-simulator-omits-default-search.md), [cluster-17](cluster-17-upgrades-outside-ci.md), [core-17](core-17-few-comparisons-of-reductions.md), [core-21](core-21-shared-code-has-no-judge.md), [the campaign's checks](jobs-new-loosened-campaign-checks.md) |
 | It was never reproduced. | [cluster-12](cluster-12-four-unexplained-events.md) |
-| Only a clock or the timing of faults shows it. | [cluster-08](cluster-08-no-headway-in-failing-fleet.md), [cluster-11](cluster-11-times-to-recover-are-missed.md), [large stores](store-new-large-stores.md), [two countdowns](verdicts-new-aborts-of-services-are-slow.md), [compiling late loads](verdicts-new-late-loads-compile-slowly.md) |
-| It takes gigabytes to show. | [jobs-17](jobs-17-trace-too-large-to-replay.md) |
-| It takes a full disk, or a machine whose memory is taken. | [a worker that starts small](jobs-new-restart-on-full-disk-ends-jobs.md) |
+| Only a clock or the timing of faults shows it. | [cluster-08](cluster-08-no-headway-in-failing-fleet.md), [cluster-11](cluster-11-times-to-recover-are-missed.md), [large stores](store-new-large-stores.md), [compiling late loads](verdicts-new-late-loads-compile-slowly.md) |
+| It takes gigabytes to show. | [jobs-17](jobs-17-trace-too-large-to-replay.md), [a full store](service-new-full-store-leaves-no-memory.md), [a worker that starts small](jobs-new-restart-on-full-disk-ends-jobs.md) |
 | The program cannot tell it from a case in which it acts rightly, so there is no answer to demand. | [cluster-04](cluster-04-bad-machines-end-job.md) |
 
 ## The checker
@@ -22,7 +21,7 @@ An open bug has a test that is expected to fail, which its file names. These hav
 |---|---|---|---|
 | [verdicts-01](verdicts-01-closed-polling-arm-hides-lost-write.md) | A count behind `has_completion` hid a lost write | fixed | yes |
 | [verdicts-02](verdicts-02-false-safe-after-large-job.md) | Code and tables that were loaded far apart | fixed | yes |
-| [verdicts-03](verdicts-03-known-violation-passes.md) | A violation that only a default bound hid passed with status 0 | fixed | its first fix, not yet its last |
+| [verdicts-03](verdicts-03-known-violation-passes.md) | A violation that only a default bound hid passed with status 0 | fixed | yes |
 | [verdicts-04](verdicts-04-abort-with-no-fault.md) | A ring that gave up on a healthy fabric was `safe` | fixed | yes, and found a gap |
 | [verdicts-05](verdicts-05-time-out-empties-pools-no-rest.md) | A time-out that flushed a pool hid the rests behind it | fixed | yes |
 | [verdicts-06](verdicts-06-blocked-visible-write-hides-rests.md) | A watched write that could never arrive hid a lost notice | fixed | yes |
@@ -31,7 +30,7 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [verdicts-09](verdicts-09-outrun-counter-wraps-at-64-bits.md) | A 64-bit counter was taken never to fall | fixed | yes |
 | [verdicts-10](verdicts-10-srd-value-range-wraps-at-top.md) | A range of values wrapped at the top of 64 bits | fixed | yes |
 | [verdicts-11](verdicts-11-record-hides-host.md) | A record with a host's name took over `HOST.NAME` | fixed | yes |
-| [verdicts-12](verdicts-12-import-through-link-reads-other-file.md) | An import of `../x.ring` from a linked folder read another file | fixed | its first fix, not yet its last |
+| [verdicts-12](verdicts-12-import-through-link-reads-other-file.md) | An import of `../x.ring` from a linked folder read another file | fixed | yes |
 | [verdicts-13](verdicts-13-proof-crashes-below-a-lower-bound.md) | A proof lowered a notice below its range, and the value spilled | fixed | yes |
 | [verdicts-14](verdicts-14-proof-crashes-at-length-zero.md) | A proof reached the length 0 | fixed | yes |
 | [verdicts-15](verdicts-15-assume-hides-hang.md) | An `assume` in a loop hid another thread's deadlock | fixed | yes |
@@ -46,9 +45,9 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [verdicts-24](verdicts-24-field-add-loads-once-or-twice.md) | `word.field += E` loaded the word once or twice | fixed | yes |
 | [verdicts-25](verdicts-25-finite-loop-called-endless.md) | A finite loop was `endless`, and an endless one `incomplete` | fixed | yes |
 | [verdicts-26](verdicts-26-small-any-called-too-large.md) | An `any` of three values was called too large | fixed | yes |
-| [verdicts-27](verdicts-27-replay-aborts-beside-limit.md) | A replay aborted if some other step would pass a limit | fixed | by its script and random variants |
+| [verdicts-27](verdicts-27-replay-aborts-beside-limit.md) | A replay aborted if some other step would pass a limit | fixed | yes |
 | [verdicts-28](verdicts-28-tapes-outgrow-memory-of-threads.md) | The tapes of several threads outgrew the memory | fixed | yes |
-| [verdicts-29](verdicts-29-hang-trace-not-minimal.md) | The trace of a hang was called minimal, and was not | partly fixed | by its script and random variants |
+| [verdicts-29](verdicts-29-hang-trace-not-minimal.md) | The trace of a hang was called minimal, and was not | partly fixed | yes |
 | [verdicts-30](verdicts-30-early-trace-replaced-by-longer.md) | An early trace was replaced by a longer one | fixed | by its script and random variants |
 | [verdicts-31](verdicts-31-deadlock-beside-heartbeats.md) | A plain deadlock beside three heartbeats got no verdict | partly fixed | by its script and random variants |
 | [verdicts-32](verdicts-32-reference-hides-violation-at-limit.md) | In the reference checker, a limit hid a violation at the same depth | fixed | by its script and random variants |
@@ -68,7 +67,7 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [store-07](store-07-restore-marker-in-backup.md) | A leftover `restore` file restored by itself, with its old time | fixed | yes |
 | [store-08](store-08-large-queue-blocks-election.md) | A large queue kept every scheduler from taking office | fixed | yes |
 | [store-09](store-09-worker-deletes-foreign-files.md) | A worker deleted other people's files in its folder | fixed | yes |
-| [store-10](store-10-old-plus-empty-disk.md) | One old and one emptied disk lost jobs in silence | fixed | its first fix, not yet its last |
+| [store-10](store-10-old-plus-empty-disk.md) | One old and one emptied disk lost jobs in silence | fixed | yes, and found a gap |
 | [store-11](store-11-restore-of-slow-store-never-ends.md) | A restore never ended if the store was slow to open | fixed | yes |
 | [store-12](store-12-going-back-drops-early-trace.md) | Going back a release dropped a violation that had been shown | fixed | yes |
 | [store-13](store-13-rolling-upgrade-fails-valid-job.md) | An older scheduler ended a job that a newer coordinator had accepted | fixed | yes |
@@ -137,12 +136,12 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [reports-10](reports-10-chosen-file-matched-wrongly.md) | A chosen file replaced the wrong text | fixed | yes |
 | [reports-11](reports-11-double-click-submits-sweep-twice.md) | A double click submitted a sweep twice | fixed | yes |
 | [reports-12](reports-12-outcome-of-submission-wiped.md) | The outcome of a submission was wiped | fixed | yes |
-| [reports-13](reports-13-no-collision-line.md) | Only a `safe` printed its chance of a collision | fixed | its first fix, not yet its last |
+| [reports-13](reports-13-no-collision-line.md) | Only a `safe` printed its chance of a collision | fixed | yes |
 | [reports-14](reports-14-assumes-an-order-that-is-not-kept.md) | `Assumes` stated orders that the model does not keep | fixed | yes |
 | [reports-15](reports-15-flushed-requests-called-acknowledged.md) | Failed requests were said to have been acknowledged | fixed | yes |
 | [reports-16](reports-16-silent-post-called-flushed.md) | A post on a silent adapter was shown as FLUSHED | fixed | yes |
 | [reports-17](reports-17-no-fault-fired-is-false.md) | "No fault fired" was false | fixed | yes |
-| [reports-18](reports-18-wrap-by-remainder-not-seen.md) | "No `mod` value wrapped" was said of a position that wraps by `%` | fixed | its first fix, not yet its last |
+| [reports-18](reports-18-wrap-by-remainder-not-seen.md) | "No `mod` value wrapped" was said of a position that wraps by `%` | partly fixed | yes, and found a gap |
 | [reports-19](reports-19-filtered-report-says-cut-short.md) | A filtered report said that `nightly` was cut short | fixed | yes |
 | [reports-20](reports-20-night-wrong-at-summer-time.md) | `nightly` named the wrong night when clocks changed | fixed | yes |
 | [reports-21](reports-21-large-parameter-shown-wrong.md) | A parameter above 2^53 was shown rounded | fixed | yes |
@@ -161,23 +160,23 @@ An open bug has a test that is expected to fail, which its file names. These hav
 |---|---|---|---|
 | [core-06](core-06-executions-that-the-fabric-lacks.md) | The fabric lacked executions that hardware has | fixed | yes, and found a gap |
 | [core-07](core-07-atomic-is-one-lock.md) | Two locks that are written as `atomic` are one | no fix possible |  |
-| [core-09](core-09-answers-from-samples.md) | `replay --on` passed on a sample, and other answers rest on one | fixed | not yet |
+| [core-09](core-09-answers-from-samples.md) | `replay --on` passed on a sample, and other answers rest on one | fixed | yes |
 | [core-15](core-15-compiling-has-no-limit.md) | Compiling had no limit on time | partly fixed | yes |
 | [core-16](core-16-searches-that-do-not-end.md) | Some searches do not end in a night | open |  |
 | [core-17](core-17-few-comparisons-of-reductions.md) | More false `safe`s may hide in the reductions | partly fixed | not yet |
-| [core-18](core-18-audit-of-forms.md) | The audit of forms failed on seven proofs | fixed | not yet |
+| [core-18](core-18-audit-of-forms.md) | The audit of forms failed on seven proofs | fixed | yes |
 | [core-19](core-19-planted-bug-not-caught.md) | No test caught a `close` that pulls no time-out of its peer | fixed | not yet |
-| [core-20](core-20-loosened-comparisons.md) | Comparisons that were loosened after they failed | fixed | not yet |
+| [core-20](core-20-loosened-comparisons.md) | Comparisons that were loosened after they failed | fixed | yes |
 | [core-21](core-21-shared-code-has-no-judge.md) | What both engines share has no independent judge | open |  |
-| [cluster-04](cluster-04-bad-machines-end-job.md) | Three bad machines, or the only one, ended a healthy job | partly fixed | not yet |
-| [cluster-05](cluster-05-does-not-fit-though-it-would.md) | "Does not fit" for jobs that would fit | fixed | not yet |
-| [cluster-08](cluster-08-no-headway-in-failing-fleet.md) | A job in a failing fleet could make no headway | partly fixed | not yet |
-| [cluster-09](cluster-09-sharing-repeats-levels.md) | Jobs that shared a worker repeated levels with no fault | fixed | not yet |
+| [cluster-04](cluster-04-bad-machines-end-job.md) | Three bad machines, or the only one, ended a healthy job | partly fixed | yes, and found a gap |
+| [cluster-05](cluster-05-does-not-fit-though-it-would.md) | "Does not fit" for jobs that would fit | fixed | yes |
+| [cluster-08](cluster-08-no-headway-in-failing-fleet.md) | A job in a failing fleet could make no headway | partly fixed | yes, and found a gap |
+| [cluster-09](cluster-09-sharing-repeats-levels.md) | Jobs that shared a worker repeated levels with no fault | fixed | yes |
 | [cluster-10](cluster-10-two-coordinators-wait-for-an-operator.md) | Two live coordinators can refuse jobs until an operator acts | no fix possible |  |
 | [cluster-11](cluster-11-times-to-recover-are-missed.md) | The times to recover were missed, and the checks on time were soft | partly fixed | not yet |
 | [cluster-12](cluster-12-four-unexplained-events.md) | Four events were seen once and never explained | open |  |
 | [cluster-13](cluster-13-no-checked-run-at-full-scale.md) | No checked run at full scale | open |  |
-| [cluster-14](cluster-14-two-recovery-paths.md) | Two paths of recovery had never run on real processes | fixed | not yet |
+| [cluster-14](cluster-14-two-recovery-paths.md) | Two paths of recovery had never run on real processes | fixed | yes, and found a gap |
 | [cluster-15](cluster-15-power-loss-untested.md) | No test cut the power of the job store | partly fixed | not yet |
 | [cluster-16](cluster-16-simulator-omits-default-search.md) | The simulator did not run the search that users get by default | partly fixed | not yet |
 | [cluster-17](cluster-17-upgrades-outside-ci.md) | Upgrades were hardly tested in CI | partly fixed | not yet |
@@ -187,27 +186,27 @@ An open bug has a test that is expected to fail, which its file names. These hav
 
 | bug | what | state | fix checked by a tester |
 |---|---|---|---|
-| [jobs-new](jobs-new-damaged-waypoints-repeat-search.md) | A disk that always damaged waypoints repeated the search for ever | fixed | not yet |
+| [jobs-new](jobs-new-damaged-waypoints-repeat-search.md) | A disk that always damaged waypoints repeated the search for ever | fixed | under load only |
 | [jobs-new](jobs-new-drain-stops-chain.md) | A drain stopped a job between two of its searches | fixed | yes, and found a gap |
-| [jobs-new](jobs-new-finished-search-is-set-aside.md) | A job that was making its result was set aside, and a move counted as a recovery | fixed | not yet |
+| [jobs-new](jobs-new-finished-search-is-set-aside.md) | A job that was making its result was set aside, and a move counted as a recovery | fixed | under load only |
 | [jobs-new](jobs-new-full-job-is-not-grown.md) | A job that had run out of memory was never given more workers | fixed | yes |
-| [jobs-new](jobs-new-hang-in-the-allocator.md) | A worker that hung inside the allocator never started afresh | fixed | not yet |
+| [jobs-new](jobs-new-hang-in-the-allocator.md) | A worker that hung inside the allocator never started afresh | fixed | yes |
 | [jobs-new](jobs-new-large-part-hides-violation.md) | A large part hid a shallow violation in another | fixed | yes |
 | [jobs-new](jobs-new-loosened-campaign-checks.md) | Checks of the fault campaign were loosened for chains of searches | partly fixed | not yet |
 | [jobs-new](jobs-new-neighbours-end-job-that-fits.md) | Other users' jobs made a job that fits end as too large | fixed | yes |
 | [jobs-new](jobs-new-pause-across-failover-loses-search.md) | A short pause cost a job its search if the scheduler changed meanwhile | fixed | yes |
 | [jobs-new](jobs-new-scheduler-cut-from-workers.md) | A scheduler that no worker could reach kept its office | fixed | yes |
-| [jobs-new](jobs-new-wide-trial-blocks-others.md) | A trial that wanted several workers held up all others | fixed | not yet |
+| [jobs-new](jobs-new-wide-trial-blocks-others.md) | A trial that wanted several workers held up all others | fixed | yes |
 | [jobs-new](jobs-new-wiped-cluster-adopts-higher-term.md) | A wiped cluster adopted members that ignored it | fixed | yes |
-| [jobs-new](jobs-new-workers-of-one-name-evict-each-other.md) | Workers with one name and address put each other out | fixed | not yet |
-| [reports-new](reports-new-assumes-omits-limits.md) | `Assumes` left out limits of the model | fixed | not yet |
+| [jobs-new](jobs-new-workers-of-one-name-evict-each-other.md) | Workers with one name and address put each other out | fixed | under load only |
+| [reports-new](reports-new-assumes-omits-limits.md) | `Assumes` left out limits of the model | fixed | its first fix, not yet its last |
 | [reports-new](reports-new-cancelled-job-passes.md) | A cancelled job passed where `incomplete` was expected | fixed | yes |
 | [reports-new](reports-new-cut-nightly-fails-for-good.md) | A report said "run it again" for good | fixed | yes |
 | [reports-new](reports-new-false-date-hides-night.md) | A mistyped date hid the latest night | fixed | yes |
 | [reports-new](reports-new-gaps-in-the-first-fixes.md) | Five gaps in the first fixes of the reports | fixed | yes |
 | [reports-new](reports-new-harmless-though-violation-follows.md) | `replay --on` said `harmless` though a violation followed | fixed | yes |
 | [reports-new](reports-new-killed-nightly-lands-late.md) | A killed `nightly` replaced a newer text's violation | fixed | yes, and found a gap |
-| [reports-new](reports-new-misleading-summaries.md) | Two sentences of a summary misled | fixed | not yet |
+| [reports-new](reports-new-misleading-summaries.md) | Two sentences of a summary misled | fixed | yes |
 | [reports-new](reports-new-nightly-keeps-old-builds-safe.md) | After an upgrade, `nightly` kept the old build's `safe` | fixed | yes |
 | [reports-new](reports-new-option-swallows-wait.md) | An option without its value swallowed `--wait` | fixed | yes |
 | [reports-new](reports-new-sweep-overwrites-trace.md) | Two variants of one `check` shared a trace file | fixed | yes |
@@ -217,37 +216,37 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [service-new](service-new-abandoned-order-runs-late.md) | A paused coordinator carried out an old drain or revocation after later orders | fixed | yes |
 | [service-new](service-new-kept-reports-fill-memory.md) | Kept reports can take a coordinator past its 4 GiB | fixed | yes |
 | [service-new](service-new-parsed-bodies-shut-out-all.md) | Very long lists of ids in many requests at once shut out other users | fixed | yes |
-| [service-new](service-new-refused-drain-takes-effect.md) | A drain that was refused with 503 took effect | fixed | not yet |
+| [service-new](service-new-refused-drain-takes-effect.md) | A drain that was refused with 503 took effect | fixed | by its script only |
 | [service-new](service-new-weakened-jobs-pass-queue-limit.md) | The jobs that `--assumptions` adds pass the limit of the queue | fixed | yes, and found a gap |
 | [store-new](store-new-backup-not-known-for-a-copy.md) | Two ordinary backups were not known for copies | fixed | yes |
 | [store-new](store-new-entry-lost-on-all-disks.md) | An entry of the job log that is damaged on all three disks blocks a start | no fix possible |  |
-| [store-new](store-new-gate-leads.md) | A read-only disk or a lack of descriptors misled the gate | fixed | not yet |
-| [store-new](store-new-half-open-pipe.md) | A connection that was reset at one end stopped the store for two hours | fixed | not yet |
+| [store-new](store-new-gate-leads.md) | A read-only disk or a lack of descriptors misled the gate | fixed | yes |
+| [store-new](store-new-half-open-pipe.md) | A connection that was reset at one end stopped the store for two hours | fixed | yes |
 | [store-new](store-new-large-stores.md) | A large store took too much memory, and is slow to open | partly fixed | not yet |
 | [store-new](store-new-refill-spreads-damage-unchecked.md) | A refill took the leader's flipped bit unchecked | fixed | yes |
 | [store-new](store-new-restore-discards-sound-disk.md) | The advised `restore` discarded the one sound disk | fixed | yes |
-| [store-new](store-new-unsaveable-writes.md) | A write that could not be saved was tried for ever, with others behind it | fixed | not yet |
+| [store-new](store-new-unsaveable-writes.md) | A write that could not be saved was tried for ever, with others behind it | fixed | tried, but could not trigger it |
 | [store-new](store-new-upgrade-keeps-old-weakenings.md) | A job that was unfinished at an upgrade kept the old build's weakenings | fixed | yes |
 | [store-new](store-new-warm-round-fails-under-load.md) | On a slow machine a warm round failed again and again | fixed | not yet |
-| [verdicts-new](verdicts-new-audit-of-reductions.md) | An audit of the reductions | fixed | not yet |
-| [verdicts-new](verdicts-new-choices-of-moduli.md) | Nested choices of moduli doubled the code with each | fixed | not yet |
+| [verdicts-new](verdicts-new-audit-of-reductions.md) | An audit of the reductions | fixed | yes, and found a gap |
+| [verdicts-new](verdicts-new-choices-of-moduli.md) | Nested choices of moduli doubled the code with each | fixed | yes |
 | [verdicts-new](verdicts-new-dependent-load-is-old.md) | Under `cpu = arm`, a load that depends on another can give an old value | partly fixed | yes |
 | [verdicts-new](verdicts-new-far-count-taken-for-delivered.md) | A proof took a message for delivered by a far count | fixed | yes |
-| [verdicts-new](verdicts-new-notices-of-a-pool.md) | A third default bound, on the notices at an end with a pool, decided a `safe` | fixed | its first fix, not yet its last |
+| [verdicts-new](verdicts-new-notices-of-a-pool.md) | A third default bound, on the notices at an end with a pool, decided a `safe` | fixed | yes, and found a gap |
 | [verdicts-new](verdicts-new-record-stand-in-outside-range.md) | A notice or an id was replaced by a value that its reader cannot take | fixed | yes |
 | [verdicts-new](verdicts-second-search.md) | Nothing checked a `safe` | fixed | yes |
-| [jobs-new](jobs-new-crash-loop-prolongs-gathering.md) | A worker in a crash loop kept a job queued for ever | fixed | not yet |
+| [jobs-new](jobs-new-crash-loop-prolongs-gathering.md) | A worker in a crash loop kept a job queued for ever | fixed | yes |
 | [jobs-new](jobs-new-drain-hangs-on-other-build.md) | `drain --wait` never returned for a worker of another build | fixed | yes |
-| [jobs-new](jobs-new-empty-disks-are-cleared.md) | A job lost its logs to clear a disk that was nearly empty | fixed | not yet |
-| [jobs-new](jobs-new-move-refused-beside-a-child.md) | A small job was refused memory as it moved to a busy worker | fixed | not yet |
+| [jobs-new](jobs-new-empty-disks-are-cleared.md) | A job lost its logs to clear a disk that was nearly empty | fixed | under load only |
+| [jobs-new](jobs-new-move-refused-beside-a-child.md) | A small job was refused memory as it moved to a busy worker | fixed | under load only |
 | [jobs-new](jobs-new-next-search-wipes-early-trace.md) | A job's next search wiped an early trace that was not yet saved | fixed | yes |
 | [jobs-new](jobs-new-pause-changes-violation.md) | A pause of one worker changed a job's violation | fixed | yes |
 | [jobs-new](jobs-new-reason-depends-on-group.md) | The reason of an `incomplete` can depend on the size of its group | fixed | not yet |
-| [reports-new](reports-new-cancelled-page-lacks-collision.md) | The page of a cancelled job gave no chance of a collision | fixed | not yet |
-| [reports-new](reports-new-key-with-other-tags.md) | A key that was sent again with other tags gave the old job | fixed | not yet |
-| [reports-new](reports-new-loop-limit-never-passes.md) | An expected `incomplete` failed at the limit on a loop's rounds | fixed | not yet |
+| [reports-new](reports-new-cancelled-page-lacks-collision.md) | The page of a cancelled job gave no chance of a collision | fixed | by its script only |
+| [reports-new](reports-new-key-with-other-tags.md) | A key that was sent again with other tags gave the old job | fixed | yes |
+| [reports-new](reports-new-loop-limit-never-passes.md) | An expected `incomplete` failed at the limit on a loop's rounds | fixed | yes |
 | [reports-new](reports-new-namesake-manifest.md) | A manifest of the same file name hid another's violation | fixed | its first fix, not yet its last |
-| [reports-new](reports-new-replay-on-beside-heartbeats.md) | `replay --on` did not end for a hang beside heartbeats | fixed | not yet |
+| [reports-new](reports-new-replay-on-beside-heartbeats.md) | `replay --on` did not end for a hang beside heartbeats | fixed | yes |
 | [store-new](store-new-going-back-once-needs-restore.md) | After one start of 0.3.0, an upgraded cluster asked for a `restore` | fixed | yes |
 | [tests-new](tests-new-stopped-child-fails-the-campaign.md) | The campaign's power cut failed by chance, and with it all of CI | fixed | yes |
 | [verdicts-new](verdicts-new-bound-of-one-pair-overrules.md) | The bound of one queue pair overruled a later one for all | fixed | yes, and found a gap |
@@ -255,22 +254,22 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [verdicts-new](verdicts-new-old-hang-beside-assumption.md) | Some of 0.3.0's traces of a hang no longer replayed | fixed | yes |
 | [verdicts-new](verdicts-new-ownership-with-computed-signaled.md) | `ownership` was `safe` where `signaled` was computed and `frees = ack` | fixed | yes |
 | [verdicts-new](verdicts-new-short-lengths-keep-default-bounds.md) | Under `any`, a default bound still decided a `safe` at a short length | fixed | yes |
-| [jobs-new](jobs-new-failover-stops-chain-on-draining-worker.md) | A change of scheduler can stop a job on a draining worker | fixed | not yet |
-| [jobs-new](jobs-new-redirected-move-counts-as-recovery.md) | A move that was redirected counted as a recovery | fixed | not yet |
+| [jobs-new](jobs-new-failover-stops-chain-on-draining-worker.md) | A change of scheduler can stop a job on a draining worker | fixed | yes, and found a gap |
+| [jobs-new](jobs-new-redirected-move-counts-as-recovery.md) | A move that was redirected counted as a recovery | fixed | under load only |
 | [reports-new](reports-new-late-request-hides-cut-night.md) | A late request made a night that was cut short look whole | fixed | yes, and found a gap |
-| [service-new](service-new-night-with-assumptions-is-refused.md) | A night with `assumptions` was refused on an empty queue | fixed | not yet |
-| [service-new](service-new-report-drops-ordinary-night.md) | `GET /report` judged only part of a night of ordinary violations | fixed | not yet |
-| [service-new](service-new-wide-params-pass-4-gib.md) | Reads of a job with 490,000 parameters took a coordinator past 4 GiB | fixed | not yet |
+| [service-new](service-new-night-with-assumptions-is-refused.md) | A night with `assumptions` was refused on an empty queue | fixed | by its script only |
+| [service-new](service-new-report-drops-ordinary-night.md) | `GET /report` judged only part of a night of ordinary violations | fixed | by its script only |
+| [service-new](service-new-wide-params-pass-4-gib.md) | Reads of a job with 490,000 parameters took a coordinator past 4 GiB | fixed | yes |
 | [store-new](store-new-crash-after-move-needs-restore.md) | A crash just after a move needed a `restore` | fixed | its first fix, not yet its last |
-| [store-new](store-new-one-run-as-root-needs-restore.md) | After one run as root, sound disks needed a `restore` | fixed | not yet |
-| [store-new](store-new-restore-ignored-on-three-copies.md) | `restore` was dropped in silence when all three folders were backups | fixed | not yet |
-| [store-new](store-new-slow-scheduler-deposed-at-once.md) | A scheduler that was slow to load its queue was deposed at once | fixed | not yet |
-| [verdicts-new](verdicts-new-aborts-of-services-are-slow.md) | A service's `abort` could make a search far larger or slower | partly fixed | not yet |
+| [store-new](store-new-one-run-as-root-needs-restore.md) | After one run as root, sound disks needed a `restore` | fixed | yes, and found a gap |
+| [store-new](store-new-restore-ignored-on-three-copies.md) | `restore` was dropped in silence when all three folders were backups | fixed | its first fix, not yet its last |
+| [store-new](store-new-slow-scheduler-deposed-at-once.md) | A scheduler that was slow to load its queue was deposed at once | fixed | by its script only |
+| [verdicts-new](verdicts-new-aborts-of-services-are-slow.md) | A service's `abort` could make a search far larger or slower | partly fixed | yes |
 | [verdicts-new](verdicts-new-gaps-of-the-new-executions.md) | The fabric's new executions had three gaps | fixed | yes, and found a gap |
-| [verdicts-new](verdicts-new-larger-bounds-ignore-defaults.md) | What a `safe` said of larger bounds ignored the default ones | fixed | not yet |
+| [verdicts-new](verdicts-new-larger-bounds-ignore-defaults.md) | What a `safe` said of larger bounds ignored the default ones | fixed | yes |
 | [verdicts-new](verdicts-new-probe-of-a-failed-path-is-undecided.md) | A probe that goes on over a failed path gets no verdict | open |  |
 | [store-new](store-new-move-during-upgrade.md) | A move in the middle of an upgrade needs a `restore` | no fix possible |  |
-| [verdicts-new](verdicts-new-receive-passes-an-earlier-store.md) | A `post_recv` could pass its thread's earlier store | fixed | not yet |
+| [verdicts-new](verdicts-new-receive-passes-an-earlier-store.md) | A `post_recv` can pass its thread's earlier store | tried and failed | undone |
 | [service-new](service-new-many-parameters-are-refused.md) | A job that sets over 10,000 parameters is refused | open |  |
 | [service-new](service-new-report-reads-part-of-a-night.md) | `GET /report` judges only part of a night whose `safe` jobs leave much unreached | partly fixed | not yet |
 | [verdicts-new](verdicts-new-many-late-loads-are-undecided.md) | Under `cpu = arm`, a correct ring with many loads before a store gets no verdict | open |  |
@@ -285,11 +284,18 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [reports-new](reports-new-output-overwrites-another-file.md) | An output could overwrite another, or an input | fixed | not yet |
 | [service-new](service-new-deep-progress-passes-4-gib.md) | The progress of one very deep job took a coordinator past 4 GiB | fixed | not yet |
 | [store-new](store-new-repeats-ignore-the-quota.md) | A resumed night was written whatever the store's size | fixed | not yet |
-| [verdicts-new](verdicts-new-deep-queues-take-small-steps.md) | A deep queue that can time out got no verdict | fixed | not yet |
-| [verdicts-new](verdicts-new-hasty-search-misses-a-hang.md) | Beside a service's `abort`, a deferred poll or an old value hid a hang | fixed | not yet |
+| [verdicts-new](verdicts-new-deep-queues-take-small-steps.md) | A deep queue that can time out got no verdict | fixed | yes |
+| [verdicts-new](verdicts-new-hasty-search-misses-a-hang.md) | Beside a service's `abort`, a deferred poll, an old value or an eager store hid a hang | fixed | its first fix, not yet its last |
 | [verdicts-new](verdicts-new-late-loads-compile-slowly.md) | A tiny variant under `cpu = arm` could take half a minute to compile | partly fixed | not yet |
-| [verdicts-new](verdicts-new-late-receive-passes-no-load.md) | Under `cpu = arm`, a late `post_recv` passed no load | fixed | not yet |
-| [verdicts-new](verdicts-new-no-proof-beside-an-idle-arm.md) | A consumer that may idle and abort lost its proof for any length | fixed | not yet |
-| [verdicts-new](verdicts-new-notice-bound-still-invents-violations.md) | The default bound on notices still invented hangs | fixed | not yet |
-| [verdicts-new](verdicts-new-what-the-model-assumes.md) | Adapters can do things that the model leaves out | partly fixed | not yet |
-| [verdicts-new](verdicts-new-work-behind-a-test-of-the-length.md) | "Safe for every N", though one length hangs | fixed | not yet |
+| [verdicts-new](verdicts-new-late-receive-passes-no-load.md) | Under `cpu = arm`, a late `post_recv` passed no load | fixed | yes |
+| [verdicts-new](verdicts-new-no-proof-beside-an-idle-arm.md) | A consumer that may idle and abort lost its proof for any length | fixed | its first fix, not yet its last |
+| [verdicts-new](verdicts-new-notice-bound-still-invents-violations.md) | The default bound on notices still invented hangs | fixed | yes |
+| [verdicts-new](verdicts-new-what-the-model-assumes.md) | Adapters can do things that the model leaves out | partly fixed | its first fix, not yet its last |
+| [verdicts-new](verdicts-new-work-behind-a-test-of-the-length.md) | "Safe for every N", though one length hangs | fixed | its first fix, not yet its last |
+| [jobs-new](jobs-new-full-disk-rejoins-and-restarts-job.md) | A worker with a full disk kept sending a job back to its start | fixed | yes, and found a gap |
+| [service-new](service-new-full-store-leaves-no-memory.md) | With a store near its limit, requests take a coordinator past 4 GiB | partly fixed | not yet |
+| [store-new](store-new-flood-deposes-the-scheduler.md) | A full queue and a flood of requests caused elections | fixed | not yet |
+| [verdicts-new](verdicts-new-answered-read-ends-the-duplicates.md) | An accepted read was taken for proof that sequence numbers agree | fixed | not yet |
+| [verdicts-new](verdicts-new-early-receive-hides-a-hang.md) | A receive that passed a store was a way out of a hang | fixed | not yet |
+| [verdicts-new](verdicts-new-endless-discards-hide-a-hang.md) | Discards never ran out, and so hid a hang | fixed | not yet |
+| [verdicts-new](verdicts-new-test-passes-no-load.md) | Under `cpu = arm`, a test such as `has_notice` passes too few loads | partly fixed | not yet |

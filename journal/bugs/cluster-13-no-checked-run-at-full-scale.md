@@ -7,4 +7,8 @@ Found by a reading of the journal and the documents (a model).
 A whole night of 300 large variants has never run on 1,000 machines. The one run on 989 machines was a third of it, and its answers were not checked. No run with faults
 has had more than 32 machines since 0.1.0. This release was tested only with many processes on one machine.
 
+There, a tester of the cluster (a model) recorded 5,133 jobs under 1,513 faults on 2999b4d, and its own checker found no loss and no wrong answer. It also paused a member in the last levels of a large `safe` job 43 times,
+and every count was exact. Its finds were [a lost trace](jobs-new-cut-makes-replay-too-large.md) and three bugs with full disks: [a small worker](jobs-new-restart-on-full-disk-ends-jobs.md),
+[a frozen job](jobs-new-full-ext4-disk-freezes-job.md) and [a job that kept starting again](jobs-new-full-disk-rejoins-and-restarts-job.md).
+
 This is a gap in testing that one machine cannot close, so no test is expected to fail.

@@ -17,4 +17,6 @@ That limit is not kept on purpose: too much disk costs a refused write, but too 
 
 **Cost.** If a disk has less room for good, the worker may fill it until the file is deleted or `--disk` is given. That was so already for as long as a worker ran.
 
-**Test.** `RealFolder.ARestartDoesNotLowerTheDefaultLimit`, which was seen to fail without the fix. The tester's script passes. No test is expected to fail for what is left, which is the documented default.
+**Test.** `RealFolder.ARestartDoesNotLowerTheDefaultLimit`, which was seen to fail without the fix. The tester's script passes.
+
+No test is expected to fail for what is left, since it must fill a real disk or a machine's memory. One was tried on a small tmpfs, but a worker takes no default `--disk` there.

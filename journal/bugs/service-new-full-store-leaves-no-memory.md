@@ -17,3 +17,5 @@ shrinks as the records grow. That was not attempted. Give such a coordinator 7 G
 **Cost.** The new limit.
 
 **Test.** `test_a_summary_counts_a_bounded_number_of_bytes_by_tag`, which fails on the build before.
+
+No test is expected to fail for what is left, since it takes nine minutes and 11 GiB to show.

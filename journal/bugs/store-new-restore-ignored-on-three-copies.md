@@ -15,7 +15,7 @@ A tester of the commands and the tools (a model) then showed the same with backu
 A needless `restore` just before a stopped cluster is upgraded now costs its tokens, and no job. The test is `GateRound.RestoresFromThreeDisksWithoutNotesOnTheOperatorsWord`.
 
 **Not changed.** Beside an image of a whole disk that no other has outlived, fewer than two disks are in doubt, and `restore` still does nothing. To obey it there would let a needless command set two sound disks aside.
-The README's advice was wrong for that case, and is now to put back one disk and empty two. The case itself is what is left of [store-10](store-10-old-plus-empty-disk.md).
+The README's advice was wrong for that case, and is now to put back one disk and empty two. The case itself [has no fix](store-new-images-that-no-disk-has-outlived.md).
 
 **Cost.** None.
 

@@ -17,5 +17,6 @@ Now every thread of such a variant may pause, as it does for `quiet()`, so no st
 and had passed 11 million states at the size below when I stopped it.
 
 **Cost.** `cursor-rewind` with 4 slots, 8 messages and an adapter's death went from 285,228 states to 462,091 without deferred polls, and to 2,016,823 with pauses. Without a death it is unchanged, since its `abort` is then behind a failing assertion.
+The larger search counts as [an open bug](verdicts-new-aborts-of-services-are-slow.md).
 
 **Tests.** `abort-does-not-excuse-a-hang-behind-a-poll.ring`, `abort-does-not-excuse-a-hang-behind-an-old-value.ring` and `abort-does-not-excuse-a-hang-of-racing-stores.ring`. Each was `safe` before the fix.

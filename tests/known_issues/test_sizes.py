@@ -41,3 +41,14 @@ def test_a_ring_of_one_slot_needs_no_more_memory_for_more_messages(tmp_path):
         process consumer on h { for (i in 1..N) { await (full); deliver(s, slot); full = false; } }""")
     growth_mib = peak_mib(tmp_path / "a.ring", 40_000) - peak_mib(tmp_path / "a.ring", 2000)
     expect(growth_mib > 8, right=False, known=True)
+
+
+@known_bug("verdicts-new-aborts-of-services-are-slow")
+def test_a_services_abort_does_not_multiply_the_states_of_other_threads(tmp_path):
+    text = """fabric { link_failures = 1; } host tx { } host rx { mem word[6]: bool; }
+        qp lane[6]: tx <-> rx { reliable = true; } qp probe: tx <-> rx { path = 1; }
+        process writer[i in 6] on tx { write(lane[i], rx.word[i], true); poll(lane[i]); }
+        service watchdog on tx { write(probe, rx.word[0], true); if (poll(probe) != OK) { %s; } }"""
+    returns, aborts = (check(tmp_path, text % end) for end in ("return", "abort"))
+    assert returns["verdict"] == aborts["verdict"] == "safe"
+    expect(aborts["states"] > 10 * returns["states"], right=False, known=True)
