@@ -7,6 +7,7 @@ Found by a tester who read the reductions (a model). A watchdog's only `progress
 
 **Fix.** Work counts only if no branch, assertion or choice of a stream on the way to it could be decided by the length alone. That can only turn a proof into an alarm.
 My first fix looked for comparisons, and its tester (a model) got past it with `if (N - 5)`. The rule now follows the folding itself.
+The next tester got past that with `for (i in 1..(N != 5))`, whose bound goes through a temporary. Those are followed too. I then read each place where the lowering asks for a constant, and found no other way.
 
 **Cost.** None for a variant without such a test.
 

@@ -13,7 +13,7 @@ process sender on a {
 }
 service watchdog on a { var tries: 0..MESSAGES; await (failed(data)); %s abort; }"""
 IDLES = "loop { choose { when (true) { } when (true) { break; } } }"
-SWITCHES_OFF = "loop { choose { when (true) { } when (true) { break; } when (%s) { progress; } } }"
+SWITCHES_OFF = "loop { choose { when (true) { } when (true) { break; } when (true) { %s { progress; } } } }"
 COUNTS = "loop { choose { when (true) { } when (tries < MESSAGES) { tries += 1; break; } } }"
 
 
@@ -34,7 +34,8 @@ def test_a_proof_for_any_length_stands_though_a_thread_spins_until_the_abort(tmp
     check(tmp_path / "a.ring", "-DMESSAGES=any", status=0)
 
 
-@pytest.mark.parametrize("test", ["MESSAGES != 5", "MESSAGES - 5", "tries == 0 && !(MESSAGES == 5)"])
+@pytest.mark.parametrize("test", ["if (MESSAGES != 5)", "if (MESSAGES - 5)", "for (i in 1..(MESSAGES != 5))",
+                                  "if (tries == 0 && !(MESSAGES == 5))"])
 def test_a_proof_for_any_length_counts_no_work_that_one_length_switches_off(tmp_path, test):
     pulse = "service pulse on b { loop { progress; mfence; } }"
     (tmp_path / "a.ring").write_text(ANY_LENGTH % (SWITCHES_OFF % test) + pulse)

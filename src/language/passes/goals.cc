@@ -36,11 +36,11 @@ void find_avoidable_assumptions(Thread& thread) {
 
 // Whether a fixed length may make a constant of an expression that holds a length of `any`, or decide its
 // truth.
-bool length_decides(const Program& program, ExprId id) {
+bool length_decides(const Program& program, ExprId id, const std::set<int64_t>& copies) {
   if (id == kNone) return false;
   const Expr& expr = program.exprs[id];
-  if (expr.op == Op::kVar || expr.op == Op::kWord) return false;
-  const auto decides = [&](ExprId operand) { return length_decides(program, operand); };
+  if (expr.op == Op::kVar || expr.op == Op::kWord) return expr.op == Op::kVar && copies.contains(expr.value);
+  const auto decides = [&](ExprId operand) { return length_decides(program, operand, copies); };
   if (expr.op == Op::kAnd || expr.op == Op::kOr) return decides(expr.a) || decides(expr.b);
   if (expr.op == Op::kCond) return decides(expr.a);
   const auto is_fixed = [&](ExprId operand) {
@@ -52,9 +52,20 @@ bool length_decides(const Program& program, ExprId id) {
          ((first || second) && (first || is_fixed(expr.a)) && (second || is_fixed(expr.b)));
 }
 
+// The temporaries that hold such an expression. A fixed length needs none for a constant.
+std::set<int64_t> copies_of_the_length(const Program& program, const Thread& thread) {
+  std::set<int64_t> copies;
+  for (const Instruction& at : thread.code) {
+    if (at.code == Code::kAssign && thread.variables[at.variable].name.empty() &&
+        length_decides(program, at.value, copies))
+      copies.insert(at.variable);
+  }
+  return copies;
+}
+
 // The aborts that a thread can still come to at some length, and the work that it can come to at every one.
 struct Ahead {
-  Ahead(const Program& program, const Thread& thread, Pc from) {
+  Ahead(const Program& program, const Thread& thread, Pc from, const std::set<int64_t>& copies) {
     const auto goes_on = [&](const Instruction& at) {
       return at.code != Code::kAssert ||
              known_value(program, at.value, [](uint32_t) { return std::nullopt; }) != 0;
@@ -66,7 +77,11 @@ struct Ahead {
     walk(thread, from, [&](Pc pc) {
       const Instruction& at = thread.code[pc];
       const bool tests = at.code == Code::kBranch || at.code == Code::kAssert;
-      if (length_decides(program, tests ? at.value : at.code == Code::kDeliver ? at.pick.index : kNone))
+      if (length_decides(program,
+                         tests                       ? at.value
+                         : at.code == Code::kDeliver ? at.pick.index
+                                                     : kNone,
+                         copies))
         return false;
       if (at.code == Code::kDeliver) streams.insert(at.pick.ids.begin(), at.pick.ids.end());
       has_progress = has_progress || at.code == Code::kProgress;
@@ -81,11 +96,12 @@ struct Ahead {
 
 // A service gives up work of its own only if it has that ahead wherever it may stay before its `abort`.
 void find_avoidable_aborts(const Program& program, Thread& service) {
+  const std::set<int64_t> copies = copies_of_the_length(program, service);
   for (Pc pc = 0; pc < service.code.size(); ++pc) {
     const Instruction& at = service.code[pc];
     // No other thread can keep it waiting for its own store buffer.
     if (!may_stay(at) || (is_step(at.code) && !is_on_end(at.code))) continue;
-    const Ahead ahead(program, service, pc);
+    const Ahead ahead(program, service, pc, copies);
     if (ahead.has_progress) continue;
     for (const Pc end : ahead.aborts) {
       Instruction& abort = service.code[end];
