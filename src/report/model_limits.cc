@@ -87,8 +87,9 @@ class ModelLimits {
     add_if(program_.cpu == Cpu::kArm &&
                (has_step(program_, Code::kCpuFetchAdd) || has_step(program_, Code::kCpuCompareSwap)),
            "a CPU atomic keeps its order with stores, which a relaxed one need not");
-    add_if(program_.cpu == Cpu::kArm && has_test(),
-           "a test such as `has_notice` passes no other test, and in a guard no load");
+    add_if(
+        program_.cpu == Cpu::kArm && has_test(),
+        "a test such as `has_notice` passes no other test, and no load in or behind a guard that takes it");
     add_if(program_.old.post_is_fence, "a post drains the store buffer");
   }
 

@@ -128,3 +128,11 @@ def test_a_variant_that_would_compile_for_hours_is_refused(tmp_path):
         "process p on h { x = any(0, 4); y = any(0, 4); z[1] = any(0, 4); }\n"
         f"invariant forall (j in 0..19) forall (i in 0..999) ({term});\n")
     assert "too long to compile" in run("check", tmp_path / "v.ring", status=2).stderr
+
+
+def test_many_lanes_that_are_tested_compile_on_arm(tmp_path):
+    (tmp_path / "v.ring").write_text("""fabric { cpu = arm; } host a { } host b { mem go: bool; }
+        qp lane[32]: a <-> b;
+        process sender on a { write(lane[0], b.go, true); }
+        process receiver on b { var i: 0..31 = any(0, 31); await (go); assert(!has_notice(lane[i])); }""")
+    run("check", tmp_path / "v.ring", status=0)

@@ -4,6 +4,7 @@
 // expect with WAY=1: violation assertion
 // expect with WAY=2: violation assertion
 // expect with WAY=3: violation assertion
+// expect with WAY=7: violation assertion
 // expect with FENCE=1: safe
 // expect with WAY=2 FENCE=1: safe
 // expect with WAY=3 FENCE=1: safe
@@ -16,11 +17,12 @@ param FENCE = 0;
 fabric { cpu = arm; }
 
 host tx { }
-host rx { mem over: bool; }
+host rx { mem over: bool; mem slot[2]: bool; }
 
 qp q[i in 2]: tx <-> rx { landing = ordered; }
 
 process sender on tx {
+  if (WAY == 7) { write(q[1], rx.slot[1], true); }
   send(q[1], 0);
   write(q[1], rx.over, true);
 }
@@ -35,6 +37,8 @@ process receiver on rx {
   if (WAY == 4) { is_over = over; await (has_notice(q[1])); }
   if (WAY == 5) { is_over = over; is_over = has_notice(q[lane]) && lane == 1; }
   if (WAY == 6) { while (!has_notice(q[1])) { is_over = over; } }
+  // A load that depends on the flag stays behind it, but does not hold the test back.
+  if (WAY == 7) { is_over = over; var is_set: bool = slot[is_over]; }
   if (FENCE) { load_fence; }
   if (WAY == 0) {
     var is_waiting: bool = has_notice(q[1]);

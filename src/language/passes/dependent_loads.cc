@@ -141,7 +141,8 @@ void order_dependent_loads(const Program& program, Thread& thread) {
     moved_to.push_back(code.size());
     if (loads.is_as_if_fenced(pc)) {
       fences.push_back(code.size());
-      code.push_back({.code = Code::kLoadFence, .where = thread.code[pc].where, .text = "dependency"});
+      code.push_back(
+          {.code = Code::kLoadFence, .where = thread.code[pc].where, .text = std::string(kDependency)});
     }
     code.push_back(thread.code[pc]);
   }

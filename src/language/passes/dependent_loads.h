@@ -8,9 +8,14 @@
 // value than Arm would, which only adds runs.
 #pragma once
 
+#include <string_view>
+
 #include "language/program.h"
 
 namespace ringcheck::language {
+
+// The text of such a fence, which orders no test.
+inline constexpr std::string_view kDependency = "dependency";
 
 // Values must be apart. The flow must be simplified, and stays so.
 void order_dependent_loads(const Program& program, Thread& thread);

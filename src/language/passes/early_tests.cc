@@ -11,6 +11,7 @@
 
 #include "language/flow_graph.h"
 #include "language/passes/appender.h"
+#include "language/passes/dependent_loads.h"
 #include "language/passes/passes.h"
 #include "language/passes/surroundings.h"
 
@@ -46,6 +47,15 @@ class EarlyTest {
     const std::vector<bool> ends_answer = within_guards([&](const Instruction& at) {
       return orders_tests(at) || (at.in_guard && place_in_pick(at) != kNone);
     });
+    // All ways to one place share its question, or each further question would double the code.
+    std::vector<Pc> way_to(code_.size());
+    for (Pc pc = 0; pc < code_.size(); ++pc) {
+      way_to[pc] = pc;
+      if (!is_early[pc] || is_inside_guard(pc)) continue;
+      out_.resume(way_to[pc] = out_.label());
+      ask_early();
+      out_.jump(pc);
+    }
     for (Pc pc = 0; pc < code_.size(); ++pc) {
       Instruction at = code_[pc];
       for_each_target(at, [&](Pc& target) {
@@ -54,8 +64,7 @@ class EarlyTest {
         out_.resume(detour);
         if (ends_answer[pc]) assign(was_false_, constant(0));
         if (can_be_old(at)) offer_old_answer(at);
-        if (is_early[target]) ask_early();
-        out_.jump(std::exchange(target, detour));
+        out_.jump(way_to[std::exchange(target, detour)]);
       });
       thread_.code[pc] = std::move(at);
     }
@@ -71,7 +80,7 @@ class EarlyTest {
     return !at.in_guard && at.variable != kNone && place_in_pick(at) != kNone;
   }
   bool orders_tests(const Instruction& at) const {
-    return at.code != Code::kRetry && around_.orders_loads(at);
+    return at.code != Code::kRetry && at.text != kDependency && around_.orders_loads(at);
   }
   bool is_inside_guard(Pc pc) const { return code_[pc].in_guard && code_[pc].code != Code::kAwait; }
 
@@ -193,10 +202,11 @@ void let_tests_pass_loads(Program& program) {
     for (const Instruction& at : thread.code) {
       for (const Question& question : questions_of(at)) questions.insert(question);
     }
-    if (questions.empty()) continue;
-    start_with_jump(thread);
-    for (const Question& question : questions) EarlyTest(program, thread, question).run();
-    simplify_flow(program, thread);
+    for (const Question& question : questions) {
+      start_with_jump(thread);
+      EarlyTest(program, thread, question).run();
+      simplify_flow(program, thread);  // Or the next would give each empty detour one of its own.
+    }
   }
 }
 
