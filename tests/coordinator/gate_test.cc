@@ -856,6 +856,14 @@ TEST(GateRound, TellsAnOldImageThatItIsBehindAndTakesNoneForPartOfAMove) {
   EXPECT_TRUE(starts({image, current, lagging}, GateObstacle::kTwoDisksLost).empty());
 }
 
+TEST(GateRound, JudgesAMemberThatSendsNoLengthByItsDisk) {
+  GateReport old{.disk = {7, 3, 30}};
+  const GateReport upgraded{.disk = {7, 3, 20}, .log_length = 20, .seen = {{{7, 0, 25}}}};
+  EXPECT_EQ(starts({old, upgraded, {}}).size(), 2);
+  old.disk.index = 24;
+  EXPECT_TRUE(starts({old, upgraded, {}}, GateObstacle::kTwoDisksLost).empty());
+}
+
 TEST(GateRound, DoubtsADiskWithoutNotesOnlyIfAllThreeHadThem) {
   const GateReport old{.disk = {7, 2, 8}};
   GateReport upgraded{.disk = {7, 2, 9}, .standing = {.round_ms = 500}};

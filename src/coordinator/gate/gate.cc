@@ -69,7 +69,8 @@ Sighting GateRound::furthest_seen() const {
 
 bool GateRound::reaches(int member, const Sighting& sighting) const {
   const GateReport& one = members_.at(member);
-  return Sighting{sighting.cluster, one.disk.restored_ms, one.log_length} >= sighting;
+  const uint64_t length = one.log_length == 0 ? one.disk.index : one.log_length;  // 0.3.0 sends none.
+  return Sighting{sighting.cluster, one.disk.restored_ms, length} >= sighting;
 }
 
 // Two disks from before a restore that run together have a history of their own.
