@@ -46,6 +46,13 @@ std::string describe_origin(const nlohmann::json& job) {
   return fmt::format("another folder or machine ({})", job.at("tags").value(kPathTag, ""));
 }
 
+[[noreturn]] void ask_for_a_name(const Manifest& manifest, const std::string& what_is_hidden) {
+  throw InputError(
+      fmt::format("error: this would hide {}, since both manifests go by the name `{}`. Give this one a "
+                  "\"name\": another if it is another manifest, or that one if it is the same.",
+                  what_is_hidden, manifest.name));
+}
+
 }  // namespace
 
 nlohmann::json tags_of_origin(const Manifest& manifest) {
@@ -61,12 +68,26 @@ void refuse_to_hide_a_namesake(const Manifest& manifest, const std::vector<nlohm
     if (own == by_tag.end() || is_job_of(*own->second, *job) || !is_of_a_namesake(*job, manifest) ||
         judge_job(*job, true).standing == NightRow::kAsExpected)
       continue;
-    throw InputError(
-        fmt::format("error: this would hide job {}, which has not passed and is from {}, since both "
-                    "manifests go by the name `{}`. Give "
-                    "this one a \"name\": another if it is another manifest, or that one if it is the same.",
-                    id_of(*job), describe_origin(*job), manifest.name));
+    ask_for_a_name(manifest, fmt::format("job {}, which has not passed and is from {}", id_of(*job),
+                                         describe_origin(*job)));
   }
+}
+
+void refuse_to_end_a_namesakes_night(const Manifest& manifest, const std::vector<nlohmann::json>& changes,
+                                     const Jobs& saved) {
+  if (changes.empty()) return;
+  const std::string whole = changes.back().at("tags").at(kEndsWithTag);
+  std::vector<const nlohmann::json*> others;  // All but the jobs that this run may settle.
+  const nlohmann::json* foreign = nullptr;
+  for (const nlohmann::json& job : saved) {
+    if (job.at("tags").contains(kToFollowTag)) {
+      if (job.at("tags").value(kEndsWithTag, "") == whole || !is_of_a_namesake(job, manifest)) continue;
+      foreign = &job;
+    }
+    others.push_back(&job);
+  }
+  if (foreign != nullptr && !left_to_follow(others, others.back()->at("tags")).empty())
+    ask_for_a_name(manifest, "that a run from " + describe_origin(*foreign) + " was cut short");
 }
 
 void add_rows_hidden_by_namesakes(Night& night, const Manifest& manifest, const Jobs& jobs) {

@@ -19,6 +19,11 @@ nlohmann::json tags_of_origin(const Manifest& manifest);
 void refuse_to_hide_a_namesake(const Manifest& manifest, const std::vector<nlohmann::json>& entries,
                                const Jobs& saved);
 
+// Throws InputError if a namesake has left the night cut short, and `changes` would pass for its rest though
+// they end with other jobs.
+void refuse_to_end_a_namesakes_night(const Manifest& manifest, const std::vector<nlohmann::json>& changes,
+                                     const Jobs& saved);
+
 // If a namesake has any of these jobs, adds a row that fails for each variant that has none as it is now.
 void add_rows_hidden_by_namesakes(Night& night, const Manifest& manifest, const Jobs& jobs);
 

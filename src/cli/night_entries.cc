@@ -23,6 +23,15 @@ json with_key(json entry) {
   return entry;
 }
 
+// Takes `folder` off each path that starts with it.
+std::string without_folder(std::string text, const std::filesystem::path& folder) {
+  const std::string prefix = folder / "";
+  for (size_t at = 0; !prefix.empty() && (at = text.find(prefix, at)) != std::string::npos; ++at) {
+    if (at == 0 || text[at - 1] == '\n' || text[at - 1] == ' ') text.erase(at, prefix.size());
+  }
+  return text;
+}
+
 }  // namespace
 
 std::string content_hash(const std::string& text) {
@@ -34,11 +43,12 @@ std::string entry_tag(const ManifestEntry& entry) {
   return content_hash(variant_label(entry.file, entry.defines));
 }
 
-json error_entry(const std::string& file, const Defines& defines, json tags, const std::string& why) {
+json error_entry(const std::string& file, const Defines& defines, json tags, const std::string& why,
+                 const std::filesystem::path& folder) {
   print_not_submitted(file, defines, why);
   json entry = job_entry(file, {{{"unread", ""}}, defines}, {}, false);
   for (const char* name : kTagsOfSending) tags.erase(name);
-  entry.update({{"tags", tags}, {"error", why.substr(0, kMostErrorBytes)}});
+  entry.update({{"tags", tags}, {"error", without_folder(why, folder).substr(0, kMostErrorBytes)}});
   return with_key(entry);
 }
 
@@ -50,7 +60,8 @@ json nightly_entry(const Manifest& manifest, const LoadedEntry& loaded, const st
                {kEntryTag, entry_tag(listed)},
                {kExpectTag, listed.expect}};
   if (listed.require_covers) tags[kCoversTag] = "required";
-  if (!loaded.error.empty()) return error_entry(listed.file, listed.defines, tags, loaded.error);
+  if (!loaded.error.empty())
+    return error_entry(listed.file, listed.defines, tags, loaded.error, manifest.folder);
   json entry = job_entry(listed.file, loaded.variant, listed.limits, reuse);
   entry["tags"] = tags;
   return with_key(entry);

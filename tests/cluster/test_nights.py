@@ -353,6 +353,33 @@ def test_no_manifest_passes_on_a_namesakes_night_that_lacks_one_of_its_variants(
     assert done.returncode == 2 and "1 as expected, 1 not submitted" in done.stdout
 
 
+def test_a_namesake_ends_a_night_that_was_cut_short_only_with_its_very_jobs(cluster, tmp_path):
+    nightly = ["nightly", "--user=rest", "--night=2001-02-03", "--wait"]
+    for folder in "one", "two":
+        (tmp_path / folder).mkdir()
+    first, _ = request_of_killed(cluster, *nightly, manifest_of(tmp_path / "one", "rest", "a.ring", "b.ring"))
+    cluster.jobs("wait", cluster.submit(0, first, user="rest")[0]["job"])
+    done = cluster.run(*nightly, manifest_of(tmp_path / "two", "rest", "c.ring"))
+    assert done.returncode == 2 and "was cut short" in done.stderr
+    assert cluster.run("report", "rest").returncode == 2
+    assert cluster.run(*nightly, manifest_of(tmp_path / "two", "rest", "a.ring", "b.ring")).returncode == 0
+    assert cluster.run("report", "rest").returncode == 0
+    assert cluster.run(*nightly, manifest_of(tmp_path / "two", "rest", "c.ring")).returncode == 0
+
+
+def test_a_second_checkout_keeps_the_jobs_of_variants_that_do_not_compile(cluster, tmp_path):
+    rows = []
+    for checkout in tmp_path / "one", tmp_path / "two":
+        checkout.mkdir()
+        manifest = manifest_of(checkout, "typo", "sound.ring", "typo.ring", "gone.ring")
+        (checkout / "typo.ring").write_text("fabrik { }")
+        (checkout / "gone.ring").unlink()
+        done = cluster.run("nightly", manifest, "--user=typo", "--night=2001-02-03", "--wait", "--json")
+        assert done.returncode == 2 and f"{checkout}/typo.ring:1" in done.stderr
+        rows.append([json.loads(line)["job"] for line in done.stdout.splitlines()])
+    assert len(rows[0]) == 3 and rows[0] == rows[1]
+
+
 def test_a_namesake_on_another_machine_hides_no_violation_and_a_fresh_checkout_mends_one(cluster, tmp_path):
     nightly = ["nightly", "--user=far", "--night=2001-02-03", "--wait"]
     (tmp_path / "one").mkdir()

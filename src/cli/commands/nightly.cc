@@ -136,8 +136,11 @@ Jobs submit_night(Client& client, const Manifest& manifest, const std::vector<js
       const Jobs saved = saved_jobs();
       last = last_jobs(saved);
       refuse_to_hide_a_namesake(manifest, entries, saved);
+      const bool was_cut_short = is_cut_short(saved);
+      if (was_cut_short)
+        refuse_to_end_a_namesakes_night(manifest, changes(entries, last, cluster, true), saved);
       try {
-        submit_changes(client, user, entries, cluster, is_cut_short(saved), last);
+        submit_changes(client, user, entries, cluster, was_cut_short, last);
         is_saved = true;
       } catch (const ApiError& error) {
         if (error.code != "overtaken") throw;
