@@ -69,6 +69,10 @@ Workers untried_group(const JobEntry& job, Workers workers) {
   return workers;
 }
 
+uint32_t deaths_to_shun(const JobEntry& job) {
+  return job.members.empty() ? kDeathsToShunAlone : kDeathsToShun;
+}
+
 // Those that died most often go first, unless the job has run out of room on as many as would be left.
 void shun_dying(const State& state, const JobEntry& job, Workers& workers) {
   if (job.died.empty()) return;
@@ -76,9 +80,8 @@ void shun_dying(const State& state, const JobEntry& job, Workers& workers) {
   std::ranges::sort(workers, {}, [&](const WorkerEntry* worker) {
     return std::pair(deaths(worker), std::string_view(worker->name));
   });
-  const uint32_t limit = job.members.empty() ? kDeathsToShunAlone : kDeathsToShun;
   const uint32_t enough = std::min(job.wish(), job.note.too_few + 1);
-  while (workers.size() > enough && deaths(workers.back()) >= limit) workers.pop_back();
+  while (workers.size() > enough && deaths(workers.back()) >= deaths_to_shun(job)) workers.pop_back();
 }
 
 // A group stops when its smallest member is full. So workers that are much smaller than a member, and add
@@ -100,6 +103,26 @@ void shun_small(const JobEntry& job, Workers& workers) {
     return;
   std::erase_if(workers,
                 [&](const WorkerEntry* worker) { return is_small(worker) && worker->resident != &job; });
+}
+
+// Nothing shows that a machine has been mended, and to fail there again can cost the whole search. So one
+// that has failed the job more than `forgiven` times is chosen only if the others will not do.
+Workers choose(const State& state, const JobEntry& job, const Workers& all, uint32_t forgiven) {
+  const auto worth_a_try = [&](const Workers& some) {
+    return job.describing || job.note.shortages.empty() ? some : untried_group(job, some);
+  };
+  Workers sound = all;
+  std::erase_if(sound, [&](const WorkerEntry* worker) {
+    const auto found = job.failures.faulty.find(worker->name);
+    return found != job.failures.faulty.end() && found->second.times > forgiven && worker->resident != &job;
+  });
+  Workers chosen = worth_a_try(sound);
+  if (chosen.empty()) chosen = worth_a_try(all);
+  // A group that is still searching makes do with what there is.
+  if (chosen.empty() && !job.members.empty()) chosen = all;
+  shun_small(job, chosen);
+  shun_dying(state, job, chosen);
+  return chosen;
 }
 
 std::string stall_of(const State& state, const JobEntry& job) {
@@ -172,20 +195,11 @@ void find_candidates(const State& state, JobEntry& job) {
   const Workers all = workers_where(state, [&](const WorkerEntry& worker) {
     return worker.in_service() && !job.failures.bar(worker, state.now_ms);
   });
-  const auto worth_a_try = [&](const Workers& some) {
-    return job.describing || job.note.shortages.empty() ? some : untried_group(job, some);
-  };
-  // Nothing shows that a machine has been mended, and to fail there again can cost the whole search.
-  Workers sound = all;
-  std::erase_if(sound, [&](const WorkerEntry* worker) {
-    return job.failures.faulty.contains(worker->name) && worker->resident != &job;
-  });
-  Workers chosen = worth_a_try(sound);
-  if (chosen.empty()) chosen = worth_a_try(all);
-  // A group that is still searching makes do with what there is.
-  if (chosen.empty() && !job.members.empty()) chosen = all;
-  shun_small(job, chosen);
-  shun_dying(state, job, chosen);
+  Workers chosen = choose(state, job, all, 0);
+  // If that leaves it with a worker that keeps dying, machines that failed it less often are the lesser evil.
+  uint32_t deaths = 0;
+  for (const WorkerEntry* worker : chosen) deaths = std::max(deaths, deaths_under(state, job, *worker));
+  if (deaths >= deaths_to_shun(job)) chosen = choose(state, job, all, deaths - 1);
   job.usable = chosen.size();
   job.passed_over.insert(all.begin(), all.end());
   for (const WorkerEntry* worker : chosen) job.passed_over.erase(worker);

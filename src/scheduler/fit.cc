@@ -100,6 +100,11 @@ void take_shortage(State& state, JobEntry& job) {
   find_candidates(state, job);
   if (call_back(job) || job.size() < std::min(job.wish(), job.usable)) return;
   if (leave_failing_disks(state, job)) return state.remove_members(job);
+  // On draining workers, nothing else parts it from its neighbours. It comes back when they have ended.
+  if (job.usable == 0 && state.now_ms < job.crowded_until_ms) {
+    job.retried_room_bytes = 0;
+    return state.remove_members(job);
+  }
   const bool crowded = state.now_ms < job.crowded_until_ms &&
                        state.now_ms - job.exclusive_ms.value_or(state.now_ms) < kLongestVisitMs;
   if (crowded && job.exclusive_ms && state.now_ms - job.assigned_ms < kCrowdedMs) return;
@@ -111,6 +116,21 @@ void take_shortage(State& state, JobEntry& job) {
   job.note.shortages.push_back(shortage);
   job.retried_room_bytes = 0;
   state.remove_members(job);
+}
+
+// A job that no worker in service can take would wait for the drain, and the drain for the job. It goes back
+// once those workers are idle, so that jobs do not crowd them, and not if it has been found too large there.
+bool must_return_to_drained(const State& state, const JobEntry& job) {
+  if (!job.members.empty() || job.usable > 0) return false;
+  uint64_t room_bytes = 0;
+  for (const auto& [name, holder] : job.holders) {
+    const WorkerEntry& worker = *holder.worker;
+    if (!worker.draining || state.excludes(job, worker)) continue;
+    if (!worker.jobs().empty()) return false;
+    room_bytes += worker.room_bytes;
+  }
+  const auto had_less = [&](const Shortage& shortage) { return shortage.room_bytes < room_bytes; };
+  return room_bytes > 0 && (job.describing || std::ranges::all_of(job.note.shortages, had_less));
 }
 
 std::string too_large_reason(const State& state, const JobEntry& job) {
@@ -171,6 +191,10 @@ void check_fit(State& state, JobEntry& job) {
   if (std::ranges::any_of(job.members, is_crowded)) job.crowded_until_ms = state.now_ms + kCrowdedMs;
   if (job.is_in(MemberPhase::kNeedsRoom) && !job.suspending) {
     take_shortage(state, job);
+    find_candidates(state, job);
+  }
+  if (must_return_to_drained(state, job)) {
+    stay_on_drained(state, job);
     find_candidates(state, job);
   }
   // While new names keep coming, a cluster is starting.

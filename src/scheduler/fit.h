@@ -10,7 +10,8 @@
 
 namespace ringcheck::fleet {
 
-// Notes what the job needs, and ends it if it is too large.
+// Notes what the job needs, takes it back to draining workers if no others will do, and ends it if it is too
+// large.
 void check_fit(State& state, JobEntry& job);
 
 // Whether the job can do without its members on draining workers.

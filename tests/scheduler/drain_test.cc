@@ -152,6 +152,41 @@ TEST_F(Unequal, AJobThatLeftItsTrialOnADrainedWorkerEndsWhenItIsTooLarge) {
   EXPECT_EQ(state_of(0), "drained");
 }
 
+TEST_F(Unequal, JobsThatAreSetAsideOnTheOnlyWorkerEndOneByOneWhileItDrains) {
+  add({1});
+  for (int i = 0; i < 3; ++i) fleet.submit({.states = 1e10, .live_share = 0.001});
+  fleet.run_for(600);
+  ASSERT_EQ(fleet.nodes[0].tasks.size(), 1);
+  fleet.scheduler->drain("w0", true);
+  ASSERT_TRUE(
+      fleet.run_until([&] { return state_of(0) == "drained" || fleet.nodes[0].tasks.size() > 1; }, 36'000));
+  for (const auto& [id, search] : fleet.searches) {
+    EXPECT_EQ(search.result, "safe");
+    EXPECT_NEAR(search.searched, 1e10, 1);
+  }
+}
+
+TEST_F(Unequal, AJobThatIsTooLargeForADrainingWorkerDoesNotKeepComingBackToIt) {
+  add({1});
+  const JobId job = fleet.submit({.states = 2e9});
+  run_to(job, 1e7);
+  fleet.scheduler->drain("w0", true);
+  ASSERT_TRUE(fleet.finish(600));
+  EXPECT_THAT(*fleet.searches[job].result, HasSubstr("does not fit"));
+}
+
+TEST_F(Unequal, AJobIsFoundTooLargeForADrainingWorkerOnlyOnceItHasHadItAlone) {
+  add({1});
+  const JobId neighbour = fleet.submit({.states = 1e10, .live_share = 0.001});
+  fleet.run_for(10);
+  const JobId job = fleet.submit({.states = 2e9});
+  fleet.run_for(0.2);
+  fleet.scheduler->drain("w0", true);
+  ASSERT_TRUE(fleet.run_until([&] { return fleet.searches[job].result.has_value(); }, 36'000));
+  EXPECT_EQ(fleet.searches[neighbour].result, "safe");
+  EXPECT_THAT(*fleet.searches[job].result, HasSubstr("does not fit"));
+}
+
 TEST_F(Unequal, ANewSchedulerCallsNoWorkerDrainedBeforeItHasHeardFromIt) {
   add({1});
   const JobId job = fleet.submit({.states = 1e8});

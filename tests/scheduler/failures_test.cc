@@ -456,6 +456,44 @@ TEST_F(Blame, AJobGoesBackToAMachineThatFailedItOnlyIfItMust) {
   EXPECT_EQ(placed.back().worker, 1);
 }
 
+TEST_F(Blame, AMachineThatFailedAJobOnceIsBetterThanOneThatKeepsDying) {
+  add_workers({4, 4});
+  submit();
+  const auto fail_and_go_on_elsewhere = [&] {
+    fail(Failed::kMachine);
+    task().outgrown = true;
+    task().compiled = true;
+    task().status.term = task().term;
+    task().status.closed_levels = placed.size();  // So the logs that it left behind are deleted.
+    run_for(60'000);
+  };
+  fail_and_go_on_elsewhere();
+  for (const WorkerId process : {12, 22}) {
+    ASSERT_EQ(placed.back().worker, 2);
+    scheduler->closed(2);
+    reports[2] = {};
+    scheduler->receive(2, Hello{process, "2", "2", sizes[2]});
+    run_for(5000);
+  }
+  ASSERT_EQ(placed.back().worker, 1);
+  fail_and_go_on_elsewhere();
+  reach({.phase = MemberPhase::kSearching, .needed_members = 2});
+  run_for(60'000);
+  EXPECT_EQ(placed.back().worker, 2) << "two failures weigh as much as two deaths";
+}
+
+TEST_F(Blame, AReplayIsRepeatedOnADrainingWorkerIfThereIsNoOther) {
+  add_workers({4});
+  submit();
+  scheduler->drain("1", true);
+  find_violation();
+  fail(Failed::kSmallWorker);
+  ASSERT_EQ(placed.size(), 2);
+  EXPECT_TRUE(task().describes);
+  finish();
+  EXPECT_EQ(saved[job], "done");
+}
+
 TEST_F(Blame, MachinesThatKillChildrenMakeAJobWaitForADay) {
   add_workers({4, 4, 4});
   submit();
