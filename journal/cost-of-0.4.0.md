@@ -1,88 +1,72 @@
 # What the fixes of 0.4.0 cost
 
-The wide night, which takes 52 s on 0.3.0, does not end within 860 s on 3abb462: over 16 times as long. Of its 18 jobs, 17 end with the right verdict.
-**The verdict of `fetch-add-tail` has not been seen on a cluster.** The coupled night took 6.0 times as long as on 0.3.0 on the earlier 506e87d, and was not run again.
+On cf787ec the coupled night takes 6.2 times as long as on 0.3.0, and the wide night 11.3 times. Every verdict of both was right.
+Later fixes were not in these runs. [One of them](bugs/verdicts-new-hasty-search-misses-a-hang.md) gives a small size of the wide night's longest job 4.4 times the states.
 
-## The wide night on 3abb462
-
-### Method
-
-0.3.0 (af48316) and 3abb462 ran alternately, three times each with no warm-up, on one virtual machine with 32 AMD EPYC cores, 125 GiB and no other work.
-The build and the cluster were [as on 506e87d](#earlier-both-nights-on-506e87d). Each commit ran its own `bench/night wide`, whose variants are the same in both.
-A wrapper read each job's figures every 60 s, stopped the night at a limit, and gave the finished jobs to the same judge, which also replays each trace.
-The limit was 860 s. For lack of time, it was 323 and 260 s in the last pair. Changes after 3abb462 were not measured.
-
-### Every run, in order
-
-| commit | night | right; wrong; missing | last verdict | whole run: wall; processor |
-|---|---|---|---|---|
-| af48316 | 69.8 s | 18; 0; 0 | 69.8 s | 82 s; 1,228 s |
-| 3abb462 | stopped at 860 s | 17; 0; 1 | 628.2 s | 869 s; 20,916 s |
-| af48316 | 50.3 s | 18; 0; 0 | 50.3 s | 62 s; 1,023 s |
-| 3abb462 | stopped at 860 s | 17; 0; 1 | 512.9 s | 868 s; 21,213 s |
-| af48316 | 51.5 s | 18; 0; 0 | 51.5 s | 63 s; 1,020 s |
-| 3abb462 | stopped at 260 s | 13; 0; 5 | 247.0 s | 267 s; 7,026 s |
-
-No finished job had a recovery. The first pair's cores waited 13 and 25 s in all for their host, and the others' under 2 s.
-On 3abb462 the small jobs beside the night were neither timed nor checked.
-
-### The slowest jobs
-
-These are the times of the verdicts in the two long runs, from the night's start. The states are those that the result counts, which need not be all that the job searched.
-
-| job | 3abb462 | states | states on 0.3.0 |
-|---|---|---|---|
-| `fetch-add-tail`, 32 slots, three faults | not ended | | 2,469,547 |
-| `cursor-rewind`, 8 slots, an adapter failure | 628; 513 s | 18,633,229 | 14,733,215 |
-| `standby-replay`, two faults | 397; 319 s | 14,564,741 | not recorded |
-| `nccl-port-failover` | 370; 278 s | 115,293,498 | 115,293,498 |
-| `pull-credits` | 298; 243 s | 4,602,033 | 9,799,059 |
-| `standby-replay`, `NO_CLOSE` | 286; 238 s | 466,201,084 | 40,394,882 |
-
-The first five were the ones left in the third run, and each had made headway between 120 and 260 s.
-
-`fetch-add-tail` made headway in both long runs. It had its verdict within 30 s on 0.3.0. Which of its rounds these searches are was not recorded.
-
-| time | first run: states, depth, workers | second run |
-|---|---|---|
-| 360 s | 4.4e6, 67, 6 | 9.0e6, 89, 8 |
-| 540 s | 1.9e7, 134, 21 | 2.4e7, 156, 28 |
-| 720 s | 4.3e7, 252, 28 | 5.4e7, 313, 28 |
-| 860 s, in a further search | 5.5e6, 65, 28 | 1.7e7, 95, 28 |
-
-## Earlier: both nights on 506e87d
+## Both nights on cf787ec
 
 ### Method
 
-0.3.0 (af48316) and 506e87d ran alternately, three times each with no warm-up, on one virtual machine with 32 AMD EPYC cores, 125 GiB and no other work.
-Each was built with `scripts/build`, and each run had a new cluster in a new folder on disk:
+0.3.0 (af48316) and cf787ec ran alternately, three times each with no warm-up, on one virtual machine with 32 AMD EPYC cores, 125 GiB and no other work.
+Each was built with `scripts/build`, and each night had a new cluster in a new folder on disk:
 
 ```sh
 build/ringcheck up --dir DIR --workers 28 --worker-memory 3G
-export RINGCHECK_CLUSTER=DIR/cluster.json
-timeout 270 bench/night coupled --out coupled.json
-timeout 270 bench/night wide --out wide.json
+RINGCHECK_CLUSTER=DIR/cluster.json bench/night wide    # or coupled
 build/ringcheck down --dir DIR
 ```
 
-Each commit ran its own `bench/`. They differ in one line: `srd-reorder.ring` now states `unplaced = 5`.
+A wrapper printed each job's figures. Each commit ran its own `bench/`. They differ in one line of a variant: `srd-reorder.ring` now states `unplaced = 5`.
 
 ### Every run, in order
 
-| commit | coupled | wide | small jobs beside coupled: median; 95%; slowest | whole run: wall; processor |
+| night | commit | time | small jobs beside it: number; median; 95%; slowest | processor, with start and checks |
 |---|---|---|---|---|
-| af48316 | 22.1 s | 60.2 s | 0.26; 0.57; 0.57 s | 93 s; 1,754 s |
-| 506e87d | 121.3 s | stopped at 270 s; 4 of 18 jobs left at 259 s | 0.66; 1.11; 1.78 s | 395 s; 9,763 s |
-| af48316 | 19.2 s | 52.0 s | 0.24; 0.59; 0.59 s | 81 s; 1,466 s |
-| 506e87d | 114.9 s | stopped at 270 s; 5 left at 252 s | 0.60; 1.01; 1.71 s | 388 s; 9,812 s |
-| af48316 | 17.2 s | 55.4 s | 0.22; 0.49; 0.49 s | 82 s; 1,481 s |
-| 506e87d | 111.5 s | stopped at 270 s; 4 left at 248 s | 0.60; 0.96; 1.40 s | 385 s; 9,505 s |
+| wide | af48316 | 63.5 s | 31; 0.24; 0.49; 0.51 s | 1,270 s |
+| wide | cf787ec | 616.6 s | 308; 0.67; 1.14; 2.03 s | 14,714 s |
+| coupled | af48316 | 20.1 s | 10; 0.28; 0.57; 0.57 s | 459 s |
+| coupled | cf787ec | 126.3 s | 63; 0.60; 1.10; 1.66 s | 3,110 s |
+| wide | af48316 | 54.7 s | 27; 0.24; 0.42; 0.54 s | 1,069 s |
+| wide | cf787ec | 635.7 s | 317; 0.63; 1.07; 1.94 s | 15,214 s |
+| coupled | af48316 | 20.3 s | 10; 0.26; 0.49; 0.49 s | 470 s |
+| coupled | cf787ec | 137.1 s | 68; 0.62; 1.09; 1.59 s | 3,386 s |
+| wide | af48316 | 49.9 s | 24; 0.22; 0.39; 0.42 s | 1,012 s |
+| wide | cf787ec | 611.2 s | 305; 0.66; 1.11; 1.77 s | 14,527 s |
+| coupled | af48316 | 22.0 s | 10; 0.23; 0.56; 0.56 s | 464 s |
+| coupled | cf787ec | 124.7 s | 62; 0.59; 1.05; 1.66 s | 3,067 s |
 
-The nine nights that ended had no wrong answer and no recovery. `bench/night` checks answers at the end, so **no answer of the wide night was checked on 506e87d**.
-The runs did not record which jobs were left, and do not show whether those end. The number left was still falling, and about 25 cores were busy on average.
+No answer was wrong or `incomplete`, the small jobs' included. Every trace replayed, no job had a recovery, and each job had the same count in its commit's three runs.
+The wide night's results count 1,033,944,045 states for 252,650,508 on 0.3.0, and the coupled night's 168,267,616 for 100,727,863. A result counts only its job's last search.
 
-The coupled night's results count 100,727,863 states on 0.3.0 and 107,989,896 on 506e87d, in every run. Its last job is now `failback-arm` with 36 slots and 72 messages,
-at 18,971,354 states for 13,485,132. Without that job the night had ended by 56 to 63 s.
+### The slowest jobs
+
+The times are those of the verdicts, from the night's start, while the jobs share the workers.
+
+| night | job | verdict | cf787ec | 0.3.0 | states | states on 0.3.0 |
+|---|---|---|---|---|---|---|
+| wide | `cursor-rewind`, an adapter failure | safe | 617; 636; 611 s | 23; 24; 17 s | 36,044,273 | 14,733,215 |
+| wide | `nccl-port-failover` | violation | 485; 502; 474 s | 64; 55; 50 s | 447,333,399 | 115,293,498 |
+| wide | `fetch-add-tail` | safe | 420; 526; 453 s | 27; 23; 20 s | 6,313,129 | 2,469,547 |
+| wide | `standby-replay`, two faults | safe | 356; 367; 362 s | 29; 17; 16 s | 14,564,741 | 9,388,648 |
+| wide | `standby-replay`, `NO_CLOSE` | violation | 268; 274; 269 s | 27; 27; 25 s | 466,201,084 | 40,394,882 |
+| wide | `pull-credits` | safe | 272; 264; 252 s | 36; 33; 31 s | 4,602,033 | 9,799,059 |
+| coupled | `failback-arm`, 36 slots | safe | 126; 137; 125 s | 15; 18; 17 s | 17,447,528 | 13,485,132 |
+| coupled | `mpsc-tickets`, two faults | safe | 93; 105; 91 s | 12; 12; 11 s | 6,842,091 | 2,679,038 |
+| coupled | `mpsc-tickets`, 6 messages | safe | 70; 77; 71 s | 15; 14; 16 s | 19,610,510 | 8,148,180 |
+
+The other 12 wide jobs ended within 150 s, and the other 21 coupled ones within 62 s.
+
+## Earlier runs
+
+These had the same kind of machine and cluster, and alternated with 0.3.0 too.
+
+| commit | night | its three runs | 0.3.0 beside it |
+|---|---|---|---|
+| 506e87d | coupled | 121.3; 114.9; 111.5 s, all right | 22.1; 19.2; 17.2 s |
+| 506e87d | wide | each stopped at 270 s, with 4, 5 and 4 jobs left shortly before, and no answer checked | 60.2; 52.0; 55.4 s |
+| 3abb462 | wide | two stopped at 860 s with 17 right and one left, and one at 260 s with 13 right and 5 left | 69.8; 50.3; 51.5 s |
+
+The job that did not end on 3abb462 was `fetch-add-tail`, whose [deep queues took small steps](bugs/verdicts-new-deep-queues-take-small-steps.md). The other 17 had ended by 628 and 513 s.
 
 ## Causes
 
