@@ -4,8 +4,8 @@ State: open
 
 **Found by** a fixer of the scheduler (a model), while running the script of [a change of scheduler on a draining worker](jobs-new-failover-stops-chain-on-draining-worker.md) under load.
 
-**How it shows.** The only worker is drained a moment after a job of many short searches has begun. In 2 of 32 tries the worker turned `drained`, and the job stayed `queued` for a worker in service.
-Both had stopped before the script changed the scheduler. Nothing wrong is reported, and the drain ends.
+**How it shows.** The only worker is drained a moment after a job of many short searches has begun. In 3 of 33 tries the worker turned `drained`, and the job stayed `queued` for a worker in service.
+All three had stopped before the script changed the scheduler. Nothing wrong is reported, and the drain ends.
 
 **Cause.** Likely, and not proved: when a search ends on a worker in service, `begin_next_search` has that worker forget the job, and the next search is placed by the next plan. A drain that comes between the two
 finds a job with no member and no holder, which waits as a new one does.
