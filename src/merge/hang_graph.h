@@ -15,8 +15,12 @@
 #include <vector>
 
 #include "language/program.h"
+#include "language/tables/steps.h"
 
 namespace ringcheck {
+
+// No progress can count on a fault, or on a packet's being taken for a duplicate.
+constexpr bool is_never_a_way(StepKind kind) { return is_fault(kind) || kind == StepKind::kDiscard; }
 
 // States are numbered from 0. Not thread-safe.
 class HangGraph {

@@ -44,6 +44,9 @@ bool any_progress(const Semantics& semantics, const State& state, const Visit& v
   }
   bool progress = false;
   semantics.expand(state, nullptr, [&](const Transition& transition) {
+    if (is_never_a_way(transition.steps[0].kind)) {
+      return;
+    }
     progress = progress || is_progress(transition.outcome);
     if (!progress) {
       transition.outcome.cut ? cut(transition.steps[0].actor) : visit(transition);
