@@ -19,4 +19,5 @@ and had passed 11 million states at the size below when I stopped it.
 **Cost.** `cursor-rewind` with 4 slots, 8 messages and an adapter's death went from 285,228 states to 462,091 without deferred polls, and to 2,016,823 with pauses. Without a death it is unchanged, since its `abort` is then behind a failing assertion.
 The larger search counts as [an open bug](verdicts-new-aborts-of-services-are-slow.md).
 
-**Tests.** `abort-does-not-excuse-a-hang-behind-a-poll.ring`, `abort-does-not-excuse-a-hang-behind-an-old-value.ring` and `abort-does-not-excuse-a-hang-of-racing-stores.ring`. Each was `safe` before the fix.
+**Tests.** `abort-does-not-excuse-a-hang-behind-a-poll.ring`, `abort-does-not-excuse-a-hang-behind-an-old-value.ring` and `HastySearches.MeetAHangThatIsQuietOnlyBeforeAStore`. Each was `safe` before the fix.
+The last was a litmus test at first, and failed the test that random runs find each of those: they judge no hang of over 128 states, and a smaller one did not show the bug.

@@ -43,5 +43,29 @@ TEST(HastySearches, DecideMostLitmusCases) {
   EXPECT_LT(counts[Haste::kUndecided], counts[Haste::kDecided]);
 }
 
+// After the loss, the services can pass each other for ever, if each loads before the other's store is
+// visible. Any other order ends in an `abort`. It is no litmus test, since the hang is too large for random
+// runs to judge.
+TEST(HastySearches, MeetAHangThatIsQuietOnlyBeforeAStore) {
+  const std::string text = R"(fabric { loss = 1; }
+    host a { mem left: mod 3; mem right: mod 3; } host b { mem x: bool; } qp data: a <-> b; stream out: 2;
+    service leader on a {
+      var turn: mod 3;
+      write(data, b.x, true);
+      if (poll(data) == OK) { deliver(out, 1); deliver(out, 2); return; }
+      deliver(out, 1);
+      loop { right = turn + 1; if (left != turn) { abort; } turn += 1; }
+    }
+    service follower on a {
+      var turn: mod 3;
+      await (failed(data));
+      loop { if (right != turn) { abort; } turn += 1; left = turn; }
+    })";
+  const Comparison result = compare_engines(build_program({{{"t.ring", text}}, {}}), 50'000, false);
+  EXPECT_EQ(result.disagreement, "");
+  EXPECT_TRUE(result.judged);
+  EXPECT_FALSE(result.safe);
+}
+
 }  // namespace
 }  // namespace ringcheck
