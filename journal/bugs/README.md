@@ -3,15 +3,15 @@
 Every known bug of 0.3.0, and every one found since. A bug's file tells who found it, how it showed, its cause, its fix and its test.
 The testers are models that did not write the fix.
 
-Of 250 entries: 212 fixed, 23 partly fixed, 8 open, 6 no fix possible, 1 tried and failed.
+Of 258 entries: 216 fixed, 25 partly fixed, 10 open, 6 no fix possible, 1 tried and failed.
 
 An open bug has a test that is expected to fail, which its file names. These have none:
 
 | why | entries |
 |---|---|
 | It is a gap in testing, and no known bug. | [cluster-13](cluster-13-no-checked-run-at-full-scale.md), [cluster-15](cluster-15-power-loss-untested.md), [cluster-16](cluster-16-simulator-omits-default-search.md), [cluster-17](cluster-17-upgrades-outside-ci.md), [core-17](core-17-few-comparisons-of-reductions.md), [core-21](core-21-shared-code-has-no-judge.md), [the campaign's checks](jobs-new-loosened-campaign-checks.md) |
-| It was never reproduced. | [cluster-12](cluster-12-four-unexplained-events.md) |
-| Only a clock or the timing of faults shows it. | [cluster-08](cluster-08-no-headway-in-failing-fleet.md), [cluster-11](cluster-11-times-to-recover-are-missed.md), [large stores](store-new-large-stores.md), [compiling late loads](verdicts-new-late-loads-compile-slowly.md) |
+| It was never reproduced. | [cluster-12](cluster-12-four-unexplained-events.md), [what is left of a drain beside a neighbour](jobs-new-drain-ends-job-that-fits.md) |
+| Only a clock or the timing of faults shows it. | [cluster-08](cluster-08-no-headway-in-failing-fleet.md), [cluster-11](cluster-11-times-to-recover-are-missed.md), [large stores](store-new-large-stores.md), [unwritable stores](store-new-unwritable-stores-stay-damaged.md), [a drain between searches](jobs-new-drain-in-the-gap-between-searches.md), [compiling late loads](verdicts-new-late-loads-compile-slowly.md) |
 | It takes gigabytes to show. | [jobs-17](jobs-17-trace-too-large-to-replay.md), [a full store](service-new-full-store-leaves-no-memory.md), [a worker that starts small](jobs-new-restart-on-full-disk-ends-jobs.md) |
 | The program cannot tell it from a case in which it acts rightly, so there is no answer to demand. | [cluster-04](cluster-04-bad-machines-end-job.md) |
 
@@ -67,7 +67,7 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [store-07](store-07-restore-marker-in-backup.md) | A leftover `restore` file restored by itself, with its old time | fixed | yes |
 | [store-08](store-08-large-queue-blocks-election.md) | A large queue kept every scheduler from taking office | fixed | yes |
 | [store-09](store-09-worker-deletes-foreign-files.md) | A worker deleted other people's files in its folder | fixed | yes |
-| [store-10](store-10-old-plus-empty-disk.md) | One old and one emptied disk lost jobs in silence | fixed | yes, and found a gap |
+| [store-10](store-10-old-plus-empty-disk.md) | One old and one emptied disk lost jobs in silence | fixed | its first fix, not yet its last |
 | [store-11](store-11-restore-of-slow-store-never-ends.md) | A restore never ended if the store was slow to open | fixed | yes |
 | [store-12](store-12-going-back-drops-early-trace.md) | Going back a release dropped a violation that had been shown | fixed | yes |
 | [store-13](store-13-rolling-upgrade-fails-valid-job.md) | An older scheduler ended a job that a newer coordinator had accepted | fixed | yes |
@@ -254,7 +254,7 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [verdicts-new](verdicts-new-old-hang-beside-assumption.md) | Some of 0.3.0's traces of a hang no longer replayed | fixed | yes |
 | [verdicts-new](verdicts-new-ownership-with-computed-signaled.md) | `ownership` was `safe` where `signaled` was computed and `frees = ack` | fixed | yes |
 | [verdicts-new](verdicts-new-short-lengths-keep-default-bounds.md) | Under `any`, a default bound still decided a `safe` at a short length | fixed | yes |
-| [jobs-new](jobs-new-failover-stops-chain-on-draining-worker.md) | A change of scheduler can stop a job on a draining worker | fixed | yes, and found a gap |
+| [jobs-new](jobs-new-failover-stops-chain-on-draining-worker.md) | A change of scheduler can stop a job on a draining worker | fixed | its first fix, not yet its last |
 | [jobs-new](jobs-new-redirected-move-counts-as-recovery.md) | A move that was redirected counted as a recovery | fixed | under load only |
 | [reports-new](reports-new-late-request-hides-cut-night.md) | A late request made a night that was cut short look whole | fixed | yes, and found a gap |
 | [service-new](service-new-night-with-assumptions-is-refused.md) | A night with `assumptions` was refused on an empty queue | fixed | by its script only |
@@ -288,14 +288,22 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [verdicts-new](verdicts-new-hasty-search-misses-a-hang.md) | Beside a service's `abort`, a deferred poll, an old value or an eager store hid a hang | fixed | its first fix, not yet its last |
 | [verdicts-new](verdicts-new-late-loads-compile-slowly.md) | A tiny variant under `cpu = arm` could take half a minute to compile | partly fixed | not yet |
 | [verdicts-new](verdicts-new-late-receive-passes-no-load.md) | Under `cpu = arm`, a late `post_recv` passed no load | fixed | yes |
-| [verdicts-new](verdicts-new-no-proof-beside-an-idle-arm.md) | A consumer that may idle and abort lost its proof for any length | fixed | its first fix, not yet its last |
+| [verdicts-new](verdicts-new-no-proof-beside-an-idle-arm.md) | A consumer that may idle and abort lost its proof for any length | partly fixed | yes, and found a gap |
 | [verdicts-new](verdicts-new-notice-bound-still-invents-violations.md) | The default bound on notices still invented hangs | fixed | yes |
 | [verdicts-new](verdicts-new-what-the-model-assumes.md) | Adapters can do things that the model leaves out | partly fixed | its first fix, not yet its last |
 | [verdicts-new](verdicts-new-work-behind-a-test-of-the-length.md) | "Safe for every N", though one length hangs | fixed | its first fix, not yet its last |
-| [jobs-new](jobs-new-full-disk-rejoins-and-restarts-job.md) | A worker with a full disk kept sending a job back to its start | fixed | yes, and found a gap |
+| [jobs-new](jobs-new-full-disk-rejoins-and-restarts-job.md) | A worker with a full disk kept sending a job back to its start | fixed | its first fix, not yet its last |
 | [service-new](service-new-full-store-leaves-no-memory.md) | With a store near its limit, requests take a coordinator past 4 GiB | partly fixed | not yet |
 | [store-new](store-new-flood-deposes-the-scheduler.md) | A full queue and a flood of requests caused elections | fixed | not yet |
 | [verdicts-new](verdicts-new-answered-read-ends-the-duplicates.md) | An accepted read was taken for proof that sequence numbers agree | fixed | not yet |
 | [verdicts-new](verdicts-new-early-receive-hides-a-hang.md) | A receive that passed a store was a way out of a hang | fixed | not yet |
-| [verdicts-new](verdicts-new-endless-discards-hide-a-hang.md) | Discards never ran out, and so hid a hang | fixed | not yet |
-| [verdicts-new](verdicts-new-test-passes-no-load.md) | Under `cpu = arm`, a test such as `has_notice` passes too few loads | partly fixed | not yet |
+| [verdicts-new](verdicts-new-endless-discards-hide-a-hang.md) | Discards never ran out, and so hid a hang | fixed | its first fix, not yet its last |
+| [verdicts-new](verdicts-new-test-passes-no-load.md) | Under `cpu = arm`, a test such as `has_notice` passes too few loads | partly fixed | its first fix, not yet its last |
+| [jobs-new](jobs-new-drain-ends-job-that-fits.md) | A drain ended a job that fits as "does not fit", beside a long neighbour | partly fixed | not yet |
+| [jobs-new](jobs-new-drain-in-the-gap-between-searches.md) | A drain that comes just between two searches of a job can leave it queued | open |  |
+| [jobs-new](jobs-new-drain-strands-replay-and-set-aside-job.md) | A drain stranded a job that was set aside, or whose replay had to be repeated | fixed | not yet |
+| [jobs-new](jobs-new-mended-worker-loses-to-crash-loop.md) | A job stayed on a worker in a crash loop, beside an idle one that had failed it once | fixed | not yet |
+| [reports-new](reports-new-namesake-completes-a-cut-night.md) | A namesake's run made a night that was cut short pass | fixed | not yet |
+| [reports-new](reports-new-same-checkout-refused-over-an-error.md) | A second checkout was refused as a namesake if a variant did not compile | fixed | not yet |
+| [store-new](store-new-old-release-counts-as-gone-back.md) | In an upgrade from 0.3.0, one lost disk needed a `restore` | fixed | not yet |
+| [store-new](store-new-unwritable-stores-stay-damaged.md) | Sound stores that took no writes for a while stay "damaged" | open |  |

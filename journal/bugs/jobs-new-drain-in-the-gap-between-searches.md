@@ -13,3 +13,5 @@ finds a job with no member and no holder, which waits as a new one does.
 **What would fix it.** Keep the last group's workers as holders until the next search has a group. That touches every chain, so it was not tried just before a release.
 
 **What to do.** Undo the drain, or add a worker.
+
+No test is expected to fail, since it depends on when the drain comes.

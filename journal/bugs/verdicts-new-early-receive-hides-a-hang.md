@@ -9,6 +9,6 @@ Found by a tester of the fabric (a model). 0.3.0 has it too.
 
 **Fix.** That round also follows a `safe` wherever the code has a way from a store to a `post_recv` with no full fence.
 
-**Cost.** Such a ring is searched twice, and the second search can be many times larger. No example and no ring of the nights has such a store.
+**Cost.** Such a ring is searched twice, and the second search can be many times larger. One example has such a store, as a tester (a model) found: `rsocket-credits` went from 18,234 states to 206,633, and grew 54 times with `QUEUE=4`.
 
 **Test.** `test_a_receive_that_passes_a_store_is_no_way_out_of_a_hang`, whose variant the program from before calls `safe`.

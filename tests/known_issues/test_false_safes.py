@@ -35,3 +35,12 @@ def test_a_test_in_a_guard_passes_a_load_on_arm(tmp_path):
         service receiver on rx { %s (over && !has_notice(q)) %s } process idle on rx { }"""
     assert check(tmp_path, text % ("loop { if", "{ assert(false); } }"))["verdict"] == "violation"
     expect(check(tmp_path, text % ("await", "; assert(false);"))["verdict"], right="violation", known="safe")
+
+
+@known_bug("verdicts-new-test-passes-no-load")
+def test_a_test_passes_the_load_of_a_guard_that_tested_first_on_arm(tmp_path):
+    text = """fabric { cpu = arm; } host tx { } host rx { mem over: bool; }
+        qp q: tx <-> rx { landing = ordered; } process sender on tx { send(q, 0); write(q, rx.over, true); }
+        process receiver on rx { await (%s); assert(has_notice(q)); }"""
+    assert check(tmp_path, text % "over || has_notice(q)")["verdict"] == "violation"
+    expect(check(tmp_path, text % "has_notice(q) || over")["verdict"], right="violation", known="safe")
