@@ -56,6 +56,26 @@ The times are those of the verdicts, from the night's start, while the jobs shar
 
 The other 12 wide jobs ended within 150 s, and the other 21 coupled ones within 62 s.
 
+## A night on 1,000 worker processes
+
+This ran on 91594da, on the same kind of machine, with a new cluster each time. The coordinators had cores 0 to 3 and the disk, and the client had cores 4 and 5.
+The workers, from `up --workers 1000 --worker-memory 256M`, had the other 26 cores and folders in `/dev/shm`.
+
+The variants were those of `bench/coupled-night/middling.json`, each also with up to three fewer messages, and those of `examples/night.json` with 48, 44 and so on down to 4 messages, or a quarter of that for the inbox.
+`check --workers 2` ran each of these 329 first, with a limit of 60 s. Four passed the limit and were left out: `fetch-add-tail` with two rings and 36 to 48 messages.
+The first 300 of the rest were the night: 190 safe and 110 with a violation, with 185,882,682 states in all and at most 21,628,854 in one. Forty users submitted them at once, with reuse off and otherwise the defaults.
+
+A random busy worker was killed with SIGKILL every 2 s or so, up to 30, and none was restarted. Each verdict, count and digest was held against `check`'s, and each trace was replayed.
+
+| run | right; wrong; missing | half; 90%; all answered | most workers busy | recoveries: in results; in the metric | changes of scheduler |
+|---|---|---|---|---|---|
+| 1 | 300; 0; 0 | 42; 145; 309 s | 951 | 33; 42 | 0 |
+| 2 | 300; 0; 0 | 27; 127; 248 s | 954 | 30; 34 | 0 |
+| 3 | 300; 0; 0 | 25; 114; 281 s | 944 | 27; 30 | 0 |
+
+The load average was about 500 to 780. Two earlier runs on 1,000 workers of an overloaded machine lost their scheduler six times. That fits the machine being the cause, but the code has changed too.
+The same jobs took `check` 782 s in all on two threads each, and the cluster's runs took 6,800 to 8,400 s of processor time. Neither that gap nor the one between the two counts of recoveries was looked into.
+
 ## Earlier runs
 
 These had the same kind of machine and cluster, and alternated with 0.3.0 too.
