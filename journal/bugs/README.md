@@ -241,7 +241,7 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [jobs-new](jobs-new-move-refused-beside-a-child.md) | A small job was refused memory as it moved to a busy worker | fixed | under load only |
 | [jobs-new](jobs-new-next-search-wipes-early-trace.md) | A job's next search wiped an early trace that was not yet saved | fixed | yes |
 | [jobs-new](jobs-new-pause-changes-violation.md) | A pause of one worker changed a job's violation | fixed | yes |
-| [jobs-new](jobs-new-reason-depends-on-group.md) | The reason of an `incomplete` can depend on the size of its group | fixed | not yet |
+| [jobs-new](jobs-new-reason-depends-on-group.md) | The reason of an `incomplete` can depend on the size of its group | fixed | yes |
 | [reports-new](reports-new-cancelled-page-lacks-collision.md) | The page of a cancelled job gave no chance of a collision | fixed | by its script only |
 | [reports-new](reports-new-key-with-other-tags.md) | A key that was sent again with other tags gave the old job | fixed | yes |
 | [reports-new](reports-new-loop-limit-never-passes.md) | An expected `incomplete` failed at the limit on a loop's rounds | fixed | yes |
@@ -260,9 +260,9 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [service-new](service-new-night-with-assumptions-is-refused.md) | A night with `assumptions` was refused on an empty queue | fixed | by its script only |
 | [service-new](service-new-report-drops-ordinary-night.md) | `GET /report` judged only part of a night of ordinary violations | fixed | by its script only |
 | [service-new](service-new-wide-params-pass-4-gib.md) | Reads of a job with 490,000 parameters took a coordinator past 4 GiB | fixed | yes |
-| [store-new](store-new-crash-after-move-needs-restore.md) | A crash just after a move needed a `restore` | fixed | its first fix, not yet its last |
+| [store-new](store-new-crash-after-move-needs-restore.md) | A crash just after a move needed a `restore` | fixed | yes |
 | [store-new](store-new-one-run-as-root-needs-restore.md) | After one run as root, sound disks needed a `restore` | fixed | yes, and found a gap |
-| [store-new](store-new-restore-ignored-on-three-copies.md) | `restore` was dropped in silence when all three folders were backups | fixed | its first fix, not yet its last |
+| [store-new](store-new-restore-ignored-on-three-copies.md) | `restore` was dropped in silence when all three folders were backups | fixed | yes |
 | [store-new](store-new-slow-scheduler-deposed-at-once.md) | A scheduler that was slow to load its queue was deposed at once | fixed | by its script only |
 | [verdicts-new](verdicts-new-aborts-of-services-are-slow.md) | A service's `abort` could make a search far larger or slower | partly fixed | yes |
 | [verdicts-new](verdicts-new-gaps-of-the-new-executions.md) | The fabric's new executions had three gaps | fixed | yes, and found a gap |
@@ -273,17 +273,17 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [service-new](service-new-many-parameters-are-refused.md) | A job that sets over 10,000 parameters is refused | open |  |
 | [service-new](service-new-report-reads-part-of-a-night.md) | `GET /report` judges only part of a night whose `safe` jobs leave much unreached | partly fixed | not yet |
 | [verdicts-new](verdicts-new-many-late-loads-are-undecided.md) | Under `cpu = arm`, a correct ring with many loads before a store gets no verdict | open |  |
-| [reports-new](reports-new-late-request-ends-an-undone-edit.md) | A late request completed a night that undid an edit | fixed | not yet |
+| [reports-new](reports-new-late-request-ends-an-undone-edit.md) | A late request completed a night that undid an edit | fixed | yes |
 | [reports-new](reports-new-namesakes-that-claim-one-name.md) | A manifest that states another's name replaces its jobs | no fix possible |  |
 | [store-new](store-new-images-that-no-disk-has-outlived.md) | Images that no disk has outlived lose jobs in silence | no fix possible |  |
-| [store-new](store-new-unreadable-log-stops-the-cluster.md) | One log that could not be read stopped all three coordinators | fixed | not yet |
-| [jobs-new](jobs-new-cut-makes-replay-too-large.md) | A short cut turned a violation into `incomplete` | fixed | not yet |
-| [jobs-new](jobs-new-full-ext4-disk-freezes-job.md) | A job stood still on a full ext4 disk | fixed | not yet |
+| [store-new](store-new-unreadable-log-stops-the-cluster.md) | One log that could not be read stopped all three coordinators | fixed | yes |
+| [jobs-new](jobs-new-cut-makes-replay-too-large.md) | A short cut turned a violation into `incomplete` | fixed | yes |
+| [jobs-new](jobs-new-full-ext4-disk-freezes-job.md) | A job stood still on a full ext4 disk | fixed | yes |
 | [jobs-new](jobs-new-grown-group-gets-one-try.md) | A job that had fitted ended as too large, without its trace | fixed | not yet |
-| [jobs-new](jobs-new-restart-on-full-disk-ends-jobs.md) | A worker that restarted on a full disk ended jobs as too large | partly fixed | not yet |
-| [reports-new](reports-new-output-overwrites-another-file.md) | An output could overwrite another, or an input | fixed | not yet |
-| [service-new](service-new-deep-progress-passes-4-gib.md) | The progress of one very deep job took a coordinator past 4 GiB | fixed | not yet |
-| [store-new](store-new-repeats-ignore-the-quota.md) | A resumed night was written whatever the store's size | fixed | not yet |
+| [jobs-new](jobs-new-restart-on-full-disk-ends-jobs.md) | A worker that restarted on a full disk ended jobs as too large | partly fixed | yes |
+| [reports-new](reports-new-output-overwrites-another-file.md) | An output could overwrite another, or an input | fixed | yes, and found a gap |
+| [service-new](service-new-deep-progress-passes-4-gib.md) | The progress of one very deep job took a coordinator past 4 GiB | fixed | yes |
+| [store-new](store-new-repeats-ignore-the-quota.md) | A resumed night was written whatever the store's size | fixed | yes |
 | [verdicts-new](verdicts-new-deep-queues-take-small-steps.md) | A deep queue that can time out got no verdict | fixed | yes |
 | [verdicts-new](verdicts-new-hasty-search-misses-a-hang.md) | Beside a service's `abort`, a deferred poll, an old value or an eager store hid a hang | fixed | its first fix, not yet its last |
 | [verdicts-new](verdicts-new-late-loads-compile-slowly.md) | A tiny variant under `cpu = arm` could take half a minute to compile | partly fixed | not yet |
@@ -294,7 +294,7 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [verdicts-new](verdicts-new-work-behind-a-test-of-the-length.md) | "Safe for every N", though one length hangs | fixed | its first fix, not yet its last |
 | [jobs-new](jobs-new-full-disk-rejoins-and-restarts-job.md) | A worker with a full disk kept sending a job back to its start | fixed | its first fix, not yet its last |
 | [service-new](service-new-full-store-leaves-no-memory.md) | With a store near its limit, requests take a coordinator past 4 GiB | partly fixed | not yet |
-| [store-new](store-new-flood-deposes-the-scheduler.md) | A full queue and a flood of requests caused elections | fixed | not yet |
+| [store-new](store-new-flood-deposes-the-scheduler.md) | A full queue and a flood of requests caused elections | fixed | yes |
 | [verdicts-new](verdicts-new-answered-read-ends-the-duplicates.md) | An accepted read was taken for proof that sequence numbers agree | fixed | not yet |
 | [verdicts-new](verdicts-new-early-receive-hides-a-hang.md) | A receive that passed a store was a way out of a hang | fixed | not yet |
 | [verdicts-new](verdicts-new-endless-discards-hide-a-hang.md) | Discards never ran out, and so hid a hang | fixed | its first fix, not yet its last |

@@ -11,4 +11,7 @@ There, a tester of the cluster (a model) recorded 5,133 jobs under 1,513 faults 
 and every count was exact. Its finds were [a lost trace](jobs-new-cut-makes-replay-too-large.md) and three bugs with full disks: [a small worker](jobs-new-restart-on-full-disk-ends-jobs.md),
 [a frozen job](jobs-new-full-ext4-disk-freezes-job.md) and [a job that kept starting again](jobs-new-full-disk-rejoins-and-restarts-job.md).
 
+A tester of the scheduler's later fixes (a model) ran 454 jobs under 532 faults. Its finds were [a crash loop](jobs-new-mended-worker-loses-to-crash-loop.md) and two bugs of drains: [a stranded job](jobs-new-drain-strands-replay-and-set-aside-job.md)
+and [one that ended](jobs-new-drain-ends-job-that-fits.md). No tester has checked their fixes, and no such record was made on the very last code.
+
 This is a gap in testing that one machine cannot close, so no test is expected to fail.
