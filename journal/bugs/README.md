@@ -11,8 +11,8 @@ An open bug has a test that is expected to fail, which its file names. These hav
 |---|---|
 | It is a gap in testing, and no known bug. | [cluster-13](cluster-13-no-checked-run-at-full-scale.md), [cluster-15](cluster-15-power-loss-untested.md), [cluster-16](cluster-16-simulator-omits-default-search.md), [cluster-17](cluster-17-upgrades-outside-ci.md), [core-17](core-17-few-comparisons-of-reductions.md), [core-21](core-21-shared-code-has-no-judge.md), [the campaign's checks](jobs-new-loosened-campaign-checks.md) |
 | It was never reproduced. | [cluster-12](cluster-12-four-unexplained-events.md), [what is left of a drain beside a neighbour](jobs-new-drain-ends-job-that-fits.md) |
-| Only a clock or the timing of faults shows it. | [cluster-08](cluster-08-no-headway-in-failing-fleet.md), [cluster-11](cluster-11-times-to-recover-are-missed.md), [large stores](store-new-large-stores.md), [unwritable stores](store-new-unwritable-stores-stay-damaged.md), [a drain between searches](jobs-new-drain-in-the-gap-between-searches.md), [compiling late loads](verdicts-new-late-loads-compile-slowly.md) |
-| It takes gigabytes to show. | [jobs-17](jobs-17-trace-too-large-to-replay.md), [a full store](service-new-full-store-leaves-no-memory.md), [a worker that starts small](jobs-new-restart-on-full-disk-ends-jobs.md) |
+| Only a clock or the timing of faults shows it. | [cluster-08](cluster-08-no-headway-in-failing-fleet.md), [cluster-11](cluster-11-times-to-recover-are-missed.md), [large stores](store-new-large-stores.md), [unwritable stores](store-new-unwritable-stores-stay-damaged.md), [a drain between searches](jobs-new-drain-in-the-gap-between-searches.md) |
+| It takes gigabytes to show. | [jobs-17](jobs-17-trace-too-large-to-replay.md), [a full store](service-new-full-store-leaves-no-memory.md) |
 | The program cannot tell it from a case in which it acts rightly, so there is no answer to demand. | [cluster-04](cluster-04-bad-machines-end-job.md) |
 
 ## The checker

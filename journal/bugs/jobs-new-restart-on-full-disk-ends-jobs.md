@@ -19,4 +19,5 @@ That limit is not kept on purpose: too much disk costs a refused write, but too 
 
 **Test.** `RealFolder.ARestartDoesNotLowerTheDefaultLimit`, which was seen to fail without the fix. The tester's script passes.
 
-No test is expected to fail for what is left, since it must fill a real disk or a machine's memory. One was tried on a small tmpfs, but a worker takes no default `--disk` there.
+`test_a_worker_uses_memory_that_another_program_held_when_it_started` is expected to fail. It passes if the memory is free from the start. No test shows the first start on a full disk, since it must fill a real one:
+a worker takes no default `--disk` on a tmpfs.

@@ -19,4 +19,4 @@ word that had been loaded, so none could pass. And the search for loop heads, wh
 **What is left.** Where stores really can pass, the copies stay. Two threads that each run a loop like `for (n in 1..2) { out[n] = slot[n] + t; slot[n] = 0; }` take 30 s.
 A `load_fence` in the loop ends it. A fix to try: allow few late loads at first, and more only if a search reaches that limit, as with the default bounds.
 
-**Test.** `LateLoads.ALoopOnOneWordIsNotCopied`. No test is expected to fail for what is left, since only a clock shows it.
+**Test.** `LateLoads.ALoopOnOneWordIsNotCopied`. `test_a_short_loop_that_loads_and_stores_needs_no_fence_to_compile_quickly_on_arm` is expected to fail.

@@ -1,4 +1,5 @@
 """Variants that are refused, or searched at far greater cost, once they pass some size."""
+import os
 import subprocess
 import sys
 
@@ -52,3 +53,18 @@ def test_a_services_abort_does_not_multiply_the_states_of_other_threads(tmp_path
     returns, aborts = (check(tmp_path, text % end) for end in ("return", "abort"))
     assert returns["verdict"] == aborts["verdict"] == "safe"
     expect(aborts["states"] > 10 * returns["states"], right=False, known=True)
+
+
+@known_bug("verdicts-new-late-loads-compile-slowly")
+def test_a_short_loop_that_loads_and_stores_needs_no_fence_to_compile_quickly_on_arm(tmp_path):
+    """It compares processor time, which other programs do not use up. The ratio is about 70."""
+    text = """fabric { cpu = arm; } host h { mem slot[3]: bool; mem out[3]: bool; }
+        process copier on h { for (n in 1..2) { out[n] = slot[n]; %s } }
+        process other on h { slot[1] = true; await (out[1] || !out[2]); }"""
+
+    def processor_s(fence):
+        before = os.times().children_user
+        assert check(tmp_path, text % fence, "--exhaustive")["verdict"] == "safe"
+        return os.times().children_user - before
+
+    expect(processor_s("") > 5 * processor_s("load_fence;"), right=False, known=True)
