@@ -1,19 +1,22 @@
 # A drain ended a job that fits as "does not fit", beside a long neighbour
 
-State: partly fixed
+State: fixed
 
 **Found by** a tester of the scheduler (a model).
 
 **How it showed.** Two jobs shared the only worker, which was drained. One kept running out of room beside the other, and after five minutes ended `incomplete`. Alone there it is `safe`.
 
-**Cause.** After five minutes, a try beside other jobs counted as a try with the whole worker.
+**Cause.** After five minutes, a try beside other jobs counted as a try with the whole worker, so that two jobs could not crowd each other for ever.
 
-**Fix.** If no worker in service can take the job, it gives up its group the first time that it runs out beside others, and nothing is held against it.
-It [comes back](jobs-new-drain-strands-replay-and-set-aside-job.md) when they have ended, and has both of its tries.
+**Fix.** Such a try never counts. If the neighbour is on a draining worker, or is still there after five minutes, the job gives up its group until that neighbour has left, and then has both of its tries.
+A job that waits has no members, so no two wait for each other. A first fix did this only for a job with no worker in service.
 
-**What is left.** By the code, and not seen in a run: a group that has workers in service too, and needs a draining one as well, still has its try counted after five minutes beside a neighbour there.
-Such a job would be given a group again at once, so two of them could crowd each other for ever if no try counted.
+A job could also lose a draining worker that it needed in two other ways, which a fixer (a model) found in the model of the fleet. It then waited a day for that worker, and ended as too large.
 
-**Cost.** If the neighbour needs the disk, the waiting job loses its logs there, and then waits for a worker in service. Not measured.
+- After it had lost or given up its group, the worker was called in only to hand over its logs. It now stays, unless the others can do without it.
+- Its logs there were deleted for another job's second try, and with them went its way back. It now stays a holder.
 
-**Test.** `Unequal.AJobIsFoundTooLargeForADrainingWorkerOnlyOnceItHasHadItAlone`, which was seen to fail without the fix.
+**Cost.** A job that waits holds up the drain, and goes back to its checkpoint. Not measured.
+
+**Tests.** `Unequal.AJobIsFoundTooLargeForADrainingWorkerOnlyOnceItHasHadItAlone`, `Unequal.JobsThatCrowdEachOtherOnADrainingWorkerHaveItInTurn`, `Unequal.AJobThatLosesItsGroupGoesOnWithTheDrainingWorkerThatItNeeds`
+and `Drains.AJobComesBackToADrainingWorkerThoughItsLogsThereHadToGo`. Each was seen to fail without its fix.

@@ -1,17 +1,16 @@
-# A drain that comes just between two searches of a job can leave it queued
+# A drain that came just between two searches of a job could leave it queued
 
-State: open
+State: fixed
 
 **Found by** a fixer of the scheduler (a model), while running the script of [a change of scheduler on a draining worker](jobs-new-failover-stops-chain-on-draining-worker.md) under load.
 
-**How it shows.** The only worker is drained a moment after a job of many short searches has begun. In 3 of 33 tries the worker turned `drained`, and the job stayed `queued` for a worker in service.
-All three had stopped before the script changed the scheduler. Nothing wrong is reported, and the drain ends.
+**How it showed.** The only worker was drained a moment after a job of many short searches had begun. In 3 of 33 tries the worker turned `drained`, and the job stayed `queued` for a worker in service.
 
-**Cause.** Likely, and not proved: when a search ends on a worker in service, `begin_next_search` has that worker forget the job, and the next search is placed by the next plan. A drain that comes between the two
-finds a job with no member and no holder, which waits as a new one does.
+**Cause.** When a search ended on a worker in service, that worker was told to forget the job, and the next search was placed by the next plan. A drain that came between the two
+found a job with no member and no holder, which waits as a new one does.
 
-**What would fix it.** Keep the last group's workers as holders until the next search has a group. That touches every chain, so it was not tried just before a release.
+**Fix.** The last search's workers stay the job's holders until the next one has a group. Until then, every plan applies the rule for draining workers that was applied only when the search ended.
 
-**What to do.** Undo the drain, or add a worker.
+**Cost.** The last search's logs stay on disk while the next one is queued. If the scheduler changes just then, its workers join the new group for a moment, to hand over logs that are of no use.
 
-No test is expected to fail, since it depends on when the drain comes.
+**Tests.** `Chains.AJobStaysOnAWorkerThatIsDrainedBetweenTwoOfItsSearches`, which was seen to fail without the fix. `Chains.AJobLeavesAWorkerThatIsDrainedBetweenTwoOfItsSearchesIfAnotherWillDo` guards the drain's end, and passed before too.

@@ -77,7 +77,9 @@ void call_in_holders(State& state, JobEntry& job) {
     WorkerEntry& worker = *holder.worker;
     if (worker.link != 0 && !state.quiet(worker) && !state.excludes(job, worker) &&
         deaths_under(state, job, worker) <= kDeathsToLeaveLogs) {
-      state.add_member(job, worker).leaving = true;
+      // Once released, a draining worker could not be had again.
+      MemberEntry& member = state.add_member(job, worker);
+      member.leaving = !(worker.draining && job.runs()) || can_leave_drained(job);
     }
   }
 }

@@ -15,7 +15,7 @@ constexpr double kMemoryFill = 0.8;      // A search begins to overflow at 0.85.
 constexpr double kFullFill = 0.9;        // Of a disk.
 constexpr double kEmptyFill = 1.0 / 32;  // Clearing such a disk would hardly make it larger.
 constexpr int64_t kCrowdedMs = 10'000;
-// Guests leave sooner, unless they are on a drained worker with nowhere to go.
+// Guests leave sooner, unless they have nowhere to go or a result to make.
 constexpr int64_t kLongestVisitMs = 300'000;
 constexpr int64_t kDeletionMs = 3000;  // For deleted logs to show in a worker's reports.
 
@@ -25,11 +25,16 @@ bool drop_logs(State& state, WorkerEntry& worker, int64_t most_served_ms = INT64
   JobEntry* least = nullptr;
   for (const JobId id : worker.holds) {
     JobEntry* job = state.find(id);
-    if (!job->result && (least == nullptr || job->note.served_ms < least->note.served_ms)) least = job;
+    if (job->result || job->holders.at(worker.name).cleared) continue;
+    if (least == nullptr || job->note.served_ms < least->note.served_ms) least = job;
   }
   if (least == nullptr || least->note.served_ms > most_served_ms) return false;
   state.host.log(fmt::format("job {} loses its logs on {}, whose disk is needed", least->id(), worker.name));
   state.forget(*least, worker);
+  if (worker.draining) {
+    state.add_holder(*least, worker);
+    least->holders.at(worker.name).cleared = true;
+  }
   worker.cleared_ms = state.now_ms;
   return true;
 }
@@ -87,6 +92,31 @@ Shortage shortage_of(const JobEntry& job) {
   return shortage;
 }
 
+// Those that further tries would not outlast. Nothing parts the jobs on a draining worker.
+std::vector<Neighbour> lasting_neighbours(const State& state, const JobEntry& job) {
+  const bool overdue = job.exclusive_ms && state.now_ms - *job.exclusive_ms >= kLongestVisitMs;
+  std::vector<Neighbour> found;
+  for (const MemberEntry& member : job.members) {
+    if (member.leaving || !(overdue || is_on_drained(member))) continue;
+    for (const JobEntry* other : member.worker->jobs()) {
+      if (other != &job) found.push_back({other->id(), member.worker->name});
+    }
+  }
+  return found;
+}
+
+// A job that waits has no members, so no two wait for each other.
+void wait_for_neighbours(State& state, JobEntry& job) {
+  std::erase_if(job.in_the_way, [&](const Neighbour& neighbour) {
+    JobEntry* other = state.find(neighbour.job);
+    const auto worker = state.workers.find(neighbour.worker);
+    return other == nullptr || worker == state.workers.end() || other->member_on(worker->second) == nullptr;
+  });
+  if (job.in_the_way.empty() || !job.members.empty()) return;
+  const auto& [other, worker] = job.in_the_way.front();
+  job.stalled = fmt::format("job {} to leave {}, as it ran out of room beside it", other, worker);
+}
+
 void take_shortage(State& state, JobEntry& job) {
   // A guest is about to get workers of its own, or to be set aside.
   const auto visits = [](const auto& member) {
@@ -100,13 +130,12 @@ void take_shortage(State& state, JobEntry& job) {
   find_candidates(state, job);
   if (call_back(job) || job.size() < std::min(job.wish(), job.usable)) return;
   if (leave_failing_disks(state, job)) return state.remove_members(job);
-  // On draining workers, nothing else parts it from its neighbours. It comes back when they have ended.
-  if (job.usable == 0 && state.now_ms < job.crowded_until_ms) {
+  job.in_the_way = lasting_neighbours(state, job);
+  if (!job.in_the_way.empty()) {
     job.retried_room_bytes = 0;
     return state.remove_members(job);
   }
-  const bool crowded = state.now_ms < job.crowded_until_ms &&
-                       state.now_ms - job.exclusive_ms.value_or(state.now_ms) < kLongestVisitMs;
+  const bool crowded = state.now_ms < job.crowded_until_ms;
   if (crowded && job.exclusive_ms && state.now_ms - job.assigned_ms < kCrowdedMs) return;
   if (crowded && !job.exclusive_ms) job.exclusive_ms = state.now_ms;
   // A group that has grown since its last try is still laid out for fewer, and gets a try of its own.
@@ -167,8 +196,16 @@ void stay_on_drained(State& state, JobEntry& job) {
 // A worker that stays is never told to forget the job, so any scheduler hears that it has had it.
 void begin_next_search(State& state, JobEntry& job, std::vector<uint8_t> stage) {
   state.begin_stage(job, std::move(stage));
-  stay_on_drained(state, job);
-  state.forget_holders(job);
+  check_last_workers(state, job);
+}
+
+void check_last_workers(State& state, JobEntry& job) {
+  if (!job.between_searches) return;
+  if (job.members.empty()) stay_on_drained(state, job);
+  job.between_searches = job.members.empty();
+  for (const auto& [name, holder] : std::map(job.holders)) {
+    if (holder.worker->draining || !job.between_searches) state.forget(job, *holder.worker);
+  }
 }
 
 void check_fit(State& state, JobEntry& job) {
@@ -197,6 +234,7 @@ void check_fit(State& state, JobEntry& job) {
     stay_on_drained(state, job);
     find_candidates(state, job);
   }
+  wait_for_neighbours(state, job);
   // While new names keep coming, a cluster is starting.
   if (job.members.empty() && job.usable == 0 &&
       state.now_ms - state.registered_ms >= state.options.silence_ms && is_too_large(state, job)) {

@@ -24,6 +24,10 @@ void stay_on_drained(State& state, JobEntry& job);
 // As State::begin_stage, and then the above.
 void begin_next_search(State& state, JobEntry& job, std::vector<uint8_t> stage);
 
+// Until a job's next search has a group, the workers of its last one stay its holders, since any of them may
+// yet be drained. This takes the job back to those that are, or lets them go.
+void check_last_workers(State& state, JobEntry& job);
+
 // If the worker's disk is nearly full and a job runs there, deletes the logs of one that is set aside.
 void check_disk(State& state, WorkerEntry& worker);
 

@@ -128,6 +128,7 @@ void Scheduler::plan() {
     const auto outgrown = [](const MemberEntry& member) { return member.report.outgrown; };
     if (!job.note.large && !job.found && std::ranges::any_of(job.members, outgrown))
       job.note.large = job.changed = true;
+    check_last_workers(state_, job);
     find_candidates(state_, job);
     check_fit(state_, job);
     if (job.result) continue;
@@ -143,6 +144,7 @@ void Scheduler::plan() {
   resize(state_, share_out(state_, large));
   start_trials(state_, fresh);
   for (auto& [id, job] : state_.jobs) {
+    if (!job.members.empty()) check_last_workers(state_, job);
     call_in_holders(state_, job);
     state_.publish(job);
   }

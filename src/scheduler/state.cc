@@ -318,6 +318,9 @@ void State::end(JobEntry& job, JobResult result) {
 
 void State::begin_stage(JobEntry& job, std::vector<uint8_t> stage) {
   remove_members(job);
+  for (auto& [name, holder] : job.holders) {
+    if (std::exchange(holder.running, std::nullopt)) order(*holder.worker, Stop{job.id()});
+  }
   JobSpec spec = *job.spec;
   spec.stage = stage;
   job = {.spec = std::make_shared<const JobSpec>(spec),
@@ -329,6 +332,7 @@ void State::begin_stage(JobEntry& job, std::vector<uint8_t> stage) {
                   .stage = std::move(stage),
                   .identity = identity_of(spec),
                   .earlier_bytes = std::max(job.note.earlier_bytes, job.note.peak_bytes)},
+         .between_searches = true,
          .early_trace = std::move(job.early_trace),
          .cancel_reason = job.cancel_reason,
          .holders = std::move(job.holders),

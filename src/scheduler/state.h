@@ -117,6 +117,14 @@ struct MemberEntry {
 struct Holder {
   WorkerEntry* worker = nullptr;
   std::optional<TaskReport> running;
+  bool cleared =
+      false;  // Its logs had to go. But it drains, so the job can come back to it only as a holder.
+};
+
+// Another job on one of a job's workers.
+struct Neighbour {
+  JobId job = 0;
+  std::string worker;
 };
 
 // A group that was too small for a job. See fit.h.
@@ -186,6 +194,7 @@ struct JobEntry {
   std::string identity;
   JobNote note;
   bool inherited = false;           // It may still be running on workers that are not present.
+  bool between_searches = false;    // This search has had no group yet, and its holders are the last one's.
   std::optional<JobResult> result;  // Set while it is being saved.
   JobResult early_trace;            // The latest.
   std::string waiting;
@@ -225,6 +234,7 @@ struct JobEntry {
   int64_t crowded_until_ms = 0;  // Other jobs have lately run beside a member.
   // Since when its workers have taken no guests, as it ran out of room beside some.
   std::optional<int64_t> exclusive_ms;
+  std::vector<Neighbour> in_the_way;  // It ran out of room beside these, and has no group until they leave.
   uint32_t peak_workers = 0;
 
   MemberStatus progress;       // The leader's latest,

@@ -27,7 +27,7 @@ auto cost_of_hosting(const State& state, const JobEntry& job, const WorkerEntry&
   // The other methods run on a thread of the leader, which does not give way to a guest.
   const bool has_thread = worker.resident != nullptr && !large->spec->exhaustive &&
                           worker.resident->member_on(worker)->id == large->leader;
-  return std::tuple(!worker.holds.contains(job.id()), state.slow(worker),
+  return std::tuple(job.between_searches || !worker.holds.contains(job.id()), state.slow(worker),
                     large != nullptr && large->id() == state.foremost, worker.disk_fill() > 0.5,
                     worker.guests.size() + (group > 0 ? 1 : 0), has_thread, group, state.lot_of(worker));
 }

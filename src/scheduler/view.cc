@@ -24,7 +24,7 @@ std::string delay_of(const State& state, const JobEntry& job) {
                        job.members.empty() ? "; that waits for " + job.waiting : "");
   }
   if (job.members.empty() || job.suspending) {
-    if ((job.holders.empty() || job.found) && !job.suspending) return job.waiting;
+    if ((job.holders.empty() || job.between_searches || job.found) && !job.suspending) return job.waiting;
     return fmt::format("{}; it is set aside at depth {}", job.waiting, levels - 1);
   }
   for (const MemberEntry& member : job.members) {

@@ -187,6 +187,28 @@ TEST_F(Unequal, AJobIsFoundTooLargeForADrainingWorkerOnlyOnceItHasHadItAlone) {
   EXPECT_THAT(*fleet.searches[job].result, HasSubstr("does not fit"));
 }
 
+TEST_F(Unequal, JobsThatCrowdEachOtherOnADrainingWorkerHaveItInTurn) {
+  fleet.shares_room = true;
+  add({1});
+  for (int i = 0; i < 2; ++i) fleet.submit({.states = 2.02e8, .workers = 1});
+  fleet.run_for(0.2);
+  fleet.scheduler->drain("w0", true);
+  run_to(1, 5e7);
+  add({0.02, 0.02});
+  ASSERT_TRUE(fleet.finish(7200));
+  for (const auto& [id, search] : fleet.searches) EXPECT_EQ(search.result, "safe");
+}
+
+TEST_F(Unequal, AJobThatLosesItsGroupGoesOnWithTheDrainingWorkerThatItNeeds) {
+  add({1, 0.25});
+  const JobId job = fleet.submit({.states = 2.4e8});
+  run_to(job, 1.5e8);
+  fleet.scheduler->drain("w0", true);
+  fleet.run_for(1);
+  fleet.searches[job].job.deadlocked = true;
+  expect_safe(job);
+}
+
 TEST_F(Unequal, ANewSchedulerCallsNoWorkerDrainedBeforeItHasHeardFromIt) {
   add({1});
   const JobId job = fleet.submit({.states = 1e8});
@@ -221,6 +243,17 @@ TEST_F(Unequal, ADrainOutlastsDaysOfAbsence) {
   fleet.restart(0);
   fleet.run_for(1);
   EXPECT_EQ(state_of(0), "drained");
+}
+
+TEST(Drains, AJobComesBackToADrainingWorkerThoughItsLogsThereHadToGo) {
+  ModelFleet fleet(1, uint64_t{1} << 30);
+  fleet.shares_room = true;
+  const JobId job = fleet.submit({.states = 1.9e8});
+  fleet.submit({.states = 2e9});
+  fleet.run_for(0.2);
+  fleet.scheduler->drain("w0", true);
+  ASSERT_TRUE(fleet.finish(7200));
+  EXPECT_EQ(fleet.searches[job].result, "safe");
 }
 
 TEST(Stops, OrderlyOnesEndNoJobEvenIfTheyFollowIt) {

@@ -307,6 +307,28 @@ TEST_F(Chains, AJobStaysOnADrainingWorkerUntilOthersCanHoldItsLargestSearch) {
   EXPECT_EQ(worker(1).state, "drained");
 }
 
+TEST_F(Chains, AJobStaysOnAWorkerThatIsDrainedBetweenTwoOfItsSearches) {
+  add_workers({4});
+  submit();
+  scheduler->receive(1, Finished{job, task().identity, {.next_stage = {1}}});
+  scheduler->drain("1", true);
+  EXPECT_EQ(worker(1).state, "draining");
+  run_for(300);
+  EXPECT_EQ(placed.size(), 2);
+  EXPECT_EQ(scheduler->status(job)->workers, 1);
+}
+
+TEST_F(Chains, AJobLeavesAWorkerThatIsDrainedBetweenTwoOfItsSearchesIfAnotherWillDo) {
+  add_workers({4, 4});
+  submit();
+  scheduler->receive(1, Finished{job, task().identity, {.next_stage = {1}}});
+  scheduler->drain("1", true);
+  run_for(300);
+  EXPECT_EQ(placed.back().worker, 2);
+  EXPECT_EQ(scheduler->status(job)->workers, 1);
+  EXPECT_EQ(worker(1).state, "drained");
+}
+
 TEST_F(Chains, AJobStaysOnADrainingWorkerThoughTheNoteOfItsSearchIsLost) {
   add_workers({4});
   submit();

@@ -291,6 +291,16 @@ double ModelFleet::pace_of(Search& search) {
   return sum / static_cast<double>(search.active) * level_s / (level_s + 0.03);
 }
 
+// In states.
+double ModelFleet::room_for(JobId job, const Node& node) const {
+  double room = overflow * kStatesPerWorker * node.size;
+  for (const auto& [id, task] : node.tasks) {
+    if (shares_room && id != job)
+      room -= live_states(searches.at(id)) / std::max<double>(searches.at(id).active, 1);
+  }
+  return room;
+}
+
 // Checkpoints, and what has overflowed.
 uint64_t ModelFleet::disk_used(const Node& node) const {
   double states = 0;
@@ -332,9 +342,9 @@ void ModelFleet::advance(JobId id, const Group& group, size_t leader) {
   const double paused_s = std::min(search.pause_s, kStepMs / 1000.0);
   search.pause_s -= paused_s;
   if (search.pause_s > 0) return;
-  double sizes = 0;
-  for (const auto& [member, node] : search.members) sizes += nodes[node].size;
-  const bool full = search.job.lopsided || live_states(search) > overflow * kStatesPerWorker * sizes;
+  double room = 0;
+  for (const auto& [member, node] : search.members) room += room_for(id, nodes[node]);
+  const bool full = search.job.lopsided || live_states(search) > room;
   if (!full) status.released = group.assignment.leaving;
   if (group.assignment.suspend) {
     status.phase = MemberPhase::kSuspended;

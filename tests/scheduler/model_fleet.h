@@ -106,8 +106,9 @@ class ModelFleet final : private SchedulerHost, private SchedulerStore {
   std::set<std::pair<size_t, size_t>> cuts;  // What the first node sends to the second is lost.
   WriteFate fate = WriteFate::kSaved;
   bool crashes_restart = true;
-  double drag = 0;      // On a slow network, a state costs the size of its group to this power more.
-  double overflow = 1;  // With its disks, a group holds this many times what fits its memory.
+  double drag = 0;           // On a slow network, a state costs the size of its group to this power more.
+  double overflow = 1;       // With its disks, a group holds this many times what fits its memory.
+  bool shares_room = false;  // What other jobs hold on a worker is missing from its room.
   // Otherwise a search checkpoints only as the rate of losses warrants, and a loss costs the work since.
   bool logs_every_level = true;
   double moved_states_per_second = 1.5e7;  // For each worker that sends or receives.
@@ -122,6 +123,7 @@ class ModelFleet final : private SchedulerHost, private SchedulerStore {
   void regroup(Search& search, const Group& group, const std::map<MemberId, size_t>& members);
   void checkpoint(Search& search, const Assignment& assignment);
   double pace_of(Search& search);
+  double room_for(JobId job, const Node& node) const;
   uint64_t disk_used(const Node& node) const;
   void speak(size_t index);
   Report report_of(size_t index);
