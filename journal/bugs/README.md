@@ -3,15 +3,15 @@
 Every known bug of 0.3.0, and every one found since. A bug's file tells who found it, how it showed, its cause, its fix and its test.
 The testers are models that did not write the fix.
 
-Of 258 entries: 216 fixed, 25 partly fixed, 10 open, 6 no fix possible, 1 tried and failed.
+Of 258 entries: 218 fixed, 24 partly fixed, 9 open, 6 no fix possible, 1 tried and failed.
 
 An open bug has a test that is expected to fail, which its file names. These have none:
 
 | why | entries |
 |---|---|
 | It is a gap in testing, and no known bug. | [cluster-13](cluster-13-no-checked-run-at-full-scale.md), [cluster-15](cluster-15-power-loss-untested.md), [cluster-16](cluster-16-simulator-omits-default-search.md), [cluster-17](cluster-17-upgrades-outside-ci.md), [core-17](core-17-few-comparisons-of-reductions.md), [core-21](core-21-shared-code-has-no-judge.md), [the campaign's checks](jobs-new-loosened-campaign-checks.md) |
-| It was never reproduced. | [cluster-12](cluster-12-four-unexplained-events.md), [what is left of a drain beside a neighbour](jobs-new-drain-ends-job-that-fits.md) |
-| Only a clock or the timing of faults shows it. | [cluster-08](cluster-08-no-headway-in-failing-fleet.md), [cluster-11](cluster-11-times-to-recover-are-missed.md), [large stores](store-new-large-stores.md), [unwritable stores](store-new-unwritable-stores-stay-damaged.md), [a drain between searches](jobs-new-drain-in-the-gap-between-searches.md) |
+| It was never reproduced. | [cluster-12](cluster-12-four-unexplained-events.md) |
+| Only a clock or the timing of faults shows it. | [cluster-08](cluster-08-no-headway-in-failing-fleet.md), [cluster-11](cluster-11-times-to-recover-are-missed.md), [large stores](store-new-large-stores.md), [unwritable stores](store-new-unwritable-stores-stay-damaged.md) |
 | It takes gigabytes to show. | [jobs-17](jobs-17-trace-too-large-to-replay.md), [a full store](service-new-full-store-leaves-no-memory.md) |
 | The program cannot tell it from a case in which it acts rightly, so there is no answer to demand. | [cluster-04](cluster-04-bad-machines-end-job.md) |
 
@@ -299,8 +299,8 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [verdicts-new](verdicts-new-early-receive-hides-a-hang.md) | A receive that passed a store was a way out of a hang | fixed | not yet |
 | [verdicts-new](verdicts-new-endless-discards-hide-a-hang.md) | Discards never ran out, and so hid a hang | fixed | its first fix, not yet its last |
 | [verdicts-new](verdicts-new-test-passes-no-load.md) | Under `cpu = arm`, a test such as `has_notice` passes too few loads | partly fixed | its first fix, not yet its last |
-| [jobs-new](jobs-new-drain-ends-job-that-fits.md) | A drain ended a job that fits as "does not fit", beside a long neighbour | partly fixed | not yet |
-| [jobs-new](jobs-new-drain-in-the-gap-between-searches.md) | A drain that comes just between two searches of a job can leave it queued | open |  |
+| [jobs-new](jobs-new-drain-ends-job-that-fits.md) | A drain ended a job that fits as "does not fit", beside a long neighbour | fixed | not yet |
+| [jobs-new](jobs-new-drain-in-the-gap-between-searches.md) | A drain that came just between two searches of a job could leave it queued | fixed | not yet |
 | [jobs-new](jobs-new-drain-strands-replay-and-set-aside-job.md) | A drain stranded a job that was set aside, or whose replay had to be repeated | fixed | not yet |
 | [jobs-new](jobs-new-mended-worker-loses-to-crash-loop.md) | A job stayed on a worker in a crash loop, beside an idle one that had failed it once | fixed | not yet |
 | [reports-new](reports-new-namesake-completes-a-cut-night.md) | A namesake's run made a night that was cut short pass | fixed | not yet |

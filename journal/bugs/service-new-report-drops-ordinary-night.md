@@ -14,5 +14,5 @@ Found by a tester of the service's fixes (a model).
 
 **Cost.** None.
 
-**Test.** `test_a_report_judges_a_night_of_violations_that_leave_much_unreached` in tests/cluster/test_api_limits.py.
+**Test.** `test_a_report_judges_a_night_that_leaves_much_unreached` in tests/cluster/test_api_limits.py.
 I saw the new tests fail without the fix.
