@@ -1,5 +1,5 @@
 # A consumer that may idle and abort lost its proof for any length
-State: partly fixed
+State: fixed
 
 Found by a tester who read the reductions (a model). It came with the fix of [04](verdicts-04-abort-with-no-fault.md). 0.3.0 proved such a ring, and this release gave `incomplete`.
 
@@ -14,7 +14,6 @@ To do so at the first doubt could have lost proofs that a refinement gives. To l
 
 **Tests.** `test_a_proof_for_any_length_finds_the_delivery_behind_a_raised_count` and `test_a_consumer_that_spins_and_aborts_is_proved_for_any_length`. The build before each fix fails its test.
 
-**Still open.** The next tester (a model) showed a consumer whose first arm may always probe the link and `abort`. It is `incomplete`, also with `--small-steps`, and 0.3.0 proved it. With its arms swapped, or with `deliver` before the count is raised, it is proved.
-By a reading of the code, the walk always takes the first open arm, and each later search is cut where the count is raised.
-
-**Expected to fail.** `test_a_consumer_whose_first_arm_probes_is_proved_for_any_length` in tests/known_issues.
+**A third case.** The next tester (a model) showed a consumer whose first arm may always probe the link and `abort`. It was `incomplete`, also with `--small-steps`, and 0.3.0 proved it. The walk always takes the first open arm,
+and each later search was cut where the count is raised. Now a search that was cut there, and found no way, is repeated past those steps, in every order and for up to 10,000 states. Only real progress counts in it, so it can only
+turn a false alarm into a way. It costs that search for each state of a form that has no way. `test_a_consumer_whose_first_arm_probes_is_judged_for_any_length` fails on the build before, and its twin with a real hang stays a violation.

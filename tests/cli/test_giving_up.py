@@ -79,6 +79,26 @@ def test_a_consumer_that_spins_and_aborts_is_proved_for_any_length(tmp_path):
     check(tmp_path / "a.ring", "-DMESSAGES=any", status=0)
 
 
+@pytest.mark.parametrize("test, status", [("tail > taken", 0), ("tail > taken && taken < 2", 1)])
+def test_a_consumer_whose_first_arm_probes_is_judged_for_any_length(tmp_path, test, status):
+    (tmp_path / "a.ring").write_text("""param N = 1; fabric { link_failures = 1; unplaced = 2; } stream s: N;
+        host tx { mem alive: bool; } host rx { mem tail: 0..N; } qp q: tx <-> rx;
+        process producer on tx {
+          var n: 0..N;
+          while (n < N) { write(q, rx.tail, n + 1); n += 1; if (poll(q) != OK) { return; } }
+        }
+        service consumer on rx {
+          var taken: 0..N;
+          loop {
+            choose {
+              when (true) { write(q, tx.alive, true); if (poll(q) != OK) { abort; } }
+              when (%s) { taken += 1; deliver(s, taken); }
+            }
+          }
+        }""" % test)
+    check(tmp_path / "a.ring", "-DN=any", status=status)
+
+
 def test_a_violation_behind_a_watchdog_and_a_heartbeat_is_known_to_be_the_shortest():
     assert check(BESIDE_A_HEARTBEAT, "-DBROKEN=true", status=1)["violation"]["minimal"]
 

@@ -15,6 +15,7 @@ constexpr size_t kChunkStates = 256;
 constexpr size_t kFirstSlots = 64;
 constexpr size_t kMostSlotsPerState = 4;
 constexpr uint64_t kLookUpWork = 50;
+constexpr size_t kMostStatesPastRaises = 10'000;
 
 }  // namespace
 
@@ -48,6 +49,7 @@ void WaySearch::begin(std::span<const uint64_t> root, const Team& team, uint64_t
   most_states_ = std::min(
       most_states, kMostBytes / (root.size_bytes() + sizeof(Frame) + kMostSlotsPerState * sizeof(uint32_t)));
   old_ = doubts_old_values_ ? Old::kNotMet : Old::kTrusted;
+  raises_ = Raises::kNotMet;
   start(root);
 }
 
@@ -68,11 +70,30 @@ Way WaySearch::resume(uint64_t stop_work) {
     if (stepper_.work() >= stop_work) {
       return way_;
     }
-    way_ = take_next_step();
-    if (way_ == Way::kProgress && old_ == Old::kTaken && !is_all_cut_) {
-      way_ = Way::kUndecided;
+    if (const Way way = take_next_step(); way != Way::kUnfinished) {
+      way_ = conclude(way);
     }
   }
+  return way_;
+}
+
+// What it means that a search has ended so, or kUnfinished if another has begun.
+Way WaySearch::conclude(Way way) {
+  if (way == Way::kProgress && old_ == Old::kTaken && !is_all_cut_) {
+    way = Way::kUndecided;
+  }
+  if (raises_ == Raises::kPassed) {
+    const bool is_real = way == Way::kProgress && !std::exchange(is_all_cut_, false);
+    return is_real ? way : way_short_of_raises_;
+  }
+  if (way == Way::kProgress || raises_ == Raises::kNotMet) {
+    return way;
+  }
+  way_short_of_raises_ = way;
+  raises_ = Raises::kPassed;
+  most_states_ = std::min(most_states_, kMostStatesPastRaises);
+  old_ = doubts_old_values_ ? Old::kNotMet : Old::kTrusted;
+  start(state_at(0));
   return way_;
 }
 
@@ -102,7 +123,11 @@ Way WaySearch::take_next_step() {
   if (!is_enabled(status)) {
     return Way::kUnfinished;
   }
-  const Way way = way_after(stepper_, status, next_.data(), progress_, with_cuts_ != nullptr);
+  Way way = way_after(stepper_, status, next_.data(), progress_, with_cuts_ != nullptr);
+  if (way == Way::kCut && status == kTaken) {
+    raises_ = std::max(raises_, Raises::kCut);
+    way = raises_ == Raises::kPassed ? Way::kUnfinished : way;
+  }
   const HangGraph::Deed deed = take_deed(actions_[action], choice);
   if (deed.loads_old && (old_ == Old::kNotMet || old_ == Old::kLeftOut)) {
     old_ = Old::kLeftOut;

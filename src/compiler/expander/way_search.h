@@ -95,6 +95,7 @@ class WaySearch {
   };
 
   void start(std::span<const uint64_t> root);
+  Way conclude(Way way);
   Way take_next_step();
   Way way_by_cuts() const;
   HangGraph::Deed take_deed(const Action& action, uint32_t choice);
@@ -115,6 +116,9 @@ class WaySearch {
   Way way_ = Way::kUnfinished;
   // Old values that are in doubt are left out at first. If there is no way without them, it starts again.
   enum class Old : uint8_t { kTrusted, kNotMet, kLeftOut, kTaken } old_ = Old::kTrusted;
+  // A step that raises a count is a cut at first. If that leaves no way, it starts again and goes past them.
+  enum class Raises : uint8_t { kNotMet, kCut, kPassed } raises_ = Raises::kNotMet;
+  Way way_short_of_raises_ = Way::kUnfinished;
   bool is_all_cut_ = false;  // It ended in kProgress after it had seen every state.
 
   size_t states_ = 0;
