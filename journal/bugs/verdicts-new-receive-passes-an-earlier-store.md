@@ -1,22 +1,28 @@
-# A `post_recv` can pass its thread's earlier store
+# A `post_recv` could pass its thread's earlier store
 
-State: tried and failed
+State: fixed
 
-Found by a tester of the fixes to the fabric (a model). It is a documented rule of 0.3.0's fabric, and errs on the side of a violation.
+Found by a tester of the fixes to the fabric (a model). It was a documented rule of 0.3.0's fabric, and erred on the side of a violation.
 
-**How it shows.** One thread sets a word and then posts a receive. Another takes the notice and finds the word unset, which is a violation that no x86 has. With `-D fabric.late_receives.PAIR=1` it is `safe`.
+**How it showed.** One thread set a word and then posted a receive. Another took the notice and found the word unset, which is a violation that no x86 has. With `-D fabric.late_receives.PAIR=1` it was `safe`.
 
-**Cause.** In a job's first round a `post_recv` takes effect at once, even while its thread's store buffer is not empty. Late receives follow only a `safe`, where they also [find the hangs](verdicts-new-early-receive-hides-a-hang.md) that this hides.
+**Cause.** In a job's first round a `post_recv` took effect at once, even while its thread's store buffer was not empty. Late receives follow only a `safe`, where they also [find the hangs](verdicts-new-early-receive-hides-a-hang.md) that this hides.
 
 **What failed.** A violation whose trace took such a receive was set aside, and the job went on to the round with late receives. That mended the tester's variant. But the trace of a true bug can take such a receive
 by the way, and was then dropped too. A ring of 24 slots under `cpu = arm` that stores a count before each `post_recv` needed 23,067,914 states to find its failing assertion again, for 872,513. A larger one would
 have ended with no violation, and so would a cancelled job. That is worse than a false alarm which the manual describes, so the fix was undone.
 
-Making every such pool late from the start costs as much, and correct rings would pay it too. Making `post_recv` a fence would lose the runs in which a load passes those stores.
+Making every such pool late from the start costs as much, and correct rings would pay it too.
 
-**What stays.** Under `cpu = arm` a late receive has a `store_fence` before it, as drivers put one before a doorbell: `test_a_late_receive_stays_behind_its_threads_stores`. `simulate` has late receives.
+**Fix.** I had ruled out a fence, since it loses the runs in which a load passes those stores. That was a wrong guess: the round with late receives has them, and already followed just there. So the first round
+now has an `mfence` before each `post_recv` that a store can precede. It is an ordinary program with fewer runs than the real one, where it had more, and no reduction needs a new argument. Traces of 0.3.0 replay under the old rule.
+
+**Cost.** A bug that needs a load to pass a store across a `post_recv` is found only in the second round. A hang whose only way out is such a run is reported as one. `rsocket-credits`, the one example with such a store, still ends with 206,633 states.
+
+**Tests.** `test_a_receive_stays_behind_its_threads_stores` and `posted-receive-passes-no-store.ring`, which fail on the build before. That litmus test used to expect the false violation.
+`test_a_load_passes_a_store_across_a_receive` shows that the second round follows.
+
+**Earlier mends.** Under `cpu = arm` a late receive has a `store_fence` before it, as drivers put one before a doorbell. `simulate` has late receives.
 A later tester (a model) found that the first round lacked that fence, so a later store passed an earlier one there. Every `post_recv` now has it: `arm-post-recv-orders-stores.ring`, a violation with the program from before.
 The same tester found that late receives filled the default store buffer of `simulate`, which then missed a violation that 0.3.0 finds. It now has room for eight stores there:
 `test_late_receives_crowd_no_store_out_of_random_runs`, seen to fail without that.
-
-**Expected to fail.** `test_a_post_recv_stays_behind_its_threads_stores` in tests/known_issues.

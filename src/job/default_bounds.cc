@@ -7,7 +7,6 @@
 
 #include "base/error.h"
 #include "compiler/compile.h"
-#include "language/flow_graph.h"
 #include "language/frontend.h"
 #include "language/tables/settings.h"
 #include "merge/usage.h"
@@ -67,20 +66,6 @@ ThreadSet filling_at_once(const Program& program, uint32_t pool) {
   return threads;
 }
 
-// Whether a receive that takes effect at once can pass a buffered store. No real one does, and such a run
-// could be the only way out of a hang.
-bool receive_can_pass_store(const Thread& thread, uint32_t pool) {
-  const std::vector<bool> follows = goal_follows(
-      thread, [&](const Instruction& at) { return at.code == Code::kPostRecv && at.number == pool; },
-      [](const Instruction& at) {
-        return (kInstructions[at.code].waits_for & of(Condition::kStoresCommitted)) == 0;
-      });
-  for (Pc pc = 0; pc < thread.code.size(); ++pc) {
-    if (thread.code[pc].code == Code::kStore && follows[pc]) return true;
-  }
-  return false;
-}
-
 Bounds needed_late_receives(const Program& searched, const nlohmann::json& bounds) {
   const auto missed = bounds.value("missed_receives", std::vector<std::string>());
   const Usage usage = find_usage(searched);
@@ -92,7 +77,7 @@ Bounds needed_late_receives(const Program& searched, const nlohmann::json& bound
     // A reset empties a pool, and waits only for its own thread's receives.
     const auto can_matter = [&](uint32_t thread) {
       return can_miss || has_other(usage.ends[end].resetters(), thread) ||
-             receive_can_pass_store(searched.threads[thread], searched.pool_of(end));
+             searched.pools[searched.pool_of(end)].waits_for_stores;
     };
     if (std::ranges::any_of(filling_at_once(searched, searched.pool_of(end)), can_matter))
       needed.emplace(bound_of(kLateReceivesOfPair, pair), 1);

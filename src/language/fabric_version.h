@@ -33,6 +33,7 @@ struct OldRules {
   bool silence_is_at_death = false;      // An adapter falls silent as it dies, or never.
   bool stale_packets_are_extra = false;  // No packet is taken for a duplicate after a reset.
   bool srd_fails_whole = false;          // A time-out puts an `srd` end in error.
+  bool receives_pass_stores = false;     // A `post_recv` takes effect at once, even ahead of buffered stores.
   bool trusts_signaled = false;          // `ownership` takes a computed `signaled` to be true.
 };
 
@@ -44,7 +45,7 @@ constexpr OldRules old_rules_of(uint32_t version) {
   old.field_updates_load_once = old.long_loops_are_endless = old.every_loop_goes_round = version <= 3;
   old.atomics_are_strict = old.stores_follow_loads = version <= 3;
   old.errors_drop_atomics = old.silence_is_at_death = old.stale_packets_are_extra = version <= 3;
-  old.srd_fails_whole = old.trusts_signaled = version <= 3;
+  old.srd_fails_whole = old.receives_pass_stores = old.trusts_signaled = version <= 3;
   return old;
 }
 

@@ -1,4 +1,4 @@
-// A thread's code, read backwards.
+// What can come before and after what in a thread's code.
 #pragma once
 
 #include <vector>
@@ -36,6 +36,28 @@ std::vector<bool> goal_follows(const Thread& thread, IsGoal is_goal, Passes pass
     }
   }
   return follows;
+}
+
+// Marks all that follows the marked steps, or all that leads to them, but not across a step that `stops`.
+inline void spread(const Thread& thread, bool forwards, Guards stops, std::vector<bool>& marked) {
+  std::vector<std::vector<Pc>> neighbours(marked.size());
+  std::vector<Pc> work;
+  for (Pc pc = 0; pc < marked.size(); ++pc) {
+    for_each_target(thread.code[pc],
+                    [&](Pc next) { neighbours[forwards ? pc : next].push_back(forwards ? next : pc); });
+    marked[pc] = marked[pc] && !needs(thread.code[pc].code, stops);
+    if (marked[pc]) {
+      work.push_back(pc);
+    }
+  }
+  for (size_t done = 0; done < work.size(); ++done) {
+    for (const Pc pc : neighbours[work[done]]) {
+      if (!marked[pc] && !needs(thread.code[pc].code, stops)) {
+        marked[pc] = true;
+        work.push_back(pc);
+      }
+    }
+  }
 }
 
 }  // namespace ringcheck

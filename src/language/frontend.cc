@@ -35,6 +35,7 @@ Program lowered(const Variant& variant, bool keeps_values_apart) {
   }
   for (Thread& thread : program.threads) {
     simplify_flow(program, thread);
+    keep_receives_behind_stores(program, thread);
   }
   return program;
 }

@@ -169,8 +169,9 @@ struct SharedQueue {
   std::string name;
   uint32_t host = 0;
   uint32_t size = 0;
-  std::vector<EndId> ends;  // Ascending.
-  uint32_t posted = 0;      // How many receives a pool starts with.
+  std::vector<EndId> ends;        // Ascending.
+  uint32_t posted = 0;            // How many receives a pool starts with.
+  bool waits_for_stores = false;  // Some `post_recv` to the pool does, so a `safe` needs late receives.
 
   // An end in error, or one that is reset, flushes the receives that are only its own.
   bool is_private() const { return ends.size() == 1; }

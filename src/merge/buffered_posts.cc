@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
-#include "language/traverse.h"
+#include "language/flow_graph.h"
 #include "merge/counters.h"
 #include "merge/plan.h"
 
@@ -119,28 +119,6 @@ bool can_be_put_off(const Plan& plan, const Sharing& sharing, uint32_t thread, P
     return on_send_queue && is_on_end(at.code) && !has_other(plan.usage.ends[id].senders(), thread) &&
            !has_other(plan.usage.ends[id].resetters(), thread);
   });
-}
-
-// Marks all that follows the marked steps, or all that leads to them, but not across a step that `stops`.
-void spread(const Thread& thread, bool forwards, Guards stops, std::vector<bool>& marked) {
-  std::vector<std::vector<Pc>> neighbours(marked.size());
-  std::vector<Pc> work;
-  for (Pc pc = 0; pc < marked.size(); ++pc) {
-    for_each_target(thread.code[pc],
-                    [&](Pc next) { neighbours[forwards ? pc : next].push_back(forwards ? next : pc); });
-    marked[pc] = marked[pc] && !needs(thread.code[pc].code, stops);
-    if (marked[pc]) {
-      work.push_back(pc);
-    }
-  }
-  for (size_t done = 0; done < work.size(); ++done) {
-    for (const Pc pc : neighbours[work[done]]) {
-      if (!marked[pc] && !needs(thread.code[pc].code, stops)) {
-        marked[pc] = true;
-        work.push_back(pc);
-      }
-    }
-  }
 }
 
 std::set<Pc> find_in_thread(const Plan& plan, const Sharing& sharing, uint32_t id, bool keep_all_kinds) {

@@ -354,10 +354,24 @@ PASSES_A_STORE = """fabric { } host tx { } host rx { mem marked: bool; }
 
 
 @pytest.mark.parametrize("cpu", ["tso", "arm"])
-def test_a_late_receive_stays_behind_its_threads_stores(tmp_path, cpu):
-    options = f"-Dfabric.cpu={cpu}", "-Dfabric.late_receives.link=1"
+@pytest.mark.parametrize("late", [[], ["-Dfabric.late_receives.link=1"]])
+def test_a_receive_stays_behind_its_threads_stores(tmp_path, cpu, late):
+    options = f"-Dfabric.cpu={cpu}", *late
     check(variant(tmp_path, PASSES_A_STORE % "marked = true; post_recv(pool);"), *options, status=0)
     check(variant(tmp_path, PASSES_A_STORE % "post_recv(pool); marked = true;"), *options, status=1)
+
+
+@pytest.mark.parametrize("cpu", ["tso", "arm"])
+def test_a_load_passes_a_store_across_a_receive(tmp_path, cpu):
+    """The first round has no such run, so the second must follow."""
+    text = """fabric { } host tx { } host rx { mem x: bool; mem y: bool; mem saw: 0..2; }
+        receives pool on rx: 1 = 0; qp link: tx <-> rx { receives = pool; }
+        process filler on rx { x = true; %s post_recv(pool); if (y) { cpu_fetch_add(saw, 1); } }
+        process other on rx { y = true; mfence; if (x) { cpu_fetch_add(saw, 1); } }
+        final rx.saw > 0;"""
+    result = check(variant(tmp_path, text % ""), f"-Dfabric.cpu={cpu}", status=1)
+    assert (result["violation"]["kind"], result["raised"]) == ("final", {"late_receives.link": 1})
+    assert "raised" not in check(variant(tmp_path, text % "mfence;"), f"-Dfabric.cpu={cpu}", status=0)
 
 
 def test_a_receive_that_passes_a_store_is_no_way_out_of_a_hang(tmp_path):
@@ -367,7 +381,7 @@ def test_a_receive_that_passes_a_store_is_no_way_out_of_a_hang(tmp_path):
         service filler on rx { loop { %s mfence; await (!marked); } }
         process taker on rx { loop { recv(link); if (!marked) { break; } marked = false; } }"""
     result = check(variant(tmp_path, text % "marked = true; post_recv(pool);"), status=1)
-    assert (result["violation"]["kind"], result["raised"]) == ("stuck", {"late_receives.link": 1})
+    assert result["violation"]["kind"] == "stuck"
     assert "raised" not in check(variant(tmp_path, text % "post_recv(pool); marked = true;"), status=0)
 
 

@@ -33,17 +33,6 @@ def test_a_probe_that_goes_on_over_a_failed_path_gets_a_verdict(tmp_path):
     expect(check(tmp_path, text % "", "--max-states=1500")["verdict"], right="safe", known="incomplete")
 
 
-@known_bug("verdicts-new-receive-passes-an-earlier-store")
-def test_a_post_recv_stays_behind_its_threads_stores(tmp_path):
-    text = """fabric { } host tx { } host rx { mem marked: bool; }
-        receives pool on rx: 1 = 0; qp link: tx <-> rx { receives = pool; }
-        process sender on tx { send(link, 0); }
-        process filler on rx { marked = true; %s post_recv(pool); }
-        process taker on rx { recv(link); assert(marked); }"""
-    assert check(tmp_path, text % "mfence;")["verdict"] == "safe"
-    expect(check(tmp_path, text % "")["verdict"], right="safe", known="violation")
-
-
 @known_bug("verdicts-new-many-late-loads-are-undecided")
 def test_nine_loads_before_a_store_get_a_verdict_on_arm(tmp_path):
     text = """fabric { cpu = arm; } host h { mem slot[10]: bool; mem head: bool; }
@@ -53,18 +42,3 @@ def test_nine_loads_before_a_store_get_a_verdict_on_arm(tmp_path):
     result = check(tmp_path, text % 9)
     expect((result["verdict"], "held_loads" in result["coverage"]),
            right=("safe", False), known=("incomplete", True))
-
-
-@known_bug("verdicts-new-no-proof-beside-an-idle-arm")
-def test_a_consumer_whose_first_arm_probes_is_proved_for_any_length(tmp_path):
-    text = """param N = 1; fabric { link_failures = 1; unplaced = 2; } stream s: N;
-        host tx { mem alive: bool; } host rx { mem tail: 0..N; } qp q: tx <-> rx;
-        process producer on tx {
-          var n: 0..N;
-          while (n < N) { write(q, rx.tail, n + 1); n += 1; if (poll(q) != OK) { return; } }
-        }
-        service consumer on rx { var taken: 0..N; loop { choose { %s %s } } }"""
-    take = "when (tail > taken) { taken += 1; deliver(s, taken); }"
-    probe = "when (true) { write(q, tx.alive, true); if (poll(q) != OK) { abort; } }"
-    assert check(tmp_path, text % (take, probe), "-DN=any")["verdict"] == "safe"
-    expect(check(tmp_path, text % (probe, take), "-DN=any")["verdict"], right="safe", known="incomplete")

@@ -5,23 +5,27 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "language/flow_graph.h"
 #include "language/passes/passes.h"
 
 namespace ringcheck::language {
 namespace {
+
+constexpr std::string_view kOfReceive = "orders its stores before a receive";  // As the text of a fence.
 
 void add_barriers(Thread& thread) {
   for (Pc pc = 0; pc < thread.code.size(); ++pc) {
     if (thread.code[pc].code != Code::kPostRecv) continue;
     ensure(pc > 0 && thread.code[pc - 1].code == Code::kJump, "a post_recv has a place for its barrier");
     thread.code[pc - 1].code = Code::kStoreFence;
+    thread.code[pc - 1].text = kOfReceive;
   }
 }
 
 }  // namespace
 
 void buffer_receives(Program& program) {
-  if (program.cpu == Cpu::kArm && !program.old.stores_follow_loads) {
+  if (program.cpu != Cpu::kSc && !program.old.receives_pass_stores) {
     std::ranges::for_each(program.threads, add_barriers);
   }
   for (uint32_t pool = 0; program.cpu != Cpu::kSc && pool < program.pools.size(); ++pool) {
@@ -48,6 +52,24 @@ void buffer_receives(Program& program) {
       }
     }
   }
+}
+
+void keep_receives_behind_stores(Program& program, Thread& thread) {
+  std::vector<bool> follows_store(thread.code.size());
+  for (Pc pc = 0; pc < thread.code.size(); ++pc) follows_store[pc] = thread.code[pc].code == Code::kStore;
+  spread(thread, true, of(Condition::kStoresCommitted), follows_store);
+  for (Pc pc = 0; pc < thread.code.size(); ++pc) {
+    Instruction& barrier = thread.code[pc];
+    if (barrier.code != Code::kStoreFence || barrier.text != kOfReceive) continue;
+    const Instruction& receive = thread.code[barrier.next];
+    if (receive.code == Code::kPostRecv && follows_store[pc]) {
+      barrier.code = Code::kFence;
+      program.pools[receive.number].waits_for_stores = true;
+    } else if (program.cpu != Cpu::kArm) {
+      barrier.code = Code::kJump;
+    }
+  }
+  simplify_flow(program, thread);
 }
 
 }  // namespace ringcheck::language
