@@ -1,13 +1,8 @@
-<<<<<<< Updated upstream
-// A `post_recv` can take effect at once, so the peer can act on it while a store and a post are still buffered.
-// expect: violation final
-=======
 // A `post_recv` ends in a store, so a peer that has used the receive sees the stores before it.
 // expect: safe
 // expect with fabric.cpu=arm: safe
 // expect with RECEIVE_FIRST=1: violation final
 param RECEIVE_FIRST = 0;
->>>>>>> Stashed changes
 
 fabric { }
 
@@ -18,16 +13,10 @@ receives pool on tx: 1 = 0;
 qp q: tx <-> rx { receives = pool; }
 
 process first on tx {
-<<<<<<< Updated upstream
-  x = 1;
-  write(q, rx.z, 1);
-  post_recv(pool);
-=======
   if (RECEIVE_FIRST) { post_recv(pool); }
   x = 1;
   write(q, rx.z, 1);
   if (!RECEIVE_FIRST) { post_recv(pool); }
->>>>>>> Stashed changes
 }
 
 process second on rx {
