@@ -48,6 +48,24 @@ def test_a_weakened_job_does_not_bring_back_its_night(start_cluster, tmp_path, m
     assert cluster.call(0, "/report")["night"] == new["night"]
 
 
+def test_a_run_that_goes_on_in_the_next_night_is_judged_whole(start_cluster, tmp_path, monkeypatch):
+    manifest = manifest_of(tmp_path, "long", "bad.ring", "good.ring")
+    (tmp_path / "bad.ring").write_text(VARIANT.replace("BUG = 0", "BUG = 1"))
+    nightly = ["nightly", manifest, "--night=2001-02-03", "--wait"]
+    monkeypatch.setenv("TZ", "WEST+12")
+    cluster = start_cluster(1, port_offset=50)
+    assert [cluster.run(*nightly, f"--user={user}").returncode for user in ("ada", "bo")] == [1, 1]
+    cluster.down()
+    monkeypatch.setenv("TZ", "EAST-12")
+    cluster.up()
+    (tmp_path / "good.ring").write_text(VARIANT + "// An edit.")
+    assert cluster.run(*nightly, "--user=ada").returncode == 1
+    done = cluster.run("report", "--user=ada")
+    assert done.returncode == 1 and "2 variants: 1 as expected, 1 unexpected" in done.stdout
+    counts = cluster.call(0, "/report")["counts"]
+    assert (counts["as_expected"], counts["unexpected"]) == (1, 1)
+
+
 def test_weakened_jobs_take_no_room_in_a_report(cluster, tmp_path):
     (tmp_path / "a.ring").write_text(VARIANT)
     submit = ["submit", "--user=weak", "--wait", "--assumptions"]
@@ -301,6 +319,20 @@ def test_a_manifest_replaces_no_job_of_a_namesake_unless_it_states_that_name(clu
     two.write_text(json.dumps({"name": "twin", "jobs": [{"file": "a.ring"}]}))
     assert cluster.run(*nightly, two).returncode == cluster.run("report", two).returncode == 0
     assert cluster.run("report", one).returncode == 2
+
+
+def test_a_namesake_replaces_no_record_of_a_variant_that_the_cluster_refused(cluster, tmp_path):
+    nightly = ["nightly", "--user=twin", "--night=2001-02-03", "--wait"]
+    for folder in "one", "two":
+        (tmp_path / folder).mkdir()
+    one, two = (manifest_of(tmp_path / folder, "wide-twin", "a.ring") for folder in ("one", "two"))
+    (one.parent / "a.ring").write_text(TOO_WIDE)
+    assert cluster.run(*nightly, one).returncode == 2
+    done = cluster.run(*nightly, two)
+    assert done.returncode == 2 and str(one) in done.stderr
+    assert cluster.run("report", "wide-twin").returncode == 2
+    (one.parent / "a.ring").write_text(VARIANT)
+    assert cluster.run(*nightly, one).returncode == cluster.run("report", "wide-twin").returncode == 0
 
 
 @pytest.mark.parametrize("way", ["link", "build"])

@@ -92,6 +92,7 @@ void submit_changes(Client& client, const std::string& user, std::vector<json> e
     });
     entries.push_back(
         error_entry(entry.at("file"), entry.at("variant").at("defines"), entry.at("tags"), refused->why));
+    for (const char* tag : {kPathTag, kOriginTag}) entries.back()["tags"][tag] = entry.at("tags").at(tag);
   }
 }
 

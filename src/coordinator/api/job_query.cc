@@ -5,6 +5,7 @@
 #include <charconv>
 #include <nlohmann/json.hpp>
 #include <ranges>
+#include <set>
 
 #include "base/printable.h"
 #include "base/service_limits.h"
@@ -43,6 +44,13 @@ std::string choice_parameter(const std::string& name, const std::string& text,
 std::string_view state_of(const Job& job, const RunningJobs& running) {
   if (job.ending) return "finished";
   return running.contains(job.submission.job) ? "running" : "queued";
+}
+
+using UsersRun = std::pair<std::string_view, std::string_view>;
+
+UsersRun run_of(const Submission& job) {
+  const auto run = job.tags.find(kRunTag);
+  return {job.user, run == job.tags.end() ? std::string_view() : run->second};
 }
 
 struct JobCounts {
@@ -117,9 +125,21 @@ bool JobQuery::matches_apart_from_time(const Job& job, const RunningJobs& runnin
          (state_.empty() || state_ == state_of(job, running) || (state_ == "unfinished" && !job.ending));
 }
 
-bool JobQuery::matches_time(const Job& job, const std::string& night) const {
-  const double time_s = api_time(job.submission.submitted_ms);
-  return time_s >= since_s_ && time_s < until_s_ && (night.empty() || job.submission.night == night);
+// A run of `nightly` keeps the jobs that it has, so a night in which it goes on has those too.
+std::function<bool(const Job&)> JobQuery::test_of_time(const JobIndex& index) const {
+  const std::string night = wanted_night(index);
+  std::set<UsersRun> runs;
+  for (const Job& job : index.jobs()) {
+    if (job.submission.night == night) runs.insert(run_of(job.submission));
+  }
+  std::erase_if(runs, [](const UsersRun& run) { return run.second.empty(); });
+  return [this, night, runs = std::move(runs)](const Job& job) {
+    const Submission& submission = job.submission;
+    const double time_s = api_time(submission.submitted_ms);
+    return time_s >= since_s_ && time_s < until_s_ &&
+           (night.empty() || submission.night == night ||
+            (submission.night < night && runs.contains(run_of(submission))));
+  };
 }
 
 // Ids do not order nights: a weakened job keeps the night of its parent, and clocks differ. But a night that
@@ -144,10 +164,10 @@ std::string JobQuery::wanted_night(const JobIndex& index) const {
 }
 
 JobQuery::Page JobQuery::page(const JobIndex& index, const RunningJobs& running) const {
-  const std::string night = wanted_night(index);
+  const auto matches_time = test_of_time(index);
   Page page;
   for (const Job& job : std::views::reverse(index.jobs())) {
-    if (!matches_time(job, night) || !matches_apart_from_time(job, running)) continue;
+    if (!matches_time(job) || !matches_apart_from_time(job, running)) continue;
     ++page.total;
     if (job.submission.job >= before_) continue;
     page.more = page.jobs.size() == limit_;
@@ -171,7 +191,7 @@ JobQuery::Nights JobQuery::nights(const JobIndex& index, size_t most) const {
 }
 
 json JobQuery::summary(const JobIndex& index, const RunningJobs& running) const {
-  const std::string night = wanted_night(index);
+  const auto matches_time = test_of_time(index);
   JobQuery any_kind = *this;
   any_kind.weakened_.reset();
   JobCounts all;
@@ -183,10 +203,9 @@ json JobQuery::summary(const JobIndex& index, const RunningJobs& running) const 
   constexpr size_t kMostTagBytes = 16 << 20;
   size_t tag_bytes = 0;
   for (const Job& job : index.jobs()) {
-    if (job.submission.weakens != 0 && matches_time(job, night) &&
-        any_kind.matches_apart_from_time(job, running))
+    if (job.submission.weakens != 0 && matches_time(job) && any_kind.matches_apart_from_time(job, running))
       weakened.add(job, running);
-    if (!matches_time(job, night) || !matches_apart_from_time(job, running)) continue;
+    if (!matches_time(job) || !matches_apart_from_time(job, running)) continue;
     all.add(job, running);
     first_ms = std::min(first_ms, job.submission.submitted_ms);
     if (job.ending) last_ms = std::max(last_ms, job.ending->finished_ms);

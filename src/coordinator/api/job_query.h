@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
@@ -46,7 +47,7 @@ class JobQuery {
 
   JobsByNight jobs_by_night(const JobIndex& index, const RunningJobs& running) const;
   bool matches_apart_from_time(const Job& job, const RunningJobs& running) const;
-  bool matches_time(const Job& job, const std::string& night) const;
+  std::function<bool(const Job&)> test_of_time(const JobIndex& index) const;
   std::string wanted_night(const JobIndex& index) const;
 
   std::string user_, state_, verdict_, file_, night_;  // Empty for any.
