@@ -3,7 +3,7 @@
 Every known bug of 0.3.0, and every one found since. A bug's file tells who found it, how it showed, its cause, its fix and its test.
 The testers are models that did not write the fix.
 
-Of 258 entries: 220 fixed, 23 partly fixed, 9 open, 6 no fix possible.
+Of 260 entries: 222 fixed, 23 partly fixed, 9 open, 6 no fix possible.
 
 An open bug has a test that is expected to fail, which its file names. These have none:
 
@@ -307,3 +307,5 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [reports-new](reports-new-same-checkout-refused-over-an-error.md) | A second checkout was refused as a namesake if a variant did not compile | fixed | not yet |
 | [store-new](store-new-old-release-counts-as-gone-back.md) | In an upgrade from 0.3.0, one lost disk needed a `restore` | fixed | not yet |
 | [store-new](store-new-unwritable-stores-stay-damaged.md) | Sound stores that took no writes for a while stay "damaged" | open |  |
+| [reports-new](reports-new-namesake-replaces-a-refusal.md) | A namesake replaced the record of a variant that the cluster had refused | fixed | not yet |
+| [reports-new](reports-new-run-across-noon.md) | A run that went on past the coordinators' noon passed without its earlier jobs | fixed | not yet |
