@@ -9,7 +9,7 @@ import time
 from xml.etree import ElementTree
 
 import pytest
-from local_cluster import RINGCHECK, ROOT, eventually, litmus_job
+from local_cluster import COORDINATORS, RINGCHECK, ROOT, eventually, litmus_job
 
 PORT = 28600
 VARIANT = """param BUG = 0; fabric { } host a { } host b { mem x: 0..1; } qp q: a <-> b;
@@ -28,6 +28,21 @@ def manifest_of(folder, name, *files):
         (folder / file).write_text(VARIANT)
     (folder / f"{name}.json").write_text(json.dumps({"jobs": [{"file": file} for file in files]}))
     return folder / f"{name}.json"
+
+
+def test_a_refused_rerun_does_not_call_a_saved_night_unsaved(start_cluster, tmp_path):
+    cluster = start_cluster(0, port_offset=50)
+    night = ["nightly", manifest_of(tmp_path, "full", "a.ring"), "--night=2001-02-03"]
+    assert cluster.run(*night).returncode == 0
+    cluster.submit(0, *[litmus_job()] * 600)
+    cluster.kill(*COORDINATORS)
+    for index in COORDINATORS:
+        cluster.start_coordinator(index, "--store-quota", "1M")
+    cluster.await_ready()
+    done = cluster.run(*night)
+    assert done.returncode == 4 and "--store-quota" in done.stderr and "is not all saved" not in done.stderr
+    advice = done.stderr.split("`ringcheck ")[1].split("`")[0].split()
+    assert [row["file"] for row in cluster.jobs(*advice)] == ["a.ring"]
 
 
 def test_a_weakened_job_does_not_bring_back_its_night(start_cluster, tmp_path, monkeypatch):

@@ -148,9 +148,13 @@ Jobs submit_night(Client& client, const Manifest& manifest, const std::vector<js
       }
     }
   } catch (const ApiError& error) {
-    throw CommandError(error.status, fmt::format("{}\nThe night is not all saved. Run the same command with "
-                                                 "--night {} to resume.",
-                                                 error.what(), night));
+    // An earlier run may have saved all of it, and so may a request that got no answer.
+    throw CommandError(
+        error.status,
+        fmt::format("{0}\nThis run could not make sure that the night is all saved. Run the same "
+                    "command with --night {1} to resume. `ringcheck report {2} --night {1}` shows "
+                    "what the cluster has.",
+                    error.what(), night, manifest.name));
   }
   Jobs jobs;
   for (const json& entry : entries) jobs.push_back(last.at(entry.at("tags").at(kEntryTag)));
