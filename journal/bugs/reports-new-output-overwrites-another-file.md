@@ -12,8 +12,6 @@ cluster file, a trace, or a manifest with a syntax error. `--html=./out` beside 
 **Fix.** Before any command runs, each output is compared with all its other files, by what the paths lead to. A variant's own trace takes another name if its name is among them.
 `--junit` and `--html` also refuse a following word that names a file of JSON. `replay` may still write its trace anew.
 
-**Not changed.** The further files of `--all-kinds` and `--assumptions` are not compared.
-
 **Cost.** None.
 
 **Tests.** `test_no_output_takes_the_place_of_another_file_of_the_command` and `test_a_report_overwrites_no_trace_and_no_broken_manifest`, which fail on the build before.

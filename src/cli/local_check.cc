@@ -13,6 +13,7 @@
 #include "cli/check_disk.h"
 #include "cli/interrupt.h"
 #include "cli/local_hunt.h"
+#include "cli/named_files.h"
 #include "cli/options.h"
 #include "cli/terminal.h"
 #include "job/final_progress.h"
@@ -274,10 +275,15 @@ void limit_memory_for(const CheckOptions& options) {
 }
 
 ShowOptions with_files_for(std::string_view name, const ShowOptions& options) {
-  const auto named = [&](std::filesystem::path path) -> std::string {
-    return path.empty() ? path : path.replace_extension(fmt::format("{}{}", name, path.extension().string()));
-  };
-  return {.full = options.full, .trace_out = named(options.trace_out), .html = named(options.html)};
+  for (size_t number = 1;; ++number) {
+    const std::string own = number == 1 ? std::string(name) : fmt::format("{}~{}", name, number);
+    const auto named = [&](std::filesystem::path path) -> std::string {
+      return path.empty() ? path : path.replace_extension(own + path.extension().string());
+    };
+    ShowOptions files{
+        .full = options.full, .trace_out = named(options.trace_out), .html = named(options.html)};
+    if (claim_outputs({files.trace_out, files.html})) return files;
+  }
 }
 
 nlohmann::json job_of(const Result& result, const std::string& file) {

@@ -4,12 +4,10 @@
 
 #include <nlohmann/json.hpp>
 #include <ranges>
-#include <set>
 #include <utility>
 
 #include "base/printable.h"
 #include "cli/interrupt.h"
-#include "cli/named_files.h"
 #include "cli/nights.h"
 #include "cli/side_by_side.h"
 #include "cli/terminal.h"
@@ -25,31 +23,23 @@ using nlohmann::json;
 constexpr size_t kAttemptsPerLane = 8;  // More would keep the lanes fuller, and hold the lines back longer.
 constexpr size_t kMostTraceNameBytes = 160;  // It is part of a file's name, which has 255 at most.
 
-// As "ring.SLOTS=2". Two files of one name are told apart by their folders, and what is still alike by a
-// number.
-std::string trace_name(const ManifestEntry& listed, const ShowOptions& show, std::set<std::string>& taken) {
+// As "ring.SLOTS=2". Two files of one name are told apart by their folders.
+std::string trace_name(const ManifestEntry& listed) {
   std::string name =
       std::filesystem::path(listed.file).replace_extension().lexically_normal().relative_path();
   for (const auto& [key, value] : listed.defines) name += fmt::format(".{}={}", key, value);
   std::ranges::replace(name, '/', '-');
   name.resize(std::min(name.size(), kMostTraceNameBytes));
-  const auto is_taken = [&](const std::string& own) {
-    const ShowOptions files = with_files_for(own, show);
-    return !taken.insert(own).second || is_named_file(files.trace_out) || is_named_file(files.html);
-  };
-  std::string own = name;
-  for (size_t number = 2; is_taken(own); ++number) own = fmt::format("{}~{}", name, number);
-  return own;
+  return name;
 }
 
 // An entry's own limit stands. Its `workers` is the size of a group, and means nothing here.
-CheckOptions options_of_entry(const ManifestEntry& listed, const std::string& trace_name,
-                              CheckOptions options) {
+CheckOptions options_of_entry(const ManifestEntry& listed, CheckOptions options) {
   if (listed.limits.max_states > 0) options.max_states = listed.limits.max_states;
   if (listed.limits.max_depth > 0) options.max_depth = listed.limits.max_depth;
   options.assumptions |= listed.limits.assumptions;
   options.exhaustive |= listed.limits.exhaustive;
-  options.show = with_files_for(trace_name, options.show);
+  options.show = with_files_for(trace_name(listed), options.show);
   options.show.json = true;  // No early trace is printed.
   return options;
 }
@@ -82,9 +72,7 @@ class LocalRun {
     for (const LoadedEntry& entry :
          loaded_ | std::views::drop(night_.rows.size()) | std::views::take(lanes * kAttemptsPerLane)) {
       attempts.push_back(
-          {entry.error.empty() ? &entry.variant : nullptr,
-           options_of_entry(*entry.listed, trace_name(*entry.listed, options_.show, trace_names_),
-                            options_)});
+          {entry.error.empty() ? &entry.variant : nullptr, options_of_entry(*entry.listed, options_)});
     }
     if (lanes > 1) {
       const InterruptDeadline deadline([&] { return report(); });
@@ -173,7 +161,6 @@ class LocalRun {
   const std::string& junit_;
   const std::vector<LoadedEntry> loaded_;
   Night night_;  // A row for each of `loaded_` that is done.
-  std::set<std::string> trace_names_;
   std::optional<ExitStatus> reported_;
 };
 

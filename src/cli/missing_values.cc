@@ -25,22 +25,6 @@ std::vector<std::string> words_after(const std::string& option, std::span<const 
   return found;
 }
 
-bool is_variant_or_manifest(const std::string& path) {
-  std::error_code error;
-  if (!std::filesystem::is_regular_file(path, error)) return false;
-  if (path.ends_with(".ring")) return true;
-  try {
-    Variant variant = load_variant(path);
-    return !language::gather_declarations(variant).empty();
-  } catch (const InputError&) {
-    try {
-      return !read_manifest(path).entries.empty();
-    } catch (const InputError&) {
-      return false;
-    }
-  }
-}
-
 // A manifest with a slip in it, or a trace. No report or page begins like that.
 bool would_lose_json(const CLI::Option& option, const std::string& path) {
   std::error_code error;
@@ -77,6 +61,22 @@ std::vector<std::string> files_starting(std::string_view first_word, const std::
 }
 
 }  // namespace
+
+bool is_variant_or_manifest(const std::string& path) {
+  std::error_code error;
+  if (!std::filesystem::is_regular_file(path, error)) return false;
+  if (path.ends_with(".ring")) return true;
+  try {
+    Variant variant = load_variant(path);
+    return !language::gather_declarations(variant).empty();
+  } catch (const InputError&) {
+    try {
+      return !read_manifest(path).entries.empty();
+    } catch (const InputError&) {
+      return false;
+    }
+  }
+}
 
 void require_values(const CLI::App& command, std::span<const std::string> words) {
   const CLI::Option* inputs = command.get_option_no_throw("FILE");

@@ -8,6 +8,9 @@
 
 namespace ringcheck::cli {
 
+// By its name or its text.
+bool is_variant_or_manifest(const std::string& path);
+
 // `words` is the command line that `command` has parsed. Throws CLI::ValidationError if a value is the name
 // of an option, an input of the command, or an empty name of a file.
 void require_values(const CLI::App& command, std::span<const std::string> words);

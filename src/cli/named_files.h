@@ -1,8 +1,10 @@
-// The files that the command line names, so that no output takes the place of an input or of another output.
+// The files that the command line names or leads to, so that no output takes the place of an input or of
+// another output.
 #pragma once
 
 #include <CLI/CLI.hpp>
-#include <filesystem>
+#include <string>
+#include <vector>
 
 namespace ringcheck::cli {
 
@@ -10,7 +12,8 @@ namespace ringcheck::cli {
 // files.
 void note_named_files(const CLI::App& command);
 
-// Thread-safe from then on.
-bool is_named_file(const std::filesystem::path& path);
+// Reserves further outputs, whose names the command has made up. False, with none reserved, if one is among
+// its files already. Empty paths pass. Thread-safe.
+bool claim_outputs(std::vector<std::string> paths);
 
 }  // namespace ringcheck::cli

@@ -11,6 +11,7 @@
 #include "language/limits.h"
 #include "language/syntax/diagnostics.h"
 #include "language/syntax/imports.h"
+#include "language/variant_files.h"
 
 namespace ringcheck {
 namespace {
@@ -64,16 +65,15 @@ std::string read_import(const std::filesystem::path& path, Location import) {
   }
 }
 
-}  // namespace
-
-Variant load_variant(const std::filesystem::path& path, std::map<std::string, std::string> defines) {
+Variant load_noting_imports(const std::filesystem::path& path, std::map<std::string, std::string> defines,
+                            std::vector<std::filesystem::path>& imports) {
   Variant variant{{{printable(path.filename().native()), read_source(path)}}, std::move(defines)};
   const auto is_link = [&](const std::string& name) {
     std::error_code missing;
     return std::filesystem::is_symlink(path.parent_path() / name, missing);
   };
   const auto read = [&](const std::string& name, Location import) {
-    return read_import(path.parent_path() / name, import);
+    return read_import(imports.emplace_back(path.parent_path() / name), import);
   };
   // The folders must be the same too, since a file's imports start from there.
   const auto is_held = [&](const std::string& name) {
@@ -91,6 +91,23 @@ Variant load_variant(const std::filesystem::path& path, std::map<std::string, st
     throw InputError(language::render(variant, failure));
   }
   return variant;
+}
+
+}  // namespace
+
+Variant load_variant(const std::filesystem::path& path, std::map<std::string, std::string> defines) {
+  std::vector<std::filesystem::path> imports;
+  return load_noting_imports(path, std::move(defines), imports);
+}
+
+std::vector<std::filesystem::path> files_of_variant(const std::filesystem::path& path) {
+  std::vector<std::filesystem::path> files = {path};
+  try {
+    load_noting_imports(path, {}, files);
+  } catch (const InputError&) {
+    return files;
+  }
+  return files;
 }
 
 void to_json(nlohmann::json& json, const Variant& variant) {

@@ -80,6 +80,47 @@ def test_no_output_takes_the_place_of_another_file_of_the_command(words, tmp_pat
     assert (tmp_path / "m.json").read_text() == "{}" and not (tmp_path / "out").exists()
 
 
+@pytest.mark.parametrize("victim, words", [
+    ("keys/token", ["report", "--junit"]), ("keys/worker.key", ["nightly", "m.json", "--html"]),
+    ("keys/coordinator.key", ["trace", "1", "--trace-out"]), ("ca.crt", ["report", "--html"]),
+    ("a.txt", ["check", "m.json", "--junit"]), ("slip.inc", ["nightly", "m.json", "--junit"]),
+    ("slip.inc", ["check", "a.txt", "--junit"]), ("link", ["check", "a.txt", "--junit"]),
+    ("unread.inc", ["check", "a.txt", "--junit"])])
+def test_no_output_takes_the_place_of_a_file_that_an_input_leads_to(victim, words, tmp_path):
+    run("credentials", "--dir", tmp_path, "--coordinators", "127.0.0.1:1,127.0.0.1:4,127.0.0.1:7", status=0)
+    (tmp_path / "credentials").rename(tmp_path / "keys")
+    listing = tmp_path / "cluster.json"
+    listing.write_text(json.dumps(json.loads(listing.read_text()) | {"credentials": "keys"}))
+    texts = {"m.json": '{"jobs": [{"file": "a.txt"}]}', "a.txt": 'import "slip.inc"; import "unread.inc";',
+             "slip.inc": "host {", "unread.inc": "fabric { }"}
+    for name, text in texts.items():
+        (tmp_path / name).write_text(text)
+    (tmp_path / "link").hardlink_to(tmp_path / "slip.inc")
+    before = (tmp_path / victim).read_bytes()
+    cluster = [] if words[0] == "check" else ["--cluster", listing]
+    done = run(*words[:-1], f"{words[-1]}={victim}", *cluster, status=2, cwd=tmp_path)
+    assert done.stderr.startswith(words[-1] + ": ") and (tmp_path / victim).read_bytes() == before
+
+
+def test_the_further_traces_of_a_check_overwrite_no_input(tmp_path):
+    variant = shutil.copy(BLIND_RETRY, tmp_path / "a.txt")
+    run("check", variant, "--all-kinds", "--trace-out=bug.txt", status=1, cwd=tmp_path)
+    further = next(tmp_path.glob("bug.*.txt"))
+    variant.replace(further)
+    run("check", further, "--all-kinds", "--trace-out=bug.txt", status=1, cwd=tmp_path)
+    assert further.read_text() == BLIND_RETRY.read_text()
+    run("replay", further.with_stem(further.stem + "~2"), status=1)
+
+
+def test_credentials_keeps_the_authority_that_it_is_given(tmp_path):
+    for folder in "theirs", "ours":
+        run("credentials", "--dir", tmp_path / folder, "--coordinators", "a,b,c", status=0)
+    given = (tmp_path / "theirs" / "ca.crt").replace(tmp_path / "ours" / "ca.crt")
+    before = given.read_text()
+    run("credentials", "--dir", tmp_path / "ours", "--api-ca", given, status=2)
+    assert given.read_text() == before
+
+
 def test_a_report_overwrites_no_trace_and_no_broken_manifest(tmp_path):
     shutil.copy(BLIND_RETRY, tmp_path / "a.ring")
     run("check", "a.ring", "--trace-out", "bug.json", "--junit", "bug.a.json", status=1, cwd=tmp_path)

@@ -80,6 +80,8 @@ ExitStatus run_credentials(const CredentialsOptions& options) {
   if (fresh || !options.coordinators.empty())
     cluster.coordinators = planned_addresses(options, cluster.coordinators);
   if (!options.api_ca.empty()) cluster.api_ca = certificates_of(options.api_ca);
+  if (std::error_code ignored; std::filesystem::equivalent(options.api_ca, options.dir / "ca.crt", ignored))
+    throw InputError("--api-ca names the ca.crt that this command writes. Give your own file another name.");
   // New keys on a machine that was given only some of the files would make a second cluster, silently.
   if (options.coordinators.empty()) std::ignore = cluster.coordinator_key();
 
