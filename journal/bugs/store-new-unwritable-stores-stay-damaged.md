@@ -1,11 +1,20 @@
 # Sound stores that took no writes for a while stay "damaged"
-State: open
+
+State: fixed
 
 Found by a tester of the fixes to the store and the nights (a model). 0.3.0 has it too.
 
-**How it shows.** On all three coordinators etcd's log takes no writes, while the rest of each folder does. Once that is mended, they still refuse, and advise `restore`, which voids all tokens. A restart serves at once, with nothing lost.
+**How it showed.** On all three coordinators etcd's log takes no writes, while the rest of each folder does. Once that is mended, they still refuse, and advise `restore`, which voids all tokens. A restart serves at once, with nothing lost.
 
 **Cause.** An etcd that twice fails to start on a folder that can be written marks its disk as damaged. With two such disks no etcd is started again, so nothing clears the mark.
-It was found too late for a fix to be tried.
 
-No test is expected to fail, since only a wait shows that the refusal does not lapse.
+**Fix.** Once the gate has been shut for 10 s, a cold stop takes back the second failure, and the next round tries that etcd again. The disk then counts as it did after its first failure, so no new kind of start is allowed.
+If it fails again it is damaged again, and a `restore` that was asked for goes ahead.
+
+**Not chosen.** Testing whether the files can be written would cover only the causes that the test knows.
+
+**Not changed.** While the files take no writes, the advice is still to restore. An operator who follows it gives up what only those disks held, and their data is set aside.
+
+**Cost.** Beside two disks that are really damaged, the advice to restore gives way every 10 s, for a few rounds, to "cannot start its etcd".
+
+**Tests.** `test_stores_that_took_no_writes_for_a_while_serve_again` in tests/cluster/test_gate.py, which fails on the build before. `GateModel.DisksThatCountedAsDamagedForAWhileLoseNothing` lets the mark lapse at any cold stop.

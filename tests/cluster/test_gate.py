@@ -246,6 +246,21 @@ def test_an_etcd_that_does_not_start_costs_no_data_and_no_majority(cluster, tmp_
     assert not aside.exists()
 
 
+def test_stores_that_took_no_writes_for_a_while_serve_again(cluster, tmp_path):
+    """Each etcd fails on its own data and works on an empty folder, as if its log were read-only."""
+    program, fault = tmp_path / "etcd", tmp_path / "fault"
+    program.write_text(f'#!/bin/sh\ncase "$1" in --name=*) [ -e {fault} ] && exit 1;; esac\nexec etcd "$@"\n')
+    program.chmod(0o755)
+    fault.touch()
+    job = save_job(cluster, *COORDINATORS)
+    cluster.kill(*COORDINATORS)
+    for index in COORDINATORS:
+        cluster.start_coordinator(index, "--etcd", program)
+    eventually(lambda: "damaged or empty" in cluster.call(0, "/cluster")["problem"])
+    fault.unlink()
+    assert_everyone_has(cluster, job)
+
+
 def test_an_etcd_whose_log_the_gate_cannot_read_never_sees_the_data(cluster, tmp_path):
     program, ran = tmp_path / "etcd", tmp_path / "ran"
     newer = f'#!/bin/sh\n[ "$1" = --version ] && echo "etcd Version: 3.5.16" && exit\ntouch {ran}\n'

@@ -53,15 +53,16 @@ struct Scenario {
   int provers = 0;  // A bit for each member that keeps proofs.
   int bad_disks = 2;
   bool rejoin = false;
-  bool images = false;       // A disk goes back to any earlier log, or none, and looks like the original.
-  bool copies = false;       // The same, with files that show that they are copies.
-  bool damage = false;       // A disk becomes unreadable.
-  bool last_copy = false;    // A fault may take the last copy of a committed entry.
-  bool early_words = false;  // `restore` is also run unasked, and backups hold its file.
-  bool refusals = false;     // Any disk may refuse the note of a cold stop, and an image may have old notes.
-  bool moves = false;        // Disks note a move.
-  bool sightings = false;    // Running members note the logs of those that commit.
-  int witness = kNoMember;   // Its disk stays. The others' images are older than what it has noted.
+  bool images = false;        // A disk goes back to any earlier log, or none, and looks like the original.
+  bool copies = false;        // The same, with files that show that they are copies.
+  bool damage = false;        // A disk becomes unreadable.
+  bool false_alarms = false;  // A sound disk counts as damaged, until any later cold stop.
+  bool last_copy = false;     // A fault may take the last copy of a committed entry.
+  bool early_words = false;   // `restore` is also run unasked, and backups hold its file.
+  bool refusals = false;      // Any disk may refuse the note of a cold stop, and an image may have old notes.
+  bool moves = false;         // Disks note a move.
+  bool sightings = false;     // Running members note the logs of those that commit.
+  int witness = kNoMember;    // Its disk stays. The others' images are older than what it has noted.
 };
 
 // The terms of a log's entries, as the decimal digits of a number. 0 is the empty log.
@@ -90,7 +91,8 @@ struct Disk {
   Word restore = Word::kNone;
   bool moved = false;
   std::array<uint8_t, 3> seen{};
-  std::array<uint8_t, 2> padding{};
+  bool only_suspected = false;  // It is `damaged`, but its log is sound.
+  uint8_t padding = 0;
 };
 
 // Tickets are never drawn twice, so all that matters of one is whether it is still the member's.
@@ -334,7 +336,7 @@ class Explorer {
     const bool outdated = member.restores < order.restored_ms && order.kind != kStartRestore;
     if (!outdated || member.log == 0 || mutant_ != Mutant::kIgnoreRestores) {
       if (outdated || std::exchange(member.damaged, false)) member.log = member.term = 0;
-      member.damaged = false;
+      member.damaged = member.only_suspected = false;
       member.restores = order.restored_ms;
     }
     member.behind = order.kind != kStartFirst && order.kind != kStartRestore &&
@@ -403,11 +405,15 @@ class Explorer {
     world.members.at(order.member).round_has_ticket = true;
     round.advance(report_of(world, order));
     if (round.order()) {
-      const auto is_whole = [&](const Member& one) { return one.round_has_ticket && world.is_whole(one); };
+      // The operator's word gives up a disk that counted as damaged when the logs were compared.
+      const auto is_whole = [&](const Member& one) {
+        const bool may_have_lapsed_since = scenario_.false_alarms && &one == &world.members.at(order.member);
+        return one.round_has_ticket && world.is_whole(one) && !one.damaged && !may_have_lapsed_since;
+      };
       const bool wasteful = round.order()->kind == kStartRestore &&
                             std::ranges::any_of(world.members, is_whole) &&
                             world.members.at(round.order()->member).round_has_ticket &&
-                            !is_whole(world.members.at(round.order()->member));
+                            !world.is_whole(world.members.at(round.order()->member));
       world.wrong = world.wrong || wasteful;  // It would give up what it has seen on another disk.
       world.round = number_of(round);
       return true;
@@ -449,6 +455,12 @@ class Explorer {
         stopped.remembers_bench |= std::exchange(stopped.benched, false);
         visit(next);
       }
+    }
+    if (World next = world;
+        order.kind == kStop && !order.warm && next.members.at(order.member).only_suspected) {
+      Member& member = next.members.at(order.member);
+      member.damaged = member.only_suspected = false;
+      if (deliver_next(next)) visit(next);
     }
     World dropped = world;
     drop_round(dropped);
@@ -620,6 +632,10 @@ class Explorer {
     if (scenario_.refusals && victim == 2) put_back_again(world, victim);
     if (scenario_.damage && disk.log != 0)
       put_in(world, victim, {.restores = disk.restores, .damaged = true});
+    if (Disk suspect = disk; scenario_.false_alarms && disk.log != 0 && !disk.damaged) {
+      suspect.damaged = suspect.only_suspected = true;
+      put_in(world, victim, suspect);
+    }
     if (world.shelf_owner == victim) {
       world.shelf_owner = kNoMember;
       put_in(world, victim, std::exchange(world.shelf, {}));
@@ -695,6 +711,11 @@ TEST(GateModel, TwoBadDisksLoseNothingWithoutARestore) {
   const Scenario scenario{.copies = true, .damage = true, .last_copy = true};
   EXPECT_TRUE(check(scenario, running_with(12), {Mutant::kOverlookCopies, Mutant::kCopyKeepsMove})
                   .asked_for_a_restore());
+}
+
+TEST(GateModel, DisksThatCountedAsDamagedForAWhileLoseNothing) {
+  const Scenario scenario{.copies = true, .false_alarms = true, .last_copy = true};
+  EXPECT_TRUE(check(scenario, running_with(12), {}).asked_for_a_restore());
 }
 
 TEST(GateModel, TwoImagesThatTheThirdDiskHasOutlivedLoseNothingWithoutARestore) {

@@ -6,6 +6,7 @@
 // twice in a row, etcd fails on it and then works without it.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <cstdint>
 #include <functional>
@@ -41,6 +42,7 @@ class EtcdProcess {
   bool failing() const { return failing_; }
   bool fails_on_its_data() const { return failures_on_data_ >= 2; }
   void forget_failures() { failures_on_data_ = 0; }
+  void allow_another_try() { failures_on_data_ = std::min(failures_on_data_.load(), 1); }
 
  private:
   std::vector<std::string> arguments(std::optional<uint64_t> seed) const;

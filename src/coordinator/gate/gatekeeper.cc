@@ -17,6 +17,8 @@ namespace fs = std::filesystem;
 
 constexpr Duration kFirstStopTimeout = 20s;  // A stop reads the whole log, so this grows if it is too short.
 
+constexpr Duration kRetryGap = 10s;
+
 // A restore spares the administrator's token that was made for it, but none that is older than this.
 constexpr Duration kOldestSparedToken = 1h;
 
@@ -306,9 +308,20 @@ void Gatekeeper::survey_etcd() {
   }
 }
 
+// Files that take no writes fail etcd as damage does, and may have been mended since. While the gate is shut,
+// only another start can tell. The disk then counts as it did after its first failure.
+void Gatekeeper::retry_if_shut_for_long() {
+  if (peers_.status(0).obstacle == GateObstacle::kTwoDisksLost) {
+    if (Clock::now() - shut_since_ < kRetryGap) return;
+    process_.allow_another_try();
+  }
+  shut_since_ = Clock::now();
+}
+
 void Gatekeeper::stop_etcd(bool keeps_proof) {
   process_.stop();
   if (!keeps_proof) {
+    retry_if_shut_for_long();
     proof_.reset();
     word_.reset();
     benched_ = true;

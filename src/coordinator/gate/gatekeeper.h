@@ -59,6 +59,7 @@ class Gatekeeper {
 
   GateReport obey(const GateOrder& order);
   void survey_etcd();
+  void retry_if_shut_for_long();
   void stop_etcd(bool keeps_proof);
   void start_on_order(const GateOrder& order);
   void start_etcd(const char* why, Standing standing, std::optional<uint64_t> seed = {});
@@ -85,6 +86,7 @@ class Gatekeeper {
   bool condemned_ = false;
   std::string unreadable_;  // Why the log could not be read the last time, if so.
   Clock::time_point started_at_;
+  Clock::time_point shut_since_;
 
   // Only the caller of note_failed_sync() uses these.
   Clock::time_point failed_at_;
