@@ -45,8 +45,8 @@ Nothing had shown that these must be weaker. So a model ran 0.3.0 and this relea
 |---|---|---|---|
 | A ring's memory does not grow with its messages. | It grew [faster still](bugs/verdicts-34-memory-grows-with-messages.md). | It grows by about 180 bytes a level. | [A bug](bugs/verdicts-34-memory-grows-with-messages.md): the levels could go to disk. |
 | Whatever is within the language's limits is checked. | 130 threads with 26,260 steps are `safe` in 51 s. | They were refused. | [A bug](bugs/core-15-compiling-has-no-limit.md), fixed but for a single thread of that length. |
-| `GET /report` judges 1,500 jobs. | It judges 1,500 with 100 unreached statements each. | It judged 849. | [A bug](bugs/service-new-report-reads-part-of-a-night.md), fixed but for far larger results. |
-| A request within the listed limits is taken. | A job may set 10,001 parameters. | It gets 413. | [A bug](bugs/service-new-many-parameters-are-refused.md). The other new limits are [below](#the-apis-limits). |
+| `GET /report` judges 1,500 jobs. | It judges 1,500 with 100 unreached statements each. | It judged 849. | [A bug](bugs/service-new-report-reads-part-of-a-night.md), fixed. |
+| A request within the listed limits is taken. | A job may set 10,001 parameters. | It gets 413. | [A bug](bugs/service-new-many-parameters-are-refused.md), fixed. The other new limits are [below](#the-apis-limits). |
 
 ### Reasons for `incomplete`
 

@@ -8,9 +8,7 @@ Found by a tester of the service's fixes (a model).
 
 **Cause.** [The bound on a report's memory](service-new-kept-reports-fill-memory.md) counted each whole result. Two thirds of such a one is the list of statements that the search had not yet reached.
 
-**Fix.** A job that is not `safe` loses its bounds, assumptions and coverage before it is counted, since the judge reads none of them.
-
-**Not changed.** A job of the night before keeps its coverage, which is compared if it has become `safe`. So after such a night the comparison can still be partial, and `unread_before` says so.
+**Fix.** At first a job that is not `safe` lost what the judge does not read. Now [the bound is gone](service-new-report-reads-part-of-a-night.md).
 
 **Cost.** None.
 

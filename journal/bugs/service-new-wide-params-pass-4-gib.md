@@ -8,7 +8,7 @@ Found by a tester of the service's fixes (a model).
 
 **Cause.** Nothing limited the number of a job's parameters, and each reader copies and parses them, at over 100 bytes for each.
 
-**Fix.** A job may have 10,000. More get 413.
+**Fix.** A job may have 100,000. More get 413. The first bound, 10,000, [refused valid jobs](service-new-many-parameters-are-refused.md).
 
 **Not changed.** Such a job that is already stored costs what it did. A parameter's value may still have megabytes, which each of the eight readers copies a few times.
 

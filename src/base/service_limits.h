@@ -47,8 +47,10 @@ inline constexpr size_t kParsedValueBytes = 128;  // What a JSON value takes in 
 
 static_assert(kMaxJobsInRequest < kMaxSmallBodyValues && kMaxWorkersInRequest < kMaxSmallBodyValues);
 
-// A report reads so much of each of its two nights, once parsed. Its rows are at most as much again.
-inline constexpr uint64_t kReportedNightBytes = 64 << 20;
+// A report holds so much of each of its two nights' results, once parsed. Its rows past so much are abridged.
+inline constexpr uint64_t kJudgedAtOnceBytes = 8 << 20;
+inline constexpr uint64_t kWholeRowsBytes = 16 << 20;
+inline constexpr uint64_t kReportBytes = 128 << 20;  // With the tags of 3,000 jobs, and the abridged rows.
 inline constexpr uint64_t kKeptReportBytes = 16 << 20;
 
 // Each of these holds for requests' bodies, and again for answers that have not been read yet.
@@ -87,7 +89,7 @@ static_assert(kAnswerPieceBytes * kReadingTurns <= kHeldBytesOfUser);
 static_assert(2 * kHeldBytesOfAll + kCheckingTurns * kCheckingBytes + kTraceTurns * kPageBytes <=
               kCoordinatorBytes / 4 * 3);
 static_assert(kStoreTurns * (kMaxSmallBodyBytes + kMaxSmallBodyValues * kParsedValueBytes) +
-                      kReportTurns * 3 * kReportedNightBytes + kKeptReportBytes + kCheckingBytes <=
+                      kReportTurns * kReportBytes + kKeptReportBytes + kCheckingBytes <=
                   kCoordinatorBytes / 4,
               "the last is the helper that compiles for reports and the store");
 static_assert((kCheckingTurns + kTraceTurns) * kHelperTime < kLongestWork, "helpers may share one core");

@@ -25,8 +25,7 @@ struct Twins {
 std::map<std::string, Twins> statements_by_text(const json& job,
                                                 const std::vector<StatementLine>& statements) {
   std::set<std::tuple<std::string, uint32_t, uint32_t>> unreached;
-  const json& places = job.at("coverage").at("unreached_statements");
-  for (const json& place : places.is_string() ? json::parse(places.get<std::string>()) : places) {
+  for (const json& place : job.at("coverage").at("unreached_statements")) {
     unreached.emplace(place.at("file"), place.at("line"), place.at("column"));
   }
   std::map<std::string, Twins> by_text;
@@ -77,12 +76,6 @@ std::vector<StatementLine> statement_lines(const Variant& variant) {
     statements.push_back({variant.files[where.file].name, where.line, where.column, std::move(text)});
   }
   return statements;
-}
-
-void pack_unreached(json& job) {
-  if (!job.contains("coverage") || job.at("coverage").is_null()) return;
-  json& places = job.at("coverage").at("unreached_statements");
-  if (!places.empty()) places = places.dump();
 }
 
 std::vector<std::string> lost_coverage(const json& job, const json& earlier,

@@ -23,9 +23,6 @@ std::vector<StatementLine> statement_lines(const Variant& variant);
 // Those of the text that a job was submitted with.
 using StatementsOfJob = std::function<std::vector<StatementLine>(const std::string& id)>;
 
-// Keeps the job's unreached statements as text, in a twelfth of the memory. judge_night() can still read it.
-void pack_unreached(nlohmann::json& job);
-
 // One phrase for each such cover and statement. There are none unless `job` is safe, since only then is what
 // it did not reach unreachable. `statements_of` is called only if the two jobs differ in their unreached
 // statements.

@@ -230,28 +230,42 @@ NightRow judge_job(const json& job, bool require_covers) {
   return row;
 }
 
+std::vector<JobPair> pair_with_earlier(const std::vector<json>& jobs, const std::vector<json>& before,
+                                       bool labelled_runs_too) {
+  const LastJobs earlier(before, labelled_runs_too);
+  std::vector<JobPair> pairs;
+  for (const json* job : jobs_that_count(jobs)) pairs.emplace_back(job, earlier.like(*job));
+  return pairs;
+}
+
+NightRow judge_pair(const JobPair& pair, bool require_covers, const StatementsOfJob& statements_of) {
+  const json& job = *pair.first;
+  const json* old = pair.second;
+  NightRow row = judge_job(job, require_covers);
+  if (old == nullptr || old->at("verdict").is_null()) return row;
+  row.job_before = old->at("job");
+  row.verdict_before = outcome_of(*old);
+  row.changed = !job.at("verdict").is_null() && row.verdict != row.verdict_before;
+  if (row.changed && row.standing == NightRow::kUnexpected &&
+      fabric_version_of(*old) != fabric_version_of(job)) {
+    row.findings.push_back(
+        fmt::format("Job {} was searched on version {} of the fabric, and this one on version {}.",
+                    row.job_before, fabric_version_of(*old), fabric_version_of(job)));
+  }
+  row.no_longer_reached = lost_coverage(job, *old, statements_of);
+  return row;
+}
+
 void judge_night(Night& night, const std::vector<json>& jobs, const std::vector<json>& before,
                  bool require_covers, const StatementsOfJob& statements_of) {
   night.read = jobs.size();
   std::set<std::string> present;
-  const LastJobs earlier(before, !night.manifest.empty());
-  for (const json* counting : jobs_that_count(jobs)) {
-    const json& job = *counting;
-    present.insert(identity_of(job));
-    NightRow& row = night.rows.emplace_back(judge_job(job, require_covers));
-    const json* old = earlier.like(job);
-    if (old == nullptr || old->at("verdict").is_null()) continue;
-    row.job_before = old->at("job");
-    row.verdict_before = outcome_of(*old);
-    row.changed = !job.at("verdict").is_null() && row.verdict != row.verdict_before;
-    if (row.changed && row.standing == NightRow::kUnexpected &&
-        fabric_version_of(*old) != fabric_version_of(job)) {
-      row.findings.push_back(
-          fmt::format("Job {} was searched on version {} of the fabric, and this one on version {}.",
-                      row.job_before, fabric_version_of(*old), fabric_version_of(job)));
-    }
-    row.no_longer_reached = lost_coverage(job, *old, statements_of);
+  const bool labelled_runs_too = !night.manifest.empty();
+  for (const JobPair& pair : pair_with_earlier(jobs, before, labelled_runs_too)) {
+    present.insert(identity_of(*pair.first));
+    night.rows.push_back(judge_pair(pair, require_covers, statements_of));
   }
+  const LastJobs earlier(before, labelled_runs_too);
   for (const auto& [identity, job] : earlier.of_anyone) {
     if (night.unread == 0 && !present.contains(identity)) night.gone.push_back(variant_label(*job));
   }

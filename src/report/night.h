@@ -105,6 +105,15 @@ std::string skipped_sentence(uint64_t count);
 // One job against what was expected of it. A job without an expectation is expected to be safe.
 NightRow judge_job(const nlohmann::json& job, bool require_covers);
 
+// Each of `jobs` that counts, with the one of `before` that it is compared with, or null. Both lists are by
+// ascending id. Of a job it reads only `job`, `user`, `key`, `tags`, `weakens` and variant_label().
+using JobPair = std::pair<const nlohmann::json*, const nlohmann::json*>;
+std::vector<JobPair> pair_with_earlier(const std::vector<nlohmann::json>& jobs,
+                                       const std::vector<nlohmann::json>& before, bool labelled_runs_too);
+
+// As judge_job(), with what has changed since the earlier job.
+NightRow judge_pair(const JobPair& pair, bool require_covers, const StatementsOfJob& statements_of);
+
 // Fills `rows` and `gone` from jobs by ascending id, with a row for each that counts. A labelled run is no
 // part of `before` unless the night is a manifest's. While jobs are unread, none is gone.
 void judge_night(Night& night, const std::vector<nlohmann::json>& jobs,

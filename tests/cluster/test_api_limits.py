@@ -151,7 +151,7 @@ def test_a_wait_holds_few_copies_of_a_large_record(cluster):
     waiting.close()
 
 
-def test_a_report_reads_and_keeps_a_bounded_number_of_bytes(cluster):
+def test_a_report_judges_every_job_in_a_bounded_number_of_bytes(cluster):
     failed = job_of("nonsense") | {"error": "\x01" * 65_000, "file": "abcdef"}  # 390 kB as JSON.
     saved = cluster.submit(0, *[failed] * 30, user="wordy")
     before = status_mib(cluster, "VmRSS")
@@ -160,9 +160,13 @@ def test_a_report_reads_and_keeps_a_bounded_number_of_bytes(cluster):
     assert status_mib(cluster, "VmRSS") - before < 45
     for _ in range(2):
         saved += cluster.submit(0, *[failed] * 75, user="wordy")
-    report = cluster.call(0, "/report?user=wordy")
-    assert 0 < report["unread"] < 30
-    assert [row["job"] for row in report["rows"]] == [job["job"] for job in saved[report["unread"]:]]
+    with peak_growth(cluster) as grown_mib:
+        report = cluster.call(0, "/report?user=wordy")
+        assert grown_mib() < 100
+    assert (report["unread"], report["counts"]["not_submitted"]) == (0, 180)
+    assert [row["job"] for row in report["rows"]] == [job["job"] for job in saved]
+    assert {(row["problem"], row.get("abridged")) for row in report["rows"]} == {
+        (failed["error"], None), (failed["error"][:200] + "...", True)}
 
 
 @pytest.mark.parametrize("guard, standing", [("assert(x == 1); if (x == 1)", "unexpected"),
@@ -191,9 +195,16 @@ def test_a_job_has_a_limit_on_its_parameters(cluster):
     def submit(count):
         job = job_of("nonsense", **{f"P{i}": "1" for i in range(count)}) | {"error": "no"}
         return cluster.api(0, "/api/v1/jobs", {"jobs": [job], "user": "many"})
-    assert submit(10_000)[0] == 200
-    status, answer = submit(10_001)
-    assert status == 413 and "10000 parameters" in answer["error"]["message"]
+    assert submit(100_000)[0] == 200
+    status, answer = submit(100_001)
+    assert status == 413 and "100000 parameters" in answer["error"]["message"]
+
+
+def test_a_job_may_set_every_parameter_of_its_variant(cluster):
+    names = [f"P{number}" for number in range(10_001)]
+    text = "".join(f"param {name} = 0;" for name in names) + "fabric { } host h { } process p on h { }"
+    job = finished(cluster, job_of(text, **dict.fromkeys(names, "1")))
+    assert (job["verdict"], job["params"]) == ("safe", dict.fromkeys(names, 1))
 
 
 def test_a_report_has_a_helper_compile_its_texts(start_cluster, monkeypatch):

@@ -5,7 +5,6 @@ import subprocess
 
 from known_bugs import expect, known_bug
 from local_cluster import COORDINATORS, RINGCHECK, eventually, litmus_job
-from test_api_limits import job_of
 from test_damage import damage_value, database
 from test_gate import save_job
 from test_nights import VARIANT
@@ -53,26 +52,6 @@ def test_one_worker_can_be_revoked(start_cluster):
     (job,) = cluster.submit(0, litmus_job())
     answer = cluster.call(0, "/wait", {"jobs": [job["job"]], "timeout_s": 60, "finished_only": True})
     expect([job["verdict"] for job in answer["jobs"]], right=[], known=["violation"])
-
-
-@known_bug("service-new-report-reads-part-of-a-night")
-def test_a_report_judges_a_night_however_large_its_results(start_cluster):
-    """Long errors fill it sooner than unreached statements do."""
-    cluster = start_cluster(0)
-    for _ in range(3):
-        cluster.submit(0, *[job_of("nonsense") | {"error": "\x01" * 65_000}] * 70)
-    report = cluster.call(0, "/report")
-    assert len(report["rows"]) + report["unread"] == 210
-    expect(report["unread"] > 0, right=False, known=True)
-
-
-@known_bug("service-new-many-parameters-are-refused")
-def test_a_job_may_set_every_parameter_of_its_variant(start_cluster):
-    names = [f"P{number}" for number in range(10_001)]
-    text = "".join(f"param {name} = 0;" for name in names) + "fabric { } host h { } process p on h { }"
-    job = job_of(text, **dict.fromkeys(names, "1"))
-    status, answer = start_cluster(0).api(0, "/api/v1/jobs", {"jobs": [job]})
-    expect((status, "10000 parameters" in str(answer)), right=(200, False), known=(413, True))
 
 
 @known_bug("reports-new-namesakes-that-claim-one-name")

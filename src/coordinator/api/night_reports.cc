@@ -2,14 +2,18 @@
 
 #include <fmt/core.h>
 
+#include <deque>
 #include <nlohmann/json.hpp>
+#include <ranges>
 
 #include "base/error.h"
 #include "base/printable.h"
 #include "base/service_limits.h"
+#include "coordinator/common/encoding.h"
 #include "coordinator/common/refusal.h"
 #include "report/night.h"
 #include "report/result.h"
+#include "report/verdict_text.h"
 
 namespace ringcheck::coordinator {
 namespace {
@@ -23,20 +27,93 @@ uint64_t count_values(const json& value) {
   return count;
 }
 
-// These take most of its room. The judge reads them only of a `safe`, and the coverage of its night before.
-void drop_grounds(json& job, bool is_of_night_before) {
-  if (job.at("verdict") == "safe") return;
-  job.erase("bounds");
-  job.erase("assumptions");
-  if (!is_of_night_before) job.erase("coverage");
+// What pairs the jobs of two nights, by ascending id. The hash stands for the file and the parameters, which
+// may be large.
+std::vector<json> outlines(const JobLog& log, const std::vector<JobId>& newest_first) {
+  std::vector<json> jobs;
+  for (const JobId id : newest_first | std::views::reverse) {
+    const Submission job = log.read([&](const JobIndex& index) { return index.find(id)->submission; });
+    const std::string label = variant_label(json{{"file", job.file}, {"params", json::parse(job.params)}});
+    jobs.push_back({{"job", std::to_string(id)},
+                    {"user", job.user},
+                    {"key", job.key},
+                    {"tags", job.tags},
+                    {"file", content_hash(label)},
+                    {"params", json::object()}});
+  }
+  return jobs;
 }
 
-// A job that goes on is news only if it has already met a violation that was not expected.
-bool is_news(const NightRow& row, const json* unfinished) {
-  if (unfinished != nullptr)
-    return !unfinished->at("violation").is_null() && !row.expected.starts_with("violation");
-  return row.standing != NightRow::kAsExpected || row.changed || !row.no_longer_reached.empty();
+// Gives the objects of some jobs in turn, and holds only a few.
+class JobReader {
+ public:
+  JobReader(const JobViews& views, std::vector<JobId> jobs) : views_(views), jobs_(std::move(jobs)) {}
+
+  json next() {
+    if (held_.empty()) {
+      const LiveJobs live = views_.last_live();
+      uint64_t bytes = 0;
+      views_.each(views_.first_known(std::span(jobs_).subspan(given_)), live, true, [&](json job) {
+        bytes += json_line(job).size() + count_values(job) * kParsedValueBytes;
+        held_.push_back(std::move(job));
+        return bytes < kJudgedAtOnceBytes;
+      });
+    }
+    json job = std::move(held_.front());
+    held_.pop_front();
+    ++given_;
+    return job;
+  }
+
+ private:
+  const JobViews& views_;
+  const std::vector<JobId> jobs_;
+  std::deque<json> held_;
+  size_t given_ = 0;
+};
+
+// It keeps the first of each list, and the start of each text.
+void abridge(json& value) {
+  constexpr size_t kKeptBytes = 200;
+  if (value.is_array() && value.size() > 1) value = json::array({value[0]});
+  if (value.is_string() && value.get_ref<std::string&>().size() > kKeptBytes)
+    value = value.get_ref<std::string&>().substr(0, kKeptBytes) + "...";
+  if (value.is_structured()) std::ranges::for_each(value, abridge);
 }
+
+// The answer so far.
+struct Judged {
+  void add(const Night& night, const NightRow& row) {
+    json object = row_json(night, row);
+    std::string text = json_line(object);
+    if (rows.size() + text.size() > kWholeRowsBytes) {
+      abridge(object);
+      if (json_line(object) != text) object["abridged"] = true;
+      text = json_line(object);
+    }
+    rows += (rows.empty() ? "" : ",") + text;
+  }
+
+  // A job that goes on is news only if it has already met a violation that was not expected.
+  void add_unfinished(const Night& night, NightRow row, const json& violation) {
+    ++counts["unfinished"];
+    if (violation.is_null() || row.expected.starts_with("violation")) return;
+    row.verdict = fmt::format("violation ({})", violation.at("kind").get<std::string>());
+    row.standing = NightRow::kUnexpected;
+    row.problem = fmt::format("expected {}, but it has met a violation; the search goes on", row.expected);
+    add(night, row);
+  }
+
+  void add_finished(const Night& night, const NightRow& row) {
+    ++counts[name_of(row.standing)];
+    if (row.standing != NightRow::kAsExpected || row.changed || !row.no_longer_reached.empty())
+      add(night, row);
+  }
+
+  std::map<std::string_view, size_t> counts = {
+      {"not_submitted", 0}, {"unexpected", 0}, {"undecided", 0}, {"as_expected", 0}, {"unfinished", 0}};
+  std::string rows;
+};
 
 }  // namespace
 
@@ -59,7 +136,7 @@ std::string NightReports::report(const Parameters& parameters, const std::functi
   };
   std::string text;
   try {
-    text = json_line(judge(query, check_wanted));
+    text = judge(query, check_wanted);
   } catch (...) {
     give_way();
     throw;
@@ -81,73 +158,55 @@ void NightReports::keep(const Parameters& parameters, uint64_t log_length, const
   kept_[parameters] = text;
 }
 
-// They are given newest first, and come back by ascending id.
-std::vector<json> NightReports::newest_that_fit(std::span<const JobId> jobs, bool of_night_before) const {
-  std::vector<json> objects;
-  uint64_t bytes = 0;
-  while (objects.size() < jobs.size() && bytes <= kReportedNightBytes) {
-    const LiveJobs live = views_.last_live();
-    views_.each(views_.first_known(jobs.subspan(objects.size())), live, true, [&](json job) {
-      drop_grounds(job, of_night_before);
-      pack_unreached(job);
-      // Escapes count too, since the answer may hold these strings.
-      bytes += json_line(job).size() + count_values(job) * kParsedValueBytes;
-      if (bytes > kReportedNightBytes) return false;
-      objects.push_back(std::move(job));
-      return true;
-    });
-  }
-  std::ranges::reverse(objects);
-  return objects;
-}
-
-json NightReports::judge(const JobQuery& query, const std::function<void()>& check_wanted) const {
+std::string NightReports::judge(const JobQuery& query, const std::function<void()>& check_wanted) const {
   const JobQuery::Nights nights =
       log_.read([&](const JobIndex& index) { return query.nights(index, kMostJobsWithoutManifest); });
-  const std::vector<json> jobs = newest_that_fit(nights.jobs.jobs, false);
-  std::vector<json> before = newest_that_fit(nights.before.jobs, true);
-  Night night{.date = nights.date,
-              .date_before = nights.date_before,
-              .unread = nights.jobs.total - jobs.size(),
-              .unread_before = nights.before.total - before.size()};
-  judge_night(night, jobs, std::exchange(before, {}), false,
-              [&, crew = texts_.crew()](const std::string& job) {
-                check_wanted();
-                std::vector<JobSpec> specs = store_.load_specs({std::stoull(job)});
-                if (specs.empty()) throw InputError("its text is damaged");
-                return texts_.statements(specs[0].variant, check_wanted);
-              });
+  const std::vector<json> jobs = outlines(log_, nights.jobs.jobs);
+  const std::vector<json> before = outlines(log_, nights.before.jobs);
+  const std::vector<JobPair> pairs = pair_with_earlier(jobs, before, false);
+  std::vector<JobId> ids;
+  std::vector<JobId> ids_before;
+  for (const auto& [job, old] : pairs) {
+    ids.push_back(id_of(*job));
+    if (old != nullptr) ids_before.push_back(id_of(*old));
+  }
+  JobReader tonight(views_, std::move(ids));
+  JobReader earlier(views_, std::move(ids_before));
+  const StatementsOfJob statements_of = [&, crew = texts_.crew()](const std::string& job) {
+    std::vector<JobSpec> specs = store_.load_specs({std::stoull(job)});
+    if (specs.empty()) throw InputError("its text is damaged");
+    return texts_.statements(specs[0].variant, check_wanted);
+  };
+
+  Night night{.date = nights.date};
+  Judged judged;
+  for (const JobPair& pair : pairs) {
+    check_wanted();
+    const json job = tonight.next();
+    const json old = pair.second == nullptr ? json() : earlier.next();
+    const NightRow row = judge_pair({&job, old.is_null() ? nullptr : &old}, false, statements_of);
+    if (job.at("verdict").is_null()) {
+      judged.add_unfinished(night, row, job.at("violation"));
+    } else {
+      judged.add_finished(night, row);
+    }
+  }
   add_unfinished_submissions(night, jobs, [&](const std::string& user, const std::string& run) {
     const JobQuery newest({{"user", user}, {"tag", fmt::format("{}:{}", kRunTag, run)}, {"limit", "1"}});
     return log_.read([&](const JobIndex& index) {
       return json(index.find(newest.page(index, {}).jobs.at(0))->submission.tags);
     });
   });
+  for (const NightRow& row : night.rows) judged.add_finished(night, row);
 
-  std::map<std::string, const json*> unfinished;
-  for (const json& job : jobs) {
-    if (job.at("verdict").is_null()) unfinished[job.at("job")] = &job;
-  }
-  std::map<std::string_view, size_t> counts = {
-      {"not_submitted", 0}, {"unexpected", 0}, {"undecided", 0}, {"as_expected", 0}, {"unfinished", 0}};
-  json rows = json::array();
-  for (NightRow& row : night.rows) {
-    const json* going = unfinished.contains(row.job) ? unfinished.at(row.job) : nullptr;
-    ++counts[going != nullptr ? "unfinished" : name_of(row.standing)];
-    if (!is_news(row, going)) continue;
-    if (going != nullptr) {
-      row.verdict = fmt::format("violation ({})", going->at("violation").at("kind").get<std::string>());
-      row.standing = NightRow::kUnexpected;
-      row.problem = fmt::format("expected {}, but it has met a violation; the search goes on", row.expected);
-    }
-    rows.push_back(row_json(night, std::exchange(row, {})));
-  }
-  return {{"night", night.date.empty() || night.date == "latest" ? json() : json(night.date)},
-          {"night_before", night.date_before.empty() ? json() : json(night.date_before)},
-          {"counts", counts},
-          {"unread", night.unread},
-          {"unread_before", night.unread_before},
-          {"rows", std::move(rows)}};
+  std::string head =
+      json_line({{"night", nights.date.empty() || nights.date == "latest" ? json() : json(nights.date)},
+                 {"night_before", nights.date_before.empty() ? json() : json(nights.date_before)},
+                 {"counts", judged.counts},
+                 {"unread", nights.jobs.total - jobs.size()},
+                 {"unread_before", nights.before.total - before.size()}});
+  head.pop_back();
+  return std::move(judged.rows.insert(0, head + R"(,"rows":[)").append("]}"));
 }
 
 }  // namespace ringcheck::coordinator

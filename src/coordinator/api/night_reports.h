@@ -26,8 +26,7 @@ class NightReports {
 
  private:
   void keep(const Parameters& parameters, uint64_t log_length, const std::string& text);
-  std::vector<nlohmann::json> newest_that_fit(std::span<const JobId> jobs, bool of_night_before) const;
-  nlohmann::json judge(const JobQuery& query, const std::function<void()>& check_wanted) const;
+  std::string judge(const JobQuery& query, const std::function<void()>& check_wanted) const;
 
   JobLog& log_;
   const JobStore& store_;

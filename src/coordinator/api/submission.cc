@@ -27,9 +27,10 @@ constexpr size_t kMaxTagBytes = 1024;
 constexpr size_t kMaxErrorBytes = 64 << 10;
 constexpr uint32_t kMaxGroupSize = 4096;
 
-// A coordinator copies and parses them for each reader of the job.
+// A coordinator copies and parses them for each reader of the job. No variant can declare more than this, but
+// a job that records an error could name any number.
 void check_param_count(size_t count) {
-  constexpr size_t kMaxParams = 10'000;
+  constexpr size_t kMaxParams = 100'000;
   if (count > kMaxParams)
     throw Refusal(kTooLarge,
                   fmt::format("a job may have up to {} parameters, and this has {}", kMaxParams, count));
@@ -90,7 +91,6 @@ JobStore::NewJob check_job(const json& object, const std::string& user) {
     require_goal(program);
     check_state_width(program);
     params = params_json(program);
-    check_param_count(params.size());
     tokens = content_hash(tokens_text(program));
     if (assumptions) weakenings = weakenings_of(program);
   }
