@@ -71,7 +71,7 @@ void limit_memory(uint64_t bytes) {
                     bytes >> 20, kLeastMemoryLimitBytes >> 20));
   }
   const std::lock_guard lock(account_mutex);
-  statm_file = open("/proc/self/statm", O_RDONLY | O_CLOEXEC);
+  if (statm_file < 0) statm_file = open("/proc/self/statm", O_RDONLY | O_CLOEXEC);
   limit_bytes = std::min<uint64_t>(bytes, std::numeric_limits<int64_t>::max() / 2);
   measure_room();
 }

@@ -49,11 +49,12 @@ class DiskQuota {
   void count(uint64_t bytes) { used_bytes_ += bytes; }
   void give_back(uint64_t bytes) { used_bytes_ -= bytes; }
 
+  void raise_limit(uint64_t bytes) { limit_bytes_ = bytes; }
   uint64_t limit_bytes() const { return limit_bytes_; }
   uint64_t used_bytes() const { return used_bytes_; }
 
  private:
-  const uint64_t limit_bytes_;
+  std::atomic<uint64_t> limit_bytes_;
   std::atomic<uint64_t> used_bytes_ = 0;
 };
 

@@ -132,6 +132,9 @@ std::string stall_of(const State& state, const JobEntry& job) {
     return fmt::format("a machine to be mended: {}", job.failures.fault);
   std::vector<std::string_view> names;
   for (const auto& [name, worker] : state.workers) {
+    if (worker.in_service() && state.shrunk(worker) &&
+        (!job.note.shortages.empty() || job.failures.least_memory_bytes > 0))
+      return fmt::format("other programs to give back the memory of {}", name);
     if (names.size() <= kNamesShown && !worker.in_service() && is_awaited(state, job, worker))
       names.push_back(names.size() < kNamesShown ? std::string_view(name) : "others");
   }
@@ -210,7 +213,10 @@ bool is_too_large(const State& state, const JobEntry& job) {
   if (job.note.shortages.empty() || job.describing) return false;
   Workers awaited =
       workers_where(state, [&](const WorkerEntry& worker) { return is_awaited(state, job, worker); });
-  if (std::ranges::count(awaited, 0, &WorkerEntry::room_bytes) > 0) return false;
+  const auto may_be_larger = [&](const auto* worker) {
+    return worker->room_bytes == 0 || state.shrunk(*worker);
+  };
+  if (std::ranges::any_of(awaited, may_be_larger)) return false;
   std::erase_if(awaited, [&](const auto* worker) {
     return worker->memory_limit_bytes < job.failures.least_memory_bytes;
   });

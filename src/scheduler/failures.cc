@@ -16,8 +16,9 @@ constexpr int64_t kFaultyMs = 5000;
 constexpr uint32_t kMostWorkersToTry = 8;  // A job with a bug may crash each, or search for hours on each.
 
 // A worker from an old roster may be of any size.
-bool may_suit(const JobEntry& job, const WorkerEntry& worker) {
-  return worker.memory_limit_bytes == 0 || worker.memory_limit_bytes >= job.failures.least_memory_bytes;
+bool may_suit(const State& state, const JobEntry& job, const WorkerEntry& worker) {
+  const uint64_t bytes = state.shrunk(worker) ? worker.usual_memory_bytes : worker.memory_limit_bytes;
+  return bytes == 0 || bytes >= job.failures.least_memory_bytes;
 }
 
 // On how many a job must fail. Bad machines end their jobs early, and so are the ones that are free. But a
@@ -143,7 +144,7 @@ void check_failures(State& state, JobEntry& job) {
   bool room = false;
   failures.untried = false;
   for (const auto& [name, worker] : state.workers) {
-    if (!is_awaited(state, job, worker) || !may_suit(job, worker)) continue;
+    if (!is_awaited(state, job, worker) || !may_suit(state, job, worker)) continue;
     room = true;
     // While it has tries left, it takes them here rather than wait for a worker that is away, or do without
     // room that it needs.

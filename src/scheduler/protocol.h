@@ -83,6 +83,8 @@ struct Hello {
   std::vector<JobId> crashed_in;  // The job, if any, whose code ended this worker's previous process.
   Report report;
   bool overflows = true;  // Its searches can move states to its disk.
+  uint64_t most_memory_bytes =
+      0;  // What it would take if no other program held any; 0 if its limit is fixed.
 };
 
 // Sent again after each Hello, until a Forget.
@@ -114,7 +116,19 @@ struct Pulse {};
 // The process has been told to stop, so no job is the cause of its end.
 struct Goodbye {};
 
-using FromWorker = std::variant<Hello, Report, Finished, Searched, Sighted, Pulse, Goodbye>;
+// The worker's limits have risen while it ran nothing. These replace what its Hello said.
+struct Grown {
+  uint64_t memory_bytes = 0;
+  uint64_t disk_bytes = 0;
+  bool overflows = true;
+};
+
+// What is free wavers, and each rise earns the jobs that ran out of room more tries.
+inline bool is_worth_raising(uint64_t limit_bytes, uint64_t new_bytes) {
+  return new_bytes / 9 * 8 > limit_bytes;
+}
+
+using FromWorker = std::variant<Hello, Report, Finished, Searched, Sighted, Pulse, Goodbye, Grown>;
 
 struct Beat {
   uint32_t token = 0;  // 0 from a coordinator that does not schedule.

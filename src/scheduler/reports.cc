@@ -155,6 +155,13 @@ void arrive(State& state, WorkerEntry& worker) {
 
 }  // namespace
 
+void take_size(State& state, WorkerEntry& worker, const Grown& size) {
+  worker.memory_limit_bytes = size.memory_bytes;
+  worker.disk_limit_bytes = size.disk_bytes;
+  worker.room_bytes = size.memory_bytes + (size.overflows ? size.disk_bytes : 0);
+  state.unsaved.insert({Record::kRoster});
+}
+
 WorkerEntry* take_hello(State& state, LinkId link, const Hello& hello) {
   const auto [entry, added] = state.workers.try_emplace(hello.name);
   WorkerEntry& worker = entry->second;
@@ -170,9 +177,12 @@ WorkerEntry* take_hello(State& state, LinkId link, const Hello& hello) {
   if (added) worker.served_ms = state.registered_ms = state.now_ms;
   worker.name = hello.name;
   worker.address = hello.address;
-  worker.memory_limit_bytes = hello.memory_bytes;
-  worker.disk_limit_bytes = hello.disk_bytes;
-  worker.room_bytes = hello.memory_bytes + (hello.overflows ? hello.disk_bytes : 0);
+  if (!state.shrunk(worker)) {
+    worker.usual_memory_bytes = worker.memory_limit_bytes;
+    worker.shrunk_ms = state.now_ms;
+  }
+  worker.usual_memory_bytes = std::min(worker.usual_memory_bytes, hello.most_memory_bytes);
+  take_size(state, worker, {hello.memory_bytes, hello.disk_bytes, hello.overflows});
   if (added) take_a_drained_place(state, worker);
   worker.id = hello.id;
   worker.link = link;

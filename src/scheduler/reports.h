@@ -7,6 +7,7 @@ namespace ringcheck::fleet {
 
 // Null if the worker is turned away.
 WorkerEntry* take_hello(State& state, LinkId link, const Hello& hello);
+void take_size(State& state, WorkerEntry& worker, const Grown& size);
 void take_report(State& state, WorkerEntry& worker, const Report& report);
 void take_outcome(State& state, const WorkerEntry& worker, Searched searched);
 void take_early_trace(State& state, Sighted sighted);

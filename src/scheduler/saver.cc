@@ -47,6 +47,8 @@ void Saver::load_roster(const std::string& roster) {
       const auto more = row.size() > 3 ? row.at(3) : nlohmann::json::object();
       worker.memory_limit_bytes = more.value("memory", uint64_t{0});
       worker.room_bytes = more.value("room", uint64_t{0});
+      worker.usual_memory_bytes = more.value("usual", uint64_t{0});
+      worker.shrunk_ms = state_.now_ms - more.value("shrunk_ms", int64_t{0});
       worker.replaced = more.value("replaced", false);
       worker.last_job = more.value("last_job", JobId{0});
       worker.heard_ms = state_.now_ms - more.value("away_ms", int64_t{0});
@@ -84,12 +86,14 @@ void Saver::write(Record record) {
     auto rows = nlohmann::json::array();
     for (const auto& [name, worker] : state_.workers) {
       // One that is present may stay so for any later job.
-      const nlohmann::json more = {{"memory", worker.memory_limit_bytes},
-                                   {"room", worker.room_bytes},
-                                   {"replaced", worker.replaced},
-                                   {"last_job", worker.present ? UINT64_MAX : worker.last_job},
-                                   {"away_ms", worker.present ? 0 : state_.now_ms - worker.heard_ms},
-                                   {"out_ms", worker.in_service() ? 0 : state_.now_ms - worker.served_ms}};
+      nlohmann::json more = {{"memory", worker.memory_limit_bytes},
+                             {"room", worker.room_bytes},
+                             {"replaced", worker.replaced},
+                             {"last_job", worker.present ? UINT64_MAX : worker.last_job},
+                             {"away_ms", worker.present ? 0 : state_.now_ms - worker.heard_ms},
+                             {"out_ms", worker.in_service() ? 0 : state_.now_ms - worker.served_ms}};
+      if (state_.shrunk(worker))
+        more.update({{"usual", worker.usual_memory_bytes}, {"shrunk_ms", state_.now_ms - worker.shrunk_ms}});
       rows.push_back({name, worker.address, worker.draining, more});
     }
     const nlohmann::json json = {{"format", kSavedFormat}, {"workers", rows}};
@@ -110,7 +114,9 @@ void Saver::write(Record record) {
 // How long each has waited, so that no series of schedulers makes a wait endless.
 void Saver::save_waits() {
   waits_due_ms_ = state_.now_ms + kWaitsGapMs;
-  if (state_.in_service < state_.workers.size()) state_.unsaved.insert({Record::kRoster});
+  const auto is_shrunk = [&](const auto& entry) { return state_.shrunk(entry.second); };
+  if (state_.in_service < state_.workers.size() || std::ranges::any_of(state_.workers, is_shrunk))
+    state_.unsaved.insert({Record::kRoster});
   for (const auto& [id, job] : state_.jobs) {
     if (job.note.troubled_ms > 0) state_.unsaved.insert({Record::kNote, id});
   }

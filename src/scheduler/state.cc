@@ -96,6 +96,11 @@ bool State::ready(const WorkerEntry& worker) const {
   return worker.in_service() && worker.link != 0 && !quiet(worker);
 }
 
+bool State::shrunk(const WorkerEntry& worker) const {
+  return is_worth_raising(worker.memory_limit_bytes, worker.usual_memory_bytes) &&
+         now_ms - worker.shrunk_ms < options.roster_expiry_ms;
+}
+
 bool State::excludes(const JobEntry& job, const WorkerEntry& worker) const {
   if (!worker.sickness.empty() || job.failures.bar(worker, now_ms)) return true;
   const auto found = job.excluded.find(worker.name);

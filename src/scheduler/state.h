@@ -54,7 +54,9 @@ struct WorkerEntry {
   std::string address;
   uint64_t memory_limit_bytes = 0;
   uint64_t disk_limit_bytes = 0;
-  uint64_t room_bytes = 0;  // For states, in memory and on disk. 0 if its size is unknown.
+  uint64_t room_bytes = 0;          // For states, in memory and on disk. 0 if its size is unknown.
+  uint64_t usual_memory_bytes = 0;  // What it had before its last starts, as far as it may get that back,
+  int64_t shrunk_ms = 0;            // and since when it has had much less.
   bool draining = false;
   bool replaced = false;  // Since it was drained, one as large has been registered in its place.
   JobId last_job = 0;     // The newest when it was last present. Later ones do not await it if it is drained.
@@ -318,6 +320,8 @@ struct State {
   void mark_slow(WorkerEntry& worker);
   // Whether it can be given work now.
   bool ready(const WorkerEntry& worker) const;
+  // Whether it lately came back with much less memory, because other programs held the rest.
+  bool shrunk(const WorkerEntry& worker) const;
   bool excludes(const JobEntry& job, const WorkerEntry& worker) const;
   // Whether the job may be given this worker. One that it passes over may still hand over its logs.
   bool suits(const JobEntry& job, const WorkerEntry& worker) const;

@@ -15,6 +15,7 @@
 #include "base/durable_file.h"
 #include "base/error.h"
 #include "net/secrets.h"
+#include "scheduler/protocol.h"
 
 namespace ringcheck::fleet {
 namespace {
@@ -89,20 +90,26 @@ uint64_t delete_own_files(const fs::path& folder) {
   return freed_bytes;
 }
 
+void save_limit(const fs::path& dir, uint64_t bytes) {
+  try {
+    write_durably(dir / kLimitFile, fmt::format("{}\n", bytes), 0600);
+  } catch (const std::system_error& error) {
+    spdlog::warn("the limit on disk is not saved for a restart: {}", error.what());
+  }
+}
+
+uint64_t usable_part(uint64_t bytes) { return bytes / 10 * 9; }
+
 // A disk that is full for a while must not make a worker small for life, as jobs would end for want of room.
 // So the limit outlasts the process, and writes that the disk refuses within it make jobs wait.
 uint64_t default_limit_bytes(const fs::path& dir, uint64_t used_bytes) {
   const fs::space_info space = fs::space(dir / "logs");
-  const uint64_t free_bytes = (space.available + used_bytes) / 10 * 9;
+  const uint64_t free_bytes = usable_part(space.available + used_bytes);
   uint64_t earlier_bytes = 0;
   std::ifstream(dir / kLimitFile) >> earlier_bytes;
   // One that this disk could never have given came with the folder from another.
-  if (earlier_bytes >= free_bytes && earlier_bytes <= space.capacity / 10 * 9) return earlier_bytes;
-  try {
-    write_durably(dir / kLimitFile, fmt::format("{}\n", free_bytes), 0600);
-  } catch (const std::system_error& error) {
-    spdlog::warn("the limit on disk is not saved for a restart: {}", error.what());
-  }
+  if (earlier_bytes >= free_bytes && earlier_bytes <= usable_part(space.capacity)) return earlier_bytes;
+  save_limit(dir, free_bytes);
   return free_bytes;
 }
 
@@ -223,7 +230,8 @@ class FolderDisk final : public MemberDisk {
 
 }  // namespace
 
-LogFolder::LogFolder(const fs::path& dir, uint64_t limit_bytes) : logs_(dir / "logs"), trash_(dir / "trash") {
+LogFolder::LogFolder(const fs::path& dir, uint64_t limit_bytes)
+    : logs_(dir / "logs"), trash_(dir / "trash"), has_default_limit_(limit_bytes == 0) {
   std::error_code error;
   fs::create_directories(logs_, error);
   if (error) throw InputError(fmt::format("cannot create {}: {}", logs_.string(), error.message()));
@@ -241,6 +249,17 @@ LogFolder::LogFolder(const fs::path& dir, uint64_t limit_bytes) : logs_(dir / "l
 }
 
 LogFolder::~LogFolder() { ::close(lock_); }
+
+// Its own files are not added, since those that are being deleted would count twice.
+bool LogFolder::raise_default_limit() {
+  if (!has_default_limit_) return false;
+  std::error_code error;
+  const uint64_t bytes = usable_part(fs::space(logs_, error).available);
+  if (error || !is_worth_raising(quota_->limit_bytes(), bytes)) return false;
+  save_limit(logs_.parent_path(), bytes);
+  quota_->raise_limit(bytes);
+  return true;
+}
 
 std::vector<JobId> LogFolder::list() const {
   std::vector<JobId> jobs;

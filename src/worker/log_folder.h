@@ -51,12 +51,16 @@ class LogFolder {
   // Writes and syncs a small file, and says what went wrong, if anything. Any thread may call it.
   std::string test_disk() const;
 
+  // Raises a default limit if much more is free by now, and says whether it did.
+  bool raise_default_limit();
+
   Scratch& scratch() { return *scratch_; }
   const DiskQuota& quota() const { return *quota_; }
 
  private:
   std::filesystem::path logs_;
   std::filesystem::path trash_;
+  const bool has_default_limit_;
   int lock_ = -1;
   std::optional<DiskQuota> quota_;
   std::unique_ptr<Scratch> scratch_;

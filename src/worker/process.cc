@@ -69,16 +69,27 @@ JobResult sound_result(const Stage& stage, const SearchOutcome& outcome, double 
   return result;
 }
 
+uint64_t most_memory_bytes() { return machine_memory().total_bytes / 20 * 17; }
+
 uint64_t default_memory_bytes() {
-  const MachineMemory machine = machine_memory();
-  return std::min(machine.total_bytes / 20 * 17,
-                  std::max(machine.available_bytes / 20 * 19, kLeastMemoryLimitBytes));
+  return std::min(most_memory_bytes(),
+                  std::max(machine_memory().available_bytes / 20 * 19, kLeastMemoryLimitBytes));
+}
+
+bool raise_default_memory() {
+  if (!is_worth_raising(memory_limit_bytes(), most_memory_bytes())) return false;
+  release_spare_memory();  // What this process has cached would count as another's.
+  const uint64_t bytes = default_memory_bytes();
+  if (!is_worth_raising(memory_limit_bytes(), bytes)) return false;
+  limit_memory(bytes);
+  return true;
 }
 
 class Process final : public WorkerHost {
  public:
   Process(const WorkerOptions& options, std::vector<JobId> crashed_in)
-      : logs_(options.dir, options.disk_bytes),
+      : has_default_memory_(options.memory_bytes == 0),
+        logs_(options.dir, options.disk_bytes),
         self_{std::string(build_id()), net::random_id()},
         peers_(loop_.io(), {options.tls_to_workers, self_},
                {[this](const Envelope& to, Message message) { worker_->receive(to, std::move(message)); },
@@ -92,7 +103,8 @@ class Process final : public WorkerHost {
                         .memory_bytes = memory_limit_bytes(),
                         .disk_bytes = logs_.quota().limit_bytes(),
                         .crashed_in = std::move(crashed_in),
-                        .program_bytes = kProgramBytes};
+                        .program_bytes = kProgramBytes,
+                        .most_memory_bytes = has_default_memory_ ? most_memory_bytes() : 0};
     if (options.lifetime_s > 0) config.tuning.least_losses_per_worker_s = 1.0 / options.lifetime_s;
     spdlog::info("worker {} of build {} at {}, with {} MiB of memory and {} MiB of disk", config.name,
                  build_id(), config.address, config.memory_bytes >> 20, config.disk_bytes >> 20);
@@ -142,6 +154,11 @@ class Process final : public WorkerHost {
   // Searches move states to disk below four margins, and are refused below two.
   bool memory_is_short() override {
     return memory_room_bytes() < static_cast<int64_t>(3 * memory_margin_bytes()) && !MemoryClaim(0, 3);
+  }
+  std::optional<WorkerLimits> raise_limits() override {
+    const bool more_memory = has_default_memory_ && raise_default_memory();
+    if (!logs_.raise_default_limit() && !more_memory) return {};
+    return WorkerLimits{memory_limit_bytes(), logs_.quota().limit_bytes()};
   }
   Scratch* scratch() override { return &logs_.scratch(); }
   void delete_logs(JobId job) override { logs_.remove(job); }
@@ -194,6 +211,7 @@ class Process final : public WorkerHost {
   void entering(std::optional<JobId> job) override { hang_watch_.enter(job); }
   void log(const std::string& line) override { spdlog::info("{}", printable(line)); }
 
+  const bool has_default_memory_;
   net::Loop loop_;
   LogFolder logs_;
   net::Identity self_;

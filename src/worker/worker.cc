@@ -11,6 +11,7 @@ namespace {
 
 constexpr uint64_t kReviewUs = 20'000;
 constexpr uint64_t kReportUs = kBeatMs * 1000;
+constexpr uint64_t kGrowUs = 5'000'000;
 // A wiped cluster counts its tokens from the start again, so an old one is not refused for ever.
 constexpr uint64_t kFenceUs = 15'000'000;
 // Long enough for the scheduler to hear of a shortage that followed from a failed write.
@@ -68,7 +69,8 @@ void Worker::hear(LinkId link, const Beat& beat) {
   reported_ = report();
   reported_us_ = host_.now_us();
   host_.send(link_, Hello{config_.id, config_.name, config_.address, config_.memory_bytes, config_.disk_bytes,
-                          std::exchange(config_.crashed_in, {}), reported_, host_.scratch() != nullptr});
+                          std::exchange(config_.crashed_in, {}), reported_, host_.scratch() != nullptr,
+                          config_.most_memory_bytes});
   for (const auto& [job, task] : tasks_) {
     if (task->sighted()) host_.send(link_, *task->sighted());
     if (task->searched() && !task->is_unsound()) host_.send(link_, *task->searched());
@@ -85,6 +87,7 @@ void Worker::closed(LinkId link) {
 void Worker::obey(const Start& start) {
   const JobId job = start.job->id;
   tasks_.erase(job);
+  grow();
   if (std::ranges::find(logs_, job) == logs_.end()) logs_.push_back(job);
   auto task = std::make_unique<Task>(
       start, config_, host_, [this](Finished finished) { hold(std::move(finished)); },
@@ -106,6 +109,21 @@ void Worker::obey(const Forget& forget) {
   tasks_.erase(forget.job);
   results_.erase(forget.job);
   if (std::erase(logs_, forget.job) > 0) host_.delete_logs(forget.job);
+}
+
+// A job is found too large only after a second try, which begins with a Start on workers that run nothing
+// else. So it has had all the room that there is by then.
+void Worker::grow() {
+  if (!tasks_.empty()) return;
+  measured_us_ = checked_us_;
+  const std::optional<WorkerLimits> limits = host_.raise_limits();
+  if (!limits) return;
+  config_.memory_bytes = limits->memory_bytes;
+  config_.disk_bytes = limits->disk_bytes;
+  host_.log(fmt::format("this worker now has {} MiB of memory and {} MiB of disk", config_.memory_bytes >> 20,
+                        config_.disk_bytes >> 20));
+  if (link_ != 0)
+    host_.send(link_, Grown{config_.memory_bytes, config_.disk_bytes, host_.scratch() != nullptr});
 }
 
 void Worker::hold(Finished finished) {
@@ -189,6 +207,7 @@ bool Worker::work() {
     if (Scratch* scratch = host_.scratch(); scratch != nullptr && scratch->failed_writes.exchange(0) > 0)
       disk_failing_until_us_ = checked_us_ + kDiskFailingUs;
     health_.review();
+    if (checked_us_ - measured_us_ >= kGrowUs) grow();
     report_if_due();
   }
   return more;

@@ -46,6 +46,11 @@ struct Unsound : std::runtime_error {
   JobResult result;
 };
 
+struct WorkerLimits {
+  uint64_t memory_bytes = 0;
+  uint64_t disk_bytes = 0;
+};
+
 // None of these may call back into the worker.
 class WorkerHost : public MemberClock {
  public:
@@ -60,6 +65,9 @@ class WorkerHost : public MemberClock {
   virtual uint64_t used_disk_bytes() { return 0; }
   // Whether a search that went on for long would be refused memory.
   virtual bool memory_is_short() { return false; }
+  // Called while no job runs. If the machine now has more room than at the start, and nobody has fixed the
+  // limits, it raises them and gives the new ones.
+  virtual std::optional<WorkerLimits> raise_limits() { return {}; }
   // The processor time of this process, without its children.
   virtual uint64_t cpu_us() { return now_us(); }
   // Where all jobs overflow to, if anywhere.
@@ -97,7 +105,8 @@ struct WorkerConfig {
   uint64_t trial_states = 1'000'000;
   uint64_t trial_us = 1'000'000;
   SearchTuning tuning;
-  uint64_t program_bytes = 0;  // As in MemberConfig.
+  uint64_t program_bytes = 0;      // As in MemberConfig.
+  uint64_t most_memory_bytes = 0;  // See Hello.
 };
 
 class Task;
@@ -130,6 +139,7 @@ class Worker {
   void obey(const Stop& stop);
   void obey(const Forget& forget);
   void hear(LinkId link, const Beat& beat);
+  void grow();
   bool search();
   bool search_in_turn();
   Task* first_to_memory() const;
@@ -151,6 +161,7 @@ class Worker {
   uint64_t detached_us_ = 0;
   uint64_t orders_seen_ = 0;
   uint64_t checked_us_ = 0;
+  uint64_t measured_us_ = 0;  // When it last tried to grow.
   uint64_t disk_failing_until_us_ = 0;
   uint64_t reported_us_ = 0;
   Report reported_;

@@ -1,10 +1,9 @@
 """Open bugs that only a cluster shows. Each test waits for the right answer or for the known wrong one."""
 import json
 import shutil
-import subprocess
 
 from known_bugs import expect, known_bug
-from local_cluster import COORDINATORS, RINGCHECK, eventually, litmus_job
+from local_cluster import COORDINATORS, eventually, litmus_job
 from test_damage import damage_value, database
 from test_gate import save_job
 from test_nights import VARIANT
@@ -64,22 +63,3 @@ def test_a_manifest_that_states_anothers_name_hides_no_violation(start_cluster, 
         manifest.write_text(json.dumps({"name": "rings", "jobs": [{"file": "a.ring"}]}))
         assert cluster.run("nightly", manifest, "--night=2001-02-03", "--wait").returncode == bug
     expect(cluster.run("report").returncode, right=1, known=0)
-
-
-@known_bug("jobs-new-restart-on-full-disk-ends-jobs")
-def test_a_worker_uses_memory_that_another_program_held_when_it_started(start_cluster, tmp_path):
-    cluster = start_cluster(0)
-    meminfo = tmp_path / "meminfo"
-    meminfo.write_text("MemTotal: 2000000 kB\nMemAvailable: 200000 kB\n")
-    cluster.children.append(subprocess.Popen([
-        "unshare", "--map-root-user", "--mount", "sh", "-c", 'mount --bind "$0" /proc/meminfo && exec "$@"',
-        meminfo, RINGCHECK, "worker", "--cluster", cluster.file, "--port=0", "--disk=20M",
-        "--dir", cluster.dir / "worker-small"]))
-    cluster.await_ready()
-    eventually(lambda: cluster.call(0, "/workers")["workers"])
-    meminfo.write_text("MemTotal: 2000000 kB\nMemAvailable: 1900000 kB\n")
-    (tmp_path / "a.ring").write_text("""fabric { cpu = sc; } host h { mem x: 0..16000000; }
-        process p on h { x = any(0, 16000000); } invariant h.x < 20000000;""")
-    [job] = cluster.jobs("submit", tmp_path / "a.ring", "--exhaustive", "--wait")
-    expect((job["verdict"], "does not fit in the memory" in str(job["reason"])),
-           right=("safe", False), known=("incomplete", True))

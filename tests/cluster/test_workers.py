@@ -299,6 +299,22 @@ def test_a_disk_that_refuses_overflow_for_a_while_ends_no_job(start_cluster, tmp
     assert tries() >= 3
 
 
+def test_a_worker_uses_memory_that_another_program_held_when_it_started(start_cluster, tmp_path):
+    cluster = start_cluster(0, port_offset=20)
+    meminfo = tmp_path / "meminfo"
+    meminfo.write_text("MemTotal: 2000000 kB\nMemAvailable: 200000 kB\n")
+    cluster.children.append(subprocess.Popen([
+        "unshare", "--map-root-user", "--mount", "sh", "-c", 'mount --bind "$0" /proc/meminfo && exec "$@"',
+        meminfo, RINGCHECK, "worker", "--cluster", cluster.file, "--port=0", "--disk=20M",
+        "--dir", cluster.dir / "worker-small"]))
+    eventually(lambda: workers(cluster))
+    meminfo.write_text("MemTotal: 2000000 kB\nMemAvailable: 1900000 kB\n")
+    (tmp_path / "a.ring").write_text("""fabric { cpu = sc; } host h { mem x: 0..16000000; }
+        process p on h { x = any(0, 16000000); } invariant h.x < 20000000;""")
+    [job] = cluster.jobs("submit", tmp_path / "a.ring", "--exhaustive", "--wait")
+    assert job["verdict"] == "safe", job["reason"]
+
+
 def test_a_worker_of_another_build_gets_no_work(cluster, tmp_path):
     build = cluster.call(0, "/cluster")["build"].encode()
     program = tmp_path / "ringcheck"

@@ -245,6 +245,42 @@ TEST_F(Unequal, ADrainOutlastsDaysOfAbsence) {
   EXPECT_EQ(state_of(0), "drained");
 }
 
+class Shrunk : public Unequal {
+ protected:
+  JobId submit_after_a_small_start(double most_size) {
+    add({1});
+    fleet.nodes[0].size = 0.1;
+    fleet.nodes[0].most_size = most_size;
+    fleet.restart(0);
+    return fleet.submit({.states = 1e8});
+  }
+};
+
+TEST_F(Shrunk, AJobWaitsForMemoryThatAnotherProgramHeldWhenItsWorkerRestarted) {
+  const JobId job = submit_after_a_small_start(1);
+  ASSERT_FALSE(fleet.finish(100));
+  fleet.restart(0);
+  fleet.start_scheduler();
+  ASSERT_FALSE(fleet.finish(100));
+  EXPECT_THAT(fleet.scheduler->status(job)->waiting, HasSubstr("give back the memory of w0"));
+  fleet.nodes[0].size = 1;
+  fleet.scheduler->receive(fleet.nodes[0].link, Grown{uint64_t{3} << 30, fleet.disk_bytes});
+  expect_safe(job);
+}
+
+TEST_F(Shrunk, TheWaitEndsAfterADay) {
+  const JobId job = submit_after_a_small_start(1);
+  ASSERT_FALSE(fleet.finish(86'000));
+  ASSERT_TRUE(fleet.finish(1000));
+  EXPECT_THAT(*fleet.searches[job].result, HasSubstr("does not fit"));
+}
+
+TEST_F(Shrunk, NoJobWaitsForAWorkerThatWasGivenLess) {
+  const JobId job = submit_after_a_small_start(0);
+  ASSERT_TRUE(fleet.finish(100));
+  EXPECT_THAT(*fleet.searches[job].result, HasSubstr("does not fit"));
+}
+
 TEST(Drains, AJobComesBackToADrainingWorkerThoughItsLogsThereHadToGo) {
   ModelFleet fleet(1, uint64_t{1} << 30);
   fleet.shares_room = true;

@@ -448,7 +448,8 @@ void ModelFleet::speak(size_t index) {
     links_[node.link] = index;
     scheduler->receive(node.link,
                        Hello{node.id, name_of(index), name_of(index) + ":1", scaled(uint64_t{3} << 30),
-                             scaled(disk_bytes), std::exchange(node.crashed_in, {}), report_of(index)});
+                             scaled(disk_bytes), std::exchange(node.crashed_in, {}), report_of(index), true,
+                             static_cast<uint64_t>(node.most_size * (3U << 30))});
   } else if (now_ms_ - node.reported_ms >= (leads ? 250 : 1000)) {
     const std::vector<uint8_t> bytes = encode(FromWorker(report_of(index)));
     timed([&] { scheduler->receive(node.link, decode_from_worker(bytes)); });

@@ -48,7 +48,8 @@ class ModelFleet final : private SchedulerHost, private SchedulerStore {
     bool disk_failing = false;
     bool paused = false;
     double speed = 1;
-    double size = 1;  // Times the usual memory and disk. It counts from the next start.
+    double size = 1;       // Times the usual memory and disk. It counts from the next start.
+    double most_size = 0;  // If it has no fixed limit: its size on a machine that it has to itself.
     uint64_t orders_seen = 0;
     int64_t reported_ms = 0;
     std::map<JobId, Task> tasks;

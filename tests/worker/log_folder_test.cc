@@ -129,6 +129,21 @@ TEST_F(RealFolder, ARestartDoesNotLowerTheDefaultLimit) {
   }
 }
 
+TEST_F(RealFolder, ADefaultLimitRisesOnceTheDiskHasRoom) {
+  for (const uint64_t given_bytes : {1000, 0}) {
+    std::filesystem::remove_all(dir);
+    std::filesystem::create_directories(dir);
+    std::filesystem::create_directory_symlink("/proc/self/ns", dir / "logs");  // Nothing is free there.
+    LogFolder folder(dir, given_bytes);
+    EXPECT_FALSE(folder.raise_default_limit());
+    EXPECT_EQ(folder.quota().limit_bytes(), given_bytes);
+    std::filesystem::remove(dir / "logs");
+    std::filesystem::create_directory(dir / "logs");
+    EXPECT_EQ(folder.raise_default_limit(), given_bytes == 0);
+    EXPECT_EQ(folder.open(7)->append(run(0), std::string(2000, 'x')), given_bytes == 0);
+  }
+}
+
 TEST_F(RealFolder, ClearsAwayWhatAnEarlierWorkerLeft) {
   for (const char* name : {"logs/3/layout", "logs/3/ledger", "logs/3/pieces-4"}) put_file(dir / name);
   put_file(dir / "trash/99" / run(1));

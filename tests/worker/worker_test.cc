@@ -45,6 +45,7 @@ class OneWorker : public testing::Test, public WorkerHost {
   std::string test_machine() override { return sickness; }
   std::string take_disk_fault() override { return std::exchange(disk_fault, {}); }
   bool memory_is_short() override { return short_of_memory; }
+  std::optional<WorkerLimits> raise_limits() override { return std::exchange(more_room, {}); }
   Scratch* scratch() override { return overflow.get(); }
   void entering(std::optional<JobId>) override {}
   void log(const std::string&) override {}
@@ -75,6 +76,7 @@ class OneWorker : public testing::Test, public WorkerHost {
   uint64_t clock_us = 0;
   bool short_of_memory = false;
   bool unsound = false;
+  std::optional<WorkerLimits> more_room;
   std::unique_ptr<MemoryScratch> overflow;
   std::string sickness;
   std::string disk_fault;
@@ -103,6 +105,24 @@ TEST_F(SmallWorker, ADiskThatKeepsDamagingStatesIsItsMachinesFault) {
   ASSERT_TRUE(failure());
   EXPECT_EQ(failure()->cause, Failed::kMachine);
   EXPECT_TRUE(sent_on<Finished>(1).empty());
+}
+
+TEST_F(SmallWorker, GrowsBeforeAJobsNextTryAndWhileItIsIdle) {
+  worker.receive(1, Beat{1});
+  start(1, 7, 10);
+  more_room = {1 << 30, 2};
+  clock_us += 10'000'000;
+  run(1);
+  EXPECT_TRUE(sent_on<Grown>(1).empty());
+  start(1, 7, 10);
+  EXPECT_THAT(sent_on<Grown>(1), ElementsAre(testing::FieldsAre(1 << 30, 2, true)));
+
+  worker.receive(1, Forget{7});
+  more_room = {1 << 30, 3};
+  run(1000);
+  EXPECT_EQ(sent_on<Grown>(1).size(), 2);
+  worker.receive(2, Beat{2});
+  EXPECT_EQ(sent_on<Hello>(2).at(0).disk_bytes, 3);
 }
 
 TEST_F(OneWorker, HoldsAResultUntilItIsToldToForget) {
