@@ -3,7 +3,7 @@
 Every known bug of 0.3.0, and every one found since. A bug's file tells who found it, how it showed, its cause, its fix and its test.
 The testers are models that did not write the fix.
 
-Of 260 entries: 222 fixed, 23 partly fixed, 9 open, 6 no fix possible.
+Of 262 entries: 228 fixed, 21 partly fixed, 7 open, 6 no fix possible.
 
 An open bug has a test that is expected to fail, which its file names. These have none:
 
@@ -11,7 +11,7 @@ An open bug has a test that is expected to fail, which its file names. These hav
 |---|---|
 | It is a gap in testing, and no known bug. | [cluster-13](cluster-13-no-checked-run-at-full-scale.md), [cluster-15](cluster-15-power-loss-untested.md), [cluster-16](cluster-16-simulator-omits-default-search.md), [cluster-17](cluster-17-upgrades-outside-ci.md), [core-17](core-17-few-comparisons-of-reductions.md), [core-21](core-21-shared-code-has-no-judge.md), [the campaign's checks](jobs-new-loosened-campaign-checks.md) |
 | It was never reproduced. | [cluster-12](cluster-12-four-unexplained-events.md) |
-| Only a clock or the timing of faults shows it. | [cluster-08](cluster-08-no-headway-in-failing-fleet.md), [cluster-11](cluster-11-times-to-recover-are-missed.md), [large stores](store-new-large-stores.md), [unwritable stores](store-new-unwritable-stores-stay-damaged.md) |
+| Only a clock or the timing of faults shows it. | [cluster-08](cluster-08-no-headway-in-failing-fleet.md), [cluster-11](cluster-11-times-to-recover-are-missed.md), [large stores](store-new-large-stores.md) |
 | It takes gigabytes to show. | [jobs-17](jobs-17-trace-too-large-to-replay.md), [a full store](service-new-full-store-leaves-no-memory.md) |
 | The program cannot tell it from a case in which it acts rightly, so there is no answer to demand. | [cluster-04](cluster-04-bad-machines-end-job.md) |
 
@@ -270,8 +270,8 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [verdicts-new](verdicts-new-probe-of-a-failed-path-is-undecided.md) | A probe that goes on over a failed path gets no verdict | open |  |
 | [store-new](store-new-move-during-upgrade.md) | A move in the middle of an upgrade needs a `restore` | no fix possible |  |
 | [verdicts-new](verdicts-new-receive-passes-an-earlier-store.md) | A `post_recv` could pass its thread's earlier store | fixed | not yet |
-| [service-new](service-new-many-parameters-are-refused.md) | A job that sets over 10,000 parameters is refused | open |  |
-| [service-new](service-new-report-reads-part-of-a-night.md) | `GET /report` judges only part of a night whose `safe` jobs leave much unreached | partly fixed | not yet |
+| [service-new](service-new-many-parameters-are-refused.md) | A job that set over 10,000 parameters was refused | fixed | not yet |
+| [service-new](service-new-report-reads-part-of-a-night.md) | `GET /report` judged only part of a night whose `safe` jobs leave much unreached | fixed | not yet |
 | [verdicts-new](verdicts-new-many-late-loads-are-undecided.md) | Under `cpu = arm`, a correct ring with many loads before a store gets no verdict | open |  |
 | [reports-new](reports-new-late-request-ends-an-undone-edit.md) | A late request completed a night that undid an edit | fixed | yes |
 | [reports-new](reports-new-namesakes-that-claim-one-name.md) | A manifest that states another's name replaces its jobs | no fix possible |  |
@@ -280,7 +280,7 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [jobs-new](jobs-new-cut-makes-replay-too-large.md) | A short cut turned a violation into `incomplete` | fixed | yes |
 | [jobs-new](jobs-new-full-ext4-disk-freezes-job.md) | A job stood still on a full ext4 disk | fixed | yes |
 | [jobs-new](jobs-new-grown-group-gets-one-try.md) | A job that had fitted ended as too large, without its trace | fixed | not yet |
-| [jobs-new](jobs-new-restart-on-full-disk-ends-jobs.md) | A worker that restarted on a full disk ended jobs as too large | partly fixed | yes |
+| [jobs-new](jobs-new-restart-on-full-disk-ends-jobs.md) | A worker that started while its disk or memory was short ended jobs as too large | fixed | its first fix, not yet its last |
 | [reports-new](reports-new-output-overwrites-another-file.md) | An output could overwrite another, or an input | fixed | yes, and found a gap |
 | [service-new](service-new-deep-progress-passes-4-gib.md) | The progress of one very deep job took a coordinator past 4 GiB | fixed | yes |
 | [store-new](store-new-repeats-ignore-the-quota.md) | A resumed night was written whatever the store's size | fixed | yes |
@@ -306,6 +306,8 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [reports-new](reports-new-namesake-completes-a-cut-night.md) | A namesake's run made a night that was cut short pass | fixed | not yet |
 | [reports-new](reports-new-same-checkout-refused-over-an-error.md) | A second checkout was refused as a namesake if a variant did not compile | fixed | not yet |
 | [store-new](store-new-old-release-counts-as-gone-back.md) | In an upgrade from 0.3.0, one lost disk needed a `restore` | fixed | not yet |
-| [store-new](store-new-unwritable-stores-stay-damaged.md) | Sound stores that took no writes for a while stay "damaged" | open |  |
+| [store-new](store-new-unwritable-stores-stay-damaged.md) | Sound stores that took no writes for a while stayed "damaged" | fixed | not yet |
 | [reports-new](reports-new-namesake-replaces-a-refusal.md) | A namesake replaced the record of a variant that the cluster had refused | fixed | not yet |
 | [reports-new](reports-new-run-across-noon.md) | A run that went on past the coordinators' noon passed without its earlier jobs | fixed | not yet |
+| [reports-new](reports-new-output-overwrites-a-needed-file.md) | An output could overwrite the token, a key or an import | fixed | not yet |
+| [reports-new](reports-new-saved-night-called-unsaved.md) | `nightly` said that a saved night "is not all saved" | fixed | not yet |
