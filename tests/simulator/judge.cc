@@ -96,6 +96,8 @@ void Judge::see_worker_log(Node node, const std::string& line) {
   if (!line.starts_with("job ") || mentions(line, " spent, in ms: ")) return;
   const JobId job = std::strtoul(&line[line.find(' ')], nullptr, 10);
   const bool small_disks = scenario_.worker.disk_bytes < (1 << 30);
+  // What a full disk refuses goes to the overflow, which that fault spares, or else to a little memory.
+  const bool may_lack_waypoints = disk_faults_ || small_disks || (full_disks_ && !scenario_.overflows);
   if (mentions(line, " begins an epoch on ")) {
     see_plan(line);
   } else if (mentions(line, " has a checkpoint of ")) {
@@ -110,7 +112,7 @@ void Judge::see_worker_log(Node node, const std::string& line) {
   } else if (mentions(line, "cannot write its checkpoint") && (small_disks || full_disks_ || disk_faults_)) {
     world_.count("checkpoints that did not fit");
     short_of_room_.insert(job);  // It begins again if it was being set aside.
-  } else if (mentions(line, "the trace needs a level that was not kept") && (disk_faults_ || small_disks)) {
+  } else if (mentions(line, "the trace needs a level that was not kept") && may_lack_waypoints) {
     world_.count("waypoints made again");
   } else {
     fail_unless_lenient("a rewind that no fault explains: " + line);

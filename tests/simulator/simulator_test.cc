@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "simulator/judge.h"
 #include "simulator/night.h"
 
 namespace ringcheck::simulator {
@@ -56,6 +57,22 @@ TEST(Simulator, NightsThatOnceFailedKeepEveryPromise) {
        }) {
     EXPECT_EQ(simulate_night(seed).failure, "") << seed;
   }
+}
+
+TEST(Simulator, AFullDiskExcusesAMissingWaypointOnlyIfThereIsNoOverflow) {
+  const auto is_excused = [](bool full, bool overflows) {
+    const Options options;
+    World world(1, options);
+    Scenario scenario;
+    scenario.overflows = overflows;
+    Judge judge(world, scenario);
+    if (full) judge.note_full_disk();
+    judge.see_worker_log(0, "job 1: the trace needs a level that was not kept");
+    return world.record.failure.empty();
+  };
+  EXPECT_TRUE(is_excused(true, false));
+  EXPECT_FALSE(is_excused(true, true));
+  EXPECT_FALSE(is_excused(false, false));
 }
 
 TEST(Simulator, AThousandWorkersKeepEveryPromise) {
