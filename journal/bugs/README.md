@@ -3,7 +3,7 @@
 Every known bug of 0.3.0, and every one found since. A bug's file tells who found it, how it showed, its cause, its fix and its test.
 The testers are models that did not write the fix.
 
-Of 262 entries: 228 fixed, 21 partly fixed, 7 open, 6 no fix possible.
+Of 264 entries: 229 fixed, 21 partly fixed, 8 open, 6 no fix possible.
 
 An open bug has a test that is expected to fail, which its file names. These have none:
 
@@ -311,3 +311,5 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [reports-new](reports-new-run-across-noon.md) | A run that went on past the coordinators' noon passed without its earlier jobs | fixed | not yet |
 | [reports-new](reports-new-output-overwrites-a-needed-file.md) | An output could overwrite the token, a key or an import | fixed | not yet |
 | [reports-new](reports-new-saved-night-called-unsaved.md) | `nightly` said that a saved night "is not all saved" | fixed | not yet |
+| [jobs-new](jobs-new-judge-refuses-waypoint-lost-to-full-disk.md) | The simulator failed nights in which a full disk cost a waypoint | fixed | not yet |
+| [verdicts-new](verdicts-new-way-out-across-a-receive.md) | A loop that ends only if a load passes a store across a `post_recv` is called stuck | open |  |
