@@ -79,7 +79,7 @@ void call_in_holders(State& state, JobEntry& job) {
         deaths_under(state, job, worker) <= kDeathsToLeaveLogs) {
       // Once released, a draining worker could not be had again.
       MemberEntry& member = state.add_member(job, worker);
-      member.leaving = !(worker.draining && job.runs()) || can_leave_drained(job);
+      member.leaving = !worker.draining || (job.runs() ? can_leave_drained(job) : can_be_served(state, job));
     }
   }
 }

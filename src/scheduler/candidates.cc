@@ -106,20 +106,27 @@ void shun_small(const JobEntry& job, Workers& workers) {
 }
 
 // Nothing shows that a machine has been mended, and to fail there again can cost the whole search. So one
-// that has failed the job more than `forgiven` times is chosen only if the others will not do.
+// that has failed the job more than `forgiven` times is chosen only if the others will not do, draining ones
+// included.
 Workers choose(const State& state, const JobEntry& job, const Workers& all, uint32_t forgiven) {
   const auto worth_a_try = [&](const Workers& some) {
     return job.describing || job.note.shortages.empty() ? some : untried_group(job, some);
   };
-  Workers sound = all;
-  std::erase_if(sound, [&](const WorkerEntry* worker) {
+  const auto is_faulty = [&](const WorkerEntry* worker) {
     const auto found = job.failures.faulty.find(worker->name);
     return found != job.failures.faulty.end() && found->second.times > forgiven && worker->resident != &job;
+  };
+  Workers sound = all;
+  std::erase_if(sound, is_faulty);
+  Workers drained = drained_workers_of(state, job);
+  std::erase_if(drained, [&](const WorkerEntry* worker) {
+    return is_faulty(worker) || deaths_under(state, job, *worker) >= kDeathsToShunAlone;
   });
+  const Workers& last_resort = has_untried_room(job, drained) ? sound : all;
   Workers chosen = worth_a_try(sound);
-  if (chosen.empty()) chosen = worth_a_try(all);
+  if (chosen.empty()) chosen = worth_a_try(last_resort);
   // A group that is still searching makes do with what there is.
-  if (chosen.empty() && !job.members.empty()) chosen = all;
+  if (chosen.empty() && !job.members.empty()) chosen = last_resort;
   shun_small(job, chosen);
   shun_dying(state, job, chosen);
   return chosen;
@@ -155,6 +162,22 @@ bool is_awaited(const State& state, const JobEntry& job, const WorkerEntry& work
 uint32_t deaths_under(const State& state, const JobEntry& job, const WorkerEntry& worker) {
   const auto found = job.died.find(worker.name);
   return found != job.died.end() && state.now_ms < found->second.until_ms ? found->second.times : 0;
+}
+
+Workers drained_workers_of(const State& state, const JobEntry& job) {
+  Workers found;
+  for (const MemberEntry& member : job.members) found.push_back(member.worker);
+  for (const auto& [name, holder] : job.holders) found.push_back(holder.worker);
+  std::erase_if(found,
+                [&](const WorkerEntry* worker) { return !worker->draining || state.excludes(job, *worker); });
+  return found;
+}
+
+bool has_untried_room(const JobEntry& job, const Workers& workers) {
+  uint64_t room_bytes = 0;
+  for (const WorkerEntry* worker : workers) room_bytes += worker->room_bytes;
+  const auto had_less = [&](const Shortage& shortage) { return shortage.room_bytes < room_bytes; };
+  return room_bytes > 0 && (job.describing || std::ranges::all_of(job.note.shortages, had_less));
 }
 
 // A search that has gone back will again be as large as it was.

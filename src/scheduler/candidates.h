@@ -19,6 +19,12 @@ bool is_awaited(const State& state, const JobEntry& job, const WorkerEntry& work
 // How often the worker has lately died while it ran this job.
 uint32_t deaths_under(const State& state, const JobEntry& job, const WorkerEntry& worker);
 
+// The draining workers that the job is on, or may go back to.
+std::vector<const WorkerEntry*> drained_workers_of(const State& state, const JobEntry& job);
+
+// Whether these workers have more room than any group that was too small for the job.
+bool has_untried_room(const JobEntry& job, const std::vector<const WorkerEntry*>& workers);
+
 // Whether these workers could take over from the job's members on draining ones.
 bool can_take_over(const JobEntry& job, const std::vector<const WorkerEntry*>& workers);
 

@@ -151,15 +151,9 @@ void take_shortage(State& state, JobEntry& job) {
 // once those workers are idle, so that jobs do not crowd them, and not if it has been found too large there.
 bool must_return_to_drained(const State& state, const JobEntry& job) {
   if (!job.members.empty() || job.usable > 0) return false;
-  uint64_t room_bytes = 0;
-  for (const auto& [name, holder] : job.holders) {
-    const WorkerEntry& worker = *holder.worker;
-    if (!worker.draining || state.excludes(job, worker)) continue;
-    if (!worker.jobs().empty()) return false;
-    room_bytes += worker.room_bytes;
-  }
-  const auto had_less = [&](const Shortage& shortage) { return shortage.room_bytes < room_bytes; };
-  return room_bytes > 0 && (job.describing || std::ranges::all_of(job.note.shortages, had_less));
+  const std::vector<const WorkerEntry*> drained = drained_workers_of(state, job);
+  const auto is_idle = [](const WorkerEntry* worker) { return worker->jobs().empty(); };
+  return std::ranges::all_of(drained, is_idle) && has_untried_room(job, drained);
 }
 
 std::string too_large_reason(const State& state, const JobEntry& job) {

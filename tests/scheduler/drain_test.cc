@@ -245,6 +245,37 @@ TEST_F(Unequal, ADrainOutlastsDaysOfAbsence) {
   EXPECT_EQ(state_of(0), "drained");
 }
 
+TEST(Drains, AJobThatWasSetAsideIsNotHandedToATinyWorker) {
+  ModelFleet fleet(1, uint64_t{3} << 29);
+  fleet.logs_every_level = false;
+  fleet.submit({.states = 1e9, .live_share = 0.03});
+  fleet.run_for(5);
+  const JobId job = fleet.submit({.states = 1e8});
+  ASSERT_TRUE(fleet.run_until([&] { return fleet.searches[job].states > 1e7; }, 60));
+  for (int i = 0; i < 2; ++i) fleet.submit({.states = 3e7, .live_share = 0.1});
+  ASSERT_TRUE(fleet.run_until([&] { return fleet.group_of(job).empty(); }, 60));
+  fleet.scheduler->drain("w0", true);
+  fleet.add_node(0.26);
+  ASSERT_TRUE(fleet.finish(7200));
+  EXPECT_EQ(fleet.searches[job].result, "safe");
+}
+
+TEST_F(Unequal, AJobOnADrainingWorkerDoesNotTakeBackAMachineThatFailedIt) {
+  add({1});
+  const JobId job = fleet.submit({.states = 1e10, .live_share = 0.015});
+  run_to(job, 2e8);
+  fleet.scheduler->drain("w0", true);
+  add({0.5});
+  fleet.nodes[1].disk_failing = true;
+  fleet.run_for(1);
+  ASSERT_THAT(fleet.group_of(job), ElementsAre(0, 1));
+  fleet.searches[job].job.lopsided = true;
+  fleet.run_for(400);
+  EXPECT_THAT(fleet.group_of(job), ElementsAre(0));
+  ASSERT_TRUE(fleet.finish(7200));
+  EXPECT_EQ(fleet.searches[job].result, "safe");
+}
+
 class Shrunk : public Unequal {
  protected:
   JobId submit_after_a_small_start(double most_size) {
