@@ -12,5 +12,3 @@ Found by a tester of the commands and the tools (a model). It was a gap in [the 
 **Cost.** A second checkout with the very same refused variant is asked for a `name` too. Its run would have ended with status 2 anyway.
 
 **Test.** `test_a_namesake_replaces_no_record_of_a_variant_that_the_cluster_refused`, which fails on the build before.
-
-**Not changed.** The tester read, and did not show, that a run which meets a refusal then counts its own new jobs as seen, and so settles an overlapping run that was cut short. Its own earlier jobs need that to be settled.

@@ -75,13 +75,18 @@ std::vector<json> changes(const std::vector<json>& entries, const JobsByEntry& l
   return changed;
 }
 
-// An entry that the cluster refuses is still to follow, as an error, so the rest are counted anew.
+// An entry that the cluster refuses is still to follow, as an error, so the rest are counted anew. They are
+// still the same submission, which has seen no more than at first.
 void submit_changes(Client& client, const std::string& user, std::vector<json> entries, const json& cluster,
                     bool was_cut_short, JobsByEntry& last) {
   const auto saved = [&](const json& job) { last[job.at("tags").at(kEntryTag)] = job; };
   Submitter submitter(client, user);
-  while (true) {
-    const std::vector<json> changed = changes(entries, last, cluster, was_cut_short);
+  for (json first = json::object();;) {
+    std::vector<json> changed = changes(entries, last, cluster, was_cut_short);
+    for (json& entry : changed) {
+      for (const char* tag : {kSeenTag, kEndsWithTag})
+        entry["tags"][tag] = first.emplace(tag, entry["tags"][tag]).first.value();
+    }
     const std::optional<RefusedEntry> refused = submitter.submit(changed, saved);
     if (!refused) return;
     const json& entry = refused->entry;
