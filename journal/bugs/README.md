@@ -3,7 +3,7 @@
 Every known bug of 0.3.0, and every one found since. A bug's file tells who found it, how it showed, its cause, its fix and its test.
 The testers are models that did not write the fix.
 
-Of 264 entries: 229 fixed, 21 partly fixed, 8 open, 6 no fix possible.
+Of 267 entries: 232 fixed, 21 partly fixed, 8 open, 6 no fix possible.
 
 An open bug has a test that is expected to fail, which its file names. These have none:
 
@@ -245,7 +245,7 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [reports-new](reports-new-cancelled-page-lacks-collision.md) | The page of a cancelled job gave no chance of a collision | fixed | by its script only |
 | [reports-new](reports-new-key-with-other-tags.md) | A key that was sent again with other tags gave the old job | fixed | yes |
 | [reports-new](reports-new-loop-limit-never-passes.md) | An expected `incomplete` failed at the limit on a loop's rounds | fixed | yes |
-| [reports-new](reports-new-namesake-manifest.md) | A manifest of the same file name hid another's violation | fixed | its first fix, not yet its last |
+| [reports-new](reports-new-namesake-manifest.md) | A manifest of the same file name hid another's violation | fixed | yes, and found a gap |
 | [reports-new](reports-new-replay-on-beside-heartbeats.md) | `replay --on` did not end for a hang beside heartbeats | fixed | yes |
 | [store-new](store-new-going-back-once-needs-restore.md) | After one start of 0.3.0, an upgraded cluster asked for a `restore` | fixed | yes |
 | [tests-new](tests-new-stopped-child-fails-the-campaign.md) | The campaign's power cut failed by chance, and with it all of CI | fixed | yes |
@@ -254,7 +254,7 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [verdicts-new](verdicts-new-old-hang-beside-assumption.md) | Some of 0.3.0's traces of a hang no longer replayed | fixed | yes |
 | [verdicts-new](verdicts-new-ownership-with-computed-signaled.md) | `ownership` was `safe` where `signaled` was computed and `frees = ack` | fixed | yes |
 | [verdicts-new](verdicts-new-short-lengths-keep-default-bounds.md) | Under `any`, a default bound still decided a `safe` at a short length | fixed | yes |
-| [jobs-new](jobs-new-failover-stops-chain-on-draining-worker.md) | A change of scheduler can stop a job on a draining worker | fixed | its first fix, not yet its last |
+| [jobs-new](jobs-new-failover-stops-chain-on-draining-worker.md) | A change of scheduler can stop a job on a draining worker | fixed | its first fix, and its last under load only |
 | [jobs-new](jobs-new-redirected-move-counts-as-recovery.md) | A move that was redirected counted as a recovery | fixed | under load only |
 | [reports-new](reports-new-late-request-hides-cut-night.md) | A late request made a night that was cut short look whole | fixed | yes, and found a gap |
 | [service-new](service-new-night-with-assumptions-is-refused.md) | A night with `assumptions` was refused on an empty queue | fixed | by its script only |
@@ -279,7 +279,7 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [store-new](store-new-unreadable-log-stops-the-cluster.md) | One log that could not be read stopped all three coordinators | fixed | yes |
 | [jobs-new](jobs-new-cut-makes-replay-too-large.md) | A short cut turned a violation into `incomplete` | fixed | yes |
 | [jobs-new](jobs-new-full-ext4-disk-freezes-job.md) | A job stood still on a full ext4 disk | fixed | yes |
-| [jobs-new](jobs-new-grown-group-gets-one-try.md) | A job that had fitted ended as too large, without its trace | fixed | not yet |
+| [jobs-new](jobs-new-grown-group-gets-one-try.md) | A job that had fitted ended as too large, without its trace | fixed | yes |
 | [jobs-new](jobs-new-restart-on-full-disk-ends-jobs.md) | A worker that started while its disk or memory was short ended jobs as too large | fixed | its first fix, not yet its last |
 | [reports-new](reports-new-output-overwrites-another-file.md) | An output could overwrite another, or an input | fixed | yes, and found a gap |
 | [service-new](service-new-deep-progress-passes-4-gib.md) | The progress of one very deep job took a coordinator past 4 GiB | fixed | yes |
@@ -292,18 +292,18 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [verdicts-new](verdicts-new-notice-bound-still-invents-violations.md) | The default bound on notices still invented hangs | fixed | yes |
 | [verdicts-new](verdicts-new-what-the-model-assumes.md) | Adapters can do things that the model leaves out | partly fixed | its first fix, not yet its last |
 | [verdicts-new](verdicts-new-work-behind-a-test-of-the-length.md) | "Safe for every N", though one length hangs | fixed | its first fix, not yet its last |
-| [jobs-new](jobs-new-full-disk-rejoins-and-restarts-job.md) | A worker with a full disk kept sending a job back to its start | fixed | its first fix, not yet its last |
+| [jobs-new](jobs-new-full-disk-rejoins-and-restarts-job.md) | A worker with a full disk kept sending a job back to its start | fixed | yes, and found a gap |
 | [service-new](service-new-full-store-leaves-no-memory.md) | With a store near its limit, requests take a coordinator past 4 GiB | partly fixed | not yet |
 | [store-new](store-new-flood-deposes-the-scheduler.md) | A full queue and a flood of requests caused elections | fixed | yes |
 | [verdicts-new](verdicts-new-answered-read-ends-the-duplicates.md) | An accepted read was taken for proof that sequence numbers agree | fixed | not yet |
 | [verdicts-new](verdicts-new-early-receive-hides-a-hang.md) | A receive that passed a store was a way out of a hang | fixed | not yet |
 | [verdicts-new](verdicts-new-endless-discards-hide-a-hang.md) | Discards never ran out, and so hid a hang | fixed | its first fix, not yet its last |
 | [verdicts-new](verdicts-new-test-passes-no-load.md) | Under `cpu = arm`, a test such as `has_notice` passes too few loads | partly fixed | its first fix, not yet its last |
-| [jobs-new](jobs-new-drain-ends-job-that-fits.md) | A drain ended a job that fits as "does not fit", beside a long neighbour | fixed | not yet |
+| [jobs-new](jobs-new-drain-ends-job-that-fits.md) | A drain ended a job that fits as "does not fit", beside a long neighbour | fixed | its first fix, not yet its last |
 | [jobs-new](jobs-new-drain-in-the-gap-between-searches.md) | A drain that came just between two searches of a job could leave it queued | fixed | not yet |
-| [jobs-new](jobs-new-drain-strands-replay-and-set-aside-job.md) | A drain stranded a job that was set aside, or whose replay had to be repeated | fixed | not yet |
+| [jobs-new](jobs-new-drain-strands-replay-and-set-aside-job.md) | A drain stranded a job that was set aside, or whose replay had to be repeated | fixed | yes, and found a gap |
 | [jobs-new](jobs-new-mended-worker-loses-to-crash-loop.md) | A job stayed on a worker in a crash loop, beside an idle one that had failed it once | fixed | not yet |
-| [reports-new](reports-new-namesake-completes-a-cut-night.md) | A namesake's run made a night that was cut short pass | fixed | not yet |
+| [reports-new](reports-new-namesake-completes-a-cut-night.md) | A namesake's run made a night that was cut short pass | fixed | yes, and found a gap |
 | [reports-new](reports-new-same-checkout-refused-over-an-error.md) | A second checkout was refused as a namesake if a variant did not compile | fixed | not yet |
 | [store-new](store-new-old-release-counts-as-gone-back.md) | In an upgrade from 0.3.0, one lost disk needed a `restore` | fixed | not yet |
 | [store-new](store-new-unwritable-stores-stay-damaged.md) | Sound stores that took no writes for a while stayed "damaged" | fixed | not yet |
@@ -313,3 +313,6 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [reports-new](reports-new-saved-night-called-unsaved.md) | `nightly` said that a saved night "is not all saved" | fixed | not yet |
 | [jobs-new](jobs-new-judge-refuses-waypoint-lost-to-full-disk.md) | The simulator failed nights in which a full disk cost a waypoint | fixed | not yet |
 | [verdicts-new](verdicts-new-way-out-across-a-receive.md) | A loop that ends only if a load passes a store across a `post_recv` is called stuck | open |  |
+| [jobs-new](jobs-new-drain-hands-job-to-tiny-worker.md) | A drain handed a job that was set aside to a worker that was far too small | fixed | not yet |
+| [jobs-new](jobs-new-full-disk-restarts-job-on-draining-worker.md) | Beside a draining worker, a full disk sent a job back to its start again and again | fixed | not yet |
+| [reports-new](reports-new-refusal-ends-an-unseen-run.md) | After a refusal, `nightly` ended a run that was cut short and that it had never seen | fixed | not yet |
