@@ -121,7 +121,7 @@ bool claim_outputs(std::vector<std::string> paths) {
   std::erase(paths, "");
   const std::lock_guard lock(mutex);
   const auto is_taken = [&](const std::string& path) {
-    return claimed.contains(path) || !why_needed(path).empty() ||
+    return claimed.contains(path) || !why_needed(path).empty() || is_variant_or_manifest(path) ||
            std::ranges::any_of(outputs, [&](const auto& output) { return is_one_file(path, output.second); });
   };
   if (std::ranges::any_of(paths, is_taken)) return false;

@@ -112,6 +112,14 @@ def test_the_further_traces_of_a_check_overwrite_no_input(tmp_path):
     run("replay", further.with_stem(further.stem + "~2"), status=1)
 
 
+def test_a_trace_that_is_named_after_its_variant_replaces_no_other(tmp_path):
+    shutil.copy(BLIND_RETRY, tmp_path / "ring.ring")
+    bystander = shutil.copy(WEAK_SAFE, tmp_path / "bug.ring")
+    run("check", "ring.ring", WEAK_SAFE, "--trace-out=bug", status=1, cwd=tmp_path)
+    assert bystander.read_text() == WEAK_SAFE.read_text()
+    run("replay", tmp_path / "bug.ring~2", status=1)
+
+
 def test_credentials_keeps_the_authority_that_it_is_given(tmp_path):
     for folder in "theirs", "ours":
         run("credentials", "--dir", tmp_path / folder, "--coordinators", "a,b,c", status=0)

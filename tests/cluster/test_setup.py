@@ -28,6 +28,13 @@ def test_coordinators_keep_their_ports_unless_others_are_given(tmp_path):
     assert [one[1] for one in moved] == [7000, 7000, 6000]
 
 
+def test_credentials_names_the_keys_that_it_makes_anew(tmp_path):
+    make(tmp_path, "--coordinators", "a,b,c")
+    (tmp_path / "credentials" / "worker.key").unlink()
+    for news in "worker.key are new", "the keys are kept":
+        assert news in LocalCluster(tmp_path, PORT).run("credentials", "--dir", tmp_path).stdout
+
+
 @pytest.mark.parametrize("hosts", ["[fd00::1],[fd00::2],[fd00::3]", "[fd00::1] [fd00::2]:7400 [fd00::3]",
                                    "fd00::1,fd00::2,fd00::3"])
 def test_ipv6_addresses_need_no_port(tmp_path, hosts):

@@ -86,7 +86,7 @@ ExitStatus run_credentials(const CredentialsOptions& options) {
   if (options.coordinators.empty()) std::ignore = cluster.coordinator_key();
 
   std::filesystem::create_directories(options.dir);
-  coordinator::make_credentials(cluster.credentials);
+  const std::vector<std::string> made = coordinator::make_credentials(cluster.credentials);
   cluster.authority = net::authority_pem(cluster);
   write_durably(options.dir / "ca.crt", cluster.authority, 0644);
   nlohmann::json json = fresh ? nlohmann::json::object() : nlohmann::json::parse(std::ifstream(file));
@@ -101,7 +101,9 @@ ExitStatus run_credentials(const CredentialsOptions& options) {
                   "  credentials/coordinator.key  to coordinators only\n"
                   "  credentials/token            to nobody: it is the administrator's\n"
                   "`ringcheck token USER` makes a token for each user.\n",
-                  fresh ? "The cluster's files are" : "cluster.json is new and the keys are kept,",
+                  fresh          ? "The cluster's files are"
+                  : made.empty() ? "cluster.json is new and the keys are kept,"
+                                 : fmt::format("cluster.json and {} are new,", fmt::join(made, " and ")),
                   options.dir.string()));
   return ExitStatus::kOk;
 }

@@ -62,16 +62,18 @@ std::optional<Caller> read_token(std::string_view coordinator_key, std::string_v
                 std::stoll(parts[3]), std::stoll(parts[4])};
 }
 
-void make_credentials(const std::filesystem::path& folder) {
+std::vector<std::string> make_credentials(const std::filesystem::path& folder) {
   namespace fs = std::filesystem;
   if (fs::create_directories(folder)) fs::permissions(folder, fs::perms::owner_all);
+  std::vector<std::string> made;
   const auto make = [&](const char* name, const std::string& secret) {
-    if (!fs::exists(folder / name)) write_durably(folder / name, secret + "\n", 0600);
+    if (!fs::exists(folder / name)) write_durably(folder / made.emplace_back(name), secret + "\n", 0600);
   };
   make("coordinator.key", to_hex(net::random_bytes(32)));
   make("worker.key", to_hex(net::random_bytes(32)));
   const std::string key = ClusterFile{.credentials = folder}.coordinator_key();
   make("token", make_token(key, {.user = kAdministrator, .role = Role::kAdmin, .issued_ms = unix_time_ms()}));
+  return made;
 }
 
 }  // namespace ringcheck::coordinator

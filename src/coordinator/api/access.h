@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace ringcheck::coordinator {
 
@@ -30,7 +31,7 @@ std::string make_token(std::string_view coordinator_key, const Caller& caller);
 std::optional<Caller> read_token(std::string_view coordinator_key, std::string_view token);
 
 // Makes whichever of coordinator.key, worker.key and the administrator's `token` the folder lacks, for this
-// user's eyes only. Never replaces one.
-void make_credentials(const std::filesystem::path& folder);
+// user's eyes only. Never replaces one. Gives the names of those that it made.
+std::vector<std::string> make_credentials(const std::filesystem::path& folder);
 
 }  // namespace ringcheck::coordinator
