@@ -60,6 +60,22 @@ def await_restore(cluster):
     renew_token(cluster)
 
 
+@pytest.mark.parametrize("has_mark", [True, False], ids=["its mark tells", "the word tells"])
+def test_a_backup_without_its_log_founds_no_new_cluster(cluster, has_mark):
+    save_job(cluster, 1, 0, 2)
+    cluster.down()
+    put_in(cluster, 0)
+    put_in(cluster, 2)
+    (log,) = folder(cluster, 1).glob("etcd/member/wal/*.wal")
+    log.write_bytes(b"")
+    if not has_mark:
+        (folder(cluster, 1) / "etcd" / "high-water").unlink()
+        assert cluster.run("restore", "--dir", folder(cluster, 1)).returncode == 0
+    start(cluster, *COORDINATORS)
+    assert not serves_unless(cluster, 0, "all three disks are damaged or empty")
+    assert (folder(cluster, 1) / "etcd" / "member" / "snap" / "db").exists()
+
+
 def test_a_backup_is_not_vouched_for_by_a_peer_that_missed_a_rejoin(cluster, tmp_path):
     cluster.stop(2)
     back_up(cluster, 2, tmp_path / "backup")

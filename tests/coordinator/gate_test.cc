@@ -421,6 +421,9 @@ class Explorer {
     if (round.obstacle() == GateObstacle::kTwoDisksLost && round.source() != kNoMember) {
       world.members.at(round.source()).restore = Word::kGiven;
       asked_for_a_restore_ = true;
+    } else if (round.obstacle() == GateObstacle::kTwoDisksLost && world.committed == 0) {
+      for (Member& one : world.members)
+        one.restore = Word::kNone;  // With nothing to restore, it is withdrawn.
     }
     drop_round(world);
     return true;
@@ -814,6 +817,11 @@ TEST(GateRound, RestoresFromTheBestOfThreeCopiesOnTheOperatorsWord) {
   ASSERT_EQ(orders.size(), 2);
   EXPECT_EQ(std::tuple(orders[0].kind, orders[0].member, orders[0].restored_ms),
             std::tuple(kStartRestore, 1, 900L));
+}
+
+TEST(GateRound, FoundsNoNewClusterInPlaceOfARestore) {
+  EXPECT_EQ(starts({}).size(), 3);
+  EXPECT_TRUE(starts({GateReport{}, {.restore_ms = 900}, {}}, GateObstacle::kTwoDisksLost).empty());
 }
 
 TEST(GateRound, RestoresFromThreeDisksWithoutNotesOnTheOperatorsWord) {

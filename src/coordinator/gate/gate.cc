@@ -168,7 +168,7 @@ void GateRound::plan_cold_start() {
   // No leader has term 1, so the first round was cut short, and nothing has been saved.
   const bool unborn = !lost(best) && disk(best).term == 1 && !disk(second).damaged && !disk(worst).damaged;
 
-  if (std::ranges::all_of(ranking, &DiskReport::empty, disk)) {
+  if (!asked && std::ranges::all_of(ranking, &DiskReport::empty, disk)) {
     for (const int member : ranking) {
       plan_.push_back({.kind = kStartFirst, .member = member, .seed = members_[0].ticket});
     }

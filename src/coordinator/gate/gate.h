@@ -10,7 +10,7 @@
 //   cold     Fewer than two run. All are stopped and their logs compared. The best log holds every entry that
 //            is left anywhere, and its member votes for no shorter one. It starts, with one other. Two images
 //            that no disk exposes (witness.h) would look the same, so job ids go on from the clock.
-//   first    As cold, but all three disks are empty. All start, as a new cluster.
+//   first    As cold, but all three disks are empty and no restore is asked for. They start a new cluster.
 //   restore  As cold, but two disks are lost or have gone back, and with them perhaps some jobs. The best
 //            starts only on the operator's word. From then on, a disk from before it counts as lost.
 //

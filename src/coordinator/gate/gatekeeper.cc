@@ -216,7 +216,8 @@ WalReport Gatekeeper::read_disk() {
   log.disk.restored_ms = mark.restored_ms;
   // No proof may fit a backup with the same log and the notes of an earlier round: it could witness a rejoin.
   log.crc ^= static_cast<uint32_t>(mark.standing.round_ms);
-  if (!log.disk.empty() && (condemned_ || process_.fails_on_its_data() || log.disk.index < mark.raft_index)) {
+  if (log.disk.index < mark.raft_index ||
+      (!log.disk.empty() && (condemned_ || process_.fails_on_its_data()))) {
     log.disk.damaged = true;
   }
   disk_lost_ = log.disk.damaged || log.disk.empty();
