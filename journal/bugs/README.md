@@ -3,7 +3,7 @@
 Every known bug of 0.3.0, and every one found since. A bug's file tells who found it, how it showed, its cause, its fix and its test.
 The testers are models that did not write the fix.
 
-Of 267 entries: 232 fixed, 21 partly fixed, 8 open, 6 no fix possible.
+Of 269 entries: 234 fixed, 21 partly fixed, 8 open, 6 no fix possible.
 
 An open bug has a test that is expected to fail, which its file names. These have none:
 
@@ -316,3 +316,5 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [jobs-new](jobs-new-drain-hands-job-to-tiny-worker.md) | A drain handed a job that was set aside to a worker that was far too small | fixed | not yet |
 | [jobs-new](jobs-new-full-disk-restarts-job-on-draining-worker.md) | Beside a draining worker, a full disk sent a job back to its start again and again | fixed | not yet |
 | [reports-new](reports-new-refusal-ends-an-unseen-run.md) | After a refusal, `nightly` ended a run that was cut short and that it had never seen | fixed | not yet |
+| [store-new](store-new-backup-without-log-founds-cluster.md) | Restoring a backup without its log founded a new cluster | fixed | not yet |
+| [store-new](store-new-keys-said-to-be-kept.md) | `credentials` said "the keys are kept" after making new ones | fixed | not yet |
