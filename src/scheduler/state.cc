@@ -19,6 +19,13 @@ constexpr int64_t kSearchPerShrink = 10;
 constexpr int64_t kLeastLossWindowMs = 60'000;
 constexpr size_t kLongestNotedOutcomeBytes = 128 << 10;  // A note is one value in the store.
 
+// A search that has ended has closed one level more than its outcome counts.
+Reach reach_of(const JobEntry& job) {
+  if (job.note.whole.states > 0) return job.note.whole;
+  if (job.found) return {job.found->states, job.found->depth};
+  return {job.progress.states, std::max(job.progress.closed_levels, 1U) - 1};
+}
+
 }  // namespace
 
 std::vector<JobEntry*> WorkerEntry::jobs() const {
@@ -354,20 +361,18 @@ void State::give_up(JobEntry& job, const std::string& reason) {
   if (job.result) return;
   host.log(fmt::format("job {} is incomplete: {}", job.id(), reason));
   const std::string& finding = job.note.finding;
+  const Reach reach = reach_of(job);
   Stopped stopped{.reason = finding.empty() ? reason : fmt::format("{} ({})", reason, finding),
-                  .states = job.progress.states,
-                  .depth = std::max(job.progress.closed_levels, 1U) - 1,
+                  .states = reach.states,
+                  .depth = reach.depth,
                   .seconds = static_cast<double>(elapsed_ms(job)) / 1000,
                   .workers = job.peak_workers,
                   .recoveries = job.note.recoveries,
-                  .collision_probability = collision_probability(job.progress.states),
+                  .collision_probability = collision_probability(reach.states),
                   .fingerprint_bits = kFingerprintBits};
-  if (job.note.whole.states > 0) {
-    stopped.states = job.note.whole.states;
-    stopped.depth = job.note.whole.depth;
-    stopped.collision_probability = collision_probability(stopped.states);
-  } else {
-    for (const LevelSample& level : job.levels) stopped.level_samples.emplace_back(level.depth, level.width);
+  for (const LevelSample& level : job.levels) {
+    if (job.note.whole.states == 0 && level.depth <= reach.depth)
+      stopped.level_samples.emplace_back(level.depth, level.width);
   }
   if (job.found && !finding.empty()) stopped.unreplayed = job.found->violation;
   Result result = make_result_without_compiling(job.spec->variant, stopped);

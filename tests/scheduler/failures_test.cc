@@ -418,6 +418,19 @@ TEST_F(Chains, AJobThatIsCancelledInAPartGivesTheReachOfTheWhole) {
                                          HasSubstr(R"("level_samples":[])")));
 }
 
+TEST_F(Blame, AJobThatIsCancelledOnceItsSearchHasEndedHasThatSearchsCounts) {
+  add_workers({4});
+  submit();
+  reach({.phase = MemberPhase::kSearching, .closed_levels = 22, .states = 2024});
+  task().searched = true;
+  scheduler->receive(1, Searched{job, task().identity, {.states = 1771, .depth = 20}});
+  run_for(100);
+  scheduler->cancel(job, "cancelled by ada");
+  run_for(300);
+  EXPECT_THAT(saved[job], testing::AllOf(HasSubstr(R"("depth":20,)"), HasSubstr(R"("states":1771,)"),
+                                         HasSubstr(R"("level_samples":[])")));
+}
+
 TEST_F(Blame, AMemberThatItsWorkerDoesNotHaveIsStartedAgain) {
   add_workers({4});
   submit();
