@@ -3,7 +3,7 @@
 Every known bug of 0.3.0, and every one found since. A bug's file tells who found it, how it showed, its cause, its fix and its test.
 The testers are models that did not write the fix.
 
-Of 269 entries: 234 fixed, 21 partly fixed, 8 open, 6 no fix possible.
+Of 270 entries: 235 fixed, 21 partly fixed, 8 open, 6 no fix possible.
 
 An open bug has a test that is expected to fail, which its file names. These have none:
 
@@ -67,7 +67,7 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [store-07](store-07-restore-marker-in-backup.md) | A leftover `restore` file restored by itself, with its old time | fixed | yes |
 | [store-08](store-08-large-queue-blocks-election.md) | A large queue kept every scheduler from taking office | fixed | yes |
 | [store-09](store-09-worker-deletes-foreign-files.md) | A worker deleted other people's files in its folder | fixed | yes |
-| [store-10](store-10-old-plus-empty-disk.md) | One old and one emptied disk lost jobs in silence | fixed | its first fix, not yet its last |
+| [store-10](store-10-old-plus-empty-disk.md) | One old and one emptied disk lost jobs in silence | fixed | yes |
 | [store-11](store-11-restore-of-slow-store-never-ends.md) | A restore never ended if the store was slow to open | fixed | yes |
 | [store-12](store-12-going-back-drops-early-trace.md) | Going back a release dropped a violation that had been shown | fixed | yes |
 | [store-13](store-13-rolling-upgrade-fails-valid-job.md) | An older scheduler ended a job that a newer coordinator had accepted | fixed | yes |
@@ -179,7 +179,7 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [cluster-14](cluster-14-two-recovery-paths.md) | Two paths of recovery had never run on real processes | fixed | yes, and found a gap |
 | [cluster-15](cluster-15-power-loss-untested.md) | No test cut the power of the job store | partly fixed | not yet |
 | [cluster-16](cluster-16-simulator-omits-default-search.md) | The simulator did not run the search that users get by default | partly fixed | not yet |
-| [cluster-17](cluster-17-upgrades-outside-ci.md) | Upgrades were hardly tested in CI | partly fixed | not yet |
+| [cluster-17](cluster-17-upgrades-outside-ci.md) | Upgrades were hardly tested in CI | partly fixed | from 0.3.0 only |
 | [cluster-18](cluster-18-shared-worker-key.md) | Workers are trusted with verdicts, and three empty disks forget revocations | open |  |
 
 ## Found since
@@ -199,7 +199,7 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [jobs-new](jobs-new-wide-trial-blocks-others.md) | A trial that wanted several workers held up all others | fixed | yes |
 | [jobs-new](jobs-new-wiped-cluster-adopts-higher-term.md) | A wiped cluster adopted members that ignored it | fixed | yes |
 | [jobs-new](jobs-new-workers-of-one-name-evict-each-other.md) | Workers with one name and address put each other out | fixed | under load only |
-| [reports-new](reports-new-assumes-omits-limits.md) | `Assumes` left out limits of the model | fixed | its first fix, not yet its last |
+| [reports-new](reports-new-assumes-omits-limits.md) | `Assumes` left out limits of the model | fixed | its first fix, and part of its last |
 | [reports-new](reports-new-cancelled-job-passes.md) | A cancelled job passed where `incomplete` was expected | fixed | yes |
 | [reports-new](reports-new-cut-nightly-fails-for-good.md) | A report said "run it again" for good | fixed | yes |
 | [reports-new](reports-new-false-date-hides-night.md) | A mistyped date hid the latest night | fixed | yes |
@@ -222,12 +222,12 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [store-new](store-new-entry-lost-on-all-disks.md) | An entry of the job log that is damaged on all three disks blocks a start | no fix possible |  |
 | [store-new](store-new-gate-leads.md) | A read-only disk or a lack of descriptors misled the gate | fixed | yes |
 | [store-new](store-new-half-open-pipe.md) | A connection that was reset at one end stopped the store for two hours | fixed | yes |
-| [store-new](store-new-large-stores.md) | A large store took too much memory, and is slow to open | partly fixed | not yet |
+| [store-new](store-new-large-stores.md) | A large store took too much memory, and is slow to open | partly fixed | at 397 MiB only |
 | [store-new](store-new-refill-spreads-damage-unchecked.md) | A refill took the leader's flipped bit unchecked | fixed | yes |
 | [store-new](store-new-restore-discards-sound-disk.md) | The advised `restore` discarded the one sound disk | fixed | yes |
 | [store-new](store-new-unsaveable-writes.md) | A write that could not be saved was tried for ever, with others behind it | fixed | tried, but could not trigger it |
 | [store-new](store-new-upgrade-keeps-old-weakenings.md) | A job that was unfinished at an upgrade kept the old build's weakenings | fixed | yes |
-| [store-new](store-new-warm-round-fails-under-load.md) | On a slow machine a warm round failed again and again | fixed | not yet |
+| [store-new](store-new-warm-round-fails-under-load.md) | On a slow machine a warm round failed again and again | fixed | under load only |
 | [verdicts-new](verdicts-new-audit-of-reductions.md) | An audit of the reductions | fixed | yes, and found a gap |
 | [verdicts-new](verdicts-new-choices-of-moduli.md) | Nested choices of moduli doubled the code with each | fixed | yes |
 | [verdicts-new](verdicts-new-dependent-load-is-old.md) | Under `cpu = arm`, a load that depends on another can give an old value | partly fixed | yes |
@@ -271,7 +271,7 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [store-new](store-new-move-during-upgrade.md) | A move in the middle of an upgrade needs a `restore` | no fix possible |  |
 | [verdicts-new](verdicts-new-receive-passes-an-earlier-store.md) | A `post_recv` could pass its thread's earlier store | fixed | not yet |
 | [service-new](service-new-many-parameters-are-refused.md) | A job that set over 10,000 parameters was refused | fixed | not yet |
-| [service-new](service-new-report-reads-part-of-a-night.md) | `GET /report` judged only part of a night whose `safe` jobs leave much unreached | fixed | not yet |
+| [service-new](service-new-report-reads-part-of-a-night.md) | `GET /report` judged only part of a night whose `safe` jobs leave much unreached | fixed | its first fix, not yet its last |
 | [verdicts-new](verdicts-new-many-late-loads-are-undecided.md) | Under `cpu = arm`, a correct ring with many loads before a store gets no verdict | open |  |
 | [reports-new](reports-new-late-request-ends-an-undone-edit.md) | A late request completed a night that undid an edit | fixed | yes |
 | [reports-new](reports-new-namesakes-that-claim-one-name.md) | A manifest that states another's name replaces its jobs | no fix possible |  |
@@ -304,8 +304,8 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [jobs-new](jobs-new-drain-strands-replay-and-set-aside-job.md) | A drain stranded a job that was set aside, or whose replay had to be repeated | fixed | yes, and found a gap |
 | [jobs-new](jobs-new-mended-worker-loses-to-crash-loop.md) | A job stayed on a worker in a crash loop, beside an idle one that had failed it once | fixed | not yet |
 | [reports-new](reports-new-namesake-completes-a-cut-night.md) | A namesake's run made a night that was cut short pass | fixed | yes, and found a gap |
-| [reports-new](reports-new-same-checkout-refused-over-an-error.md) | A second checkout was refused as a namesake if a variant did not compile | fixed | not yet |
-| [store-new](store-new-old-release-counts-as-gone-back.md) | In an upgrade from 0.3.0, one lost disk needed a `restore` | fixed | not yet |
+| [reports-new](reports-new-same-checkout-refused-over-an-error.md) | A second checkout was refused as a namesake if a variant did not compile | fixed | yes |
+| [store-new](store-new-old-release-counts-as-gone-back.md) | In an upgrade from 0.3.0, one lost disk needed a `restore` | fixed | yes |
 | [store-new](store-new-unwritable-stores-stay-damaged.md) | Sound stores that took no writes for a while stayed "damaged" | fixed | not yet |
 | [reports-new](reports-new-namesake-replaces-a-refusal.md) | A namesake replaced the record of a variant that the cluster had refused | fixed | not yet |
 | [reports-new](reports-new-run-across-noon.md) | A run that went on past the coordinators' noon passed without its earlier jobs | fixed | not yet |
@@ -318,3 +318,4 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [reports-new](reports-new-refusal-ends-an-unseen-run.md) | After a refusal, `nightly` ended a run that was cut short and that it had never seen | fixed | not yet |
 | [store-new](store-new-backup-without-log-founds-cluster.md) | Restoring a backup without its log founded a new cluster | fixed | not yet |
 | [store-new](store-new-keys-said-to-be-kept.md) | `credentials` said "the keys are kept" after making new ones | fixed | not yet |
+| [jobs-new](jobs-new-cancel-counts-a-level-too-many.md) | A job that was cancelled just after its search ended had one level too many | fixed | not yet |
