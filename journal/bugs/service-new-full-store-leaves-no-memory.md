@@ -4,18 +4,31 @@ State: partly fixed
 
 Found by a tester of the commands and the tools (a model).
 
-**How it shows.** With the store at 96% of where it refuses jobs, 19,000 jobs queued and three users on five routes, the scheduler's coordinator, its etcd and its helpers took 6.0 GiB.
+**How it showed.** With the store at 96% of where it refuses jobs, 19,000 jobs queued and three users on five routes, the scheduler's coordinator, its etcd and its helpers took 6.0 GiB.
 Without `/summary?by_tag` they took 3.7 GiB, and with an empty store 1.7 GiB.
 
 **Cause.** `by_tag` had no bound, and each of eight readers held every value three times. Also, the budget in base/service_limits.h gives all 4 GiB to requests and helpers, and leaves out the records and the scheduler's texts.
 
 **Fix.** `by_tag` is refused past 16 MiB of values. `report` no longer asks for it unless it has a manifest. The tester's run takes nine minutes, and was not repeated.
 
-**Left.** The budget. The records can take 2 GiB and the scheduler 640 MiB, so helpers that all reach their limits beside a full store still pass 4 GiB. To close that, the helpers must share one allowance that
-shrinks as the records grow. That was not attempted. Give such a coordinator 7 GiB.
+The budget now counts the records, the scheduler's texts, etcd, the requests and the helpers, and the compiler checks that they add up to at most 4 GiB. Three things make it fit:
 
-**Cost.** The new limit.
+- The helpers, and a trace that is being loaded, share one allowance: 512 MiB, and whatever the records and texts leave unused. They wait for it in turn.
+- The records may take 1 GiB of the default quota, and not 2.
+- Large writes are spaced out to 16 KiB on average, and not 64, since etcd keeps its last 15,000.
 
-**Test.** `test_a_summary_counts_a_bounded_number_of_bytes_by_tag`, which fails on the build before.
+**Measured.** One run, with the store filled until 507 by 99,000 jobs with long tags, and the queue until 429 by 544 texts of 1 MB. Then 24 clients of four users asked for 50 s for checks of 30 MB,
+the page of a long trace, reports, lists and a job with 100,000 parameters. The scheduler's coordinator, its etcd and its helpers peaked at 3,453 MiB of anonymous memory, and the scheduler stayed.
 
-No test is expected to fail for what is left, since it takes nine minutes and 11 GiB to show.
+**Left.** The budget does not count these, and none was tried beside a full store:
+
+- The copies that readers make of a job whose parameters have many megabytes, and an unread trace that passes the limit on unread answers.
+- The records that `assumptions` adds once the store is full. The allowance shrinks for them, but only to its floor.
+- etcd's keys past 150 MiB. That figure is an estimate.
+
+**Cost.** The limit on `by_tag`. The default quota holds half as many jobs; a store with more opens, and needs a larger quota to take new ones. Beside a full store and a full queue, one helper runs at a time, and a page has less memory.
+Each MiB that is saved at once takes 64 trips through Raft, and not 16: the test that fills a store of 64 MiB took 30 s and not 20, in one run of each on a busy machine.
+
+**Tests.** `test_a_summary_counts_a_bounded_number_of_bytes_by_tag`, which fails on the build before, `Store.RecordsTakeAnEighthOfTheQuotaHoweverWellTheyCompress`, and tests/coordinator/allowance_test.cc.
+
+No test is expected to fail for what is left, since it takes minutes and gigabytes to show.

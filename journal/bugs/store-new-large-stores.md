@@ -6,7 +6,7 @@ Found by a review of the code against etcd (a model), and by trying large stores
 
 **Memory, fixed.** etcd 3.4.23 keeps its last 5,000 to 15,000 writes in memory whatever their size, and no flag lowers the 5,000. With texts of 1 MB it grew by twice what was saved, to 1.5 GiB
 after 686 MiB, on its way past a coordinator's 4 GiB. Large writes are now spaced out with empty ones, to 64 KiB on average. The same load then held it near 0.6 GiB up to 460 MiB, where that run was
-stopped, and 3 GiB of writes of 60 KB, the worst case that is left, held it under 2 GiB. The index's memory counts against the quota.
+stopped, and 3 GiB of writes of 60 KB, the worst case that is left, held it under 2 GiB. The spacing has since become [16 KiB](service-new-full-store-leaves-no-memory.md). The index's memory counts against the quota.
 
 **Time, open.** Each start reads the whole log, and etcd first reads its own. So a coordinator with a large store is ready later than the promised 20 s. The two others serve meanwhile, unless they are
 starting too. A saved copy of the index would mend it, but is one more thing that can be damaged or put back, and was not tried.

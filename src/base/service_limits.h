@@ -79,21 +79,41 @@ inline constexpr std::chrono::seconds kFirstClientTimeout{3};
 inline constexpr std::chrono::seconds kLongestHold{60};
 inline constexpr std::chrono::seconds kLongestClientWait{200};
 
-inline constexpr uint64_t kCoordinatorBytes = uint64_t{4} << 30;  // What docs/operations.md asks for.
-
 static_assert(kMostEntryBytesARequest < kMaxBodyBytes && kMaxPagedTraceBytes <= kMaxTraceBytes);
-static_assert(kMaxTraceBytes <= kPageBytes, "a turn at traces holds a trace or a helper");
 static_assert(kMaxHeaderBytes <= kReadBufferBytes);
 static_assert(kMaxBodyBytes <= kHeldBytesOfUser && 2 * kHeldBytesOfUser <= kHeldBytesOfAll);
 static_assert(kAnswerPieceBytes * kReadingTurns <= kHeldBytesOfUser);
-static_assert(2 * kHeldBytesOfAll + kCheckingTurns * kCheckingBytes + kTraceTurns * kPageBytes <=
-              kCoordinatorBytes / 4 * 3);
-static_assert(kStoreTurns * (kMaxSmallBodyBytes + kMaxSmallBodyValues * kParsedValueBytes) +
-                      kReportTurns * kReportBytes + kKeptReportBytes + kCheckingBytes <=
-                  kCoordinatorBytes / 4,
-              "the last is the helper that compiles for reports and the store");
 static_assert((kCheckingTurns + kTraceTurns) * kHelperTime < kLongestWork, "helpers may share one core");
 static_assert(2 * kSignOfLifeGap < kFirstClientTimeout);
 static_assert(kLongestWork + kLongestHold < kLongestClientWait);
+
+// The memory of a coordinator with its etcd and its helpers, at the default quota.
+inline constexpr uint64_t kCoordinatorBytes = uint64_t{4} << 30;  // What docs/operations.md asks for.
+inline constexpr uint64_t kDefaultQuotaBytes = uint64_t{8} << 30;
+
+// A byte of the jobs' records counts as so many of the quota, of which new jobs may fill three quarters.
+inline constexpr uint64_t kRecordWeight = 6;
+constexpr uint64_t most_record_bytes(uint64_t quota_bytes) { return quota_bytes / 4 * 3 / kRecordWeight; }
+
+// The scheduler's texts, of jobs that were submitted and of those that weaken another.
+inline constexpr uint64_t kQueuedTextBytes = 640 << 20;
+inline constexpr uint64_t kFedTextBytes = 256 << 20;
+
+// etcd keeps its last 15,000 writes and all its keys, and as much garbage again.
+inline constexpr uint64_t kMeanWriteBytes = 16 << 10;
+inline constexpr uint64_t kEtcdKeyBytes = 150 << 20;
+inline constexpr uint64_t kEtcdBytes = 2 * (15'000 * kMeanWriteBytes + kEtcdKeyBytes);
+
+inline constexpr uint64_t kRequestBytes = 2 * kHeldBytesOfAll +
+                                          kStoreTurns * kMaxSmallBodyValues * kParsedValueBytes +
+                                          kReportTurns * kReportBytes + kKeptReportBytes;
+
+// The helpers share this with a trace that is being loaded, and also what the records and texts leave unused.
+inline constexpr uint64_t kLeastAllowanceBytes = 512 << 20;
+
+static_assert(kCheckingBytes <= kLeastAllowanceBytes && kMaxTraceBytes <= kLeastAllowanceBytes);
+static_assert(most_record_bytes(kDefaultQuotaBytes) + kQueuedTextBytes + kFedTextBytes + kEtcdBytes +
+                  kRequestBytes + kLeastAllowanceBytes <=
+              kCoordinatorBytes);
 
 }  // namespace ringcheck

@@ -77,14 +77,18 @@ void run_coordinator(const CoordinatorOptions& options) {
                 const PeerStatus status = peers.status(member);
                 return status.reachable ? std::optional(status.release) : std::nullopt;
               }});
-  StoredTexts texts;
+  Allowance allowance([&] {
+    return log.read(
+        [&](const JobIndex& index) { return allowance_beside(index, options.store_quota_bytes); });
+  });
+  StoredTexts texts(allowance);
   JobStore store(etcd, replicas, log, texts.for_store(), options.store_quota_bytes);
   Scrubber scrubber(folder, kept, replicas, log, store.blobs());
   const FleetOptions fleet{.listen = net::Address{options.listen_host, address.worker_port}.text(),
                            .tls = net::tls_of_coordinator(cluster),
                            .silence_ms = static_cast<int64_t>(options.worker_silence_s * 1000)};
   Leadership leadership(options.index, fleet, etcd, log, store, peers, port);
-  Api api(cluster.coordinator_key(), options.index, folder, log, store, texts, peers, leadership);
+  Api api(cluster.coordinator_key(), options.index, folder, log, store, allowance, texts, peers, leadership);
   HttpServer server(http_options(options, cluster), api);
 
   spdlog::info("coordinator {} of build {} serves the API on {}:{}", options.index, build_id(),

@@ -8,6 +8,8 @@
 
 #include "base/cluster_file.h"
 
+#include "base/service_limits.h"
+
 namespace ringcheck::coordinator {
 
 struct CoordinatorOptions {
@@ -19,7 +21,7 @@ struct CoordinatorOptions {
   std::filesystem::path tls_key;
   bool plain_http = false;
   std::string etcd = "etcd";
-  uint64_t store_quota_bytes = uint64_t{8} << 30;
+  uint64_t store_quota_bytes = kDefaultQuotaBytes;
   double worker_silence_s = 8;
 };
 

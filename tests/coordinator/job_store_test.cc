@@ -141,6 +141,17 @@ TEST_F(Store, ANightIsResumedOnAFullStoreButLeavesRoomForResults) {
   EXPECT_THROW(send_at(100, "nightly/a"), Refusal);
 }
 
+TEST_F(Store, RecordsTakeAnEighthOfTheQuotaHoweverWellTheyCompress) {
+  Replica& own = *replicas_[0];
+  JobStore small(own.etcd, own.replicas, own.log, {}, 64 << 20);
+  const auto add_a_mebibyte = [&](int number) {
+    small.submit({{{.user = "ada", .key = std::to_string(number), .params = std::string(1 << 20, ' ')},
+                   {{{"a.ring", ""}}, {}}}});
+  };
+  for (int number = 0; number < 8; ++number) add_a_mebibyte(number);
+  EXPECT_THROW(add_a_mebibyte(8), Refusal);
+}
+
 TEST_F(Store, AJobThatEndsWithoutAViolationGetsItsShortestEarlyTrace) {
   const JobId cancelled = submit("cancelled");
   const JobId whole = submit("whole");
@@ -261,7 +272,7 @@ TEST_F(Store, LargeWritesAreSpacedOutSinceEtcdKeepsThousandsInMemory) {
   BlobBatch batch;
   batch.add(net::random_bytes(8 << 20));
   store(0).blobs().save(batch);
-  EXPECT_GE(replicas_[0]->etcd.status(10s).applied - before, (8 << 20) / (64 << 10));
+  EXPECT_GE(replicas_[0]->etcd.status(10s).applied - before, (8 << 20) / (16 << 10));
 }
 
 TEST(PageSize, NeverRepeatsARequestThatFailedAndShrinksForLargeValues) {

@@ -87,7 +87,7 @@ void require_admin(const Caller& caller) {
 }  // namespace
 
 Api::Api(std::string coordinator_key, int index, const Folder& folder, JobLog& log, JobStore& store,
-         StoredTexts& texts, const Peers& peers, Leadership& leadership)
+         Allowance& allowance, StoredTexts& texts, const Peers& peers, Leadership& leadership)
     : index_(index),
       key_(std::move(coordinator_key)),
       log_(log),
@@ -96,7 +96,8 @@ Api::Api(std::string coordinator_key, int index, const Folder& folder, JobLog& l
       leadership_(leadership),
       revocations_(folder.path() / "revocations", log),
       views_(log, store, leadership),
-      reports_(log, store, views_, texts) {}
+      reports_(log, store, views_, texts),
+      allowance_(allowance) {}
 
 void Api::admit(Request& request, std::string_view authorization) {
   if (!needs_token(request)) return;

@@ -15,7 +15,7 @@ namespace ringcheck::coordinator {
 class Api final : public HttpService {
  public:
   Api(std::string coordinator_key, int index, const Folder& folder, JobLog& log, JobStore& store,
-      StoredTexts& texts, const Peers& peers, Leadership& leadership);
+      Allowance& allowance, StoredTexts& texts, const Peers& peers, Leadership& leadership);
 
   void admit(Request& request, std::string_view authorization) override;
   void check_caller(const Caller& caller) const override;
@@ -54,7 +54,8 @@ class Api final : public HttpService {
   Revocations revocations_;
   JobViews views_;
   NightReports reports_;
-  Helpers helpers_;
+  Allowance& allowance_;
+  Helpers helpers_{allowance_};
 
   // For each user, the time by which the requests so far are paid for. Only admit() uses it.
   std::map<std::string, Clock::time_point> paid_until_;

@@ -160,10 +160,12 @@ Response Api::about_job(const Request& request, const std::string& rest_of_path)
                   fmt::format("job {} has no trace: {}", id,
                               job.ending ? "its verdict is " + job.ending->verdict : "it has not finished"));
   }
+  std::optional<Allowance::Share> share(std::in_place, allowance_, kMaxTraceBytes, request.check_wanted);
   std::string trace = store_.blobs().load_one(job.trace());
+  share.reset();
   if (part == "/trace") return {.content_type = "application/json", .body = std::move(trace)};
   return {.content_type = "text/html; charset=utf-8",
-          .body = page_from_helper(trace, request),
+          .body = page_from_helper(allowance_, trace, request),
           .sandboxed = true};
 }
 

@@ -83,11 +83,11 @@ CheckedJobs check_in_helper(Helpers::Crew& crew, const Request& request) {
                                kCheckingBytes, request.check_wanted);
 }
 
-std::string page_from_helper(const std::string& trace, const Request& request) {
+std::string page_from_helper(Allowance& allowance, const std::string& trace, const Request& request) {
   try {
     if (trace.size() > kMaxPagedTraceBytes)
       throw Refusal(kTooLarge, fmt::format("this trace has over {} MiB", kMaxPagedTraceBytes >> 20));
-    Helpers::Crew crew;
+    Helpers::Crew crew(allowance);
     return run_task<std::string>(crew, "the page of this trace", PageTask{trace}, kPageBytes,
                                  request.check_wanted);
   } catch (const Refusal& refusal) {

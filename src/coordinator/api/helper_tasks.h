@@ -12,11 +12,13 @@ namespace ringcheck::coordinator {
 CheckedJobs check_in_helper(Helpers::Crew& crew, const Request& request);
 
 // As trace_html().
-std::string page_from_helper(const std::string& trace, const Request& request);
+std::string page_from_helper(Allowance& allowance, const std::string& trace, const Request& request);
 
 // Compiles texts that are in the store already, one at a time. Past a helper's limits it throws InputError.
 class StoredTexts {
  public:
+  explicit StoredTexts(Allowance& allowance) : helpers_(allowance) {}
+
   // Whoever holds this saves the start of a helper for each text.
   std::shared_ptr<Helpers::Crew> crew() { return helpers_.crew(); }
 

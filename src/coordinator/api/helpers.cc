@@ -108,11 +108,12 @@ class Helpers::Process {
   int socket_ = -1;
 };
 
-Helpers::Crew::Crew() = default;
+Helpers::Crew::Crew(Allowance& allowance) : allowance_(allowance) {}
 Helpers::Crew::~Crew() = default;
 
-std::string Helpers::Crew::call(std::string_view what, std::string_view request, uint64_t memory_bytes,
+std::string Helpers::Crew::call(std::string_view what, std::string_view request, uint64_t wanted_bytes,
                                 const std::function<void()>& check_wanted) {
+  const Allowance::Share share(allowance_, wanted_bytes, check_wanted);
   std::unique_ptr<Process> helper;
   if (const std::lock_guard lock(mutex_); !idle_.empty()) {
     helper = std::move(idle_.back());
@@ -120,7 +121,7 @@ std::string Helpers::Crew::call(std::string_view what, std::string_view request,
   }
   if (!helper) helper = std::make_unique<Process>();
   const MessageSocket socket{helper->socket(), check_wanted};
-  if (socket.write(std::to_string(memory_bytes)) && socket.write(request)) {
+  if (socket.write(std::to_string(share.bytes())) && socket.write(request)) {
     if (std::optional<std::string> reply = socket.read()) {
       const std::lock_guard lock(mutex_);
       idle_.push_back(std::move(helper));
@@ -130,7 +131,7 @@ std::string Helpers::Crew::call(std::string_view what, std::string_view request,
   const int status = helper->end();
   if (WIFEXITED(status) && WEXITSTATUS(status) == kOutOfMemoryStatus) {
     throw Refusal(kTooLarge, fmt::format("{} needs more than the {} MiB that a coordinator has for it", what,
-                                         memory_bytes >> 20));
+                                         share.bytes() >> 20));
   }
   if (WIFEXITED(status)) throw helper_failure(fmt::format("ended with status {}", WEXITSTATUS(status)));
   if (WTERMSIG(status) != SIGPROF) throw helper_failure(fmt::format("died of signal {}", WTERMSIG(status)));
@@ -141,7 +142,7 @@ std::string Helpers::Crew::call(std::string_view what, std::string_view request,
 std::shared_ptr<Helpers::Crew> Helpers::crew() {
   const std::lock_guard lock(mutex_);
   std::shared_ptr<Crew> crew = crew_.lock();
-  if (!crew) crew_ = crew = std::make_shared<Crew>();
+  if (!crew) crew_ = crew = std::make_shared<Crew>(allowance_);
   return crew;
 }
 

@@ -10,6 +10,8 @@
 #include <string_view>
 #include <vector>
 
+#include "coordinator/api/allowance.h"
+
 namespace ringcheck::coordinator {
 
 // Thread-safe.
@@ -17,18 +19,22 @@ class Helpers {
  public:
   class Process;
 
+  explicit Helpers(Allowance& allowance) : allowance_(allowance) {}
+
   // The helpers that are idle. Each request holds it from its arrival, and they end with the last holder.
   class Crew {
    public:
-    Crew();
+    explicit Crew(Allowance& allowance);
     ~Crew();
 
-    // Throws Refusal: kTooLarge past a limit, in a sentence that starts with `what`. While it waits it calls
-    // `check_wanted`, and what that throws ends the helper.
-    std::string call(std::string_view what, std::string_view request, uint64_t memory_bytes,
+    // Throws Refusal: kTooLarge past a limit, in a sentence that starts with `what`. While it waits, for its
+    // share of the allowance or for the helper, it calls `check_wanted`, and what that throws ends the
+    // helper.
+    std::string call(std::string_view what, std::string_view request, uint64_t wanted_bytes,
                      const std::function<void()>& check_wanted);
 
    private:
+    Allowance& allowance_;
     std::mutex mutex_;
     std::vector<std::unique_ptr<Process>> idle_;
   };
@@ -36,6 +42,7 @@ class Helpers {
   std::shared_ptr<Crew> crew();
 
  private:
+  Allowance& allowance_;
   std::mutex mutex_;
   std::weak_ptr<Crew> crew_;
 };

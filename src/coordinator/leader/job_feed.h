@@ -18,7 +18,7 @@ namespace ringcheck::coordinator {
 // Of the weakened jobs that a scheduler has, as in store/queue.h.
 inline constexpr QueueLoad kFullFeed = {10'000, 192 << 20};
 inline constexpr QueueLoad kAssuredFeedOfUser = {200, 8 << 20};
-inline constexpr QueueLoad kLargestFeed = {15'000, 256 << 20};
+inline constexpr QueueLoad kLargestFeed = {15'000, kFedTextBytes};
 
 class JobFeed {
  public:

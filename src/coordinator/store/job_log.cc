@@ -117,7 +117,8 @@ bool JobLog::is_stuck() const { return troubles_.shown(kLogUnreadable).has_value
 std::string JobLog::problem() const { return troubles_.shown(kLogUnreadable).value_or(outlook_.problem()); }
 
 uint64_t JobLog::used_bytes(uint64_t database_bytes) const {
-  return std::max(database_bytes, 3 * read([](const JobIndex& index) { return index.memory_bytes(); }));
+  return std::max(database_bytes,
+                  kRecordWeight * read([](const JobIndex& index) { return index.memory_bytes(); }));
 }
 
 // Those in reach. Nothing, if one of them is older than this one.
@@ -221,7 +222,7 @@ void JobLog::sync() {
 }
 
 void JobLog::space_out(const Transaction& transaction) const {
-  constexpr int64_t kBytesPerWrite = 64 << 10;
+  constexpr int64_t kBytesPerWrite = kMeanWriteBytes;
   int64_t owed = unspaced_bytes_.exchange(0);
   for (const KeyValue& put : transaction.puts) owed += std::ssize(put.value);
   for (; owed > kBytesPerWrite; owed -= kBytesPerWrite)

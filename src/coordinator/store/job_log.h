@@ -91,8 +91,8 @@ class JobLog {
   bool ready() const;
   bool synced_within(Duration time) const { return Clock::now() - synced_at_.load() < time; }
 
-  // What counts against the quota: the database, or three times the index if that is more. So memory is
-  // bounded too, however well the entries compress.
+  // What counts against the quota: the database, or kRecordWeight times the index if that is more. So memory
+  // is bounded too, however well the entries compress.
   uint64_t used_bytes() const { return used_bytes(database_bytes_); }
   uint64_t used_bytes(uint64_t database_bytes) const;
 
@@ -102,7 +102,7 @@ class JobLog {
   bool is_stuck() const;
 
   // Call it before writing to etcd. etcd keeps its last 15,000 writes in memory, whatever their size, and
-  // reads up to 10,000 back at a start. So large ones are spaced out with empty ones, to 64 KiB on average.
+  // reads up to 10,000 back at a start. So large ones are spaced out with empty ones, to kMeanWriteBytes.
   void space_out(const Transaction& transaction) const;
 
   // Runs a call to etcd until it succeeds, with rising time-outs. Throws Refusal (kUnavailable) in the end.

@@ -2,6 +2,7 @@
 // and of only some that weaken another (leader/job_feed.h). The rest of those wait as records.
 #pragma once
 
+#include "base/service_limits.h"
 #include "coordinator/store/records.h"
 
 namespace ringcheck::coordinator {
@@ -24,7 +25,7 @@ struct QueueLoad {
 
 inline constexpr QueueLoad kFullQueue = {20'000, 512 << 20, 400'000};
 inline constexpr QueueLoad kAssuredQueueOfUser = {1000, 16 << 20, 20'000};  // Though others have filled it.
-inline constexpr QueueLoad kLargestQueue = {30'000, 640 << 20, 500'000};    // With all that is assured.
+inline constexpr QueueLoad kLargestQueue = {30'000, kQueuedTextBytes, 500'000};  // With all that is assured.
 
 // It includes the jobs that would weaken this one, since a `safe` must be saved however full the queue is.
 QueueLoad load_of(const Submission& job);
