@@ -9,17 +9,21 @@ Found by a tester of the fabric (a model).
 
 **What failed.** The first fix counted a test as a store, so that loads were put off for it. That misses the usual form, `if (over && !has_notice(q))`, since the branch needs the load's value. It was taken out again.
 
-**Fix.** A pass of the front end, `passes/early_tests.cc`, also takes the test before each load that it can pass, and lets the real test give that answer if it was false. The result is an ordinary program, so no reduction needs a new argument.
+The second fix took the test before each load, but gave guards no old answers, and let a test pass no other test or CPU atomic. Its tester (a model) also found that the fence for a dependency ordered tests
+(`WAY=7` of `arm-test-passes-load.ring`), and that each question doubled a thread's code (`test_many_lanes_that_are_tested_compile_on_arm`).
 
-The tester of that pass (a model) found three gaps. The fence that stands for a dependency also ordered tests, which was a false `safe`: `WAY=7` of the litmus test. And each question doubled a thread's code, so that 20 lanes
-ran out of memory: `test_many_lanes_that_are_tested_compile_on_arm`. Both are mended, and both tests failed before. The third is that a guard which tests the notice ends the early answer even if its test was false, as in `await (has_notice(q) || over)`. That is open, and so are two smaller cases: a guard with `quiet()` before its load, and a flag that a CPU atomic reads.
+**Fix.** One rule, in a pass of the front end, `passes/early_tests.cc`: the thread also takes a test before each read that it can pass, and the real test can give that answer. A guard may neither choose nor
+keep anything, so where it would have to, its first try goes on as ordinary code, and falls back on the guard itself. That invents no hang, and loses no run, since a run can leave out failed tries.
+On an end that threads share, an old answer can be true too. The result is an ordinary program, so no reduction needs a new argument.
 
-**Still open.** A test in a guard gives no old answer, because a guard may neither choose nor change anything. A choice made before the guard would hold for all its tries, and invent a hang. That needs old answers in both fabrics, which was not attempted.
-A test also passes no other test, and gives no old `true`, which matters only if threads share an end. `Assumes` names the first two, and a `load_fence` mends the real code.
+Random variants are held against the same variant with a word for each notice, whose old values the fabric itself keeps. Of 4,500, three showed that a false answer between two others was lost on a shared end.
+With that mended, all of 6,000 agreed. The first version also took every test in a guard for one that can tell a false answer, which gave `failback-arm` five times its states.
 
-**Cost.** Only under `arm`, and only with a test outside a guard. Of 107 examples, litmus tests and rings of the nights with a test or a `post_recv`, run with `cpu = arm`, none that was decided lost its verdict.
-`nccl-port-failover` finds its violation there in 75,997 states, for 42,248.
+**Still open.** No store passes a test: that needs tests among the [late loads](verdicts-22-arm-store-passes-load.md), which was not attempted. It matters only if no branch on the answer comes before the store.
+And a thread keeps one old answer of each kind, so it misses some runs in which the answer on a shared end turns three times between two fences. `Assumes` names the first, and a `load_fence` mends the real code.
 
-**Tests.** `arm-test-passes-load.ring`, whose four violations the program from before calls `safe`. Its safe cases show that a fence or a true answer ends the old one.
+**Cost.** Only under `arm`, and only with a test whose false answer does more than fail a guard, or on a shared end. `failback-arm`, the one such ring of the nights, has the same states as before.
 
-**Expected to fail.** `test_a_test_in_a_guard_passes_a_load_on_arm` and `test_a_test_passes_the_load_of_a_guard_that_tested_first_on_arm` in tests/known_issues.
+**Tests.** `arm-test-passes-load.ring`, and `arm-test-passes-any-read.ring`, whose seven violations the second fix calls `safe`. `RandomVariants.ATestIsAsEarlyAsALoad` has the random variants, and `guard-takes-no-test-early` is its planted bug.
+
+**Expected to fail.** `test_a_store_passes_a_test_on_arm` in tests/known_issues.

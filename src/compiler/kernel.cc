@@ -256,6 +256,7 @@ class KernelWriter {
       case ActionKind::kAcceptStale: return direction->accept_stale(choice);
       case ActionKind::kDiscard: return discard(action.actor);
       case ActionKind::kCatchUp: return direction->catch_up();
+      case ActionKind::kExpire: return direction->expire();
       case ActionKind::kLoseStale: return direction->lose_stale();
       case ActionKind::kOvertake: return code_.leave(select(direction->try_overtake(choice), direction->wake_self(), kNoMoreChoices));
       case ActionKind::kNoReceive: return refuse_notice(action.actor);

@@ -16,6 +16,28 @@ inline std::vector<std::vector<Pc>> predecessors(const Thread& thread) {
   return before;
 }
 
+// By pc: that instruction can come after one of `starts`, by edges that each `passes(from, to)`.
+template <typename Passes>
+std::vector<bool> reached_from(const Thread& thread, const std::vector<bool>& starts, Passes passes) {
+  std::vector<Pc> work;
+  for (Pc pc = 0; pc < starts.size(); ++pc) {
+    if (starts[pc]) {
+      work.push_back(pc);
+    }
+  }
+  std::vector<bool> reached(thread.code.size());
+  for (size_t done = 0; done < work.size(); ++done) {
+    const Pc pc = work[done];
+    for_each_target(thread.code[pc], [&](Pc next) {
+      if (!reached[next] && passes(pc, next)) {
+        reached[next] = true;
+        work.push_back(next);
+      }
+    });
+  }
+  return reached;
+}
+
 // By pc: an instruction that `is_goal` can come after that one, which `passes`, as do all between them.
 template <typename IsGoal, typename Passes>
 std::vector<bool> goal_follows(const Thread& thread, IsGoal is_goal, Passes passes) {

@@ -115,6 +115,13 @@ enum class Transport : uint8_t { kRc, kSrd, kUc, kUd };  // kUc is refused.
 using EndId = uint32_t;
 constexpr EndId peer_of(EndId end) { return end ^ 1U; }
 
+// Whether an end's requests can leave strays: copies of themselves, and responses. See passes/strays.cc.
+struct Strays {
+  bool after_error = false;  // One that the end's error leaves unacknowledged can meet the peer's reset.
+  bool after_reset = false;  // So can one that the end's own reset leaves so.
+  bool are_heeded = false;   // It can matter if a request gets another's answer.
+};
+
 struct QueuePair {
   std::string name;  // With its index: "link[0]".
   uint32_t hosts[2] = {0, 0};
@@ -151,6 +158,7 @@ struct QueuePair {
   // Whether an unsignaled request keeps its place in the send queue until a later completion is polled.
   // Under `ownership`, for each end: a thread can store to words that its requests lend to the adapter.
   bool lends[2] = {false, false};
+  Strays strays[2];
 
   bool holds_places() const { return overflows || !frees_on_ack; }
   // Whether an accepted notice can fall behind later requests. A piece has no place in any order.
@@ -305,7 +313,8 @@ struct Points {
   };
   // A queue's bound made a step wait or a test fail: `unplaced` for the placement queue, else `depth`.
   // The notices of an end with a pool count apart, since their bound is no real number of receives.
-  // kEmptyPool is no bound: a notice was refused or dropped because its pool had no receive.
+  // The last two are no bounds. kEmptyPool: a notice was refused or dropped because its pool had no receive.
+  // kStray: a stray could have been taken for part of the next connection, which the model leaves out.
   enum Queue : uint32_t {
     kSendQueue,
     kPlacementQueue,
@@ -313,6 +322,7 @@ struct Points {
     kPooledNotices,
     kStaleRequests,
     kEmptyPool,
+    kStray,
     kQueues
   };
 
@@ -411,6 +421,7 @@ struct Program {
   const QueuePair& queue_pair_of(EndId end) const { return queue_pairs[end / 2]; }
   uint32_t host_of(EndId end) const { return queue_pair_of(end).hosts[end % 2]; }
   bool lends(EndId end) const { return queue_pair_of(end).lends[end % 2]; }
+  const Strays& strays(EndId end) const { return queue_pair_of(end).strays[end % 2]; }
   uint32_t ends() const { return static_cast<uint32_t>(queue_pairs.size() * 2); }
   // kNone if the end has a completion queue of its own.
   uint32_t completion_queue_of(EndId end) const { return queue_of(completion_queues, end); }
@@ -432,6 +443,19 @@ struct Program {
 inline bool has_default_notice_bound(const Program& program, uint32_t pair) {
   return !program.queue_pairs[pair].states_depth &&
          (program.pool_of(2 * pair) != kNone || program.pool_of(2 * pair + 1) != kNone);
+}
+
+// The first queue pair on which a search has met a stray, or null. `reached` is by point.
+const QueuePair* first_with_stray(const Program& program, const auto& reached) {
+  for (uint32_t pair = 0; pair < program.queue_pairs.size(); ++pair) {
+    if (reached.at(program.points.full(pair, Points::kStray))) return &program.queue_pairs[pair];
+  }
+  return nullptr;
+}
+
+// Whether a search has come to where hardware has runs that the model lacks, so that no `safe` stands.
+bool has_left_out_runs(const Program& program, const auto& reached) {
+  return program.points.first_held_load(reached) != nullptr || first_with_stray(program, reached) != nullptr;
 }
 
 // Whether the end can stop giving completions, because its adapter dies.

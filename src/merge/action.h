@@ -58,6 +58,7 @@ enum class ActionKind : uint8_t {
   kFallSilent,  // The actor is the end.
   kDiscard,
   kCatchUp,
+  kExpire,
 };
 
 inline constexpr uint32_t kPerAge = 256;
@@ -121,6 +122,7 @@ constexpr ActionRow action_row(ActionKind kind) {
     case ActionKind::kFallSilent: return like(StepKind::kFallSilent, kNever);
     case ActionKind::kDiscard: return like(StepKind::kDiscard, kNever);
     case ActionKind::kCatchUp: return like(StepKind::kCatchUp, kNever);
+    case ActionKind::kExpire: return like(StepKind::kExpire, kNever);
   }
   return {};
 }

@@ -3,51 +3,17 @@
 #include <algorithm>
 #include <ranges>
 
-#include "language/evaluate.h"
+#include "language/guards.h"
 #include "language/traverse.h"
 
 namespace ringcheck {
 namespace {
 
-bool retries_if_false(const Program& program, const Thread& thread, const Instruction& test) {
-  ThreadSet zero = {test.variable};
-  const KnownVariables known = [&](uint32_t variable) {
-    return zero.contains(variable) ? std::optional<int64_t>(0) : std::nullopt;
-  };
-  // A guard has no loop, so this ends.
-  for (Pc pc = test.next; thread.code[pc].in_guard;) {
-    const Instruction& instruction = thread.code[pc];
-    if (instruction.code == Code::kRetry) {
-      return true;
-    }
-    if (instruction.code == Code::kJump) {
-      pc = instruction.next;
-      continue;
-    }
-    if (instruction.code != Code::kBranch && instruction.code != Code::kAssign) {
-      return false;
-    }
-    const std::optional<int64_t> value = known_value(program, instruction.value, known);
-    if (!value || program.exprs[instruction.value].may_fail) {
-      return false;
-    }
-    if (instruction.code == Code::kAssign) {
-      if (*value != 0) {
-        return false;
-      }
-      zero.insert(instruction.variable);
-    }
-    pc = instruction.code == Code::kBranch && *value == 0 ? instruction.other : instruction.next;
-  }
-  return false;
-}
-
 std::vector<bool> find_waits(const Program& program, const Thread& thread) {
   std::vector<bool> waits(thread.code.size());
   for (Pc pc = 0; pc < thread.code.size(); ++pc) {
     const Instruction& instruction = thread.code[pc];
-    waits[pc] =
-        instruction.in_guard && is_test(instruction.code) && retries_if_false(program, thread, instruction);
+    waits[pc] = is_test(instruction.code) && retries_if_false(program, thread, instruction);
   }
   for (const Instruction& instruction : thread.code) {
     if (instruction.in_guard && is_step(instruction.code) && instruction.code != Code::kChoose) {

@@ -87,9 +87,7 @@ class ModelLimits {
     add_if(program_.cpu == Cpu::kArm &&
                (has_step(program_, Code::kCpuFetchAdd) || has_step(program_, Code::kCpuCompareSwap)),
            "a CPU atomic keeps its order with stores, which a relaxed one need not");
-    add_if(
-        program_.cpu == Cpu::kArm && has_test(),
-        "a test such as `has_notice` passes no other test, and no load in or behind a guard that takes it");
+    add_if(program_.cpu == Cpu::kArm && has_test(), "no store passes a test such as `has_notice`");
     add_if(program_.old.post_is_fence, "a post drains the store buffer");
   }
 
@@ -152,17 +150,9 @@ class ModelLimits {
     const std::string reliable = pairs(&QueuePair::reliable);
     add_if(!reliable.empty(), fmt::format("with `reliable`, no fault ever touches {}", reliable));
     add_if(!program_.queue_pairs.empty(), "no host crashes");
-    add_if(has_step(program_, Code::kReset) && posts([](const Post& post, const QueuePair& pair) {
-             return pair.reuses && is_atomic(post.verb);
-           }),
-           "a duplicate atomic gets a stale one's result only on the same word, and before that one has run");
-    add_if(has_step(program_, Code::kReset) && posts([](const Post& post, const QueuePair& pair) {
-             return pair.reuses && is_sampled(post.verb);
-           }),
-           "no read or flush gets the response to a stale one");
     add_if(has_step(program_, Code::kReset) &&
                posts([](const Post&, const QueuePair& pair) { return pair.reuses; }),
-           "no request runs twice because its responder has reset");
+           "no copy of an acknowledged request outlives a reset");
   }
 
   const Program& program_;

@@ -65,22 +65,29 @@ json unknown_keys(const json& result, const Program& program, std::vector<bool> 
   return keys;
 }
 
-// Runs that Arm has and the model lacks may hide a violation, so they leave the variant undecided.
-void withhold_safe_for_held_loads(json& result, const Program& program, const std::vector<bool>& reached) {
-  const Points::Statement* held = program.points.first_held_load(reached);
-  if (result["verdict"] != "safe" || held == nullptr) return;
+// Runs that hardware has and the model lacks may hide a violation, so they leave the variant undecided.
+void withhold_safe_for_left_out_runs(json& result, const Program& program, const std::vector<bool>& reached) {
+  if (result["verdict"] != "safe" || !has_left_out_runs(program, reached)) return;
   result["verdict"] = "incomplete";
-  result["reason"] = fmt::format(
-      "no violation was found, but on Arm more stores can pass the load at {}:{} than the model can try; put "
-      "a `load_fence` behind it",
-      program.variant.files[held->where.file].name, held->where.line);
+  if (const Points::Statement* held = program.points.first_held_load(reached)) {
+    result["reason"] = fmt::format(
+        "no violation was found, but on Arm more stores can pass the load at {}:{} than the model can try; "
+        "put a `load_fence` behind it",
+        program.variant.files[held->where.file].name, held->where.line);
+  } else {
+    result["reason"] = fmt::format(
+        "no violation was found, but after a reset of {} a request can run twice or get another's answer, "
+        "which the model cannot try; use `reuse = fresh`, or let both ends wait for `drained` before either "
+        "resets, and post only once both have",
+        first_with_stray(program, reached)->name);
+  }
 }
 
 // Call it once the verdict is set.
 void add_grounds(json& result, const Program& program, std::vector<bool> reached,
                  std::span<const uint32_t> unknown = {}) {
   reached.resize(program.points.count);
-  withhold_safe_for_held_loads(result, program, reached);
+  withhold_safe_for_left_out_runs(result, program, reached);
   result["params"] = params_json(program);
   result["done_reached"] = static_cast<bool>(reached[Points::kDone]);
   if (program.has_progress) result["progress_reached"] = static_cast<bool>(reached[Points::kProgress]);

@@ -58,7 +58,7 @@ def test_a_weaker_fabric_that_holds_names_what_the_model_still_assumes(tmp_path)
         qp q: tx <-> rx { reuse = fresh; } process sender on tx { fetch_add(q, rx.x, 1, got); reset(q); }""")
     text = one_line(run("check", tmp_path / "a.ring", "--assumptions", status=0).stdout)
     own, weaker = text.split("On a weaker fabric")
-    phrase = "a duplicate atomic gets a stale one's result only on the same word"
+    phrase = "no copy of an acknowledged request outlives a reset"
     assert phrase not in own and phrase in weaker.split("That also assumes:", 1)[1]
 
 

@@ -55,7 +55,10 @@ Variant timed_file(uint64_t seed) { return {{{"random.ring", random_timed(seed)}
 Variant tickets_file(uint64_t seed) { return {{{"random.ring", random_ticket_draws(seed)}}, {}}; }
 Variant rests_file(uint64_t seed) { return {{{"random.ring", random_rests(seed)}}, {}}; }
 Variant reorderings_file(uint64_t seed) {
-  return {{{"random.ring", seed % 2 == 0 ? random_relaxed_atomics(seed) : random_late_loads(seed)}}, {}};
+  const std::string text = seed % 3 == 0   ? random_relaxed_atomics(seed)
+                           : seed % 3 == 1 ? random_late_loads(seed)
+                                           : random_early_tests(seed);
+  return {{{"random.ring", text}}, {}};
 }
 Variant leftovers_file(uint64_t seed) { return {{{"random.ring", random_leftovers(seed)}}, {}}; }
 

@@ -87,7 +87,8 @@ TEST_P(RandomVariants, EnginesAgreeOnQuietStates) {
 TEST_P(RandomVariants, EnginesAgreeOnReorderings) {
   constexpr int kSeeds = 8;
   for (int seed = GetParam() * kSeeds; seed < (GetParam() + 1) * kSeeds; ++seed) {
-    for (const std::string& text : {random_relaxed_atomics(seed), random_late_loads(seed)}) {
+    for (const std::string& text :
+         {random_relaxed_atomics(seed), random_late_loads(seed), random_early_tests(seed)}) {
       EXPECT_EQ(
           compare_engines(build_program(Variant{{{"random.ring", text}}, {}}), 5'000, false).disagreement, "")
           << text;
@@ -101,6 +102,23 @@ TEST_P(RandomVariants, EnginesAgreeOnAftermaths) {
     const Variant variant = random_aftermath(seed);
     EXPECT_EQ(compare_engines(build_program(variant), 5'000, false).disagreement, "")
         << variant.files[0].text;
+  }
+}
+
+// Both engines get the same early tests from the front end, so the judge here is the fabric's rule for loads.
+TEST_P(RandomVariants, ATestIsAsEarlyAsALoad) {
+  constexpr int kSeeds = 25;
+  for (int seed = GetParam() * kSeeds; seed < (GetParam() + 1) * kSeeds; ++seed) {
+    const auto is_safe = [&](bool as_words) {
+      const Program program =
+          build_program(Variant{{{"random.ring", random_early_tests(seed, as_words)}}, {}});
+      return check_reference(*literal_semantics(program), {}).traces.empty();
+    };
+    // A load can pass `quiet()` too, which a test cannot.
+    const std::string text = random_early_tests(seed);
+    if (text.find("quiet() &&") == std::string::npos || is_safe(true)) {
+      EXPECT_EQ(is_safe(false), is_safe(true)) << text;
+    }
   }
 }
 

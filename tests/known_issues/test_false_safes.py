@@ -14,33 +14,25 @@ def test_two_threads_race_under_two_locks(tmp_path):
     expect(check(tmp_path, text % "atomic")["verdict"], right="violation", known="safe")
 
 
+@known_bug("verdicts-new-test-passes-no-load")
+def test_a_store_passes_a_test_on_arm(tmp_path):
+    """The sender answers a store that the receiver makes only after it has looked."""
+    text = """fabric { cpu = arm; } host tx { mem asked: bool; } host rx { mem flag: bool; } qp q: tx <-> rx;
+        process sender on tx { await (asked); write(q, rx.flag, true, imm = 0); }
+        process receiver on rx { var seen: bool = %s; write(q, tx.asked, true); assert(!seen); }"""
+    assert check(tmp_path, text % "flag")["verdict"] == "violation"
+    expect(check(tmp_path, text % "has_notice(q)")["verdict"], right="violation", known="safe")
+
+
 @known_bug("verdicts-new-what-the-model-assumes")
-def test_a_duplicate_atomic_gets_the_result_of_another_word(tmp_path):
-    text = """fabric { cpu = sc; } host tx { mem ready: bool; mem got: 0..1; mem sure: bool; }
-        host rx { mem asked: bool; mem x: 0..1; mem y: 0..1; } qp q: tx <-> rx; qp side: tx <-> rx;
+def test_a_copy_of_an_acknowledged_atomic_outlives_a_reset(tmp_path):
+    """A late acknowledgement has the atomic sent twice, and the copy arrives once its responder has reset."""
+    text = """fabric { cpu = sc; loss = 1; } host tx { mem got: 0..2; }
+        host rx { mem asked: bool; mem x: 0..2; }
+        qp q: tx <-> rx; qp side: tx <-> rx { reliable = true; }
         process sender on tx {
-          compare_swap(q, rx.%s, 1, 1, got); reset(q); write(side, rx.asked, true); await (ready);
-          fetch_add(q, rx.x, 1, got); sure = poll(q) == OK && got == 0;
+          fetch_add(q, rx.x, 1, got); if (poll(q) == OK) { write(side, rx.asked, true); }
         }
-        process receiver on rx { await (asked); reset(q); write(side, tx.ready, true); }
-        final !tx.sure || rx.x == 1;"""
-    assert check(tmp_path, text % "x")["verdict"] == "violation"
-    expect(check(tmp_path, text % "y")["verdict"], right="violation", known="safe")
-
-
-@known_bug("verdicts-new-test-passes-no-load")
-def test_a_test_in_a_guard_passes_a_load_on_arm(tmp_path):
-    text = """fabric { cpu = arm; } host tx { } host rx { mem over: bool; }
-        qp q: tx <-> rx { landing = ordered; } process sender on tx { send(q, 0); write(q, rx.over, true); }
-        service receiver on rx { %s (over && !has_notice(q)) %s } process idle on rx { }"""
-    assert check(tmp_path, text % ("loop { if", "{ assert(false); } }"))["verdict"] == "violation"
-    expect(check(tmp_path, text % ("await", "; assert(false);"))["verdict"], right="violation", known="safe")
-
-
-@known_bug("verdicts-new-test-passes-no-load")
-def test_a_test_passes_the_load_of_a_guard_that_tested_first_on_arm(tmp_path):
-    text = """fabric { cpu = arm; } host tx { } host rx { mem over: bool; }
-        qp q: tx <-> rx { landing = ordered; } process sender on tx { send(q, 0); write(q, rx.over, true); }
-        process receiver on rx { await (%s); assert(has_notice(q)); }"""
-    assert check(tmp_path, text % "over || has_notice(q)")["verdict"] == "violation"
-    expect(check(tmp_path, text % "has_notice(q) || over")["verdict"], right="violation", known="safe")
+        service receiver on rx { await (asked); reset(q); }
+        invariant rx.x <= 1;"""
+    expect(check(tmp_path, text)["verdict"], right="incomplete", known="safe")

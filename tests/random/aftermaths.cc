@@ -59,7 +59,7 @@ Theme theme_of(uint64_t seed) {
                "write(side, a.got, 1);", "mfence;", "close(q);"}};
     case 4:
       return {
-          {"cpu = sc;", "", "cpu = sc; loss = 1;"},
+          {"cpu = sc;", "", "cpu = sc; loss = 1;", "cpu = sc; nic_failures = 1;"},
           {"", "depth = 1; when_full = wait;", "depth = 2; placement = any;", "notice = early;",
            "unplaced = 1;", "atomics = ordered;"},
           "",
@@ -67,8 +67,10 @@ Theme theme_of(uint64_t seed) {
            "fetch_add(q, b.x, 1, sink); reset(q);", "write(q, b.y, 1);", "write(q, b.m[0], {3, 3}, imm = 2);",
            "send(q, 2); r = poll(q);", "write_from(q, b.y, got);", "reset(q);", "flush(q); r = poll(q);",
            "compare_swap(q, b.x, 0, 2, got); reset(q);", "fetch_add(q, b.x, 2, got); r = poll(q);",
-           "read(q, b.y, got); write(q, b.x, 3, fence = true);"},
-          {"reset(q);", "reset(q); r = y;", "reset(q); if (has_notice(q)) { r = recv(q); }", "settle(q);"}};
+           "read(q, b.y, got); write(q, b.x, 3, fence = true);", "write(q, b.y, 1); close(q);",
+           "await (got != 0); close(q); await (drained(q)); write(side, b.m[1], 1);"},
+          {"reset(q);", "reset(q); r = y;", "reset(q); if (has_notice(q)) { r = recv(q); }", "settle(q);",
+           "await (y != 0); write(side, a.got, 1);", "await (m[1] != 0); reset(q);"}};
     default:
       return {{"loss = 1;", "link_failures = 1;", "loss = 2; cpu = sc;", "nic_failures = 1;"},
               {"transport = srd;", "transport = srd; unplaced = 1;",

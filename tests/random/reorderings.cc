@@ -44,6 +44,25 @@ std::string consumer_statement(Dice& dice, int depth) {
               {slot});
 }
 
+std::string early_read(Dice& dice) {
+  return dice.one_of({"x", "!x", "y", "gone", "$1", "!$1", "!$1", "$2", "!$2", "r", "!s"});
+}
+
+std::string early_condition(Dice& dice) {
+  return fill(dice.one_of({"$1", "$1 && $2", "$1 && $2", "$1 || $2", "($1 || $2) && $3", "$1 && $2 && $3",
+                           "$1 != $2"}),
+              {early_read(dice), early_read(dice), early_read(dice)});
+}
+
+std::string early_statement(Dice& dice) {
+  return fill(dice.one_of({"r = $1;", "s = $1;", "await ($1);", "await ($1);", "await ($1);",
+                           "await (quiet() && ($1));", "if ($1) { s = 1; }", "while (!($1)) { }",
+                           "choose { when ($1) { r = 1; } when ($2) { s = 1; } }",
+                           "choose { when (quiet() && ($1)) { r = 1; } when ($2) { } }",
+                           "r = cpu_compare_swap(y, 1, 1);", "load_fence;"}),
+              {early_condition(dice), early_condition(dice)});
+}
+
 }  // namespace
 
 std::string random_relaxed_atomics(uint64_t seed) {
@@ -100,6 +119,39 @@ std::string random_late_loads(uint64_t seed) {
                          "a { await (credit); write(q, b.slot[$1], NEW); }"}),
             {dice.one_of({"0", "0", "1"})}),
        dice.maybe(25, "final b.copy <= 1;\n")});
+}
+
+std::string random_early_tests(uint64_t seed, bool as_words) {
+  Dice dice(seed);
+  std::string body;
+  for (int count = dice.between(1, 3); count > 0; --count) {
+    body += early_statement(dice) + " ";
+  }
+  body += "assert(!(" + early_read(dice) + " && " + early_read(dice) + "));";
+  const auto notice = [&](const std::string& lane) {
+    return fill(as_words ? "write(q[$1], b.notice[$1], 1);" : "send(q[$1], 0);", {lane});
+  };
+  const std::string sender =
+      fill(dice.one_of({"$1 $3 $4", "$1 $3 await (asked); $2 $5", "$3 $1 $4", "$1 $3 flush(q[0]); $6 $2 $5",
+                        "await (asked); $1 $3 $4", "$1 flush(q[0]); poll(q[0]); poll(q[0]); $2 $5"}),
+           {notice("0"), notice("1"), "write(q[0], b.x, 1);", "write(q[0], b.y, 1);", "write(q[1], b.y, 1);",
+            "for (i in 1..3) { poll(q[0]); }"});
+  const std::string other = dice.one_of(
+      {"", "write(q[1], a.asked, 1);", "await (quiet()); write(q[1], a.asked, 1);",
+       as_words ? "await (notice[0]); notice[0] = 0; mfence; gone = 1;" : "recv(q[0]); mfence; gone = 1;"});
+  return fill(
+      "fabric { cpu = arm; }\n"
+      "host a { mem asked: bool; }\n"
+      "host b { mem x: bool; mem y: bool; mem gone: bool; mem notice[2]: bool; }\n"
+      "qp q[i in 2]: a <-> b { landing = ordered; }\n"
+      "service sender on a { $1 }\n"
+      "service receiver on b { var r: bool; var s: bool; var lane: 0..1 = $2; $3 }\n"
+      "service other on b { $4 }\n"
+      "process idle on a { }\n",
+      {sender, dice.one_of({"1", "any(0, 1)"}),
+       fill(body,
+            {as_words ? "notice[0]" : "has_notice(q[0])", as_words ? "notice[lane]" : "has_notice(q[lane])"}),
+       other});
 }
 
 }  // namespace ringcheck

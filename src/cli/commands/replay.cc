@@ -83,7 +83,7 @@ Attempt try_with_room(const Program& program, const Trace& trace, const Program&
     } else if (found.saw_all) {
       found.reached.resize(other.points.count);
       add_needs(needs, changed, other, bounds_json(other, found.reached));
-      attempt.decided = needs.empty() && other.points.first_held_load(found.reached) == nullptr;
+      attempt.decided = needs.empty() && !has_left_out_runs(other, found.reached);
       needs.late_receives.clear();
     }
     if (needs.empty()) return attempt;

@@ -74,6 +74,7 @@ Choices choices_on(const Plan& plan, const DirectionLayout& state, EndId end, Ac
     case ActionKind::kTimeOut: return only_if(!is_ud && (plan.can_fail[peer_of(end)] || plan.usage.resets_either_end(end)), queue_pair.is_srd());
     case ActionKind::kAcceptStale: return only_if(state.stale.capacity() != 0, true);
     case ActionKind::kDiscard: case ActionKind::kCatchUp: return only_if(state.displaced.total_bits() != 0);
+    case ActionKind::kExpire: return only_if(state.has_strays.total_bits() != 0);
     case ActionKind::kLoseStale: return only_if(state.stale.capacity() != 0);
     case ActionKind::kDeny: return only_if(plan.usage.ends[end].posts_keys(), state.stale.capacity() != 0);
     case ActionKind::kPieceAtRequester: return only_if(queue_pair.is_srd() && state.sources.size() + state.results.size() != 0, true);

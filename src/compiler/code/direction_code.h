@@ -67,6 +67,8 @@ class DirectionCode {
   void discard();  // Comes back, with the packet still in flight, only if it needs a reply and gets none.
   void drop_oldest_packet();
   void catch_up();
+  void expire();
+  Value has_strays() const { return state_.has_strays.get(code_); }
   Value may_be_duplicate() const;
   void count_sequence_number(Value shows_agreement) const;
   Value peer_is_rejoining() const;
@@ -139,7 +141,7 @@ class DirectionCode {
   Value notices_full() const { return state_.notices.size(code_) >= state_.notices.capacity(); }
   Value drained() const {
     return has_failed() && state_.items.size(code_) == 0 && unexecuted() == 0 && stale() == 0 &&
-           pieces() == 0 && delayed() == 0;
+           !has_strays() && pieces() == 0 && delayed() == 0;
   }
   Value answered() const { return state_.answered.get(code_); }
   Value unexecuted() const { return state_.unexecuted.size(code_); }
@@ -215,6 +217,7 @@ class DirectionCode {
   static void add_grant(const Post& post, const PostOperands& operands, Queue::Entry& entry);
   void clear_grant(const Queue& queue, Value index) const;
   void make_stale() const;
+  void leave_strays() const;
   void close_last_request() const;
   Value may_arrive_alone(Value stale_index) const;
   void bring_in_stale(Value index) const;

@@ -54,7 +54,16 @@ void DirectionCode::make_stale() const {
   });
 }
 
+void DirectionCode::leave_strays() const { state_.has_strays.set(code_, has_strays() || has_requests()); }
+
+void DirectionCode::expire() {
+  code_.leave_if(!has_strays(), kNotEnabled);
+  state_.has_strays.set(code_, 0);
+  code_.leave(wake_self());
+}
+
 void DirectionCode::requester_resets() {
+  code_.when(codegen_.program.strays(end_).after_reset || responder_error(), [&] { leave_strays(); });
   if (plan_.used) {
     truncate_items(first_untransmitted());
     forget_marks();
@@ -88,6 +97,8 @@ void DirectionCode::responder_resets() {
   });
   abandon_atomics();
   state_.displaced.set(code_, 0);
+  code_.reach_if(codegen_.program.strays(end_).after_error && (has_strays() || has_requests()),
+                 codegen_.program.points.full(end_ / 2, Points::kStray));
   if (!queue_pair_.reuses) {
     return state_.stale.truncate(code_, 0);
   }
@@ -182,6 +193,8 @@ void DirectionCode::discard() {
     code_.leave(wake_on_accept());
   });
   code_.leave_if(answered(), kNotEnabled);
+  code_.reach_if(codegen_.program.strays(end_).are_heeded && !error(),
+                 codegen_.program.points.full(end_ / 2, Points::kStray));
   const Queue& atomics = state_.unexecuted;
   code_.when(!error() && item_is_atomic(at) && unexecuted() > abandoned(), [&] {
     const Value newest = unexecuted() - 1;

@@ -186,6 +186,8 @@ class ScanWriter {
       case ActionKind::kDiscard:
       case ActionKind::kCatchUp:
         return direction.displaced() && direction.has_packets();
+      case ActionKind::kExpire:
+        return direction.has_strays();
       case ActionKind::kDropAtomics:
         return direction.abandoned();
       case ActionKind::kFallSilent:

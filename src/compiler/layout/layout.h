@@ -92,6 +92,7 @@ struct DirectionLayout {
   Column rejoining;  // Likewise, as in the reference checker's EndState.
   Column severed;
   Column displaced;
+  Column has_strays;
   Column denied;
   Queue pieces;  // Under `srd`, as in the reference checker. kKind is the stage, and kStrict `resends`.
   Column late_pieces;

@@ -46,14 +46,9 @@ bool DirectionReader::is_refused() const {
 bool DirectionReader::needs_explicit_steps() {
   const Layout& layout = table_.layout;
   if ((stale_ != 0 && (!facts_.stale_in_order || has_wrong_key(layout, state_, layout_.stale))) ||
-      layout_.denied.read(state_) != 0 || layout_.severed.read(state_) != 0 ||
-      layout_.abandoned.read(state_) != 0 || layout_.displaced.read(state_) != 0 ||
-      layout_.answered.read(state_) != 0 || has_wrong_key(layout, state_, layout_.items) ||
-      has_wrong_key(layout, state_, layout_.requests)) {
-    return true;
-  }
-  // An accept would then use up a sequence number of the next connection.
-  if (layout_.displaced.total_bits() != 0 && layout.directions[peer_of(end_)].rejoining.read(state_) != 0) {
+      layout_.denied.read(state_) != 0 || layout_.abandoned.read(state_) != 0 ||
+      layout_.displaced.read(state_) != 0 || layout_.answered.read(state_) != 0 ||
+      has_wrong_key(layout, state_, layout_.items) || has_wrong_key(layout, state_, layout_.requests)) {
     return true;
   }
   // An accept could then have to wait for an atomic to run.

@@ -11,6 +11,7 @@ BitSet activity_of(const DirectionLayout& state) {
     bits.add(queue->size_field());
   }
   bits.add(state.delayed.bit_field());
+  bits.add(state.has_strays.bit_field());
   return bits;
 }
 

@@ -54,9 +54,10 @@ class LengthRound final : public Round {
 
   Ending finish(const SearchOutcome& outcome, double seconds, const ChildControl& control) const override {
     LengthProgress next = progress_;
-    // The proof may lack this length's code, so a load that is held here must keep the round from a `safe`.
+    // The proof may lack this length's code, so a run that is left out here must keep the round from a
+    // `safe`.
     if (next.length && next.held.empty() && outcome.verdict == Verdict::kSafe &&
-        due_.program->points.first_held_load(outcome.coverage) != nullptr) {
+        has_left_out_runs(*due_.program, outcome.coverage)) {
       next.held = json::parse(make_result(*due_.program, outcome, seconds).json).at("reason");
       next.skipped_lengths = true;
     }

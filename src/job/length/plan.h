@@ -40,7 +40,7 @@ struct LengthProgress {
   std::vector<uint8_t> unknown;      // or may have left out.
   Needs needs;                       // A short length can have code and queue pairs that the forms lack.
   std::vector<std::string> assumed;  // Likewise what the model assumes of those.
-  std::string held;                  // Why one of them is undecided, if a late load was held there.
+  std::string held;                  // Why one of them is undecided, if runs were left out there.
 
   std::optional<SearchOutcome> proof;  // Of the parts before `part`.
   std::optional<SearchOutcome> alarm;  // The latest, unless that part has been proved since.

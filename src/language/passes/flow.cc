@@ -86,7 +86,7 @@ bool has_step_free_round(const Thread& thread, Pc enter, Pc round) {
   walk(thread, enter, [&](Pc pc) {
     const Code code = thread.code[pc].code;
     found = found || pc == round;
-    return !found && pc >= enter && pc < round && !is_step(code) && code != Code::kRetry;
+    return !found && !is_step(code) && code != Code::kRetry;
   });
   return found;
 }

@@ -57,6 +57,9 @@ void keep_receives_behind_stores(Program& program, Thread& thread);
 // For `cpu = arm`. It must follow let_stores_pass_loads(), which needs the code in the order of its text.
 void let_tests_pass_loads(Program& program);
 
+// Sets QueuePair::strays.
+void find_strays(Program& program);
+
 // Sets Thread::stores_privately.
 void find_private_stores(Program& program);
 

@@ -49,6 +49,7 @@ enum class StepKind : uint8_t {
   kFallSilent,   // Step::which counts the dead adapter's unreliable ends. It costs nothing more.
   kDiscard,      // A reset has left sequence numbers used, so a new packet is taken for a duplicate.
   kCatchUp,      // Those numbers have run out. Without this, endless discards would be a way out of a hang.
+  kExpire,       // The end's strays are gone.
 };
 
 struct StepRow {
@@ -130,6 +131,8 @@ constexpr StepRow aftermath_row(StepKind kind) {
         .told = "takes {request} on {qp} for a duplicate|, because a reset has left its sequence number used"};
     case kCatchUp: return {.name = "catch_up", .actor = kPeer, .subject = kOldestPacket, .words = kNoWords,
         .told = "finds {request} on {qp} in sequence|, and takes no more packets for duplicates"};
+    case kExpire: return {.name = "expire", .words = kNoWords, .enables = of(Condition::kIsDrained), .disables = of(kVanish),
+        .told = "has nothing left under way of its unacknowledged requests on {qp}"};
     default: return {};
   }
 }
@@ -221,7 +224,7 @@ constexpr StepRow step_row(StepKind kind) {
         .enables = of(kNotice, kIsDrained, kSettled), .disables = of(kPlace), .told = "raises a notice| of {value} ({request}on {qp})"};
     case kInvalidate: return {.name = "invalidate", .subject = kAcceptedNotice, .words = kNoWords, .told = "revokes a key for {request} on {qp}"};
     case kAcceptDatagram: case kRepeatDatagram: case kDrop: case kDropByLoss: case kDropByLinkFailure: return datagram_row(kind);
-    case kDropAtomics: case kFallSilent: case kDiscard: case kCatchUp: return aftermath_row(kind);
+    case kDropAtomics: case kFallSilent: case kDiscard: case kCatchUp: case kExpire: return aftermath_row(kind);
   }
   return {};
 }
@@ -241,7 +244,7 @@ constexpr StepKind as_named_in_rows(StepKind kind) {
   // clang-format off
   switch (kind) {
     case kAcceptStale: case kDiscard: case kCatchUp: case kDeny: case kPieceAtResponder: case kInvalidate: return kAccept;
-    case kLoseStale: return kVanish;
+    case kLoseStale: case kExpire: return kVanish;
     case kGetDenial: return kTimeOut;
     case kPieceAtRequester: return kFetch;
     case kRepeatWord: case kResendWord: return kOvertake;

@@ -21,7 +21,7 @@ constexpr uint64_t kMaxChoices = uint64_t{1} << 24;
 // An end that has no step of any kind.
 bool idle(const EndState& end) {
   return end.requests.empty() && end.in_flight.empty() && end.placement.empty() && end.unexecuted.empty() &&
-         end.stale.empty() && end.pieces.empty() && end.delayed == 0;
+         end.stale.empty() && !end.has_strays && end.pieces.empty() && end.delayed == 0;
 }
 
 // Of a thread's choices up to its last, only those of a `poll` have gaps.
@@ -236,6 +236,8 @@ bool Fabric::enabled(const State& state, Step step) const {
       return rules::can_discard(program_, state, actor);
     case StepKind::kCatchUp:
       return rules::may_be_duplicate(program_, state, actor);
+    case StepKind::kExpire:
+      return state.ends[actor].has_strays;
     case StepKind::kLoseStale:
       return !state.ends[actor].stale.empty();
     case StepKind::kOvertake:
@@ -304,6 +306,7 @@ Outcome Fabric::apply(State& state, Step step, Observer* observer) const {
     case StepKind::kAcceptStale: rules::accept_stale(move, actor, which); break;
     case StepKind::kDiscard: rules::discard(move, actor); break;
     case StepKind::kCatchUp: state.ends[actor].displaced = false; break;
+    case StepKind::kExpire: state.ends[actor].has_strays = false; break;
     case StepKind::kLoseStale: rules::lose_stale(state.ends[actor]); break;
     case StepKind::kOvertake: rules::overtake(move, actor, which); break;
     case StepKind::kNoReceive: rules::refuse_notice(move, actor); break;

@@ -71,6 +71,9 @@ void reset_requester(Move& move, EndId id) {
   for (Unexecuted& atomic : end.unexecuted) {
     atomic.stale = true;
   }
+  if (move.program.strays(id).after_reset || move.state.ends[peer_of(id)].error) {
+    leave_strays(move, id);
+  }
   end.in_flight.clear();
   end.requests.clear();
   end.completions.clear();
@@ -98,6 +101,9 @@ void reset_responder(Move& move, EndId id) {
   }
   abandon_atomics(move.program, peer);
   peer.displaced = false;
+  if (move.program.strays(peer_of(id)).after_error && (peer.has_strays || !peer.requests.empty())) {
+    move.reach(move.program.points.full(id / 2, Points::kStray));
+  }
   if (!move.program.queue_pair_of(id).reuses) {
     return peer.stale.clear();
   }
@@ -200,6 +206,9 @@ bool can_discard(const Program& program, const State& state, EndId requester) {
 void discard(Move& move, EndId requester) {
   EndState& end = move.state.ends[requester];
   const bool needs_reply = replies(end.in_flight.front().verb);
+  if (needs_reply && !end.error && move.program.strays(requester).are_heeded) {
+    move.reach(move.program.points.full(requester / 2, Points::kStray));
+  }
   if (takes_stale_result(end)) {
     end.unexecuted.back().stale = false;
   } else if (needs_reply && !end.error) {
@@ -208,6 +217,11 @@ void discard(Move& move, EndId requester) {
   if (skip_packet(end).last && !needs_reply) {
     close_last_request(move.state.ends[peer_of(requester)].placement);
   }
+}
+
+void leave_strays(Move& move, EndId requester) {
+  EndState& end = move.state.ends[requester];
+  end.has_strays |= move.program.strays(requester).after_error && !end.requests.empty();
 }
 
 void lose_stale(EndState& end) {

@@ -366,7 +366,7 @@ bool holds(const Fabric& fabric, const State& state, uint32_t thread, EndId end,
     case Condition::kCompletion: return !ends[end].completions.empty();
     case Condition::kNotice: return ends[end].notices.size() > ends[end].delayed;
     case Condition::kInError: return ends[end].has_failed();
-    case Condition::kIsDrained: return ends[end].has_failed() && (ends[end].error || std::ranges::count(self.posts, end, &BufferedPost::end) == 0) && ends[end].in_flight.empty() && ends[end].stale.empty() && ends[end].pieces.empty() && ends[end].unexecuted.empty() && ends[peer_of(end)].placement.empty() && ends[peer_of(end)].delayed == 0;
+    case Condition::kIsDrained: return ends[end].has_failed() && (ends[end].error || std::ranges::count(self.posts, end, &BufferedPost::end) == 0) && ends[end].in_flight.empty() && ends[end].stale.empty() && !ends[end].has_strays && ends[end].pieces.empty() && ends[end].unexecuted.empty() && ends[peer_of(end)].placement.empty() && ends[peer_of(end)].delayed == 0;
     case Condition::kRevoked: {
       const Instruction& at = program.threads[thread].code[self.pc];
       return at.code != Code::kFinishRevoke || !has_awaited_words(fabric, state, at.number);

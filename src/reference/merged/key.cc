@@ -177,7 +177,7 @@ class KeyWriter {
   }
 
   void put_stale(const EndState& end) {
-    put(end.stale.size(), end.displaced);
+    put(end.stale.size(), end.displaced, end.has_strays);
     for (const Packet& packet : end.stale) {
       std::vector<KeyItem> items;
       add_packet(packet, items);

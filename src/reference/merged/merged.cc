@@ -50,7 +50,8 @@ constexpr std::array kOrderOnAnEnd = {ActionKind::kFetch,
                                       ActionKind::kDropByLinkFailure,
                                       ActionKind::kDropAtomics,
                                       ActionKind::kDiscard,
-                                      ActionKind::kCatchUp};
+                                      ActionKind::kCatchUp,
+                                      ActionKind::kExpire};
 static_assert(std::ranges::all_of(kActions, [](ActionKind kind) {
   return std::ranges::count(kOrderOnAnEnd, kind) == (is_of_end(kActions[kind].step) ? 1 : 0);
 }));
@@ -76,7 +77,7 @@ class MergedSteps {
     for (EndId end = 0; end < state_.ends.size(); ++end) {
       const EndState& requester = state_.ends[end];
       if (!requester.requests.empty() || !requester.in_flight.empty() || !requester.stale.empty() ||
-          !requester.pieces.empty() || !requester.unexecuted.empty() ||
+          requester.has_strays || !requester.pieces.empty() || !requester.unexecuted.empty() ||
           !state_.ends[peer_of(end)].placement.empty() || state_.ends[peer_of(end)].delayed != 0) {
         std::ranges::for_each(kOrderOnAnEnd, [&](ActionKind kind) { list(kind, end); });
       }
@@ -117,7 +118,7 @@ class MergedSteps {
       case ActionKind::kAcceptStale: return list_choices(kind, literal, state_.ends[actor].stale.size());
       case ActionKind::kDeny: return list_choices(kind, literal, plan_.program.regions.empty() ? 0 : 2);
       case ActionKind::kFallSilent: return list_silences(literal);
-      case ActionKind::kDiscard: case ActionKind::kCatchUp: case ActionKind::kDropAtomics: case ActionKind::kLoseStale: case ActionKind::kGetDenial: return offer_if(fabric_.enabled(state_, literal), take);
+      case ActionKind::kDiscard: case ActionKind::kCatchUp: case ActionKind::kExpire: case ActionKind::kDropAtomics: case ActionKind::kLoseStale: case ActionKind::kGetDenial: return offer_if(fabric_.enabled(state_, literal), take);
       case ActionKind::kPieceAtRequester: case ActionKind::kPieceAtResponder: case ActionKind::kRepeatWord: case ActionKind::kCompleteAny:
       case ActionKind::kAcceptDatagram: case ActionKind::kRepeatDatagram: case ActionKind::kDrop: case ActionKind::kDropByLoss: case ActionKind::kDropByLinkFailure:
       case ActionKind::kResendWord: return offer_each(kind, actor, start_);

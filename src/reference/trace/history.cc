@@ -33,6 +33,11 @@ uint32_t History::concerned(const State& before, Step step) const {
     }
     return code == Code::kPost ? stories_.size() + 1 : kNone;
   }
+  if (step.kind == StepKind::kExpire) {  // The newest request that the end has given up.
+    return stories_.rend() - std::find_if(stories_.rbegin(), stories_.rend(), [&](const RequestStory& each) {
+             return each.end == step.actor && each.failed != kNone;
+           });
+  }
   // clang-format off
   switch (kSteps[step.kind].subject) {
     case StepRow::kNoRequest: return kNone;
@@ -229,6 +234,7 @@ void History::follow_end(const State& before, const State& after, uint32_t index
     case StepKind::kRaise:
     case StepKind::kInvalidate:
     case StepKind::kCatchUp:
+    case StepKind::kExpire:
     case StepKind::kKillAdapter:
     case StepKind::kFallSilent:
     case StepKind::kDrain:

@@ -1,0 +1,61 @@
+// Under `reuse = same`, what is left of one connection can be taken for part of the next. The fabric has
+// stale requests, but no copy of one that was accepted, and no response. This pass finds the ends on which it
+// must watch for a run in which those could matter. docs/fabric.md, "Strays", has the rules.
+#include <algorithm>
+
+#include "language/passes/passes.h"
+
+namespace ringcheck::language {
+namespace {
+
+bool any_step(const Program& program, const auto& matches) {
+  return std::ranges::any_of(program.threads,
+                             [&](const Thread& thread) { return std::ranges::any_of(thread.code, matches); });
+}
+
+bool any_step_on(const Program& program, EndId end, const auto& matches) {
+  return any_step(program, [&](const Instruction& at) {
+    return is_on_end(at.code) && std::ranges::count(at.pick.ids, end) != 0 && matches(at);
+  });
+}
+
+bool is_reset(const Instruction& at) { return at.code == Code::kReset; }
+
+bool awaits_reply(const Instruction& at) { return at.code == Code::kPost && replies(at.post.verb); }
+
+bool is_read_by_any(const Program& program, uint32_t array) {
+  const auto is_word = [&](const Expr& expr) { return expr.op == Op::kWord && expr.value == array; };
+  return std::ranges::any_of(program.exprs, is_word) || any_step(program, [&](const Instruction& at) {
+           return at.word.array == array || at.post.remote.array == array ||
+                  (at.post.local.array == array && has_source(at.post.verb));
+         });
+}
+
+// An answer changes nothing if it can let no other request go on, and nobody looks at the queue pair or the
+// result.
+bool heeds_answers(const Program& program, EndId end) {
+  const QueuePair& pair = program.queue_pair_of(end);
+  const auto heeds = [&](const Instruction& at) {
+    return at.code == Code::kPost ? has_result(at.post.verb) && is_read_by_any(program, at.post.local.array)
+                                  : !is_reset(at);
+  };
+  return pair.depth > 1 || !pair.holds_places() || any_step_on(program, end, heeds) ||
+         any_step_on(program, peer_of(end), [](const Instruction&) { return true; });
+}
+
+}  // namespace
+
+void find_strays(Program& program) {
+  const bool can_lose_packets =
+      program.loss + program.link_failures + program.nic_failures > 0 || has_step(program, Code::kClose);
+  for (EndId end = 0; end < program.ends(); ++end) {
+    QueuePair& pair = program.queue_pairs[end / 2];
+    if (!pair.reuses || program.old.stale_packets_are_extra) continue;
+    Strays& strays = pair.strays[end % 2];
+    strays.after_error = any_step_on(program, peer_of(end), is_reset);
+    strays.after_reset = strays.after_error && (can_lose_packets || any_step_on(program, end, awaits_reply));
+    strays.are_heeded = heeds_answers(program, end);
+  }
+}
+
+}  // namespace ringcheck::language

@@ -1,0 +1,39 @@
+"""Under `reuse = same`, a variant is not `safe` where a request could run twice or get another's answer."""
+import pytest
+from cli_support import run_json
+
+RING = """param WAITS = false; fabric { cpu = sc; }
+    host tx { mem ready: bool; mem seen: bool; mem got: 0..1; mem sure: bool; }
+    host rx { mem asked: bool; mem x: 0..1; mem y: 0..1; } qp q: tx <-> rx; qp side: tx <-> rx;
+    fn wait() { if (WAITS) { close(q); await (drained(q)); } }
+    fn ask() { write(side, rx.asked, true); }
+    process sender on tx { %s }
+    process receiver on rx { %s await (asked); reset(q); write(side, tx.ready, true); }
+    final %s;"""
+SEEN = "await (x != 0); write(side, tx.seen, true);"
+
+CASES = {
+    "an atomic gets the result of another word": (
+        "compare_swap(q, rx.y, 1, 1, got); wait(); reset(q); ask(); await (ready); "
+        "fetch_add(q, rx.x, 1, got); sure = poll(q) == OK && got == 0;", "", "!tx.sure || rx.x == 1"),
+    "an atomic gets a result from before the reset": (
+        "reset(q); ask(); if (WAITS) { await (ready); } fetch_add(q, rx.x, 1, got); sure = poll(q) == OK;",
+        "", "!tx.sure || rx.x == 1"),
+    "a read gets the response to one that was served": (
+        "read(q, rx.y, got); write(q, rx.x, 1); await (seen); wait(); reset(q); ask(); await (ready); "
+        "read(q, rx.x, got); sure = poll(q) == OK;", SEEN, "!tx.sure || tx.got == 1"),
+    "an unacknowledged atomic runs again": (
+        "fetch_add(q, rx.x, 1, got); await (seen); wait(); ask();", SEEN, "rx.x == 1"),
+    "a copy of a failed atomic runs again": (
+        "fetch_add(q, rx.x, 1, got); await (seen); close(q); wait(); ask();", SEEN, "rx.x == 1"),
+}
+
+
+@pytest.mark.parametrize("case", CASES)
+@pytest.mark.parametrize("engine", [[], ["--literal"]], ids=["fast", "literal"])
+def test_a_stray_leaves_a_variant_undecided_until_it_is_mended(tmp_path, case, engine):
+    (tmp_path / "a.ring").write_text(RING % CASES[case])
+    result, = run_json("check", tmp_path / "a.ring", *engine, status=3)
+    assert result["verdict"] == "incomplete" and "after a reset of q" in result["reason"]
+    run_json("check", tmp_path / "a.ring", *engine, "-DWAITS=true", status=0)
+    run_json("check", tmp_path / "a.ring", *engine, "-Dfabric.reuse=fresh", status=0)
