@@ -288,7 +288,7 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [verdicts-new](verdicts-new-hasty-search-misses-a-hang.md) | Beside a service's `abort`, a deferred poll, an old value or an eager store hid a hang | fixed | its first fix, not yet its last |
 | [verdicts-new](verdicts-new-late-loads-compile-slowly.md) | A tiny variant under `cpu = arm` could take half a minute to compile | partly fixed | not yet |
 | [verdicts-new](verdicts-new-late-receive-passes-no-load.md) | Under `cpu = arm`, a late `post_recv` passed no load | fixed | yes |
-| [verdicts-new](verdicts-new-no-proof-beside-an-idle-arm.md) | A consumer that may idle and abort lost its proof for any length | fixed | its first fix, not yet its last |
+| [verdicts-new](verdicts-new-no-proof-beside-an-idle-arm.md) | A consumer that may idle and abort lost its proof for any length | fixed | yes |
 | [verdicts-new](verdicts-new-notice-bound-still-invents-violations.md) | The default bound on notices still invented hangs | fixed | yes |
 | [verdicts-new](verdicts-new-what-the-model-assumes.md) | Adapters can do things that the model leaves out | partly fixed | its earlier fixes, not yet its last |
 | [verdicts-new](verdicts-new-work-behind-a-test-of-the-length.md) | "Safe for every N", though one length hangs | fixed | its first fix, not yet its last |
@@ -308,14 +308,14 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [store-new](store-new-old-release-counts-as-gone-back.md) | In an upgrade from 0.3.0, one lost disk needed a `restore` | fixed | yes |
 | [store-new](store-new-unwritable-stores-stay-damaged.md) | Sound stores that took no writes for a while stayed "damaged" | fixed | not yet |
 | [reports-new](reports-new-namesake-replaces-a-refusal.md) | A namesake replaced the record of a variant that the cluster had refused | fixed | not yet |
-| [reports-new](reports-new-run-across-noon.md) | A run that went on past the coordinators' noon passed without its earlier jobs | fixed | not yet |
+| [reports-new](reports-new-run-across-noon.md) | A run that went on past the coordinators' noon passed without its earlier jobs | fixed | yes, and found a gap |
 | [reports-new](reports-new-output-overwrites-a-needed-file.md) | An output could overwrite the token, a key or an import | fixed | not yet |
 | [reports-new](reports-new-saved-night-called-unsaved.md) | `nightly` said that a saved night "is not all saved" | fixed | not yet |
-| [jobs-new](jobs-new-judge-refuses-waypoint-lost-to-full-disk.md) | The simulator failed nights in which a full disk cost a waypoint | fixed | not yet |
+| [jobs-new](jobs-new-judge-refuses-waypoint-lost-to-full-disk.md) | The simulator failed nights in which a full disk cost a waypoint | fixed | by a review |
 | [verdicts-new](verdicts-new-way-out-across-a-receive.md) | A loop that ends only if a load passes a store across a `post_recv` is called stuck | open |  |
 | [jobs-new](jobs-new-drain-hands-job-to-tiny-worker.md) | A drain handed a job that was set aside to a worker that was far too small | fixed | not yet |
 | [jobs-new](jobs-new-full-disk-restarts-job-on-draining-worker.md) | Beside a draining worker, a full disk sent a job back to its start again and again | fixed | not yet |
-| [reports-new](reports-new-refusal-ends-an-unseen-run.md) | After a refusal, `nightly` ended a run that was cut short and that it had never seen | fixed | not yet |
+| [reports-new](reports-new-refusal-ends-an-unseen-run.md) | After a refusal, `nightly` ended a run that was cut short and that it had never seen | fixed | tried, but not with its trigger |
 | [store-new](store-new-backup-without-log-founds-cluster.md) | Restoring a backup without its log founded a new cluster | fixed | not yet |
 | [store-new](store-new-keys-said-to-be-kept.md) | `credentials` said "the keys are kept" after making new ones | fixed | not yet |
 | [jobs-new](jobs-new-cancel-counts-a-level-too-many.md) | A job that was cancelled just after its search ended had one level too many | fixed | not yet |

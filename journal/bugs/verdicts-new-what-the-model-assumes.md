@@ -59,4 +59,4 @@ The first version left the bit out of the three shortcuts for idle ends, in lite
 | EFA's doorbell is a posted write, which a later store may pass on x86 too. | Not attempted. `cpu = arm` has those runs. |
 | Torn words, UC, ranged flushes and host crashes. | The language has no way to say them. |
 
-**Expected to fail.** `test_a_copy_of_an_acknowledged_atomic_outlives_a_reset` in tests/known_issues.
+**Expected to fail.** `test_a_copy_of_an_acknowledged_atomic_outlives_a_reset` in tests/known_issues, and for the cost `test_a_stray_that_can_do_no_harm_leaves_a_ring_safe`.

@@ -62,3 +62,16 @@ def test_a_load_that_passes_a_store_across_a_receive_is_a_way_out(tmp_path):
         }"""
     assert check(tmp_path, text, "-Dfabric.late_receives.link=1")["verdict"] == "safe"
     expect(check(tmp_path, text)["verdict"], right="safe", known="violation")
+
+
+@known_bug("verdicts-new-what-the-model-assumes")
+def test_a_stray_that_can_do_no_harm_leaves_a_ring_safe(tmp_path):
+    """The write could run twice, and would store the same value."""
+    text = """fabric { cpu = sc; } host tx { } host rx { mem x: 0..1; } qp q: tx <-> rx;
+        process sender on tx { write(q, rx.x, 1); }
+        process receiver on rx { await (x == 1); reset(q); }
+        final rx.x == 1;"""
+    assert check(tmp_path, text, "-Dfabric.reuse=fresh")["verdict"] == "safe"
+    result = check(tmp_path, text)
+    expect((result["verdict"], "after a reset of q" in str(result["reason"])),
+           right=("safe", False), known=("incomplete", True))
