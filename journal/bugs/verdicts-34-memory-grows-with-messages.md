@@ -10,7 +10,13 @@ doubling. A variant of 300,000 levels on four threads peaks at 114 MiB, where it
 The ledger still grows with the levels, and does not go to disk. Recovery needs every level's digest, and the result lists every level, so it cannot be dropped; the design page now says what a level costs.
 Searches of under 4,096 levels are as before. Tests: `Ledger.ANarrowLevelTakesFewBytes` and `Ledger.PackedRowsAreThoseThatWereRecorded`.
 
-The whole of `check` grows far faster than its ledger, by about 180 bytes a level at its peak. A ring of one slot peaked at 67 MiB with 4,000 levels, at 137 MiB with 360,000, and at 305 MiB with 1,400,000,
-though `--memory` was 256M. So it also passes its limit on memory. Sampled over a run of 1,200,000 levels, it grew from 64 to 82 MiB during the search, and to 210 MiB in the last second, while the result and its list of levels were parsed and copied. Such a search needs a `--max-depth` far above the default.
+The whole of `check` grew far faster than its ledger, by up to 180 bytes a level, and passed a `--memory` of 256M at 1,400,000 levels. Nearly all of that came in the last second: the result's list of levels was
+parsed again and again, at 16 bytes a number, in vectors that doubled and were copied once more to be freed. Now `parse_result` keeps that list as text, as the coordinator already did, and `json_line` writes it back as a list.
+A ring of one slot with 1,800,000 levels peaks at 120 MiB, where it took 237. Results are written as before.
 
-**Expected to fail.** `test_a_ring_of_one_slot_needs_no_more_memory_for_more_messages` in tests/known_issues.
+**What is left.** About 30 bytes a level remain, for the ledger, the outcome and the text, and no limit holds them. At that rate a `--memory` of 256M would be passed at some six million levels, which is 60 times the default `--max-depth`.
+The reference checker's results, and those of a length of `any`, still have their levels parsed.
+
+**Tests.** `test_a_ring_of_one_slot_needs_little_more_memory_for_more_messages`, which was expected to fail before, and `ResultText.KeepsItsLevelsAsTextAndWritesThemAsAList`.
+
+No test is expected to fail for what is left, since such a search takes minutes.

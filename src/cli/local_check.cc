@@ -180,7 +180,7 @@ Searched search_stages(const Program& program, const CheckOptions& options,
 
 // Whether a search of the variant as written has left a default bound to decide its verdict.
 bool rests_on_defaults(const Program& program, const CheckOptions& options, const Result& result) {
-  const nlohmann::json job = nlohmann::json::parse(result.json);
+  const nlohmann::json job = parse_result(result.json);
   Needs needs;
   if (job.at("verdict") == "safe") add_needs(needs, program, program, job.at("bounds"));
   return options.chooses_steps() && (result.lacks_room || !needs.empty());
@@ -192,8 +192,7 @@ Searched search(const Program& program, const CheckOptions& options,
   Searched chosen = search_stages(program, options, last_words);
   if (!rests_on_defaults(program, options, chosen.result)) return chosen;
   Searched ordinary = search_stages(program, options.with_usual_steps(), last_words);
-  const bool stands =
-      !chosen.result.lacks_room && nlohmann::json::parse(ordinary.result.json).at("verdict") == "safe";
+  const bool stands = !chosen.result.lacks_room && parse_result(ordinary.result.json).at("verdict") == "safe";
   return stands ? chosen : ordinary;
 }
 
@@ -215,7 +214,7 @@ ExitStatus check_assumptions(const Program& program, nlohmann::json safe, const 
   for (const auto& [name, value] : weakenings) items.push_back(weakening_json(name, value, nullptr));
   const auto show = [&] { return show_checked(safe, "", {}); };
   auto item = items.begin();
-  const auto record = [&](const Result& result) { add_outcome(*item, nlohmann::json::parse(result.json)); };
+  const auto record = [&](const Result& result) { add_outcome(*item, parse_result(result.json)); };
   for (const auto& [name, value] : weakenings) {
     if (catch_interrupts()) break;
     Variant weakened = program.variant;
@@ -287,7 +286,7 @@ ShowOptions with_files_for(std::string_view name, const ShowOptions& options) {
 }
 
 nlohmann::json job_of(const Result& result, const std::string& file) {
-  nlohmann::json job = nlohmann::json::parse(result.json);
+  nlohmann::json job = parse_result(result.json);
   job["file"] = file;
   return job;
 }
@@ -306,7 +305,7 @@ std::optional<Result> check_aside(const Program& program, CheckOptions options, 
     ending = check_on_threads(stage, options, progress, unused, cancel, {.stop = stop});
   } while (!ending.next.empty() && !cancel);
   if (cancel || rests_on_defaults(program, options, ending.result)) return {};
-  const nlohmann::json job = nlohmann::json::parse(ending.result.json);
+  const nlohmann::json job = parse_result(ending.result.json);
   if (!job.at("reason").is_null() || (options.assumptions && job.at("verdict") == "safe")) return {};
   return std::move(ending.result);
 }

@@ -54,7 +54,7 @@ void LocalHunt::show(const Result& result) {
     const std::lock_guard lock(mutex_);
     shown_ = result;
   }
-  const nlohmann::json violation = nlohmann::json::parse(result.json).at("violation");
+  const nlohmann::json violation = parse_result(result.json).at("violation");
   std::string text = fmt::format("Random runs found a violation ({}) at depth {} after {}.",
                                  violation.at("kind").get<std::string>(), violation.at("depth").dump(),
                                  duration_text(watch_.seconds()));
@@ -74,8 +74,8 @@ void LocalHunt::show(const Result& result) {
 Result LocalHunt::with_shown(Result result) const {
   const std::lock_guard lock(mutex_);
   if (!shown_) return result;
-  nlohmann::json json = nlohmann::json::parse(result.json);
-  const nlohmann::json early = nlohmann::json::parse(shown_->json).at("violation");
+  nlohmann::json json = parse_result(result.json);
+  const nlohmann::json early = parse_result(shown_->json).at("violation");
   if (!is_behind_early_trace(json, early.at("depth"))) return result;
   fall_back_on(json, early);
   return {json_line(json), shown_->trace};

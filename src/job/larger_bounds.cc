@@ -60,7 +60,7 @@ json search_with(Variant variant, Bounds raised, const LargerBounds& larger) {
     search.work();
   }
   if (search.standing() == LoneSearch::Standing::kSafe) {
-    const json safe = json::parse(make_result(program, search.outcome(), 0).json);
+    const json safe = parse_result(make_result(program, search.outcome(), 0).json);
     Needs needs;
     add_needs(needs, written, program, safe.at("bounds"));
     return needs.empty() ? safe : json();
@@ -70,7 +70,7 @@ json search_with(Variant variant, Bounds raised, const LargerBounds& larger) {
   ThreadOptions options;
   options.threads = 1;
   options.limits.max_states = std::max(2 * search.states(), kLeastStatesToDecide);
-  return json::parse(make_result(program, search_on_threads(model, options), 0).json);
+  return parse_result(make_result(program, search_on_threads(model, options), 0).json);
 }
 
 void add_finding(json& result, const LargerBounds& larger, const json& found) {

@@ -17,7 +17,7 @@ using nlohmann::json;
 Result with_trace(json result, const Program& program, const Trace& trace,
                   const json& more = json::object()) {
   Result found = make_result(program, trace);
-  json violation = json::parse(found.json).at("violation");
+  json violation = parse_result(found.json).at("violation");
   violation.update(more);
   fall_back_on(result, std::move(violation));
   return {json_line(result), std::move(found.trace)};
@@ -28,7 +28,7 @@ Result with_trace(json result, const Program& program, const Trace& trace,
 Result after_second_search(Result safe, const Program& program) {
   if (!has_any_length(program)) {
     const std::optional<Trace> trace = search_literally(program);
-    return trace ? with_trace(json::parse(safe.json), program, *trace) : safe;
+    return trace ? with_trace(parse_result(safe.json), program, *trace) : safe;
   }
   std::map<int64_t, Program> lengths;
   for (const int64_t length : {least_length(program), least_length(program) + 1, telling_length(program)}) {
@@ -37,7 +37,7 @@ Result after_second_search(Result safe, const Program& program) {
   }
   for (const auto& [length, fixed] : lengths) {
     if (const std::optional<Trace> trace = search_literally(fixed, lengths.size())) {
-      json result = json::parse(safe.json);
+      json result = parse_result(safe.json);
       result["length"].update({{"searched", length}, {"skipped", true}});
       return with_trace(result, fixed, *trace,
                         {{"with", fmt::format("{}={}", length_name(program), length)}});

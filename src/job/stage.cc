@@ -100,7 +100,7 @@ bool Stage::needs_every_step(const SearchOutcome& outcome) const {
 
 Stage::Ending Stage::conclude(Round::Ending ending, const Progress& progress,
                               const ChildControl& control) const {
-  const json result = json::parse(ending.result.json);
+  const json result = parse_result(ending.result.json);
   const bool is_safe = result.at("verdict") == "safe";
   Needs& needs = ending.needs;
   if (is_safe) add_needs(needs, *job_, *roomy_, result.at("bounds"));
@@ -136,7 +136,7 @@ Bounds Stage::raised() const {
 Result Stage::with_raised(Result result) const {
   Bounds used = raised();
   if (used.empty()) return result;
-  json object = json::parse(result.json);
+  json object = parse_result(result.json);
   object["params"] = params_json(*job_);
   object["raised"] = used;
   if (json& violation = object.at("violation"); violation.is_object()) {
@@ -150,7 +150,7 @@ Result Stage::with_raised(Result result) const {
 }
 
 Result Stage::undecided(const Result& result, const Bounds& waiting) const {
-  json object = json::parse(result.json);
+  json object = parse_result(result.json);
   object.update(
       {{"verdict", "incomplete"}, {"reason", undecided_by(*job_, waiting)}, {"caveats", json::array()}});
   object["coverage"]["complete"] = false;

@@ -78,7 +78,7 @@ std::string reply_to(const ReplayRequest& request) {
   const auto start = std::chrono::steady_clock::now();
   Result result = make_result(with_haste(build_program(request.variant), request.is_hasty), request.outcome,
                               request.seconds);
-  nlohmann::json json = nlohmann::json::parse(result.json);
+  nlohmann::json json = parse_result(result.json);
   json["seconds"] = seconds_by_now(request.seconds, start);
   result.json = json_line(json);
   return wire::encode(result);
@@ -145,7 +145,7 @@ std::shared_ptr<const Model> compile_job(const Program& program, const CompileOp
 Result with_larger_bounds(Result result, const Variant& variant, const Bounds& raised,
                           const ChildControl& control) {
   const auto start = std::chrono::steady_clock::now();
-  nlohmann::json json = nlohmann::json::parse(result.json);
+  nlohmann::json json = parse_result(result.json);
   const std::vector<LargerBounds> searches = larger_bounds_to_try(json);
   if (searches.empty()) return result;
   for (const LargerBounds& larger : searches) {
@@ -189,7 +189,7 @@ nlohmann::json profile_job(const Variant& variant, const ChildControl& control) 
 
 void explain_limit(Result& result, const Variant& variant, const ChildControl& control) {
   try {
-    nlohmann::json json = nlohmann::json::parse(result.json);
+    nlohmann::json json = parse_result(result.json);
     if (json.at("verdict") != "incomplete" || json.contains("length") || !is_limit(json.at("reason"))) return;
     json["profile"] = profile_job(variant, control);
     if (!json.at("profile").is_null()) result.json = json_line(json);

@@ -171,8 +171,6 @@ bool rests_on_default_bound(const Program& program, const Trace& trace) {
   }
 }
 
-std::string json_line(const json& value) { return value.dump(-1, ' ', true, json::error_handler_t::replace); }
-
 json param_json(const std::string& text) {
   int64_t number = 0;
   const char* end = text.data() + text.size();
@@ -193,7 +191,7 @@ Result make_result(const Program& program, const SearchOutcome& outcome, double 
                  {"states", outcome.states},
                  {"depth", outcome.depth},
                  {"digest", fmt::format("{:016x}", outcome.digest)},
-                 {"levels", outcome.level_widths},
+                 {"levels", levels_json(outcome.level_widths)},
                  {"transitions", outcome.transitions},
                  {"workers", outcome.workers},
                  {"recoveries", outcome.recoveries},

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "language/program.h"
+#include "report/result_text.h"
 #include "search/outcome.h"
 
 namespace ringcheck {
@@ -68,9 +69,6 @@ bool is_behind_early_trace(const nlohmann::json& result, uint64_t early_depth);
 
 // Gives such a result the violation that was shown. Its reason stays.
 void fall_back_on(nlohmann::json& result, nlohmann::json violation);
-
-// A value on one line, in ASCII, so that it is harmless on a terminal.
-std::string json_line(const nlohmann::json& value);
 
 // The value of `params`: every parameter, as a number or as the name of an enum's value.
 nlohmann::json params_json(const Program& program);

@@ -1,14 +1,6 @@
 """Variants that are refused, or searched at far greater cost, once they pass some size."""
 import os
-import subprocess
-import sys
-
-from known_bugs import BINARY, check, expect, known_bug, ringcheck
-
-# A child's peak starts at its parent's, so the parent must be smaller than pytest.
-METER = """import resource, subprocess, sys
-subprocess.check_call(sys.argv[1:], stdout=subprocess.DEVNULL)
-print(resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss)"""
+from known_bugs import check, expect, known_bug, ringcheck
 
 
 @known_bug("core-16-searches-that-do-not-end")
@@ -27,21 +19,6 @@ def test_a_long_thread_within_the_limits_of_the_language_is_not_refused(tmp_path
         process p on h { %s }""" % ("x = y;" * 12_600))
     done = ringcheck("check", tmp_path / "a.ring", "--max-states=1")
     expect((done.returncode, "too long to compile" in done.stderr), right=(3, False), known=(2, True))
-
-
-def peak_mib(file, messages):
-    command = [BINARY, "check", file, f"-DN={messages}", "--exhaustive", "--workers=1", "--max-depth=1000000"]
-    return int(subprocess.check_output([sys.executable, "-c", METER, *command], timeout=300)) / 1024
-
-
-@known_bug("verdicts-34-memory-grows-with-messages")
-def test_a_ring_of_one_slot_needs_no_more_memory_for_more_messages(tmp_path):
-    (tmp_path / "a.ring").write_text("""param N = 1; fabric { cpu = sc; }
-        host h { mem full: bool; mem slot: 0..N; } stream s: N;
-        process producer on h { for (i in 1..N) { await (!full); slot = i; full = true; } }
-        process consumer on h { for (i in 1..N) { await (full); deliver(s, slot); full = false; } }""")
-    growth_mib = peak_mib(tmp_path / "a.ring", 40_000) - peak_mib(tmp_path / "a.ring", 2000)
-    expect(growth_mib > 8, right=False, known=True)
 
 
 @known_bug("verdicts-new-aborts-of-services-are-slow")

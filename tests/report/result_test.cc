@@ -36,6 +36,15 @@ constexpr const char* kDeliversTwice = R"(
   fabric { } host h { } stream s: 2;
   process p on h { for (i in 1..2) { deliver(s, 1); } })";
 
+TEST(ResultText, KeepsItsLevelsAsTextAndWritesThemAsAList) {
+  for (const std::string levels : {"", "1", "1,20,300"}) {
+    const std::string text = R"({"file":",\"levels\":[7]","levels":[)" + levels + R"(],"states":1})";
+    EXPECT_EQ(parse_result(text).at("levels"), levels.empty() ? json::array() : json(levels));
+    EXPECT_EQ(json_line(parse_result(text)), text);
+  }
+  EXPECT_EQ(json_line({{"levels", levels_json({})}}), R"({"levels":[]})");
+}
+
 // Follows the only run of a program to its violation.
 SearchOutcome outcome_of_only_run(const Program& program) {
   const auto semantics = merged_semantics(program);

@@ -395,7 +395,7 @@ bool JobStore::claim(const Tenure& tenure) {
 }
 
 SavedResult JobStore::ending_of(JobId job, const JobResult& result, BlobBatch& batch) const {
-  json object = json::parse(result.json);
+  json object = parse_result(result.json);
   SavedResult ending{.job = job,
                      .verdict = object.at("verdict"),
                      .states = object.at("states"),
@@ -468,7 +468,7 @@ bool JobStore::end_unreadable(JobId job, uint32_t token) {
 }
 
 void JobStore::save_early_trace(JobId job, const JobResult& result, uint32_t token) {
-  const json violation = json::parse(result.json).at("violation");
+  const json violation = parse_result(result.json).at("violation");
   BlobBatch batch;
   const EarlyTrace early{job, violation.at("depth"), batch.add(json_line(violation)),
                          batch.add(result.trace)};

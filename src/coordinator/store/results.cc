@@ -38,23 +38,11 @@ json stand_in(const Blobs& blobs, const Compiling& compiling, const Job& job, co
   return result;
 }
 
-// A deep result is nearly all levels, which take long and much memory to parse. No string holds a bare quote,
-// so this text is the key, and a list of numbers ends at the first bracket.
-json parse_all_but_levels(const std::string& stored, bool keeps_levels) {
-  constexpr std::string_view kKey = R"(,"levels":[)";
-  const size_t key = stored.find(kKey);
-  if (key == std::string::npos) return json::parse(stored);
-  const size_t begin = key + kKey.size();
-  const size_t end = stored.find(']', key);
-  json result = json::parse(stored.substr(0, begin) + stored.substr(end));
-  if (keeps_levels && end > begin) result["levels"] = stored.substr(begin, end - begin);
-  return result;
-}
-
 json result_of(const Blobs& blobs, const Compiling& compiling, const Job& job,
                const std::optional<std::string>& stored, bool with_levels) {
   if (!stored) return stand_in(blobs, compiling, job, job.ending->result);
-  json result = parse_all_but_levels(*stored, with_levels);
+  json result = parse_result(*stored);
+  if (!with_levels && result.contains("levels")) result["levels"] = json::array();
   // Its scheduler could not read the early trace, or was of a release that has none.
   if (job.early && result.at("verdict") != "violation" &&
       !add_early_violation(blobs, compiling, *job.early, result))

@@ -75,7 +75,7 @@ class PartsRound final : public Round {
   Result for_round(Result result) const override {
     if (progress_.phase != PartsProgress::kParts) return result;
     const auto [states, depth] = progress_.whole;
-    nlohmann::json object = nlohmann::json::parse(result.json);
+    nlohmann::json object = parse_result(result.json);
     object.update({{"states", states},
                    {"depth", depth},
                    {"collision_probability", collision_probability(states)},

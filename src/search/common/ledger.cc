@@ -173,6 +173,7 @@ SearchOutcome Knowledge::outcome_of(const Ending& end) const {
                         .fingerprint_bits = kFingerprintBits,
                         .recoveries = history.recoveries,
                         .workers = std::max(history.most_members, 1U)};
+  outcome.level_widths.reserve(end.levels);
   for (uint32_t level = 0; level < end.levels; ++level) {
     outcome.level_widths.push_back(ledger[level].states.count);
   }
