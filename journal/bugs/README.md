@@ -285,7 +285,7 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [service-new](service-new-deep-progress-passes-4-gib.md) | The progress of one very deep job took a coordinator past 4 GiB | fixed | yes |
 | [store-new](store-new-repeats-ignore-the-quota.md) | A resumed night was written whatever the store's size | fixed | yes |
 | [verdicts-new](verdicts-new-deep-queues-take-small-steps.md) | A deep queue that can time out got no verdict | fixed | yes |
-| [verdicts-new](verdicts-new-hasty-search-misses-a-hang.md) | Beside a service's `abort`, a deferred poll, an old value or an eager store hid a hang | fixed | its first fix, not yet its last |
+| [verdicts-new](verdicts-new-hasty-search-misses-a-hang.md) | Beside a service's `abort`, a deferred poll, an old value or an eager store hid a hang | fixed | yes |
 | [verdicts-new](verdicts-new-late-loads-compile-slowly.md) | A tiny variant under `cpu = arm` could take half a minute to compile | partly fixed | not yet |
 | [verdicts-new](verdicts-new-late-receive-passes-no-load.md) | Under `cpu = arm`, a late `post_recv` passed no load | fixed | yes |
 | [verdicts-new](verdicts-new-no-proof-beside-an-idle-arm.md) | A consumer that may idle and abort lost its proof for any length | fixed | yes |
@@ -296,8 +296,8 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [service-new](service-new-full-store-leaves-no-memory.md) | With a store near its limit, requests take a coordinator past 4 GiB | partly fixed | not yet |
 | [store-new](store-new-flood-deposes-the-scheduler.md) | A full queue and a flood of requests caused elections | fixed | yes |
 | [verdicts-new](verdicts-new-answered-read-ends-the-duplicates.md) | An accepted read was taken for proof that sequence numbers agree | fixed | not yet |
-| [verdicts-new](verdicts-new-early-receive-hides-a-hang.md) | A receive that passed a store was a way out of a hang | fixed | not yet |
-| [verdicts-new](verdicts-new-endless-discards-hide-a-hang.md) | Discards never ran out, and so hid a hang | fixed | its first fix, not yet its last |
+| [verdicts-new](verdicts-new-early-receive-hides-a-hang.md) | A receive that passed a store was a way out of a hang | fixed | by random variants |
+| [verdicts-new](verdicts-new-endless-discards-hide-a-hang.md) | Discards never ran out, and so hid a hang | fixed | its first fix, and its last by random variants |
 | [verdicts-new](verdicts-new-test-passes-no-load.md) | Under `cpu = arm`, a test such as `has_notice` passes too few loads | partly fixed | its earlier fixes, not yet its last |
 | [jobs-new](jobs-new-drain-ends-job-that-fits.md) | A drain ended a job that fits as "does not fit", beside a long neighbour | fixed | its first fix, not yet its last |
 | [jobs-new](jobs-new-drain-in-the-gap-between-searches.md) | A drain that came just between two searches of a job could leave it queued | fixed | not yet |
