@@ -25,7 +25,7 @@ class Coordinators:
             jobs = [{**RESULT, "job": job, **state} for job in body["jobs"]]
         else:
             jobs = [self.jobs.setdefault(entry["key"], {**RESULT, "job": str(len(self.jobs) + 1)})
-                    for entry in body["jobs"]]
+                    for entry in body.get("jobs", [])]
         if fault == 504:
             return fault, {"error": {"code": "fate_unknown", "message": "no commit yet"}}
         return (None, None) if fault == "hang up" else (200, {"jobs": jobs})
@@ -66,6 +66,11 @@ def cluster(tmp_path):
     for server in coordinators.servers:
         server.shutdown()
         server.server_close()
+
+
+def test_a_drain_does_without_a_serial_that_an_older_coordinator_passes_on_raw(cluster):
+    cluster.pages["/api/v1/workers"] = {"workers": [], "serial": {"orders": 0, "token": 2}}
+    assert run("drain", "w0", cluster.option, status=0).stdout == "w0 is draining\n"
 
 
 def test_a_retry_makes_no_second_job(cluster):
