@@ -3,7 +3,7 @@
 Every known bug of 0.3.0, and every one found since. A bug's file tells who found it, how it showed, its cause, its fix and its test.
 The testers are models that did not write the fix.
 
-Of 270 entries: 235 fixed, 21 partly fixed, 8 open, 6 no fix possible.
+Of 271 entries: 236 fixed, 21 partly fixed, 8 open, 6 no fix possible.
 
 An open bug has a test that is expected to fail, which its file names. These have none:
 
@@ -12,7 +12,7 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | It is a gap in testing, and no known bug. | [cluster-13](cluster-13-no-checked-run-at-full-scale.md), [cluster-15](cluster-15-power-loss-untested.md), [cluster-16](cluster-16-simulator-omits-default-search.md), [cluster-17](cluster-17-upgrades-outside-ci.md), [core-17](core-17-few-comparisons-of-reductions.md), [core-21](core-21-shared-code-has-no-judge.md), [the campaign's checks](jobs-new-loosened-campaign-checks.md) |
 | It was never reproduced. | [cluster-12](cluster-12-four-unexplained-events.md) |
 | Only a clock or the timing of faults shows it. | [cluster-08](cluster-08-no-headway-in-failing-fleet.md), [cluster-11](cluster-11-times-to-recover-are-missed.md), [large stores](store-new-large-stores.md) |
-| It takes gigabytes to show. | [jobs-17](jobs-17-trace-too-large-to-replay.md), [a full store](service-new-full-store-leaves-no-memory.md) |
+| It takes minutes or gigabytes to show. | [verdicts-34](verdicts-34-memory-grows-with-messages.md), [jobs-17](jobs-17-trace-too-large-to-replay.md), [a full store](service-new-full-store-leaves-no-memory.md) |
 | The program cannot tell it from a case in which it acts rightly, so there is no answer to demand. | [cluster-04](cluster-04-bad-machines-end-job.md) |
 
 ## The checker
@@ -52,7 +52,7 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [verdicts-31](verdicts-31-deadlock-beside-heartbeats.md) | A plain deadlock beside three heartbeats got no verdict | partly fixed | by its script and random variants |
 | [verdicts-32](verdicts-32-reference-hides-violation-at-limit.md) | In the reference checker, a limit hid a violation at the same depth | fixed | by its script and random variants |
 | [verdicts-33](verdicts-33-hang-beside-large-any-replays-for-minutes.md) | A hang beside a wide `any` replayed for minutes | fixed | by its script and random variants |
-| [verdicts-34](verdicts-34-memory-grows-with-messages.md) | The record of the levels filled a long ring's memory | partly fixed | yes |
+| [verdicts-34](verdicts-34-memory-grows-with-messages.md) | The record of the levels filled a long ring's memory | partly fixed | its first fix, not yet its last |
 
 ## The job store and the operator's tools
 
@@ -319,3 +319,4 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [store-new](store-new-backup-without-log-founds-cluster.md) | Restoring a backup without its log founded a new cluster | fixed | not yet |
 | [store-new](store-new-keys-said-to-be-kept.md) | `credentials` said "the keys are kept" after making new ones | fixed | not yet |
 | [jobs-new](jobs-new-cancel-counts-a-level-too-many.md) | A job that was cancelled just after its search ended had one level too many | fixed | not yet |
+| [cluster-new](cluster-new-drain-fails-during-upgrade.md) | During an upgrade from 0.3.0, `drain` failed at random with a raw JSON error | fixed | not yet |
