@@ -14,7 +14,8 @@ A worker that started while another program held the memory stayed small in the 
 - A worker that runs nothing measures both again, every five seconds and before it starts a job, and takes what is free if that is an eighth more. So a job's second try for room has all that there is by then.
 - The worker keeps its default disk in its folder, and a restart never lowers it. A full disk then refuses writes within the limit, as it does with no restart, and jobs wait for it.
 - Memory is not kept so, since too much of it makes the kernel kill some process, again and again. Instead the scheduler remembers what a worker with no `--memory` had before it restarted.
-  For 24 hours, a job that needs more waits for that worker, as for one that is away.
+  For 24 hours, a job that needs more waits for that worker, as for one that is away. At first it waited even for one that would be too small anyway, which a tester (a model) found:
+  `Shrunk.NoJobWaitsForAWorkerThatWouldBeTooSmallAnyway` was seen to fail for that.
 
 A worker that has never had more is taken at its word: while the other program holds the room, that is all the room that the cluster has.
 

@@ -41,6 +41,14 @@ void sort_by_room(Workers& workers) {
   });
 }
 
+// The largest are first.
+Workers serving_workers(const State& state, const JobEntry& job) {
+  Workers serving = workers_where(
+      state, [&](const WorkerEntry& worker) { return worker.in_service() && !state.excludes(job, worker); });
+  sort_by_room(serving);
+  return serving;
+}
+
 // The best group of these that is worth a try, with any workers that would do as well. Empty if there is
 // none.
 Workers untried_group(const JobEntry& job, Workers workers) {
@@ -173,6 +181,20 @@ Workers drained_workers_of(const State& state, const JobEntry& job) {
   return found;
 }
 
+// With --workers it may get any, so the smallest are counted.
+Workers sure_partners(const State& state, const JobEntry& job, size_t members) {
+  Workers found = serving_workers(state, job);
+  if (job.spec->workers > 0) {
+    const size_t places = job.spec->workers - std::min<size_t>(job.spec->workers, members);
+    std::ranges::reverse(found);
+    found.resize(std::min(places, found.size()));
+  }
+  std::erase_if(found, [&](const WorkerEntry* worker) {
+    return job.failures.faulty.contains(worker->name) || deaths_under(state, job, *worker) > 0;
+  });
+  return found;
+}
+
 bool has_untried_room(const JobEntry& job, const Workers& workers) {
   uint64_t room_bytes = 0;
   for (const WorkerEntry* worker : workers) room_bytes += worker->room_bytes;
@@ -204,9 +226,7 @@ bool can_take_over(const JobEntry& job, const Workers& workers) {
 }
 
 bool can_be_served(const State& state, const JobEntry& job) {
-  Workers serving = workers_where(
-      state, [&](const WorkerEntry& worker) { return worker.in_service() && !state.excludes(job, worker); });
-  sort_by_room(serving);
+  Workers serving = serving_workers(state, job);
   if (job.spec->workers > 0 && job.spec->workers < serving.size()) serving.resize(job.spec->workers);
   return can_take_over(job, serving);
 }
@@ -236,10 +256,16 @@ bool is_too_large(const State& state, const JobEntry& job) {
   if (job.note.shortages.empty() || job.describing) return false;
   Workers awaited =
       workers_where(state, [&](const WorkerEntry& worker) { return is_awaited(state, job, worker); });
-  const auto may_be_larger = [&](const auto* worker) {
-    return worker->room_bytes == 0 || state.shrunk(*worker);
-  };
-  if (std::ranges::any_of(awaited, may_be_larger)) return false;
+  if (std::ranges::count(awaited, 0, &WorkerEntry::room_bytes) > 0) return false;
+  std::deque<WorkerEntry> regrown;
+  for (const WorkerEntry*& worker : awaited) {
+    if (!state.shrunk(*worker)) continue;
+    const uint64_t usual_bytes = worker->usual_memory_bytes;
+    worker = &regrown.emplace_back(
+        WorkerEntry{.name = worker->name,
+                    .memory_limit_bytes = usual_bytes,
+                    .room_bytes = worker->room_bytes - worker->memory_limit_bytes + usual_bytes});
+  }
   std::erase_if(awaited, [&](const auto* worker) {
     return worker->memory_limit_bytes < job.failures.least_memory_bytes;
   });

@@ -22,6 +22,9 @@ uint32_t deaths_under(const State& state, const JobEntry& job, const WorkerEntry
 // The draining workers that the job is on, or may go back to.
 std::vector<const WorkerEntry*> drained_workers_of(const State& state, const JobEntry& job);
 
+// Workers in service with no more room than a group of so many draining ones would get, once it runs out.
+std::vector<const WorkerEntry*> sure_partners(const State& state, const JobEntry& job, size_t members);
+
 // Whether these workers have more room than any group that was too small for the job.
 bool has_untried_room(const JobEntry& job, const std::vector<const WorkerEntry*>& workers);
 

@@ -148,12 +148,15 @@ void take_shortage(State& state, JobEntry& job) {
 }
 
 // A job that no worker in service can take would wait for the drain, and the drain for the job. It goes back
-// once those workers are idle, so that jobs do not crowd them, and not if it has been found too large there.
+// once those workers are idle, so that jobs do not crowd them, and not if it has been found too large there
+// together with those that would join it.
 bool must_return_to_drained(const State& state, const JobEntry& job) {
   if (!job.members.empty() || job.usable > 0) return false;
-  const std::vector<const WorkerEntry*> drained = drained_workers_of(state, job);
+  std::vector<const WorkerEntry*> group = drained_workers_of(state, job);
   const auto is_idle = [](const WorkerEntry* worker) { return worker->jobs().empty(); };
-  return std::ranges::all_of(drained, is_idle) && has_untried_room(job, drained);
+  if (group.empty() || !std::ranges::all_of(group, is_idle)) return false;
+  for (const WorkerEntry* partner : sure_partners(state, job, group.size())) group.push_back(partner);
+  return has_untried_room(job, group);
 }
 
 std::string too_large_reason(const State& state, const JobEntry& job) {

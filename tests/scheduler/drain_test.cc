@@ -306,10 +306,37 @@ TEST_F(Shrunk, TheWaitEndsAfterADay) {
   EXPECT_THAT(*fleet.searches[job].result, HasSubstr("does not fit"));
 }
 
+TEST_F(Shrunk, NoJobWaitsForAWorkerThatWouldBeTooSmallAnyway) {
+  add({0.5, 1});
+  fleet.nodes[0].size = 0.1;
+  fleet.nodes[0].most_size = 0.5;
+  fleet.restart(0);
+  const JobId job = fleet.submit({.states = 3e8, .workers = 1});
+  ASSERT_TRUE(fleet.finish(300));
+  EXPECT_THAT(*fleet.searches[job].result, HasSubstr("does not fit"));
+}
+
 TEST_F(Shrunk, NoJobWaitsForAWorkerThatWasGivenLess) {
   const JobId job = submit_after_a_small_start(0);
   ASSERT_TRUE(fleet.finish(100));
   EXPECT_THAT(*fleet.searches[job].result, HasSubstr("does not fit"));
+}
+
+TEST(Drains, AJobThatIsTooLargeForADrainingWorkerIsTriedThereWithOneThatComesBack) {
+  for (const auto& [states, workers, ending] :
+       {std::tuple(3e8, 0U, "safe"), std::tuple(3e8, 2U, "safe"), std::tuple(5e8, 0U, "does not fit"),
+        std::tuple(3e8, 1U, "does not fit")}) {
+    ModelFleet fleet(2);
+    fleet.stop(1);
+    fleet.run_for(5);
+    const JobId job = fleet.submit({.states = states, .workers = workers});
+    fleet.run_for(5);
+    fleet.scheduler->drain("w0", true);
+    fleet.run_for(300);
+    fleet.restart(1);
+    ASSERT_TRUE(fleet.finish(600));
+    EXPECT_THAT(*fleet.searches[job].result, HasSubstr(ending));
+  }
 }
 
 TEST(Drains, AJobComesBackToADrainingWorkerThoughItsLogsThereHadToGo) {
