@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <array>
+#include <future>
 #include <utility>
 
 #include "net/secrets.h"
@@ -223,10 +224,17 @@ void JobLog::sync() {
 
 void JobLog::space_out(const Transaction& transaction) const {
   constexpr int64_t kBytesPerWrite = kMeanWriteBytes;
+  constexpr size_t kWritesAtOnce = 16;  // They share their syncs, which a slow disk needs.
   int64_t owed = unspaced_bytes_.exchange(0);
   for (const KeyValue& put : transaction.puts) owed += std::ssize(put.value);
-  for (; owed > kBytesPerWrite; owed -= kBytesPerWrite)
-    persist([&](Duration timeout) { etcd_.commit({}, timeout); });
+  while (owed > kBytesPerWrite) {
+    std::vector<std::future<void>> writes;
+    for (; owed > kBytesPerWrite && writes.size() < kWritesAtOnce; owed -= kBytesPerWrite) {
+      writes.push_back(std::async(
+          std::launch::async, [this] { persist([this](Duration timeout) { etcd_.commit({}, timeout); }); }));
+    }
+    for (std::future<void>& write : writes) write.get();
+  }
 }
 
 void JobLog::persist(const std::function<void(Duration)>& call) const {
