@@ -8,9 +8,11 @@ Found by a tester of the operator's tools (a model). 0.3.0 has it too.
 
 **Cause.** A log was held against its high-water mark only if it had entries, so this disk counted as empty. Three empty disks found a new cluster, and did so even beside the word for a restore.
 
-**Fix.** An empty log that ends before its mark is damaged, like any other. And no new cluster is founded while a restore is asked for, which covers a backup that has lost its mark too. The gate asks for another backup, and moves nothing.
+**Fix.** An empty log that ends before its mark is damaged, like any other. So is one beside a tally that has risen or was copied. No new cluster is founded while a restore is asked for, and the manual now asks for it before the start. The gate asks for another backup, and moves nothing.
 
-**Not changed.** Three folders with neither logs nor marks, and no `restore`, are a new cluster.
+**What failed.** The first fix missed a backup that had lost its mark too, if `restore` came after the start, as the manual then had it. Another tester (a model) found that.
+
+**Not changed.** Three folders with no log, mark or tally, and no `restore`, are a new cluster.
 
 **Cost.** To start afresh after a `restore` that found no data, that folder must be emptied too, which withdraws the word. The gate's model showed this, and its operator now does so.
 

@@ -60,16 +60,19 @@ def await_restore(cluster):
     renew_token(cluster)
 
 
-@pytest.mark.parametrize("has_mark", [True, False], ids=["its mark tells", "the word tells"])
-def test_a_backup_without_its_log_founds_no_new_cluster(cluster, has_mark):
+@pytest.mark.parametrize("sign", ["high-water", "tally", "word"])
+def test_a_backup_without_its_log_founds_no_new_cluster(cluster, sign):
     save_job(cluster, 1, 0, 2)
     cluster.down()
     put_in(cluster, 0)
     put_in(cluster, 2)
     (log,) = folder(cluster, 1).glob("etcd/member/wal/*.wal")
     log.write_bytes(b"")
-    if not has_mark:
+    if sign != "high-water":
         (folder(cluster, 1) / "etcd" / "high-water").unlink()
+    if sign != "tally":
+        shutil.rmtree(folder(cluster, 1) / "etcd" / "tally")
+    if sign == "word":
         assert cluster.run("restore", "--dir", folder(cluster, 1)).returncode == 0
     start(cluster, *COORDINATORS)
     assert not serves_unless(cluster, 0, "all three disks are damaged or empty")

@@ -216,10 +216,10 @@ WalReport Gatekeeper::read_disk() {
   log.disk.restored_ms = mark.restored_ms;
   // No proof may fit a backup with the same log and the notes of an earlier round: it could witness a rejoin.
   log.crc ^= static_cast<uint32_t>(mark.standing.round_ms);
-  if (log.disk.index < mark.raft_index ||
-      (!log.disk.empty() && (condemned_ || process_.fails_on_its_data()))) {
-    log.disk.damaged = true;
-  }
+  // A copy that has lost its log and its mark may still have its tally.
+  log.disk.damaged |= log.disk.index < mark.raft_index ||
+                      (log.disk.empty() ? Tally(folder_.data()).examine(0) != Tally::Finding::kNothing
+                                        : condemned_ || process_.fails_on_its_data());
   disk_lost_ = log.disk.damaged || log.disk.empty();
   show(mark);
   return log;
