@@ -28,7 +28,7 @@ Keeping them while there is room would spare most repeats. It needs several sets
 | 0.3.0 promised | now | why |
 |---|---|---|
 | A revoked token stops working everywhere. | A coordinator that was cut off before still tells it which peers it misses and how large the store is. | [It cannot know](bugs/service-11-revoked-token-still-served.md). |
-| A coordinator needs disk for its store, and takes jobs up to three quarters of the quota. | It needs room for four copies, and the memory of the jobs' records counts against the quota. [The API has more limits](#the-apis-limits). | [Large stores](bugs/store-new-large-stores.md) passed its disk and its memory. |
+| A coordinator needs disk for its store, and takes jobs up to three quarters of the quota. | It needs room for four copies, and the memory of the jobs' records counts six times against the quota, whose default so holds about 450,000 ordinary jobs. Beside a full store and queue, a trace's page has [512 MiB and not 768](bugs/service-new-full-store-leaves-no-memory.md). [The API has more limits](#the-apis-limits). | [Large stores](bugs/store-new-large-stores.md) passed its disk and its memory. |
 | A result never changes. | One that is damaged on all three disks is marked so. | No copy is left to show. |
 
 ### The price of the fixes
