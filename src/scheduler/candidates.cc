@@ -181,7 +181,7 @@ Workers drained_workers_of(const State& state, const JobEntry& job) {
   return found;
 }
 
-// With --workers it may get any, so the smallest are counted.
+// A group that is out of room shuns none for long. With --workers it may get any, so the smallest count.
 Workers sure_partners(const State& state, const JobEntry& job, size_t members) {
   Workers found = serving_workers(state, job);
   if (job.spec->workers > 0) {
@@ -189,9 +189,6 @@ Workers sure_partners(const State& state, const JobEntry& job, size_t members) {
     std::ranges::reverse(found);
     found.resize(std::min(places, found.size()));
   }
-  std::erase_if(found, [&](const WorkerEntry* worker) {
-    return job.failures.faulty.contains(worker->name) || deaths_under(state, job, *worker) > 0;
-  });
   return found;
 }
 

@@ -339,6 +339,18 @@ TEST(Drains, AJobThatIsTooLargeForADrainingWorkerIsTriedThereWithOneThatComesBac
   }
 }
 
+TEST(Drains, AJobGoesOnWithADrainingWorkerAndOneThatDiedUnderIt) {
+  ModelFleet fleet(2);
+  const JobId job = fleet.submit({.states = 3e8});
+  ASSERT_TRUE(fleet.run_until([&] { return fleet.searches[job].states > 2.2e8; }, 60));
+  fleet.scheduler->drain("w0", true);
+  fleet.kill(1);
+  fleet.run_for(120);
+  fleet.restart(1);
+  ASSERT_TRUE(fleet.finish(120));
+  EXPECT_EQ(fleet.searches[job].result, "safe");
+}
+
 TEST(Drains, AJobComesBackToADrainingWorkerThoughItsLogsThereHadToGo) {
   ModelFleet fleet(1, uint64_t{1} << 30);
   fleet.shares_room = true;
