@@ -3,7 +3,7 @@
 Every known bug of 0.3.0, and every one found since. A bug's file tells who found it, how it showed, its cause, its fix and its test.
 The testers are models that did not write the fix.
 
-Of 272 entries: 237 fixed, 21 partly fixed, 8 open, 6 no fix possible.
+Of 273 entries: 237 fixed, 21 partly fixed, 9 open, 6 no fix possible.
 
 An open bug has a test that is expected to fail, which its file names. These have none:
 
@@ -270,8 +270,8 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [verdicts-new](verdicts-new-probe-of-a-failed-path-is-undecided.md) | A probe that goes on over a failed path gets no verdict | open |  |
 | [store-new](store-new-move-during-upgrade.md) | A move in the middle of an upgrade needs a `restore` | no fix possible |  |
 | [verdicts-new](verdicts-new-receive-passes-an-earlier-store.md) | A `post_recv` could pass its thread's earlier store | fixed | yes, and found a gap |
-| [service-new](service-new-many-parameters-are-refused.md) | A job that set over 10,000 parameters was refused | fixed | not yet |
-| [service-new](service-new-report-reads-part-of-a-night.md) | `GET /report` judged only part of a night whose `safe` jobs leave much unreached | fixed | its first fix, not yet its last |
+| [service-new](service-new-many-parameters-are-refused.md) | A job that set over 10,000 parameters was refused | fixed | yes |
+| [service-new](service-new-report-reads-part-of-a-night.md) | `GET /report` judged only part of a night whose `safe` jobs leave much unreached | fixed | its first fix, and its last on small nights only |
 | [verdicts-new](verdicts-new-many-late-loads-are-undecided.md) | Under `cpu = arm`, a correct ring with many loads before a store gets no verdict | open |  |
 | [reports-new](reports-new-late-request-ends-an-undone-edit.md) | A late request completed a night that undid an edit | fixed | yes |
 | [reports-new](reports-new-namesakes-that-claim-one-name.md) | A manifest that states another's name replaces its jobs | no fix possible |  |
@@ -293,7 +293,7 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [verdicts-new](verdicts-new-what-the-model-assumes.md) | Adapters can do things that the model leaves out | partly fixed | yes, and found a gap |
 | [verdicts-new](verdicts-new-work-behind-a-test-of-the-length.md) | "Safe for every N", though one length hangs | fixed | its first fix, not yet its last |
 | [jobs-new](jobs-new-full-disk-rejoins-and-restarts-job.md) | A worker with a full disk kept sending a job back to its start | fixed | yes, and found a gap |
-| [service-new](service-new-full-store-leaves-no-memory.md) | With a store near its limit, requests take a coordinator past 4 GiB | partly fixed | not yet |
+| [service-new](service-new-full-store-leaves-no-memory.md) | With a store near its limit, requests take a coordinator past 4 GiB | partly fixed | not its limit, and found a gap |
 | [store-new](store-new-flood-deposes-the-scheduler.md) | A full queue and a flood of requests caused elections | fixed | yes |
 | [verdicts-new](verdicts-new-answered-read-ends-the-duplicates.md) | An accepted read was taken for proof that sequence numbers agree | fixed | not yet |
 | [verdicts-new](verdicts-new-early-receive-hides-a-hang.md) | A receive that passed a store was a way out of a hang | fixed | by random variants |
@@ -306,10 +306,10 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [reports-new](reports-new-namesake-completes-a-cut-night.md) | A namesake's run made a night that was cut short pass | fixed | yes, and found a gap |
 | [reports-new](reports-new-same-checkout-refused-over-an-error.md) | A second checkout was refused as a namesake if a variant did not compile | fixed | yes |
 | [store-new](store-new-old-release-counts-as-gone-back.md) | In an upgrade from 0.3.0, one lost disk needed a `restore` | fixed | yes |
-| [store-new](store-new-unwritable-stores-stay-damaged.md) | Sound stores that took no writes for a while stayed "damaged" | fixed | not yet |
+| [store-new](store-new-unwritable-stores-stay-damaged.md) | Sound stores that took no writes for a while stayed "damaged" | fixed | only with a `restore` during its retries |
 | [reports-new](reports-new-namesake-replaces-a-refusal.md) | A namesake replaced the record of a variant that the cluster had refused | fixed | not yet |
 | [reports-new](reports-new-run-across-noon.md) | A run that went on past the coordinators' noon passed without its earlier jobs | fixed | yes, and found a gap |
-| [reports-new](reports-new-output-overwrites-a-needed-file.md) | An output could overwrite the token, a key or an import | fixed | not yet |
+| [reports-new](reports-new-output-overwrites-a-needed-file.md) | An output could overwrite the token, a key or an import | fixed | yes |
 | [reports-new](reports-new-saved-night-called-unsaved.md) | `nightly` said that a saved night "is not all saved" | fixed | not yet |
 | [jobs-new](jobs-new-judge-refuses-waypoint-lost-to-full-disk.md) | The simulator failed nights in which a full disk cost a waypoint | fixed | by a review |
 | [verdicts-new](verdicts-new-way-out-across-a-receive.md) | A loop that ends only if a load passes a store across a `post_recv` is called stuck | open |  |
@@ -320,4 +320,5 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [store-new](store-new-keys-said-to-be-kept.md) | `credentials` said "the keys are kept" after making new ones | fixed | not yet |
 | [jobs-new](jobs-new-cancel-counts-a-level-too-many.md) | A job that was cancelled just after its search ended had one level too many | fixed | not yet |
 | [cluster-new](cluster-new-drain-fails-during-upgrade.md) | During an upgrade from 0.3.0, `drain` failed at random with a raw JSON error | fixed | not yet |
-| [jobs-new](jobs-new-drain-and-job-wait-for-each-other.md) | A drain and a job waited for each other, after another worker had been away | fixed | not yet |
+| [jobs-new](jobs-new-drain-and-job-wait-for-each-other.md) | A drain and a job waited for each other, after another worker had been away | fixed | yes, and found a gap |
+| [store-new](store-new-crash-in-first-start.md) | A crash during a cluster's first start can lock it out | open |  |
