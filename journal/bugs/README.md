@@ -3,7 +3,7 @@
 Every known bug of 0.3.0, and every one found since. A bug's file tells who found it, how it showed, its cause, its fix and its test.
 The testers are models that did not write the fix.
 
-Of 273 entries: 237 fixed, 21 partly fixed, 9 open, 6 no fix possible.
+Of 274 entries: 237 fixed, 21 partly fixed, 10 open, 6 no fix possible.
 
 An open bug has a test that is expected to fail, which its file names. These have none:
 
@@ -11,7 +11,7 @@ An open bug has a test that is expected to fail, which its file names. These hav
 |---|---|
 | It is a gap in testing, and no known bug. | [cluster-13](cluster-13-no-checked-run-at-full-scale.md), [cluster-15](cluster-15-power-loss-untested.md), [cluster-16](cluster-16-simulator-omits-default-search.md), [cluster-17](cluster-17-upgrades-outside-ci.md), [core-17](core-17-few-comparisons-of-reductions.md), [core-21](core-21-shared-code-has-no-judge.md), [the campaign's checks](jobs-new-loosened-campaign-checks.md) |
 | It was never reproduced. | [cluster-12](cluster-12-four-unexplained-events.md) |
-| Only a clock or the timing of faults shows it. | [cluster-08](cluster-08-no-headway-in-failing-fleet.md), [cluster-11](cluster-11-times-to-recover-are-missed.md), [large stores](store-new-large-stores.md) |
+| Only a clock or the timing of faults shows it. | [cluster-08](cluster-08-no-headway-in-failing-fleet.md), [cluster-11](cluster-11-times-to-recover-are-missed.md), [large stores](store-new-large-stores.md), [a restart of a draining worker](jobs-new-restart-of-draining-worker-strands-young-job.md) |
 | It takes minutes or gigabytes to show. | [verdicts-34](verdicts-34-memory-grows-with-messages.md), [jobs-17](jobs-17-trace-too-large-to-replay.md), [a full store](service-new-full-store-leaves-no-memory.md) |
 | The program cannot tell it from a case in which it acts rightly, so there is no answer to demand. | [cluster-04](cluster-04-bad-machines-end-job.md) |
 
@@ -52,7 +52,7 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [verdicts-31](verdicts-31-deadlock-beside-heartbeats.md) | A plain deadlock beside three heartbeats got no verdict | partly fixed | by its script and random variants |
 | [verdicts-32](verdicts-32-reference-hides-violation-at-limit.md) | In the reference checker, a limit hid a violation at the same depth | fixed | by its script and random variants |
 | [verdicts-33](verdicts-33-hang-beside-large-any-replays-for-minutes.md) | A hang beside a wide `any` replayed for minutes | fixed | by its script and random variants |
-| [verdicts-34](verdicts-34-memory-grows-with-messages.md) | The record of the levels filled a long ring's memory | partly fixed | its first fix, not yet its last |
+| [verdicts-34](verdicts-34-memory-grows-with-messages.md) | The record of the levels filled a long ring's memory | partly fixed | its first fix, and only the output of its last |
 
 ## The job store and the operator's tools
 
@@ -299,8 +299,8 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [verdicts-new](verdicts-new-early-receive-hides-a-hang.md) | A receive that passed a store was a way out of a hang | fixed | by random variants |
 | [verdicts-new](verdicts-new-endless-discards-hide-a-hang.md) | Discards never ran out, and so hid a hang | fixed | its first fix, and its last by random variants |
 | [verdicts-new](verdicts-new-test-passes-no-load.md) | Under `cpu = arm`, a test such as `has_notice` passes too few loads | partly fixed | yes, and found a gap |
-| [jobs-new](jobs-new-drain-ends-job-that-fits.md) | A drain ended a job that fits as "does not fit", beside a long neighbour | fixed | its first fix, not yet its last |
-| [jobs-new](jobs-new-drain-in-the-gap-between-searches.md) | A drain that came just between two searches of a job could leave it queued | fixed | not yet |
+| [jobs-new](jobs-new-drain-ends-job-that-fits.md) | A drain ended a job that fits as "does not fit", beside a long neighbour | fixed | yes, but not its wait of five minutes |
+| [jobs-new](jobs-new-drain-in-the-gap-between-searches.md) | A drain that came just between two searches of a job could leave it queued | fixed | tried, but may not have triggered it |
 | [jobs-new](jobs-new-drain-strands-replay-and-set-aside-job.md) | A drain stranded a job that was set aside, or whose replay had to be repeated | fixed | yes, and found a gap |
 | [jobs-new](jobs-new-mended-worker-loses-to-crash-loop.md) | A job stayed on a worker in a crash loop, beside an idle one that had failed it once | fixed | not yet |
 | [reports-new](reports-new-namesake-completes-a-cut-night.md) | A namesake's run made a night that was cut short pass | fixed | yes, and found a gap |
@@ -318,7 +318,8 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [reports-new](reports-new-refusal-ends-an-unseen-run.md) | After a refusal, `nightly` ended a run that was cut short and that it had never seen | fixed | tried, but not with its trigger |
 | [store-new](store-new-backup-without-log-founds-cluster.md) | Restoring a backup without its log founded a new cluster | fixed | yes, and found a gap |
 | [store-new](store-new-keys-said-to-be-kept.md) | `credentials` said "the keys are kept" after making new ones | fixed | not yet |
-| [jobs-new](jobs-new-cancel-counts-a-level-too-many.md) | A job that was cancelled just after its search ended had one level too many | fixed | not yet |
+| [jobs-new](jobs-new-cancel-counts-a-level-too-many.md) | A job that was cancelled just after its search ended had one level too many | fixed | under load only |
 | [cluster-new](cluster-new-drain-fails-during-upgrade.md) | During an upgrade from 0.3.0, `drain` failed at random with a raw JSON error | fixed | not yet |
 | [jobs-new](jobs-new-drain-and-job-wait-for-each-other.md) | A drain and a job waited for each other, after another worker had been away | fixed | yes, and found a gap |
 | [store-new](store-new-crash-in-first-start.md) | A crash during a cluster's first start can lock it out | open |  |
+| [jobs-new](jobs-new-restart-of-draining-worker-strands-young-job.md) | A restart of a draining worker leaves a young job queued | open |  |
