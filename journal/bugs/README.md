@@ -3,7 +3,7 @@
 Every known bug of 0.3.0, and every one found since. A bug's file tells who found it, how it showed, its cause, its fix and its test.
 The testers are models that did not write the fix.
 
-Of 274 entries: 237 fixed, 21 partly fixed, 10 open, 6 no fix possible.
+Of 277 entries: 237 fixed, 21 partly fixed, 13 open, 6 no fix possible.
 
 An open bug has a test that is expected to fail, which its file names. These have none:
 
@@ -323,3 +323,6 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [jobs-new](jobs-new-drain-and-job-wait-for-each-other.md) | A drain and a job waited for each other, after another worker had been away | fixed | yes, and found a gap |
 | [store-new](store-new-crash-in-first-start.md) | A crash during a cluster's first start can lock it out | open |  |
 | [jobs-new](jobs-new-restart-of-draining-worker-strands-young-job.md) | A restart of a draining worker leaves a young job queued | open |  |
+| [verdicts-new](verdicts-new-test-passes-no-unlock.md) | Under `cpu = arm`, a test passes no load in an `atomic` block before it | open |  |
+| [verdicts-new](verdicts-new-write-takes-an-old-acknowledgement.md) | A write can take the acknowledgement of one from before a reset | open |  |
+| [verdicts-new](verdicts-new-strays-multiply-the-states.md) | Strays and early tests multiply the states of correct rings | open |  |

@@ -36,3 +36,30 @@ def test_a_copy_of_an_acknowledged_atomic_outlives_a_reset(tmp_path):
         service receiver on rx { await (asked); reset(q); }
         invariant rx.x <= 1;"""
     expect(check(tmp_path, text)["verdict"], right="incomplete", known="safe")
+
+
+@known_bug("verdicts-new-test-passes-no-unlock")
+def test_a_test_passes_a_load_in_an_atomic_block_on_arm(tmp_path):
+    text = """fabric { cpu = arm; } host tx { } host rx { mem over: bool; }
+        qp q: tx <-> rx { landing = ordered; } process sender on tx { send(q, 0); write(q, rx.over, true); }
+        process receiver on rx { var seen: bool; %s if (seen) { assert(has_notice(q)); } }"""
+    assert check(tmp_path, text % "seen = over;")["verdict"] == "violation"
+    expect(check(tmp_path, text % "atomic { seen = over; }")["verdict"], right="violation", known="safe")
+
+
+@known_bug("verdicts-new-write-takes-an-old-acknowledgement")
+def test_a_write_can_take_the_acknowledgement_of_one_from_before_a_reset(tmp_path):
+    """A read behind all that matters is enough to make the first write leave strays."""
+    text = """fabric { cpu = sc; } host tx { mem seen: bool; mem ready: bool; mem got: bool; }
+        host rx { mem x: bool; mem y: bool; mem asked: bool; mem told: bool; }
+        qp q: tx <-> rx; qp side: tx <-> rx;
+        process sender on tx {
+          write(q, rx.x, true); await (seen); reset(q); write(side, rx.asked, true); await (ready);
+          write(q, rx.y, true); if (poll(q) == OK) { write(side, rx.told, true); } %s
+        }
+        process receiver on rx {
+          await (x); write(side, tx.seen, true); await (asked); reset(q); write(side, tx.ready, true);
+          await (told); settle(q); assert(y);
+        }"""
+    assert check(tmp_path, text % "read(q, rx.x, got); poll(q);")["verdict"] == "incomplete"
+    expect(check(tmp_path, text % "")["verdict"], right="incomplete", known="safe")

@@ -45,3 +45,17 @@ def test_a_short_loop_that_loads_and_stores_needs_no_fence_to_compile_quickly_on
         return os.times().children_user - before
 
     expect(processor_s("") > 5 * processor_s("load_fence;"), right=False, known=True)
+
+
+@known_bug("verdicts-new-strays-multiply-the-states")
+def test_a_reset_that_waits_for_drained_does_not_multiply_the_states(tmp_path):
+    text = """fabric { loss = 1; } host tx { } host rx { mem word[8]: bool; }
+        qp link: tx <-> rx { depth = 8; } qp side: tx <-> rx { path = 1; reliable = true; }
+        process sender on tx {
+          for (i in 0..7) { write(link, rx.word[i], true, signaled = i == 7); }
+          if (poll(link) != OK) { await (drained(link)); send(side, 0); }
+        }
+        service manager on rx { recv(side); close(link); await (drained(link)); reset(link); }"""
+    fresh, same = (check(tmp_path, text, f"-Dfabric.reuse={reuse}") for reuse in ("fresh", "same"))
+    assert fresh["verdict"] == same["verdict"] == "safe"
+    expect(same["states"] > 5 * fresh["states"], right=False, known=True)
