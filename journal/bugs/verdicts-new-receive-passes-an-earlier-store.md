@@ -15,12 +15,16 @@ have ended with no violation, and so would a cancelled job. That is worse than a
 Making every such pool late from the start costs as much, and correct rings would pay it too.
 
 **Fix.** I had ruled out a fence, since it loses the runs in which a load passes those stores. That was a wrong guess: the round with late receives has them, and already followed just there. So the first round
-now has an `mfence` before each `post_recv` that a store can precede. It is an ordinary program with fewer runs than the real one, where it had more, and no reduction needs a new argument. Traces of 0.3.0 replay under the old rule.
+now waits for the store buffer before each `post_recv` that a store can precede. It has fewer runs than the real program, where it had more. Traces of 0.3.0 replay under the old rule.
 
 **Cost.** A bug that needs a load to pass a store across a `post_recv` is found only in the second round. A hang whose only way out is such a run is reported as one. `rsocket-credits`, the one example with such a store, still ends with 206,633 states.
 
 **Tests.** `test_a_receive_stays_behind_its_threads_stores` and `posted-receive-passes-no-store.ring`, which fail on the build before. That litmus test used to expect the false violation.
 `test_a_load_passes_a_store_across_a_receive` shows that the second round follows.
+
+**What its tester found.** A tester (a model) held 1,241 variants against literal steps with late receives, and found no wrong verdict, but two regressions. The wait was at first an `mfence`, which under `cpu = arm` also orders loads. So a
+missing `load_fence` in an ordinary ring was found only in the second round, after 1.9 million states for 24,000. It is now a step of its own that orders no loads: `test_the_first_round_lets_a_store_pass_a_load_across_a_receive_on_arm`.
+And `--all-kinds` missed a kind that needs the second round, so it now has late receives from the start: `test_all_kinds_has_one_that_needs_a_late_receive`. Both tests fail on the first fix.
 
 **Earlier mends.** Under `cpu = arm` a late receive has a `store_fence` before it, as drivers put one before a doorbell. `simulate` has late receives.
 A later tester (a model) found that the first round lacked that fence, so a later store passed an earlier one there. Every `post_recv` now has it: `arm-post-recv-orders-stores.ring`, a violation with the program from before.

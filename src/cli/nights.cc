@@ -110,7 +110,8 @@ Night compare_night(Client& client, const NightScope& scope, const std::string& 
   add_unfinished_submissions(night, jobs, [&](const std::string& user, const std::string& run) {
     const std::string filters =
         fmt::format("&user={}&tag={}:{}", url_encoded(user), kRunTag, url_encoded(run));
-    return list_jobs(client, filters, 1).jobs.at(0).at("tags");
+    const std::string until = scope.manifest.empty() ? "&night=" + url_encoded(date) : "";
+    return list_jobs(client, filters + until, 1).jobs.at(0).at("tags");
   });
   return night;
 }

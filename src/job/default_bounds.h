@@ -39,7 +39,10 @@ void add_needs(Needs& needs, const Program& written, const Program& searched, co
 // The bounds of `searched` on which a result can rest that lacks room.
 Bounds default_notice_bounds(const Program& searched);
 
-// What makes every `post_recv` of `searched` late. They then fill store buffers, so a default `stores` grows.
+// What makes every `post_recv` of `searched` late.
+Bounds late_receives_of_all_pools(const Program& searched);
+
+// The same, with a larger default `stores`, since they then fill store buffers.
 Bounds all_late_receives(const Program& searched);
 
 // `raised`, with the late receives, or else with a larger value for each bound that is waiting. Nothing, if

@@ -66,6 +66,8 @@ json search_with(Variant variant, Bounds raised, const LargerBounds& larger) {
     return needs.empty() ? safe : json();
   }
   if (has_any_length(program)) return nullptr;  // An alarm is no violation.
+  // To go on past such a state would take work that nothing counts.
+  if (search.standing() == LoneSearch::Standing::kUndecided) return nullptr;
   // Only the full search decides `stuck`, and gives a path to replay. It need not go much further.
   ThreadOptions options;
   options.threads = 1;

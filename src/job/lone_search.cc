@@ -26,8 +26,11 @@ void LoneSearch::work() {
   if (shard_.out_of_memory()) throw std::bad_alloc();
   const LevelSummary summary = shard_.summary();
   open_work_ = summary.work;
-  if (summary.least_finding || summary.given_up || shard_.expander().suspect()) {
+  const std::optional<Suspect>& suspect = shard_.expander().suspect();
+  if (summary.least_finding || (suspect && suspect->stuck)) {
     standing_ = Standing::kUnproved;
+  } else if (summary.given_up || suspect) {
+    standing_ = Standing::kUndecided;
   } else if (shard_.unexpanded() == 0 && !shard_.settle() && !shard_.out_of_memory()) {
     close_level();
   }

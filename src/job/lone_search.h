@@ -14,7 +14,8 @@ class LoneSearch {
   enum class Standing : uint8_t {
     kSearching,
     kSafe,
-    kUnproved,  // It met a violation, or a state that may be stuck.
+    kUnproved,   // It met a violation, or a state that is stuck.
+    kUndecided,  // It met a state that may be stuck.
   };
 
   explicit LoneSearch(std::shared_ptr<const Model> model);

@@ -120,7 +120,8 @@ void judge_night(Night& night, const std::vector<nlohmann::json>& jobs,
                  const std::vector<nlohmann::json>& before, bool require_covers,
                  const StatementsOfJob& statements_of);
 
-// The tags of a user's newest job with this value of kRunTag, whatever its night and the report's filters.
+// The tags of a user's newest job with this value of kRunTag, up to the report's night and whatever its other
+// filters.
 using NewestTags = std::function<nlohmann::json(const std::string& user, const std::string& run)>;
 
 // How many more jobs a `nightly` had to submit when it stopped; empty if none stopped. `jobs` are some of one

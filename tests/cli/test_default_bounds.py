@@ -361,17 +361,36 @@ def test_a_receive_stays_behind_its_threads_stores(tmp_path, cpu, late):
     check(variant(tmp_path, PASSES_A_STORE % "post_recv(pool); marked = true;"), *options, status=1)
 
 
-@pytest.mark.parametrize("cpu", ["tso", "arm"])
-def test_a_load_passes_a_store_across_a_receive(tmp_path, cpu):
-    """The first round has no such run, so the second must follow."""
+@pytest.mark.parametrize("cpu, raised", [("tso", {"late_receives.link": 1}), ("arm", None)])
+def test_a_load_passes_a_store_across_a_receive(tmp_path, cpu, raised):
+    """The first round has such a run only by an old value, so on x86 the second must follow."""
     text = """fabric { } host tx { } host rx { mem x: bool; mem y: bool; mem saw: 0..2; }
         receives pool on rx: 1 = 0; qp link: tx <-> rx { receives = pool; }
         process filler on rx { x = true; %s post_recv(pool); if (y) { cpu_fetch_add(saw, 1); } }
         process other on rx { y = true; mfence; if (x) { cpu_fetch_add(saw, 1); } }
         final rx.saw > 0;"""
     result = check(variant(tmp_path, text % ""), f"-Dfabric.cpu={cpu}", status=1)
-    assert (result["violation"]["kind"], result["raised"]) == ("final", {"late_receives.link": 1})
+    assert (result["violation"]["kind"], result.get("raised")) == ("final", raised)
     assert "raised" not in check(variant(tmp_path, text % "mfence;"), f"-Dfabric.cpu={cpu}", status=0)
+
+
+def test_all_kinds_has_one_that_needs_a_late_receive(tmp_path):
+    text = """fabric { } host tx { } host rx { mem x: bool; mem y: bool; mem saw: 0..2; }
+        receives pool on rx: 1 = 0; qp link: tx <-> rx { receives = pool; }
+        process filler on rx { x = true; post_recv(pool); if (y) { cpu_fetch_add(saw, 1); } }
+        process other on rx { y = true; mfence; if (x) { cpu_fetch_add(saw, 1); } }
+        process gambler on tx { var luck: 0..1 = any(0, 1); assert(luck == 0); }
+        final rx.saw > 0;"""
+    result = check(variant(tmp_path, text), "--all-kinds", status=1)
+    assert {violation["kind"] for violation in result["violations"]} == {"assertion", "final"}
+
+
+def test_the_first_round_lets_a_store_pass_a_load_across_a_receive_on_arm(tmp_path):
+    text = """fabric { cpu = arm; } host tx { } host rx { mem slot: bool; mem freed: bool; mem count: 0..1; }
+        receives pool on rx: 1 = 0; qp link: tx <-> rx { receives = pool; }
+        process reader on rx { count = 1; var was: bool = slot; post_recv(pool); freed = true; assert(!was); }
+        process writer on rx { await (freed); mfence; slot = true; }"""
+    assert "raised" not in check(variant(tmp_path, text), status=1)
 
 
 def test_a_receive_that_passes_a_store_is_no_way_out_of_a_hang(tmp_path):

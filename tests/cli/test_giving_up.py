@@ -99,6 +99,21 @@ def test_a_consumer_whose_first_arm_probes_is_judged_for_any_length(tmp_path, te
     check(tmp_path / "a.ring", "-DN=any", status=status)
 
 
+def test_the_search_with_larger_bounds_stops_at_a_doubtful_state(tmp_path):
+    """To go on there takes many minutes."""
+    (tmp_path / "a.ring").write_text("""fabric { link_failures = 1; cpu = arm; stores = 2; unplaced = 3; }
+        host a { mem status: bool; mem beat: bool; } host b { mem x: bool; } qp data: a <-> b;
+        process sender on a {
+          write(data, b.x, true);
+          if (poll(data) != OK) { status = true; loop { beat = false; } }
+        }
+        service monitor on a { write(data, b.x, true); await (beat); }
+        service watchdog on a { await (status); status = false; abort; }
+        service heart[2] on a { loop { beat = false; } }""")
+    [larger] = check(tmp_path / "a.ring", status=0)["larger_bounds"]
+    assert larger["verdict"] == "incomplete"
+
+
 def test_a_violation_behind_a_watchdog_and_a_heartbeat_is_known_to_be_the_shortest():
     assert check(BESIDE_A_HEARTBEAT, "-DBROKEN=true", status=1)["violation"]["minimal"]
 

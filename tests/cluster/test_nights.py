@@ -81,6 +81,22 @@ def test_a_run_that_goes_on_in_the_next_night_is_judged_whole(start_cluster, tmp
     assert (counts["as_expected"], counts["unexpected"]) == (1, 1)
 
 
+def test_a_run_that_is_resumed_after_noon_does_not_pass_in_its_own_night(start_cluster, tmp_path, monkeypatch):
+    manifest = manifest_of(tmp_path, "resumed", "good.ring", "bad.ring")
+    (tmp_path / "bad.ring").write_text(VARIANT.replace("BUG = 0", "BUG = 1"))
+    nightly = ["nightly", manifest, "--night=2001-02-03", "--user=ada"]
+    monkeypatch.setenv("TZ", "WEST+12")
+    cluster = start_cluster(1, port_offset=50)
+    first, = cluster.submit(0, request_of_killed(cluster, *nightly)[0], user="ada")
+    cluster.jobs("wait", first["job"])
+    cluster.down()
+    monkeypatch.setenv("TZ", "EAST-12")
+    cluster.up()
+    assert cluster.run(*nightly, "--wait").returncode == cluster.run("report").returncode == 1
+    assert cluster.run("report", "--night", first["night"]).returncode == 2
+    assert cluster.call(0, f"/report?night={first['night']}")["counts"]["not_submitted"] == 1
+
+
 def test_weakened_jobs_take_no_room_in_a_report(cluster, tmp_path):
     (tmp_path / "a.ring").write_text(VARIANT)
     submit = ["submit", "--user=weak", "--wait", "--assumptions"]

@@ -263,7 +263,7 @@ void ThreadWriter::write_instruction(Pc pc) {
     case Code::kDeliver: for_picked(pc, [&](uint32_t stream) { write_delivery(at, stream); }); break;
     case Code::kAbort: return write_abort(at);
     case Code::kCut: return code_.leave(at.is_avoidable ? kCutShort : kAborted);
-    case Code::kFence: wait_if(state_.stores.size(code_), pc); break;
+    case Code::kFence: case Code::kAwaitStores: wait_if(state_.stores.size(code_), pc); break;
     case Code::kLoadFence: break;
     case Code::kStoreFence: buffer_.fence(); break;
     case Code::kCpuFetchAdd: case Code::kCpuCompareSwap: write_cpu_atomic(pc); break;

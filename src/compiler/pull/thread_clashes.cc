@@ -170,6 +170,7 @@ Puller::Pull Puller::list_for_waiting(uint32_t thread, Pc pc, uint32_t operand, 
       return Pull::kUntilReady;
     case Code::kStore:
     case Code::kFence:
+    case Code::kAwaitStores:
       list_commits(thread);
       return Pull::kUntilReady;
     case Code::kFinishSettle:

@@ -192,7 +192,8 @@ std::string NightReports::judge(const JobQuery& query, const std::function<void(
     }
   }
   add_unfinished_submissions(night, jobs, [&](const std::string& user, const std::string& run) {
-    const JobQuery newest({{"user", user}, {"tag", fmt::format("{}:{}", kRunTag, run)}, {"limit", "1"}});
+    const JobQuery newest(
+        {{"user", user}, {"tag", fmt::format("{}:{}", kRunTag, run)}, {"night", night.date}, {"limit", "1"}});
     return log_.read([&](const JobIndex& index) {
       return json(index.find(newest.page(index, {}).jobs.at(0))->submission.tags);
     });

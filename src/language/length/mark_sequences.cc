@@ -155,6 +155,7 @@ class Marking {
       case Code::kBeginRevoke:
       case Code::kFinishRevoke:
       case Code::kFence:
+      case Code::kAwaitStores:
       case Code::kLoadFence:
       case Code::kStoreFence:
       case Code::kChoose:

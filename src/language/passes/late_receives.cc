@@ -11,7 +11,7 @@
 namespace ringcheck::language {
 namespace {
 
-constexpr std::string_view kOfReceive = "orders its stores before a receive";  // As the text of a fence.
+constexpr std::string_view kOfReceive = "receive";  // As the text of a fence.
 
 void add_barriers(Thread& thread) {
   for (Pc pc = 0; pc < thread.code.size(); ++pc) {
@@ -63,7 +63,7 @@ void keep_receives_behind_stores(Program& program, Thread& thread) {
     if (barrier.code != Code::kStoreFence || barrier.text != kOfReceive) continue;
     const Instruction& receive = thread.code[barrier.next];
     if (receive.code == Code::kPostRecv && follows_store[pc]) {
-      barrier.code = Code::kFence;
+      barrier.code = Code::kAwaitStores;
       program.pools[receive.number].waits_for_stores = true;
     } else if (program.cpu != Cpu::kArm) {
       barrier.code = Code::kJump;

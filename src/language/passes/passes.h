@@ -49,9 +49,9 @@ void drop_needless_counters(Thread& thread);
 // Turns `post_recv` into a store, where QueuePair::late_receives asks for that.
 void buffer_receives(Program& program);
 
-// Puts an `mfence` before each other `post_recv` that could pass a buffered store, which no real one does.
-// That leaves out some real runs, so it sets SharedQueue::waits_for_stores. The flow must be simplified, and
-// stays so.
+// Makes each other `post_recv` wait for the buffered stores that it could pass, which no real one does. That
+// leaves out some real runs, so it sets SharedQueue::waits_for_stores. The flow must be simplified, and stays
+// so.
 void keep_receives_behind_stores(Program& program, Thread& thread);
 
 // For `cpu = arm`. It must follow let_stores_pass_loads(), which needs the code in the order of its text.

@@ -30,7 +30,8 @@ class Surroundings {
 
   // The steps that pass no earlier store, and let no later one do so.
   static bool orders_stores(Code code) {
-    return code == Code::kPost || code == Code::kPostRecv || code == Code::kStoreFence || is_cpu_atomic(code);
+    return code == Code::kPost || code == Code::kPostRecv || code == Code::kStoreFence ||
+           code == Code::kAwaitStores || is_cpu_atomic(code);
   }
 
  private:

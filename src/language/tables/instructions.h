@@ -47,6 +47,7 @@ enum class Code : uint8_t {
   kAbort,
   kCut,  // The assumption `number` was false, so the run ends.
   kFence,
+  kAwaitStores,  // As kFence, but it orders no loads. No statement says this.
   kLoadFence,
   kStoreFence,
   kCpuFetchAdd,     // variable = `word`, and `word` += `value`.
@@ -150,6 +151,8 @@ constexpr InstructionRow instruction_row(Code code) {
     case kCut: return own("assume", kNothing, "has found an assumption false");  // Nor this.
     case kFence: return {.name = "mfence", .waits_for = of(kStoresCommitted), .words = kNoWords,
         .enables = of(), .disables = of(), .commutes = kEagerly, .told = "passes an mfence", .orders_loads = true};
+    case kAwaitStores: return {.name = "await_stores", .waits_for = of(kStoresCommitted), .words = kNoWords,
+        .enables = of(), .disables = of(), .commutes = kEagerly, .told = "has waited for its stores"};
     case kLoadFence: return {.name = "load_fence", .words = kNoWords,
         .enables = of(), .disables = of(), .commutes = kEagerly, .told = "passes a load_fence", .orders_loads = true};
     case kStoreFence: return {.name = "store_fence", .words = kNoWords,

@@ -134,7 +134,7 @@ class ThreadRun {
       case Code::kAny: move_.outcome.lingers = at.lingers && which != 0; give(at, value(at.value) + which); break;
       case Code::kChoose: return at.arms[which];
       case Code::kJump: case Code::kAwait: case Code::kRetry: case Code::kEnd:
-      case Code::kFence: case Code::kLoadFence: case Code::kFinishSettle: case Code::kFinishRevoke: break;  // These only lead on, or wait.
+      case Code::kFence: case Code::kAwaitStores: case Code::kLoadFence: case Code::kFinishSettle: case Code::kFinishRevoke: break;  // These only lead on, or wait.
     }
     // clang-format on
     return at.next;

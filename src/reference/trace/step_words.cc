@@ -32,9 +32,6 @@ StepWords words_for_thread(const Fabric& fabric, const State& before, Step step,
   if (at.code == Code::kAny && !at.text.empty()) {
     return {at.text, result != 0 ? ": yes" : ": no"};
   }
-  if (at.code == Code::kFence && !at.text.empty()) {
-    return {at.text};
-  }
   if (const uint32_t pool = pool_rung_by(program, at); pool != kNone) {
     return {"posts a receive to " + program.pools[pool].name, ", which waits in its store buffer"};
   }
