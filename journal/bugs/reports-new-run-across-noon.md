@@ -12,7 +12,7 @@ saw only the new job, and passed. With the coordinators on UTC and the users on 
 To give each job the night of its run's first job was rejected: a label that is used for weeks would then hide tonight's violation in an old night.
 
 The tester of that fix (a model) found its mirror image, which 0.3.0 does not have. A run was cut short, and resumed after noon with a violation. The report of the first night lacked that job, yet took it as the end of the run, and passed.
-It now looks only at the run's jobs up to its own night, so it says that the run was cut short: `test_a_run_that_is_resumed_after_noon_does_not_pass_in_its_own_night`, which failed before.
+It now looks only at the run's jobs up to its own night, so it says that the run was cut short: `test_a_run_resumed_after_noon_does_not_pass_in_its_own_night`, which failed before.
 
 **Cost.** Such jobs are listed under both nights, and count against the 1,500 of a report. A query walks the index once more. Not measured.
 

@@ -81,7 +81,7 @@ def test_a_run_that_goes_on_in_the_next_night_is_judged_whole(start_cluster, tmp
     assert (counts["as_expected"], counts["unexpected"]) == (1, 1)
 
 
-def test_a_run_that_is_resumed_after_noon_does_not_pass_in_its_own_night(start_cluster, tmp_path, monkeypatch):
+def test_a_run_resumed_after_noon_does_not_pass_in_its_own_night(start_cluster, tmp_path, monkeypatch):
     manifest = manifest_of(tmp_path, "resumed", "good.ring", "bad.ring")
     (tmp_path / "bad.ring").write_text(VARIANT.replace("BUG = 0", "BUG = 1"))
     nightly = ["nightly", manifest, "--night=2001-02-03", "--user=ada"]
