@@ -12,6 +12,10 @@ and every count was exact. Its finds were [a lost trace](jobs-new-cut-makes-repl
 [a frozen job](jobs-new-full-ext4-disk-freezes-job.md) and [a job that kept starting again](jobs-new-full-disk-rejoins-and-restarts-job.md).
 
 A tester of the scheduler's later fixes (a model) ran 454 jobs under 532 faults. Its finds were [a crash loop](jobs-new-mended-worker-loses-to-crash-loop.md) and two bugs of drains: [a stranded job](jobs-new-drain-strands-replay-and-set-aside-job.md)
-and [one that ended](jobs-new-drain-ends-job-that-fits.md). No tester has checked their fixes, and no such record was made on the very last code.
+and [one that ended](jobs-new-drain-ends-job-that-fits.md). A later tester checked most of their fixes.
+
+Another (a model) recorded about 20,100 jobs, most of them with reused results, under 1,654 faults on 6ee6510 and 1ac9aea, with no loss and no wrong answer. That had four upgrades from 0.3.0 under load, in which all 1,348 stored jobs were kept,
+and 27 late pauses with exact counts, of which six came too late to show anything. One upgrade run failed in its own harness, on [a bug of `drain`](cluster-new-drain-fails-during-upgrade.md). Its disks were in memory, so it shows nothing of `fsync`.
+The same load passed on 06f5a24, with 437 faults and 2,789 jobs. No such record was made on the very last code.
 
 This is a gap in testing that one machine cannot close, so no test is expected to fail.
