@@ -3,7 +3,7 @@
 Every known bug of 0.3.0, and every one found since. A bug's file tells who found it, how it showed, its cause, its fix and its test.
 The testers are models that did not write the fix.
 
-Of 278 entries: 238 fixed, 21 partly fixed, 13 open, 6 no fix possible.
+Of 279 entries: 238 fixed, 21 partly fixed, 14 open, 6 no fix possible.
 
 An open bug has a test that is expected to fail, which its file names. These have none:
 
@@ -327,3 +327,4 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [verdicts-new](verdicts-new-write-takes-an-old-acknowledgement.md) | A write can take the acknowledgement of one from before a reset | open |  |
 | [verdicts-new](verdicts-new-strays-multiply-the-states.md) | Strays and early tests multiply the states of correct rings | open |  |
 | [verdicts-new](verdicts-new-larger-bounds-search-does-not-end.md) | The search with larger bounds could hold a finished `safe` back for many minutes | fixed | not yet |
+| [verdicts-new](verdicts-new-all-kinds-lacks-room-for-late-receives.md) | `--all-kinds` can miss a kind behind several late receives | open |  |
