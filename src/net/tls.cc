@@ -26,11 +26,10 @@ Tls new_context(int oldest_version, const std::shared_ptr<void>& kept = nullptr)
   return tls;
 }
 
-Tls new_link_context(int oldest_version, const std::shared_ptr<void>& kept) {
-  Tls tls = new_context(oldest_version, kept);
+Tls new_link_context(const std::shared_ptr<void>& kept) {
+  Tls tls = new_context(TLS1_3_VERSION, kept);
   ensure(SSL_CTX_set_ciphersuites(tls.get(), "TLS_AES_128_GCM_SHA256") == 1 &&
-             SSL_CTX_set1_groups_list(tls.get(), "X25519:P-256:P-384") == 1 &&
-             SSL_CTX_set_cipher_list(tls.get(), "ECDHE-PSK-CHACHA20-POLY1305") == 1,
+             SSL_CTX_set1_groups_list(tls.get(), "X25519:P-256:P-384") == 1,
          "OpenSSL lacks the links' ciphers");
   return tls;
 }
@@ -41,9 +40,9 @@ unsigned copy_shared_key(SSL* ssl, unsigned char* key, unsigned room) {
 }
 
 // A listener has no certificate and a dialer trusts none, so the key is the only way through the handshake.
-Tls with_shared_key(const std::string& secret, int oldest_version) {
+Tls with_shared_key(const std::string& secret) {
   const auto key = std::make_shared<std::string>(keyed_hash(secret, "peer links"));
-  Tls tls = new_link_context(oldest_version, key);
+  Tls tls = new_link_context(key);
   SSL_CTX_set_app_data(tls.get(), key.get());
   SSL_CTX_set_psk_server_callback(tls.get(), [](SSL* ssl, const char*, unsigned char* out, unsigned room) {
     return copy_shared_key(ssl, out, room);
@@ -64,7 +63,7 @@ Tls showing(Tls tls, const CertifiedKey& own) {
 
 // The handshake itself proves that the other end holds the key of the certificate that it shows.
 Tls with_known_keys(const std::string& secret, const Certificate& other_end) {
-  Tls tls = new_link_context(TLS1_3_VERSION, other_end);
+  Tls tls = new_link_context(other_end);
   const auto has_known_key = [](X509_STORE_CTX* shown, void* known) {
     const EVP_PKEY* key = X509_get0_pubkey(X509_STORE_CTX_get0_cert(shown));
     if (key != nullptr && EVP_PKEY_eq(key, X509_get0_pubkey(static_cast<X509*>(known))) == 1) return 1;
@@ -88,14 +87,9 @@ Certificate authority_certificate(const ClusterFile& cluster) {
 
 }  // namespace
 
-// Coordinators of version 0.1.0 speak only TLS 1.2.
-Tls tls_among_coordinators(const ClusterFile& cluster) {
-  return with_shared_key(cluster.coordinator_key(), TLS1_2_VERSION);
-}
+Tls tls_among_coordinators(const ClusterFile& cluster) { return with_shared_key(cluster.coordinator_key()); }
 
-Tls tls_among_workers(const ClusterFile& cluster) {
-  return with_shared_key(cluster.worker_key(), TLS1_3_VERSION);
-}
+Tls tls_among_workers(const ClusterFile& cluster) { return with_shared_key(cluster.worker_key()); }
 
 Tls tls_of_worker(const ClusterFile& cluster) {
   return with_known_keys(cluster.worker_key(), authority_certificate(cluster));

@@ -1,6 +1,6 @@
 """Upgrades an older cluster node by node while users submit, and checks every job that was acknowledged.
 
-It needs an earlier release's binary in RINGCHECK_OLD, so `scripts/test-upgrade` runs it.
+It needs the last release's binary in RINGCHECK_OLD, so `scripts/test-upgrade` runs it.
 """
 import functools
 import itertools
@@ -12,11 +12,12 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from first_release import unpack_sources
+from later_releases import COMMITS
 from local_cluster import COORDINATORS, RINGCHECK, LocalCluster, eventually
 
 OLD = os.environ["RINGCHECK_OLD"]
 PORT = 29500
-FABRIC = 4
+FABRIC = 5
 WORKERS = 3
 JOBS_A_STAGE = 30
 PLANS = ("all at once", "scheduler first", "scheduler last", "workers first", "crashes")
@@ -43,7 +44,7 @@ class Users:
         while not self.over.wait(0.1):
             number = next(self.numbers)
             file, *defines = variant = VARIANTS[number % len(VARIANTS)]
-            options = [["--no-reuse"], [], ["--assumptions"] * (program != OLD)][number % 3]
+            options = [["--no-reuse"], [], ["--assumptions"]][number % 3]
             command = ["submit", self.sources / file, *defines, *options, "--key", number, "--json"]
             printed = eventually(lambda: client.run(*command).stdout, 120)
             self.acknowledged.append((variant, json.loads(printed)))
@@ -143,7 +144,7 @@ def check_jobs(cluster, users):
         assert cluster.call(index, f"/jobs/{job_id}/trace") == trace
     fabrics = [job["fabric_version"] for job in jobs]
     old = subprocess.run([OLD, "check", users.sources / "examples/lanes.ring", "--json"], capture_output=True)
-    assert set(fabrics) == {json.loads(old.stdout).get("fabric_version", 1), FABRIC}
+    assert set(fabrics) == {json.loads(old.stdout)["fabric_version"], FABRIC}
     print(f"{len(jobs)} jobs checked: {fabrics.count(FABRIC)} of them on fabric {FABRIC}")
 
 
@@ -151,7 +152,7 @@ def check_jobs(cluster, users):
 def test_rolling_upgrade(tmp_path_factory, plan):
     cluster = LocalCluster(tmp_path_factory.mktemp("cluster"), PORT)
     users = Users(cluster, tmp_path_factory.mktemp("sources"))
-    unpack_sources(users.sources)
+    unpack_sources(users.sources, COMMITS["0.4.0"])
     cluster.program = OLD
     cluster.up("--workers", WORKERS, "--worker-memory", "1G")
     cluster.program = RINGCHECK

@@ -261,15 +261,16 @@ def test_stores_that_took_no_writes_for_a_while_serve_again(cluster, tmp_path):
     assert_everyone_has(cluster, job)
 
 
-def test_an_etcd_whose_log_the_gate_cannot_read_never_sees_the_data(cluster, tmp_path):
+@pytest.mark.parametrize("version", ["3.5.16", "3.4.21", "3.4.3"])
+def test_an_etcd_whose_log_the_gate_cannot_trust_never_sees_the_data(cluster, tmp_path, version):
     program, ran = tmp_path / "etcd", tmp_path / "ran"
-    newer = f'#!/bin/sh\n[ "$1" = --version ] && echo "etcd Version: 3.5.16" && exit\ntouch {ran}\n'
+    newer = f'#!/bin/sh\n[ "$1" = --version ] && echo "etcd Version: {version}" && exit\ntouch {ran}\n'
     program.write_text(newer)
     program.chmod(0o755)
     job = save_job(cluster, 1, 0, 2)
     cluster.kill(0)
     done = cluster.run("coordinator", "--index", 0, "--dir", data(cluster, 0).parent, "--etcd", program)
-    assert done.returncode == 2 and "is etcd 3.5.16" in done.stderr
+    assert done.returncode == 2 and f"is etcd {version}" in done.stderr
 
     # The program is upgraded under a running coordinator, and then put back.
     working = '#!/bin/sh\nexec etcd "$@"\n'
@@ -278,7 +279,7 @@ def test_an_etcd_whose_log_the_gate_cannot_read_never_sees_the_data(cluster, tmp
     cluster.await_ready()
     program.write_text(newer)
     os.kill(cluster.etcd_pids(0)[0], signal.SIGKILL)
-    eventually(lambda: "is etcd 3.5.16" in (cluster.dir / "logs" / "coordinator-0.log").read_text())
+    eventually(lambda: f"is etcd {version}" in (cluster.dir / "logs" / "coordinator-0.log").read_text())
     program.write_text(working)
     assert_everyone_has(cluster, job)
     assert not ran.exists()

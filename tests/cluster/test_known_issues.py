@@ -1,33 +1,14 @@
 """Open bugs that only a cluster shows. Each test waits for the right answer or for the known wrong one."""
 import json
-import shutil
 
 from known_bugs import expect, known_bug
 from local_cluster import COORDINATORS, eventually, litmus_job
 from test_damage import damage_value, database
 from test_gate import save_job
 from test_nights import VARIANT
-from test_operator import back_up, change_mark, erase_notes, folder, put_in, serves_unless, start
+from test_operator import serves_unless, start
 
 PORT = 25400
-
-
-@known_bug("store-new-move-during-upgrade")
-def test_three_folders_can_be_moved_when_two_have_been_upgraded(start_cluster, tmp_path):
-    """The folders are made what a rolling upgrade from 0.3.0 leaves before its last step."""
-    cluster = start_cluster(0)
-    save_job(cluster, *COORDINATORS)
-    cluster.down()
-    for index in 0, 1:
-        change_mark(folder(cluster, index),
-                    lambda mark: mark | {"standing": mark["standing"] | {"all_noted": False}})
-    erase_notes(folder(cluster, 2))
-    shutil.rmtree(folder(cluster, 2) / "etcd" / "tally")
-    for index in COORDINATORS:
-        back_up(cluster, index, tmp_path / "moved")
-        put_in(cluster, index, tmp_path / "moved")
-    start(cluster, *COORDINATORS)
-    expect(serves_unless(cluster, 0, "ringcheck restore"), right=True, known=False)
 
 
 @known_bug("store-new-entry-lost-on-all-disks")

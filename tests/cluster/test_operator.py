@@ -363,29 +363,35 @@ def change_mark(coordinators_folder, change):
 
 
 def erase_notes(coordinators_folder):
-    """As 0.3.0 does when it starts etcd."""
+    """As in a folder of 0.3.0."""
     notes = {"birthmark", "standing"}
     change_mark(coordinators_folder, lambda mark: {key: mark[key] for key in mark.keys() - notes})
 
 
-def await_all_noted(cluster):
-    eventually(lambda: '"all_noted":true' in (folder(cluster, 2) / "etcd" / "high-water").read_text())
-
-
-def test_two_disks_that_an_earlier_release_has_tried_need_no_restore(cluster):
-    await_all_noted(cluster)
+def test_three_disks_without_notes_need_no_restore(cluster):
     job = save_job(cluster, *COORDINATORS)
     assert_everyone_has(cluster, job)
     cluster.kill(*COORDINATORS)
-    for index in (0, 1):
+    for index in COORDINATORS:
         erase_notes(folder(cluster, index))
+    start(cluster, *COORDINATORS)
+    assert_everyone_has(cluster, job)
+
+
+def test_three_folders_can_be_moved_when_one_has_no_notes(cluster, tmp_path):
+    job = save_job(cluster, *COORDINATORS)
+    cluster.down()
+    erase_notes(folder(cluster, 2))
+    shutil.rmtree(folder(cluster, 2) / "etcd" / "tally")
+    for index in COORDINATORS:
+        back_up(cluster, index, tmp_path / "moved")
+        put_in(cluster, index, tmp_path / "moved")
     start(cluster, *COORDINATORS)
     assert_everyone_has(cluster, job)
 
 
 @pytest.mark.parametrize("backup", ["of 0.3.0", "written in place", "taken while it ran"])
 def test_a_backup_that_bears_no_sign_of_a_copy_needs_a_restore(cluster, tmp_path, backup):
-    await_all_noted(cluster)
     save_job(cluster, *COORDINATORS)
     cluster.kill(2)
     if backup == "taken while it ran":

@@ -92,16 +92,15 @@ TEST_F(OwnedFolder, ACopyThatIsPouredIntoItIsBehind) {
   }
 }
 
-TEST_F(OwnedFolder, ItsTallyVouchesOnlyOnceItHasRisenAndForNoLowerMark) {
-  using enum Tally::Finding;
+TEST_F(OwnedFolder, ItsTallyExposesALowerMark) {
   std::filesystem::create_directories(dir);
   Tally tally(dir);
-  EXPECT_EQ(tally.examine(5), kNothing);
+  EXPECT_FALSE(tally.shows_a_copy(5));
   HighWater(dir).reset({.entries = 5, .standing = {.behind = true}});
-  EXPECT_EQ(tally.examine(5), kNothing);
+  EXPECT_FALSE(tally.shows_a_copy(0));
   tally.begin(6);
-  EXPECT_EQ(tally.examine(5), kCopy);
-  EXPECT_EQ(tally.examine(6), kOriginal);
+  EXPECT_TRUE(tally.shows_a_copy(5));
+  EXPECT_FALSE(tally.shows_a_copy(6));
 }
 
 TEST_F(OwnedFolder, IsNoCopyForANewModeOrNewTimes) {

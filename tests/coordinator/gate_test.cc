@@ -395,6 +395,7 @@ class Explorer {
     const Log told = mutant_ == Mutant::kIgnoreLogs ? std::min<Log>(member.log, 2) : member.log;
     std::tie(report.disk.term, report.disk.index) = position(told);
     report.disk.damaged = member.damaged;
+    report.standing.round_ms = 1;
     report.standing.behind = member.behind;
     report.standing.moved_ms = member.moved ? 1 : 0;
     if (member.restore == Word::kGiven ||
@@ -769,7 +770,8 @@ TEST(GateModel, EachRestoreNeedsItsOwnWordAndHasItsOwnTime) {
 
 // The orders that start members when all are stopped and give these reports.
 std::vector<GateOrder> starts(const std::array<GateReport, 3>& reports,
-                              GateObstacle obstacle = GateObstacle::kNone) {
+                              GateObstacle obstacle = GateObstacle::kNone,
+                              const std::set<int>& without_notes = {}) {
   std::vector<GateOrder> orders;
   std::set<int> running;
   GateRound round(1000);
@@ -780,6 +782,7 @@ std::vector<GateOrder> starts(const std::array<GateReport, 3>& reports,
     }
     GateReport report = reports.at(order->member);
     report.running = running.contains(order->member);
+    report.standing.round_ms = without_notes.contains(order->member) ? 0 : 500;
     if (order->kind != kStop) report.disk = {.restored_ms = report.disk.restored_ms};
     round.advance(report);
   }
@@ -832,9 +835,8 @@ TEST(GateRound, FoundsNoNewClusterInPlaceOfARestore) {
 TEST(GateRound, RestoresFromThreeDisksWithoutNotesOnTheOperatorsWord) {
   const GateReport old{.disk = {7, 2, 8}};
   GateReport asked{.disk = {7, 2, 9}, .restore_ms = 900};
-  EXPECT_EQ(starts({old, asked, old}).at(0).kind, kStartRestore);
-  const GateReport noted{.disk = {7, 2, 8}, .standing = {.round_ms = 500}};
-  EXPECT_EQ(starts({noted, asked, noted}).at(0).kind, kStartCold);
+  EXPECT_EQ(starts({old, asked, old}, GateObstacle::kNone, {0, 1, 2}).at(0).kind, kStartRestore);
+  EXPECT_EQ(starts({old, asked, old}).at(0).kind, kStartCold);
 }
 
 TEST(GateRound, GoesOnWithAMoveOnlyBesideADiskThatHasCaughtUpSince) {
@@ -890,34 +892,22 @@ TEST(GateRound, TellsAnOldImageThatItIsBehindAndTakesNoneForPartOfAMove) {
   EXPECT_TRUE(starts({image, current, lagging}, GateObstacle::kTwoDisksLost).empty());
 }
 
-TEST(GateRound, JudgesAMemberThatSendsNoLengthByItsDisk) {
-  GateReport old{.disk = {7, 3, 30}};
-  const GateReport upgraded{.disk = {7, 3, 20}, .log_length = 20, .seen = {{{7, 0, 25}}}};
-  EXPECT_EQ(starts({old, upgraded, {}}).size(), 2);
-  old.disk.index = 24;
-  EXPECT_TRUE(starts({old, upgraded, {}}, GateObstacle::kTwoDisksLost).empty());
+TEST(GateRound, TakesADiskWithoutNotesForACopy) {
+  const GateReport disk{.disk = {7, 2, 8}};
+  const GateReport copy{.disk = {7, 2, 8}, .standing = {.behind = true}};
+  EXPECT_EQ(starts({disk, disk, disk}, GateObstacle::kNone, {0}).size(), 2);
+  EXPECT_TRUE(starts({disk, disk, disk}, GateObstacle::kTwoDisksLost, {0, 2}).empty());
+  EXPECT_TRUE(starts({disk, disk, {}}, GateObstacle::kTwoDisksLost, {0}).empty());
+  EXPECT_NE(starts({disk, disk, disk}, GateObstacle::kNone, {0, 1, 2}).at(0).moved_ms, 0);
+  EXPECT_NE(starts({copy, copy, disk}, GateObstacle::kNone, {2}).at(0).moved_ms, 0);
 }
 
-TEST(GateRound, DoubtsADiskWithoutNotesOnlyIfAllThreeHadThem) {
-  const GateReport old{.disk = {7, 2, 8}};
-  GateReport upgraded{.disk = {7, 2, 9}, .standing = {.round_ms = 500}};
-  EXPECT_EQ(starts({old, upgraded, {}}).size(), 2);
-  EXPECT_EQ(starts({old, upgraded, old}).size(), 2);
-
-  upgraded.standing.all_noted = true;
-  EXPECT_TRUE(starts({old, upgraded, {}}, GateObstacle::kTwoDisksLost).empty());
-  EXPECT_TRUE(starts({old, upgraded, old}, GateObstacle::kTwoDisksLost).empty());
-  const std::vector<GateOrder> orders = starts({old, upgraded, upgraded});
-  ASSERT_EQ(orders.size(), 2);
-  for (const GateOrder& order : orders) EXPECT_TRUE(order.all_noted);
-}
-
-TEST(GateRound, IsNotedByRunningMembersThatHaveNotedNone) {
+TEST(GateRound, IsNotedByRunningMembersThatHaveNotedAnother) {
   GateRound round(1000);
   std::vector<int> noted;
   while (const std::optional<GateOrder> order = round.order()) {
     if (order->stamp) noted.push_back(order->member);
-    round.advance({.running = true, .standing = {.benched = false}});
+    round.advance({.running = true, .standing = {.round_ms = 500 + order->member, .benched = false}});
   }
   EXPECT_EQ(noted, (std::vector{0, 1, 2}));
 }

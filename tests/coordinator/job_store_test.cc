@@ -53,7 +53,7 @@ struct Replica {
   JobLog log{etcd,
              replicas,
              {[] { return true; }, [] { return "no majority"; }, [] {},
-              [this](int member) { return member == 2 && third_is_older ? Release() : own_release(); }}};
+              [this](int member) { return member == 2 && third_is_older ? kOldestPeer : own_release(); }}};
   JobStore store{etcd, replicas, log, {weakenings_of_variant, result_of_trace}, kQuotaBytes};
 };
 
@@ -487,10 +487,10 @@ TEST_F(Store, NoJobIsSavedBesideAnOlderCoordinatorNorAnythingElseThatWouldStopIt
   replicas_[0]->third_is_older = true;
   EXPECT_THROW(submit("k"), Upgrading);
   ASSERT_TRUE(store(0).claim({1, 0, 11}));
-  EXPECT_EQ(format_of(1), 1);
+  EXPECT_EQ(format_of(1), 2);
   replicas_[0]->third_is_older = false;
   submit("k");
-  EXPECT_EQ(format_of(2), 2);
+  EXPECT_EQ(format_of(2), 3);
 }
 
 TEST_F(Store, TheScrubberGoesOnWhereItWasAfterARestart) {

@@ -38,8 +38,7 @@ std::string make_token(std::string_view coordinator_key, const Caller& caller) {
   check_user_name(caller.user);
   std::string claims = fmt::format("rc1.{}.{}.{}", kRoleNames.at(static_cast<size_t>(caller.role)),
                                    to_hex(caller.user), caller.issued_ms);
-  // Version 0.1.0 refuses a token with this part. Without it, that version would take a reader for a user.
-  if (caller.expires_ms != 0 || caller.role == Role::kReader) claims += fmt::format(".{}", caller.expires_ms);
+  if (caller.expires_ms != 0) claims += fmt::format(".{}", caller.expires_ms);
   return claims + "." + token_signature(coordinator_key, claims);
 }
 

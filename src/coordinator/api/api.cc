@@ -180,8 +180,8 @@ json Api::ask_scheduler(const json& question) {
 Response Api::workers(const Request&) {
   json fleet = ask_scheduler({{"ask", "workers"}});
   fleet.erase("jobs");
-  if (const json serial = fleet.value("serial", json()); !serial.is_null())
-    fleet["serial"] = fmt::format("{}-{}", serial.at("token").dump(), serial.at("orders").dump());
+  const json serial = fleet.at("serial");
+  fleet["serial"] = fmt::format("{}-{}", serial.at("token").dump(), serial.at("orders").dump());
   return json_response(fleet);
 }
 
@@ -206,7 +206,7 @@ Response Api::drain(const Request& request) {
           sent ? leadership_.ask({{"ask", "serial"}}) : ask_scheduler({{"ask", "serial"}});
       request.check_wanted();
       if (turn) {
-        order["serial"] = given_serial.is_null() ? turn->value("serial", json()) : given_serial;
+        order["serial"] = given_serial.is_null() ? turn->at("serial") : given_serial;
         answer = leadership_.ask(order).value_or(json::object());
         if (answer.contains("overtaken") && !given_serial.is_null())
           throw Refusal(kOvertaken, "a contrary order or an election has come since this order was given");

@@ -7,6 +7,6 @@
 namespace ringcheck::coordinator {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Standing, round_ms, cold_ms, asked_ms, keeper, benched,
-                                                behind, all_noted, notes_erased, moved_ms)
+                                                behind, moved_ms)
 
 }  // namespace ringcheck::coordinator

@@ -9,6 +9,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <charconv>
 #include <csignal>
 #include <fstream>
 #include <nlohmann/json.hpp>
@@ -28,9 +29,19 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr int kExecFailed = 127;
-// From 3.5 on, a snapshot's record in the log has a third field, which the gate would take for damage.
-constexpr std::string_view kReadableVersion = "3.4.";
 constexpr uintmax_t kMaxEtcdLogBytes = 16 << 20;
+
+// From 3.5 on, a snapshot's record in the log has a third field, which the gate would take for damage. Early
+// releases of 3.4 apply entries before they are in the log on disk, so a power cut would look like damage
+// too.
+bool is_usable(std::string_view version) {
+  constexpr std::string_view kSeries = "3.4.";
+  constexpr int kOldestPatch = 22;
+  if (!version.starts_with(kSeries)) return false;
+  int patch = 0;
+  std::from_chars(version.data() + kSeries.size(), version.data() + version.size(), patch);
+  return patch >= kOldestPatch;
+}
 
 std::string find_etcd(const std::string& program) {
   const char* path = std::getenv("PATH");
@@ -71,7 +82,7 @@ void trim_etcd_log(const fs::path& log) {
 EtcdProcess::EtcdProcess(const std::string& program, const Folder& folder, int member)
     : program_(find_etcd(program)), folder_(folder), member_(member) {
   // One that does not run at all may be mended while this coordinator is up.
-  if (const std::string version = ask_version(); !version.empty() && !version.starts_with(kReadableVersion))
+  if (const std::string version = ask_version(); !version.empty() && !is_usable(version))
     throw InputError(version_refusal(version));
 }
 
@@ -91,7 +102,7 @@ std::string EtcdProcess::ask_version() {
 
 std::string EtcdProcess::version_refusal(const std::string& version) const {
   return fmt::format(
-      "{} {}, and the start gate can read the log of etcd 3.4 only; install that, or give its "
+      "{} {}, and the start gate needs etcd 3.4.22 or a later 3.4; install that, or give its "
       "path with --etcd",
       program_, version.empty() ? "names no version" : "is etcd " + printable(version));
 }
@@ -160,7 +171,7 @@ void EtcdProcess::stop() {
 
 void EtcdProcess::supervise(std::optional<uint64_t> seed) {
   // The program may have been replaced since the last start, and a newer one must not touch the data.
-  if (const std::string version = ask_version(); !version.starts_with(kReadableVersion) && !stopping_) {
+  if (const std::string version = ask_version(); !is_usable(version) && !stopping_) {
     spdlog::error("{}", version_refusal(version));
     failing_ = true;
     failures_on_data_ = 0;
@@ -226,7 +237,7 @@ bool EtcdProcess::works_on_an_empty_folder() {
         return true;
       });
   clean_up();
-  if (version.starts_with(kReadableVersion)) return true;
+  if (is_usable(version)) return true;
   spdlog::error("{} does not run as etcd 3.4 on an empty folder either; check it, and the free space",
                 program_);
   return false;

@@ -77,10 +77,7 @@ std::optional<HighWaterMark> HighWater::load() const {
   if (!text) return std::nullopt;
   const auto json = nlohmann::json::parse(*text);
   HighWaterMark mark = json;
-  const Tally::Finding finding = tally_.examine(mark.entries);
-  if (!json.contains("birthmark")) {
-    mark.standing.notes_erased = finding == Tally::Finding::kOriginal;
-  } else if (json.at("birthmark") != file.birthmark() || finding == Tally::Finding::kCopy) {
+  if (json.value("birthmark", uint64_t{0}) != file.birthmark() || tally_.shows_a_copy(mark.entries)) {
     mark.standing.behind = true;
     mark.standing.moved_ms = 0;
   }

@@ -29,8 +29,7 @@ void Tally::raise(uint64_t entries) {
   if (!error) file_ = next;
 }
 
-Tally::Finding Tally::examine(uint64_t entries_of_mark) const {
-  Finding finding = Finding::kNothing;
+bool Tally::shows_a_copy(uint64_t entries_of_mark) const {
   std::error_code error;
   const std::filesystem::directory_iterator files(folder_, error);
   throw_if_exhausted(error.value());
@@ -40,10 +39,9 @@ Tally::Finding Tally::examine(uint64_t entries_of_mark) const {
     uint64_t entries = 0;
     uint64_t birthmark = 0;
     if (!((name >> entries).ignore() >> birthmark)) continue;
-    if (entries > entries_of_mark || birthmark != SmallFile(file, O_PATH).birthmark()) return Finding::kCopy;
-    if (entries > 0) finding = Finding::kOriginal;
+    if (entries > entries_of_mark || birthmark != SmallFile(file, O_PATH).birthmark()) return true;
   }
-  return finding;
+  return false;
 }
 
 }  // namespace ringcheck::coordinator

@@ -20,9 +20,7 @@ class Tally {
   void begin(uint64_t entries);
   void raise(uint64_t entries);
 
-  // kOriginal if the folder is the one in which the tally rose above 0, and its mark has not gone back.
-  enum class Finding : uint8_t { kNothing, kCopy, kOriginal };
-  Finding examine(uint64_t entries_of_mark) const;
+  bool shows_a_copy(uint64_t entries_of_mark) const;
 
  private:
   // It holds nothing else, so a program that copies it is unlikely to meet a rename.

@@ -15,7 +15,6 @@ std::optional<GateOrder> GateRound::order() const {
   GateOrder order = plan_.front();
   order.ticket = members_.at(order.member).ticket;
   order.round_ms = now_ms_;
-  order.all_noted = all_noted();
   order.went_back = order.kind >= kStartFirst && went_back(order.member);
   for (const GateReport& one : members_) {
     order.cold_ms = std::max(order.cold_ms, one.standing.cold_ms);
@@ -51,10 +50,6 @@ int64_t GateRound::last_restore_ms() const {
   return std::max({members_[0].disk.restored_ms, members_[1].disk.restored_ms, members_[2].disk.restored_ms});
 }
 
-bool GateRound::all_noted() const {
-  return std::ranges::any_of(members_, [](const GateReport& one) { return one.standing.all_noted; });
-}
-
 uint64_t GateRound::cluster() const {
   return std::max({members_[0].disk.cluster, members_[1].disk.cluster, members_[2].disk.cluster});
 }
@@ -73,8 +68,7 @@ Sighting GateRound::furthest_seen() const {
 
 bool GateRound::reaches(int member, const Sighting& sighting) const {
   const GateReport& one = members_.at(member);
-  const uint64_t length = one.log_length == 0 ? one.disk.index : one.log_length;  // 0.3.0 sends none.
-  return Sighting{sighting.cluster, one.disk.restored_ms, length} >= sighting;
+  return Sighting{sighting.cluster, one.disk.restored_ms, one.log_length} >= sighting;
 }
 
 // Two disks from before a restore that run together have a history of their own.
@@ -93,7 +87,7 @@ bool GateRound::clusters_are_mixed() const {
 int64_t GateRound::move_to_go_on_with() const {
   for (const GateReport& one : members_) {
     const auto has_caught_up_since = [&](const GateReport& other) {
-      return !other.standing.is_in_doubt(all_noted()) && other.standing.cold_ms >= one.standing.moved_ms;
+      return !other.standing.is_in_doubt() && other.standing.cold_ms >= one.standing.moved_ms;
     };
     if (one.standing.moved_ms != 0 && one.standing.behind &&
         std::ranges::any_of(members_, has_caught_up_since))
@@ -113,7 +107,7 @@ void GateRound::plan_after_survey() {
   const auto stamp = [](int member) { return GateOrder{.member = member, .stamp = true}; };
   if (running == kCoordinatorCount) {
     const auto differs = [&](const GateReport& one) {
-      return !one.standing.benched && !one.standing.shares_round_with(members_[0].standing);
+      return !one.standing.benched && one.standing.round_ms != members_[0].standing.round_ms;
     };
     if (std::ranges::any_of(members_, differs)) plan_ = {stamp(0), stamp(1), stamp(2)};
     return;
@@ -149,11 +143,10 @@ void GateRound::plan_cold_start() {
   const auto lost = [&](int member) {
     return !usable(member) || disk(member).restored_ms < last_restore_ms();
   };
-  // A disk without notes may be a backup of 0.3.0, and the operator's word says that there are such.
   const bool asked = std::ranges::any_of(members_, [](const GateReport& one) { return one.restore_ms != 0; });
   const auto is_bad = [&](int member) { return lost(member) || went_back(member); };
   const auto doubtful = [&](int member) {
-    return is_bad(member) || members_.at(member).standing.is_in_doubt(all_noted() || asked);
+    return is_bad(member) || members_.at(member).standing.is_in_doubt();
   };
   std::array<int, kCoordinatorCount> ranking = {0, 1, 2};
   std::ranges::sort(ranking, std::greater(), [&](int member) {

@@ -61,11 +61,10 @@ struct GateOrder {
   Kind kind = Kind::kSurvey;
   int member = 0;
   uint64_t ticket = 0;
-  int partner = 0;         // For kBarrier: the other running member.
-  uint64_t seed = 0;       // For kStartFirst: makes the new cluster's id.
-  bool warm = false;       // For kStop: the member may still start by itself, if it has a proof.
-  bool stamp = false;      // For kSurvey: a running member notes this round.
-  bool all_noted = false;  // As in Standing, on any disk.
+  int partner = 0;     // For kBarrier: the other running member.
+  uint64_t seed = 0;   // For kStartFirst: makes the new cluster's id.
+  bool warm = false;   // For kStop: the member may still start by itself, if it has a proof.
+  bool stamp = false;  // For kSurvey: a running member notes this round.
   int64_t round_ms = 0;
   // For a start. Data from before `restored_ms` is set aside, except by kStartRestore.
   int64_t restored_ms = 0;
@@ -120,7 +119,6 @@ class GateRound {
   void plan_pair(GateOrder first, int partner, bool partner_is_refilled);
   int choose_partner(int preferred, int other) const;
   int64_t last_restore_ms() const;
-  bool all_noted() const;
   bool clusters_are_mixed() const;
   uint64_t cluster() const;
   Sighting furthest_seen(int member) const;

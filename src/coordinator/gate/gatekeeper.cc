@@ -64,7 +64,6 @@ void Gatekeeper::start() {
       try {
         std::unique_lock lock(mutex_);
         look_after_etcd();
-        note_if_all_have_notes();
         lock.unlock();
         drop_needless_restore();
       } catch (const EtcdError& error) {
@@ -122,19 +121,10 @@ void Gatekeeper::look_after_etcd() {
   start_etcd("this disk is current", status().standing);
 }
 
-// A copy that a release up to 0.3.0 wrote has no birthmark. Only this tells it from a disk that is yet to be
-// upgraded.
-void Gatekeeper::note_if_all_have_notes() {
-  if (!self_.running || high_water_.mark().standing.all_noted) return;
-  if (std::ranges::all_of(peers_.disks(), [](const DiskView& disk) { return disk.standing.round_ms != 0; }))
-    amend([](Standing& standing) { standing.all_noted = true; });
-}
-
 void Gatekeeper::hear_rejoin() {
   const fs::path file = folder_.path() / kRejoinFile;
   if (self_.running) return answer_word(file, "");
-  if (!time_of_word_ms(file))
-    return answer_word(file, "its file `rejoin` is a copy, or of an earlier release");
+  if (!time_of_word_ms(file)) return answer_word(file, "its file `rejoin` is a copy");
   const WalReport log = read_disk();
   RejoinBar bar = rejoin_bar(index_, peers_.disks());
   if (!disk_lost_ && !reaches_mark(log)) bar = RejoinBar::kOutdated;
@@ -226,8 +216,8 @@ WalReport Gatekeeper::read_disk() {
   // No proof may fit a backup with the same log and the notes of an earlier round: it could witness a rejoin.
   log.crc ^= static_cast<uint32_t>(mark.standing.round_ms);
   // A copy that has lost its log and its mark may still have its tally.
-  log.disk.damaged |= log.disk.empty() ? Tally(folder_.data()).examine(0) != Tally::Finding::kNothing
-                                       : condemned_ || process_.fails_on_its_data();
+  log.disk.damaged |=
+      log.disk.empty() ? Tally(folder_.data()).shows_a_copy(0) : condemned_ || process_.fails_on_its_data();
   disk_lost_ = log.disk.damaged || !log.disk.has_had_a_leader();
   show(mark);
   return log;
@@ -379,14 +369,12 @@ void Gatekeeper::start_on_order(const GateOrder& order) {
         "again");
   }
   const bool refilled = discard || self_.disk.empty();
-  const Standing standing{
-      .round_ms = order.round_ms,
-      .cold_ms = order.cold_ms,
-      .asked_ms = order.asked_ms,
-      .behind = order.kind != kStartFirst && order.kind != kStartRestore &&
-                (refilled || order.went_back || status().standing.is_in_doubt(order.all_noted)),
-      .all_noted = order.all_noted,
-      .moved_ms = order.moved_ms};
+  const Standing standing{.round_ms = order.round_ms,
+                          .cold_ms = order.cold_ms,
+                          .asked_ms = order.asked_ms,
+                          .behind = order.kind != kStartFirst && order.kind != kStartRestore &&
+                                    (refilled || order.went_back || status().standing.is_in_doubt()),
+                          .moved_ms = order.moved_ms};
   if (discard || restored) {
     process_.make_folder();
     high_water_.reset({.restored_ms = order.restored_ms, .standing = standing});
@@ -437,7 +425,7 @@ void Gatekeeper::run_rounds(const std::stop_token& stop) {
     if (!all_reachable || std::ranges::all_of(all, &PeerStatus::ready)) pause = 20ms;
     const auto settled = [&](const PeerStatus& one) {
       const bool has_notes = !one.standing.benched && !all[0].standing.benched;
-      return one.running && (!has_notes || one.standing.shares_round_with(all[0].standing));
+      return one.running && (!has_notes || one.standing.round_ms == all[0].standing.round_ms);
     };
     if (!all_reachable || std::ranges::all_of(all, settled)) continue;
     run_round(stop);

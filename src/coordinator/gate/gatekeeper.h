@@ -47,7 +47,6 @@ class Gatekeeper {
   void collect_receipt();
   void keep_proof();
   bool reaches_mark(const WalReport& log) const;
-  void note_if_all_have_notes();
   void hear_rejoin();
   std::string rejoin_refusal(RejoinBar bar) const;
   void drop_needless_restore();

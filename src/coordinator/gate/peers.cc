@@ -43,6 +43,7 @@ void Peers::watch(const std::stop_token& stop, int member) {
     const auto answer = port_.call(member, "status", nullptr, 1500ms);
     const std::string_view before = status.state();
     status = answer ? answer->get<PeerStatus>() : PeerStatus();
+    if (status.reachable && status.release < kOldestPeer) status = {.too_old = true};
     if (before != status.state()) spdlog::info("coordinator {} is {}", member, status.state());
     const std::lock_guard lock(mutex_);
     statuses_.at(member) = status;
@@ -51,7 +52,7 @@ void Peers::watch(const std::stop_token& stop, int member) {
 
 std::optional<Receipt> Peers::swap_receipt(int member, const Receipt& next) const {
   const auto answer = port_.call(member, "status", {{"from", index_}, {"receipt", next}}, 500ms);
-  return answer ? std::optional(answer->value("receipt", Receipt())) : std::nullopt;
+  return answer ? std::optional(answer->at("receipt").get<Receipt>()) : std::nullopt;
 }
 
 PeerStatus Peers::status(int member) const {
@@ -81,9 +82,10 @@ std::string Peers::problem() const {
     if (peer.reachable && peer.running) continue;
     const CoordinatorAddress address = port_.address(member);
     missing.push_back(fmt::format("coordinator {} ({}:{}) {}", member, address.host, address.api_port,
-                                  !peer.reachable ? "is unreachable"
-                                  : peer.failing  ? "cannot start its etcd (see its log)"
-                                                  : "waits at the start gate"));
+                                  peer.too_old      ? "is too old to be upgraded in turn, so upgrade it now"
+                                  : !peer.reachable ? "is unreachable"
+                                  : peer.failing    ? "cannot start its etcd (see its log)"
+                                                    : "waits at the start gate"));
   }
   if (missing.empty()) {
     return fmt::format(
@@ -106,10 +108,7 @@ std::string Peers::advice_to_restore() const {
            "or give up the jobs that only they held with " +
            command("restore", source);
   }
-  if (std::ranges::all_of(disks(), &DiskView::lost))
-    return "; all three disks are damaged or empty, so put a sound backup on one";
-  return "; two disks are damaged or empty, and coordinator 0 names the way on";  // It is of an earlier
-                                                                                  // release.
+  return "; all three disks are damaged or empty, so put a sound backup on one";
 }
 
 std::string Peers::advice() const {

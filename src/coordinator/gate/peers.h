@@ -9,6 +9,7 @@
 #include <thread>
 #include <vector>
 
+#include "coordinator/common/release.h"
 #include "coordinator/gate/rejoin.h"
 #include "coordinator/gate/wal.h"
 #include "coordinator/link/peer_port.h"
@@ -17,6 +18,7 @@ namespace ringcheck::coordinator {
 
 struct PeerStatus {
   bool reachable = false;
+  bool too_old = false;   // It is older than kOldestPeer, and counts as out of reach.
   bool running = false;   // Its etcd is through the gate.
   bool ready = false;     // It has caught up, and its writes succeed.
   bool checking = false;  // It serves, but a peer's damage may have come with its database (Scrubber).
@@ -28,8 +30,8 @@ struct PeerStatus {
   int source = kNoMember;  // As GateRound::source().
   int64_t restored_ms = 0;
   Standing standing;
-  Sighting sighting;         // As Witness::own().
-  std::vector<int> release;  // Empty before 0.4.0.
+  Sighting sighting;  // As Witness::own().
+  Release release{};
 
   const char* state() const;
 };

@@ -169,10 +169,8 @@ std::optional<json> Leadership::ask(const json& question) {
   return port_.call(holder, "scheduler", question, 700ms);
 }
 
-// An order of an earlier release has no serial.
 bool Leadership::is_overtaken(const json& order) const {
-  const json serial = order.value("serial", json());
-  if (serial.is_null()) return false;
+  const json& serial = order.at("serial");
   return serial.at("token") != token_.load() ||
          std::ranges::any_of(order.at("workers"), [&](const json& name) {
            const auto contrary = last_orders_.find({name, order.at("draining") == false});

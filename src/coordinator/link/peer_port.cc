@@ -232,9 +232,9 @@ class PeerPort::Impl {
     join_pipe(link, std::move(etcd));
   }
 
-  // Calls that were given up would keep a backlog from ever ending. Up to 0.3.0 they name no time.
+  // Calls that were given up would keep a backlog from ever ending.
   awaitable<std::string> run_handler(json message, Clock::time_point came_at) {
-    if (Clock::now() - came_at > Duration(message.value("timeout_ms", INT32_MAX)))
+    if (Clock::now() - came_at > Duration(message.at("timeout_ms").get<int64_t>()))
       throw std::runtime_error("the caller no longer waits");
     co_return text_of_message(handlers_.at(message.at("call"))(message.at("request")));
   }

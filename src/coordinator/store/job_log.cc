@@ -141,7 +141,7 @@ Release JobLog::release_for(const Change& change) {
   if (release_ == own_release()) return release_;
   const std::optional<int> upgraded = count_upgraded();
   if (upgraded == kCoordinatorCount) return own_release();
-  if (change.submissions.empty()) return release_;
+  if (!change.stops_older_releases()) return release_;
   if (!upgraded || Clock::now() - older_seen_at_.load() < kWaitForOlder) throw Upgrading();
   return own_release();
 }
@@ -181,7 +181,7 @@ void JobLog::apply(LogPosition from, std::span<StoredEntry> entries) {
     if (from.length++ != length_) continue;  // Another thread was first.
     index_.apply(std::move(entry.change));
     ids_.push_back(entry.id);
-    release_ = std::move(entry.release);
+    release_ = entry.release;
     ++length_;
   }
   const std::lock_guard lock(sync_mutex_);

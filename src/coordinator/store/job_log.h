@@ -11,8 +11,9 @@
 // true.
 //
 // No job may get its result from a release older than the one that accepted it, and any coordinator may
-// become the scheduler. So a job is saved only in an entry at which older releases stop. That is not written
-// while an older coordinator is in reach, or has just been; meanwhile that one takes the jobs.
+// become the scheduler. So a job is saved only in an entry at which older releases stop, and so is any change
+// that they must not skip (Change::stops_older_releases). That is not written while an older coordinator is
+// in reach, or has just been; meanwhile that one takes the jobs.
 //
 // The index never goes back. Thread-safe.
 #pragma once
@@ -41,11 +42,12 @@ inline constexpr std::string_view kNotePrefix = "note/";
 std::string note_key(JobId job);
 std::string serial_text(uint64_t serial);  // Sorts as the numbers do.
 
-// The change adds a job, and must wait until the older coordinators are upgraded.
+// The change would stop the older coordinators, and must wait until they are upgraded.
 struct Upgrading : Refusal {
   Upgrading()
       : Refusal(kUnavailable,
-                "the coordinators are being upgraded; until all three are, only the older ones take jobs") {}
+                "the coordinators are being upgraded; until all three are, only the older ones take jobs, "
+                "and nothing that they lack can be saved") {}
 };
 
 class JobLog {
@@ -126,7 +128,7 @@ class JobLog {
   mutable std::shared_mutex index_mutex_;
   JobIndex index_;
   std::deque<uint64_t> ids_ = {0};
-  Release release_;  // Of the last entry.
+  Release release_ = kOldestPeer;  // Of the last entry.
   std::atomic<uint64_t> length_ = 0;
 
   std::timed_mutex append_mutex_;

@@ -30,14 +30,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogEntry, id, previous, change)
 
 namespace {
 
-constexpr int kNewestFormat = 2;
+constexpr int kFormatOfOldestPeer = 2;
+constexpr int kNewestFormat = 3;
 
 }  // namespace
-
-const Release& own_release() {
-  static const Release kRelease = {RINGCHECK_RELEASE};
-  return kRelease;
-}
 
 uint64_t memory_of(const std::map<std::string, std::string>& pairs) {
   constexpr uint64_t kPairBytes = 128;
@@ -65,8 +61,8 @@ std::vector<std::string> blobs_named_by(const Change& change) {
 
 std::optional<std::string> encode_entry(const LogEntry& entry) {
   nlohmann::json json = entry;
-  json["format"] = entry.release.empty() ? 1 : kNewestFormat;
-  if (!entry.release.empty()) json["release"] = entry.release;
+  json["format"] = entry.release == kOldestPeer ? kFormatOfOldestPeer : kNewestFormat;
+  json["release"] = entry.release;
   const std::string text = json.dump();
   if (text.size() > kMaxExpandedEntryBytes) return std::nullopt;
   std::string bytes = compress(text);
@@ -86,11 +82,11 @@ std::optional<EntryHead> head_of_entry(const std::string& bytes) {
 
 LogEntry decode_entry(const std::string& bytes) {
   const auto json = nlohmann::json::parse(expand(bytes));
-  if (json.at("format") != 1 && json.at("format") != kNewestFormat) {
+  if (json.at("format") > kNewestFormat) {
     die(fmt::format("the job log is in format {}, and this program reads up to format {}",
                     json.at("format").dump(), kNewestFormat));
   }
-  const Release release = json.value("release", Release());
+  const Release release = json.value("release", kOldestPeer);
   if (release > own_release()) {
     die(fmt::format("the job log is in use by ringcheck {}, and this is {}; upgrade this coordinator",
                     fmt::join(release, "."), fmt::join(own_release(), ".")));

@@ -8,13 +8,10 @@
 #include <string>
 #include <vector>
 
+#include "coordinator/common/release.h"
 #include "scheduler/job.h"
 
 namespace ringcheck::coordinator {
-
-// The three numbers of a version. Empty for those before 0.4.0.
-using Release = std::vector<int>;
-const Release& own_release();
 
 // A job as it was submitted.
 struct Submission {
@@ -111,10 +108,16 @@ struct Change {
   std::vector<EarlyTrace> early_traces;
   std::vector<JobId> repeats;  // Jobs of a manifest's run that were sent again, and so are still meant.
 
-  bool empty() const {
-    return submissions.empty() && endings.empty() && cancellations.empty() && tenures.empty() &&
-           revocations.empty() && restores.empty() && early_traces.empty() && repeats.empty();
+  // Whether it holds nothing but what the coordinators note of themselves.
+  bool is_routine() const {
+    return submissions.empty() && endings.empty() && cancellations.empty() && revocations.empty() &&
+           early_traces.empty() && repeats.empty();
   }
+  bool empty() const { return is_routine() && tenures.empty() && restores.empty(); }
+
+  // A coordinator of kOldestPeer skips the lists and fields that it does not know. This says whether it would
+  // then do wrong, and so must stop at this entry. It would end a job that only a later release understands.
+  bool stops_older_releases() const { return !submissions.empty(); }
 };
 
 // In the order of first use, some perhaps twice.
@@ -124,7 +127,7 @@ struct LogEntry {
   uint64_t id = 0;        // Random.
   uint64_t previous = 0;  // The id of the entry before it.
   Change change;
-  Release release;  // An older program stops at this entry. If it is empty, the entry is of format 1.
+  Release release = kOldestPeer;  // An older program stops at this entry.
 };
 
 // Nothing, if it is too large to be saved, or to be read back in good time.

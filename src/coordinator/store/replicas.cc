@@ -117,7 +117,7 @@ LogReading Replicas::vouch(LogPosition after, Duration timeout) const {
 }
 
 json Replicas::answer(const json& request) const {
-  const Duration timeout(request.value("timeout_ms", 2000));
+  const Duration timeout(request.at("timeout_ms").get<int64_t>());
   json values = json::object();
   const auto add = [&](const KeyValue& pair) { values[to_base64(pair.key)] = to_base64(pair.value); };
   if (request.contains("length")) {
