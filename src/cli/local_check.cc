@@ -101,11 +101,7 @@ Stage::Ending check_on_threads(const Stage& stage, const CheckOptions& options, 
                                           status.expected_states),
                           with_commas(status.group_memory_bytes >> 20)));
   };
-  const Pruning pruning = options.no_prune        ? Pruning::kOff
-                          : options.check_pruning ? Pruning::kChecked
-                                                  : Pruning::kOn;
-  const std::shared_ptr<const Model> model =
-      stage.compile({.pruning = pruning, .pulls = !options.small_steps}, children);
+  const std::shared_ptr<const Model> model = stage.compile({.pulls = !options.small_steps}, children);
   if (stage.gives_traces() && !options.exhaustive && children.alone) hunt.begin(model, search.limits);
   search.between_slices = [&](uint64_t states) { hunt.work(states); };
   SearchOutcome outcome = search_on_threads(model, search);

@@ -47,21 +47,14 @@ struct CheckOptions {
   // 1,189 times fewer states of the coupled protocols than the steps of 0.2.0. Turn it on to test pulling.
   // See journal/pulled-steps.md.
   bool small_steps = false;
-  // Gains a search that trusts no two steps to commute. Off, since it finds the same states with more
-  // transitions; weaker pruning already took 1.4 to 2 times as many, and none at all was not measured. Turn
-  // it on to test pruning. See journal/pruning-by-views.md.
-  bool no_prune = false;
-  // Gains a test, in every state, that the pruned steps commute. Off, since it takes each such pair both
-  // ways; the cost was not measured. Turn it on after a change to pruning. See journal/pruning-by-views.md.
-  bool check_pruning = false;
   bool no_second_search = false;  // add_search_options() explains it.
   ShowOptions show;
 
-  bool chooses_steps() const { return engine() != "fast" || small_steps || no_prune || check_pruning; }
+  bool chooses_steps() const { return engine() != "fast" || small_steps; }
   CheckOptions with_usual_steps() const {
     CheckOptions usual = *this;
     usual.reference = usual.literal = usual.retransmit = usual.all_kinds = false;
-    usual.small_steps = usual.no_prune = usual.check_pruning = false;
+    usual.small_steps = false;
     return usual;
   }
 

@@ -13,14 +13,7 @@ namespace ringcheck {
 
 inline constexpr size_t kMaxStateBytes = 4096;
 
-enum class Pruning : uint8_t {
-  kOn,
-  kOff,
-  kChecked,  // On, and tests in every state that actions taken to commute do. Throws if they do not.
-};
-
 struct CompileOptions {
-  Pruning pruning = Pruning::kOn;
   bool pulls = true;  // Whether the model's expander takes pulled steps, or small ones.
   // Where the length is `any`: 0 at first, and one more after each false alarm. It changes no native code.
   uint32_t refinement = 0;

@@ -4,27 +4,15 @@
 #include <fmt/format.h>
 
 #include "base/error.h"
-#include "compiler/actions/footprint.h"
 #include "compiler/code/completion_code.h"
 #include "compiler/code/scan_code.h"
 #include "compiler/code/store_buffer.h"
 #include "compiler/code/thread_code.h"
-#include "compiler/code/view_code.h"
 #include "compiler/forget/forget.h"
 #include "compiler/pull/shape_keys.h"
 
 namespace ringcheck::compiler {
 namespace {
-
-std::vector<const Action*> viewers(const ActionTable& table, uint32_t slot) {
-  std::vector<const Action*> found;
-  for (const uint32_t action : table.in_slot[slot]) {
-    if (table.actions[action].viewed != kNone) {
-      found.push_back(&table.actions[action]);
-    }
-  }
-  return found;
-}
 
 class KernelWriter {
  public:
@@ -67,11 +55,6 @@ class KernelWriter {
     define_forget(codegen_, directions_);
     define_checks(codegen_, directions_, table_);
     define_shape_keys(codegen_);
-    for (uint32_t slot = 0; slot < kSlots; ++slot) {
-      if (const std::vector<const Action*> actions = viewers(table_, slot); !actions.empty()) {
-        code_.define(fmt::format("view{}", slot), [&] { write_view(codegen_, actions); });
-      }
-    }
     for (size_t index = 0; index < table_.actions.size(); ++index) {
       code_.define(fmt::format("action{}", index), [&] { write_action(table_.actions[index]); });
     }
@@ -306,9 +289,6 @@ Kernel::Kernel(const ActionTable& table, std::string_view object)
       check_finals(module.find("check_finals")) {
   for (size_t index = 0; index < table.actions.size(); ++index) {
     actions.push_back(module.find(fmt::format("action{}", index)));
-  }
-  for (uint32_t slot = 0; slot < kSlots; ++slot) {
-    views.push_back(viewers(table, slot).empty() ? nullptr : module.find(fmt::format("view{}", slot)));
   }
 }
 

@@ -1,9 +1,8 @@
 // A variant as the search sees it: packed states, and a function from states to their successors.
 //
-// A state is state_words() 64-bit words, and two states are the same exactly if their words are. A record is
-// a state followed by one more word, its skip mask: the actions that need not be tried from it. A mask of 0
-// is always right, and so is the union of masks that a state is given from the level before its own. A Model
-// is immutable and may be shared by threads; each thread makes an Expander of its own.
+// A state is state_words() 64-bit words, and two states are the same exactly if their words are. The records
+// of a batch are its states, one after another. A Model is immutable and may be shared by threads; each
+// thread makes an Expander of its own.
 #pragma once
 
 #include <algorithm>
@@ -45,8 +44,8 @@ struct Origin {
 // What one call of an expander gave. The spans last until the next call.
 struct Expansion {
   std::span<const uint64_t> records;  // The successors, one record after another, in no stated order.
-  // A batch gives all those of states, but for a large hang, which may only be a suspect. Skip masks can hide
-  // some of those of steps, but never all of a level's; with masks of 0, it gives the least of every record.
+  // A batch gives all those of states, but for a large hang, which may only be a suspect. Of those of steps,
+  // it gives at least the least of every record.
   std::span<const Finding> findings;
   bool unfinished = false;          // resume() has more of the batch to give.
   uint64_t work = 0;                // Roughly nanoseconds, but counted and not timed.
@@ -65,7 +64,7 @@ class Expander {
   // takes its steps. About 256 records a batch work best. They must last until it is finished.
   virtual Expansion expand(std::span<const uint64_t> records) = 0;
 
-  // Likewise, but skips no step and gives origins. It asks neither `stuck` nor `final`, and leaves out a step
+  // Likewise, but gives origins. It asks neither `stuck` nor `final`, and leaves out a step
   // that passes a limit of the language. For random runs, and for walking back a trace.
   virtual Expansion take_steps(std::span<const uint64_t> records) = 0;
 
@@ -100,7 +99,7 @@ inline std::vector<Origin> steps_to(Expander& expander, std::span<const uint64_t
   std::vector<Origin> steps;
   finish_batch(expander, expander.take_steps(records), [&](const Expansion& part) {
     for (size_t index = 0; index < part.origins.size(); ++index) {
-      if (std::ranges::equal(part.records.subspan(index * (state.size() + 1), state.size()), state)) {
+      if (std::ranges::equal(part.records.subspan(index * state.size(), state.size()), state)) {
         steps.push_back(part.origins[index]);
       }
     }

@@ -28,7 +28,6 @@ std::span<const uint64_t> Pack::batch(bool only_judged) {
     if (position.state.empty() || (only_judged && !position.judged && !position.done && position.offered > 0))
       continue;
     records_.insert(records_.end(), position.state.begin(), position.state.end());
-    records_.push_back(0);
     owners_.push_back(&position);
   }
   states_ += owners_.size();
@@ -39,7 +38,7 @@ std::span<const uint64_t> Pack::batch(bool only_judged) {
 void Pack::note_steps(const Expansion& part) {
   for (size_t index = 0; index < part.origins.size(); ++index) {
     Position& position = *owners_[part.origins[index].record];
-    const auto successor = part.records.subspan(index * (words_ + 1), words_);
+    const auto successor = part.records.subspan(index * words_, words_);
     if (position.offered++ < kMostOptions) {
       position.steps.push_back(part.origins[index].step);
       position.successors.insert(position.successors.end(), successor.begin(), successor.end());

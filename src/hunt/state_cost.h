@@ -1,5 +1,5 @@
 // Estimates what a search spends on a state, as Expansion::work, from states that random runs have reached.
-// The search's own count will not do, since skip masks make it vary from run to run. Not thread-safe.
+// Not thread-safe.
 #pragma once
 
 #include "compiler/model.h"
@@ -14,9 +14,7 @@ class StateCost {
   // Works for about a millisecond at most, and a state that takes longer counts as no more. Throws InputError
   // as Expander::expand() does.
   void sample(std::span<const uint64_t> state) {
-    record_.assign(state.begin(), state.end());
-    record_.push_back(0);
-    work_ += expander_->expand(record_).work + kInsertionWork;
+    work_ += expander_->expand(state).work + kInsertionWork;
     ++samples_;
   }
 
@@ -30,7 +28,6 @@ class StateCost {
   static constexpr uint64_t kInsertionWork = 150;
 
   const std::unique_ptr<Expander> expander_;
-  std::vector<uint64_t> record_;
   uint64_t work_ = 0;
   uint64_t samples_ = 0;
 };

@@ -2,7 +2,6 @@
 // names, so that a path found by one can be followed on the other.
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 
 #include "base/step_id.h"
@@ -71,71 +70,62 @@ struct ActionRow {
   // it is a fault.
   StepKind step = StepKind::kThread;
   Access words;
-  Commutes commutes = Commutes::kNever;
 };
 
 // clang-format off
 constexpr ActionRow action_row(ActionKind kind) {
-  using enum Commutes;
-  const auto like = [](StepKind step, Commutes commutes) {
-    return ActionRow{name_of(step), step, kSteps[step].words, commutes};
+  const auto like = [](StepKind step) {
+    return ActionRow{name_of(step), step, kSteps[step].words};
   };
   switch (kind) {
-    case ActionKind::kThread: return like(StepKind::kThread, kUnlessTheyClash);  // Or less, by its instruction.
-    case ActionKind::kCommitStore: return like(StepKind::kCommitStore, kUnlessTheyClash);
-    case ActionKind::kFetch: return like(StepKind::kFetch, kUnlessTheyClash);
-    case ActionKind::kAccept: return {"accept", StepKind::kAccept, kNoWords, kUnlessTheyClash};
-    case ActionKind::kAtomic: return {"atomic", StepKind::kAccept, {Access::kUpdated, 0}, kUnlessTheyClash};
-    case ActionKind::kPlace: return like(StepKind::kPlace, kUnlessTheyClash);
-    case ActionKind::kSample: return like(StepKind::kSample, kUnlessTheyClash);
-    case ActionKind::kAcknowledge: return {"acknowledge", StepKind::kAcknowledge, kNoWords, kUnlessTheyClash};
-    case ActionKind::kReturn: return {"return", StepKind::kAcknowledge, {0, Access::kResult}, kUnlessTheyClash};
-    case ActionKind::kVanish: return like(StepKind::kVanish, kOffItsQueuePair);
-    case ActionKind::kTimeOut: return like(StepKind::kTimeOut, kOffItsQueuePair);
-    case ActionKind::kTimeOutByLoss: return like(StepKind::kTimeOutByLoss, kOffItsQueuePair);
-    case ActionKind::kTimeOutByLinkFailure: return like(StepKind::kTimeOutByLinkFailure, kOffItsQueuePair);
-    case ActionKind::kTimeOutOnFailedPath: return like(StepKind::kTimeOutOnFailedPath, kOffItsQueuePair);
-    case ActionKind::kKillAdapter: return like(StepKind::kKillAdapter, kNever);
-    case ActionKind::kExecute: return like(StepKind::kExecute, kOffItsQueuePair);
-    case ActionKind::kAcceptStale: return like(StepKind::kAcceptStale, kNever);
-    case ActionKind::kLoseStale: return like(StepKind::kLoseStale, kOffItsQueuePair);
-    case ActionKind::kOvertake: return like(StepKind::kOvertake, kOffItsQueuePair);
-    case ActionKind::kNoReceive: return like(StepKind::kNoReceive, kOffItsQueuePair);
-    case ActionKind::kAnswer: return like(StepKind::kAnswer, kOffItsQueuePair);
-    case ActionKind::kDeny: return like(StepKind::kDeny, kNever);
-    case ActionKind::kGetDenial: return like(StepKind::kGetDenial, kOffItsQueuePair);
-    case ActionKind::kDrain: return like(StepKind::kDrain, kUnlessTheyClash);
-    case ActionKind::kPieceAtRequester: return like(StepKind::kPieceAtRequester, kNever);
-    case ActionKind::kPieceAtResponder: return like(StepKind::kPieceAtResponder, kNever);
-    case ActionKind::kRepeatWord: return like(StepKind::kRepeatWord, kNever);
-    case ActionKind::kCompleteAny: return like(StepKind::kCompleteAny, kNever);
-    case ActionKind::kResendWord: return like(StepKind::kResendWord, kNever);
-    case ActionKind::kLand: return like(StepKind::kLand, kUnlessTheyClash);
-    case ActionKind::kRaise: return like(StepKind::kRaise, kOffItsQueuePair);
-    case ActionKind::kInvalidate: return like(StepKind::kInvalidate, kNever);
-    case ActionKind::kAcceptDatagram: return like(StepKind::kAcceptDatagram, kNever);
-    case ActionKind::kRepeatDatagram: return like(StepKind::kRepeatDatagram, kNever);
-    case ActionKind::kDrop: return like(StepKind::kDrop, kNever);
-    case ActionKind::kDropByLoss: return like(StepKind::kDropByLoss, kNever);
-    case ActionKind::kDropByLinkFailure: return like(StepKind::kDropByLinkFailure, kNever);
-    case ActionKind::kDropAtomics: return like(StepKind::kDropAtomics, kNever);
-    case ActionKind::kFallSilent: return like(StepKind::kFallSilent, kNever);
-    case ActionKind::kDiscard: return like(StepKind::kDiscard, kNever);
-    case ActionKind::kCatchUp: return like(StepKind::kCatchUp, kNever);
-    case ActionKind::kExpire: return like(StepKind::kExpire, kNever);
+    case ActionKind::kThread: return like(StepKind::kThread);
+    case ActionKind::kCommitStore: return like(StepKind::kCommitStore);
+    case ActionKind::kFetch: return like(StepKind::kFetch);
+    case ActionKind::kAccept: return {"accept", StepKind::kAccept, kNoWords};
+    case ActionKind::kAtomic: return {"atomic", StepKind::kAccept, {Access::kUpdated, 0}};
+    case ActionKind::kPlace: return like(StepKind::kPlace);
+    case ActionKind::kSample: return like(StepKind::kSample);
+    case ActionKind::kAcknowledge: return {"acknowledge", StepKind::kAcknowledge, kNoWords};
+    case ActionKind::kReturn: return {"return", StepKind::kAcknowledge, {0, Access::kResult}};
+    case ActionKind::kVanish: return like(StepKind::kVanish);
+    case ActionKind::kTimeOut: return like(StepKind::kTimeOut);
+    case ActionKind::kTimeOutByLoss: return like(StepKind::kTimeOutByLoss);
+    case ActionKind::kTimeOutByLinkFailure: return like(StepKind::kTimeOutByLinkFailure);
+    case ActionKind::kTimeOutOnFailedPath: return like(StepKind::kTimeOutOnFailedPath);
+    case ActionKind::kKillAdapter: return like(StepKind::kKillAdapter);
+    case ActionKind::kExecute: return like(StepKind::kExecute);
+    case ActionKind::kAcceptStale: return like(StepKind::kAcceptStale);
+    case ActionKind::kLoseStale: return like(StepKind::kLoseStale);
+    case ActionKind::kOvertake: return like(StepKind::kOvertake);
+    case ActionKind::kNoReceive: return like(StepKind::kNoReceive);
+    case ActionKind::kAnswer: return like(StepKind::kAnswer);
+    case ActionKind::kDeny: return like(StepKind::kDeny);
+    case ActionKind::kGetDenial: return like(StepKind::kGetDenial);
+    case ActionKind::kDrain: return like(StepKind::kDrain);
+    case ActionKind::kPieceAtRequester: return like(StepKind::kPieceAtRequester);
+    case ActionKind::kPieceAtResponder: return like(StepKind::kPieceAtResponder);
+    case ActionKind::kRepeatWord: return like(StepKind::kRepeatWord);
+    case ActionKind::kCompleteAny: return like(StepKind::kCompleteAny);
+    case ActionKind::kResendWord: return like(StepKind::kResendWord);
+    case ActionKind::kLand: return like(StepKind::kLand);
+    case ActionKind::kRaise: return like(StepKind::kRaise);
+    case ActionKind::kInvalidate: return like(StepKind::kInvalidate);
+    case ActionKind::kAcceptDatagram: return like(StepKind::kAcceptDatagram);
+    case ActionKind::kRepeatDatagram: return like(StepKind::kRepeatDatagram);
+    case ActionKind::kDrop: return like(StepKind::kDrop);
+    case ActionKind::kDropByLoss: return like(StepKind::kDropByLoss);
+    case ActionKind::kDropByLinkFailure: return like(StepKind::kDropByLinkFailure);
+    case ActionKind::kDropAtomics: return like(StepKind::kDropAtomics);
+    case ActionKind::kFallSilent: return like(StepKind::kFallSilent);
+    case ActionKind::kDiscard: return like(StepKind::kDiscard);
+    case ActionKind::kCatchUp: return like(StepKind::kCatchUp);
+    case ActionKind::kExpire: return like(StepKind::kExpire);
   }
   return {};
 }
 // clang-format on
 
 inline constexpr Table<ActionKind, action_row> kActions;
-
-static_assert(std::ranges::all_of(kActions, [](ActionKind kind) {
-  StepRow row = kSteps[kActions[kind].step];
-  row.words = kActions[kind].words;
-  return kind == ActionKind::kThread || kActions[kind].commutes == Commutes::kNever ||
-         is_declared_in_full(row);
-}));
 
 constexpr bool is_fault(ActionKind kind) { return is_fault(kActions[kind].step); }
 constexpr bool is_of_thread(ActionKind kind) { return is_of_thread(kActions[kind].step); }

@@ -26,7 +26,7 @@ using search::PeerLane;
 namespace {
 
 // Seeds the hash of the identity. Raise it with any change to the messages.
-constexpr uint64_t kProtocolVersion = 5;
+constexpr uint64_t kProtocolVersion = 6;
 
 search::MemberSetup make_setup(std::shared_ptr<const Model> model, MemberConfig config,
                                MemberEnvironment environment) {

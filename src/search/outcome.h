@@ -16,6 +16,8 @@ struct SearchLimits {
   uint64_t max_states = 12'000'000'000;
   uint32_t max_depth = 100'000;
   bool traces = true;  // If not, nothing walks back from a violation, and its path means nothing.
+  // Coverage points. The search ends, incomplete, after the first level whose expansion reaches one of them.
+  std::vector<uint32_t> stop_points;
 };
 
 enum class Verdict : uint8_t { kSafe, kViolation, kIncomplete };
@@ -34,8 +36,8 @@ struct SearchOutcome {
   bool unsound = false;      // That reason is a failed check of the search's own, which bad RAM can cause.
   bool maybe_stuck = false;  // That reason is a state which may or may not be stuck.
 
-  // These cover levels 0 to `depth`. Unless the search was stopped from outside or ran out of memory, they
-  // and `violation` depend on the variant and the limits alone.
+  // These cover levels 0 to `depth`. Unless the search was stopped from outside or ran out of memory, they,
+  // `violation` and `coverage` depend on the variant and the limits alone.
   uint64_t states = 0;
   uint32_t depth = 0;
   uint64_t digest = 0;
@@ -43,9 +45,8 @@ struct SearchOutcome {
 
   std::optional<FoundViolation> violation;  // Set for kViolation.
 
-  // These can depend on the order in which states arrived.
-  uint64_t transitions = 0;
-  std::vector<uint8_t> coverage;  // As Expander::coverage(), over all members.
+  uint64_t transitions = 0;       // A batch that was refused memory counts twice.
+  std::vector<uint8_t> coverage;  // As Expander::coverage(), of the levels that were expanded.
 
   uint32_t parts = 1;  // How many independent parts were searched, each alone.
   std::vector<uint32_t>

@@ -12,15 +12,15 @@ bool Partitions::claim(std::span<const uint64_t> records, bool keep) {
   std::array<WordSums, kRecordsPerRound> all_sums;
   std::array<Fingerprint, kRecordsPerRound> fingerprints;
   while (!records.empty()) {
-    const size_t count = std::min(records.size() / record_words_, kRecordsPerRound);
-    fingerprinter_.sum(records.data(), record_words_, std::span(all_sums).first(count));
+    const size_t count = std::min(records.size() / state_words_, kRecordsPerRound);
+    fingerprinter_.sum(records.data(), state_words_, std::span(all_sums).first(count));
     for (size_t index = 0; index < count; ++index) {
       fingerprints[index] = Fingerprinter::fingerprint(all_sums[index]);
       claims.prefetch(fingerprints[index]);
     }
-    for (size_t index = 0; index < count; ++index, records = records.subspan(record_words_)) {
+    for (size_t index = 0; index < count; ++index, records = records.subspan(state_words_)) {
       const uint32_t number = fingerprinter_.partition(all_sums[index]);
-      if (claims.repeats(fingerprints[index], records[state_words()])) {
+      if (claims.repeats(fingerprints[index])) {
         ++probes_;
       } else if (keep || routes_[number] == kRouteHere) {
         claims.add({fingerprints[index], fingerprinter_.progress(records.data()), number}, records.data());
@@ -112,7 +112,7 @@ void Partitions::file_granted() {
   size_t filed = 0;
   claims.pass_granted([&](const uint64_t* record, const Claim& claim) {
     if (filed++ % (4 * kRecordsPerRound) == 0) make_room();
-    out_of_memory = out_of_memory || file_state(record, claim.fingerprint, claim.progress) == nullptr;
+    out_of_memory = out_of_memory || !file_state(record, claim.fingerprint, claim.progress);
   });
 }
 

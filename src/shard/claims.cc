@@ -21,7 +21,6 @@ Claims::Run& Claims::end_run() {
   run.states.append(writer_.bytes()).append(encoding_room_bytes(state_words_), 0);
   open_ += run.claims.size();
   making_.claims.clear();
-  making_.skip_masks.clear();
   writer_.reset();
   return run;
 }

@@ -24,7 +24,6 @@ class Claims {
   // Some successors that were made together.
   struct Run {
     std::vector<Claim> claims;
-    std::vector<uint64_t> skip_masks;
     std::string states;  // Encoded, with the padding that a codec needs.
     Answer answer;
   };
@@ -41,24 +40,16 @@ class Claims {
   }
 
   // True if this was lately asked about the same state, in any level. Otherwise the caller must claim the
-  // state or send it, so that somebody will have it. A repeat of a state in the run that is being made adds
-  // to its skip mask (see recent_states.h).
-  bool repeats(Fingerprint fingerprint, uint64_t skip_mask) {
+  // state or send it, so that somebody will have it.
+  bool repeats(Fingerprint fingerprint) {
     Made& made = made_[fingerprint.low & (made_.size() - 1)];
-    if (made.high != fingerprint.high || made.low != fingerprint.low || made.place == kEmpty) {
-      made = {fingerprint.high, fingerprint.low, static_cast<uint32_t>(making_.claims.size())};
-      return false;
-    }
-    if (skip_mask != 0 && made.place < making_.claims.size() &&
-        making_.claims[made.place].fingerprint == fingerprint) {
-      making_.skip_masks[made.place] |= skip_mask;
-    }
-    return true;
+    if (made.used && made.high == fingerprint.high && made.low == fingerprint.low) return true;
+    made = {fingerprint.high, fingerprint.low, true};
+    return false;
   }
 
   void add(const Claim& claim, const uint64_t* record) {
     making_.claims.push_back(claim);
-    making_.skip_masks.push_back(record[state_words_]);
     writer_.add(record);
   }
 
@@ -73,12 +64,11 @@ class Claims {
     for (; !runs_.empty() && runs_.front().answer.awaited == 0; runs_.pop_front()) {
       const Run& run = runs_.front();
       std::vector<uint64_t> previous(padded_words(state_words_));
-      std::vector<uint64_t> record(state_words_ + 1);
+      std::vector<uint64_t> record(state_words_);
       const char* in = run.states.data();
       for (size_t index = 0; index < run.claims.size(); ++index) {
         in = codec.decode(in, previous.data(), state_words_, record.data());
         ensure(in != nullptr, "a claimed state can be decoded");
-        record.back() = run.skip_masks[index];
         if (Answer::grants(run.answer.bits, index)) take(record.data(), run.claims[index]);
       }
       open_ -= run.claims.size();
@@ -89,12 +79,10 @@ class Claims {
   bool full() const { return open_ > most_open_; }
 
  private:
-  static constexpr uint32_t kEmpty = UINT32_MAX;
-
   struct Made {
     uint64_t high = 0;
     uint32_t low = 0;
-    uint32_t place = kEmpty;  // In its run.
+    bool used = false;
   };
 
   size_t state_words_;

@@ -29,7 +29,7 @@ size_t spill_bytes(const Arena& arena) {
 
 }  // namespace
 
-Overflow::Moved Overflow::make_room(std::span<Partition* const> partitions) {
+bool Overflow::make_room(std::span<Partition* const> partitions) {
   if (pause_ == 0) file_.forget_refusals();
   if (pause_ > 0) {
     --pause_;
@@ -39,12 +39,12 @@ Overflow::Moved Overflow::make_room(std::span<Partition* const> partitions) {
     for (const Partition* partition : partitions) {
       level_bytes += partition->frontier.spillable_bytes() + partition->found.spillable_bytes();
     }
-    if (level_bytes <= arena_.used_bytes() / kLevelsShare && spill_slices(partitions)) return Moved::kSlices;
-    if (spill_levels(partitions)) return Moved::kLevels;
+    if (level_bytes <= arena_.used_bytes() / kLevelsShare && spill_slices(partitions)) return true;
+    if (spill_levels(partitions)) return true;
     arena_.can_spill = false;
     pause_ = kPauseCalls;
   }
-  return arena_.split_due && split_a_slice(partitions) ? Moved::kSlices : Moved::kNothing;
+  return arena_.split_due && split_a_slice(partitions);
 }
 
 // The frontier is read in the order of the partitions, and the open level after it. So those of the frontier

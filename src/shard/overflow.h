@@ -18,13 +18,10 @@ namespace ringcheck::shard {
 // One thread at a time. The arena and the file must outlive it.
 class Overflow {
  public:
-  // What a call has moved.
-  enum class Moved : uint8_t { kNothing, kLevels, kSlices };
-
   Overflow(Arena& arena, PageFile& file) : arena_(arena), file_(file) { arena.can_spill = file.exists(); }
 
-  // Does a few milliseconds of splitting slices or of moving states to disk, if any is due.
-  Moved make_room(std::span<Partition* const> partitions);
+  // Does a few milliseconds of splitting slices or of moving states to disk, if any is due. True if it did.
+  bool make_room(std::span<Partition* const> partitions);
 
   // Needed before any slice is destroyed.
   void forget_slices() { victims_.clear(); }

@@ -9,11 +9,11 @@ namespace ringcheck::shard {
 Partitions::Partitions(const Model& model, const PartitionLayout& layout, const ShardOptions& options)
     : arena(options.memory_budget_bytes, options.table_bytes),
       file(options.scratch),
-      outbox(model.state_words() + 1, options),
+      outbox(model.state_words(), options),
       claims(model.state_words(), options.open_claims),
-      record_words_(model.state_words() + 1),
+      state_words_(model.state_words()),
       overflow_(arena, file),
-      candidates_(file, record_words_, options.candidate_bytes),
+      candidates_(file, state_words_, options.candidate_bytes),
       fingerprinter_(model.state_words(), model.progress_fields(), layout),
       least_stretch_(options.batch_bytes / kClaimBytes + 1),
       routes_(layout.partitions, kRouteNowhere),
@@ -64,13 +64,13 @@ bool Partitions::absorb(std::span<const uint64_t> records, Strays strays) {
   std::array<WordSums, kRecordsPerRound> all_sums;
   std::span<Probe> fetching;
   const uint64_t* next = records.data();
-  for (size_t round = 0, left = records.size() / record_words_; left > 0 || !fetching.empty(); round ^= 1) {
+  for (size_t round = 0, left = records.size() / state_words_; left > 0 || !fetching.empty(); round ^= 1) {
     const std::span<WordSums> round_sums = std::span(all_sums).first(std::min(left, kRecordsPerRound));
-    fingerprinter_.sum(next, record_words_, round_sums);
+    fingerprinter_.sum(next, state_words_, round_sums);
     left -= round_sums.size();
     size_t count = 0;
     for (const WordSums& sums : round_sums) {
-      const uint64_t* record = std::exchange(next, next + record_words_);
+      const uint64_t* record = std::exchange(next, next + state_words_);
       const uint32_t number = fingerprinter_.partition(sums);
       Partition* partition = by_number_[number].get();
       if (partition == nullptr) {
@@ -93,22 +93,10 @@ bool Partitions::absorb(std::span<const uint64_t> records, Strays strays) {
 
 // Sorts them out without a branch, since none could be predicted.
 std::span<Probe> Partitions::without_repeats(std::span<Probe> probes) {
-  struct Repeat {
-    const uint64_t* record;
-    Fingerprint fingerprint;
-  };
-  std::array<Repeat, kRecordsPerRound> repeats;
-  size_t repeated = 0;
   size_t kept = 0;
   for (const Probe probe : probes) {
-    const auto is_repeat = static_cast<size_t>(recent_.holds(probe.fingerprint));
-    repeats[repeated] = {probe.record, probe.fingerprint};
     probes[kept] = probe;
-    repeated += is_repeat;
-    kept += 1 - is_repeat;
-  }
-  for (const auto& [record, fingerprint] : std::span(repeats).first(repeated)) {
-    recent_.skip_mask(fingerprint) |= record[state_words()];
+    kept += static_cast<size_t>(!recent_.holds(probe.fingerprint));
   }
   return probes.first(kept);
 }
@@ -130,15 +118,9 @@ std::span<Probe> Partitions::prefetch(std::span<Probe> probes) {
 
 [[gnu::always_inline]] inline void Partitions::insert(const Probe& probe) {
   const Insertion insertion = probe.slice->table.insert(probe.fingerprint);
-  if (insertion == Insertion::kPresent) {
-    // Its first may have been in the same round.
-    if (recent_.holds(probe.fingerprint)) recent_.skip_mask(probe.fingerprint) |= probe.record[state_words()];
-    return;
-  }
+  if (insertion == Insertion::kPresent) return;
   if (insertion == Insertion::kNew) [[likely]] {
-    if (uint64_t* mask = file_state(probe.record, probe.fingerprint, probe.progress)) {
-      return recent_.add(probe.fingerprint, mask);
-    }
+    if (file_state(probe.record, probe.fingerprint, probe.progress)) return recent_.add(probe.fingerprint);
     probe.slice->table.erase(probe.fingerprint);
   }
   out_of_memory = true;
@@ -161,15 +143,11 @@ bool Partitions::settle() {
   return true;
 }
 
-bool Partitions::make_room() {
-  const Overflow::Moved moved = overflow_.make_room(owned_);
-  if (moved == Overflow::Moved::kLevels) recent_.forget();
-  return moved != Overflow::Moved::kNothing;
-}
+bool Partitions::make_room() { return overflow_.make_room(owned_); }
 
 bool Partitions::erase_found(size_t states) {
   ensure(!decided_claims_, "a level with claims cannot be taken back");
-  std::vector<uint64_t> room(kRecordsPerRound * record_words_);
+  std::vector<uint64_t> room(kRecordsPerRound * state_words_);
   for (size_t erased = 0; erased_partitions_ < owned_.size();) {
     if (erased >= states) return true;
     LevelStates& found = owned_[erased_partitions_]->found;
@@ -180,7 +158,7 @@ bool Partitions::erase_found(size_t states) {
       found.clear();
       ++erased_partitions_;
     }
-    for (; !records.empty(); records = records.subspan(record_words_), ++erased) {
+    for (; !records.empty(); records = records.subspan(state_words_), ++erased) {
       const WordSums sums = fingerprinter_.sums_of(records.data());
       const Fingerprint fingerprint = Fingerprinter::fingerprint(sums);
       Slice* slice = at(fingerprinter_.partition(sums))

@@ -71,8 +71,7 @@ class Partitions {
   void retire(Progress below);
   Progress retired_below() const { return retired_below_; }
 
-  size_t state_words() const { return record_words_ - 1; }
-  size_t record_words() const { return record_words_; }
+  size_t state_words() const { return state_words_; }
   const Fingerprinter& fingerprinter() const { return fingerprinter_; }
 
   Arena arena;
@@ -92,8 +91,7 @@ class Partitions {
   bool decide(std::span<const Claim> list, Answer& answer, Strays strays);
   void file_granted();
 
-  [[gnu::always_inline]] uint64_t* file_state(const uint64_t* record, Fingerprint fingerprint,
-                                              Progress progress) {
+  [[gnu::always_inline]] bool file_state(const uint64_t* record, Fingerprint fingerprint, Progress progress) {
     if (stretch_left_ == 0) [[unlikely]] {
       filing_ = (filing_ + 1) % owned_.size();
       stretch_left_ = stretch_;
@@ -102,7 +100,7 @@ class Partitions {
     return owned_[filing_]->found.add(record, fingerprint, progress);
   }
 
-  size_t record_words_;
+  size_t state_words_;
   Overflow overflow_;
   Candidates candidates_;
   Fingerprinter fingerprinter_;

@@ -1,9 +1,7 @@
 // A small cache of the states met lately in the open level.
 //
 // Most repeats of a state come soon after it, from the other side of a diamond. Finding one here saves a trip
-// to memory. It also tells where the first one's skip mask is, so that the two can be united. That is sound,
-// because the argument for skipping an action needs only one way into the state from the level before, and
-// each bit comes with its own. Missing a repeat costs only time.
+// to memory. Missing a repeat costs only time.
 #pragma once
 
 #include <algorithm>
@@ -22,17 +20,14 @@ class RecentStates {
  public:
   // Forgets everything, and makes room for a level of about so many states.
   void start_level(size_t states) {
-    forget();
+    ensure(++level_ != 0, "too many levels");
     const size_t size = std::bit_ceil(std::min(4 * states, kMostEntries));
     if (size > entries_.size()) entries_.assign(size, {});
     index_mask_ = entries_.size() - 1;
   }
 
-  void forget() { ensure(++level_ != 0, "too many levels"); }
-
-  // `skip_mask` must last until this next forgets.
-  void add(Fingerprint fingerprint, uint64_t* skip_mask) {
-    entries_[fingerprint.low & index_mask_] = {fingerprint.high, tag_of(fingerprint), skip_mask};
+  void add(Fingerprint fingerprint) {
+    entries_[fingerprint.low & index_mask_] = {fingerprint.high, tag_of(fingerprint)};
   }
 
   [[gnu::always_inline]] void prefetch(Fingerprint fingerprint) const {
@@ -44,16 +39,12 @@ class RecentStates {
     return ((here.high ^ fingerprint.high) | (here.tag ^ tag_of(fingerprint))) == 0;
   }
 
-  // Only if holds().
-  uint64_t& skip_mask(Fingerprint fingerprint) const { return *entry(fingerprint).skip_mask; }
-
  private:
   static constexpr size_t kMostEntries = 16384;
 
-  struct alignas(32) Entry {
+  struct alignas(16) Entry {
     uint64_t high = 0;
     uint64_t tag = 0;
-    uint64_t* skip_mask = nullptr;
   };
 
   const Entry& entry(Fingerprint fingerprint) const { return entries_[fingerprint.low & index_mask_]; }

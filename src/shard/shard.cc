@@ -47,7 +47,7 @@ Shard::Impl::Impl(std::shared_ptr<const Model> model, const PartitionLayout& lay
     : model(std::move(model)), expander(this->model->expander()), partitions(*this->model, layout, options) {}
 
 std::span<uint64_t> Shard::Impl::read_frontier(std::span<uint64_t> room) {
-  const size_t stride = partitions.record_words();
+  const size_t stride = partitions.state_words();
   const std::span<Partition* const> all = partitions.all();
   size_t filled = 0;
   while (filled < room.size()) {
@@ -66,7 +66,7 @@ std::span<uint64_t> Shard::Impl::read_frontier(std::span<uint64_t> room) {
 
 // False if no state is left.
 bool Shard::Impl::gather_batch(size_t max_states) {
-  const size_t stride = partitions.record_words();
+  const size_t stride = partitions.state_words();
   const uint64_t kept = kept_states > level.expanded ? *kept_states - level.expanded : UINT64_MAX;
   const size_t most =
       std::min({max_states, singly ? 1 : kStatesPerBatch, kWordsPerBatch / stride, unexpanded, kept});
@@ -77,7 +77,6 @@ bool Shard::Impl::gather_batch(size_t max_states) {
     std::ranges::copy(std::span(borrowed).last(batch_.size()), batch_.begin());
     borrowed.resize(borrowed.size() - batch_.size());
   }
-  for (size_t mask = stride - 1; masks_cleared && mask < batch_.size(); mask += stride) batch_[mask] = 0;
   return !batch_.empty();
 }
 
@@ -93,7 +92,7 @@ void Shard::Impl::expand_frontier(size_t max_states) {
     if (!expansion) return;
     take_expansion(*expansion);
     work += expansion->work + kWorkPerSuccessorWord * expansion->records.size();
-    unexpanded -= expansion->unfinished ? 0 : batch_.size() / partitions.record_words();
+    unexpanded -= expansion->unfinished ? 0 : batch_.size() / partitions.state_words();
   }
 }
 
@@ -132,14 +131,14 @@ void Shard::Impl::count_frontier() {
 }
 
 void Shard::Impl::take_expansion(const Expansion& expansion) {
-  const size_t stride = partitions.record_words();
+  const size_t stride = partitions.state_words();
   const bool keeps = level.expanded < kept_states;
   level.expanded += expansion.unfinished ? 0 : batch_.size() / stride;
   level.transitions += expansion.records.size() / stride;
   level.work += expansion.work;
   StateFinding candidate;
   for (const Finding& finding : expansion.findings) {
-    const auto state = batch_.subspan(finding.record * stride, partitions.state_words());
+    const auto state = batch_.subspan(finding.record * stride, stride);
     candidate.state.assign(state.begin(), state.end());
     candidate.kind = finding.kind;
     candidate.step = finding.step;
@@ -182,12 +181,7 @@ void Shard::set_routes(std::span<const Route> routes) {
   impl_->start_level();
 }
 
-void Shard::seed() {
-  const std::span<const uint64_t> state = impl_->model->initial_state();
-  std::vector<uint64_t> record(state.begin(), state.end());
-  record.push_back(0);
-  seed(record);
-}
+void Shard::seed() { seed(impl_->model->initial_state()); }
 
 void Shard::seed(std::span<const uint64_t> records) {
   impl_->level_started = true;
@@ -217,7 +211,7 @@ bool Shard::take_answer(Route from, std::string_view answer) {
 }
 
 std::string Shard::lend(size_t max_states) {
-  const size_t stride = impl_->partitions.record_words();
+  const size_t stride = impl_->partitions.state_words();
   std::vector<uint64_t> room(std::min(max_states, kWordsPerLoan / stride) * stride);
   const std::span<const uint64_t> records = impl_->read_frontier(room);
   shard::RecordWriter writer(stride);
@@ -228,9 +222,9 @@ std::string Shard::lend(size_t max_states) {
 }
 
 bool Shard::borrow(std::string_view bytes) {
-  const size_t stride = impl_->partitions.record_words();
+  const size_t stride = impl_->partitions.state_words();
   impl_->level_started = true;
-  return shard::RecordReader(bytes, stride, stride).read([&](std::span<const uint64_t> records) {
+  return shard::RecordReader(bytes, stride).read([&](std::span<const uint64_t> records) {
     impl_->borrowed.insert(impl_->borrowed.end(), records.begin(), records.end());
     impl_->unexpanded += records.size() / stride;
     return true;
@@ -239,10 +233,10 @@ bool Shard::borrow(std::string_view bytes) {
 
 std::optional<uint32_t> Shard::receive(std::string_view bytes, bool may_forward) {
   shard::Partitions& partitions = impl_->partitions;
-  const size_t stride = partitions.record_words();
+  const size_t stride = partitions.state_words();
   impl_->level_started = true;
   uint32_t count = 0;
-  const bool taken = shard::RecordReader(bytes, stride, stride).read([&](std::span<const uint64_t> records) {
+  const bool taken = shard::RecordReader(bytes, stride).read([&](std::span<const uint64_t> records) {
     count += records.size() / stride;
     return partitions.absorb(records, may_forward ? Strays::kRoute : Strays::kRefuse);
   });
@@ -269,10 +263,9 @@ LevelSummary Shard::summary() const {
   return summary;
 }
 
-void Shard::expand_again(bool singly) {
+void Shard::expand_again_singly() {
   impl_->ensure_level_done();
-  impl_->masks_cleared = true;
-  impl_->singly = singly;
+  impl_->singly = true;
   impl_->start_level();
 }
 
@@ -280,7 +273,7 @@ void Shard::advance() {
   impl_->ensure_level_done();
   impl_->partitions.advance();
   impl_->count_frontier();
-  impl_->masks_cleared = impl_->singly = false;
+  impl_->singly = false;
   impl_->start_level();
 }
 

@@ -165,11 +165,9 @@ class Shard {
   // What this shard has done in the open level so far. Not if out_of_memory().
   LevelSummary summary() const;
 
-  // Which states report a finding of a step depends on their skip masks, and so on timing. This begins the
-  // frontier again with no masks, which gives the least finding whatever came before. The open level keeps
-  // its states. Only where advance() is allowed.
-  // `singly` takes one state at a time, which is slower, and gives the least `given_up` too.
-  void expand_again(bool singly = false);
+  // Begins the frontier again, one state at a time. That is slower, but gives the least `given_up` whatever
+  // the order of the states. The open level keeps its states. Only where advance() is allowed.
+  void expand_again_singly();
 
   // Closes the open level: its states become the frontier. Needs the frontier all expanded, the level
   // settled, every batch taken and every claim answered.
@@ -198,7 +196,7 @@ class Shard {
     bool operator==(const Cursor&) const = default;
   };
 
-  // The part of the frontier that is filed under the partition, without skip masks. Those may be any states,
+  // The part of the frontier that is filed under the partition. Those may be any states,
   // whoever owns them. Callable at any time.
   bool encode_frontier(uint32_t partition, Cursor& at, std::string& out) const;
   // Between levels. The visited states that are not retired, frontier included, at 12 bytes each and in the

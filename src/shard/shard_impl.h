@@ -27,7 +27,6 @@ class Shard::Impl {
   std::unique_ptr<Expander> expander;
   shard::Partitions partitions;
   uint64_t frontier_states = 0;
-  bool masks_cleared = false;
   bool singly = false;
 
   // The open level.

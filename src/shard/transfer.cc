@@ -94,15 +94,15 @@ std::optional<Tally> Shard::import_frontier(uint32_t partition, std::string_view
   const Tally before = frontier.tally();
   const auto add = [&](std::span<const uint64_t> records) {
     partitions.make_room();
-    for (size_t at = 0; at < records.size() && !partitions.out_of_memory; at += partitions.record_words()) {
+    for (size_t at = 0; at < records.size() && !partitions.out_of_memory; at += partitions.state_words()) {
       const Progress progress = fingerprinter.progress(&records[at]);
       if (progress < partitions.retired_below()) return false;
       partitions.out_of_memory =
-          frontier.add(&records[at], fingerprinter.fingerprint(&records[at]), progress) == nullptr;
+          !frontier.add(&records[at], fingerprinter.fingerprint(&records[at]), progress);
     }
     return !partitions.out_of_memory;
   };
-  const bool taken = RecordReader(bytes, partitions.state_words(), partitions.record_words()).read(add);
+  const bool taken = RecordReader(bytes, partitions.state_words()).read(add);
   const Tally added = frontier.tally() - before;
   impl_->unexpanded = impl_->frontier_states += added.count;
   return taken ? std::optional(added) : std::nullopt;

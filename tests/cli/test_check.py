@@ -101,7 +101,7 @@ def test_a_limit_gives_incomplete(engine, limit):
 
 def test_options_that_must_not_change_the_answer():
     variant = ["check", ROOT / "bench/failover-ring.ring", "-DSLOTS=2", "-DMESSAGES=3"]
-    options = (["--workers", 1], ["--workers", 3], ["--no-prune"], ["--check-pruning"])
+    options = (["--workers", 1], ["--workers", 3])
     results = [run_json(*variant, *option, status=0)[0] for option in options]
     assert len({(result["states"], result["digest"]) for result in results}) == 1
 
@@ -278,8 +278,8 @@ def test_an_old_trace_of_services_alone_replays():
     assert "assertion" in run("replay", ROOT / "tests/report/golden/services.trace", status=1).stdout
 
 
-@pytest.mark.parametrize("option", ["--small-steps", "--no-prune", "--check-pruning"])
-def test_an_option_that_tests_the_engine_governs_the_whole_proof(option):
+def test_an_option_that_tests_the_engine_governs_the_whole_proof():
+    option = "--small-steps"
     variant = [ROOT / "bench/wide-night/cursor-rewind.ring", "-DRINGS=2", "-DSLOTS=1", "-DWINDOW=1",
                "-DMESSAGES=3", "--workers", 2]
     [usual] = run_json("check", *variant, status=0)

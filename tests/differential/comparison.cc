@@ -60,7 +60,6 @@ class NativeSearch {
     kind = model.initial_violation();
     Words frontier(model.initial_state().begin(), model.initial_state().end());
     parents_[frontier] = {};
-    frontier.push_back(0);
     levels.push_back(kind ? 0 : 1);
     while (!kind && !frontier.empty()) {
       frontier = expand(frontier);
@@ -76,29 +75,28 @@ class NativeSearch {
 
  private:
   Words state_at(std::span<const uint64_t> records, size_t index) const {
-    const auto state = records.subspan(index * (words_ + 1), words_);
+    const auto state = records.subspan(index * words_, words_);
     return {state.begin(), state.end()};
   }
 
   Words expand(const Words& frontier) {
     Words next;
     std::optional<std::pair<Finding, Words>> least;
-    for (size_t first = 0; first < frontier.size(); first += words_ + 1) {
-      const Words parent = state_at(frontier, first / (words_ + 1));
+    for (size_t first = 0; first < frontier.size(); first += words_) {
+      const Words parent = state_at(frontier, first / words_);
       const auto take = [&](const Expansion& expansion) {
         for (const Finding& finding : expansion.findings) {
           if (!least || (finding.step == 0 && least->first.step != 0)) {
             least = {finding, parent};
           }
         }
-        for (size_t index = 0; index < expansion.records.size() / (words_ + 1); ++index) {
+        for (size_t index = 0; index < expansion.records.size() / words_; ++index) {
           if (parents_.try_emplace(state_at(expansion.records, index), parent).second) {
-            std::ranges::copy(expansion.records.subspan(index * (words_ + 1), words_ + 1),
-                              std::back_inserter(next));
+            std::ranges::copy(expansion.records.subspan(index * words_, words_), std::back_inserter(next));
           }
         }
       };
-      finish_batch(*expander_, expander_->expand(std::span(frontier).subspan(first, words_ + 1)), take);
+      finish_batch(*expander_, expander_->expand(std::span(frontier).subspan(first, words_)), take);
     }
     if (const std::optional<Suspect> suspect = expander_->suspect()) {
       is_undecided = !suspect->stuck;
@@ -107,7 +105,7 @@ class NativeSearch {
       least = {{.kind = ViolationKind::kStuck}, suspect->state};
     }
     if (least ? least->first.step != 0 : !next.empty()) {
-      levels.push_back(next.size() / (words_ + 1));
+      levels.push_back(next.size() / words_);
     }
     if (least) {
       kind = least->first.kind;
@@ -121,9 +119,8 @@ class NativeSearch {
       path.push_back(failing);
     }
     for (; !parents_.at(state).empty(); state = parents_.at(state)) {
-      Words record = parents_.at(state);
-      record.push_back(0);
-      path.push_back(std::ranges::min(steps_to(*expander_, record, state), {}, &Origin::step).step);
+      path.push_back(
+          std::ranges::min(steps_to(*expander_, parents_.at(state), state), {}, &Origin::step).step);
     }
     std::ranges::reverse(path);
   }
@@ -233,7 +230,7 @@ void compare_hasty(const Program& careful, const ReferenceResult& merged, uint64
                    Comparison& comparison) {
   const Program program = with_haste(careful);
   if (keeps_fair_runs(program) == keeps_fair_runs(careful)) return;
-  const std::shared_ptr<const Model> model = compile(program, {Pruning::kChecked});
+  const std::shared_ptr<const Model> model = compile(program);
   const NativeSearch small(*model, model->small_expander(), true);
   const std::unique_ptr<Semantics> semantics = merged_semantics(program);
   expect(small.is_undecided || small.kind.has_value() == !merged.traces.empty(),
@@ -281,13 +278,12 @@ void compare_all(const Program& program, uint64_t max_states, bool optimise, Com
   if (merged.verdict == ReferenceResult::kIncomplete || merged.undecided_depth) {
     return;
   }
-  compare_native(program, *semantics, merged, *compile(program, {Pruning::kOff}), "unpruned");
-  const std::shared_ptr<const Model> model = compile(program, {Pruning::kChecked});
+  const std::shared_ptr<const Model> model = compile(program);
   if (optimise) {
     compare_native(program, *semantics, merged, *model, "unoptimised");
     model->optimise();
   }
-  compare_native(program, *semantics, merged, *model, "pruned", true);
+  compare_native(program, *semantics, merged, *model, optimise ? "optimised" : "plain", true);
   compare_pulled(program, *semantics, merged, *model, max_states);
   comparison.reached = pulled_rules_reached(*model);
   compare_hasty(program, merged, max_states, comparison);
@@ -303,7 +299,7 @@ Comparison compare_pulled_steps(const Program& written, uint64_t max_states) {
   const Program program = with_haste(written);
   Comparison comparison;
   try {
-    const std::shared_ptr<const Model> model = compile(program, {Pruning::kOff});
+    const std::shared_ptr<const Model> model = compile(program);
     const Compared futures = compare_futures(*model, max_states);
     if (futures == Compared::kUndecided && may_be_undecided(program)) return {.haste = Haste::kUndecided};
     comparison.judged = futures == Compared::kAll;

@@ -2,8 +2,7 @@
 //
 // The literal steps are the judge. Merged steps must give the same verdict, reach the same statements and
 // situations, and with no eager thread steps reach the same kinds of violation. Native code must then give
-// the merged steps' count in every level: without pruning, with pruning while commutation is checked in every
-// state, and optimised in another order.
+// the merged steps' count in every level, before and after it is optimised.
 #pragma once
 
 #include <cstdint>

@@ -48,7 +48,6 @@ TEST(CoverRuns, TheSearchReachesWhatTheRunsMiss) {
   const std::shared_ptr<const Model> model = compile(program);
   const std::unique_ptr<Expander> expander = model->expander();
   std::vector<uint64_t> start(model->initial_state().begin(), model->initial_state().end());
-  start.push_back(0);
   std::set<std::vector<uint64_t>> seen = {start};
   for (std::vector<std::vector<uint64_t>> open = {start}; !open.empty();) {
     const std::vector<uint64_t> record = std::move(open.back());

@@ -115,7 +115,6 @@ std::shared_ptr<const Model> with_too_narrow_a_type(const std::string& length) {
 std::optional<ViolationKind> first_finding(const Model& model) {
   const std::unique_ptr<Expander> expander = model.expander();
   std::vector<uint64_t> level(model.initial_state().begin(), model.initial_state().end());
-  level.push_back(0);
   std::optional<ViolationKind> kind;
   while (!kind && !level.empty()) {
     const std::vector<uint64_t> parents = std::exchange(level, {});

@@ -123,14 +123,13 @@ class Futures {
     for (uint32_t index = 0; index < states_.size(); ++index) {
       Words record = states_[index];
       Future& future = futures.emplace_back(index < deferred_.size() ? deferred_[index] : label(record));
-      record.push_back(0);
       expander.begin_levels(false);
       finish_batch(expander, expander.expand(record), [&](const Expansion& part) {
         for (const Finding& finding : part.findings) {
           future.set(static_cast<size_t>(finding.kind)).set(kAnyViolation);
         }
         for (auto at = part.records.begin(); at != part.records.end(); at += std::ssize(record)) {
-          const uint32_t child = index_of({at, at + std::ssize(record) - 1});
+          const uint32_t child = index_of({at, at + std::ssize(record)});
           parents.resize(states_.size());
           parents[child].push_back(index);
         }
@@ -158,7 +157,6 @@ class Futures {
          ++index) {
       Words record = states_[index];
       deferred_.push_back(label(record));
-      record.push_back(0);
       std::set<StepId> deferring;
       for (const uint32_t each : deferring_actions(model_, polls, record.data())) {
         const compiler::Action& action = model_.table.actions[each];
@@ -166,7 +164,7 @@ class Futures {
       }
       finish_batch(*expander, expander->take_steps(record), [&](const Expansion& part) {
         for (size_t at = 0; at < part.origins.size(); ++at) {
-          const auto words = part.records.subspan(at * record.size(), record.size() - 1);
+          const auto words = part.records.subspan(at * record.size(), record.size());
           const uint32_t child = indices_.at({words.begin(), words.end()});
           const StepId step = part.origins[at].step;
           if ((kind_of(step) != ActionKind::kThread || deferring.contains(step)) &&
@@ -189,10 +187,9 @@ class Futures {
       if (to < states_.size() ? record == states_[to] : label(record)[bit]) {
         return before;
       }
-      record.push_back(0);
       finish_batch(*expander, expander->take_steps(record), [&](const Expansion& part) {
         for (size_t index = 0; index < part.origins.size(); ++index) {
-          const auto words = part.records.subspan(index * record.size(), record.size() - 1);
+          const auto words = part.records.subspan(index * record.size(), record.size());
           if (runs.try_emplace({words.begin(), words.end()}, before + told(part.origins[index].step, record))
                   .second) {
             queue.emplace_back(words.begin(), words.end());
@@ -296,7 +293,6 @@ PulledRules pulled_rules_reached(const Model& model) {
   PulledRules reached;
   const std::unique_ptr<Expander> expander = model.small_expander();
   Words first(model.initial_state().begin(), model.initial_state().end());
-  first.push_back(0);
   std::set<Words> seen;
   for (std::deque<Words> queue = {first};
        !model.initial_violation() && !queue.empty() && seen.size() < kMostRecords; queue.pop_front()) {

@@ -46,7 +46,6 @@ TEST(PulledRules, ALinkCanFailBeforeItsResponderCloses) {
   const std::shared_ptr<const Model> model = compile(program);
   const std::unique_ptr<Expander> expander = model->expander();
   std::vector<uint64_t> record(model->initial_state().begin(), model->initial_state().end());
-  record.push_back(0);
   const compiler::Layout& layout = dynamic_cast<const compiler::NativeModel&>(*model).layout;
   std::set<uint64_t> failed_paths;
   finish_batch(*expander, expander->expand(record), [&](const Expansion& part) {

@@ -60,10 +60,9 @@ size_t compare_on(const Variant& variant, size_t most_states) {
       ADD_FAILURE() << "state " << compared << " of\n" << variant.files[0].text;
       break;
     }
-    record.push_back(0);
     finish_batch(*expander, expander->take_steps(record), [&](const Expansion& part) {
       for (auto at = part.records.begin(); at != part.records.end(); at += std::ssize(record)) {
-        if (const auto [state, is_new] = seen.emplace(at, at + std::ssize(record) - 1); is_new) {
+        if (const auto [state, is_new] = seen.emplace(at, at + std::ssize(record)); is_new) {
           states.push_back(*state);
         }
       }

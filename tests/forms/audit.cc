@@ -31,8 +31,8 @@ class FormFinder {
         census_(model, stepper_,
                 cases_.blanks() ? compiler::Census::Of::kCountsWithBlanks : compiler::Census::Of::kCounts) {
     stepper_.kernel = &model.kernel();
-    for (size_t at = words_ + 1; at < records.size(); at += words_ + 1) {
-      State form(&records[at], &records[at + words_]);
+    for (size_t at = words_; at < records.size(); at += words_) {
+      State form(&records[at], &records[at] + words_);
       census_.take(form.data());
       for (const compiler::Numbers& numbers : census_.classes) {
         is_unique_ = is_unique_ && std::ranges::count_if(numbers, [](const compiler::Number& number) {
@@ -63,13 +63,12 @@ class FormFinder {
       }
       State form;
       ++found;
-      if (!cases_.add_forms(state, form) || !forms_.contains({form.begin(), form.end() - 1})) {
+      if (!cases_.add_forms(state, form) || !forms_.contains(form)) {
         return false;
       }
-      state.push_back(0);
       finish_batch(*expander, expander->take_steps(state), [&](const Expansion& part) {
-        for (size_t at = 0; at < part.records.size(); at += words_ + 1) {
-          work.emplace_back(&part.records[at], &part.records[at + words_]);
+        for (size_t at = 0; at < part.records.size(); at += words_) {
+          work.emplace_back(&part.records[at], &part.records[at] + words_);
         }
       });
     }

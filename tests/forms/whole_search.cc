@@ -14,11 +14,9 @@ class Searcher {
       : options_(options),
         result_(result),
         expander_(model.expander()),
-        stride_(model.state_words() + 1),
+        words_(model.state_words()),
         seen_(0, Keys{this}, Keys{this}) {
-    std::vector<uint64_t> first(model.initial_state().begin(), model.initial_state().end());
-    first.push_back(0);
-    add(first);
+    add(model.initial_state());
   }
 
   void run() {
@@ -46,29 +44,29 @@ class Searcher {
     const Searcher* searcher;
   };
 
-  std::span<const uint64_t> state(size_t index) const { return {&records_[index * stride_], stride_ - 1}; }
+  std::span<const uint64_t> state(size_t index) const { return {&records_[index * words_], words_}; }
 
   void add(std::span<const uint64_t> record) {
     records_.insert(records_.end(), record.begin(), record.end());
     seen_.insert(seen_.size());
-    records_.resize(seen_.size() * stride_);
+    records_.resize(seen_.size() * words_);
   }
 
   void note(ViolationKind kind) { result_.violation = result_.violation.value_or(kind); }
 
   void expand(size_t first, size_t count) {
-    const std::vector<uint64_t> batch(records_.begin() + first * stride_,
-                                      records_.begin() + (first + count) * stride_);
+    const std::vector<uint64_t> batch(records_.begin() + first * words_,
+                                      records_.begin() + (first + count) * words_);
     finish_batch(*expander_, expander_->expand(batch), [&](const Expansion& part) {
       for (const Finding& finding : part.findings) note(finding.kind);
-      for (size_t at = 0; at < part.records.size(); at += stride_) add(part.records.subspan(at, stride_));
+      for (size_t at = 0; at < part.records.size(); at += words_) add(part.records.subspan(at, words_));
     });
   }
 
   const WholeSearchOptions& options_;
   WholeSearch& result_;
   std::unique_ptr<Expander> expander_;
-  size_t stride_;
+  size_t words_;
   std::vector<uint64_t> records_;
   std::unordered_set<size_t, Keys, Keys> seen_;
 };

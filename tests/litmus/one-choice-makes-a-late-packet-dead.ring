@@ -1,5 +1,5 @@
 // After one value of the `any`, no thread names the responder again, so the late write with its old key is dead.
-// After the other it can still vanish. Pruning may take the two steps to commute all the same.
+// After the other it can still vanish.
 // expect: safe
 fabric { }
 

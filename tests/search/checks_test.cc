@@ -88,6 +88,25 @@ TEST(Checks, ASearchThatKeepsFailingThemIsIncomplete) {
   EXPECT_TRUE(outcome.unsound);
 }
 
+// The loss comes at each moment around the last level, some after the point is known and before the audit.
+TEST(Checks, ASearchStopsAtTheLevelThatFirstReachesAPointWhateverIsLost) {
+  MemberConfig config = calm_config();
+  config.limits.stop_points = {deep_lanes().lanes};
+  const SearchOutcome wanted = on_one_thread(deep_lanes(), config.limits);
+  EXPECT_EQ(wanted.verdict, Verdict::kIncomplete);
+  EXPECT_EQ(wanted.depth, deep_lanes().length - 2);
+  for (uint32_t ticks = 0; ticks < 40; ++ticks) {
+    TestGroup group(lanes_model(deep_lanes()), config, ticks);
+    group.add_members(3);
+    group.assign();
+    group.run_to_level(wanted.depth);
+    group.run_for(ticks * TestGroup::kTickUs);
+    group.kill(group.any_member());
+    group.assign();
+    expect_same_answer(group.finish(), wanted);
+  }
+}
+
 // A group that overflows, and whose disk damages what it reads whenever `rots` says so.
 SearchOutcome search_on_rotting_disk(const std::function<bool(const MemberStatus&)>& rots) {
   TestGroup group(lanes_model(overflowing_lanes()), small_config());

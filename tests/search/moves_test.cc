@@ -198,7 +198,7 @@ uint64_t time_with_slow_member(uint64_t balance_gap_us, std::vector<MemberId>& r
   config.tuning.balance_gap_us = balance_gap_us;
   config.tuning.partitions = 64;
   config.tuning.slice_states = 4;
-  TestGroup group(lanes_model({.lanes = 3, .length = 40}), config);
+  TestGroup group(lanes_model({.lanes = 3, .length = 40, .is_tree = true}), config);
   group.add_members(4);
   group.assign();
   group.slow_down(group.assignment.members[2], 10);
@@ -262,7 +262,7 @@ TEST(Balance, ASlowNewcomerIsFoundOutBeforeItIsSentAShare) {
 TEST(Balance, AGroupThatWasSlowToLoadSearchesForLongerBeforeItMoves) {
   MemberConfig config = calm_config();
   config.tuning.slice_states = 4;
-  TestGroup group(lanes_model({.lanes = 3, .length = 40}), config);
+  TestGroup group(lanes_model({.lanes = 3, .length = 40, .is_tree = true}), config);
   group.add_members(4);
   group.assign();
   const auto planned = [&] { return !group.leader().take_note().empty(); };
@@ -348,7 +348,7 @@ TEST(LargeGroup, SavesTheSecondHopWhereLevelsAreWide) {
 }
 
 uint64_t bytes_with_claims_from(uint32_t claim_states) {
-  const LanesOptions lanes{.lanes = 5, .length = 8, .padding_words = 8, .pruning = false};
+  const LanesOptions lanes{.lanes = 5, .length = 8, .padding_words = 8};
   MemberConfig config = calm_config();
   config.tuning.claim_states = claim_states;
   config.tuning.batch_bytes = 10'000;
@@ -375,7 +375,7 @@ std::string trouble_of_small_member(uint64_t memory_bytes, uint32_t claim_states
 }
 
 TEST(Room, OneFullMemberDoesNotStopAGroupThatHasRoom) {
-  for (uint64_t memory_bytes = 8'000; memory_bytes <= 28'000; memory_bytes += 2'000) {
+  for (uint64_t memory_bytes = 6'000; memory_bytes <= 20'000; memory_bytes += 1'400) {
     SCOPED_TRACE(memory_bytes);
     EXPECT_EQ(trouble_of_small_member(memory_bytes, 1'000'000), "out of memory");
     // With claims, a member's part of a level varies, so the largest of these need not run out.

@@ -37,7 +37,7 @@ class Needle final : public Model {
       successors_.clear();
       origins_.clear();
       findings_.clear();
-      for (uint32_t record = 0; !records.empty(); ++record, records = records.subspan(3)) {
+      for (uint32_t record = 0; !records.empty(); ++record, records = records.subspan(2)) {
         const uint64_t level = records[0];
         const uint64_t run = level == model_.depth_ - 1 ? ~records[1] % kRuns : records[1];
         if (level == model_.depth_ && run == (kRun ^ (kRuns - 1))) {
@@ -45,7 +45,7 @@ class Needle final : public Model {
         }
         for (uint64_t step = 0; level < model_.depth_ && step < (level == model_.fork_ ? kRuns : 1); ++step) {
           successors_.insert(successors_.end(),
-                             {level + 1, run + step + (step == kRun ? model_.disguise_ : 0), 0});
+                             {level + 1, run + step + (step == kRun ? model_.disguise_ : 0)});
           origins_.push_back({record, step});
         }
       }

@@ -8,34 +8,29 @@
 namespace ringcheck::shard {
 namespace {
 
-const LanesOptions kUnprunedLanes = {
-    .lanes = 5, .length = 7, .progress_lanes = 2, .back_edges = true, .padding_words = 8, .pruning = false};
+const LanesOptions kLanes = {
+    .lanes = 5, .length = 7, .progress_lanes = 2, .back_edges = true, .padding_words = 8};
 
 TEST(Claims, ChangeNoLevelWhateverTheGroupAndItsRoom) {
-  for (const bool pruning : {false, true}) {
-    LanesOptions lanes = kUnprunedLanes;
-    lanes.pruning = pruning;
-    const auto model = lanes_model(lanes);
-    Group lone(model, {}, 1);
-    const std::vector<Tally> expected = lone.finish();
-    // The last two groups have relays, and the last has members that own nothing.
-    for (const uint32_t size : {2, 5, 12, 20}) {
-      for (const size_t open_claims : {2, 500, 100'000}) {
-        Group group(model, {16}, size, {.batch_bytes = 300, .open_claims = open_claims},
-                    size % 4 == 0 ? 4 : 0);
-        group.close_level();
-        group.claims = true;
-        group.kept_states = open_claims == 500 ? 40 : UINT64_MAX;
-        EXPECT_EQ(group.finish(true), std::vector(expected.begin() + 1, expected.end()));
-        EXPECT_EQ(group.audit(), lone.audit());
-      }
+  const auto model = lanes_model(kLanes);
+  Group lone(model, {}, 1);
+  const std::vector<Tally> expected = lone.finish();
+  // The last two groups have relays, and the last has members that own nothing.
+  for (const uint32_t size : {2, 5, 12, 20}) {
+    for (const size_t open_claims : {2, 500, 100'000}) {
+      Group group(model, {16}, size, {.batch_bytes = 300, .open_claims = open_claims}, size % 4 == 0 ? 4 : 0);
+      group.close_level();
+      group.claims = true;
+      group.kept_states = open_claims == 500 ? 40 : UINT64_MAX;
+      EXPECT_EQ(group.finish(true), std::vector(expected.begin() + 1, expected.end()));
+      EXPECT_EQ(group.audit(), lone.audit());
     }
   }
 }
 
 TEST(Claims, SendFewOfTheRepeats) {
-  Group whole(lanes_model(kUnprunedLanes), {64}, 4);
-  Group claimed(lanes_model(kUnprunedLanes), {64}, 4);
+  Group whole(lanes_model(kLanes), {64}, 4);
+  Group claimed(lanes_model(kLanes), {64}, 4);
   for (int level = 0; level < 6; ++level) claimed.close_level();
   claimed.claims = true;
   whole.finish();
@@ -45,7 +40,7 @@ TEST(Claims, SendFewOfTheRepeats) {
 
 TEST(Claims, LeaveAMemberOnlyItsShare) {
   const auto most_states = [](uint64_t kept_states) {
-    Group group(lanes_model(kUnprunedLanes), {4}, 4);
+    Group group(lanes_model(kLanes), {4}, 4);
     group.close_level();
     group.claims = true;
     group.kept_states = kept_states;
@@ -76,7 +71,7 @@ TEST(Claims, KeepAnyProgress) {
 }
 
 TEST(Claims, ThatAreMalformedMisroutedOrRetiredAreRefused) {
-  Group group(lanes_model(kUnprunedLanes), {8}, 2);
+  Group group(lanes_model(kLanes), {8}, 2);
   for (int level = 0; level < 8; ++level) group.close_level();
   Shard& maker = *group.members[0];
   Shard& owner = *group.members[1];
@@ -93,7 +88,7 @@ TEST(Claims, ThatAreMalformedMisroutedOrRetiredAreRefused) {
   EXPECT_TRUE(maker.take_answer(1, answer));
   EXPECT_FALSE(maker.take_answer(1, answer));
 
-  Shard later(lanes_model(kUnprunedLanes), {8});
+  Shard later(lanes_model(kLanes), {8});
   later.set_routes(std::vector(8, kRouteHere));
   later.retire(100);
   EXPECT_FALSE(later.take_claims(0, batch.claims));

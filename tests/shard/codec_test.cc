@@ -35,7 +35,7 @@ std::optional<std::vector<uint64_t>> decode_with(const Codec& codec, std::string
     records.insert(records.end(), more.begin(), more.end());
     return true;
   };
-  if (!RecordReader({exact.data(), exact.size()}, words, words, codec).read(keep)) return std::nullopt;
+  if (!RecordReader({exact.data(), exact.size()}, words, codec).read(keep)) return std::nullopt;
   return records;
 }
 

@@ -78,7 +78,7 @@ TEST(Fingerprint, PartitionsAreEvenAndSayNothingOfTheBucket) {
 TEST(Fingerprint, AllImplementationsAgree) {
   std::mt19937_64 random(1);
   for (const size_t words : {1, 3, 4, 5, 8, 9, 16, 23, 512}) {
-    std::vector<uint64_t> records(2 * words + 1);  // Two states, with a skip mask between them.
+    std::vector<uint64_t> records(2 * words + 1);  // Two states, with a word between them.
     std::ranges::generate(records, std::ref(random));
     const std::vector<SumKeys> keys = make_sum_keys(words);
     std::array<WordSums, 2> expected{};

@@ -5,7 +5,6 @@
 #include <numeric>
 #include <random>
 
-#include "shard/encoding/record_stream.h"
 #include "shard/group.h"
 #include "shard/store/level_states.h"
 #include "support/lanes_model.h"
@@ -61,7 +60,7 @@ TEST(Shard, RoutesInTwoHops) {
 }
 
 TEST(Shard, SummarisesALevel) {
-  Group group(lanes_model({.lanes = 3, .length = 3, .progress_lanes = 2, .pruning = false}), {4}, 1);
+  Group group(lanes_model({.lanes = 3, .length = 3, .progress_lanes = 2}), {4}, 1);
   for (int level = 0; level < 3; ++level) group.close_level();
   const LevelSummary summary = group.close_level();
   EXPECT_EQ(summary.expanded, 6);
@@ -73,25 +72,6 @@ TEST(Shard, SummarisesALevel) {
   for (uint32_t partition = 0; partition < 4; ++partition)
     filed += group.members[0]->frontier_tally(partition);
   EXPECT_EQ(filed, summary.found);
-}
-
-TEST(Shard, UnitesTheSkipMasksOfRepeats) {
-  const LanesOptions options = {.lanes = 3, .length = 3};
-  const auto record = [&](uint64_t skip_mask) {
-    RecordWriter writer(2);
-    writer.add(std::array{lanes_state(options, {1, 1, 1})[0], skip_mask}.data());
-    return std::string(writer.bytes());
-  };
-  Shard shard(lanes_model(options), {});
-  shard.set_routes(std::vector{kRouteHere});
-  shard.receive(record(0b100));
-  shard.abandon_level();
-  shard.receive(record(0b001));
-  shard.receive(record(0b010));
-  shard.advance();
-  shard.receive(record(0b100));  // Not from the level before the state's own.
-  shard.expand(1);
-  EXPECT_EQ(shard.summary().transitions, 1);
 }
 
 TEST(Shard, ReportsFindingsInTheLevelThatExpandsThem) {
@@ -175,12 +155,12 @@ TEST(Shard, RefusesAtItsBudgetAndGoesOnWithMore) {
 }
 
 TEST(Shard, ALevelIsRefusedOnlyOnceItsBudgetIsNearlyFull) {
-  const std::array<uint64_t, 3> record = {1, 2, 0};
+  const std::array<uint64_t, 2> record = {1, 2};
   for (size_t budget_bytes = 16'000; budget_bytes < 100'000; budget_bytes += 1000) {
     Arena arena(budget_bytes);
     PageFile file(nullptr);
-    LevelStates level(arena, file, record.size() - 1);
-    while (level.add(record.data(), {}, 0) != nullptr) {
+    LevelStates level(arena, file, record.size());
+    while (level.add(record.data(), {}, 0)) {
     }
     EXPECT_GT(arena.used_bytes(), budget_bytes * 9 / 10) << budget_bytes;
   }

@@ -20,9 +20,7 @@ std::shared_ptr<const Model> model_of(const std::string& text) {
 }
 
 Record first_record(const Model& model) {
-  Record record(model.initial_state().begin(), model.initial_state().end());
-  record.push_back(0);
-  return record;
+  return {model.initial_state().begin(), model.initial_state().end()};
 }
 
 std::vector<Record> level_after(const Model& model, const std::vector<Record>& level) {

@@ -120,14 +120,14 @@ TEST(Saving, MarksOutlastGrowthSplitsAndALevelThatIsTakenBack) {
   EXPECT_EQ(shard.tally(0), since);
 }
 
-TEST_F(Transfer, ClearedMasksPruneNothing) {
+TEST_F(Transfer, ALevelCanBeExpandedAgainSingly) {
   run_levels(5);
   Shard& shard = *group_.members[0];
   group_.expand();
-  const uint64_t pruned = shard.summary().transitions;
-  for (const auto& member : group_.members) member->expand_again();
+  const uint64_t transitions = shard.summary().transitions;
+  for (const auto& member : group_.members) member->expand_again_singly();
   group_.expand();
-  EXPECT_GT(shard.summary().transitions, pruned);
+  EXPECT_EQ(shard.summary().transitions, transitions);
   EXPECT_GE(shard.summary().transitions, shard.summary().expanded * 4);
   expect_right_ending();
 }

@@ -33,24 +33,23 @@ void add_to_lane(const LanesOptions& options, uint64_t* state, uint32_t lane, ui
 class LanesExpander final : public Expander {
  public:
   explicit LanesExpander(const LanesOptions& options)
-      : options_(options), words_(words_of(options)), coverage_(options.lanes) {
+      : options_(options), words_(words_of(options)), coverage_(options.lanes + 1) {
     if (options.violation_at) violating_ = lanes_state(options, *options.violation_at);
     if (options.undecided_at) undecided_ = lanes_state(options, *options.undecided_at);
   }
 
   Expansion expand(std::span<const uint64_t> records) override {
-    const size_t stride = words_ + 1;
     successors_.resize(std::max(successors_.size(), records.size() * options_.lanes * 2));
     findings_.clear();
     uint64_t* out = successors_.data();
-    for (uint32_t index = 0; index * stride < records.size(); ++index) {
-      const auto state = records.subspan(index * stride, words_);
+    for (uint32_t index = 0; index * words_ < records.size(); ++index) {
+      const auto state = records.subspan(index * words_, words_);
       if (std::ranges::equal(state, violating_)) {
         const ViolationKind kind = options_.violation_kind;
         findings_.push_back({index, kind, kind >= ViolationKind::kInvariant ? 0 : kLanesFailingStep});
       }
       if (std::ranges::equal(state, undecided_)) suspect_ = Suspect{.state = undecided_};
-      out = take_pruned_steps(state.data(), records[index * stride + words_], out);
+      out = add_successors(state.data(), out);
     }
     return {{successors_.data(), out}, findings_};
   }
@@ -58,12 +57,11 @@ class LanesExpander final : public Expander {
   Expansion take_steps(std::span<const uint64_t> records) override {
     successors_.clear();
     origins_.clear();
-    for (uint32_t index = 0; index * (words_ + 1) < records.size(); ++index) {
-      const uint64_t* state = &records[index * (words_ + 1)];
+    for (uint32_t index = 0; index * words_ < records.size(); ++index) {
+      const uint64_t* state = &records[index * words_];
       const auto step = [&](StepId id, uint32_t lane, uint64_t amount) {
         origins_.push_back({index, id});
         add_to_lane(options_, &*successors_.insert(successors_.end(), state, state + words_), lane, amount);
-        successors_.push_back(0);
       };
       for (uint32_t lane = 0; lane < options_.lanes; ++lane) {
         if (can_rise(state, lane)) step(2 * lane, lane, 1);
@@ -82,25 +80,29 @@ class LanesExpander final : public Expander {
 
  private:
   bool can_rise(const uint64_t* state, uint32_t lane) const {
+    for (uint32_t later = lane + 1; options_.is_tree && later < options_.lanes; ++later) {
+      if (counter_of(state, later) != 0) return false;
+    }
     return counter_of(state, lane) + 1 < options_.length;
   }
   bool can_fall(const uint64_t* state, uint32_t lane) const {
     return options_.back_edges && lane >= options_.progress_lanes && counter_of(state, lane) > 0;
   }
 
-  uint64_t* take_pruned_steps(const uint64_t* state, uint64_t skip, uint64_t* out) {
-    const auto step = [&](uint32_t lane, uint64_t amount, uint64_t next_skip) {
+  uint64_t* add_successors(const uint64_t* state, uint64_t* out) {
+    const auto step = [&](uint32_t lane, uint64_t amount) {
       std::copy_n(state, words_, out);
       add_to_lane(options_, out, lane, amount);
-      out[words_] = next_skip;
-      out += words_ + 1;
+      out += words_;
     };
     for (uint32_t lane = 0; lane < options_.lanes; ++lane) {
-      if ((skip >> lane & 1) == 0 && can_rise(state, lane)) {
+      if (can_rise(state, lane)) {
         coverage_[lane] = 1;
-        step(lane, 1, options_.pruning ? (uint64_t{1} << lane) - 1 : 0);
+        if (lane + 1 == options_.lanes && counter_of(state, lane) + 2 == options_.length)
+          coverage_.back() = 1;
+        step(lane, 1);
       }
-      if (can_fall(state, lane)) step(lane, ~uint64_t{0}, 0);
+      if (can_fall(state, lane)) step(lane, ~uint64_t{0});
     }
     return out;
   }

@@ -1,8 +1,7 @@
 // A hand-written Model whose answers are known exactly at any size: independent counters, called lanes.
 //
 // Each lane counts from 0 to length - 1, so there are length^lanes states, and a state's depth is the sum of
-// its counters. Step 2 * i raises lane i, and step 2 * i + 1 is its back edge. The expander prunes by skip
-// masks, as a compiled one does.
+// its counters. Step 2 * i raises lane i, and step 2 * i + 1 is its back edge.
 #pragma once
 
 #include <cstdint>
@@ -23,7 +22,8 @@ struct LanesOptions {
   bool back_edges = false;
   // Words added to the state, each a copy of one lane's counter.
   uint32_t padding_words = 0;
-  bool pruning = true;
+  // A lane rises only while all later ones are at 0, so no state is met twice. Not with back edges.
+  bool is_tree = false;
 
   // The state with these counters has a finding. A kind that is not of a state comes with step
   // kLanesFailingStep.
@@ -35,7 +35,8 @@ struct LanesOptions {
 
 inline constexpr StepId kLanesFailingStep = 1000;
 
-// Lane i is a component, and a coverage point that its first step reaches.
+// Lane i is a component, and a coverage point that its first step reaches. One more point is reached
+// when the last lane comes to its end.
 std::shared_ptr<const Model> lanes_model(const LanesOptions& options);
 
 std::vector<uint64_t> lanes_state(const LanesOptions& options, const std::vector<uint32_t>& counters);

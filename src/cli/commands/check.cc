@@ -120,11 +120,7 @@ Action define_check(CLI::App& app) {
   CLI::Option* small_steps =
       app.add_flag("--small-steps", options->small_steps,
                    "Pull no steps, and so search the states that the reference checker does");
-  CLI::Option* no_prune = app.add_flag("--no-prune", options->no_prune, "Take every step out of every state");
-  CLI::Option* check_pruning = app.add_flag("--check-pruning", options->check_pruning,
-                                            "Test in every state that the pruned steps commute")
-                                   ->excludes(no_prune);
-  for (CLI::Option* flag : reference_flags) flag->excludes(small_steps, no_prune, check_pruning);
+  for (CLI::Option* flag : reference_flags) flag->excludes(small_steps);
   CLI::Option* profile = app.add_flag("--profile", command->profile,
                                       "Say where the states come from, by a sample, and give no verdict");
   for (CLI::Option* flag : reference_flags) profile->excludes(flag);

@@ -1,9 +1,6 @@
 #include "compiler/actions/actions.h"
 
 #include <algorithm>
-#include <numeric>
-
-#include "compiler/actions/footprint.h"
 
 namespace ringcheck::compiler {
 namespace {
@@ -92,8 +89,6 @@ Choices choices_on(const Plan& plan, const DirectionLayout& state, EndId end, Ac
   return Choices::kNone;
 }
 
-// The first choice is an action of its own, because it is the same step in every state
-// that it is skipped in.
 void add_direction_actions(const Plan& plan, const Layout& layout, EndId end, std::vector<Action>& actions) {
   for (const ActionKind kind : kActions) {
     const Choices choices = choices_on(plan, layout.directions[end], end, kind);
@@ -137,80 +132,18 @@ std::vector<Action> list_actions(const Plan& plan, const Layout& layout) {
   return actions;
 }
 
-// A direction's time-outs share a slot. If slots are short, so do a thread's actions for each arm. Stale
-// loads and stores that pass others get none, since they come and go with other actions.
-void assign_slots(const Plan& plan, std::vector<Action>& actions) {
-  const bool short_of_slots = actions.size() > kSlots;
-  std::map<std::tuple<ActionKind, uint32_t, uint32_t, Pc>, uint32_t> slots;
-  for (Action& action : actions) {
-    const bool reorders = action.kind == ActionKind::kThread
-                              ? action.choice >= kPerAge &&
-                                    !polls_shared_queue(plan.program.threads[action.actor].code[action.pc])
-                              : action.kind == ActionKind::kCommitStore && action.choice > 0;
-    if (reorders) {
-      continue;
-    }
-    const std::tuple key(is_time_out(action.kind) ? ActionKind::kTimeOut : action.kind, action.actor,
-                         action.choice, short_of_slots ? 0 : action.pc);
-    const uint32_t slot = slots.try_emplace(key, slots.size()).first->second;
-    action.slot = slot < kSlots ? slot : kNone;
-  }
-}
-
 }  // namespace
 
-ActionTable::ActionTable(const Plan& plan, const Layout& layout)
-    : actions(list_actions(plan, layout)), skips(kSlots), in_slot(kSlots) {
-  std::vector<Footprint> footprints;
-  for (Action& action : actions) {
-    action.viewed = action.kind == ActionKind::kThread ? viewed_load(plan, action) : kNone;
-    footprints.push_back(footprint_of(plan, layout, action));
-    action.writes = footprints.back().writes;
-  }
-  assign_slots(plan, actions);
-  for (uint32_t action = 0; action < actions.size(); ++action) {
-    if (actions[action].slot != kNone) {
-      in_slot[actions[action].slot].push_back(action);
-    }
-  }
-  for (uint32_t first = 0; first < kSlots; ++first) {
-    for (uint32_t second = 0; second < kSlots; ++second) {
-      Independence worst = Independence::kAlways;
-      bool first_loads = false;
-      bool second_loads = false;
-      for (const uint32_t a : in_slot[first]) {
-        for (const uint32_t b : in_slot[second]) {
-          const Independence found = independence(actions[a], footprints[a], actions[b], footprints[b]);
-          worst = std::max(worst, found);
-          (actions[a].viewed != kNone ? first_loads : second_loads) |= found == Independence::kUnlessSeen;
-        }
-      }
-      const uint64_t bit = uint64_t{1} << second;
-      if (worst == Independence::kAlways) {
-        skips[first].always |= bit;
-      } else if (worst == Independence::kUnlessSeen && !first_loads) {
-        skips[first].loaders |= bit;
-      } else if (worst == Independence::kUnlessSeen && !second_loads && in_slot[second].size() == 1 &&
-                 !actions[in_slot[second][0]].more_choices) {
-        skips[first].writers |= bit;
-      }
-    }
-  }
-}
+ActionTable::ActionTable(const Plan& plan, const Layout& layout) : actions(list_actions(plan, layout)) {}
 
-PruningOrder::PruningOrder(const ActionTable& table)
-    : actions(table.actions.size()), skips(table.actions.size()) {
-  std::iota(actions.begin(), actions.end(), 0);
-  std::ranges::sort(actions, {},
-                    [&](uint32_t action) { return std::pair(table.actions[action].slot, action); });
-  uint64_t lower = 0;
-  for (const uint32_t action : actions) {
-    if (const uint32_t slot = table.actions[action].slot; slot != kNone) {
-      const Skips& any_order = table.skips[slot];
-      skips[action] = {any_order.always & lower, any_order.loaders & lower, any_order.writers & lower};
-      lower |= uint64_t{1} << slot;
+std::vector<EndId> unreliable_ends_of_adapter(const Program& program, EndId end) {
+  std::vector<EndId> ends;
+  for (EndId other = 0; other < program.ends(); ++other) {
+    if (same_adapter(program, other, end) && !program.queue_pair_of(other).reliable) {
+      ends.push_back(other);
     }
   }
+  return ends;
 }
 
 }  // namespace ringcheck::compiler

@@ -29,8 +29,6 @@ struct Kernel {
   NativeFunction scan;
   // For each action: writes to `state` what the choice in `argument` makes of `other`, and gives a Status.
   std::vector<NativeFunction> actions;
-  // For each slot that has an action with a view; else null.
-  std::vector<NativeFunction> views;
   NativeFunction shape_keys;  // See pull/shape_keys.h.
   // Like an action: tries the eager step at which the thread `argument` waits, for the sake of its note.
   NativeFunction resume;

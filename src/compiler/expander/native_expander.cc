@@ -2,7 +2,6 @@
 #include <algorithm>
 
 #include "compiler/expander/bit_matrix.h"
-#include "compiler/expander/commutation_check.h"
 #include "compiler/expander/sliced_expander.h"
 #include "compiler/native_model.h"
 
@@ -14,18 +13,12 @@ constexpr size_t kMostSuccessorWords = 32 << 10;  // Of one call.
 
 class NativeExpander final : public SlicedExpander {
  public:
-  explicit NativeExpander(const NativeModel& model)
-      : SlicedExpander(model), stride_(model.state_words() + 1), order_(model.table) {
-    for (const Action& action : actions_) {
-      const bool prunes = action.slot != kNone && model.options.pruning != Pruning::kOff;
-      slot_bits_.push_back(prunes ? uint64_t{1} << action.slot : 0);
-    }
-  }
+  explicit NativeExpander(const NativeModel& model) : SlicedExpander(model), words_(model.state_words()) {}
 
   Expansion expand(std::span<const uint64_t> records) override { return begin(records, false); }
   Expansion take_steps(std::span<const uint64_t> records) override { return begin(records, true); }
   Expansion check_states(std::span<const uint64_t> records) override {
-    return begin(records, false, order_.actions.size());
+    return begin(records, false, actions_.size());
   }
 
  private:
@@ -41,23 +34,22 @@ class NativeExpander final : public SlicedExpander {
     records_ = records.data();
     plain_ = plain;
     next_ = {.action = first_action};
-    enabled_.resize(records.size() / stride_);
-    blocks_ = (enabled_.size() + kBlock - 1) / kBlock;
+    count_ = records.size() / words_;
+    blocks_ = (count_ + kBlock - 1) / kBlock;
     candidates_.assign(blocks_ * stepper_.candidates.size(), {});
-    skipped_.assign(blocks_, {});
     return resume();
   }
 
   // This and the calls below give false if they stopped short.
   bool examine_records() {
-    if (next_.record == enabled_.size()) {
+    if (next_.record == count_) {
       return true;
     }
-    for (; next_.record < enabled_.size(); ++next_.record) {
+    for (; next_.record < count_; ++next_.record) {
       if (stepper_.work() >= stop_work_) {
         return false;
       }
-      next_.judging = next_.judging || examine(next_.record, records_ + next_.record * stride_);
+      next_.judging = next_.judging || examine(next_.record, records_ + next_.record * words_);
       if (next_.judging) {
         if (!judge_.resume(stepper_, stop_work_)) {
           return false;
@@ -69,19 +61,12 @@ class NativeExpander final : public SlicedExpander {
       }
     }
     std::ranges::for_each(candidates_, transpose<>);
-    std::ranges::for_each(skipped_, transpose<>);
     return true;
   }
 
   // Gives true if the judge has begun on the state.
   bool examine(uint32_t record, const uint64_t* state) {
-    if (model_.options.pruning == Pruning::kChecked && !plain_) {
-      check_commutation(model_.table, stepper_, state);
-    }
     const int64_t flags = stepper_.scan(state);
-    const uint64_t skipped = plain_ ? 0 : state[stride_ - 1];
-    enabled_[record] = skipped;
-    skipped_[record / kBlock][record % kBlock] = skipped;
     for (size_t word = 0; word < stepper_.candidates.size(); ++word) {
       candidates_[word * blocks_ + record / kBlock][record % kBlock] = stepper_.candidates[word];
     }
@@ -100,12 +85,10 @@ class NativeExpander final : public SlicedExpander {
 
   template <bool kPlain>
   bool take_actions() {
-    for (; next_.action < order_.actions.size(); ++next_.action) {
-      const uint32_t action = order_.actions[next_.action];
-      const uint32_t slot = actions_[action].slot;
+    for (; next_.action < actions_.size(); ++next_.action) {
+      const uint32_t action = next_.action;
       for (size_t block = 0; block < blocks_; ++block) {
         uint64_t& takers = candidates_[action / 64 * blocks_ + block][action % 64];
-        takers &= ~(slot == kNone ? 0 : skipped_[block][slot]);
         if (takers != 0 && !take<kPlain>(action, block * kBlock, takers)) {
           return false;
         }
@@ -114,31 +97,23 @@ class NativeExpander final : public SlicedExpander {
     return true;
   }
 
-  // Clears each bit of `takers` as that record is done. Lower actions have been taken, so it is known which
-  // of them are enabled.
+  // Clears each bit of `takers` as that record is done.
   template <bool kPlain>
   bool take(uint32_t action, uint32_t first, uint64_t& takers) {
-    const Skips skips = order_.skips[action];
-    const uint32_t slot = actions_[action].slot;
-    const uint64_t slot_bit = slot_bits_[action];
     while (takers != 0) {
-      if (stepper_.work() >= stop_work_ || (written_ + stride_ > successors_.size() && !make_room()))
+      if (stepper_.work() >= stop_work_ || (written_ + words_ > successors_.size() && !make_room()))
           [[unlikely]] {
         return false;
       }
       const uint32_t record = first + std::countr_zero(takers);
-      const uint64_t* state = records_ + record * stride_;
+      const uint64_t* state = records_ + record * words_;
       uint64_t* successor = &successors_[written_];
       const uint32_t choice = actions_[action].choice + next_.choice;
       const int64_t status = stepper_.take(action, choice, state, successor);
       if (status == kTaken) [[likely]] {
-        written_ += stride_;
+        written_ += words_;
         if constexpr (kPlain) {
-          successor[stride_ - 1] = 0;
           origins_.push_back({record, step_of(action, choice)});
-        } else {
-          successor[stride_ - 1] = stepper_.skip_mask(slot, skips, enabled_[record], state, successor);
-          enabled_[record] |= slot_bit;
         }
       } else if (is_finding(status, plain_)) {
         findings_.push_back({record, violation_of(status), step_of(action, choice)});
@@ -159,31 +134,27 @@ class NativeExpander final : public SlicedExpander {
     if (successors_.size() >= kMostSuccessorWords) {
       return false;
     }
-    successors_.resize(2 * (written_ + stride_));
+    successors_.resize(2 * (written_ + words_));
     return true;
   }
 
-  size_t stride_;
-  PruningOrder order_;
-  std::vector<uint64_t> slot_bits_;
+  size_t words_;
 
   // The batch, and where to go on with it.
   const uint64_t* records_ = nullptr;
+  size_t count_ = 0;
   bool plain_ = false;  // For take_steps().
   struct {
     uint32_t record = 0;   // To examine.
     bool judging = false;  // That record.
-    uint32_t action = 0;   // An index into order_.actions.
+    uint32_t action = 0;   // To take.
     uint32_t choice = 0;   // Past the action's first, for its first taker.
   } next_;
 
-  // One matrix for each block of records, and for candidates also for each 64 actions. They are filled with a
-  // row for each record, and read with a row for each action or slot.
+  // One matrix for each block of records and each 64 actions. They are filled with a row for each record, and
+  // read with a row for each action.
   size_t blocks_ = 0;
   std::vector<BitMatrix> candidates_;
-  std::vector<BitMatrix> skipped_;
-  // For each record, the slots known to be enabled. A skipped one is, because it was before and commutes.
-  std::vector<uint64_t> enabled_;
 };
 
 }  // namespace

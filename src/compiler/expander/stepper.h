@@ -137,33 +137,12 @@ class Stepper {
     }
   }
 
-  // The skip mask of a successor made by an action of `slot`, given the slots that are enabled in its parent.
-  uint64_t skip_mask(uint32_t slot, const Skips& skips, uint64_t enabled, const uint64_t* parent,
-                     const uint64_t* successor) {
-    uint64_t mask = enabled & skips.always;
-    for (uint64_t loaders = enabled & skips.loaders; loaders != 0; loaders &= loaders - 1) {
-      const int loader = std::countr_zero(loaders);
-      mask |= static_cast<uint64_t>(same_view(loader, parent, successor)) << loader;
-    }
-    for (uint64_t writers = enabled & skips.writers; writers != 0; writers &= writers - 1) {
-      const int writer = std::countr_zero(writers);
-      const uint32_t action = table_.in_slot[writer][0];
-      const bool taken = take(action, table_.actions[action].choice, parent, scratch_.data()) == kTaken;
-      mask |= static_cast<uint64_t>(taken && same_view(slot, parent, scratch_.data())) << writer;
-    }
-    return mask;
-  }
-
   const Kernel* kernel = nullptr;
   size_t words;
   std::vector<uint64_t> candidates;
 
  private:
   static constexpr uint64_t kCallWork = 24;
-
-  bool same_view(uint32_t slot, const uint64_t* a, const uint64_t* b) {
-    return run(kernel->views[slot], a) == run(kernel->views[slot], b);
-  }
 
   const ActionTable& table_;
   size_t points_;

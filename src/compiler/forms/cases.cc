@@ -178,7 +178,6 @@ bool Cases::add_form_or_split(std::vector<uint64_t>& records) {
     turn(sequence, -falls_[sequence] / rotations_[sequence].step(), next_.data());
   }
   records.insert(records.end(), next_.begin(), next_.end());
-  records.push_back(0);
   return true;
 }
 

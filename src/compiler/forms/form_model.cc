@@ -74,9 +74,7 @@ class FormExpander final : public Expander {
     findings_.clear();
     origins_.clear();
     const uint64_t work_before = stepper_.work();
-    const auto is_unfinished = [&] {
-      return !tasks_.empty() || next_record_ * (words_ + 1) < records_.size();
-    };
+    const auto is_unfinished = [&] { return !tasks_.empty() || next_record_ * words_ < records_.size(); };
     while (is_unfinished() && stepper_.work() < work_before + Stepper::kSliceWork &&
            forms_.size() < kMostFormWords) {
       tasks_.empty() ? begin_form() : work_on_case();
@@ -105,7 +103,7 @@ class FormExpander final : public Expander {
   }
 
   void begin_form() {
-    form_ = records_.subspan(next_record_++ * (words_ + 1), words_);
+    form_ = records_.subspan(next_record_++ * words_, words_);
     cases_tried_ = 0;
     is_start_ = model_.native.layout.lengths[0].read(form_.data()) < 0;
     if (is_start_) {
@@ -134,7 +132,6 @@ class FormExpander final : public Expander {
       is_unsure_ = false;
       std::fill(reached_ + first_doubt(program_), reached_ + program_.points.count, 0);
       record_ = tasks_.back().of;
-      record_.push_back(0);
       is_start_ ? start_threads() : collect(begin_inner());
     } else {
       collect(inner_->resume());
@@ -219,11 +216,10 @@ class FormExpander final : public Expander {
   }
 
   bool add_successors() {
-    for (size_t index = 0; index * (words_ + 1) < successors_.size(); ++index) {
-      const bool fits =
-          cases_.add_forms(std::span(successors_).subspan(index * (words_ + 1), words_), forms_);
+    for (size_t index = 0; index * words_ < successors_.size(); ++index) {
+      const bool fits = cases_.add_forms(std::span(successors_).subspan(index * words_, words_), forms_);
       if (!judges_) {
-        origins_.resize(forms_.size() / (words_ + 1), {next_record_ - 1, steps_[index]});
+        origins_.resize(forms_.size() / words_, {next_record_ - 1, steps_[index]});
       }
       if (!fits) {
         return false;
@@ -277,9 +273,7 @@ std::unique_ptr<Expander> FormModel::expander() const { return std::make_unique<
 
 std::shared_ptr<const Model> compile_forms(const Program& program, const CompileOptions& options,
                                            CodeSource source) {
-  CompileOptions unpruned = options;
-  unpruned.pruning = Pruning::kOff;
-  return std::make_shared<FormModel>(program, unpruned, std::move(source));
+  return std::make_shared<FormModel>(program, options, std::move(source));
 }
 
 }  // namespace ringcheck::compiler

@@ -50,22 +50,20 @@ class HashSet {
 // level counts only if the whole ones are next to nothing beside it.
 std::vector<uint64_t> first_levels(const Model& model, size_t most_states, Profile& profile) {
   const size_t words = model.state_words();
-  const size_t stride = words + 1;
   std::vector<uint64_t> records;
-  records.reserve(most_states * stride);  // So that a batch stays in place while its successors are added.
+  records.reserve(most_states * words);  // So that a batch stays in place while its successors are added.
   HashSet seen(most_states + 1);
   const auto add = [&](std::span<const uint64_t> state) {
     if (!seen.insert(XXH3_64bits(state.data(), state.size_bytes()))) return true;
-    if (records.size() == most_states * stride) return false;
+    if (records.size() == most_states * words) return false;
     records.insert(records.end(), state.begin(), state.end());
-    records.push_back(0);
     return true;
   };
   const std::unique_ptr<Expander> expander = model.expander();
   uint64_t work = 0;
   const auto add_successors = [&](std::span<const uint64_t> batch) {
     for (Expansion part = expander->take_steps(batch);; part = expander->resume()) {
-      for (size_t at = 0; at < part.records.size(); at += stride) {
+      for (size_t at = 0; at < part.records.size(); at += words) {
         if (!add(part.records.subspan(at, words))) return false;
       }
       work += part.work;
@@ -76,15 +74,15 @@ std::vector<uint64_t> first_levels(const Model& model, size_t most_states, Profi
   add(model.initial_state());
   for (size_t next = 0;; ++profile.depth) {
     const size_t level_end = records.size();
-    profile.states = level_end / stride;
+    profile.states = level_end / words;
     while (next < level_end) {
-      const size_t size = std::min(kBatchStates * stride, level_end - next);
+      const size_t size = std::min(kBatchStates * words, level_end - next);
       if (!add_successors(std::span(records).subspan(next, size))) {
         if (records.size() > kMostGrowth * level_end) {
-          profile.states = records.size() / stride;
+          profile.states = records.size() / words;
           ++profile.depth;
         }
-        records.resize(profile.states * stride);
+        records.resize(profile.states * words);
         return records;
       }
       next += size;
@@ -98,9 +96,9 @@ std::vector<uint64_t> first_levels(const Model& model, size_t most_states, Profi
 // forgetting one is a subtraction.
 class Remembered {
  public:
-  Remembered(const std::vector<Holder>& holders, std::span<const uint64_t> records, size_t stride)
+  Remembered(const std::vector<Holder>& holders, std::span<const uint64_t> records, size_t words)
       : holders_(holders) {
-    for (size_t at = 0; at < records.size(); at += stride) {
+    for (size_t at = 0; at < records.size(); at += words) {
       State& state = states_.emplace_back(State{&records[at]});
       for (size_t holder = 0; holder < holders.size(); ++holder) state.hash += term(state, holder);
     }
@@ -218,11 +216,11 @@ Profile profile_states(const Program& program) {
   const compiler::NativeModel model(program, {}, {});
   if (model.initial_violation()) return {.whole = true};
   const std::vector<Holder> holders = holders_of(model.plan, model.layout);
-  const size_t stride = model.state_words() + 1;
+  const size_t words = model.state_words();
   Profile profile;
   const std::vector<uint64_t> records = first_levels(
-      model, std::min({kMostStates, kMostWords / stride, kMostValues / (holders.size() + 1)}), profile);
-  Remembered remembered(holders, records, stride);
+      model, std::min({kMostStates, kMostWords / words, kMostValues / (holders.size() + 1)}), profile);
+  Remembered remembered(holders, records, words);
   profile.sources = greatest_sources(holders, remembered);
   return profile;
 }

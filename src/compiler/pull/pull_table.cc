@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "compiler/actions/footprint.h"
 #include "compiler/pull/following.h"
 #include "compiler/pull/loop_heads.h"
 #include "compiler/pull/shape_keys.h"

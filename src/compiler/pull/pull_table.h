@@ -53,7 +53,7 @@ struct PullTable {
   PullTable(const PullTable&) = delete;
   PullTable& operator=(const PullTable&) = delete;
 
-  // Whether any step can be an event. If none can, small steps are quicker, since they are pruned.
+  // Whether any step can be an event. If none can, small steps are quicker.
   bool has_events() const;
   int64_t room(EndId end, const uint64_t* state) const;  // The free places of its send queue.
 

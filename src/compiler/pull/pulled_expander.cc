@@ -36,20 +36,20 @@ class PulledExpander final : public SlicedExpander {
   }
 
   bool run_slice() override {
-    for (; record_ * (words_ + 1) < records_.size() && expand_record(); ++record_) {
+    for (; record_ * words_ < records_.size() && expand_record(); ++record_) {
       at_ = {};
     }
-    for (size_t at = 0; outrun_.can_apply() && at < written_; at += words_ + 1) {
+    for (size_t at = 0; outrun_.can_apply() && at < written_; at += words_) {
       outrun_.blank(&successors_[at]);
     }
-    return record_ * (words_ + 1) >= records_.size();
+    return record_ * words_ >= records_.size();
   }
 
   bool must_stop() const { return stepper_.work() >= stop_work_ || written_ >= kMostPulledWords; }
 
   // This and the calls below give false if they stopped short.
   bool expand_record() {
-    const uint64_t* state = &records_[record_ * (words_ + 1)];
+    const uint64_t* state = &records_[record_ * words_];
     if (!at_.pulled) {
       if (must_stop()) {
         return false;
@@ -125,7 +125,7 @@ class PulledExpander final : public SlicedExpander {
 
   void give(int64_t status, const uint64_t* successor, StepId step) {
     if (status == kTaken) [[likely]] {
-      *std::copy_n(successor, words_, room_for(words_ + 1)) = 0;
+      std::copy_n(successor, words_, room_for(words_));
       if (task_ == Task::kTakeSteps) {
         origins_.push_back({record_, step});
       }

@@ -3,7 +3,7 @@
 namespace ringcheck::compiler {
 
 void Runs::grow() {
-  records_.resize((2 * size_ + 1) * (words_ + 1));
+  records_.resize((2 * size_ + 1) * words_);
   statuses_.resize(2 * size_ + 1);
 }
 

@@ -25,7 +25,7 @@ class Runs {
     if (size_ == statuses_.size()) [[unlikely]] {
       grow();
     }
-    uint64_t* copy = &records_[size_ * (words_ + 1)];
+    uint64_t* copy = &records_[size_ * words_];
     statuses_[size_++] = status;
     if (status != kTaken) {
       all_taken_ = false;
@@ -36,10 +36,9 @@ class Runs {
   size_t size() const { return size_; }
   int64_t status(size_t run) const { return statuses_[run]; }
   // If its status is kTaken.
-  const uint64_t* state(size_t run) const { return &records_[run * (words_ + 1)]; }
+  const uint64_t* state(size_t run) const { return &records_[run * words_]; }
   bool all_taken() const { return all_taken_; }  // It can be false for a run that was removed.
-  // The states, each with a skip mask of 0.
-  std::span<const uint64_t> records() const { return {records_.data(), size_ * (words_ + 1)}; }
+  std::span<const uint64_t> records() const { return {records_.data(), size_ * words_}; }
   std::span<const SmallStep> path(size_t run) const { return paths_[run]; }  // If it was kept.
 
  private:

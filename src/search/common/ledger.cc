@@ -114,11 +114,29 @@ bool Ledger::extend(uint32_t first_level, std::span<const Row> rows) {
          });
 }
 
-void merge_coverage(std::vector<uint8_t>& into, const std::vector<uint8_t>& from) {
-  into.resize(std::max(into.size(), from.size()));
-  for (size_t point = 0; point < from.size(); ++point) {
-    into[point] |= from[point];
+void Coverage::add(std::span<const uint8_t> reached, uint32_t level) {
+  Coverage added;
+  for (const uint8_t flag : reached) added.first_levels.push_back(flag != 0 ? level : kNever);
+  merge(added);
+}
+
+void Coverage::merge(const Coverage& other) {
+  first_levels.resize(std::max(first_levels.size(), other.first_levels.size()), kNever);
+  for (size_t point = 0; point < other.first_levels.size(); ++point) {
+    first_levels[point] = std::min(first_levels[point], other.first_levels[point]);
   }
+}
+
+bool Coverage::knows(std::span<const uint8_t> reached, uint32_t level) const {
+  return std::ranges::equal(reached, first_levels,
+                            [&](uint8_t flag, uint32_t first) { return flag == 0 || first <= level; });
+}
+
+std::vector<uint8_t> Coverage::reached_before(uint32_t level) const {
+  std::vector<uint8_t> reached;
+  reached.reserve(first_levels.size());
+  for (const uint32_t first : first_levels) reached.push_back(first < level ? 1 : 0);
+  return reached;
 }
 
 News Knowledge::news_from(uint32_t level) const {
@@ -129,7 +147,7 @@ bool Knowledge::learn(const News& news, size_t state_words) {
   if (!ledger.extend(news.first_level, news.rows)) {
     return false;
   }
-  merge_coverage(coverage, news.coverage);
+  coverage.merge(news.coverage);
   for (auto field : {&History::recoveries, &History::losses, &History::failed_checks, &History::most_members,
                      &History::suspensions}) {
     history.*field = std::max(history.*field, news.history.*field);
@@ -168,7 +186,7 @@ SearchOutcome Knowledge::outcome_of(const Ending& end) const {
                         .states = states.count,
                         .depth = std::max(end.levels, 1U) - 1,
                         .digest = states.digest,
-                        .coverage = coverage,
+                        .coverage = coverage.reached_before(end.levels),
                         .collision_probability = collision_probability(states.count),
                         .fingerprint_bits = kFingerprintBits,
                         .recoveries = history.recoveries,

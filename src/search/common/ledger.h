@@ -19,7 +19,7 @@ struct Row {
   Tally states;
   uint64_t min_progress = 0;
   bool undecided = false;    // The suspect of some level before this one was undecided.
-  uint64_t transitions = 0;  // Out of the level before. Not in the chain: it varies with arrival order.
+  uint64_t transitions = 0;  // Out of the level before. Not in the chain: it varies with memory.
   // A hash of the job's identity and the rows up to this one. Only Ledger::rows_from() is sure to give it.
   uint64_t chain = 0;
 };
@@ -100,21 +100,35 @@ struct History {
   uint64_t expanded = 0;
 };
 
-// Adds the points of `from` to `into`.
-void merge_coverage(std::vector<uint8_t>& into, const std::vector<uint8_t>& from);
+// The level whose expansion first reached each coverage point. A rewind leaves it ahead of the search.
+struct Coverage {
+  static constexpr uint32_t kNever = UINT32_MAX;
+
+  std::vector<uint32_t> first_levels;
+
+  // `reached` is as Expander::coverage().
+  void add(std::span<const uint8_t> reached, uint32_t level);
+  void merge(const Coverage& other);
+  bool has_before(uint32_t point, uint32_t level) const {
+    return point < first_levels.size() && first_levels[point] < level;
+  }
+  // Whether add() would change nothing.
+  bool knows(std::span<const uint8_t> reached, uint32_t level) const;
+  std::vector<uint8_t> reached_before(uint32_t level) const;
+};
 
 // What one member knows, less the rows that the receiver has.
 struct News {
   uint32_t first_level = 0;
   std::vector<Row> rows;
-  std::vector<uint8_t> coverage;
+  Coverage coverage;
   std::optional<Ending> ending;
   History history;
 };
 
 struct Knowledge {
   Ledger ledger;
-  std::vector<uint8_t> coverage;
+  Coverage coverage;
   std::optional<Ending> ending;
   History history;
 

@@ -14,10 +14,6 @@ constexpr uint64_t kMessagesPerTrip = 8;
 constexpr double kKeptShare = 1.08;
 constexpr double kPaceLevels = 2;
 
-bool has_new_points(std::span<const uint8_t> reached, const std::vector<uint8_t>& known) {
-  return reached.size() != known.size() || !std::ranges::equal(reached, known, std::less_equal{});
-}
-
 }  // namespace
 
 Explorer::Explorer(const EpochView& epoch, EpochEnd& end, Exchange& exchange, Knowledge& knowledge,
@@ -162,9 +158,7 @@ RoundReport Explorer::make_report() {
     report.finding = std::move(summary.least_finding);
     report.given_up = std::move(summary.given_up);
     report.suspect = shard_.expander().suspect();
-    // A level that is expanded again is the last, and the expander may have seen states beyond it.
-    if (const auto reached = shard_.expander().coverage();
-        !masks_cleared_ && has_new_points(reached, knowledge_.coverage)) {
+    if (const auto reached = shard_.expander().coverage(); !knowledge_.coverage.knows(reached, level_)) {
       report.coverage.assign(reached.begin(), reached.end());
     }
   }
@@ -178,7 +172,6 @@ void Explorer::close_round(const RoundReport& all) {
       !end_.check(knowledge_.ledger.record(level_, row), "a level differs from its row in the ledger")) {
     return;
   }
-  merge_coverage(knowledge_.coverage, all.coverage);
   checkpoints_.closed_round(all);
   pausing_ = pausing_ || (all.orders & kPause) != 0;
   if (auditing_) {
@@ -207,7 +200,7 @@ void Explorer::close_round(const RoundReport& all) {
         static_cast<uint64_t>(own_rate_ * static_cast<double>(setup_.config.tuning.lend_after_us) / 10) + 1;
   }
   loans_.begin_round(exchange_.closed_rounds(), progress_.lends, meter_.few_states);
-  if (!end_.trouble && !auditing_ && !ending_ && !masks_cleared_) {
+  if (!end_.trouble && !auditing_ && !ending_ && !singly_) {
     choose_grid(all.frontier.count);
     consider_claims(all.frontier.count, transitions_);
   }
@@ -285,14 +278,17 @@ void Explorer::close_level(const RoundReport& all) {
   if (gives_up && !end_.check(!singly_, all.given_up->why.c_str(), TroubleKind::kBadVariant)) {
     return;
   }
-  // Which failing steps are met depends on the skip masks, and so on timing. Without masks, all are. Which
-  // step is given up depends on the order of states too.
-  if (gives_up || (finding && finding->step != 0 && !masks_cleared_)) {
-    singly_ = gives_up;
-    shard_.expand_again(singly_);
-    masks_cleared_ = true;
+  // Which step is given up depends on the order of states, unless they are taken one at a time.
+  if (gives_up) {
+    singly_ = true;
+    shard_.expand_again_singly();
     pausing_ = false;
     return;
+  }
+  // What a level reached before a step was given up depends on the order of its states. A walk takes the
+  // expander past the level.
+  if (!all.given_up && !knowledge_.ending) {
+    knowledge_.coverage.add(all.coverage, level_);
   }
   ending_ = ending_after(all);
   if (all.frontier.count > 0) {
@@ -351,6 +347,10 @@ std::optional<Ending> Explorer::ending_after(const RoundReport& all) const {
   }
   if (all.frontier.count == 0) {
     return Ending{level};
+  }
+  if (std::ranges::any_of(limits.stop_points,
+                          [&](uint32_t point) { return knowledge_.coverage.has_before(point, level + 1); })) {
+    return Ending{level + 1, fmt::format("the search was stopped at depth {}, as planned", level)};
   }
   if (knowledge_.ledger.states_before(level + 1).count > limits.max_states) {
     return Ending{level + 1, fmt::format("the search passed its limit of {} states", limits.max_states)};

@@ -82,7 +82,6 @@ class Explorer {
   bool pausing_ = false;
   std::optional<Ending> ending_;  // It stands only if the audit passes.
   bool arrived_ = false;
-  bool masks_cleared_ = false;
   bool singly_ = false;
 
   // What the round that found the frontier gave: this member's part, and then the group's.

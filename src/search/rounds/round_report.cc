@@ -1,8 +1,7 @@
 #include "search/rounds/round_report.h"
 
 #include <algorithm>
-
-#include "search/common/ledger.h"
+#include <functional>
 
 namespace ringcheck::search {
 
@@ -37,7 +36,8 @@ void RoundReport::merge(const RoundReport& other) {
   keep_least(finding, other.finding);
   keep_least(suspect, other.suspect);
   keep_least(given_up, other.given_up);
-  merge_coverage(coverage, other.coverage);
+  coverage.resize(std::max(coverage.size(), other.coverage.size()));
+  std::ranges::transform(other.coverage, coverage, coverage.begin(), std::bit_or{});
   for (const auto& [distance, count] : other.distances) {
     distances[distance] += count;
   }

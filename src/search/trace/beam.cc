@@ -25,7 +25,7 @@ bool Beam::work() {
   unfinished_ = part.unfinished;
   const size_t words = next_.state_words();
   for (size_t index = 0; index < part.origins.size(); ++index) {
-    next_.offer(part.records.subspan(index * (words + 1), words),
+    next_.offer(part.records.subspan(index * words, words),
                 {part.origins[index].record, part.origins[index].step});
   }
   return unfinished_ || ways_.size() < length_;
@@ -36,7 +36,6 @@ void Beam::begin_step() {
   ways_.emplace_back();
   for (const auto& [candidate, way] : next_.states()) {
     records_.insert(records_.end(), candidate.state.begin(), candidate.state.end());
-    records_.push_back(0);
     ways_.back().push_back(way);
   }
   next_ = next_.successor();

@@ -83,17 +83,16 @@ void Guide::step_runs(Expander& expander) {
       if (lots_[run] != kNoLot) {
         const auto state = std::span(next_).subspan(run * words, words);
         records_.insert(records_.end(), state.begin(), state.end());
-        records_.push_back(0);
       }
     }
-    lots_.assign(records_.size() / (words + 1), kNoLot);
+    lots_.assign(records_.size() / words, kNoLot);
   }
   const Expansion part = unfinished_ ? expander.resume() : expander.take_steps(records_);
   unfinished_ = part.unfinished;
   for (size_t index = 0; index < part.origins.size(); ++index) {
     const uint32_t run = part.origins[index].record;
-    const auto state = part.records.subspan(index * (words + 1), words);
-    count_step(std::span(records_).subspan(run * (words + 1), words), state);
+    const auto state = part.records.subspan(index * words, words);
+    count_step(std::span(records_).subspan(run * words, words), state);
     const uint64_t lot = checksum({reinterpret_cast<const char*>(state.data()), state.size_bytes()}, run);
     if (lot < lots_[run]) {
       lots_[run] = lot;

@@ -109,7 +109,7 @@ bool Tracer::open_next_run() {
   Waypoints& waypoints = share_.waypoints;
   const uint32_t level = waypoint_before(trail_);
   if (!runs_.empty()) {
-    reader_.emplace(runs_.back(), trail_.state.size(), trail_.state.size());
+    reader_.emplace(runs_.back(), trail_.state.size());
   } else if (!places_.empty()) {
     const std::optional<Piece> piece =
         waypoints.get(share_.partitions[opened_partitions_ - 1], places_.back());

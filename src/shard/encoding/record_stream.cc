@@ -15,19 +15,18 @@ void RecordWriter::reset() {
   records_ = 0;
 }
 
-RecordReader::RecordReader(std::string_view bytes, size_t words, size_t stride_words, const Codec& codec)
+RecordReader::RecordReader(std::string_view bytes, size_t words, const Codec& codec)
     : codec_(codec),
       bytes_(bytes),
       words_(words),
-      stride_words_(stride_words),
       previous_(padded_words(words)),
-      records_(std::min(bytes.size(), kRecordsPerRead) * stride_words) {}
+      records_(std::min(bytes.size(), kRecordsPerRead) * words) {}
 
 std::optional<std::span<const uint64_t>> RecordReader::next() {
   const size_t room_bytes = encoding_room_bytes(words_);
   uint64_t* const first = records_.data();
   uint64_t* record = first;
-  for (; !bytes_.empty() && record != records_.data() + records_.size(); record += stride_words_) {
+  for (; !bytes_.empty() && record != records_.data() + records_.size(); record += words_) {
     // The codec reads ahead without looking, so the last few records are decoded from a padded copy.
     if (bytes_.size() < room_bytes && padded_tail_.empty()) {
       padded_tail_.assign(bytes_).append(room_bytes, '\0');

@@ -44,9 +44,7 @@ class RecordWriter {
 
 class RecordReader {
  public:
-  // Records of `words` words come out `stride_words` apart, with zeros between them.
-  RecordReader(std::string_view bytes, size_t words, size_t stride_words,
-               const Codec& codec = usable_codecs().front());
+  RecordReader(std::string_view bytes, size_t words, const Codec& codec = usable_codecs().front());
 
   // Passes all the records to `take`, a span of some of them at a time. False, and it stops, when the bytes
   // turn out to be malformed or `take` returns false.
@@ -66,7 +64,6 @@ class RecordReader {
   const Codec& codec_;
   std::string_view bytes_;
   size_t words_;
-  size_t stride_words_;
   std::vector<uint64_t> previous_;
   std::vector<uint64_t> records_;
   std::string padded_tail_;

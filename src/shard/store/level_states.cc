@@ -35,7 +35,7 @@ bool LevelStates::add_block() {
     previous_.assign(padded_words(state_words_), 0);
   }
   held_.next = static_cast<char*>(arena_->allocate(bytes));
-  held_.masks = reinterpret_cast<uint64_t*>(held_.next + bytes);
+  held_.end = held_.next + bytes;
   held_.blocks.push_back(
       {.data = held_.next, .bytes = static_cast<uint32_t>(bytes), .starts_piece = starts_piece});
   held_.piece_bytes += bytes;
@@ -47,8 +47,7 @@ bool LevelStates::add_block() {
 void LevelStates::close_block() {
   if (held_.next == nullptr) return;
   held_.blocks.back() = block(held_.blocks.size() - 1);
-  held_.next = nullptr;
-  held_.masks = nullptr;
+  held_.next = held_.end = nullptr;
 }
 
 // As it would be if it were closed.
@@ -56,7 +55,6 @@ LevelStates::Block LevelStates::block(size_t index) const {
   Block block = held_.blocks[index];
   if (index + 1 == held_.blocks.size() && held_.next != nullptr) {
     block.state_bytes = held_.next - block.data;
-    block.records = reinterpret_cast<uint64_t*>(block.data + block.bytes) - held_.masks;
   }
   return block;
 }
@@ -129,7 +127,7 @@ void LevelReader::open(const LevelStates& states) {
   states_ = &states;
   block_ = 0;
   end_block_ = states.held_.blocks.size();
-  record_ = byte_ = 0;
+  byte_ = 0;
   buffered_ = false;
   for (size_t index = block_; index < std::min(end_block_, block_ + kBlocksReadAhead); ++index) {
     const LevelStates::Block& block = states.held_.blocks[index];
@@ -143,24 +141,22 @@ std::span<uint64_t> LevelReader::read(std::span<uint64_t> room) {
   const LevelStates::Block block = states_->block(block_);
   const char* data = buffered_ ? buffer_.data() : states_->load(block_, buffer_);
   buffered_ = block.data == nullptr;
-  if (record_ == 0 && block.starts_piece) previous_.assign(padded_words(words), 0);
-  const size_t count = std::min(block.records - record_, room.size() / (words + 1));
-  const uint64_t* mask = reinterpret_cast<const uint64_t*>(data + block.bytes) - record_;
+  if (byte_ == 0 && block.starts_piece) previous_.assign(padded_words(words), 0);
   const char* in = data + byte_;
-  for (uint64_t* record = room.data(); record != room.data() + count * (words + 1); record += words + 1) {
+  const char* const end = data + block.state_bytes;
+  size_t filled = 0;
+  for (; in != end && filled + words <= room.size(); filled += words) {
     __builtin_prefetch(in + 8 * kCacheLineBytes);
-    in = states_->codec_.decode(in, previous_.data(), words, record);
-    ensure(in != nullptr, "a level's states can be decoded");
-    record[words] = *--mask;
+    in = states_->codec_.decode(in, previous_.data(), words, &room[filled]);
+    ensure(in != nullptr && in <= end, "a level's states can be decoded");
   }
   byte_ = in - data;
-  record_ += count;
-  if (record_ == block.records) {
+  if (in == end) {
     ++block_;
-    record_ = byte_ = 0;
+    byte_ = 0;
     buffered_ = false;
   }
-  return room.first(count * (words + 1));
+  return room.first(filled);
 }
 
 }  // namespace ringcheck::shard

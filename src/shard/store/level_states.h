@@ -1,8 +1,7 @@
 // One partition's states in one level, encoded, in blocks that are in memory or on disk.
 //
 // Each state is encoded against the one before (see codec.h), so they can only be read in order. The chain
-// starts afresh about every megabyte, which makes such a stretch a piece for logs as it is. A block has its
-// states at the front and their skip masks at the back, where a repeat of a state can add to its mask.
+// starts afresh about every megabyte, which makes such a stretch a piece for logs as it is.
 #pragma once
 
 #include <algorithm>
@@ -28,26 +27,23 @@ class LevelStates {
   LevelStates(const LevelStates&) = delete;
   LevelStates& operator=(const LevelStates&) = delete;
 
-  // Returns where the record's skip mask is, until the next spill(). Null, and nothing is added, if there is
-  // no memory.
-  uint64_t* add(const uint64_t* record, Fingerprint fingerprint, Progress progress) {
-    if (reinterpret_cast<char*>(held_.masks) - held_.next < record_room_bytes_ && !add_block()) [[unlikely]] {
-      return nullptr;
+  // False, and nothing is added, if there is no memory.
+  bool add(const uint64_t* record, Fingerprint fingerprint, Progress progress) {
+    if (held_.end - held_.next < record_room_bytes_ && !add_block()) [[unlikely]] {
+      return false;
     }
     held_.next = codec_.encode(record, previous_.data(), state_words_, held_.next);
-    *--held_.masks = record[state_words_];
     __builtin_prefetch(held_.next + 4 * kCacheLineBytes, 1);
-    __builtin_prefetch(reinterpret_cast<char*>(held_.masks) - 2 * kCacheLineBytes, 1);
     held_.tally += fingerprint.tally(progress);
     held_.min_progress = std::min(held_.min_progress, progress);
-    return held_.masks;
+    return true;
   }
 
   const Tally& tally() const { return held_.tally; }
   Progress min_progress() const { return held_.min_progress; }
 
   size_t pieces() const { return held_.piece_starts.size(); }
-  // Appends the states of a piece, as a run of records without their masks.
+  // Appends the states of a piece, as a run of records.
   void encode(size_t piece, std::string& out) const;
 
   uint64_t bytes() const { return held_.bytes; }  // In memory and on disk.
@@ -68,15 +64,13 @@ class LevelStates {
     uint64_t offset = 0;
     uint64_t checksum = 0;
     uint32_t bytes = 0;
-    // These two are set when the block is closed.
-    uint32_t state_bytes = 0;
-    uint32_t records = 0;
+    uint32_t state_bytes = 0;  // Set when the block is closed.
     bool starts_piece = false;
   };
 
   struct Held {
     char* next = nullptr;  // These two are in the last block, or null if that is closed.
-    uint64_t* masks = nullptr;
+    char* end = nullptr;
     Tally tally;
     Progress min_progress = UINT32_MAX;
     std::vector<Block> blocks;
@@ -95,7 +89,7 @@ class LevelStates {
 
   Held held_;
   size_t state_words_;
-  ptrdiff_t record_room_bytes_ = static_cast<ptrdiff_t>(encoding_room_bytes(state_words_) + sizeof(uint64_t));
+  ptrdiff_t record_room_bytes_ = static_cast<ptrdiff_t>(encoding_room_bytes(state_words_));
   Codec codec_ = usable_codecs().front();
   std::vector<uint64_t> previous_;
   Arena* arena_;
@@ -114,8 +108,7 @@ class LevelReader {
   const LevelStates* states_ = nullptr;
   size_t block_ = 0;
   size_t end_block_ = 0;
-  size_t record_ = 0;  // In the block.
-  size_t byte_ = 0;
+  size_t byte_ = 0;        // In the block.
   bool buffered_ = false;  // The block has been read from disk.
   std::vector<char> buffer_;
   std::vector<uint64_t> previous_;
