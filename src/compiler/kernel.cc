@@ -3,10 +3,9 @@
 
 #include <fmt/format.h>
 
-#include "base/error.h"
 #include "compiler/code/completion_code.h"
+#include "compiler/code/native_rule.h"
 #include "compiler/code/scan_code.h"
-#include "compiler/code/store_buffer.h"
 #include "compiler/code/thread_code.h"
 #include "compiler/forget/forget.h"
 #include "compiler/pull/shape_keys.h"
@@ -138,11 +137,8 @@ class KernelWriter {
       leave_unless_taken(result);
       check_for_overrun(codegen_);
     }
-    const bool changes_placement =
-        action.kind == ActionKind::kPlace || action.kind == ActionKind::kPieceAtResponder ||
-        action.kind == ActionKind::kRepeatWord || action.kind == ActionKind::kAcceptDatagram ||
-        action.kind == ActionKind::kRepeatDatagram;
-    if (changes_placement && codegen_.plan.dead().ends[action.actor].placement_order) {
+    if (action.kind != ActionKind::kThread && native_rule_of(action.kind).reorders_placement &&
+        codegen_.plan.dead().ends[action.actor].placement_order) {
       leave_unless_taken(result);
       sort_placement(codegen_, action.actor);
     }
@@ -150,113 +146,11 @@ class KernelWriter {
     finish_step(code_.call(take_eager_steps_, result));
   }
 
-  void time_out(const Action& action, Value choice) {
-    const DirectionCode& direction = directions_[action.actor];
-    code_.leave_if(!direction.has_requests(), kNotEnabled);
-    if (action.kind == ActionKind::kTimeOutByLoss) {
-      layout_.loss.add(code_, -1);
-      code_.reach(Points::kLoss);
-    } else if (action.kind == ActionKind::kTimeOutByLinkFailure) {
-      layout_.link_failures.add(code_, -1);
-      layout_.failed_paths.set(code_, program_.queue_pair_of(action.actor).path, 1);
-      code_.reach(Points::kLinkFailure);
-    }
-    if (fails_alone(program_, action.actor)) {
-      direction.fail_request(choice);
-      return code_.leave(direction.wake_senders());
-    }
-    code_.leave(fail_end(directions_, action.actor, kRetryExceeded) | direction.wake_on_accept());
-  }
-
-  void refuse_notice(EndId end) {
-    code_.leave_if(!directions_[end].finds_no_receive(), kNotEnabled);
-    directions_[end].note_empty_pool();
-    directions_[end].drop_packets();
-    code_.leave(fail_end(directions_, end, kRnrExceeded));
-  }
-
-  void discard(EndId end) {
-    directions_[end].discard();
-    const Cell wakes = code_.cell(directions_[end].wake_on_accept());
-    code_.when(!directions_[end].error(),
-               [&] { wakes.set(wakes.get() | fail_end(directions_, end, kRetryExceeded)); });
-    directions_[end].drop_oldest_packet();
-    code_.leave(wakes.get());
-  }
-
-  void kill_adapter(const Action& action, Value way) {
-    const EndId first = action.actor;
-    const bool silently = action.choice != 0;
-    Value digits = silently ? way - 1 : 0;
-    layout_.nic_failures.add(code_, -1);
-    layout_.failed_paths.set(code_, program_.queue_pair_of(first).path, 1);
-    code_.reach(Points::kNicFailure);
-    int64_t wakes = 0;
-    for (const EndId end : unreliable_ends_of_adapter(program_, first)) {
-      Value falls_silent = 0;
-      if (silently) {
-        std::tie(digits, falls_silent) = directions_[end].drop_last_requests(digits);
-      }
-      wakes |= fail_end(directions_, end, kFlushed);
-      directions_[end].fade();
-      code_.when(falls_silent, [&] { directions_[end].fall_silent(); });
-      directions_[peer_of(end)].lose_placement_queue();
-    }
-    code_.leave(select(digits == 0, wakes, kNoMoreChoices));
-  }
-
   void write_fabric_step(const Action& action, Value choice) {
-    DirectionCode* direction = is_of_thread(action.kind) ? nullptr : &directions_[action.actor];
-    const auto leave_if_taken = [&](Value taken, int64_t wakes) {
-      code_.leave(select(taken, wakes, kNotEnabled));
-    };
     if (is_fault(action.kind) && can_excuse_aborts(program_)) {
       layout_.fault_fired.set(code_, 1);
     }
-    // clang-format off
-    switch (action.kind) {
-      case ActionKind::kThread: die("a thread's step is written with its thread");
-      case ActionKind::kCommitStore: return StoreBuffer(codegen_, action.actor).commit(choice, directions_);
-      case ActionKind::kFetch: return direction->fetch(choice);
-      case ActionKind::kAccept:
-        return leave_if_taken(direction->try_accept(), direction->wake_self() | direction->wake_receivers());
-      case ActionKind::kAtomic: return direction->run_atomic();
-      case ActionKind::kPlace:
-        if (program_.queue_pair_of(action.actor).has_pieces()) { return direction->place_any(choice); }
-        return codegen_.plan.directions[action.actor].word_places == 0 ? direction->place(choice) : direction->place_unordered(choice);
-      case ActionKind::kSample: return direction->sample(choice);
-      case ActionKind::kAcknowledge:
-        return leave_if_taken(direction->try_acknowledge(), direction->wake_on_accept() | direction->wake_senders());
-      case ActionKind::kReturn: return direction->return_result(choice);
-      case ActionKind::kVanish: return code_.when(direction->late_pieces(), [&] { direction->lose_late_pieces(); }, [&] { direction->drop_packets(); });
-      case ActionKind::kTimeOut: case ActionKind::kTimeOutByLoss: case ActionKind::kTimeOutByLinkFailure:
-      case ActionKind::kTimeOutOnFailedPath: return time_out(action, choice);
-      case ActionKind::kDrain: return AdapterMemory(codegen_, action.actor).drain(choice);
-      case ActionKind::kKillAdapter: return kill_adapter(action, choice);
-      case ActionKind::kExecute: return direction->execute(choice);
-      case ActionKind::kDropAtomics: direction->drop_atomics(); return code_.leave(direction->wake_on_accept());
-      case ActionKind::kFallSilent: return direction->fall_silent();
-      case ActionKind::kAcceptStale: return direction->accept_stale(choice);
-      case ActionKind::kDiscard: return discard(action.actor);
-      case ActionKind::kCatchUp: return direction->catch_up();
-      case ActionKind::kExpire: return direction->expire();
-      case ActionKind::kLoseStale: return direction->lose_stale();
-      case ActionKind::kOvertake: return code_.leave(select(direction->try_overtake(choice), direction->wake_self(), kNoMoreChoices));
-      case ActionKind::kNoReceive: return refuse_notice(action.actor);
-      case ActionKind::kAnswer: return direction->answer();
-      case ActionKind::kPieceAtRequester: case ActionKind::kPieceAtResponder: case ActionKind::kRepeatWord: case ActionKind::kCompleteAny:
-      case ActionKind::kResendWord: return direction->move_piece(action.kind, choice);
-      case ActionKind::kAcceptDatagram: case ActionKind::kRepeatDatagram: case ActionKind::kDrop: case ActionKind::kDropByLoss:
-      case ActionKind::kDropByLinkFailure: return direction->move_datagram(action.kind, choice);
-      case ActionKind::kLand: return direction->land(choice);
-      case ActionKind::kRaise: return direction->raise();
-      case ActionKind::kInvalidate: return direction->invalidate();
-      case ActionKind::kDeny: direction->deny(choice); return code_.leave(fail_end(directions_, peer_of(action.actor), kFlushed));
-      case ActionKind::kGetDenial:
-        code_.leave_if(!direction->denial_is_next(), kNotEnabled);
-        return code_.leave(fail_end(directions_, action.actor, kAccess));
-    }
-    // clang-format on
+    native_rule_of(action.kind).fire({codegen_, directions_, action}, choice);
   }
 
   const Codegen& codegen_;

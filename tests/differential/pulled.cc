@@ -214,7 +214,7 @@ class Futures {
     const std::string choice =
         static_cast<uint32_t>(step) == 0 ? "" : fmt::format("/{}", static_cast<uint32_t>(step));
     if (kind != ActionKind::kThread) {
-      return fmt::format(" {}({}{})", kActions[kind].name, actor, choice);
+      return fmt::format(" {}({}{})", kSteps[kind].name, actor, choice);
     }
     const Instruction& at = *rest_of(actor, from).at;
     return fmt::format(" {}:{}@{}{}", model_.program.threads[actor].name, kInstructions[at.code].name,

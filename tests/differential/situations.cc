@@ -38,7 +38,9 @@ void SituationRecorder::expand(const State& state, Observer* observer, const Tra
     run.state.memory[address] *= plan_.usage.arrays[fabric().array_of(address)].read ? 1 : 0;
   }
   for (EndState& end : run.state.ends) {
-    end = {.error = end.error};
+    const bool error = end.error;
+    end = {};
+    end.error = error;
   }
   for (ThreadState& thread : run.state.threads) {
     thread.settle_ahead = thread.settle_atomics = thread.settle_notices = thread.settle_end = 0;

@@ -34,13 +34,14 @@ TEST(Fabric, EncodingKeepsEveryField) {
               .failed_paths = {0, 1},
               .streams = {{2, {1, 0, 1}}}};
   state.memory.resize(1000, INT64_MIN);
-  state.ends.push_back({true,
-                        {{Status::kFlushed, 9, 2}},
-                        3,
-                        {{Verb::kRead, true, true, 1, 2, 3, 4, 5, 0, {{Datum::kHeld, 7}}, 8, 9, 10}, {}},
-                        {{Verb::kSend, false, 1, 2, 3, -4}},
-                        {{Pending::kNotice, false, 1, 2}},
-                        {5}});
+  EndState& end = state.ends.emplace_back();
+  end.error = true;
+  end.completions = {{Status::kFlushed, 9, 2}};
+  end.unsignaled = 3;
+  end.requests = {{Verb::kRead, true, true, 1, 2, 3, 4, 5, 0, {{Datum::kHeld, 7}}, 8, 9, 10}, {}};
+  end.in_flight = {{Verb::kSend, false, 1, 2, 3, -4}};
+  end.placement = {{Pending::kNotice, false, 1, 2}};
+  end.notices = {5};
   std::string bytes = "left over";
   encode(state, bytes);
   State decoded{.ends = std::vector<EndState>(3)};

@@ -162,7 +162,8 @@ TEST(Tables, EachRowCoversWhatItsStepDoes) {
   }
   EXPECT_THAT(audit.omissions, testing::IsEmpty());
   for (const StepKind kind : kSteps) {
-    EXPECT_TRUE(kind == StepKind::kThread || audit.taken.contains(name_of(kind))) << name_of(kind);
+    EXPECT_TRUE(kind == StepKind::kThread || !is_literal(kind) || audit.taken.contains(name_of(kind)))
+        << name_of(kind);
   }
   for (const Code code : kInstructions) {
     const std::string_view name = kInstructions[code].name;

@@ -1,6 +1,6 @@
 #include "compiler/actions/actions.h"
 
-#include <algorithm>
+#include "compiler/code/native_rule.h"
 
 namespace ringcheck::compiler {
 namespace {
@@ -18,85 +18,21 @@ void add_thread_actions(const Plan& plan, const Layout& layout, uint32_t thread,
       }
     }
   }
-  if (layout.threads[thread].stores.capacity() != 0) {
-    actions.push_back({ActionKind::kCommitStore, thread});
-    if (stores_that_can_commit(plan.program) > 1) {
-      actions.push_back({ActionKind::kCommitStore, thread, kNone, 1, true});
-    }
-  }
 }
 
-enum class Choices : uint8_t { kNone, kOne, kMany };
-
-// How many choices an action of this kind can have on a direction.
-Choices choices_on(const Plan& plan, const DirectionLayout& state, EndId end, ActionKind kind) {
-  const Program& program = plan.program;
-  const QueuePair& queue_pair = program.queue_pair_of(end);
-  const bool eager = plan.directions[end].eager;
-  const auto has_long = [&](bool (*is_kind)(Verb), uint32_t words) {
-    return std::ranges::any_of(plan.usage.ends[end].posts,
-                               [&](const Post* post) { return is_kind(post->verb) && post->words >= words; });
-  };
-  const auto only_if = [](bool exists, bool many = false) {
-    return !exists ? Choices::kNone : many ? Choices::kMany : Choices::kOne;
-  };
-  const bool is_ud = queue_pair.is_ud();
-  const auto fault = [&](uint32_t budget) {
-    return only_if(!is_ud && !queue_pair.reliable && budget > 0, queue_pair.is_srd());
-  };
-  const auto datagram_fault = [&](uint32_t budget) {
-    return only_if(is_ud && !queue_pair.reliable && budget > 0, true);
-  };
-  const bool in_order = queue_pair.placement == Placement::kWord;
-  const KindCodes<Due>& dues = state.due_kinds;
-  // clang-format off
-  switch (kind) {
-    case ActionKind::kThread: case ActionKind::kCommitStore: case ActionKind::kKillAdapter: case ActionKind::kFallSilent: case ActionKind::kDrain: break;
-    case ActionKind::kFetch: return only_if(state.item_kinds.has(Item::kSource), !in_order && has_long(has_source, 2));
-    case ActionKind::kAccept: case ActionKind::kAcknowledge: return only_if(!eager);
-    case ActionKind::kAtomic: return only_if(state.item_kinds.has(Item::kUpdate) && queue_pair.ordered_atomics);
-    case ActionKind::kOvertake: return only_if(plan.directions[end].word_places != 0, true);
-    case ActionKind::kNoReceive: return only_if(plan.directions[end].can_be_refused);
-    case ActionKind::kAnswer: return only_if(plan.directions[end].fences);
-    case ActionKind::kExecute: return only_if(plan.directions[end].defers_atomics, true);
-    case ActionKind::kDropAtomics: return only_if(state.abandoned.total_bits() != 0);
-    case ActionKind::kPlace: return only_if(true, queue_pair.has_pieces() || ( !in_order && has_long(is_write, queue_pair.placement == Placement::kAny ? 1 : 2)));
-    case ActionKind::kSample: return only_if(dues.has(Due::kSample) || (!eager && dues.has(Due::kFlush)), true);
-    case ActionKind::kReturn: return plan.directions[end].lands_early ? only_if(dues.has(Due::kReply)) : only_if(dues.has(Due::kResult) || dues.has(Due::kReply), has_long(is_read, 2));
-    case ActionKind::kLand: return only_if(plan.directions[end].lands_early, plan.directions[end].lands_unordered);
-    case ActionKind::kRaise: return only_if(plan.directions[end].late_notices);
-    case ActionKind::kInvalidate: return only_if(state.revocations.capacity() != 0);
-    case ActionKind::kResendWord: return only_if(plan.directions[end].resends, true);
-    case ActionKind::kVanish: return only_if(!eager && plan.can_fail[end]);
-    case ActionKind::kTimeOut: return only_if(!is_ud && (plan.can_fail[peer_of(end)] || plan.usage.resets_either_end(end)), queue_pair.is_srd());
-    case ActionKind::kAcceptStale: return only_if(state.stale.capacity() != 0, true);
-    case ActionKind::kDiscard: case ActionKind::kCatchUp: return only_if(state.displaced.total_bits() != 0);
-    case ActionKind::kExpire: return only_if(state.has_strays.total_bits() != 0);
-    case ActionKind::kLoseStale: return only_if(state.stale.capacity() != 0);
-    case ActionKind::kDeny: return only_if(plan.usage.ends[end].posts_keys(), state.stale.capacity() != 0);
-    case ActionKind::kPieceAtRequester: return only_if(queue_pair.is_srd() && state.sources.size() + state.results.size() != 0, true);
-    case ActionKind::kPieceAtResponder: case ActionKind::kCompleteAny: return only_if(queue_pair.is_srd(), true);
-    case ActionKind::kRepeatWord: return only_if(queue_pair.is_srd() && !queue_pair.reliable && program.loss > 0 && has_long(is_write, 1), true);
-    case ActionKind::kAcceptDatagram: case ActionKind::kDrop: return only_if(is_ud, true);
-    case ActionKind::kRepeatDatagram: case ActionKind::kDropByLoss: return datagram_fault(program.loss);
-    case ActionKind::kDropByLinkFailure: return datagram_fault(program.link_failures);
-    case ActionKind::kGetDenial: return only_if(plan.usage.ends[end].posts_keys());
-    case ActionKind::kTimeOutByLoss: return fault(program.loss);
-    case ActionKind::kTimeOutByLinkFailure: return fault(program.link_failures);
-    case ActionKind::kTimeOutOnFailedPath: return fault(program.link_failures + program.nic_failures);
-  }
-  // clang-format on
-  return Choices::kNone;
-}
-
-void add_direction_actions(const Plan& plan, const Layout& layout, EndId end, std::vector<Action>& actions) {
-  for (const ActionKind kind : kActions) {
-    const Choices choices = choices_on(plan, layout.directions[end], end, kind);
-    if (choices != Choices::kNone) {
-      actions.push_back({kind, end});
+// Those of the kinds that pass the test.
+template <typename Test>
+void add_ruled_actions(const Site& site, const Test& is_wanted, std::vector<Action>& actions) {
+  for (const ActionKind kind : kSteps) {
+    if (kind == ActionKind::kThread || !is_action(kind) || !is_wanted(kind)) {
+      continue;
     }
-    if (choices == Choices::kMany) {
-      actions.push_back({kind, end, kNone, 1, true});
+    const Offered offered = native_rule_of(kind).exists(site);
+    if (offered != Offered::kNever) {
+      actions.push_back({kind, site.actor});
+    }
+    if (offered == Offered::kManyWays) {
+      actions.push_back({kind, site.actor, kNone, 1, true});
     }
   }
 }
@@ -107,26 +43,17 @@ std::vector<Action> list_actions(const Plan& plan, const Layout& layout) {
   std::vector<Action> actions;
   for (uint32_t thread = 0; thread < program.threads.size(); ++thread) {
     add_thread_actions(plan, layout, thread, actions);
+    add_ruled_actions({plan, layout, thread}, is_of_thread, actions);
     for (EndId end = 0; end < program.ends(); ++end) {
       if (plan.directions[end].used && *plan.usage.ends[end].posters().begin() == thread) {
-        add_direction_actions(plan, layout, end, actions);
+        add_ruled_actions({plan, layout, end}, is_of_end, actions);
       }
     }
   }
-  for (const auto& [end, device] : layout.devices) {
-    actions.push_back({ActionKind::kDrain, end});
-    actions.push_back({ActionKind::kDrain, end, kNone, 1, true});
-  }
-  for (EndId end = 0; program.nic_failures > 0 && end < program.ends(); ++end) {
-    const std::vector<EndId> ends = unreliable_ends_of_adapter(program, end);
-    if (!ends.empty() && ends.front() == end) {
-      actions.push_back({ActionKind::kKillAdapter, end});
-      if (can_fall_silent(program, end)) {
-        actions.push_back({ActionKind::kKillAdapter, end, kNone, 1, true});
-      }
-    }
-    if (layout.directions[end].fading.total_bits() != 0) {
-      actions.push_back({ActionKind::kFallSilent, end});
+  for (const bool faults : {false, true}) {
+    const auto is_wanted = [&](ActionKind kind) { return is_of_adapter(kind) && is_fault(kind) == faults; };
+    for (EndId end = 0; end < program.ends(); ++end) {
+      add_ruled_actions({plan, layout, end}, is_wanted, actions);
     }
   }
   return actions;

@@ -1,6 +1,7 @@
 #include "compiler/code/adapter_memory.h"
 
 #include "compiler/code/memory_code.h"
+#include "compiler/code/native_rule.h"
 
 namespace ringcheck::compiler {
 
@@ -95,5 +96,24 @@ void AdapterMemory::drain(Value index) const {
   });
   remove(index);
 }
+
+// The rules.
+
+namespace {
+
+constexpr auto kDeviceTable = std::to_array<NativeRule>({
+    {.kind = ActionKind::kDrain,
+     .exists = [](const Site& at) { return only_if(at.layout.devices.contains(at.actor), true); },
+     .may_be_enabled =
+         [](const Writing& at) {
+           return at.layout.devices.at(at.actor).queue.size(at.code) > at.action.choice;
+         },
+     .fire = [](const Writing& at, Value choice) { AdapterMemory(at.codegen, at.actor).drain(choice); },
+     .is_pulled = true},
+});
+
+}  // namespace
+
+constinit const std::span<const NativeRule> kDeviceRules = kDeviceTable;
 
 }  // namespace ringcheck::compiler

@@ -1,6 +1,6 @@
 // Writes under `arrival = any`. A word that overtakes moves to the end of the placement queue. If it was its
 // request's last, it leaves a mark, so that requests still count as accepted in their order.
-#include "compiler/code/direction_code.h"
+#include "compiler/code/native_rule.h"
 
 namespace ringcheck::compiler {
 
@@ -91,5 +91,25 @@ void DirectionCode::place_unordered(Value choice) {
   code_.leave_if(words.get() < choice, kNoMoreChoices);
   place_item(chosen.get());
 }
+
+// The rules.
+
+namespace {
+
+constexpr auto kArrivalTable = std::to_array<NativeRule>({
+    {.kind = ActionKind::kOvertake,
+     .exists = [](const Site& at) { return only_if(at.planned().word_places != 0, true); },
+     .may_be_enabled = [](const Writing& at) { return at.direction().has_packets(); },
+     .fire =
+         [](const Writing& at, Value choice) {
+           at.code.leave(
+               select(at.direction().try_overtake(choice), at.direction().wake_self(), kNoMoreChoices));
+         },
+     .is_pulled = true},
+});
+
+}  // namespace
+
+constinit const std::span<const NativeRule> kArrivalRules = kArrivalTable;
 
 }  // namespace ringcheck::compiler

@@ -18,6 +18,14 @@ Value DirectionCode::call(Routine routine, Value argument, const Emitter::Body& 
   return code_.call(routines_[routine], argument);
 }
 
+Value DirectionCode::has_any(const std::vector<const Column*>& columns) const {
+  Value any = 0;
+  for (const Column* column : columns) {
+    any = any | column->get(code_);
+  }
+  return any != 0;
+}
+
 int64_t DirectionCode::wake_senders(uint32_t except_thread) const {
   ThreadSet senders = codegen_.plan.usage.ends[end_].threads(&EndUse::waits_for, kOfSendQueue);
   senders.erase(except_thread);

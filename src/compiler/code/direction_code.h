@@ -140,10 +140,8 @@ class DirectionCode {
   Value buffered_places(uint32_t except_thread = kNone) const;  // Kept for posts in store buffers.
   Value has_notice() const { return state_.notices.size(code_) != delayed(); }
   Value notices_full() const { return state_.notices.size(code_) >= state_.notices.capacity(); }
-  Value drained() const {
-    return has_failed() && state_.items.size(code_) == 0 && unexecuted() == 0 && stale() == 0 &&
-           !has_strays() && pieces() == 0 && delayed() == 0;
-  }
+  Value drained() const { return has_failed() && !has_any(state_.under_way()); }
+  Value is_active() const { return has_any(state_.activity()); }
   Value answered() const { return state_.answered.get(code_); }
   Value unexecuted() const { return state_.unexecuted.size(code_); }
   Value item(Value index, Part part) const { return state_.items.get(code_, index, part); }
@@ -163,6 +161,7 @@ class DirectionCode {
   // Calls a function of this direction, which is written at its first use.
   Value call(Routine routine, Value argument, const Emitter::Body& body);
 
+  Value has_any(const std::vector<const Column*>& columns) const;
   AdapterMemory local_memory() const { return {codegen_, end_}; }
   AdapterMemory remote_memory() const { return {codegen_, peer_of(end_)}; }
   bool moves_notices() const { return plan_.eager_notices && state_.item_kinds.has(Item::kNotice); }

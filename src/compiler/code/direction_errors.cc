@@ -1,5 +1,5 @@
 // What an error at either end does to a direction.
-#include "compiler/code/direction_code.h"
+#include "compiler/code/native_rule.h"
 
 namespace ringcheck::compiler {
 
@@ -101,5 +101,127 @@ int64_t fail_end(std::vector<DirectionCode>& directions, EndId end, int64_t firs
   receiving.responder_fails();
   return sending.wake_self() | sending.wake_senders() | receiving.wake_receivers();
 }
+
+// The rules.
+
+namespace {
+
+Offered offers_time_out(const Site& at) {
+  return only_if(!at.queue_pair().is_ud() &&
+                     (at.plan.can_fail[peer_of(at.actor)] || at.plan.usage.resets_either_end(at.actor)),
+                 at.queue_pair().is_srd());
+}
+
+Offered offers_time_out_for(const Site& at, uint32_t budget) {
+  const QueuePair& queue_pair = at.queue_pair();
+  return only_if(!queue_pair.is_ud() && !queue_pair.reliable && budget > 0, queue_pair.is_srd());
+}
+
+Value may_time_out(const Writing& at) {
+  const ActionKind kind = at.action.kind;
+  const DirectionCode& direction = at.direction();
+  const Value waits = direction.has_requests() && !direction.answered();
+  if (kind == ActionKind::kTimeOut) {
+    return waits && direction.peer_is_gone();
+  }
+  const Value path_failed = at.layout.failed_paths.get(at.code, at.queue_pair().path);
+  const Column& budget = kind == ActionKind::kTimeOutByLoss ? at.layout.loss : at.layout.link_failures;
+  return waits && !direction.peer_is_gone() &&
+         (kind == ActionKind::kTimeOutOnFailedPath ? path_failed : !path_failed && budget.get(at.code));
+}
+
+void fire_time_out(const Writing& at, Value choice) {
+  const DirectionCode& direction = at.direction();
+  at.code.leave_if(!direction.has_requests(), kNotEnabled);
+  if (at.action.kind == ActionKind::kTimeOutByLoss) {
+    at.layout.loss.add(at.code, -1);
+    at.code.reach(Points::kLoss);
+  } else if (at.action.kind == ActionKind::kTimeOutByLinkFailure) {
+    at.layout.link_failures.add(at.code, -1);
+    at.layout.failed_paths.set(at.code, at.queue_pair().path, 1);
+    at.code.reach(Points::kLinkFailure);
+  }
+  if (fails_alone(at.program, at.actor)) {
+    direction.fail_request(choice);
+    return at.code.leave(direction.wake_senders());
+  }
+  at.code.leave(fail_end(at.directions, at.actor, kRetryExceeded) | direction.wake_on_accept());
+}
+
+constexpr NativeRule time_out_rule(ActionKind kind, Offered (*exists)(const Site&)) {
+  return {.kind = kind,
+          .exists = exists,
+          .may_be_enabled = may_time_out,
+          .fire = fire_time_out,
+          .is_pulled = true};
+}
+
+Value may_vanish(const Writing& at) {
+  const DirectionCode& direction = at.direction();
+  return direction.late_pieces() || (direction.error() && (direction.has_packets() || direction.pieces()));
+}
+
+void fire_vanish(const Writing& at, Value /*choice*/) {
+  const DirectionCode& direction = at.direction();
+  at.code.when(
+      direction.late_pieces(), [&] { direction.lose_late_pieces(); }, [&] { direction.drop_packets(); });
+}
+
+Offered offers_kill(const Site& at) {
+  const std::vector<EndId> ends = unreliable_ends_of_adapter(at.program, at.actor);
+  return only_if(at.program.nic_failures > 0 && !ends.empty() && ends.front() == at.actor,
+                 can_fall_silent(at.program, at.actor));
+}
+
+void fire_kill(const Writing& at, Value way) {
+  const bool silently = at.action.choice != 0;
+  Value digits = silently ? way - 1 : 0;
+  at.layout.nic_failures.add(at.code, -1);
+  at.layout.failed_paths.set(at.code, at.queue_pair().path, 1);
+  at.code.reach(Points::kNicFailure);
+  int64_t wakes = 0;
+  for (const EndId end : unreliable_ends_of_adapter(at.program, at.actor)) {
+    Value falls_silent = 0;
+    if (silently) {
+      std::tie(digits, falls_silent) = at.directions[end].drop_last_requests(digits);
+    }
+    wakes |= fail_end(at.directions, end, kFlushed);
+    at.directions[end].fade();
+    at.code.when(falls_silent, [&] { at.directions[end].fall_silent(); });
+    at.directions[peer_of(end)].lose_placement_queue();
+  }
+  at.code.leave(select(digits == 0, wakes, kNoMoreChoices));
+}
+
+constexpr auto kErrorTable = std::to_array<NativeRule>({
+    time_out_rule(ActionKind::kTimeOut, offers_time_out),
+    time_out_rule(ActionKind::kTimeOutByLoss,
+                  [](const Site& at) { return offers_time_out_for(at, at.program.loss); }),
+    time_out_rule(ActionKind::kTimeOutByLinkFailure,
+                  [](const Site& at) { return offers_time_out_for(at, at.program.link_failures); }),
+    time_out_rule(ActionKind::kTimeOutOnFailedPath,
+                  [](const Site& at) {
+                    return offers_time_out_for(at, at.program.link_failures + at.program.nic_failures);
+                  }),
+    {.kind = ActionKind::kVanish,
+     .exists = [](const Site& at) { return only_if(!at.planned().eager && at.plan.can_fail[at.actor]); },
+     .may_be_enabled = may_vanish,
+     .fire = fire_vanish,
+     .is_pulled = true},
+    {.kind = ActionKind::kKillAdapter,
+     .exists = offers_kill,
+     .may_be_enabled = [](const Writing& at) { return at.layout.nic_failures.get(at.code); },
+     .fire = fire_kill,
+     .is_pulled = true},
+    {.kind = ActionKind::kFallSilent,
+     .exists = [](const Site& at) { return only_if(at.state().fading.total_bits() != 0); },
+     .may_be_enabled = [](const Writing& at) { return at.direction().fading(); },
+     .fire = [](const Writing& at, Value) { at.direction().fall_silent(); },
+     .is_pulled = true},
+});
+
+}  // namespace
+
+constinit const std::span<const NativeRule> kErrorRules = kErrorTable;
 
 }  // namespace ringcheck::compiler

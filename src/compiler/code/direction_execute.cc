@@ -1,6 +1,6 @@
 // Atomics under `atomics = any`. Accepting one sets it aside, so that it holds up nothing. Running it puts
 // its update at the head of the placement queue, which is why it does not matter what was accepted meanwhile.
-#include "compiler/code/direction_code.h"
+#include "compiler/code/native_rule.h"
 
 namespace ringcheck::compiler {
 namespace {
@@ -88,5 +88,30 @@ void DirectionCode::drop_atomics() const {
     awaited.set(code_, select(awaited.get(code_) < dropped, 0, awaited.get(code_) - dropped));
   }
 }
+
+// The rules.
+
+namespace {
+
+constexpr auto kExecuteTable = std::to_array<NativeRule>({
+    {.kind = ActionKind::kExecute,
+     .exists = [](const Site& at) { return only_if(at.planned().defers_atomics, true); },
+     .may_be_enabled = [](const Writing& at) { return at.direction().unexecuted() > at.action.choice; },
+     .fire = [](const Writing& at, Value choice) { at.direction().execute(choice); },
+     .is_pulled = true},
+    {.kind = ActionKind::kDropAtomics,
+     .exists = [](const Site& at) { return only_if(at.state().abandoned.total_bits() != 0); },
+     .may_be_enabled = [](const Writing& at) { return at.direction().abandoned(); },
+     .fire =
+         [](const Writing& at, Value) {
+           at.direction().drop_atomics();
+           at.code.leave(at.direction().wake_on_accept());
+         },
+     .is_pulled = true},
+});
+
+}  // namespace
+
+constinit const std::span<const NativeRule> kExecuteRules = kExecuteTable;
 
 }  // namespace ringcheck::compiler

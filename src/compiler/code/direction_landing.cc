@@ -1,6 +1,6 @@
 // Results and notices under `landing = any`. A word of a result that has landed leaves `requests`, except
 // that a request keeps one entry until it is acknowledged. A delayed notice already lies in `notices`.
-#include "compiler/code/direction_code.h"
+#include "compiler/code/native_rule.h"
 
 namespace ringcheck::compiler {
 
@@ -98,5 +98,30 @@ void DirectionCode::invalidate() const {
   }
   state_.revocations.remove(code_, 0);
 }
+
+// The rules.
+
+namespace {
+
+constexpr auto kLandingTable = std::to_array<NativeRule>({
+    {.kind = ActionKind::kLand,
+     .exists = [](const Site& at) { return only_if(at.planned().lands_early, at.planned().lands_unordered); },
+     .may_be_enabled = [](const Writing& at) { return at.state().accepted.get(at.code) > at.action.choice; },
+     .fire = [](const Writing& at, Value choice) { at.direction().land(choice); },
+     .is_pulled = true},
+    {.kind = ActionKind::kRaise,
+     .exists = [](const Site& at) { return only_if(at.planned().late_notices); },
+     .may_be_enabled = [](const Writing& at) { return at.direction().delayed(); },
+     .fire = [](const Writing& at, Value) { at.direction().raise(); },
+     .is_pulled = true},
+    {.kind = ActionKind::kInvalidate,
+     .exists = [](const Site& at) { return only_if(at.state().revocations.capacity() != 0); },
+     .may_be_enabled = [](const Writing& at) { return at.state().revocations.size(at.code); },
+     .fire = [](const Writing& at, Value) { at.direction().invalidate(); }},
+});
+
+}  // namespace
+
+constinit const std::span<const NativeRule> kLandingRules = kLandingTable;
 
 }  // namespace ringcheck::compiler

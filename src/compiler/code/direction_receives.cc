@@ -1,6 +1,6 @@
 // Posted receives. Without a pool they take no state: each notice that is accepted and not yet received has
 // one.
-#include "compiler/code/direction_code.h"
+#include "compiler/code/native_rule.h"
 
 namespace ringcheck::compiler {
 
@@ -40,5 +40,28 @@ void post_receive(const Codegen& codegen, uint32_t pool) {
                                ? !codegen.layout.directions[declared.ends[0]].error.get(codegen.code)
                                : 1);
 }
+
+// The rules.
+
+namespace {
+
+void fire_no_receive(const Writing& at, Value /*choice*/) {
+  at.code.leave_if(!at.direction().finds_no_receive(), kNotEnabled);
+  at.direction().note_empty_pool();
+  at.direction().drop_packets();
+  at.code.leave(fail_end(at.directions, at.actor, kRnrExceeded));
+}
+
+constexpr auto kReceiveTable = std::to_array<NativeRule>({
+    {.kind = ActionKind::kNoReceive,
+     .exists = [](const Site& at) { return only_if(at.planned().can_be_refused); },
+     .may_be_enabled = [](const Writing& at) { return at.direction().has_packets(); },
+     .fire = fire_no_receive,
+     .is_pulled = true},
+});
+
+}  // namespace
+
+constinit const std::span<const NativeRule> kReceiveRules = kReceiveTable;
 
 }  // namespace ringcheck::compiler

@@ -1,5 +1,5 @@
 // Regions and their keys. An item or a read's word carries its region and key until it is served.
-#include "compiler/code/direction_code.h"
+#include "compiler/code/native_rule.h"
 
 namespace ringcheck::compiler {
 
@@ -103,5 +103,44 @@ Value DirectionCode::has_awaited_words(uint32_t region) const {
   });
   return found.get();
 }
+
+// The rules.
+
+namespace {
+
+Value may_deny(const Writing& at) {
+  const DirectionCode& direction = at.direction();
+  return at.action.choice == 0 ? direction.has_requests() || direction.has_packets() : direction.stale();
+}
+
+void fire_deny(const Writing& at, Value choice) {
+  at.direction().deny(choice);
+  at.code.leave(fail_end(at.directions, peer_of(at.actor), kFlushed));
+}
+
+void fire_get_denial(const Writing& at, Value /*choice*/) {
+  at.code.leave_if(!at.direction().denial_is_next(), kNotEnabled);
+  at.code.leave(fail_end(at.directions, at.actor, kAccess));
+}
+
+constexpr auto kRegionTable = std::to_array<NativeRule>({
+    {.kind = ActionKind::kDeny,
+     .exists =
+         [](const Site& at) {
+           return only_if(at.plan.usage.ends[at.actor].posts_keys(), at.state().stale.capacity() != 0);
+         },
+     .may_be_enabled = may_deny,
+     .fire = fire_deny,
+     .is_pulled = true},
+    {.kind = ActionKind::kGetDenial,
+     .exists = [](const Site& at) { return only_if(at.plan.usage.ends[at.actor].posts_keys()); },
+     .may_be_enabled = [](const Writing& at) { return at.direction().denied(); },
+     .fire = fire_get_denial,
+     .is_pulled = true},
+});
+
+}  // namespace
+
+constinit const std::span<const NativeRule> kRegionRules = kRegionTable;
 
 }  // namespace ringcheck::compiler

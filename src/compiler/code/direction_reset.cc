@@ -2,7 +2,7 @@
 //
 // A stale packet has no request, like one of an end in error. So it is put first in flight, and accepted by
 // that code, with the end made to look so for a moment.
-#include "compiler/code/direction_code.h"
+#include "compiler/code/native_rule.h"
 
 namespace ringcheck::compiler {
 
@@ -219,5 +219,56 @@ int64_t reset_end(std::vector<DirectionCode>& directions, EndId end) {
   return sending.wake_self() | sending.wake_senders() | sending.wake_receivers() | receiving.wake_self() |
          receiving.wake_receivers();
 }
+
+// The rules.
+
+namespace {
+
+Offered offers_duplicates(const Site& at) { return only_if(at.state().displaced.total_bits() != 0); }
+Value may_meet_duplicate(const Writing& at) {
+  return at.direction().displaced() && at.direction().has_packets();
+}
+Value has_stale_packet(const Writing& at) { return at.direction().stale() > at.action.choice; }
+
+void fire_discard(const Writing& at, Value /*choice*/) {
+  DirectionCode& direction = at.direction();
+  direction.discard();
+  const Cell wakes = at.code.cell(direction.wake_on_accept());
+  at.code.when(!direction.error(),
+               [&] { wakes.set(wakes.get() | fail_end(at.directions, at.actor, kRetryExceeded)); });
+  direction.drop_oldest_packet();
+  at.code.leave(wakes.get());
+}
+
+constexpr auto kResetTable = std::to_array<NativeRule>({
+    {.kind = ActionKind::kAcceptStale,
+     .exists = [](const Site& at) { return only_if(at.state().stale.capacity() != 0, true); },
+     .may_be_enabled = has_stale_packet,
+     .fire = [](const Writing& at, Value choice) { at.direction().accept_stale(choice); },
+     .is_pulled = true},
+    {.kind = ActionKind::kLoseStale,
+     .exists = [](const Site& at) { return only_if(at.state().stale.capacity() != 0); },
+     .may_be_enabled = has_stale_packet,
+     .fire = [](const Writing& at, Value) { at.direction().lose_stale(); },
+     .is_pulled = true},
+    {.kind = ActionKind::kDiscard,
+     .exists = offers_duplicates,
+     .may_be_enabled = may_meet_duplicate,
+     .fire = fire_discard,
+     .is_pulled = true},
+    {.kind = ActionKind::kCatchUp,
+     .exists = offers_duplicates,
+     .may_be_enabled = may_meet_duplicate,
+     .fire = [](const Writing& at, Value) { at.direction().catch_up(); },
+     .is_pulled = true},
+    {.kind = ActionKind::kExpire,
+     .exists = [](const Site& at) { return only_if(at.state().has_strays.total_bits() != 0); },
+     .may_be_enabled = [](const Writing& at) { return at.direction().can_expire(); },
+     .fire = [](const Writing& at, Value) { at.direction().expire(); }},
+});
+
+}  // namespace
+
+constinit const std::span<const NativeRule> kResetRules = kResetTable;
 
 }  // namespace ringcheck::compiler

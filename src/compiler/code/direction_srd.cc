@@ -1,7 +1,7 @@
 // `transport = srd`. A request stays in the send queue, where a time-out finds it, but sends no items: its
 // pieces take the steps instead, each by itself.
-#include "compiler/code/direction_code.h"
 #include "compiler/code/memory_code.h"
+#include "compiler/code/native_rule.h"
 #include "compiler/code/wide_code.h"
 
 namespace ringcheck::compiler {
@@ -256,5 +256,47 @@ void DirectionCode::place_any(Value index) {
   });
   place_item(index);
 }
+
+// The rules.
+
+namespace {
+
+Offered offers_pieces(const Site& at) { return only_if(at.queue_pair().is_srd(), true); }
+
+Offered offers_pieces_at_requester(const Site& at) {
+  return only_if(at.queue_pair().is_srd() && at.state().sources.size() + at.state().results.size() != 0,
+                 true);
+}
+
+Offered offers_repeat(const Site& at) {
+  return only_if(at.queue_pair().is_srd() && !at.queue_pair().reliable && at.program.loss > 0 &&
+                     at.posts_long(is_write, 1),
+                 true);
+}
+
+Value may_move_piece(const Writing& at) {
+  return at.direction().pieces() > at.action.choice &&
+         (is_fault(at.action.kind) ? at.layout.loss.get(at.code) : 1);
+}
+
+constexpr NativeRule piece_rule(ActionKind kind, Offered (*exists)(const Site&)) {
+  return {.kind = kind,
+          .exists = exists,
+          .may_be_enabled = may_move_piece,
+          .fire = [](const Writing& at, Value choice) { at.direction().move_piece(at.action.kind, choice); },
+          .reorders_placement = kind == ActionKind::kPieceAtResponder || kind == ActionKind::kRepeatWord};
+}
+
+constexpr auto kSrdTable = std::to_array<NativeRule>({
+    piece_rule(ActionKind::kPieceAtRequester, offers_pieces_at_requester),
+    piece_rule(ActionKind::kPieceAtResponder, offers_pieces),
+    piece_rule(ActionKind::kRepeatWord, offers_repeat),
+    piece_rule(ActionKind::kCompleteAny, offers_pieces),
+    piece_rule(ActionKind::kResendWord, [](const Site& at) { return only_if(at.planned().resends, true); }),
+});
+
+}  // namespace
+
+constinit const std::span<const NativeRule> kSrdRules = kSrdTable;
 
 }  // namespace ringcheck::compiler

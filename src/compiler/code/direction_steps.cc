@@ -1,5 +1,5 @@
 // The fabric's steps on one direction, from reading a source to returning a result.
-#include "compiler/code/direction_code.h"
+#include "compiler/code/native_rule.h"
 #include "compiler/code/wide_code.h"
 
 namespace ringcheck::compiler {
@@ -420,5 +420,108 @@ void DirectionCode::take_eager_steps() {
   code_.repeat_while([&] { return again.get(); }, take_one_of_each);
   code_.leave(wakes.get());
 }
+
+// The rules.
+
+namespace {
+
+Offered offers_fetch(const Site& at) {
+  return only_if(at.state().item_kinds.has(Item::kSource),
+                 at.queue_pair().placement != Placement::kWord && at.posts_long(has_source, 2));
+}
+
+Offered offers_place(const Site& at) {
+  const Placement order = at.queue_pair().placement;
+  return only_if(
+      true, at.queue_pair().has_pieces() ||
+                (order != Placement::kWord && at.posts_long(is_write, order == Placement::kAny ? 1 : 2)));
+}
+
+Offered offers_sample(const Site& at) {
+  const KindCodes<Due>& dues = at.state().due_kinds;
+  return only_if(dues.has(Due::kSample) || (!at.planned().eager && dues.has(Due::kFlush)), true);
+}
+
+Offered offers_return(const Site& at) {
+  const KindCodes<Due>& dues = at.state().due_kinds;
+  return at.planned().lands_early
+             ? only_if(dues.has(Due::kReply))
+             : only_if(dues.has(Due::kResult) || dues.has(Due::kReply), at.posts_long(is_read, 2));
+}
+
+void fire_accept(const Writing& at, Value /*choice*/) {
+  at.code.leave(select(at.direction().try_accept(), at.direction().wake_on_accept(), kNotEnabled));
+}
+
+void fire_place(const Writing& at, Value choice) {
+  if (at.queue_pair().has_pieces()) {
+    return at.direction().place_any(choice);
+  }
+  at.planned().word_places == 0 ? at.direction().place(choice) : at.direction().place_unordered(choice);
+}
+
+void fire_acknowledge(const Writing& at, Value /*choice*/) {
+  DirectionCode& direction = at.direction();
+  at.code.leave(select(direction.try_acknowledge(), direction.wake_on_accept() | direction.wake_senders(),
+                       kNotEnabled));
+}
+
+constexpr auto kRequestTable = std::to_array<NativeRule>({
+    {.kind = ActionKind::kFetch,
+     .exists = offers_fetch,
+     .may_be_enabled = [](const Writing& at) { return at.direction().has_packets(); },
+     .fire = [](const Writing& at, Value choice) { at.direction().fetch(choice); },
+     .is_pulled = true},
+    {.kind = ActionKind::kAnswer,
+     .exists = [](const Site& at) { return only_if(at.planned().fences); },
+     .may_be_enabled =
+         [](const Writing& at) {
+           return at.direction().has_packets() && at.state().accepted.get(at.code) != 0;
+         },
+     .fire = [](const Writing& at, Value) { at.direction().answer(); },
+     .is_pulled = true},
+    {.kind = ActionKind::kAccept,
+     .exists = [](const Site& at) { return only_if(!at.planned().eager); },
+     .may_be_enabled = [](const Writing& at) { return at.direction().has_packets(); },
+     .fire = fire_accept,
+     .is_pulled = true},
+    {.kind = ActionKind::kAtomic,
+     .exists =
+         [](const Site& at) {
+           return only_if(at.state().item_kinds.has(Item::kUpdate) && at.queue_pair().ordered_atomics);
+         },
+     .may_be_enabled =
+         [](const Writing& at) {
+           return at.direction().placing() == 0 && at.direction().has_packets() &&
+                  at.direction().item_is_atomic(0);
+         },
+     .fire = [](const Writing& at, Value) { at.direction().run_atomic(); },
+     .is_pulled = true},
+    {.kind = ActionKind::kPlace,
+     .exists = offers_place,
+     .may_be_enabled = [](const Writing& at) { return at.direction().placing() > at.action.choice; },
+     .fire = fire_place,
+     .is_pulled = true,
+     .reorders_placement = true},
+    {.kind = ActionKind::kSample,
+     .exists = offers_sample,
+     .may_be_enabled = [](const Writing& at) { return at.state().requests.size(at.code) > at.action.choice; },
+     .fire = [](const Writing& at, Value choice) { at.direction().sample(choice); },
+     .is_pulled = true},
+    {.kind = ActionKind::kAcknowledge,
+     .exists = [](const Site& at) { return only_if(!at.planned().eager); },
+     .may_be_enabled = [](const Writing& at) { return at.direction().has_requests(); },
+     .fire = fire_acknowledge,
+     .is_pulled = true},
+    {.kind = ActionKind::kReturn,
+     .exists = offers_return,
+     .may_be_enabled = [](const Writing& at) { return at.state().accepted.get(at.code) > at.action.choice; },
+     .fire = [](const Writing& at, Value choice) { at.direction().return_result(choice); },
+     .is_pulled = true},
+});
+
+}  // namespace
+
+constinit const std::span<const NativeRule> kRequestRules = kRequestTable;
 
 }  // namespace ringcheck::compiler

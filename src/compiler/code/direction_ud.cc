@@ -1,6 +1,6 @@
 // `transport = ud`. A send's datagram is in flight from its post, as a piece, and the request counts as
 // accepted. Nothing that happens to the datagram changes how the request completes.
-#include "compiler/code/direction_code.h"
+#include "compiler/code/native_rule.h"
 
 namespace ringcheck::compiler {
 
@@ -20,9 +20,9 @@ Value DirectionCode::can_move_datagram(ActionKind kind, Value index) const {
   const Layout& layout = codegen_.layout;
   const Value drops_freely =
       responder_error() || (!queue_pair_.reliable && layout.failed_paths.get(code_, queue_pair_.path));
-  const Value allowed = kind == ActionKind::kDrop                             ? drops_freely
-                        : kSteps[kActions[kind].step].actor == StepRow::kPeer ? !reaches_no_responder()
-                                                                              : !drops_freely;
+  const Value allowed = kind == ActionKind::kDrop              ? drops_freely
+                        : kSteps[kind].actor == StepRow::kPeer ? !reaches_no_responder()
+                                                               : !drops_freely;
   const Column& budget = kind == ActionKind::kDropByLinkFailure ? layout.link_failures : layout.loss;
   return index < pieces() && allowed && (is_fault(kind) ? budget.get(code_) : 1);
 }
@@ -30,7 +30,7 @@ Value DirectionCode::can_move_datagram(ActionKind kind, Value index) const {
 void DirectionCode::move_datagram(ActionKind kind, Value index) const {
   const Layout& layout = codegen_.layout;
   code_.leave_if(!can_move_datagram(kind, index), kNoMoreChoices);
-  if (kSteps[kActions[kind].step].actor == StepRow::kPeer) {
+  if (kSteps[kind].actor == StepRow::kPeer) {
     note_empty_pool();
     const Value no_place = !pool_is_empty() && notices_fill_their_places();
     code_.reach_if(no_place,
@@ -50,5 +50,40 @@ void DirectionCode::move_datagram(ActionKind kind, Value index) const {
     state_.pieces.remove(code_, index);
   }
 }
+
+// The rules.
+
+namespace {
+
+Offered offers_datagrams(const Site& at) { return only_if(at.queue_pair().is_ud(), true); }
+
+template <uint32_t Program::* Budget>
+Offered offers_datagram_fault(const Site& at) {
+  return only_if(at.queue_pair().is_ud() && !at.queue_pair().reliable && at.program.*Budget > 0, true);
+}
+
+constexpr NativeRule datagram_rule(ActionKind kind, Offered (*exists)(const Site&)) {
+  return {
+      .kind = kind,
+      .exists = exists,
+      .may_be_enabled =
+          [](const Writing& at) {
+            return at.direction().can_move_datagram(at.action.kind, at.action.choice);
+          },
+      .fire = [](const Writing& at, Value choice) { at.direction().move_datagram(at.action.kind, choice); },
+      .reorders_placement = kSteps[kind].actor == StepRow::kPeer};
+}
+
+constexpr auto kUdTable = std::to_array<NativeRule>({
+    datagram_rule(ActionKind::kAcceptDatagram, offers_datagrams),
+    datagram_rule(ActionKind::kRepeatDatagram, offers_datagram_fault<&Program::loss>),
+    datagram_rule(ActionKind::kDrop, offers_datagrams),
+    datagram_rule(ActionKind::kDropByLoss, offers_datagram_fault<&Program::loss>),
+    datagram_rule(ActionKind::kDropByLinkFailure, offers_datagram_fault<&Program::link_failures>),
+});
+
+}  // namespace
+
+constinit const std::span<const NativeRule> kUdRules = kUdTable;
 
 }  // namespace ringcheck::compiler

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "base/error.h"
 #include "compiler/code/kernel.h"
+#include "compiler/code/native_rule.h"
 #include "compiler/code/wide_code.h"
 
 namespace ringcheck::compiler {
@@ -48,7 +48,7 @@ void check_properties(const Codegen& codegen, const std::vector<Property>& prope
 
 class ScanWriter {
  public:
-  ScanWriter(const Codegen& codegen, const std::vector<DirectionCode>& directions)
+  ScanWriter(const Codegen& codegen, std::vector<DirectionCode>& directions)
       : codegen_(codegen),
         code_(codegen.code),
         program_(codegen.program),
@@ -100,11 +100,7 @@ class ScanWriter {
         const ThreadLayout& thread = layout_.threads[action.actor];
         by_position[action.actor].resize(thread.rests.size());
         by_position[action.actor][thread.position_of(action.pc)] |= uint64_t{1} << index;
-      } else if (const StepRow::Subject subject = kSteps[kActions[action.kind].step].subject;
-                 subject == StepRow::kNoRequest || subject == StepRow::kItem ||
-                 subject == StepRow::kUnexecuted || subject == StepRow::kStalePacket ||
-                 subject == StepRow::kWrongKey || subject == StepRow::kPiece ||
-                 subject == StepRow::kDatagram || subject == StepRow::kAcceptedNotice) {
+      } else if (!is_of_end(action.kind)) {
         bits = bits | (may_be_enabled(action) != 0) << index;
       } else {
         by_end[action.actor].push_back(index);
@@ -113,13 +109,11 @@ class ScanWriter {
     // Most directions are idle in most states, standbys above all.
     for (const auto& [end, indices] : by_end) {
       const Cell busy_bits = code_.cell();
-      code_.when(
-          directions_[end].has_requests() || directions_[end].pieces() || directions_[end].has_packets(),
-          [&] {
-            for (const size_t index : indices) {
-              busy_bits.set(busy_bits.get() | (may_be_enabled(actions[index]) != 0) << index);
-            }
-          });
+      code_.when(directions_[end].is_active(), [&] {
+        for (const size_t index : indices) {
+          busy_bits.set(busy_bits.get() | (may_be_enabled(actions[index]) != 0) << index);
+        }
+      });
       bits = bits | busy_bits.get();
     }
     for (const auto& [thread, masks] : by_position) {
@@ -149,104 +143,15 @@ class ScanWriter {
     return busy;
   }
 
-  Value may_time_out(const Action& action) const {
-    const DirectionCode& direction = directions_[action.actor];
-    const Value waits = direction.has_requests() && !direction.answered();
-    if (action.kind == ActionKind::kTimeOut) {
-      return waits && direction.peer_is_gone();
-    }
-    const Value path_failed = layout_.failed_paths.get(code_, program_.queue_pair_of(action.actor).path);
-    const Column& budget = action.kind == ActionKind::kTimeOutByLoss ? layout_.loss : layout_.link_failures;
-    return waits && !direction.peer_is_gone() &&
-           (action.kind == ActionKind::kTimeOutOnFailedPath ? path_failed
-                                                            : !path_failed && budget.get(code_));
-  }
-
   Value may_be_enabled(const Action& action) const {
-    if (action.kind == ActionKind::kCommitStore) {
-      return layout_.threads[action.actor].stores.size(code_) > action.choice;
-    }
-    const EndId end = action.actor;
-    const DirectionCode& direction = directions_[end];
-    const DirectionLayout& state = layout_.directions[end];
-    switch (action.kind) {
-      case ActionKind::kFetch:
-      case ActionKind::kAccept:
-      case ActionKind::kOvertake:
-      case ActionKind::kNoReceive:
-        return direction.has_packets();
-      case ActionKind::kAtomic:
-        return direction.placing() == 0 && direction.has_packets() && direction.item_is_atomic(0);
-      case ActionKind::kAnswer:
-        return direction.has_packets() && state.accepted.get(code_) != 0;
-      case ActionKind::kPlace:
-        return direction.placing() > action.choice;
-      case ActionKind::kExecute:
-        return direction.unexecuted() > action.choice;
-      case ActionKind::kDiscard:
-      case ActionKind::kCatchUp:
-        return direction.displaced() && direction.has_packets();
-      case ActionKind::kExpire:
-        return direction.can_expire();
-      case ActionKind::kDropAtomics:
-        return direction.abandoned();
-      case ActionKind::kFallSilent:
-        return direction.fading();
-      case ActionKind::kAcceptStale:
-      case ActionKind::kLoseStale:
-        return direction.stale() > action.choice;
-      case ActionKind::kDeny:
-        return action.choice == 0 ? direction.has_requests() || direction.has_packets() : direction.stale();
-      case ActionKind::kRepeatWord:
-      case ActionKind::kResendWord:
-        return direction.pieces() > action.choice && layout_.loss.get(code_);
-      case ActionKind::kPieceAtRequester:
-      case ActionKind::kPieceAtResponder:
-      case ActionKind::kCompleteAny:
-        return direction.pieces() > action.choice;
-      case ActionKind::kAcceptDatagram:
-      case ActionKind::kRepeatDatagram:
-      case ActionKind::kDrop:
-      case ActionKind::kDropByLoss:
-      case ActionKind::kDropByLinkFailure:
-        return direction.can_move_datagram(action.kind, action.choice);
-      case ActionKind::kGetDenial:
-        return direction.denied();
-      case ActionKind::kSample:
-        return state.requests.size(code_) > action.choice;
-      case ActionKind::kAcknowledge:
-        return direction.has_requests();
-      case ActionKind::kRaise:
-        return direction.delayed();
-      case ActionKind::kInvalidate:
-        return state.revocations.size(code_);
-      case ActionKind::kLand:
-      case ActionKind::kReturn:
-        return state.accepted.get(code_) > action.choice;
-      case ActionKind::kVanish:
-        return direction.late_pieces() ||
-               (direction.error() && (direction.has_packets() || direction.pieces()));
-      case ActionKind::kDrain:
-        return layout_.devices.at(end).queue.size(code_) > action.choice;
-      case ActionKind::kKillAdapter:
-        return layout_.nic_failures.get(code_);
-      case ActionKind::kTimeOut:
-      case ActionKind::kTimeOutByLoss:
-      case ActionKind::kTimeOutByLinkFailure:
-      case ActionKind::kTimeOutOnFailedPath:
-        return may_time_out(action);
-      case ActionKind::kThread:
-      case ActionKind::kCommitStore:
-        break;
-    }
-    die("an action of a thread has no direction");
+    return native_rule_of(action.kind).may_be_enabled({codegen_, directions_, action});
   }
 
   const Codegen& codegen_;
   Emitter& code_;
   const Program& program_;
   const Layout& layout_;
-  const std::vector<DirectionCode>& directions_;
+  std::vector<DirectionCode>& directions_;
 };
 
 }  // namespace
@@ -272,13 +177,12 @@ Value rests_where(const Codegen& codegen, uint32_t thread, const std::function<b
                           : codegen.code.table(bits, position >> 6) >> (position & 63) & 1;
 }
 
-Function define_quiet(const Codegen& codegen, const std::vector<DirectionCode>& directions,
+Function define_quiet(const Codegen& codegen, std::vector<DirectionCode>& directions,
                       const ActionTable& table, const std::function<Value(const Action&)>& take) {
   return codegen.code.define("", [&] { ScanWriter(codegen, directions).write_quiet(table, take); });
 }
 
-void define_checks(const Codegen& codegen, const std::vector<DirectionCode>& directions,
-                   const ActionTable& table) {
+void define_checks(const Codegen& codegen, std::vector<DirectionCode>& directions, const ActionTable& table) {
   Codegen checks = codegen;
   checks.writing = Codegen::Writing::kScan;
   codegen.code.define("scan", [&] { ScanWriter(checks, directions).write(table); });

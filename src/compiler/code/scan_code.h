@@ -6,12 +6,11 @@
 
 namespace ringcheck::compiler {
 
-void define_checks(const Codegen& codegen, const std::vector<DirectionCode>& directions,
-                   const ActionTable& table);
+void define_checks(const Codegen& codegen, std::vector<DirectionCode>& directions, const ActionTable& table);
 
 // A function that gives whether the state is quiet. `other` must hold a copy of it. `take` writes the first
 // choice of an action of the fabric, and gives its Status.
-Function define_quiet(const Codegen& codegen, const std::vector<DirectionCode>& directions,
+Function define_quiet(const Codegen& codegen, std::vector<DirectionCode>& directions,
                       const ActionTable& table, const std::function<Value(const Action&)>& take);
 
 // Whether the stream has had all its messages.

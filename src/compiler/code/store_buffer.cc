@@ -1,6 +1,7 @@
 #include "compiler/code/store_buffer.h"
 
 #include "compiler/code/memory_code.h"
+#include "compiler/code/native_rule.h"
 
 namespace ringcheck::compiler {
 namespace {
@@ -137,5 +138,29 @@ void StoreBuffer::commit(Value store, const std::vector<DirectionCode>& directio
   }
   code_.leave(wakes.get());
 }
+
+// The rules.
+
+namespace {
+
+constexpr auto kStoreBufferTable = std::to_array<NativeRule>({
+    {.kind = ActionKind::kCommitStore,
+     .exists =
+         [](const Site& at) {
+           return only_if(at.layout.threads[at.actor].stores.capacity() != 0,
+                          stores_that_can_commit(at.program) > 1);
+         },
+     .may_be_enabled =
+         [](const Writing& at) {
+           return at.layout.threads[at.actor].stores.size(at.code) > at.action.choice;
+         },
+     .fire = [](const Writing& at,
+                Value choice) { StoreBuffer(at.codegen, at.actor).commit(choice, at.directions); },
+     .is_pulled = true},
+});
+
+}  // namespace
+
+constinit const std::span<const NativeRule> kStoreBufferRules = kStoreBufferTable;
 
 }  // namespace ringcheck::compiler

@@ -210,8 +210,7 @@ bool WaySearch::list_actions(const uint64_t* state, const StateHash& hash) {
   order_.clear();
   stepper_.for_each_candidate([&](uint32_t action) {
     const Action& step = actions_[action];
-    if (step.kind == ActionKind::kThread ? team_->has_thread[step.actor]
-                                         : !is_never_a_way(kActions[step.kind].step)) {
+    if (step.kind == ActionKind::kThread ? team_->has_thread[step.actor] : !is_never_a_way(step.kind)) {
       order_.push_back(action);
     }
   });

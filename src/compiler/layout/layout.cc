@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/pfr/core.hpp>
 
 #include "base/error.h"
 #include "compiler/compile.h"
@@ -433,7 +434,27 @@ void lay_out_thread(const Plan& plan, uint32_t id, ThreadLayout& layout, Packer&
   lay_out_old_values(plan, id, layout, packer, component);
 }
 
+const Column* telltale(const Column& column) { return &column; }
+const Column* telltale(const Queue& queue) { return &queue.size_column(); }
+
+template <typename Fields>
+void add_telltales(const Fields& fields, std::vector<const Column*>& columns) {
+  boost::pfr::for_each_field(fields, [&](const auto& field) { columns.push_back(telltale(field)); });
+}
+
 }  // namespace
+
+std::vector<const Column*> DirectionLayout::under_way() const {
+  std::vector<const Column*> columns;
+  add_telltales<UnderWayLayout>(*this, columns);
+  return columns;
+}
+
+std::vector<const Column*> DirectionLayout::activity() const {
+  std::vector<const Column*> columns = under_way();
+  add_telltales<OwedLayout>(*this, columns);
+  return columns;
+}
 
 void AddressSpace::add(const Program& program, uint32_t array) {
   if (bases_.try_emplace(array, size_).second) {

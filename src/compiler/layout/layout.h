@@ -85,36 +85,51 @@ constexpr int64_t failure_code(int64_t status) {
   return status < kFlushed ? status : status == kFlushed ? 0 : status - 1;
 }
 
-// All that an end has posted, up to its peer's notice queue. In both queues kLast marks a request's last
-// entry.
-struct DirectionLayout {
+// A field of a direction gets its role from the part that declares it. Unless a field of the first two parts
+// is set, the direction has no action. Every field is part of the shape, unless pull/shapes.cc leaves it out.
+
+// Work that an adapter owes.
+struct OwedLayout {
+  Queue requests;
+  Queue revocations;  // As in the reference checker: kRegion and kAhead.
+};
+
+// What is under way from the requester, or has yet to show at the responder. It holds up `drained`.
+struct UnderWayLayout {
+  // The peer's placement queue, which is the first `placing` items, and then all that is yet to be accepted.
+  Queue items;
+  Queue unexecuted;  // Accepted atomics: as they were as items, and kAhead.
+  Queue stale;       // Items that were in flight at a reset.
+  Column has_strays;
+  Queue pieces;    // Under `srd`, as in the reference checker. kKind is the stage, and kStrict `resends`.
+  Column delayed;  // So many of the newest notices cannot be received yet.
+};
+
+// All that an end has posted, up to its peer's notice queue. In `items` and `requests`, kLast marks a
+// request's last entry. The fields here give the direction no action by themselves.
+struct DirectionLayout : OwedLayout, UnderWayLayout {
+  // For each field of those parts, the column that is 0 unless the field is set.
+  std::vector<const Column*> under_way() const;
+  std::vector<const Column*> activity() const;  // Of both.
+
   Column error;      // Of the requester.
   Column rejoining;  // Likewise, as in the reference checker's EndState.
   Column severed;
   Column displaced;
-  Column has_strays;
   Column denied;
-  Queue pieces;  // Under `srd`, as in the reference checker. kKind is the stage, and kStrict `resends`.
   Column late_pieces;
   Column timed_out;
-  Queue stale;  // Items that were in flight at a reset.
 
-  // The peer's placement queue, which is the first `placing` items, and then all that is yet to be accepted.
-  Queue items;
   Column placing;
   Column placing_requests;  // Those of them that are whole; left out where each item is a request.
   bool has_long_requests = false;
   KindCodes<Item> item_kinds;
   Queue notices;
-  Column delayed;                      // So many of the newest notices cannot be received yet.
-  Queue revocations;                   // As in the reference checker: kRegion and kAhead.
-  Queue unexecuted;                    // Accepted atomics: as they were as items, and kAhead.
   Column abandoned;                    // As in the reference checker's EndState.
   std::map<uint32_t, Column> settles;  // For each thread that can settle: how many items it still waits for.
   std::map<uint32_t, Column> settle_atomics;  // Likewise, how many of `unexecuted`.
   std::map<uint32_t, Column> settle_notices;  // And how many delayed notices.
 
-  Queue requests;
   Column accepted;  // How many entries of `requests` have been.
   Column answered;  // How many replies no longer hold up a fence.
   KindCodes<Due> due_kinds;

@@ -192,6 +192,7 @@ class Queue {
   uint32_t capacity() const { return capacity_; }
 
   // As in Column.
+  const Column& size_column() const { return size_; }
   BitField size_field() const { return size_.bit_field(); }
   BitField bit_field(uint32_t index, Part part) const;
   uint32_t read_size(const uint64_t* state) const { return size_.read(state); }

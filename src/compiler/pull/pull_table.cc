@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "compiler/code/native_rule.h"
 #include "compiler/pull/following.h"
 #include "compiler/pull/loop_heads.h"
 #include "compiler/pull/shape_keys.h"
@@ -10,34 +11,6 @@
 
 namespace ringcheck::compiler {
 namespace {
-
-// The actions that are events, or are enabled only where Events makes their queue pair explicit. A queue pair
-// that has any other is always explicit.
-constexpr auto kDescribed = std::to_array({ActionKind::kFetch,
-                                           ActionKind::kAccept,
-                                           ActionKind::kAtomic,
-                                           ActionKind::kPlace,
-                                           ActionKind::kSample,
-                                           ActionKind::kAcknowledge,
-                                           ActionKind::kReturn,
-                                           ActionKind::kVanish,
-                                           ActionKind::kTimeOut,
-                                           ActionKind::kTimeOutByLoss,
-                                           ActionKind::kTimeOutByLinkFailure,
-                                           ActionKind::kTimeOutOnFailedPath,
-                                           ActionKind::kExecute,
-                                           ActionKind::kAcceptStale,
-                                           ActionKind::kLoseStale,
-                                           ActionKind::kOvertake,
-                                           ActionKind::kAnswer,
-                                           ActionKind::kDeny,
-                                           ActionKind::kGetDenial,
-                                           ActionKind::kNoReceive,
-                                           ActionKind::kLand,
-                                           ActionKind::kRaise,
-                                           ActionKind::kDropAtomics,
-                                           ActionKind::kDiscard,
-                                           ActionKind::kCatchUp});
 
 std::vector<uint32_t> words_of(const Plan& plan, const AddressSpace& space) {
   std::vector<uint32_t> words;
@@ -224,10 +197,10 @@ void PullTable::sort_actions() {
       actions[index] = {{index, action.choice}, action.more_choices, &thread};
     } else if (action.kind == ActionKind::kCommitStore) {
       name(threads[action.actor].commit);
-    } else if (is_of_end(kActions[action.kind].step)) {
+    } else if (is_of_end(action.kind)) {
       name(directions[action.actor].actions[static_cast<size_t>(action.kind)]);
       add_to(queue_pairs[action.actor / 2].actions);
-      queue_pairs[action.actor / 2].never_lazy |= std::ranges::count(kDescribed, action.kind) == 0;
+      queue_pairs[action.actor / 2].never_lazy |= !native_rule_of(action.kind).is_pulled;
     } else if (is_of_death) {
       add_to(deaths);
       killed[index] = action.kind == ActionKind::kKillAdapter

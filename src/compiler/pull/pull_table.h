@@ -76,7 +76,7 @@ struct PullTable {
   struct OfDirection {
     const Choices& operator[](ActionKind kind) const { return actions[static_cast<size_t>(kind)]; }
 
-    std::array<Choices, kActions.kSize> actions;
+    std::array<Choices, kSteps.kSize> actions;
     bool stale_in_order = false;   // Its stale packets arrive as those in flight do.
     std::vector<Item> item_kinds;  // By their codes.
     std::vector<Due> due_kinds;

@@ -6,12 +6,9 @@ namespace ringcheck::compiler {
 
 BitSet activity_of(const DirectionLayout& state) {
   BitSet bits;
-  for (const Queue* queue :
-       {&state.items, &state.requests, &state.unexecuted, &state.stale, &state.pieces, &state.revocations}) {
-    bits.add(queue->size_field());
+  for (const Column* column : state.activity()) {
+    bits.add(column->bit_field());
   }
-  bits.add(state.delayed.bit_field());
-  bits.add(state.has_strays.bit_field());
   return bits;
 }
 

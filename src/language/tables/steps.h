@@ -1,4 +1,5 @@
-// The literal steps of docs/fabric.md. A thread's step has a row for each instruction, in instructions.h.
+// The steps of docs/fabric.md. Beside its row, each has a Rule in reference/fabric and a NativeRule in
+// compiler/code. A thread's step has a row for each instruction, in instructions.h.
 #pragma once
 
 #include "language/tables/table.h"
@@ -11,9 +12,11 @@ enum class StepKind : uint8_t {
   kFetch,
   kTransmit,
   kAccept,
+  kAtomic,  // The action that accepts an ordered atomic, which the action kAccept does not.
   kPlace,
   kSample,
   kAcknowledge,  // Returns one word of the oldest request's result, if it has one; the last acknowledges.
+  kReturn,       // The action that acknowledges a request with a live result or a reply.
   kVanish,       // All that an end in error has in flight.
   kTimeOut,      // The peer is in error, so this is no fault. Under `srd`, Step::which is the request.
   kTimeOutByLoss,
@@ -55,7 +58,8 @@ enum class StepKind : uint8_t {
 struct StepRow {
   // What Step::actor numbers. kPeer is an end too, but the step happens at the other end.
   enum Actor : uint8_t { kAThread, kEnd, kPeer, kAdapter };
-  // What it works on: one of the actor's requests, packets or items. Step::request is only for kAnyRequest.
+  // What it works on: one of the actor's requests, packets or items; with kNoRequest, only what its rule
+  // says. Step::request is only for kAnyRequest.
   enum Subject : uint8_t {
     kNoRequest,
     kNextToSend,
@@ -66,13 +70,15 @@ struct StepRow {
     kUnexecuted,
     kStalePacket,
     kAnyPacket,
-    kWrongKey,
     kPiece,
-    kAcceptedNotice,
     kDatagram,
   };
 
+  // Most kinds are both a literal step and a merged one, or action: see merge/action.h.
+  enum Grain : uint8_t { kBoth, kOnlyLiteral, kOnlyAction };
+
   std::string_view name;  // In trace files.
+  Grain grain = kBoth;
   Actor actor = kEnd;
   Subject subject = kNoRequest;
   bool has_choices =
@@ -151,12 +157,13 @@ constexpr StepRow step_row(StepKind kind) {
     case kFetch: return {.name = "fetch", .subject = kNextToSend, .has_choices = true,
         .words = {Access::kSource, 0}, .enables = of(kTransmit), .disables = of(),
         .told_of_word = "reads the source {word}| = {value} ({request} on {qp})"};
-    case kTransmit: return {.name = "transmit", .subject = kNextToSend, .words = kNoWords,
+    case kTransmit: return {.name = "transmit", .grain = StepRow::kOnlyLiteral, .subject = kNextToSend, .words = kNoWords,
         .enables = of(kFetch, kAccept, kOvertake, kAnswer, kNoReceive, kLosePacket), .disables = of(), .told = "transmits {request} on {qp}"};
     case kAccept: return {.name = "accept", .actor = kPeer, .subject = kOldestPacket, .words = {Access::kUpdated, 0},
         .enables = of(kNoReceive, kNotice, kIsDrained, kPlace, kAccept, kOvertake, kSample, kExecute, kAnswer, kAcknowledge, kLosePacket, kLoseAcknowledgement),
         .disables = of(kExecute, kOvertake, kAccept, kRevoked, kSample, kVanish, kLosePacket),
         .told = "accepts {request} on {qp}", .told_of_word = "accepts {request} of {word} on {qp}"};
+    case kAtomic: return {.name = "atomic", .grain = StepRow::kOnlyAction, .actor = kPeer};
     case kPlace: return {.name = "place", .subject = kItem, .has_choices = true, .words = {0, Access::kTarget},
         .enables = of(kDrain, kNotice, kIsDrained, kSettled, kRevoked, kAccept, kOvertake, kSample, kExecute), .disables = of(kSample),
         .told = "raises a notice| of {value} ({request}on {qp})",
@@ -169,6 +176,7 @@ constexpr StepRow step_row(StepKind kind) {
         .words = {0, Access::kResult}, .enables = kTimeOuts | of(kNoReceive, kDrain, kSample, kCompletion, kRoom, kFetch, kTransmit, kVanish, kLosePacket, kLoseAcknowledgement),
         .disables = kTimeOuts | of(kAnswer, kLoseAcknowledgement), .told = "gets the acknowledgement of {request} on {qp}",
         .told_of_word = "gets the result of {request} on {qp}: {word}| = {value}"};
+    case kReturn: return {.name = "return", .grain = StepRow::kOnlyAction};
     case kVanish: return {.name = "vanish", .subject = kOldestPacket, .words = kNoWords,
         .enables = kTimeOuts | of(kIsDrained), .disables = of(kAccept, kOvertake), .told = "loses all that is still in flight on {qp}"};
     case kTimeOut: return time_out_row("time_out", false, of(), "times out on {qp}|, because the other end is in error");
@@ -176,10 +184,10 @@ constexpr StepRow step_row(StepKind kind) {
     case kTimeOutByLinkFailure: return time_out_row("time_out_by_link_failure", true, of(kTimeOutOnFailedPath),
         "times out on {qp}|, because path {path} fails");
     case kTimeOutOnFailedPath: return time_out_row("time_out_on_failed_path", false, of(), "times out on {qp}|, because path {path} has failed");
-    case kLosePacket: return {.name = "lose_packet", .subject = kOldestPacket, .is_fault = true, .words = kNoWords,
+    case kLosePacket: return {.name = "lose_packet", .grain = StepRow::kOnlyLiteral, .subject = kOldestPacket, .is_fault = true, .words = kNoWords,
         .enables = of(kFetch, kTransmit), .disables = spend_loss | of(kNoReceive, kFetch, kTransmit, kAccept, kOvertake, kAnswer),
         .told = "loses a packet on {qp}, and retransmits"};
-    case kLoseAcknowledgement: return {.name = "lose_acknowledgement", .subject = kOldestRequest, .is_fault = true,
+    case kLoseAcknowledgement: return {.name = "lose_acknowledgement", .grain = StepRow::kOnlyLiteral, .subject = kOldestRequest, .is_fault = true,
         .words = kNoWords, .enables = of(kAccept, kSample), .disables = spend_loss | of(kAccept, kOvertake, kAnswer, kAcknowledge),
         .told = "loses the acknowledgement of {request} on {qp}, and retransmits"};
     case kKillAdapter: return {.name = "kill_adapter", .actor = kAdapter, .has_choices = true, .is_fault = true, .words = kNoWords,
@@ -201,7 +209,7 @@ constexpr StepRow step_row(StepKind kind) {
     case kAnswer: return {.name = "answer", .subject = kOldestRequest, .words = kNoWords, .enables = of(kTransmit),
         .disables = kTimeOuts | of(kLosePacket, kLoseAcknowledgement),
         .told = "lifts a fence on {qp}|: the replies have come, but are not yet in memory"};
-    case kDeny: return {.name = "deny", .actor = kPeer, .subject = kWrongKey, .has_choices = true, .words = kNoWords,
+    case kDeny: return {.name = "deny", .actor = kPeer, .has_choices = true, .words = kNoWords,
         .told = "denies {request} on {qp}|, which has a wrong key, and goes into error"};
     case kGetDenial: return time_out_row("get_denial", false, of(), "gets ACCESS for {request} on {qp}");
     case kDrain: return {.name = "drain", .actor = kAdapter, .has_choices = true, .words = {0, Access::kTarget | Access::kResult},
@@ -217,12 +225,12 @@ constexpr StepRow step_row(StepKind kind) {
     case kLand: return {.name = "land", .subject = kAnyRequest, .has_choices = true, .words = {0, Access::kResult},
         .enables = of(kAcknowledge, kDrain, kSample), .disables = of(kAcknowledge, kLoseAcknowledgement),
         .told_of_word = "gets the result of {request} on {qp}: {word}| = {value}, ahead of its completion"};
-    case kDelayNotice: return {.name = "delay_notice", .subject = kItem, .words = kNoWords,
+    case kDelayNotice: return {.name = "delay_notice", .grain = StepRow::kOnlyLiteral, .subject = kItem, .words = kNoWords,
         .enables = of(kPlace, kAccept, kOvertake, kSample, kExecute), .disables = of(kPlace),
         .told = "holds back a notice| of {value} ({request}on {qp})"};
-    case kRaise: return {.name = "raise", .subject = kAcceptedNotice, .words = kNoWords,
+    case kRaise: return {.name = "raise", .words = kNoWords,
         .enables = of(kNotice, kIsDrained, kSettled), .disables = of(kPlace), .told = "raises a notice| of {value} ({request}on {qp})"};
-    case kInvalidate: return {.name = "invalidate", .subject = kAcceptedNotice, .words = kNoWords, .told = "revokes a key for {request} on {qp}"};
+    case kInvalidate: return {.name = "invalidate", .words = kNoWords, .told = "revokes a key for {request} on {qp}"};
     case kAcceptDatagram: case kRepeatDatagram: case kDrop: case kDropByLoss: case kDropByLinkFailure: return datagram_row(kind);
     case kDropAtomics: case kFallSilent: case kDiscard: case kCatchUp: case kExpire: return aftermath_row(kind);
   }
@@ -235,9 +243,10 @@ inline constexpr Table<StepKind, step_row> kSteps;
 constexpr std::string_view name_of(StepKind kind) { return kSteps[kind].name; }
 constexpr bool is_fault(StepKind kind) { return kSteps[kind].is_fault; }
 constexpr bool is_of_thread(StepKind kind) { return kSteps[kind].actor == StepRow::kAThread; }
-constexpr bool is_of_end(StepKind kind) {
-  return !is_of_thread(kind) && kSteps[kind].actor != StepRow::kAdapter;
-}
+constexpr bool is_of_adapter(StepKind kind) { return kSteps[kind].actor == StepRow::kAdapter; }
+constexpr bool is_of_end(StepKind kind) { return !is_of_thread(kind) && !is_of_adapter(kind); }
+constexpr bool is_literal(StepKind kind) { return kSteps[kind].grain != StepRow::kOnlyAction; }
+constexpr bool is_action(StepKind kind) { return kSteps[kind].grain != StepRow::kOnlyLiteral; }
 // In what they enable and disable, the rows name some rare steps by the usual one that they resemble.
 constexpr StepKind as_named_in_rows(StepKind kind) {
   using enum StepKind;

@@ -6,6 +6,7 @@
 // reference checker's rules.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <optional>
@@ -92,7 +93,8 @@ inline constexpr Guards kAllGuards = ~Guards{0};
 
 enum class StepKind : uint8_t;
 constexpr Guards guard(Condition condition) { return Guards{1} << static_cast<int>(condition); }
-constexpr Guards guard(StepKind kind) { return Guards{1} << 16 << static_cast<int>(kind); }
+// The last kinds share a bit, which can only make a row claim more.
+constexpr Guards guard(StepKind kind) { return Guards{1} << std::min(16 + static_cast<int>(kind), 63); }
 constexpr Guards of(auto... members) { return (Guards{0} | ... | guard(members)); }
 
 inline constexpr Guards kFabricSteps = kAllGuards << 16;

@@ -72,4 +72,35 @@ void drain(Move& move, uint32_t adapter, uint32_t index) {
   }
 }
 
+// The rules.
+
+namespace {
+
+Subject drained_word(const Attempt& at) {
+  const DeviceWord& word = at.state.device_queues[at.step.actor][at.step.which];
+  return {"", word.address, word.value};
+}
+
+void track_drain(Tracking& taken) {
+  std::vector<uint32_t>& queue = taken.tracked.device_queues[taken.step.actor];
+  queue.erase(queue.begin() + taken.step.which);
+}
+
+constexpr auto kDeviceTable = std::to_array<Rule>({
+    {.kind = StepKind::kDrain,
+     .choices = [](const Attempt& at) -> uint32_t {
+       return at.state.device_queues.empty() ? 0 : at.state.device_queues[at.step.actor].size();
+     },
+     .enabled = [](const Attempt& at) { return can_drain(at.state, at.step.actor, at.step.which); },
+     .fire = [](Move& move, Step step) { drain(move, step.actor, step.which); },
+     .subject = drained_word,
+     .request = [](const Attempt& at,
+                   const Tracked& tracked) { return tracked.device_queues[at.step.actor][at.step.which]; },
+     .track = track_drain},
+});
+
+}  // namespace
+
+constinit const std::span<const Rule> kDeviceRules = kDeviceTable;
+
 }  // namespace ringcheck::rules

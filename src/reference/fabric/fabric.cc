@@ -4,76 +4,12 @@
 
 #include <algorithm>
 
-#include "base/error.h"
-#include "language/frontend.h"
 #include "language/length/length.h"
 #include "language/traverse.h"
 #include "reference/fabric/names.h"
 #include "reference/fabric/rules.h"
 
 namespace ringcheck {
-namespace {
-
-using rules::Wait;
-
-constexpr uint64_t kMaxChoices = uint64_t{1} << 24;
-
-// An end that has no step of any kind.
-bool idle(const EndState& end) {
-  return end.requests.empty() && end.in_flight.empty() && end.placement.empty() && end.unexecuted.empty() &&
-         end.stale.empty() && !end.has_strays && end.pieces.empty() && end.delayed == 0;
-}
-
-// Of a thread's choices up to its last, only those of a `poll` have gaps.
-bool is_choice(const Fabric& fabric, const State& state, Step step) {
-  const Instruction& at = fabric.instruction(state, step.actor);
-  return at.code != Code::kPoll || rules::can_poll(state, at.pick, step.which);
-}
-
-// No Step::which of this kind, actor and request is enabled from here up.
-uint32_t which_limit(const Fabric& fabric, const State& state, Step step) {
-  if (!kSteps[step.kind].has_choices) {
-    return 1;
-  }
-  if (step.kind == StepKind::kKillAdapter) {
-    return rules::ways_to_die(fabric, state, step.actor);
-  }
-  if (step.kind == StepKind::kFallSilent) {
-    return fabric.adapters()[step.actor].unreliable_ends.size();
-  }
-  if (step.kind == StepKind::kDrain) {
-    return state.device_queues.empty() ? 0 : state.device_queues[step.actor].size();
-  }
-  if (step.kind == StepKind::kCommitStore) {
-    return state.threads[step.actor].stores.size();
-  }
-  const EndState& end = state.ends[step.actor];
-  if (is_time_out(step.kind)) {
-    return end.requests.size();
-  }
-  if (kSteps[step.kind].subject == StepRow::kItem) {
-    return end.placement.size();
-  }
-  if (kSteps[step.kind].subject == StepRow::kUnexecuted) {
-    return end.unexecuted.size();
-  }
-  if (kSteps[step.kind].subject == StepRow::kStalePacket) {
-    return end.stale.size();
-  }
-  if (kSteps[step.kind].subject == StepRow::kAnyPacket) {
-    return end.in_flight.size();
-  }
-  if (kSteps[step.kind].subject == StepRow::kWrongKey) {
-    return 2;
-  }
-  if (kSteps[step.kind].subject == StepRow::kPiece || is_of_datagram(step.kind)) {
-    return end.pieces.size();
-  }
-  const uint32_t request = rules::request_of(state, step);
-  return request < end.requests.size() ? std::max<size_t>(end.requests[request].data.size(), 1) : 0;
-}
-
-}  // namespace
 
 namespace rules {
 
@@ -177,6 +113,9 @@ Outcome Fabric::start(State& state, Observer* observer) const {
 }
 
 uint32_t Fabric::actors(StepKind kind) const {
+  if (!is_literal(kind)) {
+    return 0;
+  }
   if (is_of_thread(kind)) {
     return program_.threads.size();
   }
@@ -189,170 +128,32 @@ bool Fabric::enabled(const State& state, Step step) const {
       (request != 0 && kSteps[kind].subject != StepRow::kAnyRequest)) {
     return false;
   }
-  switch (kind) {
-    case StepKind::kThread:
-      return rules::thread_wait(*this, state, actor) == Wait::kNot &&
-             which <= rules::last_choice(*this, state, actor) && is_choice(*this, state, step);
-    case StepKind::kCommitStore:
-      return rules::can_commit(*this, state.threads[actor], which);
-    case StepKind::kFetch:
-      return rules::can_fetch(program_, state, actor, which);
-    case StepKind::kTransmit:
-      return rules::can_transmit(state.ends[actor]);
-    case StepKind::kAccept:
-      return rules::accept_wait(*this, state, actor) == Wait::kNot;
-    case StepKind::kPlace:
-      return rules::place_wait(program_, state, actor, which) == Wait::kNot;
-    case StepKind::kSample:
-      return rules::can_sample(program_, state, actor, request, which);
-    case StepKind::kAcknowledge:
-      return rules::can_acknowledge(state.ends[actor], which) &&
-             !rules::has_too_many_datagrams(program_, state, actor);
-    case StepKind::kVanish:
-      return state.ends[actor].late_pieces != 0 ||
-             (state.ends[actor].error &&
-              !(state.ends[actor].in_flight.empty() && state.ends[actor].pieces.empty()));
-    case StepKind::kTimeOut:
-    case StepKind::kTimeOutByLoss:
-    case StepKind::kTimeOutByLinkFailure:
-    case StepKind::kTimeOutOnFailedPath:
-      return rules::time_out_wait(program_, state, step) == Wait::kNot;
-    case StepKind::kLosePacket:
-    case StepKind::kLoseAcknowledgement:
-      return options_.repaired_losses && rules::can_repair_loss(program_, state, actor, kind);
-    case StepKind::kDrain:
-      return rules::can_drain(state, actor, which);
-    case StepKind::kKillAdapter:
-      return which < rules::ways_to_die(*this, state, actor);
-    case StepKind::kExecute:
-      return rules::can_execute(*this, state, actor, which);
-    case StepKind::kDropAtomics:
-      return state.ends[actor].abandoned != 0;
-    case StepKind::kFallSilent:
-      return rules::end_to_fall_silent(*this, state, step) != kNone;
-    case StepKind::kAcceptStale:
-      return rules::stale_wait(*this, state, actor, which) == Wait::kNot;
-    case StepKind::kDiscard:
-      return rules::can_discard(program_, state, actor);
-    case StepKind::kCatchUp:
-      return rules::may_be_duplicate(program_, state, actor);
-    case StepKind::kExpire:
-      return state.ends[actor].has_strays && state.ends[actor].requests.empty();
-    case StepKind::kLoseStale:
-      return !state.ends[actor].stale.empty();
-    case StepKind::kOvertake:
-      return rules::overtake_wait(*this, state, actor, which) == Wait::kNot;
-    case StepKind::kNoReceive:
-      return rules::can_refuse_notice(program_, state, actor);
-    case StepKind::kAnswer:
-      return !program_.old.fence_shows_results && rules::answerable(state.ends[actor]) != 0;
-    case StepKind::kDeny:
-      return rules::denied_by(program_, state, step).queue != rules::Denied::kNothing;
-    case StepKind::kGetDenial:
-      return which == 0 && rules::can_get_denial(state.ends[actor]);
-    case StepKind::kPieceAtRequester:
-    case StepKind::kPieceAtResponder:
-    case StepKind::kRepeatWord:
-    case StepKind::kCompleteAny:
-    case StepKind::kResendWord:
-      return rules::piece_wait(*this, state, step) == Wait::kNot;
-    case StepKind::kLand:
-      return rules::can_land(program_, state, actor, request, which);
-    case StepKind::kDelayNotice:
-      return rules::can_delay_notice(program_, state, actor);
-    case StepKind::kRaise:
-      return state.ends[actor].delayed != 0 && !rules::waits_to_revoke(state.ends[actor]);
-    case StepKind::kInvalidate:
-      return !state.ends[actor].revocations.empty();
-    case StepKind::kAcceptDatagram:
-    case StepKind::kRepeatDatagram:
-    case StepKind::kDrop:
-    case StepKind::kDropByLoss:
-    case StepKind::kDropByLinkFailure:
-      return rules::can_move_datagram(program_, state, step);
-  }
-  return false;
+  return rules::rule_of(kind).enabled({*this, state, step});
 }
 
 Outcome Fabric::apply(State& state, Step step, Observer* observer) const {
-  const auto [kind, actor, which, request] = step;
+  const StepKind kind = step.kind;
   rules::Move move{*this, program_, state, observer};
   // A loss that is repaired shows to nobody, so it excuses nothing.
   if (is_fault(kind) && kind != StepKind::kLosePacket && kind != StepKind::kLoseAcknowledgement) {
     state.fault_fired = notes_faults_;
   }
-  // clang-format off
-  switch (kind) {
-    case StepKind::kThread: rules::run_thread(move, actor, which); break;
-    case StepKind::kCommitStore: rules::commit_store(move, actor, which); break;
-    case StepKind::kFetch: rules::fetch(move, actor, which); break;
-    case StepKind::kTransmit: rules::transmit(state.ends[actor]); break;
-    case StepKind::kAccept: rules::accept(move, actor); break;
-    case StepKind::kPlace: rules::place(move, actor, which); break;
-    case StepKind::kSample: rules::sample(move, actor, request, which); break;
-    case StepKind::kAcknowledge: rules::acknowledge(move, actor, which); break;
-    case StepKind::kVanish: state.ends[actor].in_flight.clear(); rules::lose_late_pieces(state.ends[actor]); break;
-    case StepKind::kTimeOut:
-    case StepKind::kTimeOutByLoss:
-    case StepKind::kTimeOutByLinkFailure:
-    case StepKind::kTimeOutOnFailedPath: rules::time_out(move, step); break;
-    case StepKind::kLosePacket:
-    case StepKind::kLoseAcknowledgement: rules::repair_loss(move, actor, kind); break;
-    case StepKind::kDrain: rules::drain(move, actor, which); break;
-    case StepKind::kKillAdapter: rules::kill(move, actor, which); break;
-    case StepKind::kExecute: rules::execute(move, actor, which); break;
-    case StepKind::kDropAtomics: rules::drop_atomics(state, actor); break;
-    case StepKind::kFallSilent: rules::fall_silent(state.ends[rules::end_to_fall_silent(*this, state, step)]); break;
-    case StepKind::kAcceptStale: rules::accept_stale(move, actor, which); break;
-    case StepKind::kDiscard: rules::discard(move, actor); break;
-    case StepKind::kCatchUp: state.ends[actor].displaced = false; break;
-    case StepKind::kExpire: state.ends[actor].has_strays = false; break;
-    case StepKind::kLoseStale: rules::lose_stale(state.ends[actor]); break;
-    case StepKind::kOvertake: rules::overtake(move, actor, which); break;
-    case StepKind::kNoReceive: rules::refuse_notice(move, actor); break;
-    case StepKind::kAnswer: state.ends[actor].answered = rules::answerable(state.ends[actor]); break;
-    case StepKind::kPieceAtRequester: case StepKind::kPieceAtResponder: case StepKind::kRepeatWord: case StepKind::kCompleteAny:
-    case StepKind::kResendWord: rules::move_piece(move, step); break;
-    case StepKind::kLand: rules::land(move, actor, request, which); break;
-    case StepKind::kDelayNotice: rules::delay_notice(state, actor); break;
-    case StepKind::kRaise: --state.ends[actor].delayed; rules::note_raised(state, actor); break;
-    case StepKind::kInvalidate: rules::invalidate(state, actor); break;
-    case StepKind::kAcceptDatagram: case StepKind::kRepeatDatagram: case StepKind::kDrop: case StepKind::kDropByLoss:
-    case StepKind::kDropByLinkFailure: rules::move_datagram(move, step); break;
-    case StepKind::kDeny: rules::deny(move, step); break;
-    case StepKind::kGetDenial: rules::go_into_error(move, actor, Status::kAccess); break;
-  }
-  // clang-format on
+  rules::rule_of(kind).fire(move, step);
   rules::update_completion_queues(move);
   rules::trim_settles(state);
   return std::move(move.outcome);
 }
 
 void Fabric::list(const State& state, StepKind kind, uint32_t actor, std::vector<Step>& steps) const {
-  if (kind == StepKind::kThread) {
-    if (rules::thread_wait(*this, state, actor) != Wait::kNot) {
-      return;
-    }
-    const uint64_t last = rules::last_choice(*this, state, actor);
-    if (last >= kMaxChoices) {
-      throw InputError(fmt::format("{}: error: this `any` has more than {} values",
-                                   file_and_line(program_.variant, instruction(state, actor).where),
-                                   kMaxChoices));
-    }
-    for (uint32_t which = 0; which <= last; ++which) {
-      if (is_choice(*this, state, {kind, actor, which})) {
-        steps.push_back({kind, actor, which});
-      }
-    }
-    return;
-  }
+  const rules::Rule& rule = rules::rule_of(kind);
   const size_t requests =
       kSteps[kind].subject == StepRow::kAnyRequest ? state.ends[actor].requests.size() : 1;
   for (uint32_t request = 0; request < requests; ++request) {
-    const uint32_t limit = which_limit(*this, state, {kind, actor, 0, request});
-    for (Step step{kind, actor, 0, request}; step.which < limit; ++step.which) {
-      if (enabled(state, step)) {
-        steps.push_back(step);
+    rules::Attempt at{*this, state, {kind, actor, 0, request}};
+    for (const uint32_t choices = kSteps[kind].has_choices ? rule.choices(at) : 1; at.step.which < choices;
+         ++at.step.which) {
+      if (rule.enabled(at)) {
+        steps.push_back(at.step);
       }
     }
   }
@@ -363,7 +164,7 @@ void Fabric::list_all(const State& state, std::vector<Step>& steps) const {
     const bool of_end = is_of_end(kind);
     const uint32_t count = actors(kind);
     for (uint32_t actor = 0; actor < count; ++actor) {
-      if (!of_end || !idle(state.ends[actor])) {
+      if (!of_end || !is_idle(state.ends[actor])) {
         list(state, kind, actor, steps);
       }
     }

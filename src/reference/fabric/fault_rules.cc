@@ -183,4 +183,123 @@ void fall_silent(EndState& end) {
   end.fading = false;
 }
 
+// The rules.
+
+namespace {
+
+Subject timed_out_request(const Attempt& at) {
+  Subject subject = usual_subject(at);
+  if (at.step.kind == StepKind::kTimeOut && !at.state.ends[peer_of(at.step.actor)].error) {
+    subject.told = "times out on {qp}|, because only one end has been reset";
+  }
+  return subject;
+}
+
+void track_time_out(Tracking& taken) {
+  const EndState& after = taken.after.ends[taken.step.actor];
+  if (after.error) {
+    return taken.fail_all(taken.step.actor);
+  }
+  EndNumbers& end = taken.end();
+  const uint32_t late = taken.before.ends[taken.step.actor].late_pieces;
+  std::erase(end.requests, taken.request);
+  std::erase(end.pieces, taken.request);
+  end.pieces.insert(end.pieces.begin() + late, after.late_pieces - late, taken.request);
+  taken.fail(taken.request);
+}
+
+constexpr Rule time_out_rule(StepKind kind) {
+  return {
+      .kind = kind,
+      .choices = [](const Attempt& at) -> uint32_t { return at.end().requests.size(); },
+      .enabled = [](const Attempt& at) { return time_out_wait(at.program, at.state, at.step) == Wait::kNot; },
+      .fire = time_out,
+      .subject = timed_out_request,
+      .track = track_time_out};
+}
+
+constexpr Rule repaired_loss_rule(StepKind kind, void (*track)(Tracking&)) {
+  return {.kind = kind,
+          .enabled =
+              [](const Attempt& at) {
+                return at.fabric.options().repaired_losses &&
+                       can_repair_loss(at.program, at.state, at.step.actor, at.step.kind);
+              },
+          .fire = [](Move& move, Step step) { repair_loss(move, step.actor, step.kind); },
+          .track = track};
+}
+
+void track_lost_acknowledgement(Tracking& taken) {
+  if (is_read(taken.story().verb)) {
+    taken.progress().sampled = 0;
+  }
+}
+
+bool can_vanish(const Attempt& at) {
+  const EndState& end = at.end();
+  return end.late_pieces != 0 || (end.error && !(end.in_flight.empty() && end.pieces.empty()));
+}
+
+Subject way_of_death(const Attempt& at) {
+  return {.remark = at.step.which == 0   ? ""
+                    : at.step.which == 1 ? ", and gives no more completions"
+                                         : ", and gives only some more completions"};
+}
+
+void track_kill(Tracking& taken) {
+  for (const EndId id : taken.fabric.adapters()[taken.step.actor].unreliable_ends) {
+    taken.fail_all(id);
+    EndNumbers& end = taken.tracked.ends[id];
+    const auto lost = end.notices.begin() + std::ssize(taken.after.ends[id].notices);
+    taken.lost.insert(taken.lost.end(), lost, end.notices.end());
+    end.notices.erase(lost, end.notices.end());
+    std::ranges::unique_copy(std::exchange(end.placement, {}), std::back_inserter(taken.lost));
+  }
+  for (const uint32_t number : taken.lost) {
+    taken.tracked.stories[number - 1].lost_with_adapter = true;
+  }
+}
+
+Subject silenced_end(const Attempt& at) {
+  return {.remark = " on " + at.program.queue_pair_of(end_to_fall_silent(at.fabric, at.state, at.step)).name};
+}
+
+constexpr auto kFaultTable = std::to_array<Rule>({
+    time_out_rule(StepKind::kTimeOut),
+    time_out_rule(StepKind::kTimeOutByLoss),
+    time_out_rule(StepKind::kTimeOutByLinkFailure),
+    time_out_rule(StepKind::kTimeOutOnFailedPath),
+    repaired_loss_rule(StepKind::kLosePacket, [](Tracking& taken) { taken.lose_packets(); }),
+    repaired_loss_rule(StepKind::kLoseAcknowledgement, track_lost_acknowledgement),
+    {.kind = StepKind::kVanish,
+     .enabled = can_vanish,
+     .fire =
+         [](Move& move, Step step) {
+           move.end(step).in_flight.clear();
+           lose_late_pieces(move.end(step));
+         },
+     .track = [](Tracking& taken) { taken.lose_packets(); }},
+    {.kind = StepKind::kKillAdapter,
+     .choices = [](const Attempt& at) -> uint32_t { return ways_to_die(at.fabric, at.state, at.step.actor); },
+     .enabled =
+         [](const Attempt& at) { return at.step.which < ways_to_die(at.fabric, at.state, at.step.actor); },
+     .fire = [](Move& move, Step step) { kill(move, step.actor, step.which); },
+     .subject = way_of_death,
+     .track = track_kill},
+    {.kind = StepKind::kFallSilent,
+     .choices = [](const Attempt& at) -> uint32_t {
+       return at.fabric.adapters()[at.step.actor].unreliable_ends.size();
+     },
+     .enabled = [](const Attempt& at) { return end_to_fall_silent(at.fabric, at.state, at.step) != kNone; },
+     .fire =
+         [](Move& move, Step step) {
+           fall_silent(move.state.ends[end_to_fall_silent(move.fabric, move.state, step)]);
+         },
+     .subject = silenced_end},
+});
+
+}  // namespace
+
+constinit const std::span<const Rule> kFaultRules = kFaultTable;
+
 }  // namespace ringcheck::rules

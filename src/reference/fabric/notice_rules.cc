@@ -61,4 +61,52 @@ void trim_settles(State& state) {
   }
 }
 
+// The rules.
+
+namespace {
+
+// The request of a notice that was accepted and has yet to be raised, behind so many others.
+uint32_t unraised_notice(const Attempt& at, const Tracked& tracked, uint32_t ahead) {
+  const EndState& end = at.end();
+  const EndNumbers& numbers = tracked.ends[at.step.actor];
+  std::vector<uint32_t> unraised(numbers.notices.end() - end.delayed, numbers.notices.end());
+  for (size_t item = 0; item < end.placement.size(); ++item) {
+    if (end.placement[item].kind == Pending::kNotice) {
+      unraised.push_back(numbers.placement[item]);
+    }
+  }
+  return unraised[ahead];
+}
+
+constexpr auto kNoticeTable = std::to_array<Rule>({
+    {.kind = StepKind::kDelayNotice,
+     .enabled = [](const Attempt& at) { return can_delay_notice(at.program, at.state, at.step.actor); },
+     .fire = [](Move& move, Step step) { delay_notice(move.state, step.actor); },
+     .track = [](Tracking& taken) { taken.end().notices.push_back(take_oldest(taken.end().placement)); }},
+    {.kind = StepKind::kRaise,
+     .enabled = [](const Attempt& at) { return at.end().delayed != 0 && !waits_to_revoke(at.end()); },
+     .fire =
+         [](Move& move, Step step) {
+           --move.end(step).delayed;
+           note_raised(move.state, step.actor);
+         },
+     .subject =
+         [](const Attempt& at) {
+           return Subject{.value = at.end().notices.end()[-int64_t{at.end().delayed}]};
+         },
+     .request = [](const Attempt& at, const Tracked& tracked) { return unraised_notice(at, tracked, 0); }},
+    {.kind = StepKind::kInvalidate,
+     .enabled = [](const Attempt& at) { return !at.end().revocations.empty(); },
+     .fire = [](Move& move, Step step) { invalidate(move.state, step.actor); },
+     .subject = [](const Attempt&) { return Subject{"send"}; },
+     .request =
+         [](const Attempt& at, const Tracked& tracked) {
+           return unraised_notice(at, tracked, at.end().revocations.front().ahead);
+         }},
+});
+
+}  // namespace
+
+constinit const std::span<const Rule> kNoticeRules = kNoticeTable;
+
 }  // namespace ringcheck::rules

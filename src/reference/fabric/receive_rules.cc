@@ -20,6 +20,12 @@ Wait receive_wait(const Program& program, const State& state, EndId end) {
   return taken < program.notice_places(end) ? Wait::kNot : Wait::kForNoticeRoom;
 }
 
+const char* remark_on_receive(const Attempt& at) {
+  return receive_wait(at.program, at.state, peer_of(at.step.actor)) == Wait::kNot
+             ? ""
+             : ", but drops it for want of a receive";
+}
+
 void take_receive(Move& move, EndId end) {
   if (const uint32_t pool = move.program.pool_of(end); pool != kNone) {
     --move.state.receives[pool];
@@ -71,5 +77,24 @@ void refuse_notice(Move& move, EndId requester) {
   move.state.ends[requester].in_flight.clear();
   go_into_error(move, requester, Status::kRnrExceeded);
 }
+
+// The rules.
+
+namespace {
+
+constexpr auto kReceiveTable = std::to_array<Rule>({
+    {.kind = StepKind::kNoReceive,
+     .enabled = [](const Attempt& at) { return can_refuse_notice(at.program, at.state, at.step.actor); },
+     .fire = [](Move& move, Step step) { refuse_notice(move, step.actor); },
+     .track =
+         [](Tracking& taken) {
+           taken.lose_packets();
+           taken.fail_all(taken.step.actor);
+         }},
+});
+
+}  // namespace
+
+constinit const std::span<const Rule> kReceiveRules = kReceiveTable;
 
 }  // namespace ringcheck::rules

@@ -84,4 +84,36 @@ void deny(Move& move, Step step) {
 
 bool can_get_denial(const EndState& end) { return end.denied && !ready_to_acknowledge(end); }
 
+// The rules.
+
+namespace {
+
+uint32_t denied_request(const Attempt& at, const Tracked& tracked) {
+  const Denied denied = denied_by(at.program, at.state, at.step);
+  const EndNumbers& end = tracked.ends[at.step.actor];
+  return (denied.queue == Denied::kRequests ? end.requests
+          : denied.queue == Denied::kStale  ? end.stale
+                                            : end.in_flight)[denied.index];
+}
+
+constexpr auto kRegionTable = std::to_array<Rule>({
+    {.kind = StepKind::kDeny,
+     .choices = [](const Attempt& at) -> uint32_t { return at.program.regions.empty() ? 0 : 2; },
+     .enabled =
+         [](const Attempt& at) { return denied_by(at.program, at.state, at.step).queue != Denied::kNothing; },
+     .fire = deny,
+     .subject =
+         [](const Attempt& at) { return Subject{name_of(denied_by(at.program, at.state, at.step).verb)}; },
+     .request = denied_request,
+     .track = [](Tracking& taken) { taken.fail_all(peer_of(taken.step.actor)); }},
+    {.kind = StepKind::kGetDenial,
+     .enabled = [](const Attempt& at) { return at.step.which == 0 && can_get_denial(at.end()); },
+     .fire = [](Move& move, Step step) { go_into_error(move, step.actor, Status::kAccess); },
+     .track = [](Tracking& taken) { taken.fail_all(taken.step.actor); }},
+});
+
+}  // namespace
+
+constinit const std::span<const Rule> kRegionRules = kRegionTable;
+
 }  // namespace ringcheck::rules

@@ -1,4 +1,6 @@
 // The life of a request after its post: transmit, accept, place, sample, land, acknowledge.
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -249,6 +251,17 @@ void accept(Move& move, EndId requester) {
   drop_marks(sender);
 }
 
+Subject arriving(const Attempt& at, const Packet& packet, bool runs) {
+  Subject subject{name_of(packet.verb), has_target(packet.verb) ? packet.address : kNone};
+  subject.remark = at.end().error ? ", after its sender's error" : "";
+  if (is_atomic(packet.verb) && runs) {
+    const int64_t old = at.state.memory[packet.address];
+    subject.remark +=
+        fmt::format(": it reads {}{}", old, update_of(packet, old) ? "" : ", so the compare fails");
+  }
+  return subject;
+}
+
 Packet skip_packet(EndState& sender) {
   const Packet packet = take_oldest(sender.in_flight);
   if (!sender.error) {
@@ -493,5 +506,177 @@ void complete(EndState& end, Status status, int64_t id) {
   end.completions.push_back({status, id, 1 + end.unsignaled});
   end.unsignaled = 0;
 }
+
+// The rules.
+
+namespace {
+
+Subject transmitted_packet(const Attempt& at) {
+  const Request& request = at.end().requests[next_to_transmit(at.end())];
+  Subject subject = usual_subject(at);
+  if (packets_of(request) > 1) {
+    subject.remark = fmt::format(", packet {} of {}", request.transmitted + 1, packets_of(request));
+  }
+  return subject;
+}
+
+Subject overtaking_packet(const Attempt& at) {
+  Subject subject = arriving(at, at.end().in_flight[at.step.which], false);
+  subject.remark += at.step.which == 0 ? ", ahead of its notice" : ", ahead of earlier packets";
+  return subject;
+}
+
+Subject written_word(const Attempt& at) {
+  Subject subject = usual_subject(at);
+  if (subject.address != kNone && at.program.arrays[at.fabric.array_of(subject.address)].device) {
+    subject.remark = ", into its device queue";
+  }
+  return subject;
+}
+
+Subject acknowledged_request(const Attempt& at) {
+  Subject subject = written_word(at);
+  if (at.queue_pair().is_ud()) {
+    subject.told = "completes {request} on {qp}|, which says only that it was sent";
+  }
+  return subject;
+}
+
+Subject oldest_atomic(const Attempt& at) {
+  const Packet& atomic = at.end().unexecuted.front().packet;
+  return {name_of(atomic.verb), atomic.address};
+}
+
+void track_accept(Tracking& taken) {
+  ++taken.accepted();
+  taken.note_packets_taken();
+  taken.note_arrival();
+}
+
+void track_overtake(Tracking& taken) {
+  const std::vector<Packet>& packets = taken.before.ends[taken.step.actor].in_flight;
+  for (uint32_t ahead = 0; ahead < taken.step.which; ++ahead) {
+    taken.passed += taken.end().in_flight[ahead] == taken.request && !packets[ahead].arrived ? 1 : 0;
+  }
+  taken.accepted() += packets[taken.step.which].notice ? 0 : 1;
+  taken.note_packets_taken();
+  taken.note_arrival();
+}
+
+void track_execute(Tracking& taken) {
+  const EndId responder = peer_of(taken.step.actor);
+  ++taken.progress().sampled;
+  taken.progress().ran_late = taken.late;
+  taken.end().unexecuted.erase(taken.end().unexecuted.begin() + taken.step.which);
+  std::vector<uint32_t>& placement = taken.tracked.ends[responder].placement;
+  placement.insert(placement.begin(), taken.after.ends[responder].placement.size() - placement.size(),
+                   taken.request);
+}
+
+void track_dropped_atomics(Tracking& taken) {
+  std::vector<uint32_t>& atomics = taken.end().unexecuted;
+  const auto kept = atomics.begin() + taken.before.ends[taken.step.actor].abandoned;
+  taken.lost.assign(atomics.begin(), kept);
+  atomics.erase(atomics.begin(), kept);
+}
+
+void track_place(Tracking& taken) {
+  EndNumbers& end = taken.end();
+  ++taken.progress().placed;
+  end.placement.erase(end.placement.begin() + taken.step.which);
+  end.notices.resize(taken.after.ends[taken.step.actor].notices.size(), taken.request);
+}
+
+void track_acknowledge(Tracking& taken) {
+  const EndState& after = taken.after.ends[taken.step.actor];
+  if (after.requests.size() < taken.end().requests.size()) {
+    take_oldest(taken.end().requests);
+    taken.story().fate = Fate::kAcknowledged;
+    taken.end().completions.resize(after.completions.size(), taken.request);
+  }
+}
+
+constexpr auto kRequestTable = std::to_array<Rule>({
+    {.kind = StepKind::kFetch,
+     .enabled =
+         [](const Attempt& at) { return can_fetch(at.program, at.state, at.step.actor, at.step.which); },
+     .fire = [](Move& move, Step step) { fetch(move, step.actor, step.which); }},
+    {.kind = StepKind::kAnswer,
+     .enabled =
+         [](const Attempt& at) { return !at.program.old.fence_shows_results && answerable(at.end()) != 0; },
+     .fire = [](Move& move, Step step) { move.end(step).answered = answerable(move.end(step)); }},
+    {.kind = StepKind::kTransmit,
+     .enabled = [](const Attempt& at) { return can_transmit(at.end()); },
+     .fire = [](Move& move, Step step) { transmit(move.end(step)); },
+     .subject = transmitted_packet,
+     .track = [](Tracking& taken) { taken.end().in_flight.push_back(taken.request); }},
+    {.kind = StepKind::kAccept,
+     .enabled =
+         [](const Attempt& at) { return accept_wait(at.fabric, at.state, at.step.actor) == Wait::kNot; },
+     .fire = [](Move& move, Step step) { accept(move, step.actor); },
+     .subject =
+         [](const Attempt& at) {
+           return arriving(at, at.end().in_flight.front(), at.queue_pair().ordered_atomics);
+         },
+     .track = track_accept,
+     .track_violation = [](Tracking& taken) { ++taken.accepted(); }},
+    {.kind = StepKind::kOvertake,
+     .enabled =
+         [](const Attempt& at) {
+           return overtake_wait(at.fabric, at.state, at.step.actor, at.step.which) == Wait::kNot;
+         },
+     .fire = [](Move& move, Step step) { overtake(move, step.actor, step.which); },
+     .subject = overtaking_packet,
+     .track = track_overtake},
+    // An atomic whose update does not fit has still run.
+    {.kind = StepKind::kExecute,
+     .enabled =
+         [](const Attempt& at) { return can_execute(at.fabric, at.state, at.step.actor, at.step.which); },
+     .fire = [](Move& move, Step step) { execute(move, step.actor, step.which); },
+     .subject =
+         [](const Attempt& at) { return arriving(at, at.end().unexecuted[at.step.which].packet, true); },
+     .track = track_execute,
+     .track_violation = [](Tracking& taken) { ++taken.progress().sampled; }},
+    {.kind = StepKind::kDropAtomics,
+     .enabled = [](const Attempt& at) { return at.end().abandoned != 0; },
+     .fire = [](Move& move, Step step) { drop_atomics(move.state, step.actor); },
+     .subject = oldest_atomic,
+     .track = track_dropped_atomics},
+    {.kind = StepKind::kPlace,
+     .enabled =
+         [](const Attempt& at) {
+           return place_wait(at.program, at.state, at.step.actor, at.step.which) == Wait::kNot;
+         },
+     .fire = [](Move& move, Step step) { place(move, step.actor, step.which); },
+     .subject = written_word,
+     .track = track_place},
+    {.kind = StepKind::kSample,
+     .enabled =
+         [](const Attempt& at) {
+           return can_sample(at.program, at.state, at.step.actor, at.step.request, at.step.which);
+         },
+     .fire = [](Move& move, Step step) { sample(move, step.actor, step.request, step.which); },
+     .track = [](Tracking& taken) { ++taken.progress().sampled; }},
+    {.kind = StepKind::kLand,
+     .enabled =
+         [](const Attempt& at) {
+           return can_land(at.program, at.state, at.step.actor, at.step.request, at.step.which);
+         },
+     .fire = [](Move& move, Step step) { land(move, step.actor, step.request, step.which); },
+     .subject = written_word},
+    {.kind = StepKind::kAcknowledge,
+     .enabled =
+         [](const Attempt& at) {
+           return can_acknowledge(at.end(), at.step.which) &&
+                  !has_too_many_datagrams(at.program, at.state, at.step.actor);
+         },
+     .fire = [](Move& move, Step step) { acknowledge(move, step.actor, step.which); },
+     .subject = acknowledged_request,
+     .track = track_acknowledge},
+});
+
+}  // namespace
+
+constinit const std::span<const Rule> kRequestRules = kRequestTable;
 
 }  // namespace ringcheck::rules

@@ -224,4 +224,74 @@ void lose_stale(EndState& end) {
   close_last_request(end.stale);
 }
 
+// The rules.
+
+namespace {
+
+Subject oldest_packet(const Attempt& at) { return {name_of(at.end().in_flight.front().verb)}; }
+
+uint32_t newest_request(const Attempt& at, const Tracked& tracked) {
+  return tracked.stories.rend() - std::ranges::find(tracked.stories.rbegin(), tracked.stories.rend(),
+                                                    at.step.actor, &RequestStory::end);
+}
+
+void track_stale_arrival(Tracking& taken) {
+  std::vector<uint32_t>& stale = taken.end().stale;
+  const uint32_t packets = stale.size() - taken.after.ends[taken.step.actor].stale.size();
+  taken.progress().accepted_late += packets;
+  stale.erase(stale.begin() + taken.step.which + 1 - packets, stale.begin() + taken.step.which + 1);
+  taken.note_arrival();
+}
+
+void track_discard(Tracking& taken) {
+  taken.lost = {taken.request};
+  taken.note_packets_taken();
+  if (taken.after.ends[taken.step.actor].error) {
+    taken.fail_all(taken.step.actor);
+  }
+}
+
+constexpr auto kResetTable = std::to_array<Rule>({
+    {.kind = StepKind::kAcceptStale,
+     .enabled =
+         [](const Attempt& at) {
+           return stale_wait(at.fabric, at.state, at.step.actor, at.step.which) == Wait::kNot;
+         },
+     .fire = [](Move& move, Step step) { accept_stale(move, step.actor, step.which); },
+     .subject =
+         [](const Attempt& at) {
+           return arriving(at, at.end().stale[at.step.which], at.queue_pair().ordered_atomics);
+         },
+     .track = track_stale_arrival,
+     .track_violation = [](Tracking& taken) { ++taken.accepted(); }},
+    {.kind = StepKind::kLoseStale,
+     .enabled = [](const Attempt& at) { return !at.end().stale.empty(); },
+     .fire = [](Move& move, Step step) { lose_stale(move.end(step)); },
+     .subject = [](const Attempt& at) { return Subject{name_of(at.end().stale.back().verb)}; },
+     .request = [](const Attempt& at,
+                   const Tracked& tracked) { return tracked.ends[at.step.actor].stale.back(); },
+     .track =
+         [](Tracking& taken) {
+           taken.lost = {taken.request};
+           taken.end().stale.pop_back();
+         }},
+    {.kind = StepKind::kDiscard,
+     .enabled = [](const Attempt& at) { return can_discard(at.program, at.state, at.step.actor); },
+     .fire = [](Move& move, Step step) { discard(move, step.actor); },
+     .subject = oldest_packet,
+     .track = track_discard},
+    {.kind = StepKind::kCatchUp,
+     .enabled = [](const Attempt& at) { return may_be_duplicate(at.program, at.state, at.step.actor); },
+     .fire = [](Move& move, Step step) { move.end(step).displaced = false; },
+     .subject = oldest_packet},
+    {.kind = StepKind::kExpire,
+     .enabled = [](const Attempt& at) { return at.end().has_strays && at.end().requests.empty(); },
+     .fire = [](Move& move, Step step) { move.end(step).has_strays = false; },
+     .request = newest_request},
+});
+
+}  // namespace
+
+constinit const std::span<const Rule> kResetRules = kResetTable;
+
 }  // namespace ringcheck::rules

@@ -1,14 +1,14 @@
-// The rules behind Fabric: for each step of docs/fabric.md, when it is enabled and what it does. They are in
-// thread_rules.cc, request_rules.cc and fault_rules.cc, in the order of that page.
+// The guards and effects that the rules of rule.h are made of, in the order of docs/fabric.md.
 #pragma once
 
 #include "language/evaluate.h"
-#include "reference/fabric/fabric.h"
+#include "reference/fabric/rule.h"
 
 namespace ringcheck::rules {
 
 // One step in the taking.
 struct Move {
+  EndState& end(Step step) const { return state.ends[step.actor]; }
   void reach(uint32_t point) const;
   void write(uint32_t address, int64_t value, uint32_t writer = kNone) const;  // By that thread, if any.
   void violate(ViolationKind kind, std::string message, Location where = {});
@@ -89,6 +89,8 @@ void transmit(EndState& end);
 std::optional<int64_t> update_of(const Packet& packet, int64_t old);
 Wait accept_wait(const Fabric& fabric, const State& state, EndId requester);
 void accept(Move& move, EndId requester);
+// A packet as a trace tells its arrival. An atomic `runs` then, or later.
+Subject arriving(const Attempt& at, const Packet& packet, bool runs);
 // Takes the oldest packet in flight for accepted, with no more effect than that.
 Packet skip_packet(EndState& sender);
 Wait overtake_wait(const Fabric& fabric, const State& state, EndId requester, uint32_t index);
@@ -183,6 +185,7 @@ void update_completion_queues(Move& move);
 
 // Why a notice cannot be accepted at this end.
 Wait receive_wait(const Program& program, const State& state, EndId end);
+const char* remark_on_receive(const Attempt& at);  // What a trace adds to an arrival that needs one.
 void take_receive(Move& move, EndId end);
 void post_receive(Move& move, uint32_t thread, uint32_t index, Location where = {});
 // A notice of this end is refused or dropped, for that reason.

@@ -228,4 +228,88 @@ bool can_place_unordered(const std::vector<Pending>& queue, uint32_t item) {
   });
 }
 
+// The rules.
+
+namespace {
+
+Subject piece_subject(const Attempt& at) {
+  const SrdPiece& piece = at.end().pieces[at.step.which];
+  const std::vector<int64_t>& memory = at.state.memory;
+  // clang-format off
+  switch (at.step.kind == StepKind::kResendWord ? kUnfetched : piece.stage) {
+    case kUnfetched: return {"write_from", piece.local, memory[piece.local]};
+    case kRead: return {"read"};
+    case kUnsampled: return {"read", piece.remote, memory[piece.remote]};
+    case kResult: return {"read", piece.local, piece.value};
+    case kNotice: return {.verb = "notice", .remark = remark_on_receive(at)};
+    default: return {"write", piece.remote, piece.value};
+  }
+  // clang-format on
+}
+
+// A piece's step is told like the one that it stands for on a reliable connection.
+Subject piece_told_as_packet(const Attempt& at) {
+  const PieceStage stage = at.end().pieces[at.step.which].stage;
+  const StepRow& row = kSteps[stage == kUnfetched   ? StepKind::kFetch
+                              : stage == kResult    ? StepKind::kAcknowledge
+                              : stage == kUnsampled ? StepKind::kSample
+                                                    : StepKind::kAccept];
+  Subject subject = piece_subject(at);
+  subject.told = subject.address == kNone ? row.told : row.told_of_word;
+  return subject;
+}
+
+Subject completed_request(const Attempt& at) {
+  return {.verb = "request",
+          .remark = at.end().pieces[at.step.which].stage == kRefused ? ": it found no receive" : ""};
+}
+
+void track_piece(Tracking& taken) {
+  const EndId id = taken.step.actor;
+  const PieceStage stage = taken.before.ends[id].pieces[taken.step.which].stage;
+  const bool is_raised =
+      taken.after.ends[peer_of(id)].placement.size() > taken.before.ends[peer_of(id)].placement.size();
+  if (stage == kWord || stage == kRead || (is_send(taken.story().verb) && is_raised)) {
+    ++taken.accepted();
+  }
+  if (taken.after.ends[id].late_pieces < taken.before.ends[id].late_pieces) {
+    std::erase(taken.end().pieces, taken.request);
+  }
+  taken.progress().accepted -= taken.step.kind == StepKind::kResendWord ? 1 : 0;
+  taken.progress().sampled += stage == kUnsampled ? 1 : 0;
+  taken.note_arrival();
+}
+
+void track_completion(Tracking& taken) {
+  std::erase(taken.end().pieces, taken.request);
+  std::erase(taken.end().requests, taken.request);
+  taken.end().completions.push_back(taken.request);
+  taken.story().fate = Fate::kAcknowledged;
+  if (taken.before.ends[taken.step.actor].pieces[taken.step.which].stage == kRefused) {
+    taken.story().failed = taken.index;
+    taken.failed.push_back(taken.request);
+  }
+}
+
+constexpr Rule piece_rule(StepKind kind, Subject (*subject)(const Attempt&),
+                          void (*track)(Tracking&) = track_piece) {
+  return {.kind = kind,
+          .enabled = [](const Attempt& at) { return piece_wait(at.fabric, at.state, at.step) == Wait::kNot; },
+          .fire = move_piece,
+          .subject = subject,
+          .track = track};
+}
+
+constexpr auto kSrdTable = std::to_array<Rule>({
+    piece_rule(StepKind::kPieceAtRequester, piece_told_as_packet),
+    piece_rule(StepKind::kPieceAtResponder, piece_told_as_packet),
+    piece_rule(StepKind::kRepeatWord, piece_subject),
+    piece_rule(StepKind::kResendWord, piece_subject),
+    piece_rule(StepKind::kCompleteAny, completed_request, track_completion),
+});
+
+}  // namespace
+
+constinit const std::span<const Rule> kSrdRules = kSrdTable;
+
 }  // namespace ringcheck::rules

@@ -76,6 +76,11 @@ struct StateReader {
   std::string_view::const_iterator next;
 };
 
+template <typename... Bases, typename Whole>
+void transfer_bases(Whole& whole, const auto& each) {
+  (each(static_cast<std::conditional_t<std::is_const_v<Whole>, const Bases, Bases>&>(whole)), ...);
+}
+
 template <typename Io, typename Part>
 void transfer(Io& io, Part& part) {
   const auto each = [&io](auto& field) { transfer(io, field); };
@@ -89,6 +94,8 @@ void transfer(Io& io, Part& part) {
   } else if constexpr (std::ranges::range<Part>) {
     io.shape(part);
     std::ranges::for_each(part, each);
+  } else if constexpr (std::is_same_v<std::remove_const_t<Part>, EndState>) {
+    transfer_bases<EndOwed, EndOutbound, EndInbound, EndAtRest>(part, each);
   } else {
     boost::pfr::for_each_field(part, each);
   }
@@ -116,15 +123,14 @@ uint32_t send_places(const EndState& end) {
   return places;
 }
 
-[[gnu::flatten]] void encode(const State& state, std::string& bytes) {
-  StateWriter writer{bytes};
-  transfer(writer, state);
-  bytes.resize(writer.next - bytes.data());
+void encode(const State& state, std::string& bytes) {
+  bytes.clear();
+  put_state(state, bytes);
 }
 
-void put_thread(const ThreadState& thread, std::string& bytes) {
+[[gnu::flatten]] void put_state(const State& state, std::string& bytes) {
   StateWriter writer{bytes, bytes.data() + bytes.size()};
-  transfer(writer, thread);
+  transfer(writer, state);
   bytes.resize(writer.next - bytes.data());
 }
 

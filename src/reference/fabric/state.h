@@ -129,41 +129,74 @@ struct Revocation {
   bool operator==(const Revocation&) const = default;
 };
 
-struct EndState {
+// A field of an end gets its role from the part that declares it. Unless a field of the first three parts is
+// set, the end has no step. Every field is encoded, and is part of the key of merged steps.
+
+// Work that the end owes as a requester.
+struct EndOwed {
+  std::vector<Request> requests;  // Empty once the end is in error.
+  bool operator==(const EndOwed&) const = default;
+};
+
+// What is under way from the end. It holds up the end's `drained`.
+struct EndOutbound {
+  std::vector<Packet> in_flight;       // From this end to its peer.
+  std::vector<Unexecuted> unexecuted;  // At its peer.
+  std::vector<Packet> stale;  // Those that were in flight at a reset. No word among them has a notice.
+  bool has_strays = false;    // Copies of its requests, or responses to them, may be under way.
+  // Under `srd`, in place of packets: those of `requests`, or late ones. Under `ud`, the datagrams in flight.
+  std::vector<SrdPiece> pieces;
+  bool operator==(const EndOutbound&) const = default;
+};
+
+// What it has accepted as a responder, and has yet to show. It holds up its peer's `drained`.
+struct EndInbound {
+  std::vector<Pending> placement;
+  uint32_t delayed = 0;  // So many of the newest notices cannot be received yet.
+  bool operator==(const EndInbound&) const = default;
+};
+
+// What gives the end no step by itself.
+struct EndAtRest {
   bool error = false;
   // As a requester. The send queue is `completions`, then `unsignaled` places, then `requests`.
   std::vector<Completion> completions;
-  uint32_t unsignaled = 0;        // Acknowledged, but held for a later completion.
-  std::vector<Request> requests;  // Empty once the end is in error.
-  std::vector<Packet> in_flight;  // From this end to its peer.
+  uint32_t unsignaled = 0;  // Acknowledged, but held for a later completion.
   // As a responder.
-  std::vector<Pending> placement;
   std::vector<int64_t> notices;
-  uint32_t delayed = 0;  // So many of the newest notices cannot be received yet.
   std::vector<Revocation> revocations;
   uint32_t buffered = 0;  // Places in the send queue that are kept for posts in a store buffer.
   // As a requester again.
-  std::vector<Unexecuted> unexecuted;  // At its peer.
-  uint32_t abandoned = 0;     // So many of the oldest were there when its peer went into error or was reset.
-  std::vector<Packet> stale;  // Those that were in flight at a reset. No word among them has a notice.
-  bool displaced = false;     // A reset has left its peer ahead of it in their sequence numbers.
-  bool has_strays = false;    // Copies of its requests, or responses to them, may be under way.
-  bool rejoining = false;     // It has reset, and its peer has yet to.
-  bool severed = false;       // Its peer has reset, and forgotten an atomic that a request still waits for.
-  uint32_t answered = 0;      // So many of its oldest reads, atomics and flushes no longer hold up a fence.
-  std::vector<Loan> loans;    // One for each place that is taken in the send queue, if the end lends.
-  bool denied = false;        // Its peer has denied the oldest request that is not wholly served.
-  std::vector<SrdPiece> pieces;  // Under `srd`, in place of packets: those of `requests`, or late ones. Under
-                                 // `ud`, the datagrams in flight.
-  uint32_t late_pieces = 0;      // So many of the first belong to requests that have timed out. 0 in error.
-  bool timed_out = false;        // A request has, which `failed` shows as it does an error. False in error.
+  uint32_t abandoned = 0;    // So many of `unexecuted` were there when its peer went into error or was reset.
+  bool displaced = false;    // A reset has left its peer ahead of it in their sequence numbers.
+  bool rejoining = false;    // It has reset, and its peer has yet to.
+  bool severed = false;      // Its peer has reset, and forgotten an atomic that a request still waits for.
+  uint32_t answered = 0;     // So many of its oldest reads, atomics and flushes no longer hold up a fence.
+  std::vector<Loan> loans;   // One for each place that is taken in the send queue, if the end lends.
+  bool denied = false;       // Its peer has denied the oldest request that is not wholly served.
+  uint32_t late_pieces = 0;  // So many of the first pieces are of requests that have timed out. 0 in error.
+  bool timed_out = false;    // A request has, which `failed` shows as it does an error. False in error.
   // Its adapter has died, and gives no more completions. `unsignaled` then counts the places that they would
   // free.
   bool silent = false;
   bool fading = false;  // Its adapter has died, and it can still fall silent.
+  bool operator==(const EndAtRest&) const = default;
+};
+
+// It declares no field of its own.
+struct EndState : EndOwed, EndOutbound, EndInbound, EndAtRest {
   bool has_failed() const { return error || timed_out; }
   bool operator==(const EndState&) const = default;
 };
+
+template <typename Part>
+bool has_any(const EndState& end) {
+  return static_cast<const Part&>(end) != Part();
+}
+
+inline bool is_idle(const EndState& end) {
+  return !has_any<EndOwed>(end) && !has_any<EndOutbound>(end) && !has_any<EndInbound>(end);
+}
 
 struct BufferedStore {
   uint32_t address = 0;
@@ -242,6 +275,11 @@ struct State {
   bool operator==(const State&) const = default;
 };
 
+// Of what the end has sent.
+inline bool has_anything_under_way(const State& state, EndId end) {
+  return has_any<EndOutbound>(state.ends[end]) || has_any<EndInbound>(state.ends[peer_of(end)]);
+}
+
 // How many packets carry the request.
 uint32_t packets_of(const Request& request);
 
@@ -257,8 +295,8 @@ void put_number(int64_t number, std::string& bytes);
 // Replaces `bytes` with an encoding of the state. Two states have the same bytes only if they are equal.
 void encode(const State& state, std::string& bytes);
 
-// Appends a self-delimiting encoding of one thread.
-void put_thread(const ThreadState& thread, std::string& bytes);
+// Appends it instead.
+void put_state(const State& state, std::string& bytes);
 
 // The reverse. `bytes` must begin with what encode() gave.
 void decode(std::string_view bytes, State& state);

@@ -4,6 +4,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/error.h"
+#include "language/frontend.h"
 #include "merge/usage.h"
 #include "reference/fabric/names.h"
 #include "reference/fabric/round_counter.h"
@@ -369,7 +371,7 @@ bool holds(const Fabric& fabric, const State& state, uint32_t thread, EndId end,
     case Condition::kCompletion: return !ends[end].completions.empty();
     case Condition::kNotice: return ends[end].notices.size() > ends[end].delayed;
     case Condition::kInError: return ends[end].has_failed();
-    case Condition::kIsDrained: return ends[end].has_failed() && (ends[end].error || std::ranges::count(self.posts, end, &BufferedPost::end) == 0) && ends[end].in_flight.empty() && ends[end].stale.empty() && !ends[end].has_strays && ends[end].pieces.empty() && ends[end].unexecuted.empty() && ends[peer_of(end)].placement.empty() && ends[peer_of(end)].delayed == 0;
+    case Condition::kIsDrained: return ends[end].has_failed() && (ends[end].error || std::ranges::count(self.posts, end, &BufferedPost::end) == 0) && !has_anything_under_way(state, end);
     case Condition::kRevoked: {
       const Instruction& at = program.threads[thread].code[self.pc];
       return at.code != Code::kFinishRevoke || !has_awaited_words(fabric, state, at.number);
@@ -452,5 +454,67 @@ void commit_store(Move& move, uint32_t thread, uint32_t store) {
     update_completion_queues(move);
   }
 }
+
+// The rules.
+
+namespace {
+
+constexpr uint64_t kMaxChoices = uint64_t{1} << 24;
+
+uint32_t choices_of_thread(const Attempt& at) {
+  if (thread_wait(at.fabric, at.state, at.step.actor) != Wait::kNot) {
+    return 0;
+  }
+  const uint64_t last = last_choice(at.fabric, at.state, at.step.actor);
+  if (last >= kMaxChoices) {
+    throw InputError(
+        fmt::format("{}: error: this `any` has more than {} values",
+                    file_and_line(at.program.variant, at.fabric.instruction(at.state, at.step.actor).where),
+                    kMaxChoices));
+  }
+  return last + 1;
+}
+
+// Of a thread's choices up to its last, only those of a `poll` have gaps.
+bool can_run_thread(const Attempt& at) {
+  const Instruction& next = at.fabric.instruction(at.state, at.step.actor);
+  return thread_wait(at.fabric, at.state, at.step.actor) == Wait::kNot &&
+         at.step.which <= last_choice(at.fabric, at.state, at.step.actor) &&
+         (next.code != Code::kPoll || can_poll(at.state, next.pick, at.step.which));
+}
+
+Subject committed_store(const Attempt& at) {
+  const ThreadState& thread = at.state.threads[at.step.actor];
+  const BufferedStore& store = thread.stores[at.step.which];
+  const auto posts = std::ranges::count(thread.posts, 1U, &BufferedPost::ahead);
+  const uint32_t pool = at.program.arrays[at.fabric.array_of(store.address)].doorbell_of;
+  return {"", store.address, store.value,
+          at.step.which > 0 ? ", ahead of an older store"
+          : posts == 0      ? ""
+          : posts == 1      ? ", and the post behind it goes on"
+                            : ", and the posts behind it go on",
+          pool == kNone ? "" : "makes visible its receive in " + at.program.pools[pool].name};
+}
+
+constexpr auto kThreadTable = std::to_array<Rule>({
+    // A trace tells it by its instruction.
+    {.kind = StepKind::kThread,
+     .choices = choices_of_thread,
+     .enabled = can_run_thread,
+     .fire = [](Move& move, Step step) { run_thread(move, step.actor, step.which); }},
+    {.kind = StepKind::kCommitStore,
+     .choices = [](const Attempt& at) -> uint32_t { return at.state.threads[at.step.actor].stores.size(); },
+     .enabled =
+         [](const Attempt& at) {
+           return can_commit(at.fabric, at.state.threads[at.step.actor], at.step.which);
+         },
+     .fire = [](Move& move, Step step) { commit_store(move, step.actor, step.which); },
+     .subject = committed_store,
+     .track = [](Tracking& taken) { taken.send_posts(taken.after.threads[taken.step.actor].posts.size()); }},
+});
+
+}  // namespace
+
+constinit const std::span<const Rule> kThreadRules = kThreadTable;
 
 }  // namespace ringcheck::rules

@@ -67,4 +67,51 @@ void move_datagram(Move& move, Step step) {
   }
 }
 
+// The rules.
+
+namespace {
+
+Subject moved_datagram(const Attempt& at) {
+  if (at.step.kind == StepKind::kDrop) {
+    return {.verb = "send",
+            .remark = at.state.ends[peer_of(at.step.actor)].error ? ", because the other end is in error"
+                                                                  : ", because its path has failed"};
+  }
+  return {.verb = "send",
+          .remark = kSteps[at.step.kind].actor == StepRow::kPeer ? remark_on_receive(at) : ""};
+}
+
+void track_datagram(Tracking& taken) {
+  const EndId responder = peer_of(taken.step.actor);
+  if (taken.after.ends[responder].placement.size() > taken.before.ends[responder].placement.size()) {
+    taken.accepted() = 1;
+    taken.note_arrival();
+  } else if (kSteps[taken.step.kind].actor != StepRow::kPeer) {
+    taken.lost = {taken.request};
+  }
+  if (taken.step.kind != StepKind::kRepeatDatagram) {
+    taken.end().pieces.erase(taken.end().pieces.begin() + taken.step.which);
+  }
+}
+
+constexpr Rule datagram_rule(StepKind kind) {
+  return {.kind = kind,
+          .enabled = [](const Attempt& at) { return can_move_datagram(at.program, at.state, at.step); },
+          .fire = move_datagram,
+          .subject = moved_datagram,
+          .track = track_datagram};
+}
+
+constexpr auto kUdTable = std::to_array<Rule>({
+    datagram_rule(StepKind::kAcceptDatagram),
+    datagram_rule(StepKind::kRepeatDatagram),
+    datagram_rule(StepKind::kDrop),
+    datagram_rule(StepKind::kDropByLoss),
+    datagram_rule(StepKind::kDropByLinkFailure),
+});
+
+}  // namespace
+
+constinit const std::span<const Rule> kUdRules = kUdTable;
+
 }  // namespace ringcheck::rules

@@ -67,55 +67,19 @@ void add_untransmitted(const EndState& end, std::vector<KeyItem>& items) {
   }
 }
 
+int64_t live_id(const Plan& plan, EndId end, int64_t id) { return plan.usage.ends[end].ids_read ? id : 0; }
+
 class KeyWriter {
  public:
   KeyWriter(const Plan& plan, const Fabric& fabric, const State& state, std::string& bytes)
       : plan_(plan), fabric_(fabric), state_(state), bytes_(bytes) {}
 
+  // The queues that merged steps see less of than a state holds.
   void write() {
-    for (uint32_t address = 0; address < state_.memory.size(); ++address) {
-      put(plan_.usage.arrays[fabric_.array_of(address)].read ? state_.memory[address] : 0);
-    }
-    for (const ThreadState& thread : state_.threads) {
-      put_thread(thread, bytes_);
-    }
     for (EndId end = 0; end < state_.ends.size(); ++end) {
-      put(state_.ends[end].error, state_.ends[end].rejoining, state_.ends[end].severed,
-          state_.ends[end].denied);
       put_stale(state_.ends[end]);
-      put(state_.ends[end].pieces.size(), state_.ends[end].late_pieces);
-      for (const SrdPiece& piece : state_.ends[end].pieces) {
-        put(piece.stage, piece.last, piece.remote, piece.local, piece.value, piece.ahead, piece.resends);
-      }
-      put_all(state_.ends[end].notices);
-      put(state_.ends[end].delayed, state_.ends[end].revocations.size());
-      for (const Revocation& revocation : state_.ends[end].revocations) {
-        put(revocation.region, revocation.ahead);
-      }
-      put(state_.ends[end].loans.size());
-      for (const Loan& loan : state_.ends[end].loans) {
-        put(loan.first, loan.words);
-      }
-      put_completions(end);
       put_requests(end);
       put_items(end);
-    }
-    put(state_.loss, state_.link_failures, state_.nic_failures, state_.fault_fired);
-    put_all(state_.failed_paths);
-    put_all(state_.keys);
-    put_all(state_.receives);
-    for (const std::vector<EndId>& order : state_.completion_orders) {
-      put_all(order);
-    }
-    for (const std::vector<DeviceWord>& queue : state_.device_queues) {
-      put(queue.size());
-      for (const DeviceWord& word : queue) {
-        put(word.address, word.value, word.relaxed);
-      }
-    }
-    for (const StreamState& stream : state_.streams) {
-      put(stream.delivered);
-      put_all(stream.seen);
     }
   }
 
@@ -125,30 +89,11 @@ class KeyWriter {
     (put_number(static_cast<int64_t>(numbers), bytes_), ...);
   }
 
-  template <typename Number>
-  void put_all(const std::vector<Number>& numbers) {
-    put(numbers.size());
-    for (const Number number : numbers) {
-      put(number);
-    }
-  }
-
-  int64_t live_id(EndId end, int64_t id) const { return plan_.usage.ends[end].ids_read ? id : 0; }
-
-  void put_completions(EndId id) {
-    const EndState& end = state_.ends[id];
-    put(end.silent, end.fading, end.timed_out && plan_.directions[id].shows_time_outs);
-    put(end.unsignaled, end.completions.size());
-    for (const Completion& completion : end.completions) {
-      put(completion.status, live_id(id, completion.id), completion.places);
-    }
-  }
-
   void put_requests(EndId id) {
     enum Due : uint8_t { kEnd, kNothing, kReply, kFlush, kSample, kResult, kExecute };
-    put(state_.ends[id].requests.size(), state_.ends[id].answered);
+    put(state_.ends[id].requests.size());
     for (const Request& request : state_.ends[id].requests) {
-      put(request.signaled, live_id(id, request.id), request.accepted == packets_of(request));
+      put(request.signaled, live_id(plan_, id, request.id), request.accepted == packets_of(request));
       if (is_atomic(request.verb) && plan_.directions[id].defers_atomics &&
           request.data[0].stage == Datum::kAwaited) {
         put(kExecute);
@@ -177,7 +122,7 @@ class KeyWriter {
   }
 
   void put_stale(const EndState& end) {
-    put(end.stale.size(), end.displaced, end.has_strays);
+    put(end.stale.size());
     for (const Packet& packet : end.stale) {
       std::vector<KeyItem> items;
       add_packet(packet, items);
@@ -210,7 +155,7 @@ class KeyWriter {
       }
       add_untransmitted(end, items);
     }
-    put(end.unexecuted.size(), end.abandoned);
+    put(end.unexecuted.size());
     for (const auto& [atomic, stale, ahead, awaited] : end.unexecuted) {
       put(stale, atomic.verb, atomic.address, atomic.value, atomic.expected, ahead, awaited);
     }
@@ -230,11 +175,33 @@ class KeyWriter {
   std::string& bytes_;
 };
 
+// Leaves what KeyWriter has not written, and can matter. So a field that is not named here is in the key.
+void keep_the_rest(const Plan& plan, const Fabric& fabric, State& state) {
+  for (uint32_t address = 0; address < state.memory.size(); ++address) {
+    state.memory[address] = plan.usage.arrays[fabric.array_of(address)].read ? state.memory[address] : 0;
+  }
+  for (EndId id = 0; id < state.ends.size(); ++id) {
+    EndState& end = state.ends[id];
+    end.stale.clear();
+    end.requests.clear();
+    end.placement.clear();
+    end.in_flight.clear();
+    end.unexecuted.clear();
+    end.timed_out = end.timed_out && plan.directions[id].shows_time_outs;
+    for (Completion& completion : end.completions) {
+      completion.id = live_id(plan, id, completion.id);
+    }
+  }
+}
+
 }  // namespace
 
 void write_key(const Plan& plan, const Fabric& fabric, const State& state, std::string& bytes) {
   bytes.clear();
-  KeyWriter(plan, fabric, without_dead_values(plan, fabric, state), bytes).write();
+  State live = without_dead_values(plan, fabric, state);
+  KeyWriter(plan, fabric, live, bytes).write();
+  keep_the_rest(plan, fabric, live);
+  put_state(live, bytes);
 }
 
 }  // namespace ringcheck::merged

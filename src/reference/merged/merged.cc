@@ -14,47 +14,28 @@ namespace {
 
 using merged::StepBuilder;
 
-// The order of listing decides which of several shortest traces is found.
-constexpr std::array kOrderOnAnEnd = {ActionKind::kFetch,
-                                      ActionKind::kAccept,
-                                      ActionKind::kAcknowledge,
-                                      ActionKind::kVanish,
-                                      ActionKind::kAtomic,
-                                      ActionKind::kExecute,
-                                      ActionKind::kOvertake,
-                                      ActionKind::kAnswer,
-                                      ActionKind::kNoReceive,
-                                      ActionKind::kPlace,
-                                      ActionKind::kSample,
-                                      ActionKind::kReturn,
-                                      ActionKind::kTimeOut,
-                                      ActionKind::kTimeOutByLoss,
-                                      ActionKind::kTimeOutByLinkFailure,
-                                      ActionKind::kTimeOutOnFailedPath,
-                                      ActionKind::kAcceptStale,
-                                      ActionKind::kLoseStale,
-                                      ActionKind::kDeny,
-                                      ActionKind::kGetDenial,
-                                      ActionKind::kPieceAtRequester,
-                                      ActionKind::kPieceAtResponder,
-                                      ActionKind::kRepeatWord,
-                                      ActionKind::kCompleteAny,
-                                      ActionKind::kResendWord,
-                                      ActionKind::kLand,
-                                      ActionKind::kInvalidate,
-                                      ActionKind::kRaise,
-                                      ActionKind::kAcceptDatagram,
-                                      ActionKind::kRepeatDatagram,
-                                      ActionKind::kDrop,
-                                      ActionKind::kDropByLoss,
-                                      ActionKind::kDropByLinkFailure,
-                                      ActionKind::kDropAtomics,
-                                      ActionKind::kDiscard,
-                                      ActionKind::kCatchUp,
-                                      ActionKind::kExpire};
-static_assert(std::ranges::all_of(kActions, [](ActionKind kind) {
-  return std::ranges::count(kOrderOnAnEnd, kind) == (is_of_end(kActions[kind].step) ? 1 : 0);
-}));
+// The order of listing decides which of several shortest traces is found. The other actions follow in the
+// order of their table.
+// clang-format off
+constexpr std::array kListedFirst = {
+    ActionKind::kFetch, ActionKind::kAccept, ActionKind::kAcknowledge, ActionKind::kVanish, ActionKind::kAtomic,
+    ActionKind::kExecute, ActionKind::kOvertake, ActionKind::kAnswer, ActionKind::kNoReceive, ActionKind::kPlace,
+    ActionKind::kSample, ActionKind::kReturn, ActionKind::kTimeOut, ActionKind::kTimeOutByLoss,
+    ActionKind::kTimeOutByLinkFailure, ActionKind::kTimeOutOnFailedPath, ActionKind::kAcceptStale,
+    ActionKind::kLoseStale, ActionKind::kDeny, ActionKind::kGetDenial, ActionKind::kPieceAtRequester,
+    ActionKind::kPieceAtResponder, ActionKind::kRepeatWord, ActionKind::kCompleteAny, ActionKind::kResendWord,
+    ActionKind::kLand, ActionKind::kInvalidate, ActionKind::kKillAdapter, ActionKind::kFallSilent};
+// clang-format on
+
+template <typename Test>
+std::vector<ActionKind> in_listed_order(Test is_of_actor) {
+  std::vector<ActionKind> kinds;
+  std::ranges::copy_if(kSteps, std::back_inserter(kinds),
+                       [&](ActionKind kind) { return is_action(kind) && is_of_actor(kind); });
+  std::ranges::sort(kinds, {},
+                    [](ActionKind kind) { return std::pair(std::ranges::find(kListedFirst, kind), kind); });
+  return kinds;
+}
 
 // Lists the merged steps out of one state: all, or only the one that is `wanted`.
 class MergedSteps {
@@ -70,38 +51,35 @@ class MergedSteps {
         wanted_(wanted) {}
 
   void list() const {
+    static const auto of_threads = in_listed_order(is_of_thread);
+    static const auto of_ends = in_listed_order(is_of_end);
+    static const auto of_adapters = in_listed_order(is_of_adapter);
     for (uint32_t thread = 0; thread < state_.threads.size(); ++thread) {
-      list(ActionKind::kThread, thread);
-      list(ActionKind::kCommitStore, thread);
+      std::ranges::for_each(of_threads, [&](ActionKind kind) { list(kind, thread); });
     }
     for (EndId end = 0; end < state_.ends.size(); ++end) {
-      const EndState& requester = state_.ends[end];
-      if (!requester.requests.empty() || !requester.in_flight.empty() || !requester.stale.empty() ||
-          requester.has_strays || !requester.pieces.empty() || !requester.unexecuted.empty() ||
-          !state_.ends[peer_of(end)].placement.empty() || state_.ends[peer_of(end)].delayed != 0) {
-        std::ranges::for_each(kOrderOnAnEnd, [&](ActionKind kind) { list(kind, end); });
+      if (has_any<EndOwed>(state_.ends[end]) || has_anything_under_way(state_, end)) {
+        std::ranges::for_each(of_ends, [&](ActionKind kind) { list(kind, end); });
       }
     }
     for (uint32_t adapter = 0; adapter < fabric_.adapters().size(); ++adapter) {
-      list(ActionKind::kKillAdapter, adapter);
-      list(ActionKind::kFallSilent, adapter);
-      list(ActionKind::kDrain, adapter);
+      std::ranges::for_each(of_adapters, [&](ActionKind kind) { list(kind, adapter); });
     }
   }
 
  private:
+  // Only an action that merging changes has a case.
   void list(ActionKind kind, uint32_t actor) const {
     const auto offer_if = [&](bool offered, const auto& act) {
       if (offered) {
         offer(kind, actor, 0, act);
       }
     };
-    const Step literal{kActions[kind].step, actor};
+    const Step literal{kind == ActionKind::kAtomic ? StepKind::kAccept : kind, actor};
     const auto take = [&](StepBuilder& run) { return run.take(literal); };
     // clang-format off
     switch (kind) {
       case ActionKind::kThread: return list_thread(actor);
-      case ActionKind::kCommitStore: return list_commits(actor);
       case ActionKind::kFetch: return list_fetches(actor);
       case ActionKind::kAccept: return offer_if(!plan_.directions[actor].eager, [&](StepBuilder& run) { return run.accept(actor); });
       case ActionKind::kAtomic: return offer_if(!state_.ends[actor].in_flight.empty() && merged::runs_on_accept(plan_, actor, state_.ends[actor].in_flight.front()), take);
@@ -111,24 +89,16 @@ class MergedSteps {
         return offer_if(!plan_.directions[actor].eager, [&](StepBuilder& run) { return run.acknowledge(actor); });
       case ActionKind::kReturn: return list_returns(actor);
       case ActionKind::kVanish: return offer_if(!plan_.directions[actor].eager, take);
-      case ActionKind::kTimeOut: case ActionKind::kTimeOutByLoss: case ActionKind::kTimeOutByLinkFailure:
-      case ActionKind::kTimeOutOnFailedPath: return list_choices(kind, literal, state_.ends[actor].requests.size());
-      case ActionKind::kDrain: return list_drains(actor);
       case ActionKind::kKillAdapter: return list_kill(literal);
-      case ActionKind::kAcceptStale: return list_choices(kind, literal, state_.ends[actor].stale.size());
-      case ActionKind::kDeny: return list_choices(kind, literal, plan_.program.regions.empty() ? 0 : 2);
       case ActionKind::kFallSilent: return list_silences(literal);
-      case ActionKind::kDiscard: case ActionKind::kCatchUp: case ActionKind::kExpire: case ActionKind::kDropAtomics: case ActionKind::kLoseStale: case ActionKind::kGetDenial: return offer_if(fabric_.enabled(state_, literal), take);
       case ActionKind::kPieceAtRequester: case ActionKind::kPieceAtResponder: case ActionKind::kRepeatWord: case ActionKind::kCompleteAny:
-      case ActionKind::kAcceptDatagram: case ActionKind::kRepeatDatagram: case ActionKind::kDrop: case ActionKind::kDropByLoss: case ActionKind::kDropByLinkFailure:
       case ActionKind::kResendWord: return offer_each(kind, actor, start_);
       case ActionKind::kLand: return list_landings(actor);
       case ActionKind::kRaise: case ActionKind::kInvalidate:
         return offer_if(plan_.directions[actor].late_notices, [&](StepBuilder& run) { return run.take({literal.kind, peer_of(actor)}); });
-      case ActionKind::kExecute: return list_choices(kind, literal, state_.ends[actor].unexecuted.size());
-      case ActionKind::kNoReceive: return offer_if(fabric_.enabled(state_, literal), take);
       case ActionKind::kOvertake: return list_overtakes(actor);
       case ActionKind::kAnswer: return offer_if(plan_.directions[actor].fences && !merged::packets_are_dead(plan_, state_, actor), take);
+      default: return list_as_it_is(kind, actor);
     }
     // clang-format on
   }
@@ -204,15 +174,6 @@ class MergedSteps {
     }
   }
 
-  void list_commits(uint32_t thread) const {
-    for (Step step{StepKind::kCommitStore, thread}; step.which < state_.threads[thread].stores.size();
-         ++step.which) {
-      if (fabric_.enabled(state_, step)) {
-        offer(ActionKind::kCommitStore, thread, step.which, [&](StepBuilder& run) { return run.take(step); });
-      }
-    }
-  }
-
   void list_fetches(EndId end) const {
     if (!merged::packets_are_dead(plan_, state_, end)) {
       offer_each(ActionKind::kFetch, end, start_);
@@ -222,7 +183,7 @@ class MergedSteps {
   // One choice for each literal step that the action can end in.
   void offer_each(ActionKind kind, EndId end, const StepBuilder& from) const {
     std::vector<Step> steps;
-    fabric_.list(from.state, kActions[kind].step, end, steps);
+    fabric_.list(from.state, kind == ActionKind::kReturn ? StepKind::kAcknowledge : kind, end, steps);
     for (uint32_t choice = 0; choice < steps.size(); ++choice) {
       offer(kind, end, choice, from, [&](StepBuilder& run) { return run.take(steps[choice]); });
     }
@@ -309,20 +270,12 @@ class MergedSteps {
     }
   }
 
-  // The action's choice is its literal step's.
-  void list_choices(ActionKind kind, Step step, uint32_t choices) const {
-    for (; step.which < choices; ++step.which) {
-      if (fabric_.enabled(state_, step)) {
-        offer(kind, step.actor, step.which, [&](StepBuilder& run) { return run.take(step); });
-      }
-    }
-  }
-
-  void list_drains(uint32_t adapter) const {
+  // The action's choice is its literal step's, and an adapter goes by its first end.
+  void list_as_it_is(ActionKind kind, uint32_t actor) const {
     std::vector<Step> steps;
-    fabric_.list(state_, StepKind::kDrain, adapter, steps);
+    fabric_.list(state_, kind, actor, steps);
     for (const Step step : steps) {
-      offer(ActionKind::kDrain, fabric_.adapters()[adapter].ends.front(), step.which,
+      offer(kind, is_of_adapter(kind) ? fabric_.adapters()[actor].ends.front() : actor, step.which,
             [&](StepBuilder& run) { return run.take(step); });
     }
   }

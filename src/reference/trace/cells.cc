@@ -124,7 +124,7 @@ std::vector<Cell> Cells::show_thread(uint32_t thread, const State& state) const 
 
 std::vector<Cell> Cells::show_end(EndId id, const State& state) const {
   const EndState& end = state.ends[id];
-  const History::EndNumbers& numbers = history_.numbers(id);
+  const EndNumbers& numbers = history_.numbers(id);
   const std::string owner = end_name(fabric_.program(), id);
   std::vector<Cell> cells = {{Cell::kQueue, owner, "state",
                               end.error       ? "in error"

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "reference/fabric/tracking.h"
 #include "reference/trace/trace.h"
 
 namespace ringcheck {
@@ -17,34 +18,8 @@ struct Lane {
   std::string name;  // "producer", "tx adapter 0", "rx memory".
 };
 
-// What became of a request. All but the first two are fates of a request that ended in an error completion.
-enum class Fate : uint8_t {
-  kOutstanding,  // Neither acknowledged nor failed when the trace ends.
-  kAcknowledged,
-  kAcknowledgementLost,  // It ran, and only the acknowledgement was lost.
-  kRanInPart,
-  kNeverRan,
-  kArrivedLate,    // It ran, at least in part, after the error.
-  kStillInFlight,  // It has not run when the trace ends, but still may.
-};
-
 // "it ran, and only the acknowledgement was lost".
 std::string_view describe(Fate fate);
-
-// Requests are numbered from 1 in the order of their posts: request #n is Narration::requests[n - 1].
-struct RequestStory {
-  uint32_t thread = 0;
-  EndId end = 0;
-  Verb verb = Verb::kWrite;
-  Location where;
-  std::string text;  // "fetch_add(link[0], rx.tail, 1)".
-  Fate fate = Fate::kOutstanding;
-  uint32_t posted = 0;             // Indices in Narration::events.
-  uint32_t failed = kNone;         // Where it became an error completion.
-  uint32_t repeats = kNone;        // The number of the failed request that this one posts again.
-  bool lost_with_adapter = false;  // Accepted, but not all visible when the responder's adapter died.
-  uint32_t notation = kNone;       // Of its notice, as in Type.
-};
 
 // One thing that a stepping view shows. The first Program::words cells are the words of memory, by address.
 struct Cell {

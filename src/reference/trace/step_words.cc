@@ -78,153 +78,6 @@ StepWords words_for_thread(const Fabric& fabric, const State& before, Step step,
   return words;
 }
 
-// What a step of the fabric works on.
-struct Subject {
-  std::string_view verb;
-  uint32_t address = kNone;  // Of the word that it moves.
-  int64_t value = 0;
-  std::string remark;
-};
-
-Subject arriving(const State& before, EndId end, const Packet& packet, bool runs) {
-  Subject subject{name_of(packet.verb), has_target(packet.verb) ? packet.address : kNone};
-  subject.remark = before.ends[end].error ? ", after its sender's error" : "";
-  if (is_atomic(packet.verb) && runs) {
-    const int64_t old = before.memory[packet.address];
-    subject.remark +=
-        fmt::format(": it reads {}{}", old, rules::update_of(packet, old) ? "" : ", so the compare fails");
-  }
-  return subject;
-}
-
-// A piece's step is told like the one that it stands for on a reliable connection.
-StepKind told_as(const State& before, Step step) {
-  if (step.kind != StepKind::kPieceAtRequester && step.kind != StepKind::kPieceAtResponder) {
-    return step.kind;
-  }
-  const PieceStage stage = before.ends[step.actor].pieces[step.which].stage;
-  return stage == PieceStage::kUnfetched   ? StepKind::kFetch
-         : stage == PieceStage::kResult    ? StepKind::kAcknowledge
-         : stage == PieceStage::kUnsampled ? StepKind::kSample
-                                           : StepKind::kAccept;
-}
-
-Subject subject_of_piece(const Program& program, const State& before, Step step) {
-  const SrdPiece& piece = before.ends[step.actor].pieces[step.which];
-  if (step.kind == StepKind::kCompleteAny) {
-    return {.verb = "request", .remark = piece.stage == PieceStage::kRefused ? ": it found no receive" : ""};
-  }
-  if (step.kind == StepKind::kResendWord) {
-    return {"write_from", piece.local, before.memory[piece.local]};
-  }
-  // clang-format off
-  switch (piece.stage) {
-    case PieceStage::kUnfetched: return {"write_from", piece.local, before.memory[piece.local]};
-    case PieceStage::kRead: return {"read"};
-    case PieceStage::kUnsampled: return {"read", piece.remote, before.memory[piece.remote]};
-    case PieceStage::kResult: return {"read", piece.local, piece.value};
-    case PieceStage::kNotice: return {.verb = "notice", .remark = rules::receive_wait(program, before, peer_of(step.actor)) == rules::Wait::kNot ? "" : ", but drops it for want of a receive"};
-    default: return {"write", piece.remote, piece.value};
-  }
-  // clang-format on
-}
-
-Subject subject_of_datagram(const Program& program, const State& before, Step step) {
-  const EndId responder = peer_of(step.actor);
-  if (step.kind == StepKind::kDrop) {
-    return {.verb = "send",
-            .remark = before.ends[responder].error ? ", because the other end is in error"
-                                                   : ", because its path has failed"};
-  }
-  const bool is_dropped = kSteps[step.kind].actor == StepRow::kPeer &&
-                          rules::receive_wait(program, before, responder) != rules::Wait::kNot;
-  return {.verb = "send", .remark = is_dropped ? ", but drops it for want of a receive" : ""};
-}
-
-Subject subject_of(const Fabric& fabric, const State& before, Step step) {
-  const StepRow& row = kSteps[step.kind];
-  if (step.kind == StepKind::kCommitStore) {
-    const BufferedStore& store = before.threads[step.actor].stores[step.which];
-    const auto posts = std::ranges::count(before.threads[step.actor].posts, 1U, &BufferedPost::ahead);
-    return {"", store.address, store.value,
-            step.which > 0 ? ", ahead of an older store"
-            : posts == 0   ? ""
-            : posts == 1   ? ", and the post behind it goes on"
-                           : ", and the posts behind it go on"};
-  }
-  if (step.kind == StepKind::kDrain) {
-    const DeviceWord& word = before.device_queues[step.actor][step.which];
-    return {"", word.address, word.value};
-  }
-  if (step.kind == StepKind::kKillAdapter) {
-    return {.remark = step.which == 0   ? ""
-                      : step.which == 1 ? ", and gives no more completions"
-                                        : ", and gives only some more completions"};
-  }
-  if (step.kind == StepKind::kFallSilent) {
-    return {.remark = " on " +
-                      fabric.program().queue_pair_of(rules::end_to_fall_silent(fabric, before, step)).name};
-  }
-  if (step.kind == StepKind::kDiscard || step.kind == StepKind::kCatchUp) {
-    return {name_of(before.ends[step.actor].in_flight.front().verb)};
-  }
-  if (row.subject == StepRow::kItem) {
-    const Pending& item = before.ends[step.actor].placement[step.which];
-    return {"", item.kind == Pending::kNotice ? kNone : item.address, item.value};
-  }
-  if (row.subject == StepRow::kNoRequest || row.subject == StepRow::kOldestPacket) {
-    return step.kind == StepKind::kAccept
-               ? arriving(before, step.actor, before.ends[step.actor].in_flight.front(),
-                          fabric.program().queue_pair_of(step.actor).ordered_atomics)
-               : Subject();
-  }
-  if (row.subject == StepRow::kAcceptedNotice) {
-    const EndState& end = before.ends[step.actor];
-    return step.kind == StepKind::kRaise ? Subject{.value = end.notices.end()[-int64_t{end.delayed}]}
-                                         : Subject{"send"};
-  }
-  if (row.subject == StepRow::kPiece) {
-    return subject_of_piece(fabric.program(), before, step);
-  }
-  if (row.subject == StepRow::kDatagram) {
-    return subject_of_datagram(fabric.program(), before, step);
-  }
-  if (step.kind == StepKind::kDeny) {
-    return {name_of(rules::denied_by(fabric.program(), before, step).verb)};
-  }
-  if (step.kind == StepKind::kLoseStale) {
-    return {name_of(before.ends[step.actor].stale.back().verb)};
-  }
-  if (step.kind == StepKind::kAcceptStale) {
-    return arriving(before, step.actor, before.ends[step.actor].stale[step.which],
-                    fabric.program().queue_pair_of(step.actor).ordered_atomics);
-  }
-  if (row.subject == StepRow::kAnyPacket) {
-    Subject subject = arriving(before, step.actor, before.ends[step.actor].in_flight[step.which], false);
-    subject.remark += step.which == 0 ? ", ahead of its notice" : ", ahead of earlier packets";
-    return subject;
-  }
-  if (row.subject == StepRow::kUnexecuted) {
-    const Packet& atomic = before.ends[step.actor].unexecuted[step.which].packet;
-    return step.kind == StepKind::kExecute ? arriving(before, step.actor, atomic, true)
-                                           : Subject{name_of(atomic.verb), atomic.address};
-  }
-  const Request& request = before.ends[step.actor].requests[rules::request_of(before, step)];
-  const Access words = kVerbs[request.verb].words;
-  Subject subject{name_of(request.verb)};
-  if (const int roles = (row.words.reads & words.reads) | (row.words.writes & words.writes);
-      roles != 0 && !has_landed(request)) {
-    subject.address = ((roles & Access::kLocal) != 0 ? request.local : request.remote) + step.which;
-    subject.value = reads_memory(step.kind)
-                        ? rules::adapter_reads(fabric, before, scene_of(step), subject.address)
-                        : request.data[step.which].value;
-  }
-  if (step.kind == StepKind::kTransmit && packets_of(request) > 1) {
-    subject.remark = fmt::format(", packet {} of {}", request.transmitted + 1, packets_of(request));
-  }
-  return subject;
-}
-
 }  // namespace
 
 PostWords words_for_post(const Fabric& fabric, const State& state, uint32_t thread) {
@@ -270,18 +123,7 @@ StepWords words_for(const Fabric& fabric, const State& before, Step step, const 
   if (step.kind == StepKind::kThread) {
     return words_for_thread(fabric, before, step, effects.result, label, notation);
   }
-  Subject subject = subject_of(fabric, before, step);
-  if ((step.kind == StepKind::kPlace || step.kind == StepKind::kAcknowledge ||
-       step.kind == StepKind::kLand) &&
-      subject.address != kNone && fabric.program().arrays[fabric.array_of(subject.address)].device) {
-    subject.remark += ", into its device queue";
-  }
-  if (step.kind == StepKind::kCommitStore) {
-    if (const uint32_t pool = fabric.program().arrays[fabric.array_of(subject.address)].doorbell_of;
-        pool != kNone) {
-      return {"makes visible its receive in " + fabric.program().pools[pool].name, subject.remark};
-    }
-  }
+  const rules::Subject subject = rules::rule_of(step.kind).subject({fabric, before, step});
   const QueuePair none;
   const QueuePair& queue_pair = is_of_end(step.kind) ? fabric.program().queue_pair_of(step.actor) : none;
   const std::string word = subject.address == kNone ? "" : word_name(fabric, subject.address);
@@ -293,14 +135,10 @@ StepWords words_for(const Fabric& fabric, const State& before, Step step, const 
                        fmt::arg("request", request), fmt::arg("qp", queue_pair.name),
                        fmt::arg("path", queue_pair.path_number));
   };
-  if (step.kind == StepKind::kAcknowledge && queue_pair.is_ud()) {
-    return {fill("completes {request} on {qp}"), ", which says only that it was sent"};
-  }
-  if (step.kind == StepKind::kTimeOut && !before.ends[peer_of(step.actor)].error) {
-    return {fill("times out on {qp}"), ", because only one end has been reset"};
-  }
-  const std::string_view told =
-      word.empty() ? kSteps[told_as(before, step)].told : kSteps[told_as(before, step)].told_of_word;
+  const StepRow& row = kSteps[step.kind];
+  const std::string_view told = !subject.told.empty() ? subject.told
+                                : word.empty()        ? row.told
+                                                      : row.told_of_word;
   const size_t bar = told.find('|');
   return {fill(told.substr(0, bar)), (bar == told.npos ? "" : fill(told.substr(bar + 1))) + subject.remark};
 }

@@ -169,7 +169,7 @@ void Summary::watch_run(const State& before, const Packet& packet, uint32_t numb
 
 void Summary::watch_srd(const State& before, const Event& event, uint32_t index) {
   const Step step = event.step;
-  const History::EndNumbers& left = history_.numbers(step.actor);
+  const EndNumbers& left = history_.numbers(step.actor);
   const auto tell_passing = [&](std::string_view did, uint32_t earlier) {
     if (earlier < event.request) {
       found_[Hazard::kOutOfOrder] = {index, fmt::format("{} {} before {}: transport = srd keeps no order.",
@@ -204,7 +204,7 @@ void Summary::watch_srd(const State& before, const Event& event, uint32_t index)
 void Summary::watch_ud(const State& before, const Event& event, uint32_t index) {
   const Program& program = fabric_.program();
   const Step step = event.step;
-  const History::EndNumbers& left = history_.numbers(step.actor);
+  const EndNumbers& left = history_.numbers(step.actor);
   const auto tell = [&](Hazard hazard, std::string_view what) {
     found_[hazard] = {index, fmt::format("{} {}.", named(event.request), what)};
   };

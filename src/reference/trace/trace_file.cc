@@ -87,7 +87,7 @@ uint32_t number_at(const Json& object, const char* key) {
 Step parse_step(std::string_view text) {
   const std::string_view name = text.substr(0, text.find(' '));
   const std::optional<StepKind> kind = kSteps.find(name);
-  if (!kind) {
+  if (!kind || !is_literal(*kind)) {
     reject("it has an unknown kind of step");
   }
   Step step{*kind};
