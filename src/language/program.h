@@ -89,6 +89,8 @@ struct Expr {
   uint32_t mod = kNone;  // What a kWrap stores to, as in Type.
 };
 
+inline constexpr std::string_view kHostsLock = "(lock)";
+
 // A `mem` declaration. A single word is an array of one.
 struct Array {
   std::string name;
@@ -100,8 +102,8 @@ struct Array {
   int64_t initial = 0;
   uint32_t region = kNone;
   bool device = false;   // What adapters write here goes through their device queues.
-  bool is_lock = false;  // Nobody declared it: it is what the `atomic` blocks of its host take.
-  // Nor this one, if it names a pool: a store to it adds a receive there as it reaches memory.
+  bool is_lock = false;  // It is what `atomic` blocks take: a `lock`, or else it has the name kHostsLock.
+  // Nobody declared it, if this names a pool: a store to it adds a receive there as it reaches memory.
   uint32_t doorbell_of = kNone;
 };
 
@@ -264,6 +266,8 @@ struct Instruction {
   uint32_t id_variable = kNone;
   uint32_t which_variable = kNone;
   uint32_t number = 0;
+  uint32_t date = kNone;        // Under `arm`: the one of Thread::dates that it sets,
+  std::vector<uint32_t> after;  // and those that it depends on. See passes/dates.cc.
   ExprId index = kNone;
   ExprId value = kNone;
   ExprId last = kNone;
@@ -282,6 +286,7 @@ struct Thread {
   uint32_t host = 0;
   bool is_service = false;
   std::vector<Variable> variables;
+  std::vector<uint32_t> dates;    // The size of each.
   std::vector<Instruction> code;  // Starts at 0.
   uint32_t loops = 0;             // How many loops count their rounds: those with a round that takes no step.
   bool stores_privately = false;  // Nothing can tell how large its store buffer is.

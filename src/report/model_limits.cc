@@ -28,8 +28,8 @@ class ModelLimits {
     add_settings();
     add_queues();
     add_faults();
-    add_if(std::ranges::any_of(program_.arrays, &Array::is_lock),
-           "all the `atomic` blocks of a host share one lock");
+    add_if(std::ranges::count(program_.arrays, kHostsLock, &Array::name) != 0,
+           "the `atomic` blocks of a host that name no lock share one lock");
     add_if(has_step(program_, Code::kQuiet),
            "a timer that waits for `quiet()` outlasts all that is under way");
     return std::move(phrases_);

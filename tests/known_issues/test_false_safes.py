@@ -2,18 +2,6 @@
 from known_bugs import check, expect, known_bug
 
 
-@known_bug("core-07-atomic-is-one-lock")
-def test_two_threads_race_under_two_locks(tmp_path):
-    """The second thread takes another lock than the first, and `atomic` cannot say so."""
-    text = """fabric { } host h { mem count: 0..2; mem other_lock: 0..1; }
-        process first on h { atomic { var n: 0..2 = count; count = n + 1; } }
-        process second on h { %s { var n: 0..2 = count; count = n + 1; } }
-        final h.count == 2;"""
-    spelled_out = check(tmp_path, text % "if (cpu_compare_swap(other_lock, 0, 1) == 0)")
-    assert spelled_out["violation"]["kind"] == "final"
-    expect(check(tmp_path, text % "atomic")["verdict"], right="violation", known="safe")
-
-
 @known_bug("verdicts-new-credit-outruns-efas-doorbell")
 def test_a_credit_on_another_path_outruns_a_receive_on_efa(tmp_path):
     text = """fabric { } host tx { mem credit: bool; } host rx { } receives pool on rx: 1 = 0;

@@ -61,13 +61,52 @@ TEST(Errors, InTimersAssumptionsAndAtomicBlocks) {
                                            {"assume();", "'assume' takes 1 argument, not 0"},
                                            {"v = assume(true);", "'assume' gives no value"},
                                            {"await (locked());", "it can only load, test and compute"},
-                                           {"atomic w = 1;", "'atomic' takes only a block"},
-                                           {"atomic (w) { }", "'atomic' takes only a block"},
+                                           {"atomic w = 1;", "'atomic' takes a block"},
+                                           {"atomic (w) { }", "'w' is a word, not a lock"},
                                            {"assume w;", "'assume' takes its condition in parentheses"},
                                            {"forall (i in 0..1) { }", "to repeat statements, use `for"},
                                            {"await (exists i in 0..1: w);", "as in `exists (i in 0..3) E`"},
                                            {"atomc { }", "did you mean 'atomic'?"}}) {
     EXPECT_THAT(error_in(body), HasSubstr(message)) << body;
+  }
+}
+
+TEST(Errors, InLocks) {
+  const std::string start =
+      "fabric { } host h { mem w: bool; } host g { }\nlock mine on h; lock lanes[2] on h; lock theirs on "
+      "g;\n";
+  for (const auto& [body, message] :
+       Cases{{"atomic (mime) { }", "unknown lock 'mime'; did you mean 'mine'?"},
+             {"atomic (theirs) { }", "'theirs' is on 'g', but this thread runs on 'h'"},
+             {"atomic (lanes) { }", "'lanes' is an array, and needs one index"},
+             {"atomic (lanes[2]) { }", "the index 2 is outside 'lanes'"},
+             {"var i: 0..1; atomic (lanes[i]) { }", "a constant is needed here"},
+             {"atomic (mine, theirs) { }", "expected ')'"},
+             {"atomic () { }", "expected a name"},
+             {"w = mine;", "'mine' is a lock"},
+             {"mine = 1;", "'mine' is a lock"},
+             {"var held: lock;", "only a routine's parameter can have the type lock"},
+             {"lock local on h;", "belongs at top level"}}) {
+    EXPECT_THAT(error_of(start + "process p on h { " + body + " }"),
+                testing::AllOf(StartsWith("t.ring:3:"), HasSubstr(message)));
+  }
+  for (const auto& [declaration, message] : Cases{{"lock mine on g;", "'mine' is already declared on line 2"},
+                                                  {"lock w on h;", "'w' is already a word of 'h'"},
+                                                  {"lock more;", "expected 'on'"},
+                                                  {"lock more on w;", "unknown host 'w'"},
+                                                  {"lock more[253] on h;", "limit of 256 locks"}}) {
+    EXPECT_THAT(error_of(start + declaration), testing::AllOf(StartsWith("t.ring:3:"), HasSubstr(message)));
+  }
+}
+
+TEST(Errors, SpareWhatIsNamedLock) {
+  for (const char* text :
+       {"host h { mem lock: bool; } process p on h { lock = cpu_compare_swap(lock, 0, 1); }",
+        "host lock { } fn lock_it() { } process p on lock { var lock: bool; lock = true; }",
+        "host h { } fn lock() { } fn atomic(a: bool) { } process p on h { lock(); atomic((true)); }",
+        "enum lock { FREE, HELD } host h { } fn f(a: lock) { } process p on h { f(HELD); }",
+        "host h { } lock lock on h; process p on h { atomic (lock) { atomic { } } }"}) {
+    EXPECT_EQ(error_of(std::string("fabric { } ") + text), "accepted");
   }
 }
 

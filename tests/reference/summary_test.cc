@@ -59,6 +59,18 @@ TEST(Summary, SaysWhatAnAtomicBlockDoesNotKeepOut) {
               Not(HasSubstr(note)));
 }
 
+TEST(Summary, NamesLocks) {
+  const std::string locks = "lock one on rx; lock two on rx;";
+  EXPECT_THAT(told(two_hosts("", "",
+                             locks + "process p on rx { atomic (one) { atomic (two) { } } }"
+                                     "process r on rx { atomic (two) { atomic (one) { } } }")),
+              testing::AllOf(HasSubstr("for the lock two; r waits"), HasSubstr("for the lock one")));
+  EXPECT_THAT(told(two_hosts("", "",
+                             locks + "process p on rx { atomic (one) { x = 1; x = 0; } }"
+                                     "process r on rx { atomic (two) { assert(x == 0); } }")),
+              HasSubstr("p held the lock one"));
+}
+
 TEST(Summary, SaysThatAFinalWaitsForNoService) {
   EXPECT_THAT(told(two_hosts("", "", "process p on tx { } service s on rx { x = 1; } final rx.x == 1;")),
               HasSubstr("but a `final` waits for no `service`"));

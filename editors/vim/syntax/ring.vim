@@ -14,7 +14,7 @@ syntax keyword ringConstant true false OK RETRY_EXC FLUSHED RNR_EXC ACCESS
 
 " These words are free for use as names, so they are matched only where they have their meaning.
 syntax match ringStatement '\v(^|[;{}])\s*\zs(progress|load_fence|store_fence)\ze\s*;'
-syntax match ringStatement '\v(^|[;{}])\s*\zsatomic\ze\s*\{'
+syntax match ringStatement '\v(^|[;{}])\s*\zsatomic\ze\s*(\([^;{]*\)\s*)?\{'
 syntax match ringCall '\v<(write|write_from|read|fetch_add|compare_swap|cpu_fetch_add|cpu_compare_swap|flush|send|poll|recv|post_recv|close|reset|revoke|settle)\ze\s*\('
 syntax match ringCall '\v<(has_completion|has_notice|has_room|failed|drained|quiet|deliver|assert|assume|any|min|max)\ze\s*\('
 syntax match ringSetting '\v<(loss|link_failures|nic_failures|cpu|stores|ownership|path|reliable|depth)\ze\s*\=\=@!'
@@ -22,10 +22,10 @@ syntax match ringSetting '\v<(when_full|placement|notice|signaled|fence|id|imm|s
 syntax match ringSetting '\v<(frees|unplaced|atomics|landing|arrival|receives|rnr)\ze\s*\=\=@!'
 syntax match ringConstant '\v<(poll|ack|fail)\ze\s*;'
 syntax match ringConstant '\v<(tso|sc|arm|wait|overflow|message|word|any|ordered|early|rc|srd|ud|fresh|same)\ze\s*;'
-syntax match ringDeclaration '\v<(completions|receives|region)\ze\s+\w+(\[.*\])?\s+on>'
+syntax match ringDeclaration '\v<(completions|receives|region|lock)\ze\s+\w+(\[.*\])?\s+on>'
 syntax match ringDeclaration '\v<struct\ze\s+\w+\s*\{'
 syntax match ringRepeat '\v<(forall|exists)\ze\s*\(\s*\w+\s+in>'
-syntax match ringType '\v:\s*\zs(completions|receives|region)\ze\s*[,)]'
+syntax match ringType '\v:\s*\zs(completions|receives|region|lock)\ze\s*[,)]'
 syntax match ringSetting '\v<(completions|transport|reuse|key|revoke)\ze\s*\=\=@!'
 
 syntax match ringNumber '\v<(0[xX]\x+|\d+)>'

@@ -115,8 +115,8 @@ void StoreBuffer::commit(Value store, const std::vector<DirectionCode>& directio
     code_.for_range(0, store, [&](Value older) {
       code_.leave_if(stores.get(code_, older, Part::kFence), kNoMoreChoices);
       code_.leave_if(stores.get(code_, older, Part::kAddress) == address, kTryNextChoice);
-      if (state_.lock != kNone) {
-        code_.leave_if(address == state_.lock, kTryNextChoice);
+      for (const uint32_t lock : state_.locks) {
+        code_.leave_if(address == lock, kTryNextChoice);
       }
     });
     stores.set(code_, store - 1, Part::kFence, stores.get(code_, store, Part::kFence));

@@ -422,9 +422,9 @@ void lay_out_thread(const Plan& plan, uint32_t id, ThreadLayout& layout, Packer&
       packer.add(layout.arrays[variable] = Column(range_of(declared.type), declared.size), component);
     }
   }
-  for (const Instruction& at : thread.code) {
-    if (is_on_lock(program, at) && layout.stored.has(at.word.array)) {
-      layout.lock = layout.stored.base(at.word.array);
+  for (const uint32_t array : layout.stored.arrays()) {
+    if (program.arrays[array].is_lock) {
+      layout.locks.push_back(layout.stored.base(array));
     }
   }
   layout.stores.range(Part::kAddress) = layout.stored.range();

@@ -177,7 +177,7 @@ struct ThreadLayout {
   std::map<uint32_t, Column> arrays;  // By variable.
   Queue stores;
   AddressSpace stored;
-  uint32_t lock = kNone;  // Its address among those. A store to it passes no other.
+  std::vector<uint32_t> locks;  // Their addresses among those. A store to one passes no other.
   PostBufferLayout buffered;
   std::map<uint32_t, OldValuesLayout> old_values;  // By array.
 

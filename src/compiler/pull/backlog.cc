@@ -248,7 +248,7 @@ void Backlog::read_commits(uint32_t thread) {
       --older;
     }
     const bool bars = table_.program.cpu != Cpu::kArm || own.stores.read(state_, index, Part::kFence) != 0;
-    const bool unlocks = own.stores.read(state_, index, Part::kAddress) == own.lock;
+    const bool unlocks = std::ranges::count(own.locks, own.stores.read(state_, index, Part::kAddress)) != 0;
     key.add((bars ? kBars : 0) | (unlocks ? kPassesNone : 0) | (older > barrier ? older : 0));
     barrier = bars ? index + 1 : barrier;
   }

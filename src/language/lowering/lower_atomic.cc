@@ -1,6 +1,9 @@
-// An `atomic` block takes its host's lock, a spin lock: a compare-and-swap takes it, and a store releases it.
+// An `atomic` block takes a spin lock: a compare-and-swap takes it, and a store releases it.
 // The lock is a word like any other, except that under `cpu = arm` a store to it passes nothing.
+#include <algorithm>
+
 #include "language/lowering/lowering.h"
+#include "language/lowering/resources.h"
 
 namespace ringcheck::language {
 namespace {
@@ -10,10 +13,20 @@ constexpr std::string_view kOfLock = "lock";  // As the text of a fence.
 }  // namespace
 
 void Lowering::atomic(const Statement& statement) {
-  if (locked_) {
+  const uint32_t lock = statement.operands.empty()
+                            ? hosts_lock(builder_.program, thread_.host)
+                            : named_lock(builder_, *scope_, statement.operands[0], thread_.host);
+  if (std::ranges::count(held_, lock) != 0) {
     return block(statement.arms[0].body);
   }
-  const Location where = statement.where;
+  take_lock(lock, statement.where);
+  held_.push_back(lock);
+  block(statement.arms[0].body);
+  held_.pop_back();
+  unlock(lock, statement.where);
+}
+
+void Lowering::take_lock(uint32_t lock, Location where) {
   const Pc spin = out_.label(where);
   const Pc taken = out_.label(where);
   const uint32_t was_held = out_.temporary();
@@ -23,29 +36,22 @@ void Lowering::atomic(const Statement& statement) {
              .variable = was_held,
              .value = out_.constant(1, where),
              .last = out_.constant(0, where),
-             .word = {builder_.lock_of(thread_.host)}});
+             .word = {lock}});
   out_.branch(out_.read(was_held, where), spin, taken, where);
   out_.place(taken);
   out_.emit({.code = Code::kLoadFence, .where = where, .text = std::string(kOfLock)});
-  locked_ = true;
-  block(statement.arms[0].body);
-  locked_ = false;
-  unlock(where);
 }
 
-void Lowering::unlock(Location where) {
+void Lowering::unlock(uint32_t lock, Location where) {
   if (builder_.program.old.unlock_is_fence) {
     out_.emit({.code = Code::kStoreFence, .where = where, .text = std::string(kOfLock)});
   }
-  out_.emit({.code = Code::kStore,
-             .where = where,
-             .value = out_.constant(0, where),
-             .word = {builder_.lock_of(thread_.host)}});
+  out_.emit({.code = Code::kStore, .where = where, .value = out_.constant(0, where), .word = {lock}});
 }
 
-void Lowering::leave_for(Pc target, bool locked_there, Location where) {
-  if (locked_ && !locked_there) {
-    unlock(where);
+void Lowering::leave_for(Pc target, size_t locks_there, Location where) {
+  for (size_t index = held_.size(); index-- > locks_there;) {
+    unlock(held_[index], where);
   }
   out_.jump(target);
 }

@@ -193,7 +193,7 @@ ExprId Lowering::inline_routine(const Symbol& symbol, const Node& call, bool nee
     body.declare(parameter.name, std::move(variable));
   }
 
-  Frame frame{.routine = &routine, .exit = out_.label(routine.end), .locked = locked_};
+  Frame frame{.routine = &routine, .exit = out_.label(routine.end), .locks = held_.size()};
   if (routine.result) {
     frame.result = {.kind = Symbol::kVariable,
                     .type = builder_.stored_type(*routine.result, signature, routine.name.text + "()"),

@@ -95,6 +95,8 @@ class Declarations {
         return declare_shared_queue(builder_, declaration);
       case Declaration::kRegion:
         return declare_region(builder_, declaration);
+      case Declaration::kLock:
+        return declare_lock(builder_, declaration);
     }
   }
 

@@ -108,7 +108,7 @@ void Lowering::unrolled_loop(const Statement& statement) {
   const Pc exit = out_.label(statement.where);
   for (int64_t i = 0; i < values.count; ++i) {
     const Pc again = out_.label(statement.where);
-    frames_.back().loops.push_back({again, exit, locked_});
+    frames_.back().loops.push_back({again, exit, held_.size()});
     with_constant(statement.binding->name, values.first + i, [&] { block(statement.arms[0].body); });
     frames_.back().loops.pop_back();
     out_.place(again);

@@ -219,7 +219,7 @@ void Lowering::counted_loop(const Statement& statement) {
 
 void Lowering::rounds(const Block& body, uint32_t number, Pc exit, Location where) {
   const Pc again = out_.label(where);
-  frames_.back().loops.push_back({again, exit, locked_});
+  frames_.back().loops.push_back({again, exit, held_.size()});
   block(body);
   frames_.back().loops.pop_back();
   out_.place(again);
@@ -232,7 +232,7 @@ void Lowering::leave_round(const Statement& statement) {
   if (loops.empty()) {
     refuse(statement.where, "'{}' is outside any loop", breaks ? "break" : "continue");
   }
-  leave_for(breaks ? loops.back().exit : loops.back().again, loops.back().locked, statement.where);
+  leave_for(breaks ? loops.back().exit : loops.back().again, loops.back().locks, statement.where);
 }
 
 void Lowering::return_from(const Statement& statement) {
@@ -250,7 +250,7 @@ void Lowering::return_from(const Statement& statement) {
     set_variable({&frame.result}, right_side(statement.operands[0]), subject, statement.where);
     check_record(frame.result.type, statement.operands[0]);
   }
-  leave_for(frame.exit, frame.locked, statement.where);
+  leave_for(frame.exit, frame.locks, statement.where);
 }
 
 }  // namespace ringcheck::language

@@ -29,7 +29,7 @@ class Lowering {
   struct Loop {
     Pc again;
     Pc exit;
-    bool locked = false;  // It stands in an atomic block.
+    size_t locks = 0;  // How many are held around it.
   };
   // The thread's own body, or a routine that is being inlined.
   struct Frame {
@@ -37,7 +37,7 @@ class Lowering {
     Pc exit = kNone;
     Symbol result;  // A temporary, if the routine gives a value.
     std::vector<Loop> loops;
-    bool locked = false;  // It was called in an atomic block.
+    size_t locks = 0;  // How many its caller holds.
   };
   // A variable or word, or an element of one.
   struct Place {
@@ -88,8 +88,9 @@ class Lowering {
 
   // Atomic blocks.
   void atomic(const Statement& statement);
-  void unlock(Location where);
-  void leave_for(Pc target, bool locked_there, Location where);
+  void take_lock(uint32_t lock, Location where);
+  void unlock(uint32_t lock, Location where);
+  void leave_for(Pc target, size_t locks_there, Location where);
 
   // Guards, and the routines that they call.
   void await(const Statement& statement);
@@ -178,7 +179,7 @@ class Lowering {
   // Where values are apart: the expressions that are made of a record's fields, and those fields.
   std::map<ExprId, std::map<const Field*, ExprId>> fields_of_;
   int64_t depth_ = 0;
-  bool locked_ = false;  // Inside an atomic block.
+  std::vector<uint32_t> held_;  // The locks of the atomic blocks around, from the outermost.
   const Node* latest_guard_ = nullptr;
   // How many variables and frames there were when the latest guard began.
   size_t variables_before_guard_ = 0;

@@ -18,11 +18,10 @@ std::optional<Symbol::Kind> passed_by_name(const TypeSyntax& syntax, const Scope
   if (syntax.kind == TypeSyntax::kQueuePair) {
     return Symbol::kEnd;
   }
-  static const std::map<std::string, Symbol::Kind> kKinds = {{"host", Symbol::kHost},
-                                                             {"stream", Symbol::kStream},
-                                                             {"receives", Symbol::kPool},
-                                                             {"completions", Symbol::kCompletionQueue},
-                                                             {"region", Symbol::kRegion}};
+  static const std::map<std::string, Symbol::Kind> kKinds = {
+      {"host", Symbol::kHost},     {"stream", Symbol::kStream},
+      {"receives", Symbol::kPool}, {"completions", Symbol::kCompletionQueue},
+      {"region", Symbol::kRegion}, {"lock", Symbol::kLock}};
   const auto found =
       syntax.kind == TypeSyntax::kEnum ? kKinds.find(syntax.operands[0].name.text) : kKinds.end();
   // These words are not reserved, so a variant's own type of that name wins.
@@ -325,18 +324,6 @@ uint32_t ProgramBuilder::assumption_mark(uint32_t assumption, bool holds) {
 uint32_t ProgramBuilder::add_assumption(Location where) {
   program.points.assumptions.push_back({where});
   return program.points.assumptions.size() - 1;
-}
-
-uint32_t ProgramBuilder::lock_of(uint32_t host) {
-  std::vector<Array>& arrays = program.arrays;
-  const auto found =
-      std::ranges::find_if(arrays, [&](const Array& array) { return array.is_lock && array.host == host; });
-  if (found != arrays.end()) {
-    return found - arrays.begin();
-  }
-  arrays.push_back(
-      {.name = "(lock)", .host = host, .first = program.words++, .type = {0, 1}, .is_lock = true});
-  return arrays.size() - 1;
 }
 
 }  // namespace ringcheck::language

@@ -68,13 +68,13 @@ class ProgramBuilder {
   uint32_t goal_mark(const Name& name);
   uint32_t assumption_mark(uint32_t assumption, bool holds);
   uint32_t add_assumption(Location where);
-  uint32_t lock_of(uint32_t host);  // The array, which is added at its first use.
 
   Program& program;
   Scope globals;
   std::deque<Scope> words;  // Of each host.
   std::deque<Record> records;
   std::vector<Mark> marks;
+  std::vector<uint32_t> locks;  // The array of each that is declared.
   int64_t variable_elements = 0;
   LengthFolds length;
   bool keeps_values_apart = false;  // See apart.h.

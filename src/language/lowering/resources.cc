@@ -42,6 +42,19 @@ void connect_step(const Program& program, Instruction& at) {
   }
 }
 
+uint32_t add_lock(Program& program, std::string name, uint32_t host) {
+  program.arrays.push_back(
+      {.name = std::move(name), .host = host, .first = program.words++, .type = {0, 1}, .is_lock = true});
+  return program.arrays.size() - 1;
+}
+
+void check_on_host(const Program& program, const auto& resource, const Node& node, uint32_t host) {
+  if (resource.host != host) {
+    refuse(node.where, "'{}' is on '{}', but this thread runs on '{}'", resource.name,
+           program.hosts[resource.host], program.hosts[host]);
+  }
+}
+
 }  // namespace
 
 void declare_shared_queue(ProgramBuilder& builder, const Declaration& declaration) {
@@ -94,13 +107,34 @@ uint32_t revoked_region(ProgramBuilder& builder, const Scope& scope, const Node&
 }
 
 uint32_t named_pool(ProgramBuilder& builder, const Scope& scope, const Node& node, uint32_t host) {
-  const Program& program = builder.program;
   const uint32_t id = builder.element(node, scope, Symbol::kPool);
-  if (program.pools[id].host != host) {
-    refuse(node.where, "'{}' is on '{}', but this thread runs on '{}'", program.pools[id].name,
-           program.hosts[program.pools[id].host], program.hosts[host]);
-  }
+  check_on_host(builder.program, builder.program.pools[id], node, host);
   return id;
+}
+
+void declare_lock(ProgramBuilder& builder, const Declaration& declaration) {
+  const auto add = [&](std::string name, const Scope& scope) {
+    const uint32_t host = builder.element(declaration.hosts[0], scope, Symbol::kHost);
+    if (builder.words[host].find(declaration.name.text, Symbol::kWord) != nullptr) {
+      refuse(declaration.name.where, "'{}' is already a word of '{}', and a lock needs a name of its own",
+             declaration.name.text, builder.program.hosts[host]);
+    }
+    builder.locks.push_back(add_lock(builder.program, std::move(name), host));
+  };
+  builder.declare_elements(declaration, Symbol::kLock, builder.locks.size(), limits::kLocks, "locks", add);
+}
+
+uint32_t named_lock(ProgramBuilder& builder, const Scope& scope, const Node& node, uint32_t host) {
+  const uint32_t array = builder.locks[builder.element(node, scope, Symbol::kLock)];
+  check_on_host(builder.program, builder.program.arrays[array], node, host);
+  return array;
+}
+
+uint32_t hosts_lock(Program& program, uint32_t host) {
+  const auto found = std::ranges::find_if(
+      program.arrays, [&](const Array& array) { return array.name == kHostsLock && array.host == host; });
+  return found == program.arrays.end() ? add_lock(program, std::string(kHostsLock), host)
+                                       : found - program.arrays.begin();
 }
 
 int64_t named_resources(ProgramBuilder& builder, const Scope& scope, std::string_view setting,

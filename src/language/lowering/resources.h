@@ -23,6 +23,14 @@ void check_host_of_named(const Program& program, const QueuePair& pair, const Se
 // The pool that a statement names, which must be on this host.
 uint32_t named_pool(ProgramBuilder& builder, const Scope& scope, const Node& node, uint32_t host);
 
+void declare_lock(ProgramBuilder& builder, const Declaration& declaration);
+
+// The array of the lock that a block names, which must be on this host.
+uint32_t named_lock(ProgramBuilder& builder, const Scope& scope, const Node& node, uint32_t host);
+
+// That of the blocks that name none. It is added at its first use.
+uint32_t hosts_lock(Program& program, uint32_t host);
+
 // Once all is declared: gives each queue its ends, and likewise each step that names a queue.
 void connect_shared_queues(Program& program);
 

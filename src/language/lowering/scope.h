@@ -30,6 +30,7 @@ struct Symbol {
     kRegion,
     kPool,
     kRecord,
+    kLock,
   };
   Kind kind = kConstant;
   int64_t value = 0;            // Of a constant,

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "language/flow_graph.h"
+#include "language/locks.h"
 #include "language/passes/put_off.h"
 
 namespace ringcheck::language {
@@ -12,27 +13,22 @@ Surroundings::Surroundings(const Program& program, const Thread& self)
     : program_(program),
       self_(self),
       changes_(program.arrays.size()),
-      changes_under_lock_(program.arrays.size()),
       is_shared_(program.arrays.size()),
       takes_turns_(program.streams.size()),
       may_rest_(self.is_service && !program.finals.empty()) {
   for (const Thread& thread : program.threads) {
-    const std::vector<bool> is_locked = locked_places(thread);
-    for (Pc pc = 0; pc < thread.code.size(); ++pc) {
-      const Instruction& at = thread.code[pc];
+    for (const Instruction& at : thread.code) {
       if (at.code == Code::kPost) {
         note(at.post.remote, has_target(at.post.verb));
         note(at.post.local, has_result(at.post.verb));
       } else if (&thread != &self) {
-        note_other(at, is_locked[pc]);
+        note_other(at);
       }
     }
   }
-  const std::vector<bool> is_locked = locked_places(self);
-  for (Pc pc = 0; pc < self.code.size(); ++pc) {
-    if (const Instruction& at = self.code[pc]; at.code == Code::kLoad && !is_locked[pc]) {
-      changes_[at.word.array] = changes_[at.word.array] || changes_under_lock_[at.word.array];
-    }
+  const std::vector<bool> is_guarded = guarded_arrays(program, self);
+  for (uint32_t array = 0; array < changes_.size(); ++array) {
+    changes_[array] = changes_[array] && !is_guarded[array];
   }
   // Both look no further than the next fence for loads, or the next step that `stops`.
   const auto is_passing = [&](const Instruction& at, auto stops) {
@@ -60,28 +56,8 @@ void Surroundings::note(const WordRef& word, bool is_written) {
   }
 }
 
-// By pc: the thread holds its host's lock there, or is taking it, whichever way it came.
-std::vector<bool> Surroundings::locked_places(const Thread& thread) const {
-  std::vector<bool> places(thread.code.size());
-  if (std::ranges::none_of(thread.code, [&](const Instruction& at) { return is_on_lock(program_, at); })) {
-    return places;
-  }
-  for (Pc pc = 0; pc < places.size(); ++pc) {
-    places[pc] = pc == 0 || is_unlock(thread.code[pc]);
-  }
-  places = reached_from(thread, places, [&](Pc pc, Pc) {
-    return !is_on_lock(program_, thread.code[pc]) || is_unlock(thread.code[pc]);
-  });
-  places[0] = true;
-  places.flip();
-  return places;
-}
-
-void Surroundings::note_other(const Instruction& at, bool is_locked) {
-  note(at.word, writes_word(at.code) && !is_locked);
-  if (writes_word(at.code) && is_locked) {
-    changes_under_lock_[at.word.array] = true;
-  }
+void Surroundings::note_other(const Instruction& at) {
+  note(at.word, writes_word(at.code));
   may_rest_ = may_rest_ || at.code == Code::kQuiet;
   if (at.code == Code::kDeliver) {
     for (const uint32_t stream : at.pick.ids) {

@@ -12,7 +12,7 @@ class Surroundings {
  public:
   Surroundings(const Program& program, const Thread& self);
 
-  // A load of a word that others write, unless they and the thread always hold the lock for that.
+  // A load of a word that others write, unless they and the thread always hold one lock for that.
   bool can_be_old(const Instruction& at) const { return at.code == Code::kLoad && changes_[at.word.array]; }
   // A test such as `has_notice` is a load too.
   bool can_be_late(const Instruction& at) const { return can_be_old(at) || is_test(at.code); }
@@ -39,13 +39,11 @@ class Surroundings {
 
  private:
   void note(const WordRef& word, bool is_written);
-  void note_other(const Instruction& at, bool is_locked);
-  std::vector<bool> locked_places(const Thread& thread) const;
+  void note_other(const Instruction& at);
 
   const Program& program_;
   const Thread& self_;
   std::vector<bool> changes_;
-  std::vector<bool> changes_under_lock_;
   std::vector<bool> is_shared_;
   std::vector<bool> takes_turns_;  // Others deliver on it too, so it matters when a `deliver` is taken.
   bool may_rest_ = false;  // A quiet state is judged wherever the thread is, and must show its stores.

@@ -11,7 +11,7 @@ const std::vector<std::string>& keywords() {
   static const std::vector<std::string> kWords = {"import",   "param",       "const",     "enum",   "require",
                                                   "fabric",   "host",        "qp",        "stream", "process",
                                                   "service",  "fn",          "invariant", "final",  "cover",
-                                                  "receives", "completions", "region",    "struct"};
+                                                  "receives", "completions", "region",    "struct", "lock"};
   return kWords;
 }
 
@@ -103,6 +103,9 @@ Declaration Parser::declaration() {
       if (result.kind == Declaration::kReceives && accept("=")) {
         result.posted = expression();
       }
+      break;
+    case Declaration::kLock:
+      owned_head(result);
       break;
     case Declaration::kInvariant:
     case Declaration::kFinal:

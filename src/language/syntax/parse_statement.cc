@@ -6,12 +6,13 @@ namespace {
 
 constexpr std::string_view kGivesValue = "gives a value; to repeat statements, use `for (i in 0..3) { }`";
 constexpr std::pair<std::string_view, std::string_view> kUsages[] = {
-    {"atomic", "takes only a block, as in `atomic { x += 1; }`"},
+    {"atomic", "takes a block, as in `atomic { x += 1; }` or `atomic (a_lock) { x += 1; }`"},
     {"assume", "takes its condition in parentheses, as in `assume(x < 3);`"},
     {"forall", kGivesValue},
     {"exists", kGivesValue},
     {"struct", "belongs at top level"},
     {"enum", "belongs at top level"},
+    {"lock", "declares a lock, and belongs at top level; `atomic (NAME) { }` takes it"},
 };
 
 }  // namespace
@@ -47,6 +48,15 @@ Statement Parser::statement(bool may_be_routine) {
   return statement;
 }
 
+// Whether a block follows the next word, or the parentheses behind that.
+bool Parser::block_follows() const {
+  size_t ahead = 1;
+  for (int open = 0; (open > 0 || (ahead == 1 && at("(", 1))) && peek(ahead).kind != Token::kEnd; ++ahead) {
+    open += at("(", ahead) ? 1 : at(")", ahead) ? -1 : 0;
+  }
+  return at("{", ahead);
+}
+
 bool Parser::compound_statement(Statement& statement) {
   const auto arm = [&](bool has_condition) {
     Arm& added = statement.arms.emplace_back();
@@ -74,8 +84,13 @@ bool Parser::compound_statement(Statement& statement) {
     statement.operands.push_back(expression());
     expect(")");
     arm(false);
-  } else if (at("{", 1) && accept("atomic")) {
+  } else if (at("atomic") && block_follows()) {
+    take();
     statement.kind = Statement::kAtomic;
+    if (accept("(")) {
+      statement.operands.push_back(element());
+      expect(")");
+    }
     arm(false);
   } else if (accept("choose")) {
     statement.kind = Statement::kChoose;

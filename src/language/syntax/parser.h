@@ -48,6 +48,7 @@ class Parser {
   Block block(bool may_hold_routines = false);
   Location last_location() const { return tokens_[next_ - 1].where; }
   Statement statement(bool may_be_routine);
+  bool block_follows() const;
   bool compound_statement(Statement& statement);
   void simple_statement(Statement& statement);
   void assignment_or_call(Statement& statement);

@@ -87,7 +87,7 @@ struct Statement {
     kFor,      // binding.name in operands[0]..operands[1], arms[0]
     kAwait,    // operands[0]
     kChoose,   // arms
-    kAtomic,   // arms[0]
+    kAtomic,   // arms[0], and the lock in operands, if it names one
     kReturn,   // operands, if any
     kBreak,
     kContinue,
@@ -132,6 +132,7 @@ struct Declaration {
     kCompletions,  // name, index, count, hosts, value
     kRegion,       // name, index, count, hosts, members
     kRecord,       // name, bindings
+    kLock,         // name, index, count, hosts
   };
   Kind kind = kImport;
   Location where;

@@ -65,7 +65,9 @@ std::string HangMessage::about_thread(const State& rest, uint32_t thread) const 
     return fmt::format("waits at {} for `{}`", place, statement_at(program.variant, activity.where));
   }
   if (activity.moves && activity.only_spins) {
-    return fmt::format("waits at {} to enter an `atomic` block", place);
+    const std::string& lock = program.arrays[fabric_.instruction(rest, thread).word.array].name;
+    return lock == kHostsLock ? fmt::format("waits at {} to enter an `atomic` block", place)
+                              : fmt::format("waits at {} for the lock {}", place, lock);
   }
   if (activity.moves) {
     return fmt::format("loops for ever through {}, `{}`", place,

@@ -10,6 +10,13 @@
 namespace ringcheck {
 namespace {
 
+std::string words_for_lock(const std::string& lock, const Instruction& at, int64_t found) {
+  const std::string named = lock == kHostsLock ? "" : " " + lock;
+  if (at.code == Code::kStore) return named.empty() ? "leaves its atomic block" : "releases the lock" + named;
+  if (found != 0) return fmt::format("finds the lock{} taken", named);
+  return named.empty() ? "enters an atomic block" : "takes the lock" + named;
+}
+
 // What a thread's step works on, and what came of it.
 StepWords words_for_thread(const Fabric& fabric, const State& before, Step step, int64_t result,
                            std::string_view label, uint32_t notation) {
@@ -36,9 +43,7 @@ StepWords words_for_thread(const Fabric& fabric, const State& before, Step step,
     return {"posts a receive to " + program.pools[pool].name, ", which waits in its store buffer"};
   }
   if (is_on_lock(program, at)) {
-    return {at.code == Code::kStore ? "leaves its atomic block"
-            : result == 0           ? "enters an atomic block"
-                                    : "finds the lock taken"};
+    return {words_for_lock(program.arrays[at.word.array].name, at, result)};
   }
   if (is_on_end(at.code)) {
     const std::string& name = operand_name(fabric, before, thread);

@@ -183,10 +183,11 @@ std::string Summary::intrusion(ViolationKind kind, const State& last) const {
         program.threads[last_step_.actor].host == program.arrays[fabric_.array_of(lock)].host;
     if (last.memory[lock] != 0 &&
         (kind == ViolationKind::kInvariant || is_neighbours || (is_holders && holding.disturbed))) {
+      const std::string& name = program.arrays[fabric_.array_of(lock)].name;
       return fmt::format(
-          "{} held the lock of an `atomic` block, which keeps out only other such blocks, and not adapters, "
+          "{} held the lock {}, which keeps out only other blocks with that lock, and not adapters, "
           "properties or other code.",
-          program.threads[holding.holder].name);
+          program.threads[holding.holder].name, name == kHostsLock ? "of an `atomic` block" : name);
     }
   }
   return "";
