@@ -5,14 +5,16 @@ set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/.."
 
 llvm=${RINGCHECK_LLVM:-14}
+# Checkouts in different folders share the compiler's cache.
+export CCACHE_BASEDIR=$PWD CCACHE_NOHASHDIR=1 CCACHE_DEPEND=1
 
 # The Debian 12 packages that the project uses, by purpose.
 declare -A packages=(
   [build]="g++ cmake ninja-build pkg-config mold llvm-$llvm-dev libboost1.81-dev libcli11-dev
            libfmt-dev libspdlog-dev libssl-dev libxxhash-dev libzstd-dev nlohmann-json3-dev libgtest-dev
-           libgmock-dev etcd-server"
+           libgmock-dev etcd-server ccache"
   [lint]="git clang-format-19 clang-tidy-19 libclang-rt-19-dev flake8 mypy shellcheck eslint"
-  [test]="python3 python3-pytest python3-pytest-xdist python3-selenium chromium chromium-driver ccache
+  [test]="python3 python3-pytest python3-pytest-xdist python3-selenium chromium chromium-driver
     iproute2 nftables openssl libnss3-tools llvm-19-dev"
   [package]="dpkg-dev file zlib1g-dev libncurses-dev"
   [bench]="python3 python3-selenium chromium chromium-driver libnss3-tools spin gcc"
@@ -53,7 +55,8 @@ install_packages() {
 
 # configure FOLDER [CMAKE_ARGUMENT...]
 configure() {
-  cmake -B "$1" -G Ninja --log-level=WARNING -DCMAKE_EXE_LINKER_FLAGS=-fuse-ld=mold -DRINGCHECK_LLVM="$llvm" "${@:2}"
+  cmake -B "$1" -G Ninja --log-level=WARNING -DCMAKE_EXE_LINKER_FLAGS=-fuse-ld=mold -DRINGCHECK_LLVM="$llvm" \
+    -DCMAKE_CXX_COMPILER_LAUNCHER=ccache "${@:2}"
 }
 
 # compile FOLDER [TARGET...]

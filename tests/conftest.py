@@ -2,14 +2,29 @@
 import pytest
 from harness.browser import chromium
 
-# Files run side by side, each whole, so one of these that started late would end alone.
-LONGEST_FILES = ["test_campaign.py", "test_workers.py", "test_early_traces.py", "test_night.py",
-                 "test_examples.py"]
+# One of these that started late would end alone.
+LONGEST_FILES = ["test_campaign.py", "test_workers.py", "test_trace_page.py", "test_dashboard.py", "test_gate.py",
+                 "test_operator.py", "test_searches.py", "test_damage.py", "test_limits.py",
+                 "test_night.py"]
+
+
+def pytest_itemcollected(item):
+    """Tests run side by side, but those of a file with a PORT share it, and so run in a row."""
+    if hasattr(item.module, "PORT"):
+        item.add_marker(pytest.mark.xdist_group(item.path.stem))
 
 
 @pytest.hookimpl(trylast=True)
 def pytest_collection_modifyitems(items):
     items.sort(key=lambda item: item.path.name not in LONGEST_FILES)
+
+
+@pytest.fixture(scope="session", autouse=True)
+def state_folder(tmp_path_factory):
+    """Clients keep their bookmarks here, and not in the developer's home."""
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("XDG_STATE_HOME", str(tmp_path_factory.mktemp("state")))
+        yield
 
 
 @pytest.fixture(scope="module")

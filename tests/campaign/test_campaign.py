@@ -24,6 +24,7 @@ def test_the_store_survives_its_operator(tmp_path):
     real_disks = can_isolate() and can_make_real_disks()
     kinds = {kind.name for kind in STORE_KINDS if real_disks or not kind.needs_real_disks}
     evidence = campaign(tmp_path, "--faults", len(kinds), "--at-once", 1, "--kinds", "^store:",
+                        "--port", 29550,  # Beside the other campaign, if both are on loopback.
                         *["--real-disks"] * real_disks)
     assert {fault["kind"] for fault in evidence.records["fault"]} == kinds
 

@@ -10,6 +10,8 @@ import pytest
 
 from harness import local
 
+PORT = 28200
+
 
 def output(*command, **options):
     return subprocess.check_output(command, text=True, timeout=600, **options)
@@ -45,7 +47,7 @@ def test_it_runs_a_night(usr, tmp_path):
     ringcheck = usr / "bin" / "ringcheck"
     cluster = tmp_path / "cluster"
     assert output(ringcheck, "--version").strip() == local.version()
-    output(ringcheck, "up", "--workers", "2", "--dir", cluster, "--port", "28200", cwd=tmp_path)
+    output(ringcheck, "up", "--workers", "2", "--dir", cluster, "--port", str(PORT), cwd=tmp_path)
     try:
         environment = {**os.environ, "RINGCHECK_CLUSTER": str(cluster / "cluster.json")}
         output(ringcheck, "nightly", usr / "share/ringcheck/examples/night.json", "--wait", env=environment)

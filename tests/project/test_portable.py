@@ -13,6 +13,7 @@ import pytest
 
 from harness import local
 
+PORT = 28250
 BUILD = Path(local.RINGCHECK).resolve().parent
 # The first passes a million states, so its code is compiled again, with optimisation.
 VARIANTS = [("fetch-add-tail.ring", "-DRINGS=2", "-DMESSAGES=10"),
@@ -74,7 +75,7 @@ def cluster(unpacked, tmp_path):
     """The archive's three coordinators, with no worker."""
     folder = tmp_path / "cluster"
     try:
-        run(unpacked / "bin/ringcheck", "up", "--workers", "0", "--dir", folder, "--port", "28250",
+        run(unpacked / "bin/ringcheck", "up", "--workers", "0", "--dir", folder, "--port", str(PORT),
             cwd=tmp_path, PATH=unpacked / "bin")
         yield folder
     finally:

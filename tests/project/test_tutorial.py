@@ -11,13 +11,14 @@ from pathlib import Path
 
 from harness import local
 
+PORT = os.environ.get("TUTORIAL_PORT", "28100")  # scripts/test runs this file twice at once.
 TUTORIAL = local.BENCH.parent / "docs" / "tutorial.md"
 BLOCK = re.compile(r"^```(\w+)\n(.*?)^```$", re.MULTILINE | re.DOTALL)
 
 
 def run_block(commands, folder, environment):
     stated = re.search(r"# exits with (\d)", commands)
-    done = subprocess.run(["bash", "-e", "-c", commands.replace("--port 7400", "--port 28100")], cwd=folder,
+    done = subprocess.run(["bash", "-e", "-c", commands.replace("--port 7400", f"--port {PORT}")], cwd=folder,
                           env=environment, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
     assert done.returncode == (int(stated[1]) if stated else 0), commands + done.stdout
     return done.stdout
