@@ -140,7 +140,7 @@ def test_a_safe_leads_to_the_jobs_that_weaken_it(page, cluster):
     weakened = {item["setting"]: item["job"] for item in cluster.call(0, f"/jobs/{job}")["weakenings"]}
     page.sign_in().go(f"job/{job}")
     page.expect("#findings", f"placement = anyviolation (assertion) job {weakened['placement']}")
-    page.expect("#job", "Fabric 4, build ")
+    page.expect("#job", "Fabric 5, build ")
     page.screenshot("weakenings")
     page.follow(weakened["placement"])
     page.expect(".heading", "fabric.placement=any")

@@ -102,6 +102,87 @@ def test_a_chosen_file_replaces_no_variant_that_is_yet_to_be_submitted(page, tmp
     page.expect("#plan", "Two files are named v.ring")
 
 
+@pytest.mark.parametrize("is_refused", [False, True])
+def test_a_chosen_file_replaces_no_edit_that_no_job_has(page, cluster, tmp_path, is_refused):
+    file = write(tmp_path / "edited.ring", PICKY)
+    page.go(f"submit?from={cluster.jobs('submit', file)[0]['job']}")
+    page.expect("#plan li", ["edited.ring"])
+    page.type("textarea", "my edit")
+    if is_refused:
+        page.click("#send")
+        page.expect("#outcome", "does not compile")
+    page.choose(file)
+    page.expect("#outcome", "was added beside")
+    assert page.find("textarea").get_property("value") == "my edit"
+
+
+def drafted(page):
+    return page.browser.execute_script("return [...document.querySelectorAll('textarea')].map(t => t.value)")
+
+
+def begin_draft(page, text):
+    page.follow("Submit")
+    page.click("#blank")
+    page.type("textarea", text)
+
+
+def test_a_draft_outlasts_a_reload_until_it_is_submitted(page):
+    begin_draft(page, PICKY)
+    page.type("[name=max_states]", "77")
+    page.browser.refresh()
+    eventually(lambda: drafted(page) == [PICKY])
+    assert page.find("[name=max_states]").get_property("value") == "77"
+    page.click("#send")
+    page.expect("h1 .badge", ["safe"])
+    assert page.browser.execute_script("return localStorage.length") == 0
+
+
+@pytest.mark.parametrize("way", ["signed-out", "revoked"])
+def test_a_draft_waits_for_its_user_and_the_next_does_not_see_it(page, cluster, way):
+    def sign_in(user):
+        page.sign_in(cluster.run("token", user).stdout.strip()).expect("#who", user)
+
+    page.click("#sign-out")
+    sign_in(way)
+    begin_draft(page, "// a secret")
+    page.click("#sign-out") if way == "signed-out" else cluster.call(0, "/revoke", {"user": way})
+    sign_in("next")
+    page.expect("#send", ["Submit"])
+    assert drafted(page) == [] and page.text("#drafts") == ""
+    page.click("#sign-out")
+    sign_in(way)
+    eventually(lambda: drafted(page) == ["// a secret"])
+
+
+def test_two_tabs_overwrite_none_of_each_others_drafts(page):
+    begin_draft(page, "// first")
+    first = page.browser.current_window_handle
+    page.browser.switch_to.new_window("tab")
+    try:
+        page.go("submit")
+        page.sign_in().expect("#drafts", "another draft, of ring.ring")
+        page.click("#drafts button")
+        assert drafted(page) == ["// first"]
+        page.type("textarea", "// second")
+        page.expect("#drafts", "another draft")
+    finally:
+        page.browser.close()
+        page.browser.switch_to.window(first)
+    page.browser.refresh()
+    eventually(lambda: drafted(page) == ["// first"])
+    page.click("#drafts button")
+    assert drafted(page) == ["// second"]
+
+
+def test_a_draft_that_the_browser_cannot_keep_says_so(page):
+    page.browser.execute_script("""for (let size = 1 << 23, i = 0; size >= 1; ) {
+      try { localStorage.setItem(++i, "x".repeat(size)); } catch { size >>= 1; } }""")
+    begin_draft(page, "// no room")
+    page.expect("#drafts", "no room to keep the draft")
+    page.click(".file button")
+    page.expect("#drafts p", [])
+
+
 def test_a_chosen_file_replaces_the_import_that_it_mends(page, cluster, tmp_path):
     main = write(tmp_path / "main.ring", 'import /* shared */ "lib/base.ring";')
     base = write(tmp_path / "lib/base.ring", PICKY.replace("x = N", "x = 9 * N"))

@@ -17,7 +17,8 @@ export class Editor {
   constructor(changed) {
     this.changed = changed;
     this.cards = html("div", {});
-    this.sent = new WeakSet();  // The text areas that have been submitted since a file was read into them.
+    this.asRead = new WeakMap();      // For each text area, the text that it had from a file on disk.
+    this.replaceable = new WeakMap(); // And the text that it could lose, since it is done with.
     const picker = html("input", { id: "picker", type: "file", multiple: "", hidden: "" });
     const choose = html("button", { type: "button" }, "Choose files\u2026");
     const blank = html("button", { type: "button", id: "blank" }, "Type or paste one");
@@ -49,22 +50,29 @@ export class Editor {
   }
 
   // A browser does not tell a file's folder, so a fix on disk looks like another variant of the same name. It
-  // replaces only a text that has been submitted.
+  // replaces only a text that has been submitted, and that a job or a file still has.
   take(file) {
     const alike = this.files().filter(({ name }) => baseName(name) === file.name);
     if (alike.some(({ text }) => text === file.text.replace(/\r\n?/g, "\n"))) return "";
     const area = alike.length === 1 && this.area(alike[0].name);
-    if (area && this.sent.delete(area)) {
+    if (area && this.replaceable.get(area) === area.value) {
       area.value = file.text;
+      this.asRead.set(area, area.value);
+      this.replaceable.delete(area);
       return `The chosen file has replaced the text of ${alike[0].name}.`;
     }
-    this.add(file);
+    const added = this.add(file);
+    this.asRead.set(added, added.value);
     const others = alike.map(({ name }) => name).join(" and ");
     return others && `${file.name} was added beside ${others}. Remove any that it replaces.`;
   }
 
+  // Gives what to call once the cluster has saved these texts.
   markSent() {
-    for (const area of this.cards.querySelectorAll("textarea")) this.sent.add(area);
+    const texts = [...this.cards.querySelectorAll("textarea")].map((area) => [area, area.value]);
+    const mark = ([area, text]) => this.replaceable.set(area, text);
+    texts.filter(([area, text]) => this.asRead.get(area) === text).forEach(mark);
+    return () => texts.forEach(mark);
   }
 
   area(name) {
@@ -88,7 +96,6 @@ export class Editor {
   replace(files) {
     this.cards.replaceChildren();
     for (const file of files) this.add(file);
-    this.markSent();
   }
 
   // Puts the cursor where a message of the form "FILE:LINE:COLUMN: ..." points.

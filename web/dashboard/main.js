@@ -12,7 +12,7 @@ import { jobView } from "./job.js";
 import { nightView } from "./night.js";
 import { currentRoute, go } from "./route.js";
 import { signInForm } from "./signin.js";
-import { submitView } from "./submit.js";
+import { submitView, useDraftsOf } from "./submit.js";
 import { traceView } from "./trace.js";
 import { sentence } from "./words.js";
 import { workersView } from "./workers.js";
@@ -40,6 +40,7 @@ function signOut(reason) {
   forgetToken();
   ++round;
   shown = cluster = null;
+  useDraftsOf(null);
   showTrouble(null);
   byId("confirm").close();
   document.body.classList.remove("signed-in");
@@ -68,6 +69,7 @@ async function refresh() {
     if (error?.code === "unauthorized") return signOut(error.message);
   }
   cluster = status.value ?? cluster;
+  if (cluster?.user) useDraftsOf(cluster.user);
   if (cluster) showHealth(cluster, !status.reason);
   if (data.reason && !data.reason.passing) {
     showMessage(data.reason.message);
@@ -103,7 +105,7 @@ function navigate() {
 
 byId("sign-out").addEventListener("click", () => {
   forgetToken();
-  location.reload();  // That drops a draft too.
+  location.reload();
 });
 byId("go").addEventListener("submit", (event) => {
   event.preventDefault();

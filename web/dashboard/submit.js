@@ -1,6 +1,7 @@
-// The form that submits jobs. It outlives its view, so a draft survives a look at another page.
+// The form that submits jobs. It outlives its view, and holds a draft of the user who is signed in.
 import { html } from "../trace/dom.js";
 import { ApiError, get, post } from "./api.js";
+import { Drafts } from "./drafts.js";
 import { Editor } from "./editor.js";
 import { field } from "./parts.js";
 import { patch } from "./patch.js";
@@ -17,7 +18,9 @@ const outcome = html("div", { id: "outcome", role: "alert" });
 const send = html("button", { class: "primary", id: "send" }, "Submit");
 const userField = field("As user", input("user", {}));
 const offer = html("p", { id: "offer", class: "reason", role: "alert", hidden: "" });
-const form = html("form", { id: "submit" }, html("h1", {}, "Submit"), offer, html("div", { class: "columns" },
+const saved = html("div", { id: "drafts" });
+const heading = [html("h1", {}, "Submit"), offer, saved];
+const form = html("form", { id: "submit", hidden: "" }, heading, html("div", { class: "columns" },
   editor.root,
   html("div", { class: "settings" },
     field("Parameters, as for -D. Commas sweep one.",
@@ -35,14 +38,89 @@ const form = html("form", { id: "submit" }, html("h1", {}, "Submit"), offer, htm
 const attempts = new Map();
 let readOnly = false;
 let kept = null;  // The draft as it was last sent or copied from a job, when replacing it loses nothing.
+let user = null;
+let drafts = null;
+let isAtRisk = false;  // The browser has no room for the draft.
 
 const draft = () => JSON.stringify([editor.files(), form.elements.defines.value]);
 
 const variants = () => variantsOf(editor.files(), form.elements.defines.value);
 
+const hasDraft = () => draft() !== kept && editor.files().some(({ text }) => text.trim() !== "");
+
+const settings = () => [...form.querySelectorAll(".settings input")];
+
+const valueKey = (element) => element.type === "checkbox" ? "checked" : "value";
+
+function button(label, action) {
+  const element = html("button", { type: "button" }, label);
+  element.addEventListener("click", action);
+  return element;
+}
+
+function saveDraft() {
+  isAtRisk = false;
+  try {
+    const values = Object.fromEntries(settings().map((one) => [one.name, one[valueKey(one)]]));
+    if (hasDraft()) drafts.save({ files: editor.files(), values });
+    else drafts.discard();
+  } catch (error) {
+    if (error.name !== "QuotaExceededError") throw error;
+    isAtRisk = true;
+  }
+  listDrafts();
+}
+
+function listDrafts() {
+  const line = (key) => html("p", { class: "reason" },
+    `You have another draft, of ${drafts.read(key).files.map(({ name }) => name).join(", ")}. `,
+    isAtRisk ? null : button("Open it", () => {
+      drafts.use(key);
+      openDraft();
+    }), " ", button("Discard it", () => {
+      drafts.discard(key);
+      saveDraft();
+    }));
+  const warning = html("p", { class: "error" }, "This browser has no room to keep the draft.");
+  saved.replaceChildren(...isAtRisk ? [warning] : [], ...drafts.others().map(line));
+}
+
+// Nothing of the last submission carries over: no limit, option or user.
+function fill(files, values) {
+  form.reset();
+  editor.replace(files);
+  for (const element of settings()) {
+    if (element.name in values) element[valueKey(element)] = values[element.name];
+  }
+  kept = null;
+  offer.hidden = true;
+  patch(outcome);
+}
+
+function openDraft() {
+  const { files, values } = drafts?.read() ?? { files: [], values: {} };
+  fill(files, values);
+  isAtRisk = false;
+  if (drafts) listDrafts();
+  showPlan();
+}
+
+// Null while nobody is signed in.
+export function useDraftsOf(name) {
+  if (name === user) return;
+  user = name;
+  drafts = name === null ? null : new Drafts(name);
+  form.hidden = !drafts;
+  saved.replaceChildren();
+  attempts.clear();
+  openDraft();
+}
+
 function edited(note) {
+  if (!drafts) return;
   patch(outcome, note ? html("p", { class: "reason" }, note) : null);
   showPlan();
+  saveDraft();
 }
 
 function showPlan() {
@@ -72,15 +150,15 @@ function request() {
   const flags = Object.fromEntries(["reuse", "assumptions", "exhaustive"]
     .map((name) => [name, elements[name].checked]));
   const jobs = variants().map((variant) => ({ variant, ...flags, ...limits }));
-  const user = userField.hidden ? undefined : elements.user.value.trim() || undefined;
-  const text = JSON.stringify([user, jobs]);
+  const owner = userField.hidden ? undefined : elements.user.value.trim() || undefined;
+  const text = JSON.stringify([owner, jobs]);
   if (!attempts.has(text)) {
     forgetSettledAttempts();
     attempts.set(text, { key: crypto.getRandomValues(new Uint32Array(4)).join("-"), inDoubt: false });
   }
   const attempt = attempts.get(text);
   const keyed = jobs.map((job, index) => ({ ...job, key: `${attempt.key}/${index}` }));
-  return { attempt, body: { user, sweep: true, jobs: keyed } };
+  return { attempt, body: { user: owner, sweep: true, jobs: keyed } };
 }
 
 function showRefusal(error, jobs, attempt) {
@@ -107,21 +185,34 @@ function showSubmitted(jobs, skipped) {
   if (skipped.length === 0) go(...place);
 }
 
+// Two tabs that have one draft open part ways at the first edit.
+addEventListener("storage", ({ key }) => {
+  if (!drafts) return;
+  if (key === drafts.key) {
+    drafts.fork();
+    saveDraft();
+  }
+  listDrafts();
+});
+addEventListener("beforeunload", (event) => isAtRisk && event.preventDefault());
 form.addEventListener("input", () => edited());
 form.addEventListener("submit", async (event) => {
   event.preventDefault();
   if (send.ariaDisabled === "true") return;
-  const [{ attempt, body }, sent] = [request(), draft()];
-  editor.markSent();
+  const [{ attempt, body }, sent, sender] = [request(), draft(), drafts];
+  const markSaved = editor.markSent();
   send.ariaDisabled = true;
   patch(outcome, html("p", {}, "Submitting\u2026"));
   try {
     const { jobs, skipped } = await post("jobs", body);
+    if (drafts !== sender) return;
     attempt.inDoubt = false;
     kept = sent;
+    markSaved();
+    saveDraft();
     showSubmitted(jobs, skipped);
   } catch (error) {
-    showRefusal(error, body.jobs, attempt);
+    if (drafts === sender) showRefusal(error, body.jobs, attempt);
   } finally {
     send.ariaDisabled = false;
     if (outcome.firstChild && !form.isConnected) go("submit");  // The user has looked elsewhere meanwhile.
@@ -134,26 +225,20 @@ async function load({ from }) {
   return { from, variant };
 }
 
-// Nothing of the last submission carries over: no limit, option or user.
 function copyJob(variant) {
-  form.reset();
-  editor.replace(variant.files);
-  form.elements.defines.value = assignments(variant.defines);
+  fill(variant.files, { defines: assignments(variant.defines) });
+  editor.markSent()();
   kept = draft();
   forgetSettledAttempts();
-  patch(outcome);
+  saveDraft();
 }
 
 function offerJob(from, variant) {
-  const choice = (label, action) => {
-    const button = html("button", { type: "button" }, label);
-    button.addEventListener("click", () => {
-      action();
-      offer.hidden = true;
-      showPlan();
-    });
-    return button;
-  };
+  const choice = (label, action) => button(label, () => {
+    action();
+    offer.hidden = true;
+    showPlan();
+  });
   offer.replaceChildren("The form holds a draft that you have not submitted. ",
     choice(`Replace it with job ${from}`, () => copyJob(variant)), " ", choice("Keep the draft", () => {}));
 }
@@ -162,7 +247,7 @@ function show({ from, variant }, cluster) {
   readOnly = cluster.read_only;
   userField.hidden = !cluster.admin;
   form.elements.user.placeholder = cluster.user;
-  offer.hidden = !variant || draft() === kept || editor.files().every(({ text }) => text.trim() === "");
+  offer.hidden = !variant || !hasDraft();
   if (variant) {
     if (offer.hidden) copyJob(variant);
     else offerJob(from, variant);
