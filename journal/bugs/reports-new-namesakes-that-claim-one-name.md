@@ -1,6 +1,6 @@
 # A manifest that states another's name replaces its jobs
 
-State: no fix possible
+State: fixed
 
 This is what is left of [an earlier bug](reports-new-namesake-manifest.md). One user runs two manifests in one night, and they list the same path. If the later one states the name by which the earlier went,
 its job replaces the earlier one's in `report`, even a violation. `nightly --wait` is right for both.
@@ -12,6 +12,7 @@ So something must come from the user, and that is `name`. With none, the safe ch
 
 The same argument covers two unnamed manifests whose variants are the same in every way, and so share one job. If one of them is mended, the other looks like a checkout that is out of date. `report` fails for it if it is given its path.
 
-**Expected to fail.** `test_a_manifest_that_states_anothers_name_hides_no_violation` in tests/cluster/test_known_issues.py.
+**What the proof missed.** It shows that something must come from the user, not that `name` can be that thing: a copied manifest brings its name along. The default is now the safe one in both histories,
+and the user's word is `--origin`, which no file carries. See [a night is a record](../night-records.md).
 
-It also covers two unnamed manifests on one machine, if the first was deleted or overwritten before the second runs. That is just what an edit or a fresh checkout leaves, and a mended variant must replace its job there.
+**Test.** `test_no_namesake_takes_a_job_out_of_the_report` in tests/cluster/test_runs.py.

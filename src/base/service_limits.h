@@ -47,6 +47,15 @@ inline constexpr size_t kParsedValueBytes = 128;  // What a JSON value takes in 
 
 static_assert(kMaxJobsInRequest < kMaxSmallBodyValues && kMaxWorkersInRequest < kMaxSmallBodyValues);
 
+// The record of a run is one request and one entry of the log. It is parsed in a checking turn.
+inline constexpr size_t kMostVariantsOfManifest = 10'000;
+inline constexpr size_t kMostRunKeyBytes = 100;  // An entry and its key.
+inline constexpr size_t kMostOriginBytes = 1024;
+inline constexpr size_t kMaxRunBodyBytes = 2 << 20;
+inline constexpr size_t kMaxRunBodyValues = 2 * kMostVariantsOfManifest + 100;
+
+static_assert(kMostVariantsOfManifest * kMostRunKeyBytes < kMaxTransactionBytes);
+
 // A report holds so much of each of its two nights' results, once parsed. Its rows past so much are abridged.
 inline constexpr uint64_t kJudgedAtOnceBytes = 8 << 20;
 inline constexpr uint64_t kWholeRowsBytes = 16 << 20;

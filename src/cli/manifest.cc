@@ -114,7 +114,6 @@ Manifest manifest_from(const json& root, const std::filesystem::path& path) {
   // It must name the file for as long as that exists, whatever becomes of the links and folders on the way.
   manifest.path =
       std::filesystem::weakly_canonical(std::filesystem::absolute(path).parent_path()) / path.filename();
-  manifest.states_name = root.contains("name");
   ManifestEntry defaults;
   for (const auto& [key, value] : root.items()) {
     if (key != "name" && key != "jobs" && key != "format") apply_setting(defaults, key, value, key);
@@ -183,13 +182,6 @@ std::vector<LoadedEntry> load_entries(const Manifest& manifest) {
     return excluded.contains(entry.listed) && sweeps_with_others.contains(entry.listed->sweep);
   });
   return loaded;
-}
-
-bool is_plain_name(std::string_view name) {
-  const auto allowed = [](unsigned char c) {
-    return std::isalnum(c) != 0 || c == '.' || c == '_' || c == '-';
-  };
-  return !name.empty() && name.size() <= 64 && std::ranges::all_of(name, allowed);
 }
 
 }  // namespace ringcheck::cli

@@ -22,8 +22,7 @@ struct ManifestEntry {
 struct Manifest {
   std::string name;
   std::filesystem::path folder;
-  std::string path;  // Absolute.
-  bool states_name = false;
+  std::string path;                    // Absolute.
   std::vector<ManifestEntry> entries;  // With the sweeps expanded. No two have the same file and defines.
 };
 
@@ -46,8 +45,5 @@ struct LoadedEntry {
 // Reads and checks each variant, in order. It leaves out those that a `require` excludes, unless that is all
 // of a sweep, which would then check nothing.
 std::vector<LoadedEntry> load_entries(const Manifest& manifest);
-
-// Whether this can name a manifest or a night: 1 to 64 letters, digits, `.`, `_` and `-`.
-bool is_plain_name(std::string_view name);
 
 }  // namespace ringcheck::cli

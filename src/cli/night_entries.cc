@@ -43,11 +43,10 @@ std::string entry_tag(const ManifestEntry& entry) {
   return content_hash(variant_label(entry.file, entry.defines));
 }
 
-json error_entry(const std::string& file, const Defines& defines, json tags, const std::string& why,
+json error_entry(const std::string& file, const Defines& defines, const json& tags, const std::string& why,
                  const std::filesystem::path& folder) {
   print_not_submitted(file, defines, why);
   json entry = job_entry(file, {{{"unread", ""}}, defines}, {}, false);
-  for (const char* name : kTagsOfSending) tags.erase(name);
   entry.update({{"tags", tags}, {"error", without_folder(why, folder).substr(0, kMostErrorBytes)}});
   return with_key(entry);
 }

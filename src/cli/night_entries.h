@@ -17,7 +17,7 @@ std::string entry_tag(const ManifestEntry& entry);
 // Takes the place of a variant that does not compile, so that no report shows an earlier text's verdict for
 // it. It prints why.
 // Its paths are saved as seen from `folder`, so that every checkout gives the same key.
-nlohmann::json error_entry(const std::string& file, const Defines& defines, nlohmann::json tags,
+nlohmann::json error_entry(const std::string& file, const Defines& defines, const nlohmann::json& tags,
                            const std::string& why, const std::filesystem::path& folder = {});
 
 nlohmann::json nightly_entry(const Manifest& manifest, const LoadedEntry& loaded, const std::string& night,

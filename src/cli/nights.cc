@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <nlohmann/json.hpp>
 #include <set>
@@ -13,21 +14,43 @@
 #include "language/frontend.h"
 
 namespace ringcheck::cli {
+namespace {
+
+// A job from the API can have a manifest's name, and belong to none of its runs.
+std::vector<RunState> runs_of_manifest(Client& client, const NightScope& scope) {
+  std::vector<RunState> runs = list_runs(client, scope.filters());
+  std::erase_if(runs, [&](const RunState& run) { return run.run != scope.manifest + '/' + run.night(); });
+  return runs;
+}
+
+}  // namespace
+
+std::vector<RunState> list_runs(Client& client, const std::string& filters) {
+  return client.get("/runs?" + filters.substr(1)).at("runs");
+}
+
+// The runs are read first. A job that is saved in between then only adds a row.
+NightJobs read_night(Client& client, const NightScope& scope, const std::string& date) {
+  if (date.empty()) return {};
+  NightJobs night{.runs = list_runs(client, scope.filters(date))};
+  JobList list = list_jobs(client, scope.filters(date), scope.most_jobs);
+  night.read = list.jobs.size();
+  night.unread = list.total - night.read;
+  night.jobs = std::move(list.jobs);
+  drop_replaced(night.jobs, night.runs);
+  return night;
+}
 
 std::string night_before(Client& client, const NightScope& scope, const std::string& date, int days_ahead) {
-  const std::string by_run = scope.manifest.empty() ? "" : fmt::format("&by_tag={}", kRunTag);
-  const nlohmann::json summary = client.get("/summary?" + scope.filters().substr(1) + by_run);
   std::set<std::string> dates;
   const auto consider = [&](const std::string& night) {
     if (is_date(night) && (night < date || !is_date(date))) dates.insert(night);
   };
   if (scope.manifest.empty()) {
+    const nlohmann::json summary = client.get("/summary?" + scope.filters().substr(1));
     for (const nlohmann::json& night : summary.at("nights")) consider(night.at("night"));
   } else {
-    const std::string prefix = scope.manifest + '/';
-    for (const auto& run : summary.at("by_tag").items()) {
-      if (run.key().starts_with(prefix)) consider(run.key().substr(prefix.size()));
-    }
+    for (const RunState& run : runs_of_manifest(client, scope)) consider(run.night());
   }
   if (dates.empty()) return "";
   // A run that names a night yet to come must not hide the real ones until then.
@@ -80,39 +103,27 @@ void void_old_reports(const ReportOptions& options) {
 }
 
 std::string newest_run(Client& client, const NightScope& scope) {
-  // A job from the API can have a manifest's name, and belong to none of its runs.
-  for (std::string page;;) {
-    const Jobs newest = list_jobs(client, scope.filters() + page, 1).jobs;
-    if (newest.empty()) return "";
-    const std::string run = run_of(newest[0]);
-    if (!run.empty() && newest[0].at("tags").at(kRunTag) == scope.manifest + '/' + run) return run;
-    page = "&before=" + newest[0].at("job").get<std::string>();
-  }
+  const std::vector<RunState> runs = runs_of_manifest(client, scope);
+  return runs.empty() ? "" : std::ranges::max(runs, {}, &RunState::started_at).night();
 }
 
-Night compare_night(Client& client, const NightScope& scope, const std::string& date, const JobList& tonight,
-                    const ReportOptions& options) {
+Night compare_night(Client& client, const NightScope& scope, const std::string& date,
+                    const NightJobs& tonight, const ReportOptions& options) {
   Night night{.manifest = scope.manifest,
               .date = date,
               .date_before = options.against.empty() ? night_before(client, scope, date) : options.against,
-              .unread = tonight.total - tonight.jobs.size()};
-  const JobList before = night.date_before.empty()
-                             ? JobList()
-                             : list_jobs(client, scope.filters(night.date_before), scope.most_jobs);
+              .unread = tonight.unread,
+              .read = tonight.read};
+  const NightJobs before = read_night(client, scope, night.date_before);
   if (before.jobs.empty() && !options.against.empty())
     throw InputError(fmt::format("The night of {} has no jobs to compare with.", options.against));
-  night.unread_before = before.total - before.jobs.size();
+  night.unread_before = before.unread;
   Jobs jobs = tonight.jobs;
   add_weakened_outcomes(client, jobs, false);
   judge_night(night, jobs, before.jobs, options.require_covers, [&](const std::string& job) {
     return statement_lines(client.get(fmt::format("/jobs/{}/variant", job)).get<Variant>());
   });
-  add_unfinished_submissions(night, jobs, [&](const std::string& user, const std::string& run) {
-    const std::string filters =
-        fmt::format("&user={}&tag={}:{}", url_encoded(user), kRunTag, url_encoded(run));
-    const std::string until = scope.manifest.empty() ? "&night=" + url_encoded(date) : "";
-    return list_jobs(client, filters + until, 1).jobs.at(0).at("tags");
-  });
+  add_unfinished_runs(night, tonight.runs);
   return night;
 }
 

@@ -19,6 +19,20 @@ struct NightScope {
   std::string filters(const std::string& date) const;
 };
 
+std::vector<RunState> list_runs(Client& client, const std::string& filters);
+
+struct NightJobs {
+  Jobs jobs;  // Those that count, by ascending id.
+  std::vector<RunState> runs;
+  uint64_t read = 0;  // With those that were replaced.
+  uint64_t unread = 0;
+
+  bool empty() const { return jobs.empty() && runs.empty(); }
+};
+
+// An empty date has no jobs.
+NightJobs read_night(Client& client, const NightScope& scope, const std::string& date);
+
 struct ReportOptions {
   std::string against;  // The night to compare with; empty for the one before.
   std::string junit;
@@ -36,7 +50,7 @@ void check_report_outputs(const ReportOptions& options);
 // Puts a report that fails in the place of each that an earlier run left, in case this run writes none.
 void void_old_reports(const ReportOptions& options);
 
-// The night or label of the newest job of the scope's manifest. It is empty if there is no such job.
+// The night or label of the newest run of the scope's manifest. It is empty if there is none.
 std::string newest_run(Client& client, const NightScope& scope);
 
 // The last dated night before `date`, or the last of all if that is a label. Empty if there is none. A
@@ -46,8 +60,8 @@ std::string night_before(Client& client, const NightScope& scope, const std::str
                          int days_ahead = 1);
 
 // Judges `tonight` against the night before theirs.
-Night compare_night(Client& client, const NightScope& scope, const std::string& date, const JobList& tonight,
-                    const ReportOptions& options);
+Night compare_night(Client& client, const NightScope& scope, const std::string& date,
+                    const NightJobs& tonight, const ReportOptions& options);
 
 ExitStatus status_of(const Night& night);
 ExitStatus write_report(const Night& night, const ReportOptions& options);

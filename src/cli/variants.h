@@ -8,11 +8,12 @@
 #include <string>
 #include <vector>
 
+#include "base/service_limits.h"
 #include "language/program.h"
 
 namespace ringcheck::cli {
 
-inline constexpr size_t kMaxSweptVariants = 10'000;
+inline constexpr size_t kMaxSweptVariants = kMostVariantsOfManifest;
 
 using Defines = std::map<std::string, std::string>;
 using Sweep = std::vector<std::pair<std::string, std::vector<std::string>>>;  // Each name, and its values.

@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <charconv>
+#include <cctype>
 #include <chrono>
 #include <map>
 #include <nlohmann/json.hpp>
@@ -92,13 +92,11 @@ void judge_row(NightRow& row, const json& job, bool require_covers) {
   }
 }
 
-bool is_weakened(const json& job) { return !job.value("weakens", json()).is_null(); }
-
 // The last job of each variant: of any user, and of each.
 struct LastJobs {
   LastJobs(const std::vector<json>& jobs, bool labelled_too) {
     for (const json& job : jobs) {
-      if (is_weakened(job) || (!labelled_too && !run_of(job).empty() && !is_date(run_of(job)))) continue;
+      if (!labelled_too && !run_of(job).empty() && !is_date(run_of(job))) continue;
       of_anyone[identity_of(job)] = of_user[{identity_of(job), job.at("user")}] = &job;
     }
   }
@@ -124,24 +122,21 @@ std::string run_of(const json& job) {
 
 uint64_t id_of(const json& job) { return std::stoull(job.at("job").get<std::string>()); }
 
-uint64_t replaced_by(const json& job) {
-  const std::string key = job.value("key", "");
-  uint64_t id = key.starts_with(kNightlyKeyPrefix) ? 0 : UINT64_MAX;
-  if (const size_t at = key.find(kReplacesInKey); id == 0 && at != key.npos)
-    std::from_chars(key.data() + at + kReplacesInKey.size(), key.data() + key.size(), id);
-  return std::min(id, id_of(job) - 1);
+void drop_replaced(std::vector<json>& jobs, const std::vector<RunState>& runs) {
+  std::set<uint64_t> replaced;
+  for (const RunState& run : runs) replaced.insert(run.replaced.begin(), run.replaced.end());
+  std::erase_if(jobs, [&](const json& job) { return replaced.contains(id_of(job)); });
 }
 
-std::vector<const json*> jobs_that_count(const std::vector<json>& jobs) {
-  const auto place_of = [](const json& job) { return json{identity_of(job), job.at("user"), run_of(job)}; };
-  std::map<json, uint64_t> replaced;  // For each place, the jobs up to this id.
-  for (const json& job : jobs) replaced[place_of(job)] = std::max(replaced[place_of(job)], replaced_by(job));
-  std::vector<const json*> counting;
-  for (const json& job : jobs) {
-    if (!is_weakened(job) && (tag_of(job, kEntryTag).empty() || id_of(job) > replaced.at(place_of(job))))
-      counting.push_back(&job);
-  }
-  return counting;
+bool is_plain_name(std::string_view name) {
+  const auto allowed = [](unsigned char c) {
+    return std::isalnum(c) != 0 || c == '.' || c == '_' || c == '-';
+  };
+  return !name.empty() && name.size() <= 64 && std::ranges::all_of(name, allowed);
+}
+
+std::string origin_of(std::string_view machine, std::string_view path) {
+  return fmt::format("{}:{}", machine.substr(0, 12), path);
 }
 
 bool is_date(const std::string& text) {
@@ -234,7 +229,8 @@ std::vector<JobPair> pair_with_earlier(const std::vector<json>& jobs, const std:
                                        bool labelled_runs_too) {
   const LastJobs earlier(before, labelled_runs_too);
   std::vector<JobPair> pairs;
-  for (const json* job : jobs_that_count(jobs)) pairs.emplace_back(job, earlier.like(*job));
+  pairs.reserve(jobs.size());
+  for (const json& job : jobs) pairs.emplace_back(&job, earlier.like(job));
   return pairs;
 }
 
@@ -258,7 +254,6 @@ NightRow judge_pair(const JobPair& pair, bool require_covers, const StatementsOf
 
 void judge_night(Night& night, const std::vector<json>& jobs, const std::vector<json>& before,
                  bool require_covers, const StatementsOfJob& statements_of) {
-  night.read = jobs.size();
   std::set<std::string> present;
   const bool labelled_runs_too = !night.manifest.empty();
   for (const JobPair& pair : pair_with_earlier(jobs, before, labelled_runs_too)) {
@@ -272,46 +267,15 @@ void judge_night(Night& night, const std::vector<json>& jobs, const std::vector<
   std::ranges::sort(night.gone);
 }
 
-// A job with more to follow is settled by a later one with none, if that ends the same submission or comes
-// from a `nightly` that had seen it. A request that was merely saved late settles nothing.
-std::string left_to_follow(const std::vector<const json*>& jobs, const json& newest_tags) {
-  if (newest_tags.contains(kToFollowTag)) return newest_tags.at(kToFollowTag);
-  uint64_t seen = 0;
-  std::set<std::string> ended;
-  const auto settle = [&](const json& tags, uint64_t id) {
-    const std::string text = tags.value(kSeenTag, "");
-    std::from_chars(text.data(), text.data() + text.size(), id);  // With no such tag, all before it.
-    seen = std::max(seen, id);
-    ended.insert(tags.value(kEndsWithTag, ""));
-  };
-  settle(newest_tags, UINT64_MAX);
-  for (const json* job : jobs | std::views::reverse) {
-    const json& tags = job->at("tags");
-    if (!tags.contains(kToFollowTag)) {
-      settle(tags, id_of(*job));
-    } else if (id_of(*job) > seen && !ended.contains(tags.value(kEndsWithTag, ""))) {
-      return tags.at(kToFollowTag);
-    }
-  }
-  return "";
-}
-
-void add_unfinished_submissions(Night& night, const std::vector<json>& jobs, const NewestTags& newest_tags) {
-  std::map<std::pair<std::string, std::string>, std::vector<const json*>> runs;
-  for (const json& job : jobs) {
-    if (const std::string run = tag_of(job, kRunTag); !run.empty())
-      runs[{job.at("user"), run}].push_back(&job);
-  }
-  for (const auto& [user_and_run, its_jobs] : runs) {
-    const auto& [user, run] = user_and_run;
-    const std::string to_follow = left_to_follow(its_jobs, newest_tags(user, run));
-    if (to_follow.empty()) continue;
+void add_unfinished_runs(Night& night, const std::vector<RunState>& runs) {
+  for (const RunState& run : runs) {
+    if (run.missing == 0) continue;
     night.rows.push_back(
         {.standing = NightRow::kNotSubmitted,
-         .user = user,
-         .label = fmt::format("the rest of {}, by {}", run, user),
+         .user = run.user,
+         .label = fmt::format("the rest of {}, by {}", run.run, run.user),
          .verdict = "not submitted",
-         .problem = fmt::format("`nightly` stopped with {} more to submit; run it again", to_follow)});
+         .problem = fmt::format("`nightly` stopped with {} more to submit; run it again", run.missing)});
   }
 }
 

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "report/lost_coverage.h"
+#include "report/run_state.h"
 #include "report/words.h"
 
 namespace ringcheck {
@@ -20,25 +21,20 @@ inline constexpr const char* kRunTag = "run";
 inline constexpr const char* kEntryTag = "entry";
 inline constexpr const char* kExpectTag = "expect";
 inline constexpr const char* kCoversTag = "covers";
-inline constexpr const char* kToFollowTag = "to_follow";
-inline constexpr const char* kRepeatsTag = "repeats";
-inline constexpr const char* kPathTag = "path";
-inline constexpr const char* kOriginTag = "origin";
-inline constexpr const char* kSeenTag = "seen";
-inline constexpr const char* kEndsWithTag = "ends_with";
-// These tell how a job was sent and not what it is, so two runs may send one key with other values.
-inline constexpr std::array kTagsOfSending = {kToFollowTag, kRepeatsTag, kPathTag,
-                                              kOriginTag,   kSeenTag,    kEndsWithTag};
 
-// The key of a job from `nightly` ends with the id of the job that it replaces, if there is one.
 inline constexpr std::string_view kNightlyKeyPrefix = "nightly/";
-inline constexpr std::string_view kReplacesInKey = "/after-";
 
 // Several times a usual night. A manifest bounds its own nights, so it needs no limit.
 inline constexpr uint64_t kMostJobsWithoutManifest = 1500;
 
 // Whether this is "safe", "incomplete", "violation", or "violation KIND|KIND...".
 bool is_expectation(std::string_view text);
+
+// Whether this can name a manifest or a night: 1 to 64 letters, digits, `.`, `_` and `-`.
+bool is_plain_name(std::string_view name);
+
+// What a manifest is known by. `machine` is a hash.
+std::string origin_of(std::string_view machine, std::string_view path);
 
 // Whether this is a date of the form 2027-01-31. Any other name of a run is a label.
 bool is_date(const std::string& text);
@@ -48,13 +44,8 @@ std::string run_of(const nlohmann::json& job);
 
 uint64_t id_of(const nlohmann::json& job);
 
-// A job replaces those of its user, run and entry up to this id: only those that its `nightly` had seen,
-// since a request can be saved long after it was sent.
-uint64_t replaced_by(const nlohmann::json& job);
-
-// Of one user's jobs for one entry in one run of a manifest, those count that none replaces. A weakened job
-// does not count. The order is kept.
-std::vector<const nlohmann::json*> jobs_that_count(const std::vector<nlohmann::json>& jobs);
+// Takes out the jobs that one of the runs has replaced.
+void drop_replaced(std::vector<nlohmann::json>& jobs, const std::vector<RunState>& runs);
 
 struct NightRow {
   // Most pressing first.
@@ -105,8 +96,8 @@ std::string skipped_sentence(uint64_t count);
 // One job against what was expected of it. A job without an expectation is expected to be safe.
 NightRow judge_job(const nlohmann::json& job, bool require_covers);
 
-// Each of `jobs` that counts, with the one of `before` that it is compared with, or null. Both lists are by
-// ascending id. Of a job it reads only `job`, `user`, `key`, `tags`, `weakens` and variant_label().
+// Each of `jobs`, with the one of `before` that it is compared with, or null. Both lists are by ascending id,
+// and hold only jobs that count. Of a job it reads only `user`, `tags` and variant_label().
 using JobPair = std::pair<const nlohmann::json*, const nlohmann::json*>;
 std::vector<JobPair> pair_with_earlier(const std::vector<nlohmann::json>& jobs,
                                        const std::vector<nlohmann::json>& before, bool labelled_runs_too);
@@ -114,23 +105,14 @@ std::vector<JobPair> pair_with_earlier(const std::vector<nlohmann::json>& jobs,
 // As judge_job(), with what has changed since the earlier job.
 NightRow judge_pair(const JobPair& pair, bool require_covers, const StatementsOfJob& statements_of);
 
-// Fills `rows` and `gone` from jobs by ascending id, with a row for each that counts. A labelled run is no
+// Fills `rows` and `gone` from such lists. A labelled run is no
 // part of `before` unless the night is a manifest's. While jobs are unread, none is gone.
 void judge_night(Night& night, const std::vector<nlohmann::json>& jobs,
                  const std::vector<nlohmann::json>& before, bool require_covers,
                  const StatementsOfJob& statements_of);
 
-// The tags of a user's newest job with this value of kRunTag, up to the report's night and whatever its other
-// filters.
-using NewestTags = std::function<nlohmann::json(const std::string& user, const std::string& run)>;
-
-// How many more jobs a `nightly` had to submit when it stopped; empty if none stopped. `jobs` are some of one
-// user's run, by ascending id, and `newest_tags` those of its newest job of all.
-std::string left_to_follow(const std::vector<const nlohmann::json*>& jobs, const nlohmann::json& newest_tags);
-
-// Adds a row for each `nightly` that submitted some of `jobs` and then stopped.
-void add_unfinished_submissions(Night& night, const std::vector<nlohmann::json>& jobs,
-                                const NewestTags& newest_tags);
+// Adds a row for each run that has variants yet to be submitted.
+void add_unfinished_runs(Night& night, const std::vector<RunState>& runs);
 
 // Unless `every_row`, it leaves out the rows that are as expected, have not changed and have no caveat.
 std::string night_text(const Night& night, const TextStyle& style, bool every_row);

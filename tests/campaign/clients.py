@@ -188,7 +188,7 @@ class CommandClient:
         return self.call("wait", {"ids": [job]}, job, "--json")
 
     def cancel(self, job):
-        return self.call("cancel", {"ids": [job]}, job, "--json", "--user", self.user)
+        return self.call("cancel", {"ids": [job]}, job, "--json", "--user", self.user, "--origin", "campaign")
 
     def trace(self, job, early=False):
         return self.call("trace", {"ids": [job], "early": early}, job, "--trace-out", "-")

@@ -161,7 +161,9 @@ def test_a_weakened_job_that_is_unknown_does_not_shift_the_others(cluster):
 def test_a_night_keeps_no_result_of_another_build(cluster, tmp_path):
     saved = []
 
-    def answer(_, body):
+    def answer(path, body):
+        if path.endswith("/runs"):
+            return 200, {}
         entry, = body["jobs"]
         if same := [job for job in saved if job["key"] == entry["key"]]:
             return 200, {"jobs": same}
@@ -171,7 +173,7 @@ def test_a_night_keeps_no_result_of_another_build(cluster, tmp_path):
     cluster.answer = answer
     (tmp_path / "m.json").write_text(json.dumps({"jobs": [{"file": str(LANES)}]}))
     for build, job in ("old", "1"), ("old", "1"), ("new", "2"):
-        cluster.pages = {"/api/v1/cluster": {"build": build},
+        cluster.pages = {"/api/v1/cluster": {"build": build}, "/api/v1/runs": {"runs": []},
                          "/api/v1/jobs": {"jobs": saved, "total": len(saved), "next": None}}
         done = run("nightly", tmp_path / "m.json", "--user=ada", cluster.option, status=0)
         assert done.stdout.strip() == job

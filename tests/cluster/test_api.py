@@ -58,7 +58,7 @@ def test_a_key_belongs_to_one_content_and_one_user(cluster):
                     [("tags", {"expect": "violation"}), ("file", "other.ring"), ("error", "no")])):
         request = {"user": "ada", "jobs": [litmus_job(), other]}
         assert refusal(cluster, "/jobs", request) == (409, "key_conflict")
-    resumed = {**litmus_job(key="k"), "tags": {"to_follow": "3"}, "file": f"elsewhere/{first['file']}"}
+    resumed = {**litmus_job(key="k"), "file": f"elsewhere/{first['file']}"}
     assert cluster.submit(2, resumed, user="ada")[0]["job"] == first["job"]
     assert total(cluster) == before
 

@@ -1,11 +1,8 @@
 """Open bugs that only a cluster shows. Each test waits for the right answer or for the known wrong one."""
-import json
-
 from known_bugs import expect, known_bug
 from local_cluster import COORDINATORS, eventually, litmus_job
 from test_damage import damage_value, database
 from test_gate import save_job
-from test_nights import VARIANT
 from test_operator import serves_unless, start
 
 PORT = 25400
@@ -32,15 +29,3 @@ def test_one_worker_can_be_revoked(start_cluster):
     (job,) = cluster.submit(0, litmus_job())
     answer = cluster.call(0, "/wait", {"jobs": [job["job"]], "timeout_s": 60, "finished_only": True})
     expect([job["verdict"] for job in answer["jobs"]], right=[], known=["violation"])
-
-
-@known_bug("reports-new-namesakes-that-claim-one-name")
-def test_a_manifest_that_states_anothers_name_hides_no_violation(start_cluster, tmp_path):
-    cluster = start_cluster(1)
-    for project, bug in ("broken", 1), ("sound", 0):
-        (tmp_path / project).mkdir()
-        (tmp_path / project / "a.ring").write_text(VARIANT.replace("BUG = 0", f"BUG = {bug}"))
-        manifest = tmp_path / project / "night.json"
-        manifest.write_text(json.dumps({"name": "rings", "jobs": [{"file": "a.ring"}]}))
-        assert cluster.run("nightly", manifest, "--night=2001-02-03", "--wait").returncode == bug
-    expect(cluster.run("report").returncode, right=1, known=0)

@@ -1,21 +1,13 @@
 """The command and the API pick the same night and the same jobs, and pass neither on a part of them."""
-import contextlib
 import datetime
-import json
-import signal
-import subprocess
-import threading
 import time
 from xml.etree import ElementTree
 
 import pytest
-from local_cluster import COORDINATORS, RINGCHECK, ROOT, eventually, litmus_job
+from local_cluster import COORDINATORS, ROOT, eventually, litmus_job
+from night_support import VARIANT, manifest_of, request_of_killed
 
 PORT = 28600
-VARIANT = """param BUG = 0; fabric { } host a { } host b { mem x: 0..1; } qp q: a <-> b;
-process p on a { write(q, b.x, 1); poll(q); assert(BUG == 0); }"""
-TOO_WIDE = """fabric { } host h { mem m[16000]: 0..1000000000; }
-process p on h { for (i in 0..15999) { m[i] = m[15999 - i] + i; } }"""
 
 
 @pytest.fixture(scope="module")
@@ -35,13 +27,6 @@ def two_nights(start_cluster, monkeypatch):
         own.up()
 
     return own, begin_next_night
-
-
-def manifest_of(folder, name, *files):
-    for file in files:
-        (folder / file).write_text(VARIANT)
-    (folder / f"{name}.json").write_text(json.dumps({"jobs": [{"file": file} for file in files]}))
-    return folder / f"{name}.json"
 
 
 def test_a_refused_rerun_does_not_call_a_saved_night_unsaved(start_cluster, tmp_path):
@@ -118,25 +103,6 @@ def test_a_filter_does_not_cut_a_night_short(cluster, tmp_path):
     assert cluster.call(0, "/report?file=first.ring")["counts"]["not_submitted"] == 0
 
 
-def test_a_refused_variant_is_still_to_follow(cluster, tmp_path):
-    manifest = manifest_of(tmp_path, "refused", "a.ring", "b.ring")
-    (tmp_path / "a.ring").write_text(TOO_WIDE)
-    assert cluster.run("nightly", manifest).returncode == 2
-    error, other = cluster.call(0, "/jobs?tag=manifest:refused")["jobs"]
-    assert "error" in error and "to_follow" not in error["tags"] and other["tags"]["to_follow"] == "1"
-
-
-def test_a_run_that_was_cut_short_can_be_ended_with_nothing_left_to_submit(cluster, tmp_path):
-    manifest = manifest_of(tmp_path, "cut", "kept.ring")
-    kept, = cluster.jobs("nightly", manifest, "--user=cut")
-    tags = {**kept["tags"], "entry": "other", "expect": "violation", "to_follow": "3"}
-    cluster.jobs("wait", cluster.submit(0, litmus_job(tags=tags), user="cut")[0]["job"], kept["job"])
-    assert cluster.run("report", manifest).returncode == 2
-    assert cluster.call(0, "/report?file=kept.ring")["counts"]["not_submitted"] == 1
-    assert cluster.run("nightly", manifest, "--user=cut", "--wait").returncode == 0
-    assert "not submitted" not in cluster.run("report", manifest).stdout
-
-
 def test_a_job_of_no_run_does_not_hide_a_manifest(cluster, tmp_path):
     manifest = manifest_of(tmp_path, "shared", "a.ring")
     assert cluster.run("nightly", manifest, "--wait").returncode == 0
@@ -192,19 +158,6 @@ def test_cancel_takes_any_number_of_jobs_or_none(cluster, tmp_path):
     cluster.call(0, "/drain", {"workers": ["worker-0"], "draining": False})
 
 
-def test_a_job_that_is_saved_late_replaces_none_that_its_run_had_not_seen(cluster, tmp_path):
-    manifest = manifest_of(tmp_path, "late", "a.ring")
-    (tmp_path / "a.ring").write_text(VARIANT.replace("BUG = 0", "BUG = 1"))
-    newer, = cluster.jobs("nightly", manifest, "--user=late")
-    variant = {"files": [{"name": "a.ring", "text": VARIANT}]}
-    older, = cluster.submit(0, {"variant": variant, "key": "nightly/0", "tags": newer["tags"]}, user="late")
-    cluster.jobs("wait", older["job"], newer["job"])
-    assert [row["standing"] for row in cluster.jobs("report", manifest)] == ["unexpected", "as_expected"]
-    (tmp_path / "a.ring").write_text(VARIANT)
-    assert cluster.run("nightly", manifest, "--user=late", "--wait").returncode == 0
-    assert [row["standing"] for row in cluster.jobs("report", manifest)] == ["as_expected"]
-
-
 def test_only_a_limit_makes_an_incomplete_as_expected(cluster):
     def job(**limits):
         files = [{"name": "lanes.ring", "text": (ROOT / "examples/lanes.ring").read_text()}]
@@ -252,231 +205,3 @@ def test_a_job_saved_under_a_clock_that_was_ahead_hides_no_later_one(start_clust
     own.up()
     own.jobs("submit", ROOT / "tests/litmus/blind-retry-ring.ring", "--wait")
     assert own.run("report").returncode == 1
-
-
-@contextlib.contextmanager
-def holding_proxy(cluster, held, release, passes_on=True):
-    """Gives options for a client, whose submissions go to `held` and wait for `release`."""
-    def hold(path, body, _):
-        if path != "/api/v1/jobs":
-            return True
-        held.append(json.loads(body))
-        release.wait(120)
-        return passes_on
-
-    with cluster.proxy(hold) as options:
-        try:
-            yield options
-        finally:
-            release.set()
-
-
-def request_of_killed(cluster, *command):
-    """The jobs of a client's first submission, which never arrives."""
-    held = []
-    with holding_proxy(cluster, held, threading.Event(), passes_on=False) as options:
-        killed = subprocess.Popen([RINGCHECK, *command, *options, "--patience=120"])
-        eventually(lambda: held)
-        killed.kill()
-        killed.wait()
-    return held[0]["jobs"]
-
-
-@pytest.mark.parametrize("is_killed", [True, False])
-def test_a_held_request_replaces_what_a_later_run_kept_only_if_its_run_lives(cluster, tmp_path, is_killed):
-    manifest = manifest_of(tmp_path, f"kept-{is_killed}", "a.ring")
-    broken = VARIANT.replace("BUG = 0", "BUG = 1")
-    nightly = ["nightly", manifest, "--user=kept", "--night=2001-02-03", "--wait"]
-    (tmp_path / "a.ring").write_text(broken)
-    assert cluster.run(*nightly).returncode == 1
-    held, release = [], threading.Event()
-    with holding_proxy(cluster, held, release) as options:
-        (tmp_path / "a.ring").write_text(VARIANT)
-        slow = subprocess.Popen([RINGCHECK, *nightly, *options, "--patience=120"])
-        eventually(lambda: held)
-        if is_killed:
-            slow.kill()
-        (tmp_path / "a.ring").write_text(broken)
-        assert cluster.run(*nightly).returncode == 1
-        assert cluster.api(0, "/api/v1/jobs", held[0])[0] == 412
-        release.set()
-        assert slow.wait(120) == (-signal.SIGKILL if is_killed else 0)
-    assert cluster.run("report", manifest).returncode == (1 if is_killed else 0)
-
-
-def test_a_late_request_does_not_complete_another_runs_night(cluster, tmp_path):
-    nightly = ["nightly", "--user=halves", "--night=2001-02-03"]
-    requests = []
-    for files in ["c.ring"], ["b.ring", "a.ring", "c.ring"]:
-        manifest = manifest_of(tmp_path, "halves", *files)
-        requests.append(request_of_killed(cluster, *nightly, manifest))
-    for job in requests[1][0], requests[0][0]:
-        cluster.jobs("wait", cluster.submit(0, job, user="halves")[0]["job"])
-        assert cluster.run("report", manifest).returncode == 2
-        assert cluster.call(0, "/report?user=halves")["counts"]["not_submitted"] == 1
-    manifest_of(tmp_path, "halves", "b.ring")  # So the next run has no job to add.
-    assert cluster.run(*nightly, manifest, "--wait").returncode == 0
-    assert cluster.run("report", manifest).returncode == 0
-
-
-def test_a_refusal_does_not_end_a_run_that_was_cut_short_unseen(cluster, tmp_path):
-    nightly = ["nightly", "--user=unseen", "--night=2001-02-03"]
-    cut = request_of_killed(cluster, *nightly, manifest_of(tmp_path, "unseen", "x.ring", "y.ring"))
-    # The refusal must come in a later request than the first.
-    manifest = manifest_of(tmp_path, "unseen", *(f"{i}.ring" for i in range(100)), "wide.ring")
-    (tmp_path / "wide.ring").write_text(TOO_WIDE)
-    held, release = [], threading.Event()
-    with holding_proxy(cluster, held, release) as options:
-        slow = subprocess.Popen([RINGCHECK, *nightly, manifest, *options, "--patience=120"])
-        eventually(lambda: held)
-        cluster.submit(0, cut[0], user="unseen")
-        release.set()
-        assert slow.wait(120) == 2
-    assert cluster.call(0, "/report?user=unseen")["counts"]["not_submitted"] == 2
-
-
-def test_a_late_request_of_the_same_texts_does_not_complete_a_night_that_undoes_an_edit(cluster, tmp_path):
-    manifest = manifest_of(tmp_path, "undone", "a.ring", "b.ring", "c.ring")
-    nightly = ["nightly", manifest, "--user=undone", "--night=2001-02-03"]
-
-    def write(text):
-        for file in tmp_path.glob("*.ring"):
-            file.write_text(text)
-
-    def cut_short(saved):
-        jobs = request_of_killed(cluster, *nightly)
-        cluster.jobs("wait", *(job["job"] for job in cluster.submit(0, *jobs[:saved], user="undone")))
-        return jobs[saved:]
-
-    late = cut_short(2)
-    write(VARIANT + "// An edit.")
-    assert cluster.run(*nightly, "--wait").returncode == 0
-    write(VARIANT)
-    cut_short(1)
-    cluster.submit(0, *late, user="undone")
-    assert cluster.run("report", manifest).returncode == 2
-    assert cluster.run(*nightly, "--wait").returncode == cluster.run("report", manifest).returncode == 0
-
-
-def test_a_manifest_replaces_no_job_of_a_namesake_unless_it_states_that_name(cluster, tmp_path):
-    nightly = ["nightly", "--user=twin", "--night=2001-02-03", "--wait"]
-    for folder in "one", "two":
-        (tmp_path / folder).mkdir()
-    one, two = (manifest_of(tmp_path / folder, "twin", "a.ring") for folder in ("one", "two"))
-    (one.parent / "a.ring").write_text(VARIANT.replace("BUG = 0", "BUG = 1"))
-    assert cluster.run(*nightly, one).returncode == 1
-    done = cluster.run(*nightly, two)
-    assert done.returncode == 2 and str(one) in done.stderr
-    assert [cluster.run("report", manifest).returncode for manifest in (one, two)] == [1, 2]
-    two.write_text(json.dumps({"name": "twin", "jobs": [{"file": "a.ring"}]}))
-    assert cluster.run(*nightly, two).returncode == cluster.run("report", two).returncode == 0
-    assert cluster.run("report", one).returncode == 2
-
-
-def test_a_namesake_replaces_no_record_of_a_variant_that_the_cluster_refused(cluster, tmp_path):
-    nightly = ["nightly", "--user=twin", "--night=2001-02-03", "--wait"]
-    for folder in "one", "two":
-        (tmp_path / folder).mkdir()
-    one, two = (manifest_of(tmp_path / folder, "wide-twin", "a.ring") for folder in ("one", "two"))
-    (one.parent / "a.ring").write_text(TOO_WIDE)
-    assert cluster.run(*nightly, one).returncode == 2
-    done = cluster.run(*nightly, two)
-    assert done.returncode == 2 and str(one) in done.stderr
-    assert cluster.run("report", "wide-twin").returncode == 2
-    (one.parent / "a.ring").write_text(VARIANT)
-    assert cluster.run(*nightly, one).returncode == cluster.run("report", "wide-twin").returncode == 0
-
-
-@pytest.mark.parametrize("way", ["link", "build"])
-def test_a_namesake_is_known_though_the_way_to_it_is_gone(cluster, tmp_path, way):
-    nightly = ["nightly", "--user=twin", "--night=2001-02-03", "--wait"]
-    for folder in "one", "two":
-        (tmp_path / folder).mkdir()
-    one, two = (manifest_of(tmp_path / folder, f"by-{way}", "a.ring") for folder in ("one", "two"))
-    (one.parent / "a.ring").write_text(VARIANT.replace("BUG = 0", "BUG = 1"))
-    passage = one.parent / way
-    passage.mkdir() if way == "build" else passage.symlink_to(one.parent)
-    assert cluster.run(*nightly, passage / (".." if way == "build" else ".") / one.name).returncode == 1
-    passage.rmdir() if way == "build" else passage.unlink()
-    done = cluster.run(*nightly, two)
-    assert done.returncode == 2 and str(one) in done.stderr
-
-
-@pytest.mark.parametrize("kind", ["copy", "link", "named"])
-def test_no_manifest_passes_on_a_namesakes_job(cluster, tmp_path, kind):
-    nightly = ["nightly", "--user=twin", "--night=2001-02-03", "--wait"]
-    for folder in "one", "two":
-        (tmp_path / folder).mkdir()
-        manifest_of(tmp_path / folder, kind, "a.ring")
-        (tmp_path / folder / "a.ring").write_text(VARIANT.replace("BUG = 0", "BUG = 1"))
-    one, two = (tmp_path / folder / f"{kind}.json" for folder in ("one", "two"))
-    if kind == "link":
-        two.unlink()
-        two.symlink_to(one)
-    elif kind == "named":
-        one.write_text(json.dumps({"name": kind, "jobs": [{"file": "a.ring"}]}))
-    assert [cluster.run(*nightly, manifest).returncode for manifest in (one, two)] == [1, 1]
-    assert cluster.run("report", two).returncode == 1
-    if kind == "copy":
-        two.write_text(json.dumps({"max_depth": 50, "jobs": [{"file": "a.ring"}]}))
-        assert cluster.run("report", two).returncode == 2
-    (one.parent / "a.ring").write_text(VARIANT)
-    assert cluster.run(*nightly, one).returncode == cluster.run("report", one).returncode == 0
-    assert cluster.run("report", two).returncode == 2
-    assert cluster.run(*nightly, two).returncode == cluster.run("report", two).returncode == 1
-    if kind != "named":
-        assert cluster.run("report", one).returncode == cluster.run(*nightly, one).returncode == 2
-
-
-def test_no_manifest_passes_on_a_namesakes_night_that_lacks_one_of_its_variants(cluster, tmp_path):
-    for folder in "one", "two":
-        (tmp_path / folder).mkdir()
-    one = manifest_of(tmp_path / "one", "part", "a.ring")
-    assert cluster.run("nightly", one, "--wait").returncode == 0
-    done = cluster.run("report", manifest_of(tmp_path / "two", "part", "a.ring", "b.ring"))
-    assert done.returncode == 2 and "1 as expected, 1 not submitted" in done.stdout
-
-
-def test_a_namesake_ends_a_night_that_was_cut_short_only_with_its_very_jobs(cluster, tmp_path):
-    nightly = ["nightly", "--user=rest", "--night=2001-02-03", "--wait"]
-    for folder in "one", "two":
-        (tmp_path / folder).mkdir()
-    first, _ = request_of_killed(cluster, *nightly, manifest_of(tmp_path / "one", "rest", "a.ring", "b.ring"))
-    cluster.jobs("wait", cluster.submit(0, first, user="rest")[0]["job"])
-    done = cluster.run(*nightly, manifest_of(tmp_path / "two", "rest", "c.ring"))
-    assert done.returncode == 2 and "was cut short" in done.stderr
-    assert cluster.run("report", "rest").returncode == 2
-    assert cluster.run(*nightly, manifest_of(tmp_path / "two", "rest", "a.ring", "b.ring")).returncode == 0
-    assert cluster.run("report", "rest").returncode == 0
-    assert cluster.run(*nightly, manifest_of(tmp_path / "two", "rest", "c.ring")).returncode == 0
-
-
-def test_a_second_checkout_keeps_the_jobs_of_variants_that_do_not_compile(cluster, tmp_path):
-    rows = []
-    for checkout in tmp_path / "one", tmp_path / "two":
-        checkout.mkdir()
-        manifest = manifest_of(checkout, "typo", "sound.ring", "typo.ring", "gone.ring")
-        (checkout / "typo.ring").write_text("fabrik { }")
-        (checkout / "gone.ring").unlink()
-        done = cluster.run("nightly", manifest, "--user=typo", "--night=2001-02-03", "--wait", "--json")
-        assert done.returncode == 2 and f"{checkout}/typo.ring:1" in done.stderr
-        rows.append([json.loads(line)["job"] for line in done.stdout.splitlines()])
-    assert len(rows[0]) == 3 and rows[0] == rows[1]
-
-
-def test_a_namesake_on_another_machine_hides_no_violation_and_a_fresh_checkout_mends_one(cluster, tmp_path):
-    nightly = ["nightly", "--user=far", "--night=2001-02-03", "--wait"]
-    (tmp_path / "one").mkdir()
-    manifest = manifest_of(tmp_path / "one", "far", "a.ring")
-    (manifest.parent / "a.ring").write_text(VARIANT.replace("BUG = 0", "BUG = 1"))
-    assert cluster.run(*nightly, manifest).returncode == 1
-    manifest_of(manifest.parent, "far", "a.ring")  # The other machine has this at the same path.
-    elsewhere = ["unshare", "--map-root-user", "--uts", "sh", "-c",
-                 'hostname elsewhere && exec "$@"', "-", RINGCHECK]
-    done = subprocess.run([*elsewhere, *nightly, manifest, "--cluster", cluster.file],
-                          capture_output=True, text=True)
-    assert done.returncode == 2 and "would hide job" in done.stderr
-    assert cluster.run("report", "far").returncode == 1
-    checkout = manifest.parent.rename(tmp_path / "two")
-    assert cluster.run(*nightly, checkout / "far.json").returncode == 0
-    assert cluster.run("report", "far").returncode == 0

@@ -134,13 +134,18 @@ TEST_F(Store, ANightIsResumedOnAFullStoreButLeavesRoomForResults) {
   own.etcd.commit({.puts = {{"filler", std::string(900'000, 'x')}}}, 10s);
   const auto used_bytes = [&] { return own.etcd.status(10s).used_bytes; };
   while (used_bytes() < 900'000) std::this_thread::sleep_for(10ms);
-  const auto send_at = [&](uint64_t percent_full, const std::string& key) {
-    JobStore full(own.etcd, own.replicas, own.log, {}, used_bytes() * 100 / percent_full);
-    return full.submit({{{.user = "ada", .key = key}, {{{"a.ring", key}}, {}}}}).at(0);
+  const auto store_at = [&](uint64_t percent_full) {
+    return JobStore(own.etcd, own.replicas, own.log, {}, used_bytes() * 100 / percent_full);
   };
-  EXPECT_THROW(send_at(80, "nightly/b"), Refusal);
-  EXPECT_EQ(send_at(80, "nightly/a"), job);
-  EXPECT_THROW(send_at(100, "nightly/a"), Refusal);
+  const auto send = [&](const std::string& key) {
+    return store_at(80).submit({{{.user = "ada", .key = key}, {{{"a.ring", key}}, {}}}}).at(0);
+  };
+  const RunRecord record{
+      .user = "ada", .run = "rings/tonight", .origin = "here", .keys = {{"a", "nightly/a"}}};
+  EXPECT_THROW(send("nightly/b"), Refusal);
+  EXPECT_EQ(send("nightly/a"), job);
+  EXPECT_NO_THROW(store_at(80).record_run(record, 0));
+  EXPECT_THROW(store_at(100).record_run(record, 1), Refusal);
 }
 
 TEST_F(Store, RecordsTakeAnEighthOfTheQuotaHoweverWellTheyCompress) {

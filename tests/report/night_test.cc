@@ -8,41 +8,33 @@
 namespace ringcheck {
 namespace {
 
-nlohmann::json safe_job(int id, const std::string& entry, const std::string& to_follow) {
+nlohmann::json safe_job(int id, const std::string& entry) {
   auto job = nlohmann::json::parse(std::ifstream(RINGCHECK_SOURCE_DIR "/tests/report/golden/safe.json"));
   job.update({{"job", std::to_string(id)},
               {"user", "ada"},
               {"tags", {{kManifestTag, "rings"}, {kRunTag, "rings/2027-01-01"}, {kEntryTag, entry}}}});
-  if (!to_follow.empty()) job["tags"][kToFollowTag] = to_follow;
   return job;
 }
 
 TEST(Night, OneThatWasSubmittedOnlyInPartDoesNotPass) {
-  std::vector<nlohmann::json> jobs = {safe_job(1, "a", "2"), safe_job(2, "b", "1")};
-  const auto newest_tags = [&](const std::string&, const std::string&) { return jobs.back().at("tags"); };
-  Night cut_short;
-  judge_night(cut_short, jobs, {}, false, {});
-  add_unfinished_submissions(cut_short, jobs, newest_tags);
-  EXPECT_EQ(cut_short.tally(), "3 variants: 2 as expected, 1 not submitted.");
-  EXPECT_THAT(cut_short.rows.back().problem, testing::HasSubstr("1 more to submit"));
-
-  jobs.push_back(safe_job(3, "c", ""));
-  Night resumed;
-  judge_night(resumed, jobs, {}, false, {});
-  add_unfinished_submissions(resumed, jobs, newest_tags);
-  EXPECT_EQ(resumed.tally(), "3 variants: 3 as expected.");
+  Night night;
+  judge_night(night, {safe_job(1, "a"), safe_job(2, "b")}, {}, false, {});
+  add_unfinished_runs(night, {{.user = "bo", .run = "rings/2027-01-01"},
+                              {.user = "ada", .run = "rings/2027-01-01", .missing = 1}});
+  EXPECT_EQ(night.tally(), "3 variants: 2 as expected, 1 not submitted.");
+  EXPECT_THAT(night.rows.back().problem, testing::HasSubstr("1 more to submit"));
 }
 
 TEST(Night, APartialComparisonDoesNotSayThatNothingChanged) {
   Night night{.date = "2027-01-02", .date_before = "2027-01-01", .unread_before = 5};
-  judge_night(night, {safe_job(2, "a", "")}, {safe_job(1, "b", "")}, false, {});
+  judge_night(night, {safe_job(2, "a")}, {safe_job(1, "b")}, false, {});
   for (const std::string& text : {night_text(night, {}, false), night_html(night)}) {
     EXPECT_THAT(text, testing::Not(testing::HasSubstr("No verdict changed")));
   }
 }
 
 TEST(Night, TwoUsersOfAManifestGetCasesOfTheirOwn) {
-  std::vector<nlohmann::json> jobs = {safe_job(1, "a", ""), safe_job(2, "a", "")};
+  std::vector<nlohmann::json> jobs = {safe_job(1, "a"), safe_job(2, "a")};
   jobs[1]["user"] = "bo";
   Night night{.manifest = "rings"};
   judge_night(night, jobs, {}, false, {});

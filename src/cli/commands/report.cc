@@ -8,9 +8,9 @@
 
 #include "base/error.h"
 #include "cli/manifest.h"
-#include "cli/namesakes.h"
 #include "cli/nights.h"
 #include "cli/options.h"
+#include "cli/origin.h"
 #include "cli/terminal.h"
 
 namespace ringcheck::cli {
@@ -38,8 +38,8 @@ ExitStatus run_report(const ReportCommandOptions& options) {
   std::string date = options.night;
   if (date == "latest")
     date = scope.manifest.empty() ? night_before(client, scope, "") : newest_run(client, scope);
-  JobList tonight = date.empty() ? JobList() : list_jobs(client, scope.filters(date), scope.most_jobs);
-  if (tonight.jobs.empty()) {
+  NightJobs tonight = read_night(client, scope, date);
+  if (tonight.empty()) {
     throw InputError(fmt::format(
         "There are no jobs{}{}{} to report on.", scope.manifest.empty() ? "" : " of " + scope.manifest,
         scope.user.empty() ? "" : " by " + scope.user, date.empty() ? "" : " in the night of " + date));
@@ -53,13 +53,15 @@ ExitStatus run_report(const ReportCommandOptions& options) {
       if (!included.insert(latest).second) continue;
       print_note(
           fmt::format("This includes the run {}. --night shows one alone.", std::exchange(date, latest)));
-      const JobList night = list_jobs(client, scope.filters(date), scope.most_jobs);
+      const NightJobs night = read_night(client, scope, date);
       tonight.jobs.insert(tonight.jobs.begin(), night.jobs.begin(), night.jobs.end());
-      tonight.total += night.total;
+      tonight.runs.insert(tonight.runs.begin(), night.runs.begin(), night.runs.end());
     }
   }
   Night night = compare_night(client, scope, date, tonight, options.report);
-  if (manifest) add_rows_hidden_by_namesakes(night, *manifest, tonight.jobs);
+  if (manifest && options.night == "latest")
+    add_variants_that_never_ran(night, *manifest, tonight.runs, tonight.jobs);
+  note_namesakes(tonight.runs);
   return write_report(night, options.report);
 }
 

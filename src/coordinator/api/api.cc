@@ -151,12 +151,19 @@ bool Api::is_sound() const { return log_.synced_within(kSignOfLifeGap); }
 Response Api::serve(const Request& request) {
   using enum Work;
   static const std::map<std::string, std::pair<Response (Api::*)(const Request&), Work>> kRoutes = {
-      {"POST /api/v1/jobs", {&Api::submit, kStore}},      {"GET /api/v1/jobs", {&Api::list, kReading}},
-      {"GET /api/v1/summary", {&Api::summary, kReading}}, {"POST /api/v1/wait", {&Api::wait, kStore}},
-      {"POST /api/v1/cancel", {&Api::cancel, kStore}},    {"GET /api/v1/workers", {&Api::workers, kReading}},
-      {"POST /api/v1/drain", {&Api::drain, kStore}},      {"POST /api/v1/revoke", {&Api::revoke, kStore}},
-      {"GET /api/v1/cluster", {&Api::cluster, kStore}},   {"GET /metrics", {&Api::metrics, kReading}},
-      {"GET /api/v1/report", {&Api::report, kReport}}};
+      {"POST /api/v1/jobs", {&Api::submit, kStore}},
+      {"GET /api/v1/jobs", {&Api::list, kReading}},
+      {"GET /api/v1/summary", {&Api::summary, kReading}},
+      {"POST /api/v1/wait", {&Api::wait, kStore}},
+      {"POST /api/v1/cancel", {&Api::cancel, kStore}},
+      {"GET /api/v1/workers", {&Api::workers, kReading}},
+      {"POST /api/v1/drain", {&Api::drain, kStore}},
+      {"POST /api/v1/revoke", {&Api::revoke, kStore}},
+      {"GET /api/v1/cluster", {&Api::cluster, kStore}},
+      {"GET /metrics", {&Api::metrics, kReading}},
+      {"GET /api/v1/report", {&Api::report, kReport}},
+      {"POST /api/v1/runs", {&Api::record_run, kChecking}},
+      {"GET /api/v1/runs", {&Api::runs, kReading}}};
   if (!needs_token(request)) return dashboard_file(request);
 
   confirm_caller(request);
@@ -251,7 +258,6 @@ json Api::cluster_object(const Caller& caller) const {
                  {"troubles", serves || caller.admin() ? json(log_.troubles().lasting()) : json::array()},
                  {"leader", serves && leader ? json(*leader) : json()},
                  {"token", log_.read([](const JobIndex& index) { return index.tenure().token; })},
-                 {"repeats", log_.read([](const JobIndex& index) { return index.repeats(); })},
                  {"build", build_id()},
                  {"time", api_time(unix_time_ms())},
                  {"store_bytes", log_.used_bytes()},

@@ -31,6 +31,8 @@ class Api final : public HttpService {
   Response list(const Request& request);
   Response summary(const Request& request);
   Response report(const Request& request);
+  Response record_run(const Request& request);
+  Response runs(const Request& request);
   Response wait(const Request& request);
   Response cancel(const Request& request);
   Response about_job(const Request& request, const std::string& rest_of_path);

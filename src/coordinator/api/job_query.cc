@@ -12,6 +12,7 @@
 #include "coordinator/api/fields.h"
 #include "coordinator/common/clock.h"
 #include "coordinator/common/refusal.h"
+#include "coordinator/store/tagged_run.h"
 #include "report/night.h"
 
 namespace ringcheck::coordinator {
@@ -182,12 +183,55 @@ JobQuery::Nights JobQuery::nights(const JobIndex& index, size_t most) const {
   one.limit_ = most;
   const JobsByNight all = one.jobs_by_night(index, {});
   if (night_.empty()) one.night_ = all.empty() ? "latest" : all.begin()->first;
-  Nights nights{.date = one.wanted_night(index), .jobs = one.page(index, {})};
+  Nights nights{.date = one.wanted_night(index), .jobs = one.page(index, {}), .runs = one.runs(index)};
   if (const auto before = all.upper_bound(nights.date); before != all.end())
     nights.date_before = before->first;
   one.night_ = nights.date_before;
-  if (!one.night_.empty()) nights.before = one.page(index, {});
+  if (one.night_.empty()) return nights;
+  nights.before = one.page(index, {});
+  nights.runs_before = one.runs(index);
   return nights;
+}
+
+// A record has no file, state or verdict.
+bool JobQuery::matches_record(const RunName& name, const RecordedRun& run, const std::string& night) const {
+  const Job like{{.user = name.user,
+                  .tags = {{kManifestTag, name.run.substr(0, name.run.find('/'))}, {kRunTag, name.run}}}};
+  return state_.empty() && matches_apart_from_time(like, {}) && (night.empty() || run.was_recorded_in(night));
+}
+
+std::vector<RunState> JobQuery::runs(const JobIndex& index) const {
+  const std::string night = wanted_night(index);
+  const auto by_then = [&](const Job& job) { return night.empty() || job.submission.night <= night; };
+  const auto matches_time = test_of_time(index);
+  std::map<UsersRun, std::vector<const Submission*>> jobs_of_run;
+  for (const auto& [name, run] : index.runs()) {
+    if (matches_record(name, run, night)) jobs_of_run[{name.user, name.run}];
+  }
+  for (const Job& job : index.jobs()) {
+    const bool is_of_a_run = job.submission.tags.contains(kRunTag) || job.submission.tags.contains(kEntryTag);
+    if (is_of_a_run && matches_apart_from_time(job, {}) && matches_time(job))
+      jobs_of_run[run_of(job.submission)];
+  }
+  for (const Job& job : index.jobs()) {
+    const auto run = jobs_of_run.find(run_of(job.submission));
+    if (run != jobs_of_run.end() && by_then(job)) run->second.push_back(&job.submission);
+  }
+
+  std::vector<RunState> states;
+  for (auto& [name, jobs] : jobs_of_run) {
+    RunState& state = states.emplace_back(RunState{std::string(name.first), std::string(name.second)});
+    if (const auto recorded = index.runs().find({state.user, state.run}); recorded != index.runs().end()) {
+      recorded->second.describe(state, night, [&](const std::string& key) {
+        const Job* job = index.find_by_key(state.user, key);
+        return job != nullptr && by_then(*job) ? job->submission.job : 0;
+      });
+      std::erase_if(jobs,
+                    [keys = recorded->second.keys()](const auto* job) { return keys.contains(job->key); });
+    }
+    describe_by_tags(state, jobs);
+  }
+  return states;
 }
 
 json JobQuery::summary(const JobIndex& index, const RunningJobs& running) const {

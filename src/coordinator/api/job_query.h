@@ -35,8 +35,13 @@ class JobQuery {
   struct Nights {
     std::string date, date_before;
     Page jobs, before;
+    std::vector<RunState> runs, runs_before;
   };
   Nights nights(const JobIndex& index, size_t most) const;
+
+  // The runs that have a job which passes the filters, or a record that does. With a night, they are as they
+  // were at its end.
+  std::vector<RunState> runs(const JobIndex& index) const;
 
   bool judged() const { return judged_; }
 
@@ -47,6 +52,7 @@ class JobQuery {
 
   JobsByNight jobs_by_night(const JobIndex& index, const RunningJobs& running) const;
   bool matches_apart_from_time(const Job& job, const RunningJobs& running) const;
+  bool matches_record(const RunName& name, const RecordedRun& run, const std::string& night) const;
   std::function<bool(const Job&)> test_of_time(const JobIndex& index) const;
   std::string wanted_night(const JobIndex& index) const;
 

@@ -27,20 +27,21 @@ uint64_t count_values(const json& value) {
   return count;
 }
 
-// What pairs the jobs of two nights, by ascending id. The hash stands for the file and the parameters, which
-// may be large.
-std::vector<json> outlines(const JobLog& log, const std::vector<JobId>& newest_first) {
+// What pairs the jobs that count in two nights, by ascending id. The hash stands for the file and the
+// parameters, which may be large.
+std::vector<json> outlines(const JobLog& log, const std::vector<JobId>& newest_first,
+                           const std::vector<RunState>& runs) {
   std::vector<json> jobs;
   for (const JobId id : newest_first | std::views::reverse) {
     const Submission job = log.read([&](const JobIndex& index) { return index.find(id)->submission; });
     const std::string label = variant_label(json{{"file", job.file}, {"params", json::parse(job.params)}});
     jobs.push_back({{"job", std::to_string(id)},
                     {"user", job.user},
-                    {"key", job.key},
                     {"tags", job.tags},
                     {"file", content_hash(label)},
                     {"params", json::object()}});
   }
+  drop_replaced(jobs, runs);
   return jobs;
 }
 
@@ -161,8 +162,8 @@ void NightReports::keep(const Parameters& parameters, uint64_t log_length, const
 std::string NightReports::judge(const JobQuery& query, const std::function<void()>& check_wanted) const {
   const JobQuery::Nights nights =
       log_.read([&](const JobIndex& index) { return query.nights(index, kMostJobsWithoutManifest); });
-  const std::vector<json> jobs = outlines(log_, nights.jobs.jobs);
-  const std::vector<json> before = outlines(log_, nights.before.jobs);
+  const std::vector<json> jobs = outlines(log_, nights.jobs.jobs, nights.runs);
+  const std::vector<json> before = outlines(log_, nights.before.jobs, nights.runs_before);
   const std::vector<JobPair> pairs = pair_with_earlier(jobs, before, false);
   std::vector<JobId> ids;
   std::vector<JobId> ids_before;
@@ -191,21 +192,15 @@ std::string NightReports::judge(const JobQuery& query, const std::function<void(
       judged.add_finished(night, row);
     }
   }
-  add_unfinished_submissions(night, jobs, [&](const std::string& user, const std::string& run) {
-    const JobQuery newest(
-        {{"user", user}, {"tag", fmt::format("{}:{}", kRunTag, run)}, {"night", night.date}, {"limit", "1"}});
-    return log_.read([&](const JobIndex& index) {
-      return json(index.find(newest.page(index, {}).jobs.at(0))->submission.tags);
-    });
-  });
+  add_unfinished_runs(night, nights.runs);
   for (const NightRow& row : night.rows) judged.add_finished(night, row);
 
   std::string head =
       json_line({{"night", nights.date.empty() || nights.date == "latest" ? json() : json(nights.date)},
                  {"night_before", nights.date_before.empty() ? json() : json(nights.date_before)},
                  {"counts", judged.counts},
-                 {"unread", nights.jobs.total - jobs.size()},
-                 {"unread_before", nights.before.total - before.size()}});
+                 {"unread", nights.jobs.total - nights.jobs.jobs.size()},
+                 {"unread_before", nights.before.total - nights.before.jobs.size()}});
   head.pop_back();
   return std::move(judged.rows.insert(0, head + R"(,"rows":[)").append("]}"));
 }

@@ -154,14 +154,18 @@ std::optional<std::string> named_user(const Fields& fields, const Caller& caller
   return user;
 }
 
-CheckedJobs read_submission(const std::string& body, const Caller& caller) {
-  const json object = parse_body(body, kMaxBodyBytes, kMaxBodyValues);
-  const Fields fields(object, {"user", "login", "jobs", "sweep"});
+std::string submitting_user(const Fields& fields, const Caller& caller) {
   std::optional<std::string> user = named_user(fields, caller);
   if (!user && caller.admin()) user = fields.text("login", 1024);
   if (user) check_user_name(*user);
-  return check_jobs(fields.list("jobs", kMaxJobsInRequest), user.value_or(caller.user),
-                    fields.flag("sweep").value_or(false));
+  return user.value_or(caller.user);
+}
+
+CheckedJobs read_submission(const std::string& body, const Caller& caller) {
+  const json object = parse_body(body, kMaxBodyBytes, kMaxBodyValues);
+  const Fields fields(object, {"user", "login", "jobs", "sweep"});
+  const std::string user = submitting_user(fields, caller);
+  return check_jobs(fields.list("jobs", kMaxJobsInRequest), user, fields.flag("sweep").value_or(false));
 }
 
 }  // namespace ringcheck::coordinator

@@ -22,6 +22,9 @@ bool is_large(const CheckedJobs& checked);
 // The user that the request names, if its token may act for that user. Throws Refusal.
 std::optional<std::string> named_user(const Fields& fields, const Caller& caller);
 
+// Whose the jobs of a request with `user` and `login` are. Throws Refusal.
+std::string submitting_user(const Fields& fields, const Caller& caller);
+
 // Builds every variant, and gives a job without a key a random one. A sweep skips the variants that a
 // `require` excludes, unless that is all those of one main file. Throws Refusal, with the job's index if one
 // is at fault. Its time and memory have no bound, so call it in a helper.

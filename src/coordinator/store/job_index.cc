@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/error.h"
-#include "report/night.h"
 
 namespace ringcheck::coordinator {
 namespace {
@@ -11,11 +10,6 @@ namespace {
 // Neither a user's name nor an identity has a line break.
 std::string paired(const std::string& first, std::string_view second) {
   return (first + '\n').append(second);
-}
-
-std::string user_and_run(const Submission& job) {
-  const auto run = job.tags.find(kRunTag);
-  return paired(job.user, run == job.tags.end() ? "" : run->second);
 }
 
 }  // namespace
@@ -30,8 +24,8 @@ void JobIndex::apply(Change change) {
   for (const Cancellation& cancellation : change.cancellations) {
     if (unfinished_.contains(cancellation.job)) cancelled_.emplace(cancellation.job, cancellation.user);
   }
-  for (const JobId job : change.repeats)
-    last_repeats_[user_and_run(jobs_[place_of(job)].submission)] = ++repeats_;
+  for (const RunRecord& record : change.runs)
+    memory_bytes_ += add_record(runs_[{record.user, record.run}], record);
   for (const Tenure& tenure : change.tenures) {
     ensure(tenure.token > tenure_.token, "scheduler tokens rise");
     tenure_ = tenure;
@@ -46,9 +40,11 @@ void JobIndex::apply(Change change) {
   }
 }
 
-uint64_t JobIndex::last_repeat(const Submission& job) const {
-  const auto found = last_repeats_.find(user_and_run(job));
-  return found == last_repeats_.end() ? 0 : found->second;
+uint64_t JobIndex::add_record(RecordedRun& run, const RunRecord& record) const {
+  return run.add(record, [&](const std::string& key) {
+    const Job* job = find_by_key(record.user, key);
+    return job == nullptr ? 0 : job->submission.job;
+  });
 }
 
 void JobIndex::add(Submission submission) {

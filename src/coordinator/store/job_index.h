@@ -7,10 +7,12 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <tuple>
 #include <unordered_map>
 #include <unordered_set>
 
 #include "coordinator/store/queue.h"
+#include "coordinator/store/recorded_run.h"
 
 namespace ringcheck::coordinator {
 
@@ -25,6 +27,15 @@ struct Job {
 
   // The blob of its trace; empty if it has none so far.
   std::string trace() const { return ending ? ending->trace : early ? early->trace : ""; }
+};
+
+struct RunName {
+  std::string user;
+  std::string run;
+
+  friend bool operator<(const RunName& a, const RunName& b) {
+    return std::tie(a.user, a.run) < std::tie(b.user, b.run);
+  }
 };
 
 class JobIndex {
@@ -51,9 +62,10 @@ class JobIndex {
   // The unfinished jobs that were cancelled, and by whom.
   const std::map<JobId, std::string>& cancelled() const { return cancelled_; }
 
-  // How many repeats there have been in all, and how many as of the last in that job's run by its user.
-  uint64_t repeats() const { return repeats_; }
-  uint64_t last_repeat(const Submission& job) const;
+  const std::map<RunName, RecordedRun>& runs() const { return runs_; }
+
+  // Gives the bytes that `run` grows by. It need not be one of this index's.
+  uint64_t add_record(RecordedRun& run, const RunRecord& record) const;
 
   const Tenure& tenure() const { return tenure_; }
   int64_t revoked_before_ms(const std::string& user) const;
@@ -76,8 +88,7 @@ class JobIndex {
   uint64_t memory_bytes_ = 0;
   std::map<JobId, std::string> cancelled_;
   std::map<std::string, int64_t> revoked_;
-  std::map<std::string, uint64_t> last_repeats_;
-  uint64_t repeats_ = 0;
+  std::map<RunName, RecordedRun> runs_;
   uint64_t revocation_count_ = 0;
   Tenure tenure_;
   JobId last_id_ = 0;

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
-#include <charconv>
 #include <nlohmann/json.hpp>
 #include <set>
 
@@ -13,7 +12,7 @@
 #include "coordinator/common/refusal.h"
 #include "coordinator/store/results.h"
 #include "language/frontend.h"
-#include "report/night.h"
+#include "net/secrets.h"
 #include "report/result.h"
 #include "report/weakenings.h"
 
@@ -88,28 +87,13 @@ void add_ending(const JobIndex& index, const Blobs& blobs, const Submission& job
 }
 
 bool has_same_content(const Submission& earlier, const Submission& job) {
-  const auto lasting_tags = [](const Submission& one) {
-    auto tags = one.tags;
-    for (const char* name : kTagsOfSending) tags.erase(name);
-    return tags;
-  };
   // A retry may come from another folder, or through another client.
   const auto name_of_file = [](const Submission& one) { return one.file.substr(one.file.rfind('/') + 1); };
   // Only a job with an `error` has no meaning, unless it is of a release that names no build.
   const bool errs_alike = earlier.build.empty() || earlier.meaning.empty() == job.meaning.empty();
   return earlier.identity == job.identity && earlier.workers == job.workers && earlier.reuse == job.reuse &&
          earlier.assumptions == job.assumptions && name_of_file(earlier) == name_of_file(job) && errs_alike &&
-         lasting_tags(earlier) == lasting_tags(job);
-}
-
-// A request can be held up for any time. It must not replace a job that a later `nightly` has kept.
-void refuse_if_overtaken(const JobIndex& index, const Submission& job) {
-  const auto tag = job.tags.find(kRepeatsTag);
-  if (tag == job.tags.end() || !job.key.starts_with(kNightlyKeyPrefix)) return;
-  uint64_t seen = 0;
-  std::from_chars(tag->second.data(), tag->second.data() + tag->second.size(), seen);
-  if (seen < index.last_repeat(job))
-    throw Refusal(kOvertaken, "this run was submitted again since this request was made");
+         earlier.tags == job.tags;
 }
 
 // Adds the jobs of a submission that the log does not hold yet, each finished at once if its result is known.
@@ -130,7 +114,6 @@ void plan_submission(const JobIndex& index, const Blobs& blobs, const std::vecto
           i);
     }
     if (earlier != &job) continue;
-    refuse_if_overtaken(index, job);
 
     const Submission added = add_job(index, job, change);
     if (!jobs[i].result.empty()) {
@@ -187,10 +170,8 @@ Refusal store_is_full(uint64_t used_bytes, uint64_t quota_bytes) {
 }
 
 // An entry is saved only right after the log that it was planned on, so no other writer can take this room.
-void check_records(const JobIndex& index, const Change& change, uint64_t quota_bytes) {
-  uint64_t bytes = index.memory_bytes();
-  for (const Submission& job : change.submissions) bytes += memory_of(job);
-  if (bytes > most_record_bytes(quota_bytes))
+void check_records(const JobIndex& index, uint64_t more_bytes, uint64_t quota_bytes) {
+  if (index.memory_bytes() + more_bytes > most_record_bytes(quota_bytes))
     throw store_is_full(kRecordWeight * index.memory_bytes(), quota_bytes);
 }
 
@@ -205,7 +186,9 @@ struct JobStore::Pending {
       if (!refusal) plan_submission(index, store.blobs(), jobs, change);
       if (change.submissions.size() > submissions) {
         check_queue(index, change, change.submissions.back().user);
-        check_records(index, change, store.quota_bytes());
+        uint64_t bytes = 0;
+        for (const Submission& job : change.submissions) bytes += memory_of(job);
+        check_records(index, bytes, store.quota_bytes());
       }
     } catch (const Refusal&) {
       refusal = std::current_exception();
@@ -261,7 +244,6 @@ std::vector<JobId> JobStore::submit(std::vector<NewJob> jobs) {
     } catch (const Refusal& refusal) {
       spdlog::debug("a text that was sent again is not checked: {}", refusal.what());
     }
-    if (!mine.jobs.empty()) save_repeat(mine.jobs[0].submission);
   }
   if (mine.refusal) std::rethrow_exception(mine.refusal);
   return log_.read([&](const JobIndex& index) {
@@ -275,15 +257,21 @@ std::vector<JobId> JobStore::submit(std::vector<NewJob> jobs) {
 }
 
 // A night that was saved can be resumed on a full store, until half of the room for results is gone.
-void JobStore::save_repeat(const Submission& job) {
-  if (!job.key.starts_with(kNightlyKeyPrefix)) return;
+void JobStore::record_run(RunRecord record, uint64_t after) {
+  record.id = net::random_id();
+  record.at_ms = unix_time_ms();
+  record.night = night_of(record.at_ms);
+  ensure_majority(log_);
   check_space({}, quota_bytes_ / 8 * 7);
-  const uint64_t before = log_.read([](const JobIndex& index) { return index.repeats(); });
   log_.append([&](const JobIndex& index) {
-    Change change;
-    if (index.last_repeat(job) <= before)
-      change.repeats = {index.find_by_key(job.user, job.key)->submission.job};
-    return change;
+    const auto found = index.runs().find({record.user, record.run});
+    RecordedRun run = found == index.runs().end() ? RecordedRun() : found->second;
+    if (after < run.record_ids().size() && run.record_ids()[after] == record.id) return Change();
+    if (run.record_ids().size() != after)
+      throw Refusal(kOvertaken, "this run has been recorded since this request was made");
+    if (const uint64_t bytes = index.add_record(run, record); bytes > 0)
+      check_records(index, bytes, quota_bytes_);
+    return Change{.runs = {record}};
   });
 }
 

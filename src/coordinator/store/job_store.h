@@ -44,6 +44,10 @@ class JobStore {
   // way share the next one.
   std::vector<JobId> submit(std::vector<NewJob> jobs);
 
+  // Refuses it unless its run has exactly `after` records. It fills in id, at_ms and night. Unlike the
+  // others, it is refused when it is repeated.
+  void record_run(RunRecord record, uint64_t after);
+
   // These two need a sync of the log just before, so that a refusal is final.
   // `owner`, if given, must own them all. The scheduler then ends them, and the jobs that weaken them.
   void cancel(const std::vector<JobId>& jobs, const std::string& user,
@@ -77,7 +81,6 @@ class JobStore {
   struct Pending;
 
   SavedResult ending_of(JobId job, const JobResult& result, BlobBatch& batch) const;
-  void save_repeat(const Submission& job);
   void read_reusable(const std::vector<NewJob>& jobs) const;
   void await_append(Pending& mine);
   std::vector<Pending*> append_pending();

@@ -20,12 +20,13 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SavedResult, job, verdict, state
                                                 reused_from, finished_ms, weakened, cut_short, other_text,
                                                 weakenings)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EarlyTrace, job, depth, violation, trace)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunRecord, id, user, run, origin, keys, at_ms, night)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Cancellation, job, user)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tenure, token, coordinator, process)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Revocation, user, before_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Restore, at_ms, asked_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Change, submissions, endings, cancellations, tenures,
-                                                revocations, restores, early_traces, repeats)
+                                                revocations, restores, early_traces, runs)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogEntry, id, previous, change)
 
 namespace {

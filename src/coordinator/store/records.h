@@ -97,6 +97,17 @@ struct Restore {
   int64_t asked_ms = 0;  // If not 0, the administrator's own token is void only if it is older than this.
 };
 
+// What `nightly` is about to submit, or finds saved.
+struct RunRecord {
+  uint64_t id = 0;  // Random.
+  std::string user;
+  std::string run;                          // NAME/NIGHT, as in its jobs' kRunTag.
+  std::string origin;                       // What its manifest is known by.
+  std::map<std::string, std::string> keys;  // For each kEntryTag, the key of its job.
+  int64_t at_ms = 0;
+  std::string night;  // Of at_ms.
+};
+
 // One entry of the log. It takes effect as a whole.
 struct Change {
   std::vector<Submission> submissions;
@@ -106,18 +117,19 @@ struct Change {
   std::vector<Revocation> revocations;
   std::vector<Restore> restores;
   std::vector<EarlyTrace> early_traces;
-  std::vector<JobId> repeats;  // Jobs of a manifest's run that were sent again, and so are still meant.
+  std::vector<RunRecord> runs;
 
   // Whether it holds nothing but what the coordinators note of themselves.
   bool is_routine() const {
     return submissions.empty() && endings.empty() && cancellations.empty() && revocations.empty() &&
-           early_traces.empty() && repeats.empty();
+           early_traces.empty() && runs.empty();
   }
   bool empty() const { return is_routine() && tenures.empty() && restores.empty(); }
 
   // A coordinator of kOldestPeer skips the lists and fields that it does not know. This says whether it would
-  // then do wrong, and so must stop at this entry. It would end a job that only a later release understands.
-  bool stops_older_releases() const { return !submissions.empty(); }
+  // then do wrong, and so must stop at this entry. It would end a job that only a later release understands,
+  // or report on a night without its records.
+  bool stops_older_releases() const { return !submissions.empty() || !runs.empty(); }
 };
 
 // In the order of first use, some perhaps twice.

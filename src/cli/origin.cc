@@ -1,0 +1,70 @@
+#include "cli/origin.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/utsname.h>
+
+#include <algorithm>
+#include <map>
+#include <nlohmann/json.hpp>
+
+#include "base/printable.h"
+#include "cli/night_entries.h"
+#include "cli/terminal.h"
+#include "coordinator/common/small_file.h"
+#include "report/verdict_text.h"
+
+namespace ringcheck::cli {
+
+// Containers can share a host's name, but not the folder at their root.
+std::string own_origin(const Manifest& manifest) {
+  utsname names{};
+  uname(&names);
+  const std::string machine =
+      content_hash(fmt::format("{}/{}", names.nodename, coordinator::SmallFile("/", O_PATH).birthmark()));
+  const std::string origin = origin_of(machine, manifest.path);
+  const bool can_be_saved = origin.size() <= kMostOriginBytes && printable(origin) == origin;
+  return can_be_saved ? origin : origin_of(machine, content_hash(manifest.path));
+}
+
+void note_namesakes(const std::vector<RunState>& runs) {
+  for (const RunState& run : runs) {
+    if (run.origins.size() < 2) continue;
+    print_note(printable(fmt::format(
+        "{} ran {} from {}. The jobs of each count in `report`. To replace those of one, give its origin to "
+        "`nightly --origin`.",
+        run.user, run.run, listed({run.origins.begin(), run.origins.end()}))));
+  }
+}
+
+void add_variants_that_never_ran(Night& night, const Manifest& manifest, const std::vector<RunState>& runs,
+                                 const Jobs& jobs) {
+  std::set<std::string> others;
+  for (const RunState& run : runs) others.insert(run.origins.begin(), run.origins.end());
+  others.erase(own_origin(manifest));
+  if (others.empty()) return;
+  std::multimap<std::string, const nlohmann::json*> by_entry;
+  for (const nlohmann::json& job : jobs) by_entry.emplace(job.at("tags").value(kEntryTag, ""), &job);
+  for (const LoadedEntry& entry : load_entries(manifest)) {
+    const auto stands_for_it = [&](const auto& found) {
+      const nlohmann::json& job = *found.second;
+      const auto is_same = [&](bool reuse) {
+        return is_job_of(nightly_entry(manifest, entry, run_of(job), reuse), job);
+      };
+      return entry.error.empty() && (is_same(true) || is_same(false));
+    };
+    const auto [first, end] = by_entry.equal_range(entry_tag(*entry.listed));
+    if (std::any_of(first, end, stands_for_it)) continue;
+    night.rows.push_back(
+        {.standing = NightRow::kNotSubmitted,
+         .file = entry.listed->file,
+         .label =
+             fmt::format("{} of {}", variant_label(entry.listed->file, entry.listed->defines), manifest.path),
+         .verdict = "not submitted",
+         .problem = fmt::format("no job is of this very variant, and the night has jobs from {}; "
+                                "`report {}` shows it as it ran",
+                                *others.begin(), manifest.name)});
+  }
+}
+
+}  // namespace ringcheck::cli
