@@ -9,6 +9,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <numeric>
 #include <optional>
 #include <span>
 #include <string>
@@ -52,10 +53,15 @@ struct Expansion {
   std::span<const Origin> origins;  // After take_steps(), one for each successor.
   // After take_steps(), where a run can end well: each step that aborts, and step 0 for a state that is done.
   std::span<const Origin> endings;
+  // The sum_of() `records`, taken as each was made. It shows whether one has changed while it waited.
+  uint64_t sum = 0;
 };
 
+inline uint64_t sum_of(std::span<const uint64_t> words) { return std::reduce(words.begin(), words.end()); }
+
 // One state can have millions of successors, or take hours. So each call stops after about a millisecond, or
-// the one step in which that time ran out, and gives at most a few hundred kilobytes.
+// the one step in which that time ran out, and gives at most a few hundred kilobytes. A state that no run
+// reaches, as after a flipped bit, may make a call throw FailedCheck.
 class Expander {
  public:
   virtual ~Expander() = default;

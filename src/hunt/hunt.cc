@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "base/failed_check.h"
 
 namespace ringcheck {
 namespace {
@@ -62,6 +63,8 @@ void Hunt::advance() {
     ended_ = shrinker_ && shrinker_->ended();
   } catch (const InputError&) {
     ended_ = true;  // A step has passed a limit of the language. The search will say so, if it gets that far.
+  } catch (const FailedCheck&) {
+    ended_ = true;  // No verdict rests on these runs.
   }
 }
 

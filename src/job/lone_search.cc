@@ -38,7 +38,7 @@ void LoneSearch::work() {
 
 void LoneSearch::close_level() {
   const LevelSummary summary = shard_.summary();
-  ensure(summary.expanded == (level_widths_.empty() ? 0 : level_widths_.back()),
+  ensure(summary.expanded.count == (level_widths_.empty() ? 0 : level_widths_.back()),
          "a level is expanded in full");
   closed_work_ += std::exchange(open_work_, 0);
   transitions_ += summary.transitions;

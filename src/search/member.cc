@@ -25,12 +25,9 @@ using search::PeerLane;
 
 namespace {
 
-// Seeds the hash of the identity. Raise it with any change to the messages.
-constexpr uint64_t kProtocolVersion = 6;
-
 search::MemberSetup make_setup(std::shared_ptr<const Model> model, MemberConfig config,
                                MemberEnvironment environment) {
-  const uint64_t job = search::checksum(config.identity, kProtocolVersion);
+  const uint64_t job = search::job_of(config.identity);
   return {std::move(model), std::move(config), environment, job};
 }
 
@@ -318,6 +315,8 @@ bool Member::work() { return parts_->work(); }
 std::string Member::take_note() { return parts_->take_note(); }
 
 std::string Member::time_summary() const { return parts_->statistics.time.summary(); }
+
+const std::string& Member::failed_own_check() const { return parts_->follower.failed_own_check(); }
 
 MemberStatus Member::status() const { return parts_->status(); }
 

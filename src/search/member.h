@@ -50,6 +50,11 @@ class Member {
   // Likewise: where its time has gone so far.
   std::string time_summary() const;
 
+  // Empty unless this member's own memory or code has failed a check, and then which. It would search again
+  // in place, but a machine that has shown one fault may have others that no check sees. So a host with other
+  // machines to go to should stop it.
+  const std::string& failed_own_check() const;
+
   MemberStatus status() const;
   std::vector<uint64_t> level_widths_from(uint32_t level) const;  // Of those that were ever closed.
 

@@ -1,10 +1,17 @@
 // The part of Partitions that makes, relays and answers claims.
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "shard/partitions.h"
 
 namespace ringcheck::shard {
+namespace {
+
+// Unlike that of its claim, or a changed claim that is granted would add and take away the same.
+uint64_t digest_of_grant(Fingerprint fingerprint) { return std::rotl(fingerprint.digest(), 29); }
+
+}  // namespace
 
 bool Partitions::claim(std::span<const uint64_t> records, bool keep) {
   make_room();
@@ -25,35 +32,37 @@ bool Partitions::claim(std::span<const uint64_t> records, bool keep) {
       } else if (keep || routes_[number] == kRouteHere) {
         claims.add({fingerprints[index], fingerprinter_.progress(records.data()), number}, records.data());
       } else {
+        in_transit_ += digest_of(all_sums[index]);
         outbox.add(routes_[number], records.data());
       }
     }
   }
   Claims::Run& run = claims.end_run();
-  if (!decide(run.claims, run.answer, Strays::kRoute)) return false;
+  if (!decide(run.claims, run.answer, Source::kHere)) return false;
   file_granted();
   return true;
 }
 
-std::optional<uint32_t> Partitions::take_claims(Route from, std::string_view bytes, Strays strays) {
+std::optional<uint32_t> Partitions::take_claims(Route from, std::string_view bytes, Source source) {
   make_room();
   std::vector<Claim> list;
   list.reserve(bytes.size() / kClaimBytes);
   for (ClaimReader reader(bytes); !reader.done();) {
     if (!reader.read(list.emplace_back()) || list.back().partition >= routes_.size()) return std::nullopt;
   }
-  if (!decide(list, answers_[from].emplace_back(), strays)) return std::nullopt;
+  if (!decide(list, answers_[from].emplace_back(), source)) return std::nullopt;
   return list.size();
 }
 
 // A claim that only the disk can decide holds up its list. That is rare, since a group whose memory is
 // filling sends no claims.
-bool Partitions::decide(std::span<const Claim> list, Answer& answer, Strays strays) {
+bool Partitions::decide(std::span<const Claim> list, Answer& answer, Source source) {
   decided_claims_ = true;
   answer.bits.assign((list.size() + 7) / 8, 0);
   const auto insert = [&](const Probe& probe) {
     const Insertion insertion = probe.slice->table.insert(probe.fingerprint);
     out_of_memory |= insertion == Insertion::kNoRoom;
+    in_transit_ += insertion == Insertion::kNew ? digest_of_grant(probe.fingerprint) : 0;
     answer.put(*probe.record, insertion == Insertion::kNew);
   };
   Candidates doubtful(file, 1, 0);
@@ -63,12 +72,14 @@ bool Partitions::decide(std::span<const Claim> list, Answer& answer, Strays stra
     size_t count = 0;
     for (; count < round.size() && place < list.size(); ++place) {
       const Claim& claim = list[place];
+      in_transit_ -= is_peer(source) ? claim.digest() : 0;
       if (Partition* partition = by_number_[claim.partition].get()) {
         if (claim.progress < retired_below_) return false;
         places[count] = place;
         round[count] = {claim.fingerprint, claim.progress, nullptr, partition, &places[count]};
         ++count;
-      } else if (strays == Strays::kRoute && routes_[claim.partition] != kRouteNowhere) {
+      } else if (may_stray(source) && routes_[claim.partition] != kRouteNowhere) {
+        in_transit_ += claim.digest();
         outbox.add(routes_[claim.partition], claim, answer, place);
       } else {
         return false;
@@ -112,6 +123,7 @@ void Partitions::file_granted() {
   size_t filed = 0;
   claims.pass_granted([&](const uint64_t* record, const Claim& claim) {
     if (filed++ % (4 * kRecordsPerRound) == 0) make_room();
+    in_transit_ -= digest_of_grant(claim.fingerprint);
     out_of_memory = out_of_memory || !file_state(record, claim.fingerprint, claim.progress);
   });
 }

@@ -10,10 +10,10 @@
 #include <string>
 #include <vector>
 
-#include "base/error.h"
 #include "shard/encoding/claim_list.h"
 #include "shard/encoding/record_stream.h"
 #include "shard/outbox.h"
+#include "shard/store/level_states.h"
 
 namespace ringcheck::shard {
 
@@ -68,7 +68,9 @@ class Claims {
       const char* in = run.states.data();
       for (size_t index = 0; index < run.claims.size(); ++index) {
         in = codec.decode(in, previous.data(), state_words_, record.data());
-        ensure(in != nullptr, "a claimed state can be decoded");
+        check_own_work(
+            in != nullptr && in + encoding_room_bytes(state_words_) <= std::to_address(run.states.end()),
+            kChangedState);
         if (Answer::grants(run.answer.bits, index)) take(record.data(), run.claims[index]);
       }
       open_ -= run.claims.size();

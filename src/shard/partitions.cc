@@ -56,7 +56,7 @@ void Partitions::clear(uint32_t partition) {
 }
 
 // Works in rounds, so that one round's buckets are fetched from memory while the next round is hashed.
-bool Partitions::absorb(std::span<const uint64_t> records, Strays strays) {
+bool Partitions::absorb(std::span<const uint64_t> records, Source source) {
   make_room();
 
   while (candidates_.due()) settle();
@@ -73,8 +73,10 @@ bool Partitions::absorb(std::span<const uint64_t> records, Strays strays) {
       const uint64_t* record = std::exchange(next, next + state_words_);
       const uint32_t number = fingerprinter_.partition(sums);
       Partition* partition = by_number_[number].get();
+      in_transit_ -= is_peer(source) ? digest_of(sums) : 0;
       if (partition == nullptr) {
-        if (strays == Strays::kRefuse) return false;
+        if (!may_stray(source)) return false;
+        in_transit_ += digest_of(sums);
         if (routes_[number] != kRouteNowhere) outbox.add(routes_[number], record);
         continue;
       }
@@ -161,10 +163,10 @@ bool Partitions::erase_found(size_t states) {
     for (; !records.empty(); records = records.subspan(state_words_), ++erased) {
       const WordSums sums = fingerprinter_.sums_of(records.data());
       const Fingerprint fingerprint = Fingerprinter::fingerprint(sums);
-      Slice* slice = at(fingerprinter_.partition(sums))
-                         .visited.slice_for(fingerprinter_.progress(records.data()), fingerprint);
-      ensure(slice != nullptr && slice->erase(fingerprint),
-             "a state to be forgotten is not in the visited set");
+      Partition* partition = by_number_[fingerprinter_.partition(sums)].get();
+      check_own_work(partition != nullptr, kChangedState);
+      Slice* slice = partition->visited.slice_for(fingerprinter_.progress(records.data()), fingerprint);
+      check_own_work(slice != nullptr && slice->erase(fingerprint), kChangedState);
     }
   }
   erased_partitions_ = 0;
@@ -182,7 +184,7 @@ void Partitions::advance() {
 
 void Partitions::start_level(size_t frontier_states) {
   for (Partition* partition : owned_) partition->expanded = 0;
-  probes_ = 0;
+  probes_ = in_transit_ = 0;
 
   candidates_.clear();
   recent_.start_level(frontier_states);

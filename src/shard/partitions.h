@@ -23,8 +23,12 @@
 
 namespace ringcheck::shard {
 
-// What to do with a record whose partition is not here.
-enum class Strays : uint8_t { kRoute, kRefuse };
+// Where records or claims come from.
+enum class Source : uint8_t { kSeed, kHere, kFeeder, kLastHop };
+
+// Whether those of other members' partitions follow their routes. Otherwise they are refused.
+constexpr bool may_stray(Source source) { return source == Source::kHere || source == Source::kFeeder; }
+constexpr bool is_peer(Source source) { return source == Source::kFeeder || source == Source::kLastHop; }
 
 // One thread at a time.
 class Partitions {
@@ -39,18 +43,19 @@ class Partitions {
 
   // Adds the new states among the records to the open level. False if a record is refused as a stray, or its
   // progress has been retired.
-  bool absorb(std::span<const uint64_t> records, Strays strays);
+  bool absorb(std::span<const uint64_t> records, Source source);
 
   // Likewise for this shard's own successors, which it keeps and claims. It sends those of other members'
   // partitions whole if it is not to `keep` them, or has too many open claims. It must have a partition.
   bool claim(std::span<const uint64_t> records, bool keep);
   // These are as in Shard.
-  std::optional<uint32_t> take_claims(Route from, std::string_view bytes, Strays strays);
+  std::optional<uint32_t> take_claims(Route from, std::string_view bytes, Source source);
   std::optional<std::string> next_answer(Route to);
   bool take_answer(Route from, std::string_view bits);
   bool all_answered() const;
 
   uint64_t probes() const { return probes_; }
+  uint64_t in_transit() const { return in_transit_; }  // As in LevelSummary.
 
   // Does a few milliseconds of splitting tables or of moving states to disk, if any is due. True if it did.
   bool make_room();
@@ -88,7 +93,7 @@ class Partitions {
   std::span<Probe> prefetch(std::span<Probe> probes);
   void run(std::span<const Probe> probes);
   void insert(const Probe& probe);
-  bool decide(std::span<const Claim> list, Answer& answer, Strays strays);
+  bool decide(std::span<const Claim> list, Answer& answer, Source source);
   void file_granted();
 
   [[gnu::always_inline]] bool file_state(const uint64_t* record, Fingerprint fingerprint, Progress progress) {
@@ -109,6 +114,7 @@ class Partitions {
   bool decided_claims_ = false;  // In the open level. The tables then have states that `found` lacks.
   std::map<Route, std::deque<Answer>> answers_;  // To the claims of other members, oldest first.
   uint64_t probes_ = 0;
+  uint64_t in_transit_ = 0;
   size_t erased_partitions_ = 0;  // These two are where erase_found() goes on.
   std::optional<LevelReader> erasing_;
   // New states are filed in the order of their finding, which keeps relatives together: a stretch under one

@@ -14,7 +14,7 @@
 namespace ringcheck {
 
 using shard::Partition;
-using shard::Strays;
+using shard::Source;
 
 namespace {
 
@@ -67,7 +67,7 @@ std::span<uint64_t> Shard::Impl::read_frontier(std::span<uint64_t> room) {
 // False if no state is left.
 bool Shard::Impl::gather_batch(size_t max_states) {
   const size_t stride = partitions.state_words();
-  const uint64_t kept = kept_states > level.expanded ? *kept_states - level.expanded : UINT64_MAX;
+  const uint64_t kept = kept_states > level.expanded.count ? *kept_states - level.expanded.count : UINT64_MAX;
   const size_t most =
       std::min({max_states, singly ? 1 : kStatesPerBatch, kWordsPerBatch / stride, unexpanded, kept});
   batch_room_.resize(std::max(batch_room_.size(), most * stride));
@@ -85,15 +85,32 @@ void Shard::Impl::expand_frontier(size_t max_states) {
   for (uint64_t work = 0;
        unexpanded > 0 && first - unexpanded < max_states && work / kWorkPerState < max_states;) {
     if (batch_state_ == BatchState::kRefused && partitions.make_room()) return;
-    ensure(batch_state_ != BatchState::kNone || gather_batch(max_states),
-           "the frontier is shorter than its count");
+    check_own_work(batch_state_ != BatchState::kNone || gather_batch(max_states), shard::kChangedState);
     level_started = true;
     const std::optional<Expansion> expansion = expand_batch();
     if (!expansion) return;
     take_expansion(*expansion);
     work += expansion->work + kWorkPerSuccessorWord * expansion->records.size();
     unexpanded -= expansion->unfinished ? 0 : batch_.size() / partitions.state_words();
+    check_frontier();
   }
+}
+
+void Shard::Impl::check_frontier() const {
+  if (unexpanded > 0) return;
+  Tally filed;
+  for (const Partition* partition : partitions.all()) filed += partition->frontier.tally();
+  check_own_work(level.expanded + lent == filed, shard::kChangedState);
+}
+
+// An error in the variant ends the job, so the state that met it must be one that was filed.
+void Shard::Impl::check_before_giving_up() {
+  do {
+    level.expanded += partitions.fingerprinter().tally(batch_);
+    unexpanded -= batch_.size() / partitions.state_words();
+  } while (unexpanded > 0 && gather_batch(SIZE_MAX));
+  unexpanded = 0;
+  check_frontier();
 }
 
 // A step can take seconds to pass a limit, and every state may have one. In whatever order n states come,
@@ -117,7 +134,10 @@ std::optional<Expansion> Shard::Impl::expand_batch() {
   } catch (const std::bad_alloc&) {
     if (!partitions.file.exists() || ++refusals_ == kMostRefusals) throw;
   } catch (const InputError& error) {
-    if (only_checks) throw;
+    if (only_checks) {
+      check_before_giving_up();
+      throw;
+    }
     level.given_up = {batch_rank(), error.what()};
   }
   batch_state_ = BatchState::kRefused;
@@ -132,8 +152,8 @@ void Shard::Impl::count_frontier() {
 
 void Shard::Impl::take_expansion(const Expansion& expansion) {
   const size_t stride = partitions.state_words();
-  const bool keeps = level.expanded < kept_states;
-  level.expanded += expansion.unfinished ? 0 : batch_.size() / stride;
+  const bool keeps = level.expanded.count < kept_states;
+  if (!expansion.unfinished) level.expanded += partitions.fingerprinter().tally(batch_);
   level.transitions += expansion.records.size() / stride;
   level.work += expansion.work;
   StateFinding candidate;
@@ -144,9 +164,10 @@ void Shard::Impl::take_expansion(const Expansion& expansion) {
     candidate.step = finding.step;
     keep_least(level, candidate);
   }
-  ensure(kept_states ? partitions.claim(expansion.records, keeps)
-                     : partitions.absorb(expansion.records, Strays::kRoute),
-         "a successor's progress has been retired");
+  check_own_work(kept_states ? partitions.claim(expansion.records, keeps)
+                             : partitions.absorb(expansion.records, Source::kHere),
+                 "a successor has less progress than its level");
+  check_own_work(sum_of(expansion.records) == expansion.sum, "a successor changed in memory");
 }
 
 void Shard::Impl::ensure_level_done() const {
@@ -162,6 +183,7 @@ void Shard::Impl::start_level() {
   level_started = false;
   unexpanded = frontier_states;
   borrowed = {};
+  lent = {};
   kept_states.reset();
   level = {};
   opened_ = 0;
@@ -185,7 +207,7 @@ void Shard::seed() { seed(impl_->model->initial_state()); }
 
 void Shard::seed(std::span<const uint64_t> records) {
   impl_->level_started = true;
-  impl_->partitions.absorb(records, Strays::kRefuse);  // Only its owner takes it.
+  impl_->partitions.absorb(records, Source::kSeed);  // Only its owner takes it.
 }
 
 void Shard::expand(size_t max_states) { impl_->expand_frontier(std::max<size_t>(max_states, 1)); }
@@ -202,7 +224,7 @@ void Shard::send_claims(uint64_t kept_states) {
 
 std::optional<uint32_t> Shard::take_claims(Route from, std::string_view claims, bool may_forward) {
   impl_->level_started = true;
-  return impl_->partitions.take_claims(from, claims, may_forward ? Strays::kRoute : Strays::kRefuse);
+  return impl_->partitions.take_claims(from, claims, may_forward ? Source::kFeeder : Source::kLastHop);
 }
 
 std::optional<std::string> Shard::next_answer(Route to) { return impl_->partitions.next_answer(to); }
@@ -218,6 +240,8 @@ std::string Shard::lend(size_t max_states) {
   for (size_t at = 0; at < records.size(); at += stride) writer.add(&records[at]);
   impl_->level_started = true;
   impl_->unexpanded -= writer.records();
+  impl_->lent += tally_of(records);
+  impl_->check_frontier();
   return std::string(writer.bytes());
 }
 
@@ -227,6 +251,7 @@ bool Shard::borrow(std::string_view bytes) {
   return shard::RecordReader(bytes, stride).read([&](std::span<const uint64_t> records) {
     impl_->borrowed.insert(impl_->borrowed.end(), records.begin(), records.end());
     impl_->unexpanded += records.size() / stride;
+    impl_->lent -= tally_of(records);
     return true;
   });
 }
@@ -238,7 +263,7 @@ std::optional<uint32_t> Shard::receive(std::string_view bytes, bool may_forward)
   uint32_t count = 0;
   const bool taken = shard::RecordReader(bytes, stride).read([&](std::span<const uint64_t> records) {
     count += records.size() / stride;
-    return partitions.absorb(records, may_forward ? Strays::kRoute : Strays::kRefuse);
+    return partitions.absorb(records, may_forward ? Source::kFeeder : Source::kLastHop);
   });
   return taken ? std::optional(count) : std::nullopt;
 }
@@ -255,6 +280,7 @@ LevelSummary Shard::summary() const {
   ensure(!out_of_memory(), "a level that ran out of memory has no summary");
   LevelSummary summary = impl_->level;
   summary.probes = impl_->partitions.probes();
+  summary.in_transit = impl_->partitions.in_transit();
   for (const Partition* partition : impl_->partitions.all()) {
     if (partition->found.tally().count == 0) continue;
     summary.found += partition->found.tally();
@@ -303,6 +329,10 @@ bool Shard::audit(uint32_t partition, Cursor& at, Tally& total) const {
   return visited.visit_piece(at, [&](shard::Progress progress, std::span<const shard::Fingerprint> some) {
     for (const shard::Fingerprint fingerprint : some) total += fingerprint.tally(progress);
   });
+}
+
+Tally Shard::tally_of(std::span<const uint64_t> records) const {
+  return impl_->partitions.fingerprinter().tally(records);
 }
 
 Tally Shard::frontier_tally(uint32_t partition) const {

@@ -12,6 +12,9 @@
 //
 // One thread at a time. No sockets or clocks, and no files but its scratch; the same calls give the same
 // bytes. The encodings carry no checksum, and bytes that are not an encoding are reported, never trusted.
+//
+// A call throws FailedCheck if states or fingerprints have changed in this shard's memory. The shard is then
+// fit only to be destroyed.
 #pragma once
 
 #include <compare>
@@ -26,6 +29,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/failed_check.h"
 #include "base/scratch.h"
 #include "compiler/model.h"
 #include "shard/layout.h"
@@ -74,10 +78,14 @@ struct GivenUp {
 struct LevelSummary {
   Tally found;
   uint64_t min_progress = kNoProgress;  // Of the states found.
-  uint64_t expanded = 0;
+  Tally expanded;                       // Hashed anew, once their steps had been taken.
   uint64_t transitions = 0;
   uint64_t probes = 0;  // Successors looked up here. In a group, they add up to the transitions.
-  uint64_t work = 0;    // As in Expansion.
+  // Hashes of the successors and claims that left this shard, less those that reached it; and of the claims
+  // that it granted, less those that it was granted. In a group they add up to 0, unless one changed on its
+  // way.
+  uint64_t in_transit = 0;
+  uint64_t work = 0;                          // As in Expansion.
   std::optional<StateFinding> least_finding;  // Among the states expanded.
   // From then on the shard only checks the states of no lesser rank, so `found` is not whole.
   std::optional<GivenUp> given_up;
@@ -98,6 +106,8 @@ class ScratchError : public std::runtime_error {
  public:
   using std::runtime_error::runtime_error;
 };
+
+inline constexpr const char* kChangedFingerprint = "a fingerprint changed in memory";
 
 class Shard {
  public:
@@ -180,7 +190,7 @@ class Shard {
 
   // Between levels. Forgets visited states with less progress than `min_progress`, which must be at most the
   // least progress in the whole group's frontier. They stay in tally() and audit(). Meeting one again is an
-  // error (in receive) or a broken invariant (in expand), so to go back to an earlier level after this, make
+  // error (in receive) or a failed check (in expand), so to go back to an earlier level after this, make
   // a new Shard.
   void retire(uint64_t min_progress);
   uint64_t retired_below() const;
@@ -228,6 +238,7 @@ class Shard {
   // running total; audit() reads every table entry, a piece at a time, and adds it to `total`.
   Tally tally(uint32_t partition) const;
   bool audit(uint32_t partition, Cursor& at, Tally& total) const;
+  Tally tally_of(std::span<const uint64_t> records) const;  // Of any states.
   Tally retired_tally(uint32_t partition) const;
   Tally frontier_tally(uint32_t partition) const;
   uint64_t frontier_bytes(uint32_t partition) const;

@@ -20,6 +20,8 @@ class Shard::Impl {
   std::span<uint64_t> read_frontier(std::span<uint64_t> room);
   void start_level();
   void count_frontier();
+  // Once no state is left: those that it expanded or lent must be those that it filed or borrowed.
+  void check_frontier() const;
   void ensure_level_done() const;
   void ensure_between_levels() const { ensure(!level_started, "this is only allowed between levels"); }
 
@@ -34,6 +36,7 @@ class Shard::Impl {
   uint64_t unexpanded = 0;
   std::optional<uint64_t> kept_states;  // If it sends claims.
   std::vector<uint64_t> borrowed;       // Records.
+  Tally lent;                           // Less those borrowed.
   LevelSummary level;                   // What expansion has given; the partitions hold the rest.
 
  private:
@@ -42,6 +45,7 @@ class Shard::Impl {
   bool gather_batch(size_t max_states);
   uint64_t batch_rank() const;
   std::optional<Expansion> expand_batch();
+  void check_before_giving_up();
   void take_expansion(const Expansion& expansion);
 
   shard::LevelReader reader_;

@@ -155,6 +155,10 @@ bool Task::work() {
     broken_ = true;
     outcome_ = member_->partial_outcome(error.what());
   }
+  if (const std::string& check = member_->failed_own_check(); !check.empty()) {
+    broken_ = true;
+    fail({Failed::kUnknown, check});
+  }
   if (!outcome_) outcome_ = member_->outcome();
   more |= hunt();
   host_.entering({});

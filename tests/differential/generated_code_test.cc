@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "base/error.h"
+#include "base/failed_check.h"
 #include "compiler/compile.h"
 #include "compiler/jit/native_module.h"
 #include "compiler/layout/storage.h"
@@ -126,9 +127,9 @@ std::optional<ViolationKind> first_finding(const Model& model) {
   return kind;
 }
 
-TEST(GeneratedCode, EndsASearchAtASpillAndRaisesAnAlarmInAProof) {
+TEST(GeneratedCode, FailsACheckAtASpillAndRaisesAnAlarmInAProof) {
   EXPECT_THAT([] { first_finding(*with_too_narrow_a_type("1")); },
-              testing::ThrowsMessage<InputError>(testing::HasSubstr("a bug in ringcheck")));
+              testing::ThrowsMessage<FailedCheck>(testing::HasSubstr("has no room for")));
   EXPECT_EQ(first_finding(*with_too_narrow_a_type("any")), ViolationKind::kRange);
 }
 

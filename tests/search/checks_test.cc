@@ -4,7 +4,9 @@
 
 #include "base/error.h"
 #include "search/answers.h"
+#include "search/links/frame.h"
 #include "search/test_group.h"
+#include "support/meddled_model.h"
 
 namespace ringcheck {
 namespace {
@@ -12,47 +14,17 @@ namespace {
 using testing::HasSubstr;
 using Meddle = std::function<void(Expansion&)>;
 
-class MeddledExpander : public Expander {
- public:
-  MeddledExpander(std::unique_ptr<Expander> real, Meddle meddle)
-      : real_(std::move(real)), meddle_(std::move(meddle)) {}
-
-  Expansion expand(std::span<const uint64_t> records) override {
-    Expansion expansion = real_->expand(records);
-    meddle_(expansion);
-    return expansion;
-  }
-  Expansion take_steps(std::span<const uint64_t> records) override { return real_->take_steps(records); }
-  Expansion resume() override { return real_->resume(); }
-  std::optional<Suspect> suspect() const override { return real_->suspect(); }
-  void begin_levels(bool undecided) override { real_->begin_levels(undecided); }
-  std::span<const uint8_t> coverage() const override { return real_->coverage(); }
-
- private:
-  std::unique_ptr<Expander> real_;
-  Meddle meddle_;
-};
-
 // The deep lanes variant, with each expansion passed through `meddle`.
-class MeddledModel : public Model {
- public:
-  explicit MeddledModel(Meddle meddle) : meddle_(std::move(meddle)) {}
-
-  size_t state_words() const override { return real_->state_words(); }
-  std::span<const uint64_t> initial_state() const override { return real_->initial_state(); }
-  std::optional<ViolationKind> initial_violation() const override { return initial; }
-  std::span<const BitField> progress_fields() const override { return real_->progress_fields(); }
-  void optimise() const override {}
-  std::unique_ptr<Expander> expander() const override {
-    return std::make_unique<MeddledExpander>(real_->expander(), meddle_);
-  }
-
-  std::optional<ViolationKind> initial;
-
- private:
-  std::shared_ptr<const Model> real_ = lanes_model(deep_lanes());
-  Meddle meddle_;
-};
+std::shared_ptr<MeddledModel> meddled(Meddle meddle) {
+  return std::make_shared<MeddledModel>(
+      lanes_model(deep_lanes()),
+      [meddle = std::move(meddle)](Expander& real, std::span<const uint64_t> records) {
+        Expansion expansion = real.expand(records);
+        meddle(expansion);
+        expansion.sum = sum_of(expansion.records);
+        return expansion;
+      });
+}
 
 // From a rewind on, the model loses all successors, until `bad_checks` checks have failed.
 SearchOutcome search_with_bad_spell(uint32_t bad_checks, uint32_t& failed_checks) {
@@ -60,7 +32,7 @@ SearchOutcome search_with_bad_spell(uint32_t bad_checks, uint32_t& failed_checks
   const auto lose = [&](Expansion& expansion) {
     expansion.records = expansion.records.first(lossy ? 0 : expansion.records.size());
   };
-  TestGroup group(std::make_shared<MeddledModel>(lose), small_config());
+  TestGroup group(meddled(lose), small_config());
   group.add_members(3);
   group.assign();
   group.run_to_level(30);
@@ -86,6 +58,90 @@ TEST(Checks, ASearchThatKeepsFailingThemIsIncomplete) {
   EXPECT_EQ(outcome.verdict, Verdict::kIncomplete);
   EXPECT_THAT(outcome.reason, HasSubstr("failed its own checks 4 times"));
   EXPECT_TRUE(outcome.unsound);
+}
+
+// Only one history, the last lane's, leads to the violation.
+LanesOptions lone_history() {
+  return {.lanes = 3, .length = 20, .is_tree = true, .violation_at = {{0, 0, 19}}};
+}
+
+TEST(Checks, AFlippedBitChangesNoAnswerAndNamesItsMember) {
+  const SearchOutcome wanted = on_one_thread(lone_history());
+  for (const Flip flip : {Flip::kInState, Flip::kInSuccessor, Flip::kInCode}) {
+    for (const uint32_t members : {1, 3}) {
+      for (int batch = 0; batch < 18; ++batch) {
+        const auto expand = [flip, left = std::make_shared<int>(batch)](Expander& real, auto records) {
+          return (*left)-- == 0 ? expand_flipped(flip, real, records, 1) : real.expand(records);
+        };
+        TestGroup group(std::make_shared<MeddledModel>(lanes_model(lone_history()), expand), small_config());
+        group.add_members(members);
+        group.assign();
+        expect_same_answer(group.finish(), wanted);
+        EXPECT_EQ(group.leader().status().failed_checks, 1);
+        const auto failed = [&](MemberId id) { return !group.member(id).failed_own_check().empty(); };
+        EXPECT_EQ(std::ranges::count_if(group.assignment.members, failed), 1);
+      }
+    }
+  }
+}
+
+TEST(Checks, AFlippedStateIsNoErrorInTheVariant) {
+  std::vector<uint64_t> flipped;
+  const auto expand = [&](Expander& real, std::span<const uint64_t> records) {
+    if (flipped.empty() && records.size() > 5) flipped = {const_cast<uint64_t&>(records[0]) ^= 1U << 15U};
+    if (std::ranges::equal(records.first(1), flipped)) throw InputError("too many choices");
+    return real.expand(records);
+  };
+  expect_same_answer(search_on_threads(std::make_shared<MeddledModel>(lanes_model(deep_lanes()), expand), {}),
+                     on_one_thread(deep_lanes()));
+}
+
+// `flip` is given each payload of the lane until it returns true. The frame's checksum is taken after it.
+void expect_one_failed_check(const MemberConfig& config, search::Lane lane, const std::string& trouble,
+                             const std::function<bool(std::string&)>& flip) {
+  TestGroup group(lanes_model(deep_lanes()), config);
+  bool flipped = false;
+  group.tamper = [&](MemberId from, MemberId to, Message& message) {
+    const search::FrameHeader header = search::header_of(*message);
+    std::string payload = message->substr(sizeof header);
+    if (flipped || header.lane != lane || header.kind != search::FrameKind::kData || !flip(payload)) return;
+    flipped = true;
+    message = search::Framer{search::job_of(config.identity), from}.seal(
+        to, header, message->substr(0, sizeof header) + payload);
+  };
+  group.add_members(3);
+  group.assign();
+  group.slow_down(group.assignment.members[0], 10);
+  expect_same_answer(group.finish(), on_one_thread(deep_lanes()));
+  EXPECT_EQ(group.leader().status().failed_checks, 1);
+  const auto saw_it = [&](MemberId id) { return group.member(id).status().last_trouble == trouble; };
+  EXPECT_TRUE(std::ranges::any_of(group.assignment.members, saw_it));
+}
+
+TEST(Checks, AFlippedBitInALoanChangesNoAnswer) {
+  MemberConfig config = calm_config();
+  config.tuning.lend_after_us = 1'000;
+  config.tuning.slice_states = 4;
+  expect_one_failed_check(config, search::Lane::kLoans,
+                          "the states that were expanded are not those of the level",
+                          [](std::string& payload) {
+                            payload.back() ^= 64;
+                            return payload.size() > 8;
+                          });
+}
+
+TEST(Checks, AFlippedBitInTheAnswerToAClaimChangesNoAnswer) {
+  expect_one_failed_check(calm_config(), search::Lane::kLevels,
+                          "a successor changed on its way between members", [](std::string& payload) {
+                            search::Reader reader(payload);
+                            uint64_t round = 0;
+                            std::vector<std::string> answers;
+                            reader(round, answers);
+                            if (answers.empty()) return false;
+                            answers[0][0] ^= 1;
+                            payload = search::encode(round, answers).append(reader.rest());
+                            return true;
+                          });
 }
 
 // The loss comes at each moment around the last level, some after the point is known and before the audit.
@@ -145,7 +201,7 @@ TEST(Checks, ABatchThatIsRefusedMemoryBeginsAgain) {
       throw std::bad_alloc();
     }
   };
-  TestGroup group(std::make_shared<MeddledModel>(starve), small_config());
+  TestGroup group(meddled(starve), small_config());
   group.scratch = std::make_unique<MemoryScratch>();
   group.add_members(2);
   group.assign();
@@ -161,14 +217,13 @@ TEST(Checks, AStateThatTheModelRefusesEndsTheSearchOnAnyThread) {
       throw InputError("too many choices");
     }
   };
-  const SearchOutcome outcome =
-      search_on_threads(std::make_shared<MeddledModel>(refuse), {.threads = 3, .spread_after_states = 0});
+  const SearchOutcome outcome = search_on_threads(meddled(refuse), {.threads = 3, .spread_after_states = 0});
   EXPECT_EQ(outcome.verdict, Verdict::kIncomplete);
   EXPECT_EQ(outcome.reason, "too many choices");
 }
 
 TEST(Checks, AViolationInMakingTheInitialStateHasNoStatesAndNoSteps) {
-  const auto model = std::make_shared<MeddledModel>([](Expansion&) {});
+  const auto model = meddled([](Expansion&) {});
   model->initial = ViolationKind::kRange;
   const SearchOutcome outcome = search_on_threads(model, {});
   ASSERT_EQ(outcome.verdict, Verdict::kViolation);

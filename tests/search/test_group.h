@@ -149,6 +149,8 @@ class TestGroup {
   uint64_t max_delay_us = 0;
   uint32_t mishap_percent = 0;  // Of messages: as many are lost, as many repeated, and as many damaged.
   std::set<std::pair<MemberId, MemberId>> cuts;
+  // May change a message, as its sender's memory might.
+  std::function<void(MemberId from, MemberId to, Message&)> tamper;
   uint64_t messages = 0;
   uint64_t sent_bytes = 0;
   uint64_t most_reads_in_a_step = 0;  // Of `scratch`, in one call of Member::work().
@@ -178,6 +180,7 @@ class TestGroup {
 
   void carry(MemberId from, MemberId to, Message message) {
     ++messages;
+    if (tamper) tamper(from, to, message);
     sent_bytes += message->size();
     const auto mishap = [&] { return random() % 100 < mishap_percent; };
     if (cuts.contains({from, to}) || mishap()) {

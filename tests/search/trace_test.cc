@@ -49,7 +49,7 @@ class Needle final : public Model {
           origins_.push_back({record, step});
         }
       }
-      return {.records = successors_, .findings = findings_, .origins = origins_};
+      return {.records = successors_, .findings = findings_, .origins = origins_, .sum = sum_of(successors_)};
     }
     Expansion take_steps(std::span<const uint64_t> records) override { return expand(records); }
     Expansion resume() override { return {}; }

@@ -96,6 +96,7 @@ class Group {
       if (part.least_finding && (!total.least_finding || *part.least_finding < *total.least_finding)) {
         total.least_finding = std::move(part.least_finding);
       }
+      total.in_transit += part.in_transit;
       total.probes += part.probes;
     }
     return total;

@@ -63,7 +63,7 @@ TEST(Shard, SummarisesALevel) {
   Group group(lanes_model({.lanes = 3, .length = 3, .progress_lanes = 2}), {4}, 1);
   for (int level = 0; level < 3; ++level) group.close_level();
   const LevelSummary summary = group.close_level();
-  EXPECT_EQ(summary.expanded, 6);
+  EXPECT_EQ(summary.expanded.count, 6);
   EXPECT_EQ(summary.transitions, 15);
   EXPECT_EQ(summary.found.count, 7);
   EXPECT_EQ(summary.min_progress, 1);
@@ -196,6 +196,31 @@ TEST(Shard, SurvivesDamagedBatches) {
   }
   EXPECT_GT(refused, 500);
   EXPECT_EQ(audit_of(receiver, 1), before);
+}
+
+// Such a bit flips in an outbox, before any checksum of the link is taken.
+TEST(Shard, NoticesEachFlippedBitOfABatch) {
+  const LanesOptions options = {.lanes = 3, .length = 4};
+  for (const bool claims : {false, true}) {
+    for (size_t bit = 0, bits = 1; bit < bits; ++bit) {
+      Group group(lanes_model(options), {8}, 2);
+      for (int level = 0; level < 4; ++level) group.close_level();
+      Shard& maker = *group.members[0];
+      Shard& owner = *group.members[1];
+      if (claims) maker.send_claims();
+      maker.expand(1000);
+      maker.flush(1);
+      Batch batch = maker.next_batch().value();
+      std::string& bytes = claims ? batch.claims : batch.bytes;
+      bits = 8 * bytes.size();
+      bytes[bit / 8] = static_cast<char>(bytes[bit / 8] ^ 1 << bit % 8);
+      if (claims ? !owner.take_claims(0, bytes) || !maker.take_answer(1, owner.next_answer(0).value())
+                 : owner.receive(bytes) != batch.records) {
+        continue;
+      }
+      EXPECT_NE(maker.summary().in_transit + owner.summary().in_transit, 0) << claims << bit;
+    }
+  }
 }
 
 TEST(Shard, CollisionProbabilityKeepsThePromise) {

@@ -2,9 +2,12 @@
 
 #include <gtest/gtest.h>
 
+#include <cstring>
 #include <random>
 #include <set>
 #include <thread>
+
+#include "shard/store/visited_set.h"
 
 namespace ringcheck::shard {
 namespace {
@@ -36,6 +39,19 @@ TEST(Table, AgreesWithASetThroughGrowthAndErasure) {
   for (const Fingerprint entry : entries_of(table)) EXPECT_TRUE(held.emplace(entry.high, entry.low).second);
   EXPECT_EQ(held, expected);
   EXPECT_EQ(table.size(), expected.size());
+}
+
+TEST(Table, AFlippedEntryIsNoticedBeforeItIsRetired) {
+  Arena arena(SIZE_MAX);
+  VisitedSet visited(arena);
+  const Fingerprint fingerprint{0x0123456789abcdef, 7};
+  Table& table = visited.slice_for(0, fingerprint)->table;
+  ASSERT_EQ(table.insert(fingerprint), Insertion::kNew);
+  EXPECT_TRUE(table.is_intact());
+  uint64_t* bucket = nullptr;  // The table's first member points to it.
+  std::memcpy(static_cast<void*>(&bucket), static_cast<const void*>(&table), sizeof bucket);
+  *std::find(bucket, bucket + kCacheLineBytes / 8 - 1, fingerprint.high) ^= 1;
+  EXPECT_THROW(visited.retire(1), FailedCheck);
 }
 
 TEST(Table, FitsSixteenBytesAStateNearItsBudget) {

@@ -128,7 +128,7 @@ TEST_F(Transfer, ALevelCanBeExpandedAgainSingly) {
   for (const auto& member : group_.members) member->expand_again_singly();
   group_.expand();
   EXPECT_EQ(shard.summary().transitions, transitions);
-  EXPECT_GE(shard.summary().transitions, shard.summary().expanded * 4);
+  EXPECT_GE(shard.summary().transitions, shard.summary().expanded.count * 4);
   expect_right_ending();
 }
 

@@ -21,6 +21,7 @@ std::span<const Storm::Fault> Storm::all_faults() {
       {"fault: a disk comes back damaged", 3, &Storm::damaged_disk},
       {"fault: a disk is damaged in use", 3, &Storm::rotting_disk},
       {"fault: a disk is full", 2, &Storm::full_disk},
+      {"fault: a bit flips in memory", 3, &Storm::flip_bit},
       {"fault: a worker pauses", 3, &Storm::pause},
       {"fault: a worker is slow", 2, &Storm::slow_down},
       {"fault: connections are reset", 3, &Storm::reset_links},
@@ -150,6 +151,12 @@ void Storm::rotting_disk(const Target& target) {
 void Storm::full_disk(const Target& target) {
   cluster_.judge.note_full_disk();
   target.machine.disk.fill(duration_us());
+}
+
+// The job is charged as for a crash, since a bug would look the same.
+void Storm::flip_bit(const Target& target) {
+  if (++blamed_crashes_ >= cluster_.scenario.scheduler.crash_limit) return;
+  target.machine.flip = dice_.one_of({Flip::kInState, Flip::kInSuccessor, Flip::kInCode});
 }
 
 void Storm::pause(const Target& target) {

@@ -13,6 +13,7 @@ namespace ringcheck::simulator {
 namespace {
 
 constexpr uint32_t kLastLevels = 4;
+constexpr std::array kSignsOfAFlip = {"changed in memory", "that the state has no room for"};
 
 bool mentions(std::string_view text, std::string_view part) {
   return text.find(part) != std::string_view::npos;
@@ -59,7 +60,7 @@ void Judge::see(Node node, const fleet::Report& report) {
                node, run.job, run.leader ? " as leader" : "", run.term >> 32, run.term & UINT32_MAX,
                static_cast<int>(status.phase), status.level, status.closed_levels, status.memory_bytes,
                status.suspects.size());
-    if (status.failed_checks > 0)
+    if (status.failed_checks > 0 && !flipped_.contains(run.job))
       fail_unless_lenient(fmt::format("job {} failed a check of its own", run.job));
     if (!status.finding.empty() && !is_finding_of(specimen_of(run.job), status.finding))
       world_.fail(fmt::format("a wrong answer: job {} reports that {}", run.job, status.finding));
@@ -114,6 +115,9 @@ void Judge::see_worker_log(Node node, const std::string& line) {
     short_of_room_.insert(job);  // It begins again if it was being set aside.
   } else if (mentions(line, "the trace needs a level that was not kept") && may_lack_waypoints) {
     world_.count("waypoints made again");
+  } else if (flipped_.contains(job) &&
+             std::ranges::any_of(kSignsOfAFlip, [&](auto sign) { return mentions(line, sign); })) {
+    world_.count("flipped bits found");
   } else {
     fail_unless_lenient("a rewind that no fault explains: " + line);
   }
@@ -131,6 +135,11 @@ void Judge::see_plan(const std::string& line) {
   if (reached_[job] > 0) world_.count("epochs planned before any fault");
   if (number_after("from level ") < reached_[job])
     fail_unless_lenient("levels are repeated with no fault: " + line);
+}
+
+void Judge::note_flip(Node node, JobId job) {
+  world_.log("a bit of job {} flips on worker {}", job, node);
+  flipped_.insert(job);
 }
 
 void Judge::note_shortage(JobId job) {

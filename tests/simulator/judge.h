@@ -53,6 +53,7 @@ class Judge {
   void note_cancel(JobId job) { cancelled_.insert(job); }
   void note_disk_fault() { disk_faults_ = true; }
   void note_full_disk() { full_disks_ = true; }
+  void note_flip(Node node, JobId job);
 
   bool all_saved() const { return saved_.size() == scenario_.jobs.size(); }
   std::string unsaved() const;
@@ -72,6 +73,7 @@ class Judge {
   std::map<JobId, Assignment> assignments_;
   std::set<JobId> saved_;
   std::set<JobId> cancelled_;
+  std::set<JobId> flipped_;
   std::set<JobId> short_of_room_;
   std::map<JobId, uint32_t> reached_;  // The highest level reported since the job last had cause to go back.
   // Their identities. A member that is slow to stop may still report on one.

@@ -174,11 +174,24 @@ void Machine::offload(JobId /*job*/, Action task, Action then) {
 // Other nights share the model, so it is optimised before them or never.
 fleet::Compiled Machine::compile(const JobSpec& job, std::stop_token /*stop*/) {
   const Search& search = cluster_.scenario.jobs.at(job.id - 1).specimen->search_at(job.stage.size());
-  return {.model = search.model,
+  const auto spilled = std::make_shared<bool>();
+  // Random runs expand one state at a time, and are spared.
+  const auto expand = [this, spilled, id = job.id, words = search.model->state_words()](
+                          Expander& real, std::span<const uint64_t> records) {
+    if (!flip || records.size() == words) return real.expand(records);
+    cluster_.judge.note_flip(node, id);
+    *spilled |= flip == Flip::kInCode;
+    return expand_flipped(*std::exchange(flip, std::nullopt), real, records, words);
+  };
+  return {.model = std::make_shared<MeddledModel>(search.model, expand),
           .optimise = [] {},
-          .describe = [this, id = job.id, stage = job.stage.size()](
-                          const SearchOutcome& outcome,
-                          double /*seconds*/) { return cluster_.judge.describe(node, id, stage, outcome); },
+          .describe =
+              [this, spilled, id = job.id, stage = job.stage.size()](const SearchOutcome& outcome,
+                                                                     double /*seconds*/) {
+                if (*spilled && outcome.states > 0)
+                  world_.fail("a member went on after it had failed a check of its own");
+                return cluster_.judge.describe(node, id, stage, outcome);
+              },
           .hunts = search.hunts,
           .limits = search.limits};
 }

@@ -7,6 +7,7 @@
 
 #include "simulator/disk.h"
 #include "simulator/network.h"
+#include "support/meddled_model.h"
 #include "support/memory_scratch.h"
 #include "worker/worker.h"
 
@@ -43,6 +44,7 @@ class Machine final : fleet::WorkerHost {
   Disk disk;
   MemoryScratch overflow;
   uint32_t slowness = 1;
+  std::optional<Flip> flip;  // It strikes the next batch of a search.
 
  private:
   struct Uplink {

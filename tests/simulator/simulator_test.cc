@@ -33,6 +33,7 @@ TEST(Simulator, HundredsOfNightsKeepEveryPromiseAndMeetEveryPath) {
                            "fragments of long payloads",
                            "members evicted",
                            "damaged logs found",
+                           "flipped bits found",
                            "epochs out of memory",
                            "workers that overflowed",
                            "writes of unknown fate",

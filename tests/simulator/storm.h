@@ -54,6 +54,7 @@ class Storm {
   void damaged_disk(const Target& target);
   void rotting_disk(const Target& target);
   void full_disk(const Target& target);
+  void flip_bit(const Target& target);
   void pause(const Target& target);
   void slow_down(const Target& target);
   void reset_links(const Target& target);

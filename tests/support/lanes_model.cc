@@ -51,7 +51,8 @@ class LanesExpander final : public Expander {
       if (std::ranges::equal(state, undecided_)) suspect_ = Suspect{.state = undecided_};
       out = add_successors(state.data(), out);
     }
-    return {{successors_.data(), out}, findings_};
+    const std::span<const uint64_t> made(successors_.data(), out);
+    return {.records = made, .findings = findings_, .sum = sum_of(made)};
   }
 
   Expansion take_steps(std::span<const uint64_t> records) override {

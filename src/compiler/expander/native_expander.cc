@@ -112,6 +112,7 @@ class NativeExpander final : public SlicedExpander {
       const int64_t status = stepper_.take(action, choice, state, successor);
       if (status == kTaken) [[likely]] {
         written_ += words_;
+        sum_ += sum_of({successor, words_});
         if constexpr (kPlain) {
           origins_.push_back({record, step_of(action, choice)});
         }

@@ -15,12 +15,17 @@ class SlicedExpander : public Expander {
     findings_.clear();
     origins_.clear();
     endings_.clear();
-    written_ = 0;
+    written_ = sum_ = 0;
     const uint64_t work_before = stepper_.work();
     stop_work_ = work_before + Stepper::kSliceWork;
     const bool finished = run_slice();
-    return {{successors_.data(), written_}, findings_, !finished,
-            stepper_.work() - work_before,  origins_,  endings_};
+    return {{successors_.data(), written_},
+            findings_,
+            !finished,
+            stepper_.work() - work_before,
+            origins_,
+            endings_,
+            sum_};
   }
 
   void begin_levels(bool undecided) final { judge_.begin_levels(undecided); }
@@ -48,6 +53,7 @@ class SlicedExpander : public Expander {
   uint64_t stop_work_ = 0;
   std::vector<uint64_t> successors_;
   size_t written_ = 0;
+  uint64_t sum_ = 0;
   std::vector<Finding> findings_;
   std::vector<Origin> origins_;
   std::vector<Origin> endings_;

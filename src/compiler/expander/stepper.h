@@ -6,13 +6,14 @@
 #include <vector>
 
 #include "base/error.h"
+#include "base/failed_check.h"
 #include "compiler/code/codegen.h"
 #include "compiler/code/kernel.h"
 #include "language/rounds.h"
 
 namespace ringcheck::compiler {
 
-// Throws InputError if the step was given up.
+// Throws InputError if the step was given up, and FailedCheck if it spilled.
 inline void expect_finished(int64_t status) {
   if ((status & kStatusMask) == kOutOfRounds) [[unlikely]] {
     give_up_on_rounds(status >> kStatusBits);
@@ -21,9 +22,7 @@ inline void expect_finished(int64_t status) {
     throw InputError("the `any` at line " + std::to_string(status >> kStatusBits) +
                      " has more than 16,777,216 values");
   }
-  if (status == kSpilled) [[unlikely]] {
-    throw InputError("a step gave a value that the state has no room for, which is a bug in ringcheck");
-  }
+  check_own_work(status != kSpilled, "a step gave a value that the state has no room for");
 }
 
 inline ViolationKind violation_of(int64_t status) {

@@ -71,15 +71,18 @@ class FormExpander final : public Expander {
   Expansion resume() override {
     stepper_.kernel = &model_.native.kernel();
     forms_.clear();
+    uint64_t sum = 0;
     findings_.clear();
     origins_.clear();
     const uint64_t work_before = stepper_.work();
     const auto is_unfinished = [&] { return !tasks_.empty() || next_record_ * words_ < records_.size(); };
     while (is_unfinished() && stepper_.work() < work_before + Stepper::kSliceWork &&
            forms_.size() < kMostFormWords) {
+      const size_t first = forms_.size();
       tasks_.empty() ? begin_form() : work_on_case();
+      sum += sum_of(std::span(forms_).subspan(first));
     }
-    return {forms_, findings_, is_unfinished(), stepper_.work() - work_before, origins_, {}};
+    return {forms_, findings_, is_unfinished(), stepper_.work() - work_before, origins_, {}, sum};
   }
 
   std::optional<Suspect> suspect() const override { return suspect_; }

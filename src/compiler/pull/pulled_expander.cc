@@ -36,13 +36,18 @@ class PulledExpander final : public SlicedExpander {
   }
 
   bool run_slice() override {
-    for (; record_ * words_ < records_.size() && expand_record(); ++record_) {
-      at_ = {};
+    for (; record_ * words_ < records_.size(); ++record_, at_ = {}) {
+      const size_t first = written_;
+      const bool finished = expand_record();
+      for (size_t at = first; outrun_.can_apply() && at < written_; at += words_) {
+        outrun_.blank(&successors_[at]);
+      }
+      sum_ += sum_of(std::span(successors_).subspan(first, written_ - first));
+      if (!finished) {
+        return false;
+      }
     }
-    for (size_t at = 0; outrun_.can_apply() && at < written_; at += words_) {
-      outrun_.blank(&successors_[at]);
-    }
-    return record_ * words_ >= records_.size();
+    return true;
   }
 
   bool must_stop() const { return stepper_.work() >= stop_work_ || written_ >= kMostPulledWords; }

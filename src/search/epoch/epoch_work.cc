@@ -58,6 +58,8 @@ bool EpochWork::work() {
     return advance();
   } catch (const ScratchError& error) {
     end_.check(false, error.what(), TroubleKind::kDamagedOverflow);
+  } catch (const FailedCheck& error) {
+    end_.check(false, error.what(), TroubleKind::kFailedOwnCheck);
   } catch (const InputError& error) {
     end_.check(false, error.what(), TroubleKind::kBadVariant);
   } catch (const std::bad_alloc&) {

@@ -94,6 +94,10 @@ void Follower::take_back_some() {
   } catch (const ScratchError&) {
     taking_back_ = false;
     share_.reset();
+  } catch (const FailedCheck& error) {
+    failed_own_check_ = error.what();
+    taking_back_ = false;
+    share_.reset();
   }
 }
 
@@ -104,6 +108,10 @@ void Follower::give_up(Trouble trouble) {
   if (damaged && ++damages_[knowledge_.ledger.size() + walked] > kDamagesPerLevel) {
     trouble.kind = TroubleKind::kFailedCheck;
     disk_unsound_ = true;
+  }
+  if (trouble.kind == TroubleKind::kFailedOwnCheck) {
+    trouble.kind = TroubleKind::kFailedCheck;
+    failed_own_check_ = trouble.what;
   }
   last_trouble_ = trouble.what;
   last_.trouble = std::move(trouble);

@@ -31,6 +31,7 @@ class Follower {
   const std::vector<MemberId>& last_members() const { return last_members_; }
   uint64_t memory_bytes() const { return share_ ? share_->memory_bytes() : 0; }
   const std::string& last_trouble() const { return last_trouble_; }
+  const std::string& failed_own_check() const { return failed_own_check_; }
   bool disk_unsound() const { return disk_unsound_; }
 
   void enter(Epoch epoch, MemberId leader);
@@ -85,6 +86,7 @@ class Follower {
   Inventory last_;  // The fields that tell of the last epoch.
   std::vector<MemberId> last_members_;
   std::string last_trouble_;
+  std::string failed_own_check_;
   bool disk_unsound_ = false;
   std::map<uint32_t, uint32_t> damages_;  // By the number of levels that had been closed or walked back.
 };

@@ -119,12 +119,14 @@ bool Explorer::work_on_round() {
 bool Explorer::audit_next_partition() {
   for (const uint64_t before = visited_.count; audited_ < share_.partitions.size(); ++audited_) {
     const uint32_t partition = share_.partitions[audited_];
-    if (!ending_) {
-      visited_ += shard_.tally(partition);
-    } else if (visited_.count - before > 16 * uint64_t{setup_.config.tuning.slice_states} ||
-               shard_.audit(partition, audit_cursor_, visited_)) {
-      return true;
+    if (ending_) {
+      if (visited_.count - before > 16 * uint64_t{setup_.config.tuning.slice_states} ||
+          shard_.audit(partition, audit_cursor_, read_)) {
+        return true;
+      }
+      check_own_work(std::exchange(read_, {}) == shard_.tally(partition), kChangedFingerprint);
     }
+    visited_ += shard_.tally(partition);
     audited_marks_ += mark_of(partition);
     audit_cursor_ = {};
   }
@@ -140,6 +142,7 @@ RoundReport Explorer::make_report() {
       .frontier = frontier_,
       .min_progress = min_progress_,
       .unprobed = unprobed_,
+      .in_transit = in_transit_,
       .visited = visited_,
       .level_busy_us = auditing_ ? 0 : std::exchange(level_busy_us_, 0),
       .total_busy_us = meter_.busy_us,
@@ -153,7 +156,7 @@ RoundReport Explorer::make_report() {
   if (!auditing_) {
     LevelSummary summary = shard_.summary();
     report.expanded = summary.expanded;
-    own_rate_ = static_cast<double>(summary.expanded) / static_cast<double>(report.level_busy_us + 1);
+    own_rate_ = static_cast<double>(summary.expanded.count) / static_cast<double>(report.level_busy_us + 1);
     report.transitions = summary.transitions;
     report.finding = std::move(summary.least_finding);
     report.given_up = std::move(summary.given_up);
@@ -169,6 +172,7 @@ void Explorer::close_round(const RoundReport& all) {
   const Row row{all.frontier, all.min_progress, undecided_, transitions_};
   if (!end_.check(all.members == all_members_, "a level closed without one report from each member") ||
       !end_.check(all.unprobed == 0, "a level's successors were not all looked up") ||
+      !end_.check(all.in_transit == 0, "a successor changed on its way between members") ||
       !end_.check(knowledge_.ledger.record(level_, row), "a level differs from its row in the ledger")) {
     return;
   }
@@ -190,10 +194,10 @@ void Explorer::close_round(const RoundReport& all) {
     auditing_ = true;
     end_.paused = end_.paused || secured_;
   }
-  if (all.expanded > 0) {
+  if (all.expanded.count > 0) {
     progress_.lends = all.level_busy_us > setup_.config.tuning.lend_after_us * epoch_.plan.members;
     const double pace =
-        own_rate_ * static_cast<double>(all.level_busy_us + 1) / static_cast<double>(all.expanded);
+        own_rate_ * static_cast<double>(all.level_busy_us + 1) / static_cast<double>(all.expanded.count);
     meter_.pace += (pace - meter_.pace) / kPaceLevels;
     // Few states take a tenth of the shortest level that has loans.
     meter_.few_states =
@@ -269,7 +273,7 @@ void Explorer::close_audit(const RoundReport& all) {
 }
 
 void Explorer::close_level(const RoundReport& all) {
-  if (!end_.check(all.expanded == all.frontier.count, "a level was not expanded in full")) {
+  if (!end_.check(all.expanded == all.frontier, "the states that were expanded are not those of the level")) {
     return;
   }
   // After a step was given up, every state was still checked, but not every step.
@@ -311,7 +315,8 @@ void Explorer::sum_up_level() {
   frontier_ = summary.found;
   min_progress_ = summary.min_progress;
   unprobed_ = summary.transitions - summary.probes;
-  meter_.work += summary.expanded + summary.probes;
+  in_transit_ = summary.in_transit;
+  meter_.work += summary.expanded.count + summary.probes;
 }
 
 void Explorer::advance() {

@@ -77,6 +77,7 @@ class Explorer {
   bool auditing_ = true;
   size_t audited_ = 0;  // Partitions.
   Shard::Cursor audit_cursor_;
+  Tally read_;  // Of the partition at that cursor.
   Tally audited_marks_;
   Tally visited_;
   bool pausing_ = false;
@@ -88,6 +89,7 @@ class Explorer {
   Tally frontier_;
   uint64_t min_progress_ = kNoProgress;
   uint64_t unprobed_ = 0;
+  uint64_t in_transit_ = 0;
   uint64_t transitions_ = 0;
   bool undecided_ = false;
 };

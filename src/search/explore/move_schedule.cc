@@ -60,10 +60,11 @@ void MoveSchedule::closed_round(const RoundReport& all) {
         is_news(waste, history_.last_waste) ? 2 : std::min(2 * history_.patience, kMostPatience);
     history_.last_waste = waste;
   }
-  if (rounds_ > 0 && all.expanded > 0) {
+  if (rounds_ > 0 && all.expanded.count > 0) {
     knowledge_.history.worked_us += (now_us - now_us_) * epoch_.plan.members;
-    knowledge_.history.expanded += all.expanded;
-    measure_level(progress_, static_cast<double>(all.level_busy_us) / 1e6, all.expanded, epoch_.plan.members);
+    knowledge_.history.expanded += all.expanded.count;
+    measure_level(progress_, static_cast<double>(all.level_busy_us) / 1e6, all.expanded.count,
+                  epoch_.plan.members);
   }
   now_us_ = now_us;
   last_ = all;
@@ -76,7 +77,7 @@ void MoveSchedule::closed_round(const RoundReport& all) {
 
   progress_.memory_bytes = all.total_memory_bytes;
   progress_.disk_bytes = all.total_disk_bytes;
-  rate_states_ += all.expanded;
+  rate_states_ += all.expanded.count;
   double& rate = progress_.states_per_second;
   if (const uint64_t passed_us = now_us - rate_us_; passed_us >= kRateWindowUs) {
     const double latest = static_cast<double>(rate_states_) * 1e6 / static_cast<double>(passed_us);

@@ -49,6 +49,9 @@ struct FrameHeader {
   Epoch epoch() const { return {term, count}; }
 };
 
+// The hash by which frames and logs name a job.
+uint64_t job_of(std::string_view identity);
+
 // Stamps and checks the frames of one member of one job.
 struct Framer {
   uint64_t job = 0;

@@ -32,7 +32,8 @@ enum class TroubleKind : uint8_t {
   kOutOfMemory,
   kBadVariant,
   kSearchAgain,
-  kFailedCheck
+  kFailedCheck,
+  kFailedOwnCheck,  // One that involves no other member. The leader hears of it as kFailedCheck.
 };
 
 struct Trouble {

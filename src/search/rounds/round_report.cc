@@ -30,6 +30,7 @@ void RoundReport::merge(const RoundReport& other) {
   frontier += other.frontier;
   min_progress = std::min(min_progress, other.min_progress);
   unprobed += other.unprobed;
+  in_transit += other.in_transit;
   visited += other.visited;
   expanded += other.expanded;
   transitions += other.transitions;

@@ -50,10 +50,11 @@ struct RoundReport {
   // In the round that found that level: successors made, less successors looked up. It sums to 0, modulo
   // 2^64.
   uint64_t unprobed = 0;
-  Tally visited;  // Only in an audit.
+  uint64_t in_transit = 0;  // Likewise: see LevelSummary.
+  Tally visited;            // Only in an audit.
 
   // The expansion of the level.
-  uint64_t expanded = 0;
+  Tally expanded;
   uint64_t transitions = 0;
   std::optional<StateFinding> finding;
   std::optional<Suspect> suspect;

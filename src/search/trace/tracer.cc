@@ -127,7 +127,7 @@ bool Tracer::open_next_run() {
 // A beam of one step that has room for all its starts finds the least predecessor among them.
 void Tracer::scan_states(std::span<const uint64_t> states) {
   const size_t words = trail_.state.size();
-  report_.frontier.count += states.size() / words;
+  report_.frontier += share_.shard.tally_of(states);
   if (trail_.exact()) {
     nearest_.emplace(*guide_, states.size() / words);
     nearest_->limit(report_.hop ? report_.hop->from.distance : UINT32_MAX);
@@ -141,8 +141,10 @@ void Tracer::scan_states(std::span<const uint64_t> states) {
 }
 
 void Tracer::close_scan(const RoundReport& all) {
-  const bool whole = all.frontier.count == ledger_[waypoint_before(trail_)].states.count;
-  if (!end_.check(whole, "the trace needs a level that was not kept", TroubleKind::kSearchAgain)) {
+  const Tally level = ledger_[waypoint_before(trail_)].states;
+  if (!end_.check(all.frontier.count == level.count, "the trace needs a level that was not kept",
+                  TroubleKind::kSearchAgain) ||
+      !end_.check(all.frontier == level, "a waypoint differs from its row in the ledger")) {
     return;
   }
   if (trail_.exact()) {

@@ -25,6 +25,8 @@ struct Claim {
   Fingerprint fingerprint;
   Progress progress;
   uint32_t partition;
+
+  uint64_t digest() const { return fingerprint.tally(progress).digest + partition; }
 };
 
 class ClaimWriter {

@@ -15,4 +15,18 @@ Fingerprinter::Fingerprinter(size_t state_words, std::span<const BitField> progr
   }
 }
 
+Tally Fingerprinter::tally(std::span<const uint64_t> states) const {
+  Tally total;
+  std::array<WordSums, 64> room;
+  while (!states.empty()) {
+    const std::span<WordSums> some = std::span(room).first(std::min(room.size(), states.size() / words_));
+    sum(states.data(), words_, some);
+    for (const WordSums& sums : some) {
+      total += fingerprint(sums).tally(progress(states.data()));
+      states = states.subspan(words_);
+    }
+  }
+  return total;
+}
+
 }  // namespace ringcheck::shard

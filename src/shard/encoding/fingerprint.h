@@ -79,6 +79,8 @@ class Fingerprinter {
   }
 
   Tally tally(const uint64_t* state) const { return fingerprint(state).tally(progress(state)); }
+  // Of states that lie one after another.
+  Tally tally(std::span<const uint64_t> states) const;
 
  private:
   struct Field {

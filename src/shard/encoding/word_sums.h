@@ -16,6 +16,9 @@ namespace ringcheck::shard {
 
 using WordSums = std::array<uint64_t, 4>;
 
+// Enough to tell that a state has changed, and cheaper than its fingerprint.
+inline uint64_t digest_of(const WordSums& sums) { return sums[0] + sums[1]; }
+
 // For eight words of the state. Zero past its end.
 struct alignas(64) SumKeys {
   using Row = std::array<uint64_t, 8>;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "base/failed_check.h"
 
 namespace ringcheck::shard {
 namespace {
@@ -148,7 +149,7 @@ std::span<uint64_t> LevelReader::read(std::span<uint64_t> room) {
   for (; in != end && filled + words <= room.size(); filled += words) {
     __builtin_prefetch(in + 8 * kCacheLineBytes);
     in = states_->codec_.decode(in, previous_.data(), words, &room[filled]);
-    ensure(in != nullptr && in <= end, "a level's states can be decoded");
+    check_own_work(in != nullptr && in <= end, kChangedState);
   }
   byte_ = in - data;
   if (in == end) {

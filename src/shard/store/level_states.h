@@ -18,6 +18,8 @@
 
 namespace ringcheck::shard {
 
+inline constexpr const char* kChangedState = "a state changed in memory while it waited";
+
 // One thread at a time. The arena and the file must outlive it.
 class LevelStates {
  public:

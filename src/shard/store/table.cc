@@ -70,6 +70,19 @@ void Table::collect(uint64_t first, uint64_t last, std::vector<Fingerprint>& out
   }
 }
 
+bool Table::is_intact() const {
+  Tally read;
+  for (size_t index = 0; index < buckets_; ++index) {
+    const Bucket& here = bucket(index);
+    // Without a branch on the count, which could not be predicted.
+    for (uint32_t slot = 0; slot < kSlots; ++slot) {
+      read.digest += here.entry(slot).digest() * static_cast<uint64_t>(slot < here.count());
+    }
+    read.count += here.count();
+  }
+  return read == Tally{size_, digest_};
+}
+
 void Table::mark_saved() {
   for (size_t index = 0; saved_ < size_ && index < buckets_; ++index) {
     bucket(index).saved = (1U << bucket(index).count()) - 1;

@@ -73,6 +73,8 @@ class Table {
 
   size_t size() const { return size_; }
   Tally tally(Progress progress) const { return {size_, digest_at(progress, digest_)}; }
+  // Whether its entries still add up to that.
+  bool is_intact() const;
   size_t bytes() const { return buckets_ * sizeof(Bucket); }
 
  private:

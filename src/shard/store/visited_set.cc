@@ -41,6 +41,9 @@ void VisitedSet::for_each_slice(const std::function<void(Slice&)>& visit) {
 void VisitedSet::retire(Progress below) {
   while (!roots_.empty() && roots_.begin()->first < below) {
     const auto& [progress, root] = *roots_.begin();
+    // No audit will read these entries, and one that has changed may have let its state be counted twice.
+    for_each_leaf(root,
+                  [](const Slice& slice) { check_own_work(slice.table.is_intact(), kChangedFingerprint); });
     recent_[progress % recent_.size()] = nullptr;
     retired_ += tally_of(progress, root);
     arena_.refund(kTableOverheadBytes);
