@@ -36,6 +36,8 @@ struct OldRules {
   bool srd_fails_whole = false;          // A time-out puts an `srd` end in error.
   bool receives_pass_stores = false;     // A `post_recv` takes effect at once, even ahead of buffered stores.
   bool trusts_signaled = false;          // `ownership` takes a computed `signaled` to be true.
+  // On in versions 1 to 4.
+  bool any_error_excuses = false;  // After a fault, it does not matter what error an `abort` follows.
 };
 
 constexpr OldRules old_rules_of(uint32_t version) {
@@ -47,6 +49,7 @@ constexpr OldRules old_rules_of(uint32_t version) {
   old.atomics_are_strict = old.stores_follow_loads = old.unlock_is_fence = version <= 3;
   old.errors_drop_atomics = old.silence_is_at_death = old.stale_packets_are_extra = version <= 3;
   old.srd_fails_whole = old.receives_pass_stores = old.trusts_signaled = version <= 3;
+  old.any_error_excuses = version <= 4;
   return old;
 }
 

@@ -260,6 +260,10 @@ struct Instruction {
   bool is_avoidable = false;
   // While one of these lacks a message, such a kAbort gives up its thread's own work, and is a way out.
   std::vector<uint32_t> own_streams;
+  // Of a kAbort, kClose or kReset: no fault accounts for it if the last error that one of these threads saw
+  // was the protocol's doing. See passes/witnesses.cc.
+  std::vector<uint32_t> witnesses;
+  bool sees_errors = false;  // A kPoll, kFailed or kDrained of a witness, whose result is used.
   bool lingers = false;  // A kAny whose value 1 keeps a load waiting, which no fair run does for ever.
   bool is_late = false;  // A later store of its thread has passed it. See passes/late_loads.cc.
   uint32_t variable = kNone;
@@ -290,7 +294,12 @@ struct Thread {
   std::vector<Instruction> code;  // Starts at 0.
   uint32_t loops = 0;             // How many loops count their rounds: those with a round that takes no step.
   bool stores_privately = false;  // Nothing can tell how large its store buffer is.
+  bool is_witness = false;        // Of some step.
+  bool is_heard = false;          // Of another thread's step.
 };
+
+// Whether another thread's step can depend on whether this one has been taken, by way of the error that it sees.
+inline bool is_heard_of(const Thread& thread, const Instruction& at) { return thread.is_heard && at.sees_errors; }
 
 // An `invariant`, a `final`, or a `cover "name": E;`.
 struct Property {
@@ -400,6 +409,7 @@ struct Program {
   // Some thread has a `progress` statement, even one that constants switch off. Then no state is done. The
   // statement is progress once all processes have ended and all streams are delivered.
   bool has_progress = false;
+  bool tracks_blame = false;  // Some `abort` has a witness, so a state tells what caused each error.
   // Its search keeps all reductions beside an avoidable `abort`, and is undecided where they could hide a
   // hang. Only the fast engine can search such a program. See docs/design/stuck.md.
   bool is_hasty = false;

@@ -29,10 +29,12 @@ ThreadWriter::ThreadWriter(const Codegen& codegen, std::vector<DirectionCode>& d
       thread_(codegen.program.threads[thread]),
       state_(codegen.layout.threads[thread]),
       buffer_(codegen, thread),
+      blame_(codegen, directions),
       wakes_(code_.cell()),
       retried_(code_.cell()),
       guard_due_(code_.cell()),
       caught_up_(code_.cell()),
+      seen_(code_.cell()),
       all_rounds_(code_.cell()),
       arrays_hash_(code_.cell()),
       round_hash_(code_.cell()),
@@ -57,6 +59,7 @@ void ThreadWriter::write() {
       write_arrival(pc);
       code_.enter(take_[pc]);
       all_rounds_.set(0);
+      if (thread_.is_witness) seen_.set(0);
       note_step(pc);
     }
     write_instruction(pc);
@@ -208,6 +211,7 @@ void ThreadWriter::write_round(Pc pc) const {
 }
 
 void ThreadWriter::write_retry(const Instruction& at) const {
+  code_.when(thread_.is_witness ? seen_.get() : 0, [&] { blame_.unsee_error(id_, seen_.get()); });
   const Value again = retried_.get();
   retried_.set(1);
   code_.branch(again, rest_[at.next], arrive_[at.next]);
@@ -248,12 +252,12 @@ void ThreadWriter::write_instruction(Pc pc) {
     case Code::kFailed: write_test(pc, &DirectionCode::has_failed); break;
     case Code::kDrained: write_test(pc, &DirectionCode::drained); break;
     case Code::kQuiet: set(at.variable, code_.call(quiet_)); break;  // It starts its merged step, so `other` is a copy.
-    case Code::kClose: for_picked(pc, [&](EndId end) { wake(fail_end(directions_, end, kFlushed)); }); break;
+    case Code::kClose: for_picked(pc, [&](EndId end) { blame_.around_close(at, end, [&] { wake(fail_end(directions_, end, kFlushed)); }); }); break;
     case Code::kBeginSettle: for_picked(pc, [&](EndId end) { directions_[peer_of(end)].begin_settle(id_); }); break;
     case Code::kFinishSettle: for_picked(pc, [&](EndId end) { wait_if(directions_[peer_of(end)].is_settling(id_), pc); }); break;
     case Code::kReset:
       wait_if(state_.stores.size(code_), pc);
-      for_picked(pc, [&](EndId end) { wake(reset_end(directions_, end)); }); break;
+      for_picked(pc, [&](EndId end) { blame_.around_reset(at, end, [&] { wake(reset_end(directions_, end)); }); }); break;
     case Code::kBeginRevoke:
       wait_if(state_.stores.size(code_), pc);
       change_key(codegen_, at.number);

@@ -144,6 +144,7 @@ void ThreadWriter::write_poll(Pc pc, EndId end) const {
   wait_if(!direction.has_completion(), pc);
   const auto [status, id] = direction.take_completion();
   direction.end_loans();
+  code_.when(thread_.code[pc].sees_errors ? status != 0 : 0, [&, &status = status] { blame_.see_error(id_, end, status); });
   set(thread_.code[pc].variable, status);
   set(thread_.code[pc].id_variable, id);
   if (const Pick& pick = thread_.code[pc].pick; pick.completion_queue != kNone) {
@@ -171,6 +172,10 @@ void ThreadWriter::write_test(Pc pc, Value (DirectionCode::*test)() const) const
     if (at.code == Code::kDrained) {  // Out of error, the thread's own buffered posts will still go out.
       result = result && (direction.error() || direction.buffered_places() == direction.buffered_places(id_));
     }
+    code_.when(at.sees_errors ? result : 0, [&] {
+      const Value seen = blame_.see_error(id_, end, kFlushed);
+      seen_.set(at.in_guard ? seen : 0);
+    });
     code_.reach_if(at.code == Code::kDrained && result, Points::kDrainedTrue);
     codegen_.note_outcome((result != 0) << kHoldsBit);
     set(at.variable, result);
@@ -189,11 +194,7 @@ void ThreadWriter::write_any(const Instruction& at) const {
 }
 
 void ThreadWriter::write_abort(const Instruction& at) const {
-  Value in_error = 0;
-  for (const DirectionCode& direction : directions_) {
-    in_error = in_error || direction.has_failed();
-  }
-  const Value excused = in_error && codegen_.layout.fault_fired.get(code_);
+  const Value excused = blame_.is_excused(at);
   code_.reach_if(excused, Points::kAborted);
   Value is_cut = at.is_avoidable ? 1 : 0;
   for (const uint32_t stream : at.own_streams) {

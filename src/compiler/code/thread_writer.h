@@ -1,6 +1,7 @@
 // The inside of define_thread(). Control flow is in thread_code.cc, and the steps are in thread_steps.cc.
 #pragma once
 
+#include "compiler/code/blame_code.h"
 #include "compiler/code/store_buffer.h"
 
 namespace ringcheck::compiler {
@@ -53,11 +54,13 @@ class ThreadWriter {
   const Thread& thread_;
   const ThreadLayout& state_;
   StoreBuffer buffer_;
+  BlameCode blame_;
 
   Cell wakes_;
   Cell retried_;
   Cell guard_due_;  // An arm has been picked, and the first step of its guard belongs to this merged step.
   Cell caught_up_;  // A load has forgotten old values, so even a guard that fails has changed something.
+  Cell seen_;       // What takes back the error that the last step saw, if its guard fails.
   Cell all_rounds_;
   Cell arrays_hash_;  // Of the changes to arrays since rounds began to be compared.
   Cell round_hash_;   // Of the round that later ones are compared with.

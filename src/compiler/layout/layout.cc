@@ -432,6 +432,10 @@ void lay_out_thread(const Plan& plan, uint32_t id, ThreadLayout& layout, Packer&
   layout.stores.lay_out(layout.stored.size() == 0 ? 0 : program.stores, packer, component);
   lay_out_posts(plan, id, layout.buffered, packer, component);
   lay_out_old_values(plan, id, layout, packer, component);
+  if (thread.is_witness) {
+    place_counter(layout.blamed, 1, packer, component);
+    packer.add(layout.known_faults = Column(Range(0, 1), program.ends()), component);
+  }
 }
 
 const Column* telltale(const Column& column) { return &column; }
@@ -521,6 +525,7 @@ Layout::Layout(const Plan& plan)
     lay_out_direction(
         plan, end, directions[end], packer,
         component(program.queue_pair_of(end).name + " from " + program.hosts[program.host_of(end)]));
+    place_counter(directions[end].own_error, program.tracks_blame ? 1 : 0, packer, components.size() - 1);
   }
   lay_out_devices(plan, *this, packer);
   for (size_t index = 0; index < streams.size(); ++index) {

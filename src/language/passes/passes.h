@@ -25,6 +25,9 @@ void exempt_endless_processes(Program& program);
 // Sets Instruction::is_avoidable. The flow must be simplified.
 void find_avoidable_ends(Program& program);
 
+// Sets Instruction::witnesses and all that goes with it. The flow must be simplified.
+void find_witnesses(Program& program);
+
 // For `cpu = arm`: adds the ways in which a store passes earlier loads. Values must be apart. The flow must
 // be simplified, and stays so.
 void let_stores_pass_loads(Program& program);

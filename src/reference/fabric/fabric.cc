@@ -6,6 +6,7 @@
 
 #include "language/length/length.h"
 #include "language/traverse.h"
+#include "reference/fabric/blame.h"
 #include "reference/fabric/names.h"
 #include "reference/fabric/rules.h"
 
@@ -104,6 +105,7 @@ Outcome Fabric::start(State& state, Observer* observer) const {
     for (const Variable& variable : thread.variables) {
       variables.insert(variables.end(), variable.size, variable.type.low);
     }
+    state.threads.back().known_faults.resize(thread.is_witness ? program_.ends() : 0);
   }
   rules::Move move{*this, program_, state, observer};
   for (uint32_t thread = 0; thread < program_.threads.size() && move.outcome.ok(); ++thread) {
@@ -134,6 +136,7 @@ bool Fabric::enabled(const State& state, Step step) const {
 Outcome Fabric::apply(State& state, Step step, Observer* observer) const {
   const StepKind kind = step.kind;
   rules::Move move{*this, program_, state, observer};
+  const rules::ErrorCauses causes(move, step);
   // A loss that is repaired shows to nobody, so it excuses nothing.
   if (is_fault(kind) && kind != StepKind::kLosePacket && kind != StepKind::kLoseAcknowledgement) {
     state.fault_fired = notes_faults_;
@@ -141,6 +144,7 @@ Outcome Fabric::apply(State& state, Step step, Observer* observer) const {
   rules::rule_of(kind).fire(move, step);
   rules::update_completion_queues(move);
   rules::trim_settles(state);
+  causes.note(state);
   return std::move(move.outcome);
 }
 

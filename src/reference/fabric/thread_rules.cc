@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "language/frontend.h"
 #include "merge/usage.h"
+#include "reference/fabric/blame.h"
 #include "reference/fabric/names.h"
 #include "reference/fabric/round_counter.h"
 #include "reference/fabric/rules.h"
@@ -52,12 +53,17 @@ class ThreadRun {
   void take_step(uint32_t which) {
     check_ownership(move_, index_);
     move_.outcome.moved = !tries_guard(thread_.code[self_.pc]);
-    const Pc next = run(thread_.code[self_.pc], which);
+    const Instruction& at = thread_.code[self_.pc];
+    const Pc next = run(at, which);
     update_completion_queues(move_);
     end_loans(move_);
     if (move_.outcome.ok()) {
       self_.pc = next;
       run_locals();
+    }
+    // A test that makes its guard fail leaves the thread as it was.
+    if (failed_end_ != kNone && !(at.in_guard && move_.outcome.retried)) {
+      see_error(move_, index_, failed_end_, Status::kFlushed);
     }
   }
 
@@ -229,17 +235,14 @@ class ThreadRun {
   }
 
   void abort_run(const Instruction& at) {
-    const bool in_error = std::ranges::any_of(state_.ends, &EndState::has_failed);
-    if (in_error && state_.fault_fired) {
+    if (const std::optional<std::string> though = lack_of_excuse(move_.program, state_, index_)) {
+      move_.violate(ViolationKind::kAbort, fmt::format("{} aborts, though {}", thread_.name, *though), at.where);
+    } else {
       const bool gives_up_work = std::ranges::any_of(at.own_streams, [&](uint32_t stream) {
         return state_.streams[stream].delivered != move_.program.streams[stream].messages;
       });
       move_.outcome = {.kind = Outcome::kAborted, .cut = at.is_avoidable && !gives_up_work};
       move_.reach(Points::kAborted);
-    } else {
-      const char* though = in_error ? "no fault has fired" : "no queue pair is in error";
-      move_.violate(ViolationKind::kAbort, fmt::format("{} aborts, though {}", thread_.name, though),
-                    at.where);
     }
   }
 
@@ -247,12 +250,18 @@ class ThreadRun {
     EndState& end = state_.ends[id];
     const Completion completion = take_oldest(end.completions);
     give(at, static_cast<int64_t>(completion.status));
+    if (at.sees_errors && completion.status != Status::kOk) {
+      see_error(move_, index_, id, completion.status);
+    }
     set(at.id_variable, completion.id);
     set(at.which_variable, std::ranges::find(at.pick.ids, id) - at.pick.ids.begin());
   }
 
   void test(const Instruction& at, EndId end, Condition condition) {
     const bool result = holds(move_.fabric, state_, index_, end, condition);
+    if (result && at.sees_errors) {
+      failed_end_ = end;
+    }
     if (result && condition == Condition::kIsDrained) {
       move_.reach(Points::kDrainedTrue);
     } else if (!result && condition == Condition::kRoom) {
@@ -355,6 +364,7 @@ class ThreadRun {
   const Thread& thread_;
   ThreadState& self_;
   RoundCounter rounds_;
+  EndId failed_end_ = kNone;  // As the step's test has shown.
 };
 
 }  // namespace

@@ -1,0 +1,191 @@
+// Whose last error decides if an `abort` is excused, and if a `close` or a `reset` answers a fault. Those are
+// the step's witnesses, and docs/language.md, "Giving up", has the rule.
+//
+// The code is followed back from the step, as far as a look at an error or a timer. If a load or a notice lies
+// on the way, the thread may act on what another has seen, so each thread that could have told it counts too.
+#include <algorithm>
+#include <set>
+
+#include "language/flow_graph.h"
+#include "language/passes/passes.h"
+
+namespace ringcheck::language {
+namespace {
+
+// By pc: the step can show an error, and its result is used.
+std::vector<bool> find_looks(const Program& program, const Thread& thread) {
+  std::set<int64_t> used;
+  for (const Instruction& at : thread.code) {
+    for_each_operand(at, [&](ExprId operand) {
+      for_each_part(program, operand, [&](const Expr& part) {
+        if (part.op == Op::kVar) used.insert(part.value);
+      });
+    });
+  }
+  std::vector<bool> looks;
+  for (const Instruction& at : thread.code) {
+    looks.push_back((at.code == Code::kPoll || at.code == Code::kFailed || at.code == Code::kDrained) &&
+                    used.contains(at.variable));
+  }
+  return looks;
+}
+
+bool breaks_connection(const Instruction& at) { return at.code == Code::kClose || at.code == Code::kReset; }
+
+// By queue pair: the protocol can make it fail by itself.
+std::vector<bool> find_breakable(const Program& program) {
+  std::vector<bool> breakable(program.queue_pairs.size());
+  for (const Thread& thread : program.threads) {
+    for (const Instruction& at : thread.code) {
+      for (const EndId end : is_on_end(at.code) ? at.pick.ids : std::vector<EndId>()) {
+        if (breaks_connection(at) || at.post.key != kNone ||
+            (at.post.notice != kNone && program.queue_pair_of(end).rnr_fails)) {
+          breakable[end / 2] = true;
+        }
+      }
+    }
+  }
+  return breakable;
+}
+
+// An array, or after the last of those, the notices of an end.
+using Channels = std::set<size_t>;
+
+void add_heard(const Program& program, const Instruction& at, Channels& heard) {
+  if (reads_word(at.code) && !is_on_lock(program, at)) {
+    heard.insert(at.word.array);
+  } else if (at.code == Code::kRecv || at.code == Code::kHasNotice) {
+    for (const EndId end : at.pick.ids) heard.insert(program.arrays.size() + end);
+  } else if (at.code == Code::kPost && has_result(at.post.verb)) {
+    heard.insert(at.post.remote.array);
+  }
+}
+
+bool tells(const Program& program, const Instruction& at, const Channels& heard) {
+  if (at.code != Code::kPost) {
+    return writes_word(at.code) && heard.contains(at.word.array);
+  }
+  const auto is_heard = [&](EndId end) { return heard.contains(program.arrays.size() + peer_of(end)); };
+  return ((is_write(at.post.verb) || is_atomic(at.post.verb)) && heard.contains(at.post.remote.array)) ||
+         (at.post.notice != kNone && std::ranges::any_of(at.pick.ids, is_heard));
+}
+
+// What can have led a thread to a step.
+struct Grounds {
+  Grounds(const Program& program, const Thread& thread, Pc step) {
+    const std::vector<bool> looks = find_looks(program, thread);
+    const std::vector<std::vector<Pc>> before = predecessors(thread);
+    std::set<std::pair<Pc, bool>> seen;
+    // With each place, whether a word or a notice is read between it and the step.
+    for (std::vector<std::pair<Pc, bool>> work = {{step, false}}; !work.empty();) {
+      const auto [pc, listens] = work.back();
+      work.pop_back();
+      only_times_out = only_times_out && pc != 0;
+      for (const Pc earlier : before[pc]) {
+        const Instruction& at = thread.code[earlier];
+        const bool is_timer = at.code == Code::kQuiet && is_in_arm(thread, earlier);
+        const bool is_last_look = looks[earlier] || (at.code == Code::kQuiet && listens) ||
+                                  (at.code == Code::kChoose && !thread.code[pc].in_guard);
+        if (is_timer || is_last_look) {
+          only_times_out = only_times_out && is_timer;
+          continue;
+        }
+        Channels read;
+        add_heard(program, at, read);
+        heard.insert(read.begin(), read.end());
+        if (const std::pair place(earlier, listens || !read.empty()); seen.insert(place).second) {
+          work.push_back(place);
+        }
+      }
+    }
+  }
+
+  static bool is_in_arm(const Thread& thread, Pc guard) {
+    bool found = false;
+    walk(thread, guard, [&](Pc pc) {
+      const Instruction& at = thread.code[pc];
+      found = found || (at.code == Code::kRetry && thread.code[at.next].code == Code::kChoose);
+      return at.in_guard && at.code != Code::kRetry && at.code != Code::kAwait;
+    });
+    return found;
+  }
+
+  bool only_times_out = true;  // Each way to the step begins at a `when (quiet())`.
+  Channels heard;
+};
+
+class Witnesses {
+ public:
+  explicit Witnesses(const Program& program) : program_(program) {
+    const std::vector<bool> breakable = find_breakable(program);
+    for (const Thread& thread : program.threads) {
+      std::vector<bool> looks = find_looks(program, thread);
+      for (Pc pc = 0; pc < looks.size(); ++pc) {
+        looks[pc] = looks[pc] && std::ranges::any_of(thread.code[pc].pick.ids, [&](EndId end) { return breakable[end / 2]; });
+      }
+      may_know_.push_back(reached_from(thread, looks, [](Pc, Pc) { return true; }));
+    }
+  }
+
+  std::vector<uint32_t> of(uint32_t thread, Pc pc) const {
+    Grounds grounds(program_, program_.threads[thread], pc);
+    if (grounds.only_times_out) return {};
+    std::set<uint32_t> found;
+    if (may_know_[thread][pc]) found.insert(thread);
+    for (size_t channels = 0; channels != grounds.heard.size();) {
+      channels = grounds.heard.size();
+      for (uint32_t other = 0; other < program_.threads.size(); ++other) {
+        if (other != thread && passes_on(other, grounds.heard)) found.insert(other);
+      }
+    }
+    return {found.begin(), found.end()};
+  }
+
+ private:
+  // Whether the thread can tell of an error of the protocol. If it can tell anything, what it hears is heard.
+  bool passes_on(uint32_t thread, Channels& heard) const {
+    const std::vector<Instruction>& code = program_.threads[thread].code;
+    bool speaks = false;
+    bool knows = false;
+    for (Pc pc = 0; pc < code.size(); ++pc) {
+      if (tells(program_, code[pc], heard)) {
+        speaks = true;
+        knows = knows || may_know_[thread][pc];
+      }
+    }
+    for (Pc pc = 0; speaks && pc < code.size(); ++pc) add_heard(program_, code[pc], heard);
+    return knows;
+  }
+
+  const Program& program_;
+  // By thread and pc: it can have seen an error that the protocol caused.
+  std::vector<std::vector<bool>> may_know_;
+};
+
+}  // namespace
+
+void find_witnesses(Program& program) {
+  if (!can_excuse_aborts(program) || program.old.any_error_excuses) return;
+  const Witnesses witnesses(program);
+  const auto name_for = [&](const auto& is_judged) {
+    for (uint32_t id = 0; id < program.threads.size(); ++id) {
+      for (Pc pc = 0; pc < program.threads[id].code.size(); ++pc) {
+        Instruction& at = program.threads[id].code[pc];
+        if (!is_judged(at)) continue;
+        at.witnesses = witnesses.of(id, pc);
+        for (const uint32_t witness : at.witnesses) {
+          program.tracks_blame = program.threads[witness].is_witness = true;
+          program.threads[witness].is_heard |= witness != id;
+        }
+      }
+    }
+  };
+  name_for([](const Instruction& at) { return at.code == Code::kAbort; });
+  if (program.tracks_blame) name_for(breaks_connection);
+  for (Thread& thread : program.threads) {
+    const std::vector<bool> looks = find_looks(program, thread);
+    for (Pc pc = 0; pc < looks.size(); ++pc) thread.code[pc].sees_errors = thread.is_witness && looks[pc];
+  }
+}
+
+}  // namespace ringcheck::language
