@@ -25,6 +25,7 @@ Program lowered(const Variant& variant, bool keeps_values_apart) {
     lower_declarations(builder, declarations);
     buffer_receives(program);
     number_points(program, builder.marks);
+    find_progress_goals(program);
     if (!builder.length.name.empty()) {
       program.sequences = {{.least_length = builder.length.least()}};
     }

@@ -301,6 +301,14 @@ struct Thread {
 // Whether another thread's step can depend on whether this one has been taken, by way of the error that it sees.
 inline bool is_heard_of(const Thread& thread, const Instruction& at) { return thread.is_heard && at.sees_errors; }
 
+// Some `progress` statements, of which one must stay within reach until all their threads have ended: those of one
+// thread that name no goal, or all that name this one.
+struct ProgressGoal {
+  std::string name;  // Empty for a thread's own.
+  std::vector<uint32_t> threads;
+  uint32_t point = 0;  // Reached by each of the statements, and by the end of each of the threads.
+};
+
 // An `invariant`, a `final`, or a `cover "name": E;`.
 struct Property {
   ExprId holds = kNone;
@@ -409,6 +417,7 @@ struct Program {
   // Some thread has a `progress` statement, even one that constants switch off. Then no state is done. The
   // statement is progress once all processes have ended and all streams are delivered.
   bool has_progress = false;
+  std::vector<ProgressGoal> goals;
   bool tracks_blame = false;  // Some `abort` has a witness, so a state tells what caused each error.
   // Its search keeps all reductions beside an avoidable `abort`, and is undecided where they could hide a
   // hang. Only the fast engine can search such a program. See docs/design/stuck.md.
@@ -498,6 +507,25 @@ inline bool has_step(const Program& program, Code code) {
     return std::ranges::count(thread.code, code, &Instruction::code) != 0;
   });
 }
+
+// The goals that the instruction serves, if the thread runs it.
+inline std::vector<uint32_t> goals_served(const Program& program, uint32_t thread, const Instruction& at) {
+  std::vector<uint32_t> served;
+  for (uint32_t goal = 0; goal < program.goals.size(); ++goal) {
+    if (at.code == Code::kEnd ? std::ranges::count(program.goals[goal].threads, thread) != 0
+                              : at.code == Code::kProgress && at.number == goal) {
+      served.push_back(goal);
+    }
+  }
+  return served;
+}
+
+// Where a goal is asked for, this one stands for any progress at all.
+inline constexpr uint32_t kAnyGoal = kNone;
+
+// The goals that `stuck` asks for besides that one, once no message and no end of a process is owed. A lone goal
+// is within reach whenever any progress is.
+inline uint32_t separate_goals(const Program& program) { return program.goals.size() > 1 ? program.goals.size() : 0; }
 
 // Whether some `abort` can come after a fault, so that a state must tell if one has fired.
 inline bool can_excuse_aborts(const Program& program) {

@@ -188,7 +188,7 @@ void expose(Parts& parts, const std::map<uint32_t, std::vector<Poster>>& posters
 
 }  // namespace
 
-std::vector<Team> find_teams(const Plan& plan) {
+std::vector<Team> find_teams(const Plan& plan, uint32_t goal) {
   const Program& program = plan.program;
   const auto all_steps = [&](const auto& test) {
     return std::ranges::all_of(program.threads,
@@ -206,16 +206,21 @@ std::vector<Team> find_teams(const Plan& plan) {
     Team& team = by_first_thread[splits ? groups.root_of({Groups::kThread, id}).second : 0];
     team.has_thread.resize(program.threads.size());
     team.has_thread[id] = true;
-    team.has_work =
-        team.has_work || !thread.is_service || std::ranges::any_of(thread.code, [](const Instruction& at) {
-          return at.code == Code::kDeliver || at.code == Code::kProgress || at.code == Code::kAbort ||
-                 at.code == Code::kCut;
-        });
+    team.goal = goal;
+    const auto has = [&](Code code) { return std::ranges::count(thread.code, code, &Instruction::code) != 0; };
+    team.has_work |= has(Code::kAbort) || has(Code::kCut) ||
+                     (goal == kAnyGoal ? !thread.is_service || has(Code::kDeliver) || has(Code::kProgress)
+                                       : std::ranges::count(program.goals[goal].threads, id) != 0);
   }
+  const auto turn_of = [&](const Team& team) {
+    const auto is_in_team = [&](uint32_t thread) { return team.has_thread[thread]; };
+    const bool serves_goal = goal != kAnyGoal && std::ranges::any_of(program.goals[goal].threads, is_in_team);
+    return serves_goal ? 0 : team.has_work ? 1 : 2;
+  };
   std::vector<Team> teams;
-  for (const bool has_work : {true, false}) {
+  for (const int turn : {0, 1, 2}) {
     for (const auto& [first, team] : by_first_thread) {
-      if (team.has_work == has_work) teams.push_back(team);
+      if (turn_of(team) == turn) teams.push_back(team);
     }
   }
   return teams;

@@ -31,10 +31,11 @@ Parts independent_parts(const Program& program);
 // docs/design/stuck.md has the argument.
 struct Team {
   std::vector<bool> has_thread;
+  uint32_t goal = kAnyGoal;  // Towards which it is searched.
   bool has_work = false;  // Otherwise only a violation could be its way out of a hang.
 };
 
-// At least one. Those with work come first.
-std::vector<Team> find_teams(const Plan& plan);
+// At least one. Those of the goal's own threads come first, and then the others with work.
+std::vector<Team> find_teams(const Plan& plan, uint32_t goal);
 
 }  // namespace ringcheck

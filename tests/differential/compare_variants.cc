@@ -20,6 +20,7 @@
 #include "language/frontend.h"
 #include "random/aftermaths.h"
 #include "random/event_loops.h"
+#include "random/excuses.h"
 #include "random/generator.h"
 #include "random/mutants.h"
 #include "random/reorderings.h"
@@ -54,6 +55,7 @@ Variant loops_file(uint64_t seed) { return {{{"random.ring", random_event_loop(s
 Variant timed_file(uint64_t seed) { return {{{"random.ring", random_timed(seed)}}, {}}; }
 Variant tickets_file(uint64_t seed) { return {{{"random.ring", random_ticket_draws(seed)}}, {}}; }
 Variant rests_file(uint64_t seed) { return {{{"random.ring", random_rests(seed)}}, {}}; }
+Variant excuses_file(uint64_t seed) { return {{{"random.ring", random_excuses(seed)}}, {}}; }
 Variant reorderings_file(uint64_t seed) {
   const std::string text = seed % 3 == 0   ? random_relaxed_atomics(seed)
                            : seed % 3 == 1 ? random_late_loads(seed)
@@ -121,6 +123,7 @@ int main(int argc, char** argv) try {
                           : arguments.back() == "--pending"     ? ringcheck::pending_file
                           : arguments.back() == "--tickets"     ? ringcheck::tickets_file
                           : arguments.back() == "--triggers"    ? ringcheck::mutant_of_trigger
+                          : arguments.back() == "--excuses"     ? ringcheck::excuses_file
                           : arguments.back() == "--rests"       ? ringcheck::rests_file
                           : arguments.back() == "--reorderings" ? ringcheck::reorderings_file
                           : arguments.back() == "--aftermaths"  ? ringcheck::random_aftermath

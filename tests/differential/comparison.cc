@@ -44,6 +44,7 @@ void expect_same_points(const Program& program, const std::vector<bool>& literal
                                   Points::kNicFailure};
   std::ranges::transform(program.points.statements, std::back_inserter(points), &Points::Statement::point);
   std::ranges::transform(program.points.goals, std::back_inserter(points), &Points::Goal::point);
+  std::ranges::transform(program.goals, std::back_inserter(points), &ProgressGoal::point);
   for (uint32_t index = 0; index < program.points.assumptions.size(); ++index) {
     points.insert(points.end(), {program.points.assumed(index, true), program.points.assumed(index, false)});
   }

@@ -6,6 +6,7 @@
 #include "differential/comparison.h"
 #include "language/frontend.h"
 #include "random/aftermaths.h"
+#include "random/excuses.h"
 #include "random/generator.h"
 #include "random/reorderings.h"
 #include "random/rests.h"
@@ -78,6 +79,16 @@ TEST_P(RandomVariants, EnginesAgreeOnQuietStates) {
   constexpr int kSeeds = 15;
   for (int seed = GetParam() * kSeeds; seed < (GetParam() + 1) * kSeeds; ++seed) {
     const std::string text = random_rests(seed);
+    EXPECT_EQ(compare_engines(build_program(Variant{{{"random.ring", text}}, {}}), 5'000, false).disagreement,
+              "")
+        << text;
+  }
+}
+
+TEST_P(RandomVariants, EnginesAgreeOnExcusesAndGoals) {
+  constexpr int kSeeds = 12;
+  for (int seed = GetParam() * kSeeds; seed < (GetParam() + 1) * kSeeds; ++seed) {
+    const std::string text = random_excuses(seed);
     EXPECT_EQ(compare_engines(build_program(Variant{{{"random.ring", text}}, {}}), 5'000, false).disagreement,
               "")
         << text;

@@ -23,8 +23,7 @@ void BlameCode::note_errors(const std::vector<EndId>& ends, Value is_own,
 }
 
 void BlameCode::around_fabric_step(StepKind kind, EndId actor, const std::function<void()>& step) const {
-  if (!codegen_.program.tracks_blame || !is_of_end(kind) || is_fault(kind) ||
-      kind == StepKind::kTimeOutOnFailedPath) {
+  if (!codegen_.program.tracks_blame || !is_of_end(kind) || fails_by_fault(kind)) {
     return step();
   }
   const EndId peer = peer_of(actor);

@@ -222,6 +222,9 @@ void ThreadWriter::write_instruction(Pc pc) {
   if (needs(at.code, of(Condition::kPostsSent))) {
     wait_if(state_.buffered.posts.size(code_), pc);
   }
+  for (const uint32_t goal : goals_served(codegen_.program, id_, at)) {
+    code_.reach(codegen_.program.goals[goal].point);
+  }
   if (kInstructions[at.code].orders_loads) {
     forget_old_values(pc);
   }

@@ -21,12 +21,12 @@ constexpr uint64_t kLuckyStates = 16;
 
 RestJudge::RestJudge(const Plan& plan, const Layout& layout, const ActionTable& table)
     : plan_(plan),
+      layout_(layout),
       stepper_(table, layout.words, plan.program.points.count),
       actions_(table.actions),
-      paths_are_cut_(layout.paths_are_cut),
-      chain_(stepper_, actions_),
+      chain_(stepper_, actions_, plan.program),
       has_cuts_(has_avoidable_end(plan.program)),
-      short_search_(stepper_, actions_, has_cuts_ ? &plan.program : nullptr),
+      short_search_(stepper_, actions_, plan.program),
       steps_left_(layout.words, kWaymarkBytes),
       rest_(layout.words),
       here_(layout.words),
@@ -128,19 +128,25 @@ int64_t RestJudge::take_walking_step() {
   return moved ? status : int64_t{kNotEnabled};
 }
 
+// A number that also tells the goal in hand from the others, so that their answers are kept apart.
+uint32_t RestJudge::for_goal(uint32_t thread_or_team) const {
+  return (goal_ == kAnyGoal ? 0 : goal_ + 1) * (plan_.program.threads.size() + 1) + thread_or_team;
+}
+
 // From `here_`, if that is known. Most walks are too short to be worth a look.
 std::optional<int> RestJudge::steps_to_progress() {
   if (steps_walked_ < kShortWalkSteps) {
     return std::nullopt;
   }
-  const Waymark here{StateHash(here_).rank + next_thread_, next_thread_, steps_walked_};
-  if (const std::optional<uint8_t> known = steps_left_.find({here_, next_thread_, here.hash})) {
+  const uint32_t turn = for_goal(next_thread_);
+  const Waymark here{StateHash(here_).rank + turn, turn, steps_walked_};
+  if (const std::optional<uint8_t> known = steps_left_.find({here_, turn, here.hash})) {
     return *known;
   }
   // A walk that comes back to a point goes round for ever (Brent).
   if (!passed_.empty()) {
     const size_t earlier = std::bit_floor(passed_.size()) - 1;
-    if (passed_[earlier].next_thread == next_thread_ && std::ranges::equal(passed_state(earlier), here_)) {
+    if (passed_[earlier].turn == turn && std::ranges::equal(passed_state(earlier), here_)) {
       return kNever;
     }
   }
@@ -157,7 +163,7 @@ std::span<const uint64_t> RestJudge::passed_state(size_t index) const {
 Way RestJudge::remember_walk(int steps) {
   for (size_t index = 0; index < passed_.size(); ++index) {
     const Waymark& mark = passed_[index];
-    steps_left_.keep({passed_state(index), mark.next_thread, mark.hash},
+    steps_left_.keep({passed_state(index), mark.turn, mark.hash},
                      static_cast<uint8_t>(std::min(steps - mark.steps, kNever)));
   }
   return steps <= kWalkSteps ? Way::kProgress : Way::kUndecided;
@@ -176,7 +182,7 @@ Way RestJudge::walk(uint64_t stop_work) {
       return remember_walk(steps_walked_ + kNever);
     }
     // A raised count cuts a search short, but a walk has a limit of its own.
-    if (const Way way = way_after(stepper_, status, next_.data(), progress_, has_cuts_);
+    if (const Way way = way_after(stepper_, status, next_.data(), end_, has_cuts_);
         way != Way::kUnfinished && (way != Way::kCut || status != kTaken)) {
       return way == Way::kProgress ? remember_walk(steps_walked_ + 1) : way;
     }
@@ -186,8 +192,8 @@ Way RestJudge::walk(uint64_t stop_work) {
 }
 
 void RestJudge::begin_search(Phase phase) {
-  if (teams_.empty()) {
-    teams_ = find_teams(plan_);
+  if (!teams_.contains(goal_)) {
+    teams_[goal_] = find_teams(plan_, goal_);
   }
   phase_ = phase;
   team_ = 0;
@@ -196,12 +202,12 @@ void RestJudge::begin_search(Phase phase) {
 }
 
 void RestJudge::begin_team() {
-  const Team& team = teams_[team_];
+  const Team& team = teams_.at(goal_)[team_];
   if (phase_ == Phase::kShortSearch) {
     const uint64_t luck = UINT32_MAX / (StateHash(state_).rest >> 32U | 1U);
     short_search_.begin(rest_, team, UINT64_MAX, std::max(kShortSearchStates, kLuckyStates * luck));
   } else {
-    has_cuts_ ? short_search_.begin(rest_, team, UINT64_MAX) : chain_.begin(rest_, team, team_);
+    has_cuts_ ? short_search_.begin(rest_, team, UINT64_MAX) : chain_.begin(rest_, team, for_goal(team_));
   }
 }
 
@@ -213,10 +219,10 @@ Way RestJudge::search_teams(uint64_t stop_work) {
       return way;
     }
     // A team without work could only put another violation in the place of this one.
-    if (way != Way::kNone && !(is_long && way == Way::kTooLarge && !teams_[team_].has_work)) {
+    if (way != Way::kNone && !(is_long && way == Way::kTooLarge && !teams_.at(goal_)[team_].has_work)) {
       way_of_teams_ = Way::kUndecided;
     }
-    if (++team_ == teams_.size() || (!is_long && way != Way::kNone)) {
+    if (++team_ == teams_.at(goal_).size() || (!is_long && way != Way::kNone)) {
       return way_of_teams_;
     }
   }
@@ -229,7 +235,8 @@ bool RestJudge::take_phase(uint64_t stop_work) {
     return false;
   }
   const Phase ended = std::exchange(phase_, Phase::kJudged);
-  if (ended == Phase::kWalk && way != Way::kProgress && is_quiet() && !must_be_cut()) {
+  if (ended == Phase::kWalk && way != Way::kProgress) {
+    if (!is_quiet() || must_be_cut()) return true;
     const bool may_be_least = !undecided_ && !(suspect_ && suspect_->rank < StateHash(stored_).rank);
     begin_search(may_be_least ? Phase::kChain : Phase::kShortSearch);
   } else if (ended == Phase::kChain && way != Way::kProgress) {
@@ -240,7 +247,20 @@ bool RestJudge::take_phase(uint64_t stop_work) {
     short_search_.release();
     violation_ = way == Way::kNone ? std::optional(ViolationKind::kStuck) : std::nullopt;
   }
+  if (phase_ == Phase::kJudged && !violation_) take_next_goal();
   return true;
+}
+
+void RestJudge::take_next_goal() {
+  const Program& program = plan_.program;
+  const auto lives = [&](uint32_t thread) {
+    const ThreadLayout& layout = layout_.threads[thread];
+    return program.threads[thread].code[layout.rests[layout.position.read(rest_.data())]].code != Code::kEnd;
+  };
+  if (end_.before != Kernel::kNothingOwed) return;
+  for (uint32_t goal = goal_ == kAnyGoal ? 0 : goal_ + 1; goal < separate_goals(program); ++goal) {
+    if (std::ranges::any_of(program.goals[goal].threads, lives)) return begin_walk(goal);
+  }
 }
 
 void RestJudge::begin_levels(bool undecided) {
@@ -260,10 +280,15 @@ void RestJudge::begin(const Kernel& kernel, const uint64_t* state, bool done, co
     }
     return;
   }
-  progress_ = begin_way(stepper_, state);
   std::ranges::copy(state_, rest_.begin());
   // Only a quiet state's answer counts, and that has nothing under way on a failed path.
-  paths_are_cut_.initialise(rest_, 1);
+  layout_.paths_are_cut.initialise(rest_, 1);
+  begin_walk(kAnyGoal);
+}
+
+void RestJudge::begin_walk(uint32_t goal) {
+  goal_ = goal;
+  end_ = begin_way(stepper_, plan_.program, goal, state_.data());
   here_ = rest_;
   steps_walked_ = 0;
   passed_.clear();

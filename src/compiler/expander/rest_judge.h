@@ -1,6 +1,6 @@
 // Asks `final` and `stuck` of a state, if it is quiet.
 //
-// A short walk with no visited set finds progress from nearly every state. The others are decided by a
+// `stuck` is asked for any progress, and then for each open goal in turn. A short walk with no visited set finds progress from nearly every state. The others are decided by a
 // WayChain, for one team after another. One that is stuck or undecided there is a Suspect, and can take a
 // second. A level may have millions of them, so only the least counts, and a state that cannot be the least
 // is not put to the chain: n suspects cost about ln n chains. Suspects and those states get a short search,
@@ -9,6 +9,7 @@
 // one thread at a time.
 #pragma once
 
+#include <map>
 #include <optional>
 
 #include "compiler/expander/way_chain.h"
@@ -47,7 +48,7 @@ class RestJudge {
   // A point of the walk in hand, whose state is in `passed_states_`.
   struct Waymark {
     uint64_t hash = 0;
-    uint32_t next_thread = 0;
+    uint32_t turn = 0;
     int steps = 0;  // From the start of the walk.
   };
 
@@ -61,16 +62,19 @@ class RestJudge {
   std::optional<int> steps_to_progress();
   std::span<const uint64_t> passed_state(size_t index) const;
   Way remember_walk(int steps);
+  uint32_t for_goal(uint32_t thread_or_team) const;
+  void begin_walk(uint32_t goal);
+  void take_next_goal();
   bool take_phase(uint64_t stop_work);
   void begin_search(Phase phase);
   void begin_team();
   Way search_teams(uint64_t stop_work);
 
   const Plan& plan_;
-  std::vector<Team> teams_;  // Empty until a search needs them.
+  const Layout& layout_;
+  std::map<uint32_t, std::vector<Team>> teams_;  // By goal, once a search needs them.
   Stepper stepper_;
   std::span<const Action> actions_;
-  Column paths_are_cut_;
   std::array<std::vector<uint64_t>, kTiers> tiers_;  // A bit for each action.
   std::vector<Deliverer> deliverers_;
   WayChain chain_;
@@ -89,7 +93,8 @@ class RestJudge {
   std::optional<ViolationKind> violation_;
   uint32_t team_ = 0;
   Way way_of_teams_ = Way::kNone;  // Of those before it.
-  int64_t progress_ = 0;
+  uint32_t goal_ = kAnyGoal;
+  WayEnd end_;
   int steps_walked_ = 0;
   uint32_t next_thread_ = 0;
   std::vector<Waymark> passed_;

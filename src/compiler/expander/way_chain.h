@@ -17,9 +17,9 @@ namespace ringcheck::compiler {
 
 class WayChain {
  public:
-  WayChain(Stepper& stepper, std::span<const Action> actions);
+  WayChain(Stepper& stepper, std::span<const Action> actions, const Program& program);
 
-  // `number` tells the team from the others.
+  // `number` tells the team from the others, and from itself with another goal.
   void begin(std::span<const uint64_t> root, const Team& team, uint32_t number);
   // As WaySearch::resume(), but never gives kHigher.
   Way resume(uint64_t stop_work);

@@ -30,11 +30,12 @@ bool loads_old(const Program& program, const Action& action) {
          !polls_shared_queue(program.threads[action.actor].code[action.pc]);
 }
 
-WaySearch::WaySearch(Stepper& stepper, std::span<const Action> actions, const Program* with_cuts)
+WaySearch::WaySearch(Stepper& stepper, std::span<const Action> actions, const Program& program)
     : stepper_(stepper),
       actions_(actions),
-      with_cuts_(with_cuts),
-      doubts_old_values_(with_cuts != nullptr && doubts_old_values(*with_cuts)),
+      program_(program),
+      has_cuts_(has_avoidable_end(program)),
+      doubts_old_values_(doubts_old_values(program)),
       next_(stepper.words) {}
 
 void WaySearch::begin(std::span<const uint64_t> root, const Team& team, uint64_t ceiling,
@@ -58,8 +59,8 @@ void WaySearch::start(std::span<const uint64_t> root) {
   release();
   states_ = 0;
   slots_.assign(kFirstSlots, 0);
-  progress_ = begin_way(stepper_, next_.data());
-  if (with_cuts_ != nullptr) {
+  end_ = begin_way(stepper_, program_, team_->goal, next_.data());
+  if (has_cuts_) {
     std::ranges::fill(stepper_.coverage(), 0);
   }
   way_ = enter(StateHash(next_), {});
@@ -123,7 +124,7 @@ Way WaySearch::take_next_step() {
   if (!is_enabled(status)) {
     return Way::kUnfinished;
   }
-  Way way = way_after(stepper_, status, next_.data(), progress_, with_cuts_ != nullptr);
+  Way way = way_after(stepper_, status, next_.data(), end_, has_cuts_);
   if (way == Way::kCut && status == kTaken) {
     raises_ = std::max(raises_, Raises::kCut);
     way = raises_ == Raises::kPassed ? Way::kUnfinished : way;
@@ -131,7 +132,7 @@ Way WaySearch::take_next_step() {
   const HangGraph::Deed deed = take_deed(actions_[action], choice);
   if (deed.loads_old && (old_ == Old::kNotMet || old_ == Old::kLeftOut)) {
     old_ = Old::kLeftOut;
-    stepper_.coverage()[Points::kProgress] = 0;
+    stepper_.coverage()[end_.point] = 0;
     return Way::kUnfinished;
   }
   if (way == Way::kCut) {
@@ -143,26 +144,26 @@ Way WaySearch::take_next_step() {
 
 // Once all states have been seen. Where steps were left out, only runs that all end are sure to be cut.
 Way WaySearch::way_by_cuts() const {
-  if (!graph_.find_hang(*with_cuts_, states_).empty()) {
+  if (!graph_.find_hang(program_, states_).empty()) {
     return Way::kNone;
   }
-  const auto doubts = stepper_.coverage().subspan(first_doubt(*with_cuts_));
+  const auto doubts = stepper_.coverage().subspan(first_doubt(program_));
   const bool is_sure = std::ranges::count(doubts, 0) == std::ssize(doubts) &&
-                       (keeps_fair_runs(*with_cuts_) || !graph_.may_hide_fair_run(*with_cuts_, states_));
+                       (keeps_fair_runs(program_) || !graph_.may_hide_fair_run(program_, states_));
   return is_sure ? Way::kProgress : Way::kUndecided;
 }
 
 // The coverage tells what the action has just done, and is cleared for the next.
 HangGraph::Deed WaySearch::take_deed(const Action& action, uint32_t choice) {
   HangGraph::Deed deed;
-  if (with_cuts_ == nullptr) {
+  if (!has_cuts_) {
     return deed;
   }
   if (action.kind == ActionKind::kThread) {
-    const Instruction& at = with_cuts_->threads[action.actor].code[action.pc];
-    deed = {action.actor, !tries_guard(at), loads_old(*with_cuts_, action), at.lingers && choice != 0};
+    const Instruction& at = program_.threads[action.actor].code[action.pc];
+    deed = {action.actor, !tries_guard(at), loads_old(program_, action), at.lingers && choice != 0};
   }
-  for (const Points::Statement& statement : with_cuts_->points.statements) {
+  for (const Points::Statement& statement : program_.points.statements) {
     deed.moves |= std::exchange(stepper_.coverage()[statement.point], 0) != 0;
   }
   return deed;
@@ -175,7 +176,7 @@ Way WaySearch::enter(const StateHash& hash, const HangGraph::Deed& deed) {
   }
   stepper_.count_work(kLookUpWork + 2 * next_.size());
   uint32_t& slot = slot_of(next_, hash);
-  if (with_cuts_ != nullptr && !path_.empty()) {
+  if (has_cuts_ && !path_.empty()) {
     graph_.add_step(path_.back().state, slot != 0 ? slot - 1 : states_, deed);
   }
   if (graph_.bytes() > kMostBytes) {

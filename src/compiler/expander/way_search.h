@@ -32,14 +32,21 @@ enum class Way : uint8_t {
   kHigher,     // It reached a state above its ceiling.
 };
 
-// Readies the stepper for way_after(), and gives its `before`.
-inline int64_t begin_way(Stepper& stepper, const uint64_t* root) {
-  stepper.coverage()[Points::kProgress] = stepper.coverage()[Points::kCountRaised] = 0;
-  return stepper.run(stepper.kernel->progress, root);
+// What a way must bring about.
+struct WayEnd {
+  int64_t before = 0;  // A change from this value of Kernel::progress; or if it is kNothingOwed,
+  uint32_t point = 0;  // this point.
+};
+
+// Readies the stepper for way_after().
+inline WayEnd begin_way(Stepper& stepper, const Program& program, uint32_t goal, const uint64_t* root) {
+  const uint32_t point = goal == kAnyGoal ? uint32_t{Points::kProgress} : program.goals[goal].point;
+  stepper.coverage()[point] = stepper.coverage()[Points::kCountRaised] = 0;
+  return {stepper.run(stepper.kernel->progress, root), point};
 }
 
 // What the step that gave `status` and `state` settles, or kUnfinished.
-inline Way way_after(Stepper& stepper, int64_t status, const uint64_t* state, int64_t before, bool has_cuts) {
+inline Way way_after(Stepper& stepper, int64_t status, const uint64_t* state, WayEnd end, bool has_cuts) {
   if ((status & kStatusMask) >= kOutOfRounds && (status & kStatusMask) < kFirstViolation) {
     return Way::kUndecided;
   }
@@ -50,8 +57,8 @@ inline Way way_after(Stepper& stepper, int64_t status, const uint64_t* state, in
   const bool is_raised = std::exchange(stepper.coverage()[Points::kCountRaised], 0) != 0;
   const bool progress =
       status != kTaken || (is_raised && !has_cuts) ||
-      (before == Kernel::kNothingOwed ? stepper.coverage()[Points::kProgress] != 0
-                                      : stepper.run(stepper.kernel->progress, state) != before);
+      (end.before == Kernel::kNothingOwed ? stepper.coverage()[end.point] != 0
+                                      : stepper.run(stepper.kernel->progress, state) != end.before);
   return progress ? Way::kProgress : is_raised ? Way::kCut : Way::kUnfinished;
 }
 
@@ -69,9 +76,9 @@ class WaySearch {
   // A search that would take more than this is too large.
   static constexpr size_t kMostBytes = size_t{128} << 20U;
 
-  // `with_cuts` is the program, if it has an avoidable end. There can then be no ceiling, and kProgress also
+  // If the program has an avoidable end, there can be no ceiling, and kProgress also
   // stands for a state from which every fair run comes to such an end.
-  WaySearch(Stepper& stepper, std::span<const Action> actions, const Program* with_cuts = nullptr);
+  WaySearch(Stepper& stepper, std::span<const Action> actions, const Program& program);
 
   // Of the threads, only the team moves. It must last until the search ends.
   void begin(std::span<const uint64_t> root, const Team& team, uint64_t ceiling,
@@ -106,13 +113,14 @@ class WaySearch {
 
   Stepper& stepper_;
   std::span<const Action> actions_;
-  const Program* with_cuts_;
+  const Program& program_;
+  bool has_cuts_;  // It has an avoidable end.
   bool doubts_old_values_;
   HangGraph graph_;  // Filled only then.
   const Team* team_ = nullptr;
   uint64_t ceiling_ = 0;
   size_t most_states_ = 0;
-  int64_t progress_ = 0;
+  WayEnd end_;
   Way way_ = Way::kUnfinished;
   // Old values that are in doubt are left out at first. If there is no way without them, it starts again.
   enum class Old : uint8_t { kTrusted, kNotMet, kLeftOut, kTaken } old_ = Old::kTrusted;

@@ -1,5 +1,6 @@
 // The passes that look only at the flow of control.
 #include <algorithm>
+#include <set>
 #include <tuple>
 #include <utility>
 
@@ -27,8 +28,8 @@ std::optional<bool> known_truth(const Program& program, ExprId id) {
   return std::nullopt;
 }
 
-// With `use_constants`, a branch that its constants decide goes only its one way.
-std::vector<bool> reachable(const Program& program, const Thread& thread, bool use_constants) {
+// With `use_constants`, a branch that its constants decide goes only its one way, unless it is `exempt`.
+std::vector<bool> reachable(const Program& program, const Thread& thread, bool use_constants, const std::set<Pc>& exempt = {}) {
   std::vector<bool> seen(thread.code.size());
   std::vector<Pc> open;
   const auto visit = [&](Pc pc) {
@@ -40,8 +41,9 @@ std::vector<bool> reachable(const Program& program, const Thread& thread, bool u
   visit(0);
   while (!open.empty()) {
     const Instruction& instruction = thread.code[open.back()];
+    const bool is_decided = use_constants && !exempt.contains(open.back());
     open.pop_back();
-    const std::optional<bool> truth = use_constants && instruction.code == Code::kBranch
+    const std::optional<bool> truth = is_decided && instruction.code == Code::kBranch
                                           ? known_truth(program, instruction.value)
                                           : std::nullopt;
     if (truth) {
@@ -125,6 +127,16 @@ void number_points(Program& program, const std::vector<Mark>& marks) {
       }
     }
   }
+}
+
+std::vector<bool> switched_on(const Program& program, const Thread& thread) {
+  std::set<Pc> awaited;
+  for (Pc pc = 0; pc < thread.code.size(); ++pc) {
+    if (thread.code[pc].code == Code::kAwait) {
+      walk(thread, pc, [&](Pc part) { return thread.code[part].in_guard && awaited.insert(part).second; });
+    }
+  }
+  return reachable(program, thread, true, awaited);
 }
 
 void simplify_flow(const Program& program, Thread& thread) {

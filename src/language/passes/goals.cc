@@ -1,5 +1,6 @@
-// The passes that say what keeps a state from being `stuck`. docs/language.md, "Hangs", has the rules.
+// The passes that say what keeps a state from being `stuck`. docs/language.md, "Properties", has the rules.
 #include <algorithm>
+#include <map>
 #include <set>
 #include <utility>
 
@@ -141,6 +142,24 @@ void find_avoidable_aborts(const Program& program, Thread& service) {
 }
 
 }  // namespace
+
+void find_progress_goals(Program& program) {
+  std::map<std::pair<std::string, uint32_t>, uint32_t> numbers;  // By name, or else by thread.
+  for (uint32_t id = 0; id < program.threads.size(); ++id) {
+    Thread& thread = program.threads[id];
+    if (!thread_has(thread, Code::kProgress)) continue;
+    const std::vector<bool> is_on = switched_on(program, thread);
+    for (Pc pc = 0; pc < thread.code.size(); ++pc) {
+      Instruction& at = thread.code[pc];
+      if (at.code != Code::kProgress || !is_on[pc]) continue;
+      const auto [entry, is_new] = numbers.try_emplace({at.text, at.text.empty() ? id : kNone}, numbers.size());
+      if (is_new) program.goals.push_back({.name = at.text, .point = program.points.count++});
+      at.number = entry->second;
+      std::vector<uint32_t>& threads = program.goals[at.number].threads;
+      if (threads.empty() || threads.back() != id) threads.push_back(id);
+    }
+  }
+}
 
 void exempt_endless_processes(Program& program) {
   for (Thread& thread : program.threads) {

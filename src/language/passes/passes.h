@@ -12,6 +12,12 @@ namespace ringcheck::language {
 // parameters' values make unreachable.
 void number_points(Program& program, const std::vector<Mark>& marks);
 
+// By pc: constants do not switch it off. What follows an `await` that can never pass is on, and so is a hang.
+std::vector<bool> switched_on(const Program& program, const Thread& thread);
+
+// Fills Program::goals, and gives each a point. The flow must not be simplified yet.
+void find_progress_goals(Program& program);
+
 // Takes the branches on constants, threads jumps, and removes what cannot be reached.
 void simplify_flow(const Program& program, Thread& thread);
 

@@ -16,7 +16,7 @@ enum class Code : uint8_t {
   kAssert,     // An assertion violation, with `text`, if `value` is 0.
   kFail,       // A range violation, with `text`.
   kReach,      // Reaches the coverage point `number`.
-  kProgress,   // The statement `progress`. Reaches Points::kProgress.
+  kProgress,   // `progress`, or `progress(text)`. Reaches Points::kProgress, and the point of goal `number`.
   kEnterLoop,  // Loop `number` begins.
   kRound,  // Counts a round of loop `number`: see rounds.h. Every step zeroes the count, so it is not state.
   kAwait,  // Marks the start of an await's condition. A thread rests here only if it can never pass.

@@ -41,7 +41,7 @@ ErrorCauses::ErrorCauses(const Move& move, Step step) {
     is_own_ = state.ends[step.actor].severed && !state.ends[peer_of(step.actor)].rejoining;
     follows_peer_ = true;
   } else {
-    is_own_ = !is_fault(step.kind) && step.kind != StepKind::kTimeOutOnFailedPath;
+    is_own_ = !fails_by_fault(step.kind);
   }
 }
 

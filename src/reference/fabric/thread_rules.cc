@@ -83,6 +83,7 @@ class ThreadRun {
     }
     move_.outcome.retried = retries > 0;
     forget_dead_old_values(move_, index_);
+    serve_goals(thread_.code[self_.pc]);
     if (thread_.code[self_.pc].code == Code::kEnd && !thread_.is_service) {
       come_nearer_to_done();
     }
@@ -98,7 +99,15 @@ class ThreadRun {
     move_.outcome.progress |= !move_.program.has_progress || !move_.program.old.progress_is_all;
   }
 
-  void mark_progress() {
+  void serve_goals(const Instruction& at) {
+    for (const uint32_t goal : goals_served(move_.program, index_, at)) {
+      move_.reach(move_.program.goals[goal].point);
+      move_.outcome.goals.push_back(goal);
+    }
+  }
+
+  void mark_progress(const Instruction& at) {
+    serve_goals(at);
     move_.reach(Points::kProgress);
     move_.outcome.progress |= move_.program.old.progress_is_all || move_.fabric.owes_nothing(state_);
   }
@@ -118,7 +127,7 @@ class ThreadRun {
       case Code::kAssert: check(at); break;
       case Code::kFail: move_.violate(ViolationKind::kRange, at.text, at.where); break;
       case Code::kReach: reach(at.number); break;
-      case Code::kProgress: mark_progress(); break;
+      case Code::kProgress: mark_progress(at); break;
       case Code::kEnterLoop: rounds_.enter_loop(at); break;
       case Code::kRound: rounds_.count_round(); break;
       case Code::kLoad: move_.outcome.loads_old = which != 0; give(at, load(address(at.word), which)); break;

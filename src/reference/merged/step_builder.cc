@@ -40,7 +40,9 @@ bool StepBuilder::take(Step step) {
   const bool moved = outcome.moved;
   const bool loads_old = outcome.loads_old;
   const bool lingers = outcome.lingers;
+  const std::vector<uint32_t> goals = std::move(outcome.goals);
   outcome = fabric.apply(state, step, observer);
+  outcome.goals.insert(outcome.goals.end(), goals.begin(), goals.end());
   outcome.progress = outcome.progress || progress;
   outcome.moved |= moved;
   outcome.loads_old |= loads_old;

@@ -1,7 +1,7 @@
 // The runs over which `stuck` is judged.
 //
-// Progress is what Outcome::progress says, an abort, or a violation of another kind. A state is stuck if it
-// is quiet, not done, and no run without faults makes progress from it. In those runs nothing crosses a path
+// Progress is what Outcome::progress says, an abort, or a violation of another kind. Progress towards one goal is alike, but by Outcome::goals. A state is stuck if it
+// is quiet, not done, and no run without faults makes progress from it towards one of its open goals. In those runs nothing crosses a path
 // that has failed. A false assumption counts as an abort, but neither counts if it is avoidable: see
 // merge/hang_graph.h.
 #pragma once
@@ -25,8 +25,18 @@ inline State without_faults(const Program& program, State state) {
   return state;
 }
 
-inline bool is_progress(const Outcome& outcome) {
-  return !outcome.cut && (!outcome.ok() || outcome.progress);
+// kAnyGoal comes first.
+inline std::vector<uint32_t> open_goals(const Fabric& fabric, const State& state) {
+  std::vector<uint32_t> open = {kAnyGoal};
+  const auto lives = [&](uint32_t thread) { return fabric.instruction(state, thread).code != Code::kEnd; };
+  for (uint32_t goal = 0; goal < separate_goals(fabric.program()) && fabric.owes_nothing(state); ++goal) {
+    if (std::ranges::any_of(fabric.program().goals[goal].threads, lives)) open.push_back(goal);
+  }
+  return open;
+}
+
+inline bool is_progress(const Outcome& outcome, uint32_t goal) {
+  return !outcome.cut && (!outcome.ok() || (goal == kAnyGoal ? outcome.progress : std::ranges::count(outcome.goals, goal) != 0));
 }
 
 inline HangGraph::Deed deed_of(const Transition& transition) {
@@ -38,7 +48,7 @@ inline HangGraph::Deed deed_of(const Transition& transition) {
 // Whether the state breaks an invariant or has a step that is progress. Until that shows, `visit` gets its
 // steps, and `cut` each thread that comes to an avoidable end instead.
 template <typename Visit, typename Cut>
-bool any_progress(const Semantics& semantics, const State& state, const Visit& visit, const Cut& cut) {
+bool any_progress(const Semantics& semantics, const State& state, uint32_t goal, const Visit& visit, const Cut& cut) {
   if (semantics.fabric().broken_invariant(state)) {
     return true;
   }
@@ -47,7 +57,7 @@ bool any_progress(const Semantics& semantics, const State& state, const Visit& v
     if (is_never_a_way(transition.steps[0].kind)) {
       return;
     }
-    progress = progress || is_progress(transition.outcome);
+    progress = progress || is_progress(transition.outcome, goal);
     if (!progress) {
       transition.outcome.cut ? cut(transition.steps[0].actor) : visit(transition);
     }

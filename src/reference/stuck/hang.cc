@@ -29,7 +29,7 @@ struct LiteralClosure {
   bool is_too_large() const { return bytes > kMostLiteralBytes; }
 
   // Gives false if it meets progress. Stops short once it is too large.
-  bool fill(const Semantics& literal, State state) {
+  bool fill(const Semantics& literal, State state, uint32_t goal) {
     std::string next;
     encode(state, next);
     states.insert(next);
@@ -48,7 +48,7 @@ struct LiteralClosure {
         graph.add_step(node, index, deed_of(transition));
         bytes += 2 * sizeof(index) + (is_new ? next.size() + kBytesPerState : 0);
       };
-      if (any_progress(literal, state, add, [&](uint32_t thread) { graph.add_cut(node, thread); })) {
+      if (any_progress(literal, state, goal, add, [&](uint32_t thread) { graph.add_cut(node, thread); })) {
         return false;
       }
     }
@@ -56,12 +56,12 @@ struct LiteralClosure {
   }
 };
 
-std::optional<Hang> nearest_hang(const Fabric& fabric, const LiteralClosure& closure) {
+std::optional<Hang> nearest_hang(const Fabric& fabric, const LiteralClosure& closure, uint32_t goal) {
   const std::vector<bool> hanging = closure.graph.find_hang(fabric.program(), closure.states.size());
   if (hanging.empty()) {
     return std::nullopt;
   }
-  HangMessage message(fabric);
+  HangMessage message(fabric, goal);
   uint32_t nearest_quiet = kNone;
   State member;
   for (uint32_t node = 0; node < closure.states.size(); ++node) {
@@ -82,10 +82,29 @@ std::optional<Hang> nearest_hang(const Fabric& fabric, const LiteralClosure& clo
 }
 
 // A random run would be cut, so the words for a large hang are those for its first state.
-Hang hang_beside_cuts(const Fabric& fabric, const State& start) {
-  HangMessage message(fabric);
+Hang hang_beside_cuts(const Fabric& fabric, const State& start, uint32_t goal) {
+  HangMessage message(fabric, goal);
   message.add(start);
   return Hang{.violation = message.violation(start)};
+}
+
+std::optional<Hang> hang_short_of(uint32_t goal, const Fabric& fabric, const State& start, std::string_view told) {
+  const std::unique_ptr<Semantics> literal = literal_semantics(fabric.program());
+  LiteralClosure closure;
+  if (!closure.fill(*literal, start, goal)) {
+    return std::nullopt;
+  }
+  if (!closure.is_too_large()) {
+    return nearest_hang(fabric, closure, goal);
+  }
+  if (!told.empty()) {
+    std::optional<Hang> hang = run_into_hang(literal->fabric(), start, goal, 0);
+    if (hang && hang->violation.message == told) return hang;
+  }
+  const std::optional<Hopelessness> stuck = confirm_stuck(fabric.program(), start, goal);
+  if (!stuck) return std::nullopt;
+  return stuck->can_be_cut ? hang_beside_cuts(fabric, start, goal)
+                           : run_into_hang(literal->fabric(), start, goal, stuck->distance);
 }
 
 }  // namespace
@@ -95,22 +114,10 @@ std::optional<Hang> find_hang(const Fabric& fabric, const State& state, std::str
     return std::nullopt;
   }
   const State start = without_faults(fabric.program(), state);
-  const std::unique_ptr<Semantics> literal = literal_semantics(fabric.program());
-  LiteralClosure closure;
-  if (!closure.fill(*literal, start)) {
-    return std::nullopt;
+  for (const uint32_t goal : open_goals(fabric, start)) {
+    if (std::optional<Hang> hang = hang_short_of(goal, fabric, start, told)) return hang;
   }
-  if (!closure.is_too_large()) {
-    return nearest_hang(fabric, closure);
-  }
-  if (!told.empty()) {
-    std::optional<Hang> hang = run_into_hang(literal->fabric(), start, 0);
-    if (hang && hang->violation.message == told) return hang;
-  }
-  const std::optional<Hopelessness> stuck = confirm_stuck(fabric.program(), start);
-  if (!stuck) return std::nullopt;
-  return stuck->can_be_cut ? hang_beside_cuts(fabric, start)
-                           : run_into_hang(literal->fabric(), start, stuck->distance);
+  return std::nullopt;
 }
 
 }  // namespace ringcheck

@@ -13,8 +13,9 @@ namespace ringcheck {
 
 using rules::Wait;
 
-HangMessage::HangMessage(const Fabric& fabric)
+HangMessage::HangMessage(const Fabric& fabric, uint32_t goal)
     : fabric_(fabric),
+      goal_(goal),
       threads_(fabric.program().threads.size()),
       room_tested_(fabric.program().ends()),
       tries_cut_path_(fabric.program().queue_pairs.size()),
@@ -91,13 +92,37 @@ std::string HangMessage::about_thread(const State& rest, uint32_t thread) const 
   return fmt::format("waits at {} {} {}", place, what, on);
 }
 
+std::string HangMessage::lost_progress(const State& rest) const {
+  const Program& program = fabric_.program();
+  if (goal_ != kAnyGoal) {
+    const ProgressGoal& goal = program.goals[goal_];
+    return goal.name.empty() ? fmt::format("no run reaches the `progress` of {}", program.threads[goal.threads[0]].name)
+                             : fmt::format("no run reaches `progress({})`", goal.name);
+  }
+  const bool needs_statement =
+      program.has_progress && (program.old.progress_is_all || fabric_.owes_nothing(rest));
+  return needs_statement ? "no run reaches `progress`" : "no progress is possible";
+}
+
+std::string HangMessage::how_to_share_goal() const {
+  const Program& program = fabric_.program();
+  if (goal_ == kAnyGoal || !program.goals[goal_].name.empty()) return "";
+  return fmt::format(". If {} may idle while another thread works, as a standby does, write `progress(NAME);` with one NAME in both",
+                     program.threads[program.goals[goal_].threads[0]].name);
+}
+
 Violation HangMessage::violation(const State& rest) const {
   const Program& program = fabric_.program();
   Violation violation{.kind = ViolationKind::kStuck, .awaits_stores = awaits_stores_};
   std::vector<std::string> clauses;
-  for (const bool services : {false, true}) {
+  // The threads that owe the progress come first.
+  const auto owes = [&](uint32_t thread) {
+    return goal_ == kAnyGoal ? !program.threads[thread].is_service
+                             : std::ranges::count(program.goals[goal_].threads, thread) != 0;
+  };
+  for (const bool owing : {true, false}) {
     for (uint32_t thread = 0; thread < threads_.size(); ++thread) {
-      if (program.threads[thread].is_service == services &&
+      if (owes(thread) == owing &&
           fabric_.instruction(rest, thread).code != Code::kEnd) {
         violation.where = clauses.empty() ? threads_[thread].where : violation.where;
         clauses.push_back(program.threads[thread].name + " " + about_thread(rest, thread));
@@ -133,11 +158,7 @@ Violation HangMessage::violation(const State& rest) const {
                                     rest.streams[stream].delivered, program.streams[stream].messages));
     }
   }
-  const bool needs_statement =
-      program.has_progress && (program.old.progress_is_all || fabric_.owes_nothing(rest));
-  violation.message =
-      fmt::format("{}: {}", needs_statement ? "no run reaches `progress`" : "no progress is possible",
-                  fmt::join(clauses, "; "));
+  violation.message = fmt::format("{}: {}{}", lost_progress(rest), fmt::join(clauses, "; "), how_to_share_goal());
   return violation;
 }
 

@@ -11,7 +11,7 @@ namespace ringcheck {
 // Not thread-safe.
 class HangMessage {
  public:
-  explicit HangMessage(const Fabric& fabric);
+  HangMessage(const Fabric& fabric, uint32_t goal);
 
   // To be called with every state of the hang.
   void add(const State& state);
@@ -29,8 +29,11 @@ class HangMessage {
   };
 
   std::string about_thread(const State& rest, uint32_t thread) const;
+  std::string lost_progress(const State& rest) const;
+  std::string how_to_share_goal() const;
 
   const Fabric& fabric_;
+  uint32_t goal_;
   std::vector<Activity> threads_;
   bool awaits_stores_ = false;
   std::vector<bool> room_tested_;     // For each end, whether a thread asks `has_room` in the hang.

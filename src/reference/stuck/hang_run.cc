@@ -28,12 +28,12 @@ void calm(const Fabric& fabric, State& state, std::mt19937_64& random, std::vect
 
 }  // namespace
 
-std::optional<Hang> run_into_hang(const Fabric& fabric, const State& start, uint64_t distance) {
+std::optional<Hang> run_into_hang(const Fabric& fabric, const State& start, uint32_t goal, uint64_t distance) {
   const uint64_t actors = start.threads.size() + start.ends.size();
   const uint64_t half = std::min(kLeastHalfSteps + 8 * actors * distance, kMostHalfSteps);
   std::mt19937_64 random(actors);
   std::map<std::tuple<StepKind, uint32_t, Pc>, uint64_t> last_taken;
-  HangMessage message(fabric);
+  HangMessage message(fabric, goal);
   std::vector<Step> shown;
   std::vector<Step> steps;
   State state = start;
@@ -46,7 +46,7 @@ std::optional<Hang> run_into_hang(const Fabric& fabric, const State& start, uint
     const Step step = steps[random() % steps.size()];
     last_taken[{step.kind, step.actor, step.kind == StepKind::kThread ? state.threads[step.actor].pc : 0}] =
         count;
-    if (const Outcome outcome = fabric.apply(state, step); outcome.cut || is_progress(outcome)) {
+    if (const Outcome outcome = fabric.apply(state, step); outcome.cut || is_progress(outcome, goal)) {
       return std::nullopt;
     }
     if (count <= kMostStepsShown) {

@@ -28,7 +28,7 @@ class MergedClosure {
   MergedClosure(const Semantics& merged, const State& start)
       : merged_(&merged), start_(start), has_cuts_(has_avoidable_end(merged.fabric().program())) {}
 
-  std::optional<Hopelessness> search() {
+  std::optional<Hopelessness> search(uint32_t goal) {
     add(kNone, {}, start_);
     HangGraph graph;
     State state;
@@ -38,7 +38,7 @@ class MergedClosure {
         const uint32_t next = add(node, step.steps, step.state);
         if (has_cuts_) graph.add_step(node, next, deed_of(step));
       };
-      if (any_progress(*merged_, state, follow, [&](uint32_t thread) { graph.add_cut(node, thread); })) {
+      if (any_progress(*merged_, state, goal, follow, [&](uint32_t thread) { graph.add_cut(node, thread); })) {
         return std::nullopt;
       }
     }
@@ -108,14 +108,14 @@ class MergedClosure {
 
 }  // namespace
 
-std::optional<Hopelessness> confirm_stuck(const Program& searched, const State& start) {
+std::optional<Hopelessness> confirm_stuck(const Program& searched, const State& start, uint32_t goal) {
   const Program program = with_haste(searched, false);
   Hopelessness all;
-  for (const Team& team : find_teams(Plan(program, {}))) {
+  for (const Team& team : find_teams(Plan(program, {}), goal)) {
     if (!team.has_work) continue;
     std::vector<bool> others = team.has_thread;
     others.flip();
-    const auto own = MergedClosure(*merged_semantics(program, {}, others), start).search();
+    const auto own = MergedClosure(*merged_semantics(program, {}, others), start).search(goal);
     if (!own) return std::nullopt;
     all = {all.distance + own->distance, all.can_be_cut || own->can_be_cut};
   }

@@ -8,6 +8,17 @@
 namespace ringcheck {
 
 ProgressSearch::Answer ProgressSearch::from(const State& start, uint64_t max_states) {
+  Answer worst = kPossible;
+  for (const uint32_t goal : open_goals(semantics_.fabric(), start)) {
+    const Answer answer = towards(goal, start, max_states);
+    if (answer == kImpossible) return answer;
+    if (answer == kUndecided) worst = answer;
+  }
+  return worst;
+}
+
+ProgressSearch::Answer ProgressSearch::towards(uint32_t goal, const State& start, uint64_t max_states) {
+  StateSet& hopeful = hopeful_[goal];
   StateSet seen;
   std::vector<uint32_t> parents;
   std::vector<std::pair<uint32_t, std::string>> stack;
@@ -17,7 +28,7 @@ ProgressSearch::Answer ProgressSearch::from(const State& start, uint64_t max_sta
   HangGraph graph;
   const auto push = [&](const State& state, const HangGraph::Deed& deed) {
     semantics_.key(state, key);
-    possible = possible || hopeful_.contains(key);
+    possible = possible || hopeful.contains(key);
     if (possible || seen.size() > max_states) {
       return;
     }
@@ -37,7 +48,7 @@ ProgressSearch::Answer ProgressSearch::from(const State& start, uint64_t max_sta
     stack.pop_back();
     const size_t before = stack.size();
     possible = any_progress(
-                   semantics_, state, [&](const Transition& step) { push(step.state, deed_of(step)); },
+                   semantics_, state, goal, [&](const Transition& step) { push(step.state, deed_of(step)); },
                    [&](uint32_t thread) { graph.add_cut(node, thread); }) ||
                possible;
     if (!possible && seen.size() > max_states) {
@@ -46,7 +57,7 @@ ProgressSearch::Answer ProgressSearch::from(const State& start, uint64_t max_sta
     std::reverse(stack.begin() + before, stack.end());  // Threads' steps come first.
   }
   for (; possible && node != kNone; node = parents[node]) {
-    hopeful_.insert(seen[node]);
+    hopeful.insert(seen[node]);
   }
   return possible || (graph.has_cuts() && graph.find_hang(semantics_.fabric().program(), seen.size()).empty())
              ? kPossible

@@ -1,6 +1,8 @@
 // Decides `stuck` exactly, by a depth-first search for progress.
 #pragma once
 
+#include <map>
+
 #include "reference/merged/semantics.h"
 #include "reference/stuck/state_set.h"
 
@@ -18,9 +20,11 @@ class ProgressSearch {
   Answer from(const State& start, uint64_t max_states);
 
  private:
+  Answer towards(uint32_t goal, const State& start, uint64_t max_states);
+
   const Semantics& semantics_;
   bool has_cuts_;
-  StateSet hopeful_;  // Keys.
+  std::map<uint32_t, StateSet> hopeful_;  // Keys, by goal.
 };
 
 }  // namespace ringcheck
