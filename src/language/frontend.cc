@@ -55,6 +55,7 @@ Program build_loose_program(const Variant& variant) {
   }
   Program program = lowered(variant, false);
   find_computed_mods(program);
+  find_hand_wraps(program);
   // The fabric block may come after the threads, so only now is the CPU known.
   const bool has_late_loads = program.cpu == Cpu::kArm && !program.old.stores_follow_loads;
   if (has_late_loads) {

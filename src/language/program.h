@@ -361,7 +361,7 @@ struct Points {
     Location where;
     bool is_sink = false;      // It is `mod 1`, and holds nothing.
     bool is_computed = false;  // It gets more than constants and copies of `mod` values.
-    bool is_reduced = false;   // It gets a remainder, whose wrap no run can see.
+    std::vector<uint32_t> lowered_at;  // The points of the statements that may wrap it by hand.
   };
 
   // An `assume`, once for each thread and call that has it.

@@ -87,10 +87,13 @@ json remote_targets(const Program& program, bool complete) {
 void add_mods(const Program& program, const std::vector<bool>& reached, json& coverage) {
   json& list = coverage["mods"] = json::array();
   json& any_wrapped = coverage["mod_wrapped"];
+  const auto may_wrap_by_hand = [&](const Points::Mod& mod) {
+    return !mod.is_sink && std::ranges::any_of(mod.lowered_at, [&](uint32_t point) { return reached[point]; });
+  };
   for (uint32_t index = 0; index < program.points.mods.size(); ++index) {
     const Points::Mod& mod = program.points.mods[index];
     const bool wrapped = reached[program.points.wrapped(index)];
-    if (mod.is_sink || (mod.is_reduced && !wrapped)) continue;
+    if (mod.is_sink || (may_wrap_by_hand(mod) && !wrapped)) continue;
     any_wrapped = wrapped || any_wrapped == true;
     if (!wrapped && !mod.is_computed) continue;
     const bool has_twin = std::ranges::count(program.points.mods, mod.name, &Points::Mod::name) > 1;
@@ -99,7 +102,7 @@ void add_mods(const Program& program, const std::vector<bool>& reached, json& co
           has_twin ? fmt::format("{} ({})", mod.name, file_and_line(program.variant, mod.where)) : mod.name},
          {"wrapped", wrapped}});
   }
-  if (any_wrapped == false && std::ranges::any_of(program.points.mods, &Points::Mod::is_reduced))
+  if (any_wrapped == false && std::ranges::any_of(program.points.mods, may_wrap_by_hand))
     any_wrapped = nullptr;
 }
 

@@ -53,6 +53,29 @@ def test_a_value_that_is_reduced_by_hand_is_not_said_never_to_wrap(variant, step
     assert not any("wrapped" in caveat for caveat in result["caveats"])
 
 
+@pytest.mark.parametrize("body", [
+    "if (v < 3) { return v + 1; } return 0;",
+    "var next: 0..4 = v + 1; if (next >= 4) { next -= 4; } return next;",
+    "if (v == 0) { return 1; } if (v == 1) { return 2; } if (v == 2) { return 3; } return 0;",
+    "var at_end: bool; if (v > 2) { at_end = true; } if (at_end) { return 0; } return v + 1;"])
+@pytest.mark.parametrize("rounds", [2, 6])
+def test_a_routine_is_said_not_to_wrap_only_if_it_does_not(variant, body, rounds):
+    code = f"var n: mod 4; for (i in 1..{rounds}) {{ n = following(n); }}"
+    result, = run_json("check", variant("", code, f"fn following(v: 0..3) -> 0..3 {{ {body} }}"), status=0)
+    assert any("wrapped" in caveat for caveat in result["caveats"]) == (rounds == 2)
+
+
+@pytest.mark.parametrize("step", [
+    "plain = i % 4; n = plain;", "n = i - i / 4 * 4;", "plain = n + 1; if (plain == 4) { plain = 0; } n = plain;",
+    "if (i % 4 == 0) { n = 0; } else { n += 1; }", "if (n == 0) { n = 3; } else { n -= 1; }",
+    "n = (n + 1) * (n < 3);"])
+def test_a_wrap_by_hand_is_followed_through_words_and_arithmetic(tmp_path, step):
+    (tmp_path / "a.ring").write_text(f"""fabric {{ }} host h {{ mem plain: 0..4; }}
+        process p on h {{ var n: mod 4; for (i in 1..6) {{ {step} assert(n < 4); }} }}""")
+    result, = run_json("check", tmp_path / "a.ring", status=0)
+    assert not any("wrapped" in caveat for caveat in result["caveats"])
+
+
 @pytest.mark.parametrize("test", ["n == 2", "i == 3"])
 def test_a_reset_is_no_wrap(variant, test):
     code = f"var n: mod 4; for (i in 1..6) {{ if ({test}) {{ n = 0; }} else {{ n += 1; }} }}"

@@ -26,16 +26,3 @@ def test_a_violation_behind_a_watchdog_that_posts_and_a_heartbeat_is_known_to_be
     text = (ROOT / "tests/litmus/abort-beside-a-heartbeat-is-a-way-out.ring").read_text()
     violation = check(tmp_path, text, "-DBROKEN=true", "-DREPORTS=true")["violation"]
     expect(violation["minimal"], right=True, known=False)
-
-
-@known_bug("reports-18-wrap-by-remainder-not-seen")
-def test_a_position_that_wraps_in_a_routines_if_is_not_said_never_to_wrap(tmp_path):
-    text = """fabric { } host h { }
-        fn after(slot: 0..2) -> 0..2 { %s }
-        process p on h { var tail: mod 3; for (i in 1..5) { tail = after(tail); assert(tail < 3); } }"""
-
-    def is_said(body):
-        return any("wrapped" in caveat for caveat in check(tmp_path, text % body)["caveats"])
-
-    assert not is_said("return (slot + 1) % 3;")
-    expect(is_said("if (slot < 2) { return slot + 1; } return 0;"), right=False, known=True)

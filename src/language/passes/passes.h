@@ -24,6 +24,9 @@ void simplify_flow(const Program& program, Thread& thread);
 // Sets Points::Mod::is_computed. The flow must be simplified.
 void find_computed_mods(Program& program);
 
+// Sets Points::Mod::lowered_at. The flow must be simplified.
+void find_hand_wraps(Program& program);
+
 // In a variant with `progress`, makes a service of each process that, at every length, loops and has no way
 // to end. The flow must be simplified.
 void exempt_endless_processes(Program& program);
