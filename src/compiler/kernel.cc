@@ -123,7 +123,9 @@ class KernelWriter {
           "", [&] { write_fabric_step(action, action.more_choices ? code_.argument() : action.choice); });
     }
     Value result;
-    BlameCode(codegen_, directions_).around_fabric_step(action.kind, action.actor, [&] { result = code_.call(step, choice); });
+    BlameCode(codegen_, directions_).around_fabric_step(action.kind, action.actor, [&] {
+      result = code_.call(step, choice);
+    });
     return result;
   }
 

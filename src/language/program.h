@@ -264,8 +264,8 @@ struct Instruction {
   // was the protocol's doing. See passes/witnesses.cc.
   std::vector<uint32_t> witnesses;
   bool sees_errors = false;  // A kPoll, kFailed or kDrained of a witness, whose result is used.
-  bool lingers = false;  // A kAny whose value 1 keeps a load waiting, which no fair run does for ever.
-  bool is_late = false;  // A later store of its thread has passed it. See passes/late_loads.cc.
+  bool lingers = false;      // A kAny whose value 1 keeps a load waiting, which no fair run does for ever.
+  bool is_late = false;      // A later store of its thread has passed it. See passes/late_loads.cc.
   uint32_t variable = kNone;
   uint32_t id_variable = kNone;
   uint32_t which_variable = kNone;
@@ -298,11 +298,14 @@ struct Thread {
   bool is_heard = false;          // Of another thread's step.
 };
 
-// Whether another thread's step can depend on whether this one has been taken, by way of the error that it sees.
-inline bool is_heard_of(const Thread& thread, const Instruction& at) { return thread.is_heard && at.sees_errors; }
+// Whether another thread's step can depend on whether this one has been taken, by way of the error that it
+// sees.
+inline bool is_heard_of(const Thread& thread, const Instruction& at) {
+  return thread.is_heard && at.sees_errors;
+}
 
-// Some `progress` statements, of which one must stay within reach until all their threads have ended: those of one
-// thread that name no goal, or all that name this one.
+// Some `progress` statements, of which one must stay within reach until all their threads have ended: those
+// of one thread that name no goal, or all that name this one.
 struct ProgressGoal {
   std::string name;  // Empty for a thread's own.
   std::vector<uint32_t> threads;
@@ -359,8 +362,8 @@ struct Points {
   struct Mod {
     std::string name;
     Location where;
-    bool is_sink = false;      // It is `mod 1`, and holds nothing.
-    bool is_computed = false;  // It gets more than constants and copies of `mod` values.
+    bool is_sink = false;              // It is `mod 1`, and holds nothing.
+    bool is_computed = false;          // It gets more than constants and copies of `mod` values.
     std::vector<uint32_t> lowered_at;  // The points of the statements that may wrap it by hand.
   };
 
@@ -523,9 +526,11 @@ inline std::vector<uint32_t> goals_served(const Program& program, uint32_t threa
 // Where a goal is asked for, this one stands for any progress at all.
 inline constexpr uint32_t kAnyGoal = kNone;
 
-// The goals that `stuck` asks for besides that one, once no message and no end of a process is owed. A lone goal
-// is within reach whenever any progress is.
-inline uint32_t separate_goals(const Program& program) { return program.goals.size() > 1 ? program.goals.size() : 0; }
+// The goals that `stuck` asks for besides that one, once no message and no end of a process is owed. A lone
+// goal is within reach whenever any progress is.
+inline uint32_t separate_goals(const Program& program) {
+  return program.goals.size() > 1 ? program.goals.size() : 0;
+}
 
 // Whether some `abort` can come after a fault, so that a state must tell if one has fired.
 inline bool can_excuse_aborts(const Program& program) {

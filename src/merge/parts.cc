@@ -207,7 +207,9 @@ std::vector<Team> find_teams(const Plan& plan, uint32_t goal) {
     team.has_thread.resize(program.threads.size());
     team.has_thread[id] = true;
     team.goal = goal;
-    const auto has = [&](Code code) { return std::ranges::count(thread.code, code, &Instruction::code) != 0; };
+    const auto has = [&](Code code) {
+      return std::ranges::count(thread.code, code, &Instruction::code) != 0;
+    };
     team.has_work |= has(Code::kAbort) || has(Code::kCut) ||
                      (goal == kAnyGoal ? !thread.is_service || has(Code::kDeliver) || has(Code::kProgress)
                                        : std::ranges::count(program.goals[goal].threads, id) != 0);

@@ -32,7 +32,7 @@ Parts independent_parts(const Program& program);
 struct Team {
   std::vector<bool> has_thread;
   uint32_t goal = kAnyGoal;  // Towards which it is searched.
-  bool has_work = false;  // Otherwise only a violation could be its way out of a hang.
+  bool has_work = false;     // Otherwise only a violation could be its way out of a hang.
 };
 
 // At least one. Those of the goal's own threads come first, and then the others with work.

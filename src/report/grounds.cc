@@ -88,7 +88,8 @@ void add_mods(const Program& program, const std::vector<bool>& reached, json& co
   json& list = coverage["mods"] = json::array();
   json& any_wrapped = coverage["mod_wrapped"];
   const auto may_wrap_by_hand = [&](const Points::Mod& mod) {
-    return !mod.is_sink && std::ranges::any_of(mod.lowered_at, [&](uint32_t point) { return reached[point]; });
+    return !mod.is_sink &&
+           std::ranges::any_of(mod.lowered_at, [&](uint32_t point) { return reached[point]; });
   };
   for (uint32_t index = 0; index < program.points.mods.size(); ++index) {
     const Points::Mod& mod = program.points.mods[index];

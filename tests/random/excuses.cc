@@ -10,11 +10,12 @@ using generator::fill;
 
 // Runs `then` if the thread finds the queue pair in error.
 std::string look(Dice& dice, const std::string& pair, const std::string& then) {
-  return fill(dice.one_of({"send($1, 0); if (poll($1) != OK) { $2 }", "send($1, 0); if (poll($1) != OK) { $2 }",
-                           "if (failed($1)) { $2 }", "send($1, 0); if (failed($1)) { $2 }",
-                           "choose { when (failed($1)) { $2 } when (true) { } }",
-                           "choose { when (!failed($1)) { } when (drained($1)) { $2 } when (quiet()) { } }"}),
-              {pair, then});
+  return fill(
+      dice.one_of({"send($1, 0); if (poll($1) != OK) { $2 }", "send($1, 0); if (poll($1) != OK) { $2 }",
+                   "if (failed($1)) { $2 }", "send($1, 0); if (failed($1)) { $2 }",
+                   "choose { when (failed($1)) { $2 } when (true) { } }",
+                   "choose { when (!failed($1)) { } when (drained($1)) { $2 } when (quiet()) { } }"}),
+      {pair, then});
 }
 
 std::string deeds(Dice& dice, int most, bool resets) {
@@ -40,36 +41,48 @@ std::string failover(Dice& dice) {
   };
   const std::string give_up = dice.one_of({"abort;", "abort;", "dead = true;", "send(alarm, 0);"});
   const std::string last = dice.chance(70) ? look(dice, dice.one_of({"q", "r"}), give_up) : give_up;
-  return fill("fabric { $1 $2 }\nhost a { mem dead: bool; }\nhost b { }\nreceives pool on b: 2 = $3;\n"
-              "qp probe: a <-> b { path = 2; }\nqp alarm: a <-> b { reliable = true; }\n"
-              "qp q: a <-> b { $4 }\nqp r: a <-> b { $5 }\n",
-              {dice.one_of({"loss = 1;", "loss = 2;", "link_failures = 2;", "nic_failures = 1; dead_adapter = flushes;"}),
-               dice.maybe(70, "cpu = sc;"), dice.one_of({"0", "1", "2"}), settings(), settings()}) +
-         fill("process sender on a {\n  $1\n  send(probe, 0);\n  if (poll(probe) == OK) { return; }\n  $2\n  $3\n  $4\n}\n",
-              {deeds(dice, 1, resets), deeds(dice, 1, resets), last, deeds(dice, 1, false)}) +
+  return fill(
+             "fabric { $1 $2 }\nhost a { mem dead: bool; }\nhost b { }\nreceives pool on b: 2 = $3;\n"
+             "qp probe: a <-> b { path = 2; }\nqp alarm: a <-> b { reliable = true; }\n"
+             "qp q: a <-> b { $4 }\nqp r: a <-> b { $5 }\n",
+             {dice.one_of({"loss = 1;", "loss = 2;", "link_failures = 2;",
+                           "nic_failures = 1; dead_adapter = flushes;"}),
+              dice.maybe(70, "cpu = sc;"), dice.one_of({"0", "1", "2"}), settings(), settings()}) +
+         fill(
+             "process sender on a {\n  $1\n  send(probe, 0);\n  if (poll(probe) == OK) { return; }\n  $2\n  "
+             "$3\n  $4\n}\n",
+             {deeds(dice, 1, resets), deeds(dice, 1, resets), last, deeds(dice, 1, false)}) +
          fill("service neighbour on a {\n  $1\n}\nservice peer on b {\n  $2\n  $3\n}\n",
-              {give_up == "dead = true;" ? "await (dead); abort;" : dice.maybe(25, "if (failed(q)) { close(r); }"),
+              {give_up == "dead = true;" ? "await (dead); abort;"
+                                         : dice.maybe(25, "if (failed(q)) { close(r); }"),
                deeds(dice, 1, resets), give_up == "send(alarm, 0);" ? "recv(alarm); abort;" : ""});
 }
 
 std::string lanes(Dice& dice) {
   const auto mark = [&] {
-    return dice.one_of({"progress;", "progress;", "progress(ring);", "progress(lane[i]);", "if (n == 1) { progress; }"});
+    return dice.one_of(
+        {"progress;", "progress;", "progress(ring);", "progress(lane[i]);", "if (n == 1) { progress; }"});
   };
   const std::string server = dice.one_of({"", "", "progress;", "progress(ring);", "progress(lane[i]);"});
-  return fill("fabric { $1 $2 }\nhost a { mem head[2]: mod 2; }\nhost b { mem tail[2]: mod 2; }\n"
-              "qp q[i in 2]: a <-> b { depth = 1; unplaced = 1; path = i; reliable = i == 0; }\n",
-              {dice.one_of({"", "", "loss = 1;", "link_failures = 1;"}), dice.one_of({"cpu = sc;", "", "cpu = arm; stores = 1;"})}) +
-         fill("service producer[i in 2] on a {\n  var n: mod 2;\n  loop {\n    $1\n    n += 1;\n"
-              "    write(q[i], b.tail[i], n);\n    if (poll(q[i]) != OK) { $2 }\n    $3\n  }\n}\n",
-              {dice.one_of({"await (head[i] == n);", "await (head[i] == n);", "while (head[i] != n) { }",
-                            "choose { when (head[i] == n) { } when (i == 1 && quiet()) { return; } }"}),
-               dice.one_of({"", "return;", "abort;", "assume(false);"}), mark()}) +
-         fill(dice.chance(50) ? "service consumer[i in 2] on b {\n  var n[2]: mod 2;\n  loop { await (tail[i] != n[i]); $1 }\n}\n"
+  return fill(
+             "fabric { $1 $2 }\nhost a { mem head[2]: mod 2; }\nhost b { mem tail[2]: mod 2; }\n"
+             "qp q[i in 2]: a <-> b { depth = 1; unplaced = 1; path = i; reliable = i == 0; }\n",
+             {dice.one_of({"", "", "loss = 1;", "link_failures = 1;"}),
+              dice.one_of({"cpu = sc;", "", "cpu = arm; stores = 1;"})}) +
+         fill(
+             "service producer[i in 2] on a {\n  var n: mod 2;\n  loop {\n    $1\n    n += 1;\n"
+             "    write(q[i], b.tail[i], n);\n    if (poll(q[i]) != OK) { $2 }\n    $3\n  }\n}\n",
+             {dice.one_of({"await (head[i] == n);", "await (head[i] == n);", "while (head[i] != n) { }",
+                           "choose { when (head[i] == n) { } when (i == 1 && quiet()) { return; } }"}),
+              dice.one_of({"", "return;", "abort;", "assume(false);"}), mark()}) +
+         fill(dice.chance(50) ? "service consumer[i in 2] on b {\n  var n[2]: mod 2;\n  loop { await "
+                                "(tail[i] != n[i]); $1 }\n}\n"
                               : "service consumer on b {\n  var n[2]: mod 2;\n"
                                 "  loop { choose { when (i in 0..1: tail[i] != n[i]) { $1 } } }\n}\n",
               {fill("n[i] += 1; $1 if ($2) { write(q[i], a.head[i], n[i]); if (poll(q[i]) != OK) { $3 } }",
-                    {server, dice.one_of({"true", "true", "true", "i == 0", "i == 0 || n[i] == 1", "i == 0 || n[0] == 0"}),
+                    {server,
+                     dice.one_of(
+                         {"true", "true", "true", "i == 0", "i == 0 || n[i] == 1", "i == 0 || n[0] == 0"}),
                      dice.one_of({"", "abort;", "abort;"})})});
 }
 

@@ -5,8 +5,8 @@
 
 namespace ringcheck {
 
-// A variant whose verdict turns on what caused the error before an `abort`, or, for one seed in three, on which of
-// several goals stay within reach.
+// A variant whose verdict turns on what caused the error before an `abort`, or, for one seed in three, on
+// which of several goals stay within reach.
 std::string random_excuses(uint64_t seed);
 
 }  // namespace ringcheck

@@ -144,7 +144,8 @@ void ThreadWriter::write_poll(Pc pc, EndId end) const {
   wait_if(!direction.has_completion(), pc);
   const auto [status, id] = direction.take_completion();
   direction.end_loans();
-  code_.when(thread_.code[pc].sees_errors ? status != 0 : 0, [&, &status = status] { blame_.see_error(id_, end, status); });
+  code_.when(thread_.code[pc].sees_errors ? status != 0 : 0,
+             [&, &status = status] { blame_.see_error(id_, end, status); });
   set(thread_.code[pc].variable, status);
   set(thread_.code[pc].id_variable, id);
   if (const Pick& pick = thread_.code[pc].pick; pick.completion_queue != kNone) {

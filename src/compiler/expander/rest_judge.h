@@ -1,12 +1,12 @@
 // Asks `final` and `stuck` of a state, if it is quiet.
 //
-// `stuck` is asked for any progress, and then for each open goal in turn. A short walk with no visited set finds progress from nearly every state. The others are decided by a
-// WayChain, for one team after another. One that is stuck or undecided there is a Suspect, and can take a
-// second. A level may have millions of them, so only the least counts, and a state that cannot be the least
-// is not put to the chain: n suspects cost about ln n chains. Suspects and those states get a short search,
-// whose hangs always count. So what a level gives depends on its states alone, however they are shared out.
-// Walks from neighbouring states soon meet, so it remembers how each went on, which changes no answer. For
-// one thread at a time.
+// `stuck` is asked for any progress, and then for each open goal in turn. A short walk with no visited set
+// finds progress from nearly every state. The others are decided by a WayChain, for one team after another.
+// One that is stuck or undecided there is a Suspect, and can take a second. A level may have millions of
+// them, so only the least counts, and a state that cannot be the least is not put to the chain: n suspects
+// cost about ln n chains. Suspects and those states get a short search, whose hangs always count. So what a
+// level gives depends on its states alone, however they are shared out. Walks from neighbouring states soon
+// meet, so it remembers how each went on, which changes no answer. For one thread at a time.
 #pragma once
 
 #include <map>

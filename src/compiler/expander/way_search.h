@@ -58,7 +58,7 @@ inline Way way_after(Stepper& stepper, int64_t status, const uint64_t* state, Wa
   const bool progress =
       status != kTaken || (is_raised && !has_cuts) ||
       (end.before == Kernel::kNothingOwed ? stepper.coverage()[end.point] != 0
-                                      : stepper.run(stepper.kernel->progress, state) != end.before);
+                                          : stepper.run(stepper.kernel->progress, state) != end.before);
   return progress ? Way::kProgress : is_raised ? Way::kCut : Way::kUnfinished;
 }
 

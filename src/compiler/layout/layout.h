@@ -181,7 +181,7 @@ struct ThreadLayout {
   std::vector<uint32_t> locks;  // Their addresses among those. A store to one passes no other.
   PostBufferLayout buffered;
   std::map<uint32_t, OldValuesLayout> old_values;  // By array.
-  Column blamed;  // These two are as in the reference checker's ThreadState.
+  Column blamed;                                   // These two are as in the reference checker's ThreadState.
   Column known_faults;
 
   int64_t position_of(Pc pc) const;  // -1 if it never rests there.

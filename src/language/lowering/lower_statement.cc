@@ -46,7 +46,8 @@ void Lowering::statement(const Statement& statement) {
     case Statement::kAssign:
       return assignment(statement);
     case Statement::kCall:
-      if (const Node& call = statement.operands[0]; call.name.text == "progress" && routine_of(call) == nullptr) {
+      if (const Node& call = statement.operands[0];
+          call.name.text == "progress" && routine_of(call) == nullptr) {
         return mark_progress(goal_named_by(call), statement.where);
       }
       return call_statement(statement.operands[0]);
@@ -91,12 +92,17 @@ void Lowering::mark_progress(std::string goal, Location where) {
 
 std::string Lowering::goal_named_by(const Node& call) {
   if (call.children.size() != 1 || !call.children[0].is_unowned()) {
-    refuse(call.where, "'progress' takes the name of one goal, as in `progress(ring);` or `progress(ring[1]);`");
+    refuse(call.where,
+           "'progress' takes the name of one goal, as in `progress(ring);` or `progress(ring[1]);`");
   }
   const Node& goal = call.children[0];
-  if (const Symbol* symbol = scope_->find(goal.name.text); symbol != nullptr && goal.children.empty() &&
+  if (const Symbol* symbol = scope_->find(goal.name.text);
+      symbol != nullptr && goal.children.empty() &&
       (symbol->kind == Symbol::kVariable || symbol->kind == Symbol::kConstant)) {
-    refuse(goal.where, "'{0}' is a value, but a goal needs a name; for one goal for each value, write `progress(ring[{0}]);`", goal.name.text);
+    refuse(goal.where,
+           "'{0}' is a value, but a goal needs a name; for one goal for each value, write "
+           "`progress(ring[{0}]);`",
+           goal.name.text);
   }
   std::string name = goal.name.text;
   for (const Node& index : goal.children) {

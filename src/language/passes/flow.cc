@@ -29,7 +29,8 @@ std::optional<bool> known_truth(const Program& program, ExprId id) {
 }
 
 // With `use_constants`, a branch that its constants decide goes only its one way, unless it is `exempt`.
-std::vector<bool> reachable(const Program& program, const Thread& thread, bool use_constants, const std::set<Pc>& exempt = {}) {
+std::vector<bool> reachable(const Program& program, const Thread& thread, bool use_constants,
+                            const std::set<Pc>& exempt = {}) {
   std::vector<bool> seen(thread.code.size());
   std::vector<Pc> open;
   const auto visit = [&](Pc pc) {

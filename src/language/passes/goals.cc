@@ -152,7 +152,8 @@ void find_progress_goals(Program& program) {
     for (Pc pc = 0; pc < thread.code.size(); ++pc) {
       Instruction& at = thread.code[pc];
       if (at.code != Code::kProgress || !is_on[pc]) continue;
-      const auto [entry, is_new] = numbers.try_emplace({at.text, at.text.empty() ? id : kNone}, numbers.size());
+      const auto [entry, is_new] =
+          numbers.try_emplace({at.text, at.text.empty() ? id : kNone}, numbers.size());
       if (is_new) program.goals.push_back({.name = at.text, .point = program.points.count++});
       at.number = entry->second;
       std::vector<uint32_t>& threads = program.goals[at.number].threads;

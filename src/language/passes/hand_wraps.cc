@@ -1,9 +1,10 @@
-// A run shows a wrap only where a `mod` type reduces what it is given. Code can also do that by hand, and to see that
-// in a run, states would have to keep values that are dead. So this finds each statement that may lower a value on
-// its way into a `mod` declaration. A result says that the declaration never wrapped only if no run reached one.
+// A run shows a wrap only where a `mod` type reduces what it is given. Code can also do that by hand, and to
+// see that in a run, states would have to keep values that are dead. So this finds each statement that may
+// lower a value on its way into a `mod` declaration. A result says that the declaration never wrapped only if
+// no run reached one.
 #include <algorithm>
-#include <set>
 #include <optional>
+#include <set>
 
 #include "language/flow_graph.h"
 #include "language/passes/passes.h"
@@ -84,7 +85,8 @@ class Inflow {
   }
 
   bool may_lower(const Transfer& each) const {
-    return sources_.contains(each.to) && each.value != kNone && lowers(each, each.value, decided_[each.thread][each.pc]);
+    return sources_.contains(each.to) && each.value != kNone &&
+           lowers(each, each.value, decided_[each.thread][each.pc]);
   }
 
  private:
@@ -144,13 +146,15 @@ class Inflow {
       for (Pc pc = 0; pc < code.size(); ++pc) {
         if (code[pc].code != Code::kBranch) continue;
         tests[pc] = meet(read_by(id, code[pc].value), related_);
-        for_each_part(program_, code[pc].value,
-                      [&](const Expr& part) { tests[pc] = tests[pc] || part.op == Op::kMod || part.op == Op::kBitAnd; });
+        for_each_part(program_, code[pc].value, [&](const Expr& part) {
+          tests[pc] = tests[pc] || part.op == Op::kMod || part.op == Op::kBitAnd;
+        });
       }
       decided_.push_back(reached_from(program_.threads[id], tests, [&](Pc from, Pc to) {
         if (!tests[from]) return code[from].code != Code::kRound;
         const Expr& test = program_.exprs[code[from].value];
-        return !(to == code[from].next && test.op == Op::kEq && program_.exprs[test.a].op == Op::kVar && is_short(constant(test.b)));
+        return !(to == code[from].next && test.op == Op::kEq && program_.exprs[test.a].op == Op::kVar &&
+                 is_short(constant(test.b)));
       }));
     }
   }
@@ -196,8 +200,8 @@ class Inflow {
   int64_t modulus_ = 0;
   bool counts_down_ = false;  // Then it wraps by rising to its greatest value.
   Holders own_;
-  Holders sources_;  // Their values can flow into it.
-  Holders related_;  // Those, and all that is computed from them.
+  Holders sources_;                         // Their values can flow into it.
+  Holders related_;                         // Those, and all that is computed from them.
   std::vector<std::vector<bool>> decided_;  // By thread and pc.
 };
 

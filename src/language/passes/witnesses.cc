@@ -1,8 +1,9 @@
 // Whose last error decides if an `abort` is excused, and if a `close` or a `reset` answers a fault. Those are
 // the step's witnesses, and docs/language.md, "Giving up", has the rule.
 //
-// The code is followed back from the step, as far as a look at an error or a timer. If a load or a notice lies
-// on the way, the thread may act on what another has seen, so each thread that could have told it counts too.
+// The code is followed back from the step, as far as a look at an error or a timer. If a load or a notice
+// lies on the way, the thread may act on what another has seen, so each thread that could have told it counts
+// too.
 #include <algorithm>
 #include <set>
 
@@ -121,7 +122,8 @@ class Witnesses {
     for (const Thread& thread : program.threads) {
       std::vector<bool> looks = find_looks(program, thread);
       for (Pc pc = 0; pc < looks.size(); ++pc) {
-        looks[pc] = looks[pc] && std::ranges::any_of(thread.code[pc].pick.ids, [&](EndId end) { return breakable[end / 2]; });
+        looks[pc] = looks[pc] && std::ranges::any_of(thread.code[pc].pick.ids,
+                                                     [&](EndId end) { return breakable[end / 2]; });
       }
       may_know_.push_back(reached_from(thread, looks, [](Pc, Pc) { return true; }));
     }

@@ -1,5 +1,5 @@
-// Whether a fault or the protocol caused an error, which threads have seen it, and so what excuses an `abort`.
-// Nothing is noted unless Program::tracks_blame.
+// Whether a fault or the protocol caused an error, which threads have seen it, and so what excuses an
+// `abort`. Nothing is noted unless Program::tracks_blame.
 #pragma once
 
 #include <vector>
@@ -16,12 +16,13 @@ class ErrorCauses {
 
  private:
   std::vector<bool> had_failed_;
-  bool is_own_ = false;     // The step is the protocol's doing, whatever has become of the peer.
+  bool is_own_ = false;        // The step is the protocol's doing, whatever has become of the peer.
   bool follows_peer_ = false;  // It is so if the peer's error or reset was.
   EndId reset_ = kNone;
 };
 
-// The thread's step shows it that the end has failed. `status` is that of a completion, or kFlushed for a test.
+// The thread's step shows it that the end has failed. `status` is that of a completion, or kFlushed for a
+// test.
 void see_error(const Move& move, uint32_t thread, EndId end, Status status);
 
 // Why an `abort` here would be a violation, as in "aborts, though ..."; nothing if it is excused.

@@ -179,7 +179,7 @@ struct EndAtRest {
   // Its adapter has died, and gives no more completions. `unsignaled` then counts the places that they would
   // free.
   bool silent = false;
-  bool fading = false;  // Its adapter has died, and it can still fall silent.
+  bool fading = false;     // Its adapter has died, and it can still fall silent.
   bool own_error = false;  // The protocol, and no fault, caused its error or its unanswered reset.
   bool operator==(const EndAtRest&) const = default;
 };
@@ -235,7 +235,8 @@ struct ThreadState {
   EndId settle_end = 0;
   std::vector<OldValue> old_values;  // By address, and then the newest first.
   bool blamed = false;               // The last error that it saw was the protocol's doing.
-  std::vector<uint8_t> known_faults;  // Of a witness, by end: it has seen the error that a fault caused there.
+  std::vector<uint8_t>
+      known_faults;  // Of a witness, by end: it has seen the error that a fault caused there.
   bool is_settling() const { return settle_ahead + settle_atomics + settle_notices != 0; }
   bool operator==(const ThreadState&) const = default;
 };

@@ -245,7 +245,8 @@ class ThreadRun {
 
   void abort_run(const Instruction& at) {
     if (const std::optional<std::string> though = lack_of_excuse(move_.program, state_, index_)) {
-      move_.violate(ViolationKind::kAbort, fmt::format("{} aborts, though {}", thread_.name, *though), at.where);
+      move_.violate(ViolationKind::kAbort, fmt::format("{} aborts, though {}", thread_.name, *though),
+                    at.where);
     } else {
       const bool gives_up_work = std::ranges::any_of(at.own_streams, [&](uint32_t stream) {
         return state_.streams[stream].delivered != move_.program.streams[stream].messages;

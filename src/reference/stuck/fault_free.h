@@ -1,9 +1,9 @@
 // The runs over which `stuck` is judged.
 //
-// Progress is what Outcome::progress says, an abort, or a violation of another kind. Progress towards one goal is alike, but by Outcome::goals. A state is stuck if it
-// is quiet, not done, and no run without faults makes progress from it towards one of its open goals. In those runs nothing crosses a path
-// that has failed. A false assumption counts as an abort, but neither counts if it is avoidable: see
-// merge/hang_graph.h.
+// Progress is what Outcome::progress says, an abort, or a violation of another kind. Progress towards one
+// goal is alike, but by Outcome::goals. A state is stuck if it is quiet, not done, and no run without faults
+// makes progress from it towards one of its open goals. In those runs nothing crosses a path that has failed.
+// A false assumption counts as an abort, but neither counts if it is avoidable: see merge/hang_graph.h.
 #pragma once
 
 #include <algorithm>
@@ -36,7 +36,8 @@ inline std::vector<uint32_t> open_goals(const Fabric& fabric, const State& state
 }
 
 inline bool is_progress(const Outcome& outcome, uint32_t goal) {
-  return !outcome.cut && (!outcome.ok() || (goal == kAnyGoal ? outcome.progress : std::ranges::count(outcome.goals, goal) != 0));
+  return !outcome.cut && (!outcome.ok() || (goal == kAnyGoal ? outcome.progress
+                                                             : std::ranges::count(outcome.goals, goal) != 0));
 }
 
 inline HangGraph::Deed deed_of(const Transition& transition) {
@@ -48,7 +49,8 @@ inline HangGraph::Deed deed_of(const Transition& transition) {
 // Whether the state breaks an invariant or has a step that is progress. Until that shows, `visit` gets its
 // steps, and `cut` each thread that comes to an avoidable end instead.
 template <typename Visit, typename Cut>
-bool any_progress(const Semantics& semantics, const State& state, uint32_t goal, const Visit& visit, const Cut& cut) {
+bool any_progress(const Semantics& semantics, const State& state, uint32_t goal, const Visit& visit,
+                  const Cut& cut) {
   if (semantics.fabric().broken_invariant(state)) {
     return true;
   }

@@ -88,7 +88,8 @@ Hang hang_beside_cuts(const Fabric& fabric, const State& start, uint32_t goal) {
   return Hang{.violation = message.violation(start)};
 }
 
-std::optional<Hang> hang_short_of(uint32_t goal, const Fabric& fabric, const State& start, std::string_view told) {
+std::optional<Hang> hang_short_of(uint32_t goal, const Fabric& fabric, const State& start,
+                                  std::string_view told) {
   const std::unique_ptr<Semantics> literal = literal_semantics(fabric.program());
   LiteralClosure closure;
   if (!closure.fill(*literal, start, goal)) {

@@ -96,8 +96,9 @@ std::string HangMessage::lost_progress(const State& rest) const {
   const Program& program = fabric_.program();
   if (goal_ != kAnyGoal) {
     const ProgressGoal& goal = program.goals[goal_];
-    return goal.name.empty() ? fmt::format("no run reaches the `progress` of {}", program.threads[goal.threads[0]].name)
-                             : fmt::format("no run reaches `progress({})`", goal.name);
+    return goal.name.empty()
+               ? fmt::format("no run reaches the `progress` of {}", program.threads[goal.threads[0]].name)
+               : fmt::format("no run reaches `progress({})`", goal.name);
   }
   const bool needs_statement =
       program.has_progress && (program.old.progress_is_all || fabric_.owes_nothing(rest));
@@ -107,8 +108,10 @@ std::string HangMessage::lost_progress(const State& rest) const {
 std::string HangMessage::how_to_share_goal() const {
   const Program& program = fabric_.program();
   if (goal_ == kAnyGoal || !program.goals[goal_].name.empty()) return "";
-  return fmt::format(". If {} may idle while another thread works, as a standby does, write `progress(NAME);` with one NAME in both",
-                     program.threads[program.goals[goal_].threads[0]].name);
+  return fmt::format(
+      ". If {} may idle while another thread works, as a standby does, write `progress(NAME);` with one NAME "
+      "in both",
+      program.threads[program.goals[goal_].threads[0]].name);
 }
 
 Violation HangMessage::violation(const State& rest) const {
@@ -122,8 +125,7 @@ Violation HangMessage::violation(const State& rest) const {
   };
   for (const bool owing : {true, false}) {
     for (uint32_t thread = 0; thread < threads_.size(); ++thread) {
-      if (owes(thread) == owing &&
-          fabric_.instruction(rest, thread).code != Code::kEnd) {
+      if (owes(thread) == owing && fabric_.instruction(rest, thread).code != Code::kEnd) {
         violation.where = clauses.empty() ? threads_[thread].where : violation.where;
         clauses.push_back(program.threads[thread].name + " " + about_thread(rest, thread));
       }
@@ -158,7 +160,8 @@ Violation HangMessage::violation(const State& rest) const {
                                     rest.streams[stream].delivered, program.streams[stream].messages));
     }
   }
-  violation.message = fmt::format("{}: {}{}", lost_progress(rest), fmt::join(clauses, "; "), how_to_share_goal());
+  violation.message =
+      fmt::format("{}: {}{}", lost_progress(rest), fmt::join(clauses, "; "), how_to_share_goal());
   return violation;
 }
 

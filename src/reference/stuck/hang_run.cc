@@ -28,7 +28,8 @@ void calm(const Fabric& fabric, State& state, std::mt19937_64& random, std::vect
 
 }  // namespace
 
-std::optional<Hang> run_into_hang(const Fabric& fabric, const State& start, uint32_t goal, uint64_t distance) {
+std::optional<Hang> run_into_hang(const Fabric& fabric, const State& start, uint32_t goal,
+                                  uint64_t distance) {
   const uint64_t actors = start.threads.size() + start.ends.size();
   const uint64_t half = std::min(kLeastHalfSteps + 8 * actors * distance, kMostHalfSteps);
   std::mt19937_64 random(actors);

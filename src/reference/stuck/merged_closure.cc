@@ -38,7 +38,8 @@ class MergedClosure {
         const uint32_t next = add(node, step.steps, step.state);
         if (has_cuts_) graph.add_step(node, next, deed_of(step));
       };
-      if (any_progress(*merged_, state, goal, follow, [&](uint32_t thread) { graph.add_cut(node, thread); })) {
+      if (any_progress(*merged_, state, goal, follow,
+                       [&](uint32_t thread) { graph.add_cut(node, thread); })) {
         return std::nullopt;
       }
     }

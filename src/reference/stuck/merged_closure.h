@@ -15,8 +15,8 @@ struct Hopelessness {
   bool can_be_cut = false;  // Some run comes to an avoidable end.
 };
 
-// Nothing if the state is not cut off from the goal. `start` has no faults left. Throws InputError past kMaxHangStates.
-// Thread-safe.
+// Nothing if the state is not cut off from the goal. `start` has no faults left. Throws InputError past
+// kMaxHangStates. Thread-safe.
 std::optional<Hopelessness> confirm_stuck(const Program& searched, const State& start, uint32_t goal);
 
 }  // namespace ringcheck
