@@ -13,7 +13,7 @@ process sender on a {
 }
 service watchdog on a { var tries: 0..MESSAGES; await (failed(data)); %s abort; }"""
 IDLES = "loop { choose { when (true) { } when (true) { break; } } }"
-SWITCHES_OFF = "loop { choose { when (true) { } when (true) { break; } when (true) { %s { progress; } } } }"
+SWITCHES_OFF = "loop { choose { when (true) { } when (true) { break; } when (true) { %s { progress(work); } } } }"
 COUNTS = "loop { choose { when (true) { } when (tries < MESSAGES) { tries += 1; break; } } }"
 
 
@@ -37,7 +37,7 @@ def test_a_proof_for_any_length_stands_though_a_thread_spins_until_the_abort(tmp
 @pytest.mark.parametrize("test", ["if (MESSAGES != 5)", "if (MESSAGES - 5)", "for (i in 1..(MESSAGES != 5))",
                                   "if (tries == 0 && !(MESSAGES == 5))"])
 def test_a_proof_for_any_length_counts_no_work_that_one_length_switches_off(tmp_path, test):
-    pulse = "service pulse on b { loop { progress; mfence; } }"
+    pulse = "service pulse on b { loop { progress(work); mfence; } }"
     (tmp_path / "a.ring").write_text(ANY_LENGTH % (SWITCHES_OFF % test) + pulse)
     assert check(tmp_path / "a.ring", "-DMESSAGES=any", status=1)["violation"]["with"] == "MESSAGES=5"
 
@@ -148,3 +148,18 @@ def test_a_part_in_which_a_thread_spins_until_the_abort_is_still_proved_alone(tm
         service reader[r in 6] on b { for (n in 1..4) { await (x[r] >= n); } }
         service watchdog[r in 6] on a { await (failed(data[r])); abort; }""")
     assert check(tmp_path / "a.ring", "--max-states", 200_000, status=0)["parts"] == 6
+
+
+@pytest.mark.parametrize("file, defines, words", [
+    ("abort-on-a-broken-standby", ["BUG=NO_RECEIVE"], ["the last error that it saw came from the protocol"]),
+    ("abort-on-what-another-thread-saw", ["BROKEN=true"], ["neighbour aborts", "error that sender saw"]),
+    ("progress-of-a-standby", ["SHARED=false"], ["the `progress` of standby", "`progress(NAME);`"]),
+    ("progress-of-each-lane", ["DIES=true"], ["no run reaches `progress(lane[1])`"]),
+    ("progress-of-each-lane", ["DIES=true", "MESSAGES=any"], ["no run reaches `progress(lane[1])`"])])
+def test_a_message_names_who_is_to_blame(file, defines, words):
+    result = check(ROOT / f"tests/litmus/{file}.ring", *(f"-D{each}" for each in defines), status=1)
+    assert all(each in result["violation"]["message"] for each in words)
+
+
+def test_a_proof_for_any_length_asks_for_each_goal():
+    check(ROOT / "tests/litmus/progress-of-each-lane.ring", "-DMESSAGES=any", status=0)

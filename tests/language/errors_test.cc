@@ -30,6 +30,17 @@ TEST(Errors, AskForSomethingThatHasToHappen) {
   EXPECT_THAT(refusal("service s on h { progress; } final true;"), HasSubstr("never be checked"));
 }
 
+TEST(Errors, SayWhatNamesAGoal) {
+  const auto refusal = [](const std::string& more) {
+    return refusal_of([&] { build("fabric { } host h { }\n" + more); });
+  };
+  EXPECT_THAT(refusal("service s on h { progress(); }"), HasSubstr("the name of one goal"));
+  EXPECT_THAT(refusal("service s on h { progress(1); }"), HasSubstr("the name of one goal"));
+  EXPECT_THAT(refusal("service s[i in 2] on h { progress(i); }"), HasSubstr("`progress(ring[i]);`"));
+  EXPECT_NE(refusal("service s on h { var n: 0..1; progress(lane[n]); }"), "accepted");
+  EXPECT_EQ(refusal("fn progress(n: 0..1) { } process p on h { progress(1); }"), "accepted");
+}
+
 TEST(Errors, PutAMissingSemicolonOnItsOwnLine) {
   EXPECT_THAT(error_of("param N = 20\nfabric { }"), StartsWith("t.ring:1:13: error: expected ';'"));
 }

@@ -137,6 +137,17 @@ class Inflow {
     return distance && *distance <= modulus_ / 2 && *distance < modulus_ - 1;
   }
 
+  // It is a `mod` value, so that taking it away gives a distance, which only the type wraps.
+  bool is_position(uint32_t thread, ExprId id) const {
+    const Expr& expr = program_.exprs[id];
+    if (expr.op != Op::kVar) return false;
+    const Variable& variable = program_.threads[thread].variables[expr.value];
+    const auto loads_one = [&](const Instruction& at) {
+      return at.variable == expr.value && at.code == Code::kLoad && program_.arrays[at.word.array].type.wraps;
+    };
+    return variable.type.wraps || std::ranges::any_of(program_.threads[thread].code, loads_one);
+  }
+
   // Marks what follows a test of the value, or of a remainder, within a round of a loop.
   void find_decided() {
     decided_.clear();
@@ -188,8 +199,8 @@ class Inflow {
       case Op::kDiv:
         return term_lowers(expr.a);
       case Op::kSub:
-        return term_lowers(expr.a) ||
-               !(is_short(constant(expr.b)) || (constant(expr.b) == 1 && !meet(read_by(each), own_)));
+        return term_lowers(expr.a) || !(is_short(constant(expr.b)) || is_position(each.thread, expr.b) ||
+                                        (constant(expr.b) == 1 && !meet(read_by(each), own_)));
       default:
         return true;
     }
