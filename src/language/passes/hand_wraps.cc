@@ -68,7 +68,7 @@ class Inflow {
     }
     sources_ = own_;
     until_fixed(sources_, [&](const Transfer& each) {
-      if (!sources_.contains(each.to)) return;
+      if (!sources_.contains(each.to) || is_distance(each)) return;
       sources_.merge(read_by(each));
       for_each_part(program, each.value, [&](const Expr& part) { counts_down_ |= part.op == Op::kSub; });
     });
@@ -137,7 +137,7 @@ class Inflow {
     return distance && *distance <= modulus_ / 2 && *distance < modulus_ - 1;
   }
 
-  // It is a `mod` value, so that taking it away gives a distance, which only the type wraps.
+  // It is a `mod` value.
   bool is_position(uint32_t thread, ExprId id) const {
     const Expr& expr = program_.exprs[id];
     if (expr.op != Op::kVar) return false;
@@ -146,6 +146,13 @@ class Inflow {
       return at.variable == expr.value && at.code == Code::kLoad && program_.arrays[at.word.array].type.wraps;
     };
     return variable.type.wraps || std::ranges::any_of(program_.threads[thread].code, loads_one);
+  }
+
+  // The type reduces it, so it does not matter how the two sides have wrapped.
+  bool is_distance(const Transfer& each) const {
+    if (each.value == kNone || program_.exprs[each.value].op != Op::kWrap) return false;
+    const Expr& operand = program_.exprs[program_.exprs[each.value].a];
+    return operand.op == Op::kSub && is_position(each.thread, operand.b) && !meet(read_by(each), own_);
   }
 
   // Marks what follows a test of the value, or of a remainder, within a round of a loop.
