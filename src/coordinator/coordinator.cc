@@ -88,7 +88,8 @@ void run_coordinator(const CoordinatorOptions& options) {
                            .tls = net::tls_of_coordinator(cluster),
                            .silence_ms = static_cast<int64_t>(options.worker_silence_s * 1000)};
   Leadership leadership(options.index, fleet, etcd, log, store, peers, port);
-  Api api(cluster.coordinator_key(), options.index, folder, log, store, allowance, texts, peers, leadership);
+  Api api(cluster.coordinator_key(), options.index, folder, log, store, allowance, texts, peers, port,
+          leadership);
   HttpServer server(http_options(options, cluster), api);
 
   spdlog::info("coordinator {} of build {} serves the API on {}:{}", options.index, build_id(),

@@ -84,7 +84,7 @@ awaitable<void> converse(Stream& stream, const HttpRequest& request, HttpReply& 
 std::string handshake_problem(SSL* ssl, const beast::error_code& error, const std::string& host) {
   switch (const auto verdict = SSL_get_verify_result(ssl)) {
     case X509_V_OK:
-      return "it does not speak TLS (" + error.message() + "); is it of version 0.1.0?";
+      return "it does not speak TLS (" + error.message() + "); is that the right port?";
     case X509_V_ERR_CERT_HAS_EXPIRED:
       return "its certificate has expired";
     case X509_V_ERR_CERT_NOT_YET_VALID:

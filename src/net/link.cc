@@ -136,7 +136,7 @@ void Link::check_starved(int result) {
       error == SSL_ERROR_SSL && reason != nullptr) {
     const bool no_tls = ERR_GET_REASON(ERR_peek_error()) == SSL_R_WRONG_VERSION_NUMBER;
     why = heard_   ? reason
-          : no_tls ? "it does not speak TLS: is it of version 0.1.0?"
+          : no_tls ? "it does not speak TLS: is that the right port?"
                    : fmt::format("no trust ({}): is the cluster secret the same?", reason);
     failure_ = why;
     send_what_fits();  // The alert tells the other end why.

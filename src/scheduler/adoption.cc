@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "scheduler/candidates.h"
-#include "scheduler/fit.h"
+#include "scheduler/drains.h"
 #include "scheduler/repair.h"
 
 namespace ringcheck::fleet {
@@ -34,7 +34,7 @@ bool gathered(const State& state, const JobEntry& job, const std::optional<TaskR
   });
   return here >= (newest ? newest->group_size : job.note.group_size) ||
          (state.missing() == 0 && state.now_ms - state.registered_ms > kBeatMs) ||
-         (state.now_ms - job.gathering_ms > state.options.gather_ms && !state.regrouping() &&
+         (state.now_ms - *job.gathering_ms > state.options.gather_ms && !state.regrouping() &&
           !sits_out(state, job));
 }
 
@@ -42,10 +42,12 @@ bool gathered(const State& state, const JobEntry& job, const std::optional<TaskR
 
 bool adopt(State& state, JobEntry& job) {
   const std::optional<TaskReport> newest = newest_task(job);
-  if (job.holders.empty()) return !job.inherited || !(state.regrouping() || sits_out(state, job));
+  const bool gathering = job.phase == Phase::kGathering;
+  if (job.holders.empty()) return !gathering || !(state.regrouping() || sits_out(state, job));
+  if (!job.gathering_ms) job.gathering_ms = state.now_ms;
   if (newest) job.progress.redo_s = newest->status.redo_s;
-  if ((newest || job.inherited) && !gathered(state, job, newest)) return false;
-  if (std::exchange(job.inherited, false) && !newest) stay_on_drained(state, job);
+  if ((newest || gathering) && !gathered(state, job, newest)) return false;
+  state.enter(job, Phase::kQueued);
   if (!newest) return true;
 
   job.note.recoveries = std::max(job.note.recoveries, newest->recoveries);
@@ -53,8 +55,7 @@ bool adopt(State& state, JobEntry& job) {
   job.note.served_ms = std::max(job.note.served_ms, newest->elapsed_ms);
   job.leader = newest->member;
   job.progress = newest->status;
-  job.describing = newest->describes;
-  job.note.large = !job.describing && (job.note.large || !newest->trial);
+  job.note.large |= !newest->trial;
   for (const auto& [name, holder] : std::map(job.holders)) {
     WorkerEntry& worker = *holder.worker;
     if (!holder.running) continue;
@@ -71,15 +72,16 @@ bool adopt(State& state, JobEntry& job) {
 
 void call_in_holders(State& state, JobEntry& job) {
   const bool behind = uint64_t{10} * job.progress.level < uint64_t{9} * job.note.best_levels;
-  if (job.members.empty() || job.holders.empty() || job.suspending || job.found || !(job.changed || behind))
+  if (job.members.empty() || job.holders.empty() || job.phase == Phase::kSuspending || job.found ||
+      !(job.changed() || behind))
     return;
   for (const auto& [name, holder] : std::map(job.holders)) {
     WorkerEntry& worker = *holder.worker;
     if (worker.link != 0 && !state.quiet(worker) && !state.excludes(job, worker) &&
         deaths_under(state, job, worker) <= kDeathsToLeaveLogs) {
       // Once released, a draining worker could not be had again.
-      MemberEntry& member = state.add_member(job, worker);
-      member.leaving = !worker.draining || (job.runs() ? can_leave_drained(job) : can_be_served(state, job));
+      const bool leaves = !worker.draining || can_leave_drained(state, job);
+      state.add_member(job, worker).leaving = leaves;
     }
   }
 }

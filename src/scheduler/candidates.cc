@@ -5,18 +5,17 @@
 #include <algorithm>
 
 #include "report/words.h"
-#include "search/plan/sizing.h"
+#include "scheduler/drains.h"
 
 namespace ringcheck::fleet {
 namespace {
 
 using Workers = std::vector<const WorkerEntry*>;
 
-constexpr uint32_t kDeathsToShunAlone =
-    2;  // As a job's only member, a worker takes the whole search with it.
+// As a job's only member, a worker takes the whole search with it.
+constexpr uint32_t kDeathsToShunAlone = 2;
 constexpr uint32_t kDeathsToShun = 4;
 constexpr size_t kNamesShown = 3;
-constexpr uint64_t kGrowthOnSmaller = 8;  // A drain moves a job to less memory only if it could grow so much.
 constexpr uint64_t kMuchSmaller = 4;
 
 Workers workers_where(const State& state, const auto& holds) {
@@ -33,20 +32,6 @@ bool has_failed_on(const JobEntry& job, uint64_t room_bytes, uint64_t least_memo
            (least_memory_bytes < next_size_bytes(shortage.least_memory_bytes) ||
             room_bytes < shortage.held_bytes);
   });
-}
-
-void sort_by_room(Workers& workers) {
-  std::ranges::sort(workers, {}, [](const WorkerEntry* worker) {
-    return std::pair(~worker->room_bytes, std::string_view(worker->name));
-  });
-}
-
-// The largest are first.
-Workers serving_workers(const State& state, const JobEntry& job) {
-  Workers serving = workers_where(
-      state, [&](const WorkerEntry& worker) { return worker.in_service() && !state.excludes(job, worker); });
-  sort_by_room(serving);
-  return serving;
 }
 
 // The best group of these that is worth a try, with any workers that would do as well. Empty if there is
@@ -83,7 +68,7 @@ uint32_t deaths_to_shun(const JobEntry& job) {
 
 // Those that died most often go first, unless the job has run out of room on as many as would be left.
 void shun_dying(const State& state, const JobEntry& job, Workers& workers) {
-  if (job.died.empty()) return;
+  if (job.note.strikes.of(Strike::kDeath).empty()) return;
   const auto deaths = [&](const WorkerEntry* worker) { return deaths_under(state, job, *worker); };
   std::ranges::sort(workers, {}, [&](const WorkerEntry* worker) {
     return std::pair(deaths(worker), std::string_view(worker->name));
@@ -94,7 +79,7 @@ void shun_dying(const State& state, const JobEntry& job, Workers& workers) {
 
 // A group stops when its smallest member is full. So workers that are much smaller than a member, and add
 // little even together, join only if the job has run out of room or can be drained to them.
-void shun_small(const JobEntry& job, Workers& workers) {
+void shun_small(const State& state, const JobEntry& job, Workers& workers) {
   uint64_t largest_bytes = 0;
   bool drains = false;
   for (const MemberEntry& member : job.members) {
@@ -107,7 +92,7 @@ void shun_small(const JobEntry& job, Workers& workers) {
   uint64_t small_bytes = 0;
   for (const WorkerEntry* worker : workers) small_bytes += is_small(worker) ? worker->memory_limit_bytes : 0;
   if (small_bytes >= largest_bytes || job.note.cramped_bytes > 0 ||
-      (drains ? can_take_over(job, workers) : job.spec->workers > 0))
+      (drains ? can_take_over(state, job, workers) : job.spec->workers > 0))
     return;
   std::erase_if(workers,
                 [&](const WorkerEntry* worker) { return is_small(worker) && worker->resident != &job; });
@@ -118,11 +103,11 @@ void shun_small(const JobEntry& job, Workers& workers) {
 // included.
 Workers choose(const State& state, const JobEntry& job, const Workers& all, uint32_t forgiven) {
   const auto worth_a_try = [&](const Workers& some) {
-    return job.describing || job.note.shortages.empty() ? some : untried_group(job, some);
+    return job.only_describes() || job.note.shortages.empty() ? some : untried_group(job, some);
   };
   const auto is_faulty = [&](const WorkerEntry* worker) {
-    const auto found = job.failures.faulty.find(worker->name);
-    return found != job.failures.faulty.end() && found->second.times > forgiven && worker->resident != &job;
+    const Strike* strike = job.note.strikes.find(Strike::kMachine, worker->name);
+    return strike != nullptr && strike->times > forgiven && worker->resident != &job;
   };
   Workers sound = all;
   std::erase_if(sound, is_faulty);
@@ -135,28 +120,29 @@ Workers choose(const State& state, const JobEntry& job, const Workers& all, uint
   if (chosen.empty()) chosen = worth_a_try(last_resort);
   // A group that is still searching makes do with what there is.
   if (chosen.empty() && !job.members.empty()) chosen = last_resort;
-  shun_small(job, chosen);
+  shun_small(state, job, chosen);
   shun_dying(state, job, chosen);
   return chosen;
 }
 
 std::string stall_of(const State& state, const JobEntry& job) {
-  const bool faulty = std::ranges::any_of(
-      job.failures.faulty, [&](const auto& entry) { return state.now_ms < entry.second.until_ms; });
-  if (faulty && !job.failures.fault.empty())
-    return fmt::format("a machine to be mended: {}", job.failures.fault);
+  const Strikes& strikes = job.note.strikes;
+  const auto stands = [&](const Strike& strike) { return state.now_ms < strike.until_ms; };
+  if (std::ranges::any_of(strikes.of(Strike::kMachine), stands))
+    return fmt::format("a machine to be mended: {}", strikes.last_reason({Strike::kMachine}));
   std::vector<std::string_view> names;
   for (const auto& [name, worker] : state.workers) {
     if (worker.in_service() && state.shrunk(worker) &&
-        (!job.note.shortages.empty() || job.failures.least_memory_bytes > 0))
+        (!job.note.shortages.empty() || job.note.strikes.least_memory_bytes() > 0))
       return fmt::format("other programs to give back the memory of {}", name);
     if (names.size() <= kNamesShown && !worker.in_service() && is_awaited(state, job, worker))
       names.push_back(names.size() < kNamesShown ? std::string_view(name) : "others");
   }
   const std::string absent =
       names.empty() ? "" : fmt::format(" (away, sick or drained: {})", fmt::join(names, ", "));
-  if (job.note.shortages.empty() || job.describing)
-    return fmt::format("another worker to be in service{}, as {}", absent, job.failures.why);
+  if (job.note.shortages.empty() || job.only_describes())
+    return fmt::format("another worker to be in service{}, as {}", absent,
+                       strikes.last_reason({Strike::kCharge, Strike::kTooSmall}));
   return fmt::format("more than {} to be in service{}", counted(state.in_service, "worker"), absent);
 }
 
@@ -168,76 +154,30 @@ bool is_awaited(const State& state, const JobEntry& job, const WorkerEntry& work
 }
 
 uint32_t deaths_under(const State& state, const JobEntry& job, const WorkerEntry& worker) {
-  const auto found = job.died.find(worker.name);
-  return found != job.died.end() && state.now_ms < found->second.until_ms ? found->second.times : 0;
+  return job.note.strikes.standing(Strike::kDeath, worker.name, state.now_ms);
 }
 
-Workers drained_workers_of(const State& state, const JobEntry& job) {
-  Workers found;
-  for (const MemberEntry& member : job.members) found.push_back(member.worker);
-  for (const auto& [name, holder] : job.holders) found.push_back(holder.worker);
-  std::erase_if(found,
-                [&](const WorkerEntry* worker) { return !worker->draining || state.excludes(job, *worker); });
-  return found;
-}
-
-// A group that is out of room shuns none for long. With --workers it may get any, so the smallest count.
-Workers sure_partners(const State& state, const JobEntry& job, size_t members) {
-  Workers found = serving_workers(state, job);
-  if (job.spec->workers > 0) {
-    const size_t places = job.spec->workers - std::min<size_t>(job.spec->workers, members);
-    std::ranges::reverse(found);
-    found.resize(std::min(places, found.size()));
-  }
-  return found;
+void sort_by_room(Workers& workers) {
+  std::ranges::sort(workers, {}, [](const WorkerEntry* worker) {
+    return std::pair(~worker->room_bytes, std::string_view(worker->name));
+  });
 }
 
 bool has_untried_room(const JobEntry& job, const Workers& workers) {
   uint64_t room_bytes = 0;
   for (const WorkerEntry* worker : workers) room_bytes += worker->room_bytes;
   const auto had_less = [&](const Shortage& shortage) { return shortage.room_bytes < room_bytes; };
-  return room_bytes > 0 && (job.describing || std::ranges::all_of(job.note.shortages, had_less));
-}
-
-// A search that has gone back will again be as large as it was.
-bool can_take_over(const JobEntry& job, const Workers& workers) {
-  uint64_t room_bytes = 0;
-  uint64_t memory_bytes = 0;
-  for (const WorkerEntry* worker : workers) {
-    room_bytes += worker->room_bytes;
-    memory_bytes += worker->memory_limit_bytes;
-  }
-  uint64_t largest_bytes = 0;  // Of those that would leave.
-  uint64_t leader_bytes = 0;
-  for (const MemberEntry& member : job.members) {
-    if (member.id == job.leader) leader_bytes = member.worker->room_bytes;
-    if (member.worker->draining) largest_bytes = std::max(largest_bytes, member.worker->memory_limit_bytes);
-  }
-  const uint64_t held_bytes = std::max(job.note.peak_bytes, job.note.earlier_bytes);
-  // As in search::needed_members(), which counts in workers of the leader's size.
-  const double usual_bytes = search::kWantedFill * static_cast<double>(memory_bytes + room_bytes) / 2;
-  const uint64_t too_little_bytes = (std::max(job.progress.needed_members, 1U) - 1) * leader_bytes;
-  return room_bytes > std::max(job.note.cramped_bytes, too_little_bytes) &&
-         usual_bytes >= static_cast<double>(held_bytes) &&
-         (4 * memory_bytes >= 3 * largest_bytes || kGrowthOnSmaller * held_bytes <= room_bytes);
-}
-
-bool can_be_served(const State& state, const JobEntry& job) {
-  Workers serving = serving_workers(state, job);
-  if (job.spec->workers > 0 && job.spec->workers < serving.size()) serving.resize(job.spec->workers);
-  return can_take_over(job, serving);
+  return room_bytes > 0 && (job.only_describes() || std::ranges::all_of(job.note.shortages, had_less));
 }
 
 void find_candidates(const State& state, JobEntry& job) {
   job.passed_over.clear();
   job.usable = state.in_service;
   job.stalled.clear();
-  if (job.failures.why.empty() && job.failures.faulty.empty() && job.note.shortages.empty() &&
-      job.died.empty() && (job.members.empty() || !state.unequal))
+  if (job.note.strikes.list.empty() && job.note.shortages.empty() && (job.members.empty() || !state.unequal))
     return;
-  const Workers all = workers_where(state, [&](const WorkerEntry& worker) {
-    return worker.in_service() && !job.failures.bar(worker, state.now_ms);
-  });
+  const Workers all = workers_where(
+      state, [&](const WorkerEntry& worker) { return worker.in_service() && !state.bars(job, worker); });
   Workers chosen = choose(state, job, all, 0);
   // If that leaves it with a worker that keeps dying, machines that failed it less often are the lesser evil.
   uint32_t deaths = 0;
@@ -250,7 +190,7 @@ void find_candidates(const State& state, JobEntry& job) {
 }
 
 bool is_too_large(const State& state, const JobEntry& job) {
-  if (job.note.shortages.empty() || job.describing) return false;
+  if (job.note.shortages.empty() || job.only_describes()) return false;
   Workers awaited =
       workers_where(state, [&](const WorkerEntry& worker) { return is_awaited(state, job, worker); });
   if (std::ranges::count(awaited, 0, &WorkerEntry::room_bytes) > 0) return false;
@@ -264,7 +204,7 @@ bool is_too_large(const State& state, const JobEntry& job) {
                     .room_bytes = worker->room_bytes - worker->memory_limit_bytes + usual_bytes});
   }
   std::erase_if(awaited, [&](const auto* worker) {
-    return worker->memory_limit_bytes < job.failures.least_memory_bytes;
+    return worker->memory_limit_bytes < job.note.strikes.least_memory_bytes();
   });
   return untried_group(job, awaited).empty();
 }

@@ -19,20 +19,11 @@ bool is_awaited(const State& state, const JobEntry& job, const WorkerEntry& work
 // How often the worker has lately died while it ran this job.
 uint32_t deaths_under(const State& state, const JobEntry& job, const WorkerEntry& worker);
 
-// The draining workers that the job is on, or may go back to.
-std::vector<const WorkerEntry*> drained_workers_of(const State& state, const JobEntry& job);
-
-// Workers in service with no more room than a group of so many draining ones would get, once it runs out.
-std::vector<const WorkerEntry*> sure_partners(const State& state, const JobEntry& job, size_t members);
+// The largest come first.
+void sort_by_room(std::vector<const WorkerEntry*>& workers);
 
 // Whether these workers have more room than any group that was too small for the job.
 bool has_untried_room(const JobEntry& job, const std::vector<const WorkerEntry*>& workers);
-
-// Whether these workers could take over from the job's members on draining ones.
-bool can_take_over(const JobEntry& job, const std::vector<const WorkerEntry*>& workers);
-
-// The same, for the best group that the workers in service could make.
-bool can_be_served(const State& state, const JobEntry& job);
 
 // Sets the job's `passed_over`, `usable` and `stalled`.
 void find_candidates(const State& state, JobEntry& job);

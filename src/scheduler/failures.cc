@@ -10,15 +10,14 @@
 namespace ringcheck::fleet {
 namespace {
 
-constexpr uint32_t kStrikesToRest = 3;
+constexpr uint32_t kJobsToRest = 3;
 constexpr int64_t kRestMs = 60'000;
-constexpr int64_t kFaultyMs = 5000;
 constexpr uint32_t kMostWorkersToTry = 8;  // A job with a bug may crash each, or search for hours on each.
 
 // A worker from an old roster may be of any size.
 bool may_suit(const State& state, const JobEntry& job, const WorkerEntry& worker) {
   const uint64_t bytes = state.shrunk(worker) ? worker.usual_memory_bytes : worker.memory_limit_bytes;
-  return bytes == 0 || bytes >= job.failures.least_memory_bytes;
+  return bytes == 0 || bytes >= job.note.strikes.least_memory_bytes();
 }
 
 // On how many a job must fail. Bad machines end their jobs early, and so are the ones that are free. But a
@@ -31,20 +30,19 @@ uint32_t workers_to_try(const State& state, const JobEntry& job) {
 
 void charge(State& state, JobEntry& job, const WorkerEntry& worker, std::string why) {
   ++job.note.crashes;
-  job.failures.workers.insert(worker.name);
-  job.failures.why = std::move(why);
-  job.failures.result = {};
+  job.note.strikes.add(Strike::kCharge, worker.name, std::move(why), state.now_ms);
+  job.unsound = {};
   state.unsaved.insert({Record::kNote, job.id()});
 }
 
 // Nothing that the group made is kept. The members whose own checks failed share the blame with the leader.
-void start_afresh(State& state, JobEntry& job, WorkerEntry& leader) {
+void start_afresh(State& state, JobEntry& job, WorkerEntry& leader, const std::string& why) {
   for (const MemberEntry& member : job.members) {
     const std::string& trouble = member.report.status.last_trouble;
-    if (!trouble.empty() && job.failures.why.ends_with(trouble))
-      job.failures.workers.insert(member.worker->name);
+    if (!trouble.empty() && why.ends_with(trouble))
+      job.note.strikes.add(Strike::kCharge, member.worker->name, why, state.now_ms);
   }
-  lose_member(state, job, leader, job.failures.why);
+  lose_member(state, job, leader, why);
   state.remove_members(job);
   state.forget_holders(job);
   state.note_outcome(job, std::nullopt);
@@ -67,26 +65,25 @@ void take_failure(State& state, JobEntry& job, WorkerEntry& worker, const TaskRe
     charge(state, job, worker, failed.why);
   } else if (failed.cause == Failed::kUnsound) {
     charge(state, job, worker, failed.why);
-    job.failures.result = failed.result;
-    return start_afresh(state, job, worker);
+    job.unsound = failed.result;
+    return start_afresh(state, job, worker, failed.why);
   } else if (!hemmed_in) {
-    job.failures.least_memory_bytes =
-        std::max(job.failures.least_memory_bytes, next_size_bytes(worker.memory_limit_bytes));
-    job.failures.why = failed.why;
+    job.note.strikes.add(Strike::kTooSmall, worker.name, failed.why, state.now_ms).needed_bytes =
+        next_size_bytes(worker.memory_limit_bytes);
   }
   lose_member(state, job, worker, failed.why);
 }
 
-void note_trouble(State& state, JobEntry& job, const std::string& what) {
-  job.failures.hopeless = job.note.troubled_ms > state.options.roster_expiry_ms;
+Strike& note_trouble(State& state, JobEntry& job, Strike::Cause cause, const WorkerEntry& worker,
+                     std::string what) {
+  if (job.note.troubled_ms > state.options.roster_expiry_ms) job.last_straw = what;
   job.note.troubled_ms = std::max<int64_t>(job.note.troubled_ms, 1);
   state.unsaved.insert({Record::kNote, job.id()});
-  job.failures.fault = what;
+  return job.note.strikes.add(cause, worker.name, std::move(what), state.now_ms);
 }
 
 void blame_machine(State& state, JobEntry& job, const WorkerEntry& worker, const std::string& why) {
-  job.failures.faulty[worker.name].renew(state.now_ms, kFaultyMs);
-  note_trouble(state, job, fmt::format("on {}, {}", worker.name, why));
+  note_trouble(state, job, Strike::kMachine, worker, fmt::format("on {}, {}", worker.name, why));
 }
 
 void charge_crash(State& state, JobEntry& job, const WorkerEntry& worker) {
@@ -94,18 +91,18 @@ void charge_crash(State& state, JobEntry& job, const WorkerEntry& worker) {
 }
 
 void acquit(State& state, JobEntry& job) {
-  for (const std::string& name : std::exchange(job.failures.workers, {})) {
-    const auto found = state.workers.find(name);
+  for (const Strike& charge : job.note.strikes.of(Strike::kCharge)) {
+    const auto found = state.workers.find(charge.worker);
     if (found == state.workers.end() || job.member_on(found->second) != nullptr) continue;
     WorkerEntry& worker = found->second;
-    if (!worker.rest_reason.empty() || ++worker.strikes < kStrikesToRest) continue;
-    worker.rest_until_ms = state.now_ms + (kRestMs << std::min(worker.strikes - kStrikesToRest, 6U));
+    if (!worker.rest_reason.empty() || ++worker.failed_jobs < kJobsToRest) continue;
+    worker.rest_until_ms = state.now_ms + (kRestMs << std::min(worker.failed_jobs - kJobsToRest, 6U));
     worker.rest_reason = fmt::format("{} jobs in a row failed here and not elsewhere; for job {}, {}",
-                                     worker.strikes, job.id(), job.failures.why);
+                                     worker.failed_jobs, job.id(), charge.why);
   }
-  job.failures = {.least_memory_bytes = job.failures.least_memory_bytes,
-                  .why = job.failures.least_memory_bytes > 0 ? job.failures.why : "",
-                  .faulty = std::move(job.failures.faulty)};
+  job.note.strikes.pass(Milestone::kNewLevel);
+  job.unsound = {};
+  job.last_straw.clear();
   if (std::exchange(job.note.crashes, 0) > 0) state.unsaved.insert({Record::kNote, job.id()});
 }
 
@@ -132,34 +129,34 @@ void check_health(State& state, WorkerEntry& worker) {
 }
 
 void check_failures(State& state, JobEntry& job) {
-  Failures& failures = job.failures;
-  if (failures.hopeless) {
+  if (!job.last_straw.empty()) {
     return state.give_up(
         job, fmt::format(
                  "Machines kept failing it for {} hours, in which it closed no new level; the last time, {}.",
-                 job.note.troubled_ms / 3'600'000, failures.fault));
+                 job.note.troubled_ms / 3'600'000, job.last_straw));
   }
-  if (failures.why.empty()) return;
+  const Strikes& strikes = job.note.strikes;
+  const size_t tried = strikes.of(Strike::kCharge).size();
+  job.has_untried = false;
+  if (tried == 0 && strikes.least_memory_bytes() == 0) return;
   const uint32_t limit = state.options.crash_limit;
   bool room = false;
-  failures.untried = false;
   for (const auto& [name, worker] : state.workers) {
     if (!is_awaited(state, job, worker) || !may_suit(state, job, worker)) continue;
     room = true;
     // While it has tries left, it takes them here rather than wait for a worker that is away, or do without
     // room that it needs.
-    failures.untried |= !failures.workers.contains(name) &&
-                        ((worker.in_service() && job.note.shortages.empty()) || job.note.crashes >= limit);
+    job.has_untried |= strikes.find(Strike::kCharge, name) == nullptr &&
+                       ((worker.in_service() && job.note.shortages.empty()) || job.note.crashes >= limit);
   }
-  if (failures.least_memory_bytes > 0 && !room && state.in_service > 0 && job.members.empty()) {
-    state.give_up(job, fmt::format("{}, and no worker has more", failures.why));
-  } else if (job.note.crashes >= limit &&
-             (failures.workers.size() >= workers_to_try(state, job) || !failures.untried)) {
-    if (!failures.result.json.empty()) return state.end(job, failures.result);
+  if (strikes.least_memory_bytes() > 0 && !room && state.in_service > 0 && job.members.empty()) {
+    state.give_up(job, fmt::format("{}, and no worker has more", strikes.last_reason({Strike::kTooSmall})));
+  } else if (job.note.crashes >= limit && (tried >= workers_to_try(state, job) || !job.has_untried)) {
+    if (!job.unsound.json.empty()) return state.end(job, job.unsound);
     state.give_up(job,
                   fmt::format("It failed {} times, on {} worker(s), without closing a new level; the last "
                               "time, {}. This is a fault in ringcheck or in all of those machines.",
-                              job.note.crashes, failures.workers.size(), failures.why));
+                              job.note.crashes, tried, strikes.last_reason({Strike::kCharge})));
   }
 }
 

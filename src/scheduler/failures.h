@@ -8,10 +8,11 @@ namespace ringcheck::fleet {
 
 // For a report with a failure.
 void take_failure(State& state, JobEntry& job, WorkerEntry& worker, const TaskReport& task);
-// A machine has failed the job. That ends it only once it has closed no new level for as long as an absent
-// worker stays registered.
-void note_trouble(State& state, JobEntry& job, const std::string& what);
-// The same, and the job keeps off that worker for a while.
+// A machine has failed the job, and gets a strike. That ends the job only once it has closed no new level for
+// as long as an absent worker stays registered.
+Strike& note_trouble(State& state, JobEntry& job, Strike::Cause cause, const WorkerEntry& worker,
+                     std::string what);
+// The same, for its disk or its children.
 void blame_machine(State& state, JobEntry& job, const WorkerEntry& worker, const std::string& why);
 // The job's code ended the worker's previous process.
 void charge_crash(State& state, JobEntry& job, const WorkerEntry& worker);

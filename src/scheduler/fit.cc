@@ -6,7 +6,9 @@
 #include <cmath>
 
 #include "scheduler/candidates.h"
+#include "scheduler/drains.h"
 #include "scheduler/failures.h"
+#include "scheduler/searches.h"
 
 namespace ringcheck::fleet {
 namespace {
@@ -39,16 +41,14 @@ bool drop_logs(State& state, WorkerEntry& worker, int64_t most_served_ms = INT64
   return true;
 }
 
-bool is_on_drained(const MemberEntry& member) { return member.worker->draining; }
-
 // A group without room makes no plan, and so releases nobody: those that were to leave must stay and help.
 bool call_back(JobEntry& job) {
   const bool may_grow = job.size() < std::min(job.wish(), job.usable);
   bool called = false;
   for (MemberEntry& member : job.members) {
-    if ((may_grow && !member.guest) || is_on_drained(member)) called |= std::exchange(member.leaving, false);
+    if ((may_grow && !member.guest) || member.drains()) called |= std::exchange(member.leaving, false);
   }
-  job.changed |= called;
+  if (called) job.mark_changed();
   return called;
 }
 
@@ -97,7 +97,7 @@ std::vector<Neighbour> lasting_neighbours(const State& state, const JobEntry& jo
   const bool overdue = job.exclusive_ms && state.now_ms - *job.exclusive_ms >= kLongestVisitMs;
   std::vector<Neighbour> found;
   for (const MemberEntry& member : job.members) {
-    if (member.leaving || !(overdue || is_on_drained(member))) continue;
+    if (member.leaving || !(overdue || member.drains())) continue;
     for (const JobEntry* other : member.worker->jobs()) {
       if (other != &job) found.push_back({other->id(), member.worker->name});
     }
@@ -119,9 +119,7 @@ void wait_for_neighbours(State& state, JobEntry& job) {
 
 void take_shortage(State& state, JobEntry& job) {
   // A guest is about to get workers of its own, or to be set aside.
-  const auto visits = [](const auto& member) {
-    return member.guest && !member.leaving && !is_on_drained(member);
-  };
+  const auto visits = [](const auto& member) { return member.guest && !member.leaving && !member.drains(); };
   if (std::ranges::any_of(job.members, visits)) return;
   const auto size = static_cast<uint32_t>(std::ranges::count(job.members, false, &MemberEntry::leaving));
   job.note.too_few = std::max(job.note.too_few, size);
@@ -147,18 +145,6 @@ void take_shortage(State& state, JobEntry& job) {
   state.remove_members(job);
 }
 
-// A job that no worker in service can take would wait for the drain, and the drain for the job. It goes back
-// once those workers are idle, so that jobs do not crowd them, and not if it has been found too large there
-// together with those that would join it.
-bool must_return_to_drained(const State& state, const JobEntry& job) {
-  if (!job.members.empty() || job.usable > 0) return false;
-  std::vector<const WorkerEntry*> group = drained_workers_of(state, job);
-  const auto is_idle = [](const WorkerEntry* worker) { return worker->jobs().empty(); };
-  if (group.empty() || !std::ranges::all_of(group, is_idle)) return false;
-  for (const WorkerEntry* partner : sure_partners(state, job, group.size())) group.push_back(partner);
-  return has_untried_room(job, group);
-}
-
 std::string too_large_reason(const State& state, const JobEntry& job) {
   const auto absent = std::ranges::count_if(
       state.workers, [](const auto& entry) { return entry.second.present && !entry.second.in_service(); });
@@ -173,38 +159,6 @@ std::string too_large_reason(const State& state, const JobEntry& job) {
 
 }  // namespace
 
-bool can_leave_drained(const JobEntry& job) {
-  std::vector<const WorkerEntry*> staying;
-  for (const MemberEntry& member : job.members) {
-    if (member.stays()) staying.push_back(member.worker);
-  }
-  return can_take_over(job, staying);
-}
-
-void stay_on_drained(State& state, JobEntry& job) {
-  for (const auto& [name, holder] : std::map(job.holders)) {
-    WorkerEntry& worker = *holder.worker;
-    if (worker.draining && !state.excludes(job, worker) && (job.members.empty() || !job.describing))
-      state.add_member(job, worker);
-  }
-  if (!job.members.empty() && can_be_served(state, job)) state.remove_members(job);
-}
-
-// A worker that stays is never told to forget the job, so any scheduler hears that it has had it.
-void begin_next_search(State& state, JobEntry& job, std::vector<uint8_t> stage) {
-  state.begin_stage(job, std::move(stage));
-  check_last_workers(state, job);
-}
-
-void check_last_workers(State& state, JobEntry& job) {
-  if (!job.between_searches) return;
-  if (job.members.empty()) stay_on_drained(state, job);
-  job.between_searches = job.members.empty();
-  for (const auto& [name, holder] : std::map(job.holders)) {
-    if (holder.worker->draining || !job.between_searches) state.forget(job, *holder.worker);
-  }
-}
-
 void check_fit(State& state, JobEntry& job) {
   const double filled = static_cast<double>(job.progress.group_memory_bytes) /
                         (kMemoryFill * static_cast<double>(std::max<uint64_t>(state.memory_bytes, 1)));
@@ -216,27 +170,26 @@ void check_fit(State& state, JobEntry& job) {
   // A lone member has no keeper, so its checkpoints go with it.
   if (job.keeps_falling_back()) peak = std::max(peak, 2U);
   if (job.size() >= job.wish() && job.size() < job.usable &&
-      std::ranges::any_of(job.members, is_on_drained) && !can_leave_drained(job)) {
+      std::ranges::any_of(job.members, &MemberEntry::drains) && !can_leave_drained(state, job)) {
     peak = job.size() + 1;
   }
   const auto is_crowded = [](const MemberEntry& member) {
     return !member.leaving && member.worker->guests.size() + (member.worker->resident != nullptr ? 1 : 0) > 1;
   };
   if (std::ranges::any_of(job.members, is_crowded)) job.crowded_until_ms = state.now_ms + kCrowdedMs;
-  if (job.is_in(MemberPhase::kNeedsRoom) && !job.suspending) {
+  if (job.is_in(MemberPhase::kNeedsRoom) && job.phase != Phase::kSuspending && !job.found) {
     take_shortage(state, job);
     find_candidates(state, job);
   }
-  if (must_return_to_drained(state, job)) {
-    stay_on_drained(state, job);
-    find_candidates(state, job);
-  }
+  if (return_to_drained(state, job)) find_candidates(state, job);
   wait_for_neighbours(state, job);
   // While new names keep coming, a cluster is starting.
   if (job.members.empty() && job.usable == 0 &&
       state.now_ms - state.registered_ms >= state.options.silence_ms && is_too_large(state, job)) {
     if (job.note.stage_if_too_large.empty()) return state.give_up(job, too_large_reason(state, job));
-    begin_next_search(state, job, job.note.stage_if_too_large);
+    peak = 1;
+    job.progress = {};
+    begin_search(state, job, job.note.stage_if_too_large);
   }
 }
 

@@ -14,20 +14,6 @@ namespace ringcheck::fleet {
 // large.
 void check_fit(State& state, JobEntry& job);
 
-// Whether the job can do without its members on draining workers.
-bool can_leave_drained(const JobEntry& job);
-
-// For a job with no group. It is given no draining worker, so it goes back to those among its holders, unless
-// the workers in service could take over.
-void stay_on_drained(State& state, JobEntry& job);
-
-// As State::begin_stage, and then the above.
-void begin_next_search(State& state, JobEntry& job, std::vector<uint8_t> stage);
-
-// Until a job's next search has a group, the workers of its last one stay its holders, since any of them may
-// yet be drained. This takes the job back to those that are, or lets them go.
-void check_last_workers(State& state, JobEntry& job);
-
 // If the worker's disk is nearly full and a job runs there, deletes the logs of one that is set aside.
 void check_disk(State& state, WorkerEntry& worker);
 

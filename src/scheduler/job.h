@@ -7,6 +7,7 @@
 
 #include "base/reach.h"
 #include "language/program.h"
+#include "scheduler/worker_identity.h"
 
 namespace ringcheck {
 
@@ -22,6 +23,7 @@ struct JobSpec {
   uint32_t workers = 0;        // The size of its group; 0 leaves that to the scheduler.
   bool exhaustive = false;     // Only the breadth-first search of all merged steps.
   std::vector<uint8_t> stage;  // Which of its searches is due, as a StageNote of job/stage.h.
+  uint32_t attempt = 0;        // How often it has begun again because one of its workers was revoked.
 };
 
 // How a job ended.
@@ -32,6 +34,9 @@ struct JobResult {
   std::vector<uint8_t> next_stage;
   std::vector<uint8_t> stage_if_too_large;  // The search to try if that one does not fit, if any.
   Reach whole;  // If that one is of a part, how far the whole has been searched; otherwise 0.
+  // The scheduler fills these in.
+  std::vector<WorkerIdentity> searched_by;  // Every worker that has had a part in any of its searches.
+  uint32_t attempt = 0;
 };
 
 }  // namespace ringcheck

@@ -1,14 +1,17 @@
 #include "scheduler/protocol.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <xxhash.h>
 
 #include "base/build_id.h"
 #include "base/error.h"
 #include "base/wire.h"
+#include "net/secrets.h"
 
 namespace ringcheck::fleet {
 namespace {
+
+constexpr size_t kIdBytes = 10;
 
 std::vector<uint8_t> frame_of(const std::string& bytes) { return {bytes.begin(), bytes.end()}; }
 
@@ -23,9 +26,14 @@ T message_in(std::span<const uint8_t> frame) {
 
 std::string identity_of(const JobSpec& job) {
   const std::string bytes = wire::encode(std::string(build_id()), job.variant, job.max_states, job.max_depth,
-                                         job.exhaustive, job.stage);
+                                         job.exhaustive, job.stage, job.attempt);
   const XXH128_hash_t hash = XXH3_128bits(bytes.data(), bytes.size());
   return fmt::format("{:016x}{:016x}", hash.high64, hash.low64);
+}
+
+WorkerIdentity identity_of(const Hello& hello) {
+  const std::vector<uint8_t> hash = frame_of(net::keyed_hash(hello.secret, "worker id").substr(0, kIdBytes));
+  return {hello.name, fmt::format("{:02x}", fmt::join(hash, ""))};
 }
 
 std::vector<uint8_t> encode(const FromWorker& message) { return frame_of(wire::encode(message)); }

@@ -25,8 +25,8 @@ using LinkId = uint64_t;    // Never 0.
 inline constexpr int64_t kBeatMs = 1000;
 inline constexpr int64_t kLeaderBeatMs = 250;
 
-// A hash of a job's variant, limits and stage, and this build. A wiped cluster uses job ids again, so a
-// search or a result belongs to a job only if this matches too.
+// A hash of a job's variant, limits, stage and attempt, and this build. A wiped cluster uses job ids again,
+// so a search or a result belongs to a job only if this matches too.
 std::string identity_of(const JobSpec& job);
 
 // A member cannot go on, for a reason that may be its machine's.
@@ -83,9 +83,12 @@ struct Hello {
   std::vector<JobId> crashed_in;  // The job, if any, whose code ended this worker's previous process.
   Report report;
   bool overflows = true;  // Its searches can move states to its disk.
-  uint64_t most_memory_bytes =
-      0;  // What it would take if no other program held any; 0 if its limit is fixed.
+  // What it would take if no other program held any; 0 if its limit is fixed.
+  uint64_t most_memory_bytes = 0;
+  std::string secret;  // Its own, which only coordinators see.
 };
+
+WorkerIdentity identity_of(const Hello& hello);
 
 // Sent again after each Hello, until a Forget.
 struct Finished {
@@ -175,6 +178,7 @@ struct Forget {
 // Why the scheduler turns this worker away. It may say Hello again later.
 struct Refusal {
   std::string reason;
+  bool revoked = false;  // Nothing that it holds will be wanted again.
 };
 
 using ToWorker = std::variant<Beat, Start, Assign, Stop, Forget, Refusal>;

@@ -15,27 +15,35 @@ constexpr int64_t kWarmUpMs = 2000;     // For suspicion of a member that was co
 constexpr int64_t kCalmExtraMs = 4600;  // Sits out 12 s, and still replaces a member within 15 s.
 constexpr int64_t kDeadlockMs = 20'000;
 constexpr size_t kMostWorkersWithRetired = 4000;  // The roster is one value in the store.
-constexpr int64_t kExclusionMs = 30'000;
 constexpr int64_t kLossesKeptMs = 600'000;
+
+// The deaths of this process, or of all, are no longer evidence against the job.
+void discount_deaths(State& state, JobEntry& job, std::optional<WorkerId> process) {
+  for (Strike& death : job.note.strikes.of(Strike::kDeath)) {
+    if (death.process == 0 || death.process != process.value_or(death.process)) continue;
+    death.process = 0;
+    state.unsaved.insert({Record::kNote, job.id()});
+  }
+}
 
 // By chance, a death strikes a group of a quarter of the fleet one time in four, and 13 in a row do so less
 // than one time in ten million. Workers that die together count once.
 void charge_death(State& state, const WorkerEntry& worker) {
   for (auto& [id, job] : state.jobs) {
-    auto& deaths = job.note.deaths;
     if (job.member_on(worker) == nullptr) {
-      if (!std::exchange(deaths, {}).empty()) state.unsaved.insert({Record::kNote, id});
+      discount_deaths(state, job, std::nullopt);
       continue;
     }
-    Deaths& died = job.died[worker.name];
-    died = {died.times + 1, state.now_ms + kLossesKeptMs + state.elapsed_ms(job)};
-    note_trouble(state, job, fmt::format("{} died", worker.name));
-    if (!job.changed && 4 * job.members.size() <= state.present) deaths[worker.name] = worker.id;
-    if (deaths.size() < state.options.death_limit) continue;
+    Strike& death = note_trouble(state, job, Strike::kDeath, worker, fmt::format("{} died", worker.name));
+    death.until_ms += state.elapsed_ms(job);
+    if (!job.changed() && 4 * job.members.size() <= state.present) death.process = worker.id;
+    const auto deaths = std::ranges::count_if(job.note.strikes.of(Strike::kDeath),
+                                              [](const Strike& each) { return each.process != 0; });
+    if (deaths < state.options.death_limit) continue;
     state.give_up(job,
                   fmt::format("{} workers in a row died while they ran it, before it closed a new level, and "
                               "no other worker did.",
-                              deaths.size()));
+                              deaths));
   }
 }
 
@@ -95,7 +103,7 @@ int64_t patience_ms(const State& state, const JobEntry& job) {
   const int64_t usual_ms = state.options.silence_ms;
   const auto for_work_ms = static_cast<int64_t>(std::min(job.progress.redo_s * 1000 / 4, 4.0 * usual_ms));
   const int64_t longer_ms = std::max(for_work_ms, state.losses.empty() ? usual_ms + kCalmExtraMs : 0);
-  return job.note.large && longer_ms > usual_ms ? longer_ms : 0;
+  return job.is_large() && longer_ms > usual_ms ? longer_ms : 0;
 }
 
 void lose_member(State& state, JobEntry& job, WorkerEntry& worker, const std::string& cause) {
@@ -103,14 +111,14 @@ void lose_member(State& state, JobEntry& job, WorkerEntry& worker, const std::st
   state.recoveries.push_front({{job.id(), worker.name, cause}, state.now_ms});
   if (state.recoveries.size() > kRecoveriesKept) state.recoveries.pop_back();
   ++state.recoveries_total;
-  if (!job.changed) {
+  if (!job.changed()) {
     ++job.note.recoveries;
     ++job.setbacks;
     job.setback_ms = state.now_ms;
   }
   state.unsaved.insert({Record::kNote, job.id()});
   state.remove_member(job, worker);
-  job.shaken = true;
+  job.mark_changed(GroupChange::kLoss);
 }
 
 void lose_worker(State& state, WorkerEntry& worker, Loss loss, const std::string& cause) {
@@ -126,17 +134,14 @@ void lose_worker(State& state, WorkerEntry& worker, Loss loss, const std::string
 
   for (JobEntry* job : worker.jobs()) {
     lose_member(state, *job, worker, cause);
-    if (job->members.empty()) job->inherited = true;
+    if (job->members.empty()) state.enter(*job, Phase::kGathering);
   }
   if (!worker.draining) state.losses.push_back({worker.id, state.now_ms});
 }
 
 void refund_loss(State& state, WorkerId worker) {
   std::erase_if(state.losses, [&](const PastLoss& loss) { return loss.worker == worker; });
-  for (auto& [id, job] : state.jobs) {
-    if (std::erase_if(job.note.deaths, [&](const auto& death) { return death.second == worker; }) > 0)
-      state.unsaved.insert({Record::kNote, id});
-  }
+  for (auto& [id, job] : state.jobs) discount_deaths(state, job, worker);
 }
 
 void check_workers(State& state) {
@@ -189,13 +194,15 @@ void check_suspects(State& state, JobEntry& job) {
     const MemberEntry& member = culprit(state, job, open);
     std::erase_if(open, [&](const Accusation& a) { return a.first == member.id || a.second == member.id; });
     // One that nobody hears has no link at fault, and is welcome back with its logs.
-    if (!state.silent(*member.worker)) job.excluded[member.worker->name].renew(state.now_ms, kExclusionMs);
-    lose_member(state, job, *member.worker, "it and other members could not reach each other");
+    const std::string why = "it and other members could not reach each other";
+    if (!state.silent(*member.worker))
+      job.note.strikes.add(Strike::kCutOff, member.worker->name, why, state.now_ms);
+    lose_member(state, job, *member.worker, why);
   }
 }
 
 void check_deadlock(State& state, JobEntry& job) {
-  if (job.changed) return;  // The rest may have been waiting for a member that has just been taken out.
+  if (job.changed()) return;  // The rest may have been waiting for a member that has just been taken out.
   const auto waits = [&](const MemberEntry& member) {
     return member.report.term == job.term && member.report.status.suspects.empty() &&
            !state.quiet(*member.worker) && member.report.idle_ms > kDeadlockMs << std::min(job.evictions, 6U);

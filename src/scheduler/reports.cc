@@ -6,8 +6,9 @@
 #include <bit>
 
 #include "scheduler/failures.h"
-#include "scheduler/fit.h"
 #include "scheduler/repair.h"
+#include "scheduler/revoking.h"
+#include "scheduler/searches.h"
 
 namespace ringcheck::fleet {
 namespace {
@@ -36,11 +37,10 @@ void take_progress(State& state, JobEntry& job, const MemberStatus& status) {
     note.best_levels = std::max(note.best_levels, status.closed_levels);
     note.best_traced = std::max(note.best_traced, status.traced_steps);
     acquit(state, job);
-    note.deaths.clear();
     job.retried_room_bytes = 0;
     note.troubled_ms = 0;
     job.evictions = job.setbacks = 0;
-    if (status.term == job.term && !job.changed) state.forget_holders(job);
+    if (status.term == job.term && !job.changed()) state.forget_holders(job);
   }
   state.urgent |= status.needed_members > job.progress.needed_members || status.phase != job.progress.phase;
   // A leader that has not yet closed a level knows nothing of the job's size.
@@ -53,13 +53,14 @@ void take_progress(State& state, JobEntry& job, const MemberStatus& status) {
   if (std::bit_width(status.group_memory_bytes) > std::bit_width(note.peak_bytes) && note.large)
     state.unsaved.insert({Record::kNote, job.id()});
   note.peak_bytes = std::max(note.peak_bytes, status.group_memory_bytes);
-  if (status.level_work_s == 0) {
-    job.progress.level_work_s = before.level_work_s;
+  // Until it has caught up with the search before, that one is the better guide.
+  if (status.level_work_s == 0 || status.states < job.earlier_states) {
+    job.progress.level_work_s = std::max(status.level_work_s, before.level_work_s);
     job.progress.ahead_s = before.ahead_s;
     job.progress.useful_members = std::max(status.useful_members, before.useful_members);
   }
   sample_level(job, status);
-  if (job.progress_term != job.term || job.changed) return;
+  if (job.progress_term != job.term || job.changed()) return;
   for (const MemberId id : status.released) {
     if (const MemberEntry* member = job.member(id); member != nullptr && member->leaving) {
       WorkerEntry& worker = *member->worker;
@@ -82,7 +83,7 @@ void take_member_report(State& state, JobEntry& job, MemberEntry& member, const 
 void take_task(State& state, WorkerEntry& worker, const TaskReport& task) {
   JobEntry* job = state.find(task.job);
   if (job == nullptr) return state.order(worker, Forget{task.job});
-  if (job->identity != task.identity) {
+  if (job->note.identity != task.identity) {
     if (job->member_on(worker) != nullptr) return;
     // It may be a later search, whose note was not saved. The job may need this worker even if it drains.
     state.order(worker, Stop{task.job});
@@ -110,7 +111,7 @@ void resume_members(State& state, WorkerEntry& worker, const Report& report) {
   state.dismiss_recruit(worker);
   for (JobEntry* job : worker.jobs()) {
     const auto task = std::ranges::find(report.tasks, job->member_on(worker)->id, &TaskReport::member);
-    job->changed |= task == report.tasks.end() || task->term != job->term;
+    if (task == report.tasks.end() || task->term != job->term) job->mark_changed();
   }
 }
 
@@ -163,6 +164,8 @@ void take_size(State& state, WorkerEntry& worker, const Grown& size) {
 }
 
 WorkerEntry* take_hello(State& state, LinkId link, const Hello& hello) {
+  const WorkerIdentity identity = identity_of(hello);
+  if (turn_away(state, link, identity)) return nullptr;
   const auto [entry, added] = state.workers.try_emplace(hello.name);
   WorkerEntry& worker = entry->second;
   if (worker.present && worker.id != hello.id) {
@@ -176,6 +179,7 @@ WorkerEntry* take_hello(State& state, LinkId link, const Hello& hello) {
   if (worker.link != 0 && worker.link != link) state.host.close(worker.link);
   if (added) worker.served_ms = state.registered_ms = state.now_ms;
   worker.name = hello.name;
+  worker.lasting_id = identity.id;
   worker.address = hello.address;
   if (!state.shrunk(worker)) {
     worker.usual_memory_bytes = worker.memory_limit_bytes;
@@ -228,17 +232,21 @@ void take_report(State& state, WorkerEntry& worker, const Report& report) {
 
 void take_outcome(State& state, const WorkerEntry& worker, Searched searched) {
   JobEntry* job = state.find(searched.job);
-  if (job == nullptr || job->identity != searched.identity || job->result || job->found) return;
+  if (job == nullptr || job->note.identity != searched.identity || job->result || job->found) return;
   if (MemberEntry* member = job->member_on(worker)) member->report.searched = true;
   state.note_finding(*job, searched.finding);
   job->progress.closed_levels = std::max(job->progress.closed_levels, searched.outcome.depth + 1);
   job->progress.states = std::max(job->progress.states, searched.outcome.states);
+  job->note.searched_by.insert(worker.identity());
   state.note_outcome(*job, std::move(searched.outcome));
+  if (job->members.empty() || job->phase == Phase::kDescribing) return;
+  state.dismiss_recruits(*job);
+  state.enter(*job, Phase::kConcluding);
 }
 
 void take_early_trace(State& state, Sighted sighted) {
   JobEntry* job = state.find(sighted.job);
-  if (job == nullptr || job->identity != sighted.identity || job->result) return;
+  if (job == nullptr || job->note.identity != sighted.identity || job->result) return;
   job->early_trace = std::move(sighted.result);
   state.unsaved.insert({Record::kEarlyTrace, sighted.job});
 }
@@ -247,18 +255,19 @@ void take_early_trace(State& state, Sighted sighted) {
 void take_result(State& state, WorkerEntry& worker, Finished finished) {
   JobEntry* job = state.find(finished.job);
   if (job == nullptr) return state.order(worker, Forget{finished.job});
-  if (job->identity != finished.identity) return;
-  worker.strikes = 0;
+  if (job->note.identity != finished.identity) return;
+  worker.failed_jobs = 0;
+  job->note.searched_by.insert(worker.identity());
   acquit(state, *job);
   if (finished.result.next_stage.empty()) {
     state.end(*job, std::move(finished.result));
     state.add_holder(*job, worker);
   } else if (!job->result) {
-    state.add_holder(*job, worker);
+    if (job->member_on(worker) == nullptr) state.add_holder(*job, worker);
     if (!finished.result.trace.empty())
       take_early_trace(state,
                        {finished.job, finished.identity, {finished.result.json, finished.result.trace}});
-    begin_next_search(state, *job, std::move(finished.result.next_stage));
+    begin_search(state, *job, std::move(finished.result.next_stage));
     job->note.whole = finished.result.whole;
     job->note.stage_if_too_large = std::move(finished.result.stage_if_too_large);
   }

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "scheduler/fit.h"
+#include "scheduler/drains.h"
 #include "scheduler/trials.h"
 
 namespace ringcheck::fleet {
@@ -25,13 +25,8 @@ uint32_t short_of(const JobEntry& job, uint32_t workers) {
 bool is_counted_on(const State& state, const WorkerEntry& worker) {
   return std::ranges::any_of(worker.holds, [&](JobId id) {
     const JobEntry& job = state.jobs.at(id);
-    return !job.result && (job.inherited || job.holders.at(worker.name).running);
+    return !job.result && (job.phase == Phase::kGathering || job.holders.at(worker.name).running);
   });
-}
-
-// Its search has stopped or has hardly begun, so more members cost it no further move.
-bool is_forming(const JobEntry& job) {
-  return job.shaken || job.progress.phase == MemberPhase::kNeedsRoom || job.members.empty();
 }
 
 // A job is expected to go on for at least as long again as it has run. Moves that follow each other closely,
@@ -51,12 +46,16 @@ class Resizer {
   Resizer(State& state, const std::vector<Allotment>& shares) : state_(state) {
     for (const Allotment& share : shares) {
       JobEntry& job = *share.job;
-      if (job.suspending || (share.need == 0 && !job.borrows)) {
+      if (job.phase == Phase::kBorrowing && !share.borrows) state.enter(job, Phase::kOutgrown);
+      if (job.phase == Phase::kConcluding) {
+        if (share.need == 0) state.keep_only_leader(job);
+      } else if (job.phase == Phase::kSuspending || (share.need == 0 && !share.borrows)) {
         set_aside(job);
       } else if (share.need > 0) {
         running_.push_back(share);
-      } else if (job.members.empty()) {
-        add_guests(state, job, 1);
+      } else {
+        if (job.members.empty()) add_guests(state, job, 1);
+        if (!job.members.empty()) state.enter(job, Phase::kBorrowing);
       }
     }
     for (auto& [name, worker] : state.workers) {
@@ -92,6 +91,15 @@ class Resizer {
   }
 
  private:
+  bool is_stopped(const JobEntry& job) const {
+    return job.change == GroupChange::kLoss || stopped_.contains(job.id());
+  }
+
+  // Its search has stopped or has hardly begun, so more members cost it no further move.
+  bool is_forming(const JobEntry& job) const {
+    return is_stopped(job) || job.progress.phase == MemberPhase::kNeedsRoom || job.members.empty();
+  }
+
   // Whether adding this free worker to a group would speed it up.
   bool swift(const WorkerEntry& worker) const { return !state_.slow(worker) && worker.guests.empty(); }
 
@@ -121,17 +129,20 @@ class Resizer {
 
   // A job that has nowhere else to go stays on draining workers.
   void set_aside(JobEntry& job) {
-    if (job.members.empty() || (!job.suspending && (job.usable == 0 || state_.regrouping()))) return;
-    if (!std::exchange(job.suspending, true)) {
+    const bool suspending = job.phase == Phase::kSuspending;
+    if (job.members.empty() || (!suspending && (job.usable == 0 || state_.regrouping()))) return;
+    if (!suspending) {
+      state_.enter(job, Phase::kSuspending);
       state_.host.log(fmt::format("job {} is set aside at {} states", job.id(), job.progress.states));
       state_.dismiss_recruits(job);
-      job.changed = true;
+      job.mark_changed();
     } else if (job.is_in(MemberPhase::kSuspended) && job.progress.redo_s > 0 && job.note.admitted != 1) {
       // It goes to the head of the line instead, and from there cannot be spared again.
       state_.host.log(fmt::format("job {} goes on, as its disks have no room for it", job.id()));
       job.note.admitted = 1;
-      job.suspending = false;
-      job.changed = state_.urgent = true;
+      state_.enter(job, job.has_own_workers() ? Phase::kRunning : Phase::kOutgrown);
+      job.mark_changed();
+      state_.urgent = true;
       return;
     } else if (job.is_in(MemberPhase::kSuspended) || job.is_in(MemberPhase::kNeedsRoom) || overdue(job)) {
       return state_.remove_members(job);
@@ -141,7 +152,7 @@ class Resizer {
   }
 
   bool overdue(const JobEntry& job) const {
-    return !job.changed && state_.now_ms - job.assigned_ms > kLongestLeavingMs;
+    return !job.changed() && state_.now_ms - job.assigned_ms > kLongestLeavingMs;
   }
 
   // Workers that are free are kept for a job until it can have all that it lacks, and so make one move.
@@ -151,8 +162,8 @@ class Resizer {
         job.members, [](const auto& m) { return m.leaving && !m.guest && !m.worker->draining; });
     const uint32_t lack = short_of(job, share.need);
     if (lack == 0) return;
-    if (lack <= spare() || (job.shaken && job.size() > 0)) {
-      job.shaken |= !job.runs();
+    if (lack <= spare() || (is_stopped(job) && job.size() > 0)) {
+      if (!job.runs()) stopped_.insert(job.id());
       // It is cheapest to go on where its states are, even if that is on more workers than it needs.
       take(job, job.spec->workers > 0 ? lack : spare(), [&](const auto& w) { return has_part(job, w); });
       // A borrowed core is better than a slow one.
@@ -175,13 +186,14 @@ class Resizer {
                                    [&](const auto& member) { return !member.guest && suits(member.worker); });
     };
     int64_t lack = int64_t{short_of(job, running_[place].need)} - std::ranges::count_if(free_, suits);
-    for (const auto& [id, other] : state_.jobs) lack -= other.suspending ? held_by(other) : 0;
+    for (const auto& [id, other] : state_.jobs)
+      lack -= other.phase == Phase::kSuspending ? held_by(other) : 0;
     for (size_t last = running_.size() - 1; last > place && lack > 0; --last) {
       JobEntry& other = *running_[last].job;
       if (held_by(other) == 0) continue;
       lack -= held_by(other);
       set_aside(other);
-      if (other.suspending) running_.erase(running_.begin() + static_cast<ptrdiff_t>(last));
+      if (other.phase == Phase::kSuspending) running_.erase(running_.begin() + static_cast<ptrdiff_t>(last));
     }
   }
 
@@ -193,7 +205,7 @@ class Resizer {
     const auto may_be_swift = [&](const WorkerEntry& worker) {
       return swift(worker) || (worker.guests.empty() && worker.times_slow <= 2);
     };
-    if (job.shaken && job.peak_workers <= 1)
+    if (is_stopped(job) && job.peak_workers <= 1)
       take(job, std::min(short_of(job, share.target), spare()), may_be_swift);
     const uint32_t step = std::min(short_of(job, share.target), spare_and_swift());
     const bool recruiting = !job.recruits.empty() && job.recruited_ms == state_.now_ms;
@@ -218,7 +230,8 @@ class Resizer {
     }
     for (auto member = job.members.rbegin(); member != job.members.rend() && size > share.target; ++member) {
       if (!member->stays() || member->id == job.leader) continue;
-      member->leaving = job.changed = true;
+      member->leaving = true;
+      job.mark_changed();
       --size;
       ++coming_;
     }
@@ -235,9 +248,10 @@ class Resizer {
       state_.mark_slow(*job.member(id)->worker);
       if (job.progress.level_work_s > kShortLevelS * job.size()) continue;
       if (job.size() > job.need() && spare_and_swift() == 0) {
-        job.member(id)->leaving = job.changed = true;
+        job.member(id)->leaving = true;
+        job.mark_changed();
       } else if (spare_and_swift() > 0) {
-        job.shaken = true;
+        stopped_.insert(job.id());
         const uint32_t size = job.size();
         take_swift(job, 1);
         job.member(id)->leaving = job.size() > size;
@@ -275,10 +289,10 @@ class Resizer {
       state_.remove_member(job, worker);
       state_.remove_holder(job, worker);
     }
-    const bool drains = can_leave_drained(job);
+    const bool drains = job.runs() && can_leave_drained(state_, job);
     for (MemberEntry& member : job.members) {
       const bool spared = member.worker->draining ? drains : member.guest && size >= share.need;
-      if (spared && !std::exchange(member.leaving, true)) job.changed = true;
+      if (spared && !std::exchange(member.leaving, true)) job.mark_changed();
     }
     const auto blocks = [](const MemberEntry& member) { return member.leaving && !member.guest; };
     if (lacking_ > free_.size() && overdue(job) && std::ranges::any_of(job.members, blocks)) {
@@ -289,6 +303,7 @@ class Resizer {
 
   State& state_;
   std::vector<Allotment> running_;
+  std::set<JobId> stopped_;         // The jobs whose searches this plan stops anyway.
   std::vector<WorkerEntry*> free_;  // The best are first.
   uint32_t coming_ = 0;             // Workers that are leaving their groups.
   uint32_t lacking_ = 0;            // Workers that jobs need and have not got.

@@ -1,25 +1,32 @@
 #include "scheduler/saver.h"
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 
 namespace ringcheck {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Reach, states, depth)
-}
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorkerIdentity, name, id)
+}  // namespace ringcheck
 
 namespace ringcheck::fleet {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Shortage, room_bytes, least_memory_bytes, held_bytes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Strike, cause, worker, why, times, serial, until_ms,
+                                                needed_bytes, process)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Strikes, list)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobNote, large, admitted, group_size, peak_need, too_few,
-                                                best_levels, best_traced, crashes, deaths, recoveries,
+                                                best_levels, best_traced, crashes, strikes, recoveries,
                                                 served_ms, elapsed_ms, stage, identity, peak_bytes,
                                                 cramped_bytes, shortages, troubled_ms, finding, found,
-                                                stage_if_too_large, earlier_bytes, whole)
+                                                stage_if_too_large, earlier_bytes, whole, attempt,
+                                                searched_by)
 
 namespace {
 
 constexpr int kSavedFormat = 1;
 constexpr uint32_t kWritesInFlight = 32;
 constexpr uint32_t kNotesInFlight = 4;
+constexpr ptrdiff_t kAwaitedNotesInFlight = 16;
 constexpr int64_t kRetryMs = 250;
 constexpr int64_t kNoteGapMs = 1000;
 constexpr int64_t kWaitsGapMs = 60'000;
@@ -27,14 +34,23 @@ constexpr size_t kSavedKept = 100'000;
 
 }  // namespace
 
-JobNote Saver::read_note(const std::string& note) {
-  if (note.empty()) return {};
+// Schedulers share no clock, so a saved strike has the time that is left.
+JobNote Saver::read_note(const std::string& text) const {
+  if (text.empty()) return {};
   try {
-    const auto json = nlohmann::json::parse(note);
-    return json.at("format") == kSavedFormat ? json.get<JobNote>() : JobNote{};
+    const auto json = nlohmann::json::parse(text);
+    if (json.at("format") != kSavedFormat) return {};
+    JobNote note = json.get<JobNote>();
+    for (Strike& strike : note.strikes.list) strike.until_ms += state_.now_ms;
+    return note;
   } catch (const nlohmann::json::exception&) {
     return {};
   }
+}
+
+bool Saver::lately_saved(const JobSpec& job) const {
+  const auto found = saved_.find(job.id);
+  return found != saved_.end() && job.attempt <= found->second;
 }
 
 void Saver::load_roster(const std::string& roster) {
@@ -45,6 +61,7 @@ void Saver::load_roster(const std::string& roster) {
     for (const auto& row : json.at("workers")) {
       WorkerEntry worker{.name = row.at(0), .address = row.at(1), .draining = row.at(2)};
       const auto more = row.size() > 3 ? row.at(3) : nlohmann::json::object();
+      worker.lasting_id = more.value("id", "");
       worker.memory_limit_bytes = more.value("memory", uint64_t{0});
       worker.room_bytes = more.value("room", uint64_t{0});
       worker.usual_memory_bytes = more.value("usual", uint64_t{0});
@@ -62,7 +79,11 @@ void Saver::load_roster(const std::string& roster) {
 
 SchedulerStore::Done Saver::track(Record record) {
   in_flight_.insert(record);
-  return [this, alive = std::weak_ptr(alive_), record, drain_changes = state_.drain_changes](WriteFate fate) {
+  const JobEntry* written = state_.find(record.job);
+  const uint32_t attempt = written == nullptr ? 0 : written->note.attempt;
+  const size_t names = written == nullptr ? 0 : written->note.searched_by.size();
+  return [this, alive = std::weak_ptr(alive_), record, drain_changes = state_.drain_changes, attempt,
+          names](WriteFate fate) {
     if (alive.expired()) return;
     in_flight_.erase(record);
     deposed_ |= fate == WriteFate::kDeposed;
@@ -72,13 +93,25 @@ SchedulerStore::Done Saver::track(Record record) {
     } else if (record.kind == Record::kRoster) {
       state_.saved_drain_changes = drain_changes;
     } else if (record.kind == Record::kResult) {
-      --state_.unsaved_results.at(state_.jobs.at(record.job).spec->user);
-      state_.forget_holders(state_.jobs.at(record.job));
-      state_.jobs.erase(record.job);
-      saved_.insert(record.job);
-      if (saved_.size() > kSavedKept) saved_.erase(saved_.begin());
+      retire(record.job);
+    } else if (JobEntry* job = state_.find(record.job);
+               record.kind == Record::kNote && job != nullptr && job->note.attempt == attempt) {
+      job->saved_names = names;
+      state_.urgent |= job->unsent != nullptr;
     }
   };
+}
+
+void Saver::retire(JobId id) {
+  JobEntry& job = state_.jobs.at(id);
+  --state_.unsaved_results.at(job.spec->user);
+  state_.forget_holders(job);
+  saved_[id] = job.note.attempt;
+  if (saved_.size() > kSavedKept) saved_.erase(saved_.begin());
+  JobEntry ended = std::move(state_.jobs.extract(id).mapped());
+  if (!ended.again) return;
+  state_.add_job(*std::move(ended.again));
+  state_.jobs.at(id).cancel_reason = ended.cancel_reason;
 }
 
 void Saver::write(Record record) {
@@ -87,7 +120,8 @@ void Saver::write(Record record) {
     auto rows = nlohmann::json::array();
     for (const auto& [name, worker] : state_.workers) {
       // One that is present may stay so for any later job.
-      nlohmann::json more = {{"memory", worker.memory_limit_bytes},
+      nlohmann::json more = {{"id", worker.lasting_id},
+                             {"memory", worker.memory_limit_bytes},
                              {"room", worker.room_bytes},
                              {"replaced", worker.replaced},
                              {"last_job", worker.present ? UINT64_MAX : worker.last_job},
@@ -104,9 +138,11 @@ void Saver::write(Record record) {
   } else if (job != nullptr && record.kind == Record::kEarlyTrace) {
     store_.save_early_trace(record.job, job->early_trace, track(record));
   } else if (job != nullptr && !job->result) {
-    nlohmann::json json = job->note;
+    JobNote note = job->note;
+    note.elapsed_ms = state_.elapsed_ms(*job);
+    for (Strike& strike : note.strikes.list) strike.until_ms -= state_.now_ms;
+    nlohmann::json json = note;
     json["format"] = kSavedFormat;
-    json["elapsed_ms"] = state_.elapsed_ms(*job);
     store_.save_note(record.job, json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace),
                      track(record));
   }
@@ -120,6 +156,20 @@ void Saver::save_waits() {
     state_.unsaved.insert({Record::kRoster});
   for (const auto& [id, job] : state_.jobs) {
     if (job.note.troubled_ms > 0) state_.unsaved.insert({Record::kNote, id});
+  }
+}
+
+// These have places of their own, so that they and the results cannot keep each other waiting.
+void Saver::save_awaited_notes() {
+  for (auto next = state_.awaited_notes.begin(); next != state_.awaited_notes.end();) {
+    if (std::ranges::count(in_flight_, Record::kNote, &Record::kind) >= kAwaitedNotesInFlight) return;
+    const Record record{Record::kNote, *next++};
+    if (in_flight_.contains(record)) continue;
+    state_.awaited_notes.erase(record.job);
+    const JobEntry* job = state_.find(record.job);
+    if (job == nullptr || job->saved_names == job->note.searched_by.size()) continue;
+    state_.unsaved.erase(record);
+    write(record);
   }
 }
 
@@ -137,6 +187,7 @@ void Saver::flush() {
     due_ms_ = 0;
   const bool due = state_.now_ms >= due_ms_;
   if (state_.now_ms >= waits_due_ms_) save_waits();
+  save_awaited_notes();
   for (auto next = state_.unsaved.begin(); next != state_.unsaved.end();) {
     const Record record = *next++;
     if (in_flight_.size() >= (record.kind == Record::kNote ? kNotesInFlight : kWritesInFlight)) return;

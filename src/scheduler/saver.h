@@ -2,6 +2,7 @@
 // reads back what an earlier scheduler wrote. docs/design/scheduler.md has the formats.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <set>
 
@@ -15,19 +16,21 @@ class Saver {
   Saver(State& state, SchedulerStore& store) : state_(state), store_(store) {}
 
   void load_roster(const std::string& roster);
-  // A note that cannot be read is as good as none: it holds nothing that a right answer depends on.
-  static JobNote read_note(const std::string& note);
+  // A note that cannot be read is as good as none: it holds nothing that a verdict depends on.
+  JobNote read_note(const std::string& text) const;
 
   // Starts the writes that are due. Once a result is saved, its job leaves the state.
   void flush();
 
   bool deposed() const { return deposed_; }
-  bool lately_saved(JobId job) const { return saved_.contains(job); }
+  bool lately_saved(const JobSpec& job) const;
 
  private:
   SchedulerStore::Done track(Record record);
   void write(Record record);
+  void retire(JobId id);
   void save_waits();
+  void save_awaited_notes();
   bool awaits_early_trace(JobId job) const;
 
   State& state_;
@@ -38,7 +41,7 @@ class Saver {
   int64_t paused_until_ms_ = 0;
   int64_t due_ms_ = 0;  // For notes and the roster.
   int64_t waits_due_ms_ = state_.now_ms + kBeatMs;
-  std::set<JobId> saved_;  // The newest jobs that ended here.
+  std::map<JobId, uint32_t> saved_;  // The newest jobs that ended here, each with its attempt.
 };
 
 }  // namespace ringcheck::fleet

@@ -5,11 +5,14 @@
 #include "base/wire.h"
 #include "scheduler/adoption.h"
 #include "scheduler/candidates.h"
+#include "scheduler/drains.h"
 #include "scheduler/failures.h"
 #include "scheduler/fit.h"
 #include "scheduler/repair.h"
 #include "scheduler/reports.h"
 #include "scheduler/resizing.h"
+#include "scheduler/revoking.h"
+#include "scheduler/searches.h"
 #include "scheduler/trials.h"
 #include "scheduler/view.h"
 
@@ -18,33 +21,8 @@ namespace {
 
 constexpr int64_t kPlanGapMs = 100;
 constexpr int64_t kOwnPauseMs = 1000;
-constexpr int64_t kOtherBuildShownMs = 15'000;
+constexpr int64_t kKnockShownMs = 15'000;
 constexpr size_t kOtherBuildsKept = 10'000;
-
-// Another build searches other states, and another stage another program.
-JobNote note_for(const std::string& identity, JobNote saved) {
-  if (saved.identity == identity) return saved;
-  return {.large = saved.large,
-          .admitted = saved.admitted,
-          .group_size = saved.group_size,
-          .recoveries = saved.recoveries,
-          .served_ms = saved.served_ms,
-          .elapsed_ms = saved.elapsed_ms,
-          .stage = std::move(saved.stage),
-          .identity = identity};
-}
-
-// Making a result can take long. It needs only the leader, which goes on as a guest that nothing sets aside.
-// If the outcome came from outside the group, as it can under a new scheduler, the group is of no use.
-void release_finished_group(State& state, JobEntry& job) {
-  const auto has_outcome = [](const MemberEntry& member) { return member.report.searched; };
-  if (job.found && !job.describing && (job.shaken || std::ranges::none_of(job.members, has_outcome)))
-    state.remove_members(job);
-  if (job.found && job.note.large && job.is_in(MemberPhase::kFinished)) state.keep_only_leader(job);
-  if (!job.members.empty()) return;
-  job.describing = job.found.has_value();
-  if (job.describing) job.note.large = false;
-}
 
 }  // namespace
 
@@ -52,15 +30,22 @@ Scheduler::Scheduler(StoredFleet stored, SchedulerStore& store, SchedulerHost& h
     : state_(host, options, stored.token), saver_(state_, store) {
   saver_.load_roster(stored.roster);
   for (StoredJob& saved : stored.jobs) {
-    const JobNote note = Saver::read_note(saved.note);
+    JobNote note = saver_.read_note(saved.note);
+    if (note.attempt < saved.spec.attempt) note = {.attempt = saved.spec.attempt};
     saved.spec.stage = note.stage;
-    add(saved.spec);
+    saved.spec.attempt = note.attempt;
+    const std::string identity = identity_of(saved.spec);
+    state_.add_job(saved.spec);
     JobEntry& job = state_.jobs.at(saved.spec.id);
-    job.note = note_for(job.identity, note);
+    // Another build searches other states.
+    job.note = note.identity == identity ? std::move(note) : lasting_part(std::move(note));
+    job.note.identity = identity;
+    job.saved_names = job.note.searched_by.size();
     if (!job.note.found.empty())
       job.found = wire::decode<SearchOutcome>(std::string(job.note.found.begin(), job.note.found.end()));
-    job.inherited = true;
+    state_.enter(job, Phase::kGathering);
   }
+  revoke(std::move(stored.revoked));
 }
 
 // Time during which this process did not run says nothing about the workers.
@@ -83,7 +68,7 @@ WorkerEntry* Scheduler::worker_on(LinkId link) {
 
 // Under a new scheduler, the workers first get a moment to tell of a violation.
 void Scheduler::check_cancel(JobEntry& job) {
-  const bool known = !job.inherited || state_.now_ms - state_.started_ms >= kBeatMs;
+  const bool known = job.phase != Phase::kGathering || state_.now_ms - state_.started_ms >= kBeatMs;
   if (!job.cancel_reason.empty() && job.note.finding.empty() && known) state_.give_up(job, job.cancel_reason);
 }
 
@@ -91,8 +76,9 @@ void Scheduler::plan() {
   const int64_t passed_ms = state_.now_ms - std::exchange(planned_ms_, state_.now_ms);
   check_workers(state_);
   check_speeds(state_);
-  std::erase_if(state_.other_builds,
-                [&](const auto& e) { return state_.now_ms - e.second > kOtherBuildShownMs; });
+  const auto has_left = [&](const auto& knock) { return state_.now_ms - knock.second > kKnockShownMs; };
+  std::erase_if(state_.other_builds, has_left);
+  std::erase_if(state_.turned_away, has_left);
   if (names_.size() > 2 * state_.workers.size()) {
     std::erase_if(names_, [&](const auto& entry) { return worker_on(entry.first) == nullptr; });
   }
@@ -120,15 +106,18 @@ void Scheduler::plan() {
     if (job.result) continue;
     check_suspects(state_, job);
     check_deadlock(state_, job);
-    release_finished_group(state_, job);
     if (job.members.empty() && !adopt(state_, job)) {
       job.waiting = "the workers that ran it to come back";
       continue;
     }
+    check_conclusion(state_, job);
+    leave_drained_before_start(state_, job);
     const auto outgrown = [](const MemberEntry& member) { return member.report.outgrown; };
-    if (!job.note.large && !job.found && std::ranges::any_of(job.members, outgrown))
-      job.note.large = job.changed = true;
-    check_last_workers(state_, job);
+    if (job.phase == Phase::kTrial && std::ranges::any_of(job.members, outgrown)) {
+      job.note.large = true;
+      state_.enter(job, Phase::kOutgrown);
+      job.mark_changed();
+    }
     find_candidates(state_, job);
     check_fit(state_, job);
     if (job.result) continue;
@@ -138,13 +127,12 @@ void Scheduler::plan() {
     }
     for (const MemberEntry& member : job.members)
       job.note.served_ms += passed_ms / (member.guest ? std::ssize(member.worker->guests) : 1);
-    if (job.note.large) large.push_back(&job);
-    if (!job.note.large && job.members.empty()) fresh.push_back(&job);
+    if (job.phase == Phase::kConcluding ? job.runs() : job.is_large()) large.push_back(&job);
+    if (!job.is_large() && job.members.empty()) fresh.push_back(&job);
   }
   resize(state_, share_out(state_, large));
   start_trials(state_, fresh);
   for (auto& [id, job] : state_.jobs) {
-    if (!job.members.empty()) check_last_workers(state_, job);
     call_in_holders(state_, job);
     state_.publish(job);
   }
@@ -195,13 +183,24 @@ void Scheduler::tick() {
 }
 
 void Scheduler::add(JobSpec spec) {
-  if (state_.jobs.contains(spec.id) || saver_.lately_saved(spec.id)) return;
-  JobEntry& job = state_.jobs[spec.id];
-  job.note.identity = job.identity = identity_of(spec);
-  state_.last_job = std::max(state_.last_job, spec.id);
-  job.arrived_ms = state_.host.now_ms();
-  job.spec = std::make_shared<const JobSpec>(std::move(spec));
-  state_.urgent = true;
+  JobEntry* job = state_.find(spec.id);
+  if (job == nullptr) {
+    if (!saver_.lately_saved(spec)) state_.add_job(std::move(spec));
+  } else if (job->result && spec.attempt > job->note.attempt) {
+    job->again = std::move(spec);
+    job->cancel_reason.clear();
+  }
+}
+
+void Scheduler::revoke(RevokedWorkers revoked) {
+  if (revoked == state_.revoked) return;
+  state_.revoked = std::move(revoked);
+  std::erase_if(state_.turned_away, [&](const auto& knock) { return !state_.revoked.covers(knock.first); });
+  expel_revoked(state_);
+}
+
+std::set<WorkerIdentity> Scheduler::identify(const std::set<std::string>& names_or_ids) const {
+  return find_workers(state_, names_or_ids);
 }
 
 void Scheduler::cancel(JobId id, const std::string& reason) {

@@ -26,6 +26,7 @@ class Scheduler {
   bool deposed() const { return saver_.deposed(); }
 
   // Hands over a job that is saved and has no result. Repeating it is harmless, also after the job has ended.
+  // With a later attempt, it runs again.
   void add(JobSpec spec);
   // Stops the job and saves `incomplete`, unless a result is already on its way. One that has found a
   // violation goes on until that has its trace. Repeating it is harmless.
@@ -34,6 +35,9 @@ class Scheduler {
   bool drain(const std::string& name, bool draining);
   // Straight after a drain() that gave true: whether the next scheduler would know of it.
   bool drain_is_saved(const std::string& name) const;
+  // Gives all the workers that are revoked by now. See revoking.h for this and the next.
+  void revoke(RevokedWorkers revoked);
+  std::set<WorkerIdentity> identify(const std::set<std::string>& names_or_ids) const;
 
   std::optional<JobStatus> status(JobId id) const;
   FleetStatus status() const;

@@ -7,6 +7,7 @@
 #include <queue>
 
 #include "report/words.h"
+#include "scheduler/drains.h"
 
 namespace ringcheck::fleet {
 namespace {
@@ -15,11 +16,6 @@ constexpr int64_t kNewMs = 4000;
 constexpr int64_t kSettledMs = 20'000;
 constexpr double kLevelWeight = 100;
 constexpr uint32_t kWorkersPerBorrower = 8;
-
-bool holds_up_a_drain(const JobEntry& job) {
-  return std::ranges::any_of(job.members, [](const auto& member) { return member.worker->draining; }) ||
-         std::ranges::any_of(job.holders, [](const auto& entry) { return entry.second.worker->draining; });
-}
 
 // Each user's first job, then each user's second, and so on. `turns` are those that users have had already.
 std::vector<JobEntry*> in_turn(const std::vector<JobEntry*>& jobs,
@@ -70,7 +66,7 @@ std::vector<JobEntry*> line_up(State& state, const std::vector<JobEntry*>& large
 uint32_t most_useful(const State& state, const JobEntry& job, bool trials) {
   if (job.spec->workers > 0) return 0;
   // Spare workers come and go, and a job that keeps being set back would do nothing but move.
-  if (job.progress.phase == MemberPhase::kTracing ||
+  if (job.progress.phase == MemberPhase::kTracing || job.phase == Phase::kConcluding ||
       (job.keeps_falling_back() && state.now_ms - job.setback_ms < kSettledMs))
     return job.size();
   // A few too many cost little, while a later move to add only those few would never pay.
@@ -93,12 +89,10 @@ uint32_t grant_to_running(const JobEntry& job, uint32_t need, uint32_t left) {
 }
 
 // The newest short jobs that have no workers borrow a core, with users taking turns.
-void choose_borrowers(const State& state, const std::vector<Allotment>& shares) {
-  std::set<JobId> borrowed;
+void choose_borrowers(const State& state, std::vector<Allotment>& shares) {
   std::vector<JobEntry*> jobs;
   for (const Allotment& share : shares) {
     JobEntry& job = *share.job;
-    if (std::exchange(job.borrows, false)) borrowed.insert(job.id());
     const bool fits = 2 * job.note.peak_bytes <= state.memory_bytes &&
                       (!job.members.empty() || job.need() == 1) && !job.is_in(MemberPhase::kNeedsRoom);
     const bool is_short = job.note.served_ms < kShortMs && state.now_ms - job.arrived_ms < 3 * kShortMs;
@@ -108,8 +102,11 @@ void choose_borrowers(const State& state, const std::vector<Allotment>& shares) 
   jobs = in_turn(jobs, {});
   // Stopping and starting are dear, so one that borrows already may fall twice as far back.
   const size_t places = 1 + state.in_service / kWorkersPerBorrower;
-  for (size_t rank = 0; rank < jobs.size(); ++rank)
-    jobs[rank]->borrows = rank < (borrowed.contains(jobs[rank]->id()) ? 2 * places : places);
+  std::set<const JobEntry*> chosen;
+  for (size_t rank = 0; rank < jobs.size(); ++rank) {
+    if (rank < (jobs[rank]->phase == Phase::kBorrowing ? 2 * places : places)) chosen.insert(jobs[rank]);
+  }
+  for (Allotment& share : shares) share.borrows = chosen.contains(share.job);
 }
 
 // With workers in proportion to the work ahead, all jobs end together. Where the sweep line does not show

@@ -16,9 +16,10 @@ inline constexpr int64_t kShortMs = 80'000;
 
 struct Allotment {
   JobEntry* job = nullptr;
-  uint32_t need = 0;    // 0 if the job must wait. Other jobs give up workers at once to meet it.
-  uint32_t most = 0;    // As many as it can use.
-  uint32_t target = 0;  // With its part of the rest.
+  uint32_t need = 0;     // 0 if the job must wait. Other jobs give up workers at once to meet it.
+  uint32_t most = 0;     // As many as it can use.
+  uint32_t target = 0;   // With its part of the rest.
+  bool borrows = false;  // While it waits, it may run as a guest.
 };
 
 // `large` is by ascending id, and the result is in the order of the line. Says what each job would wait for.

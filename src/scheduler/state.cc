@@ -34,12 +34,6 @@ std::vector<JobEntry*> WorkerEntry::jobs() const {
   return all;
 }
 
-bool Failures::bar(const WorkerEntry& worker, int64_t now_ms) const {
-  const auto found = faulty.find(worker.name);
-  return worker.memory_limit_bytes < least_memory_bytes || (untried && workers.contains(worker.name)) ||
-         (found != faulty.end() && now_ms < found->second.until_ms);
-}
-
 MemberEntry* JobEntry::member_on(const WorkerEntry& worker) {
   const auto found = std::ranges::find(members, &worker, &MemberEntry::worker);
   return found == members.end() ? nullptr : &*found;
@@ -51,21 +45,21 @@ MemberEntry* JobEntry::member(MemberId id) {
 }
 
 uint32_t JobEntry::wish() const {
-  return describing ? 1 : spec->workers > 0 ? spec->workers : std::max(note.peak_need, note.too_few + 1);
+  return only_describes()    ? 1
+         : spec->workers > 0 ? spec->workers
+                             : std::max(note.peak_need, note.too_few + 1);
 }
 
 uint32_t JobEntry::need() const { return std::min(wish(), std::max(usable, 1U)); }
 
 uint32_t JobEntry::size() const { return std::ranges::count_if(members, &MemberEntry::stays); }
 
-bool JobEntry::runs() const { return !suspending && !std::ranges::all_of(members, &MemberEntry::guest); }
-
 bool JobEntry::is_steady() const {
   return is_in(MemberPhase::kSearching) && progress.term == term && recruits.empty();
 }
 
-bool JobEntry::is_in(MemberPhase phase) const {
-  return !members.empty() && !changed && progress_term == term && progress.phase == phase;
+bool JobEntry::is_in(MemberPhase reported) const {
+  return !members.empty() && !changed() && progress_term == term && progress.phase == reported;
 }
 
 State::State(SchedulerHost& host, const SchedulerOptions& options, uint32_t token)
@@ -108,10 +102,16 @@ bool State::shrunk(const WorkerEntry& worker) const {
          now_ms - worker.shrunk_ms < options.roster_expiry_ms;
 }
 
+bool State::bars(const JobEntry& job, const WorkerEntry& worker) const {
+  const Strikes& strikes = job.note.strikes;
+  return worker.memory_limit_bytes < strikes.least_memory_bytes() ||
+         (job.has_untried && strikes.standing(Strike::kCharge, worker.name, now_ms) > 0) ||
+         strikes.standing(Strike::kMachine, worker.name, now_ms) > 0;
+}
+
 bool State::excludes(const JobEntry& job, const WorkerEntry& worker) const {
-  if (!worker.sickness.empty() || job.failures.bar(worker, now_ms)) return true;
-  const auto found = job.excluded.find(worker.name);
-  return found != job.excluded.end() && now_ms < found->second.until_ms;
+  return !worker.sickness.empty() || bars(job, worker) ||
+         job.note.strikes.standing(Strike::kCutOff, worker.name, now_ms) > 0;
 }
 
 bool State::suits(const JobEntry& job, const WorkerEntry& worker) const {
@@ -163,9 +163,35 @@ void State::order(WorkerEntry& worker, const ToWorker& message) {
   host.send(worker.link, message);
 }
 
+void State::add_job(JobSpec spec) {
+  JobEntry& job = jobs[spec.id];
+  job.note.identity = identity_of(spec);
+  job.note.attempt = spec.attempt;
+  last_job = std::max(last_job, spec.id);
+  job.arrived_ms = host.now_ms();
+  job.spec = std::make_shared<const JobSpec>(std::move(spec));
+  urgent = true;
+}
+
+void State::enter(JobEntry& job, Phase phase) const {
+  if (job.phase == phase) return;
+  if (!may_follow(job.phase, phase))
+    die(fmt::format("job {} is {}, and cannot be {} next", job.id(), name_of(job.phase), name_of(phase)));
+  job.phase = phase;
+  job.entered_ms = now_ms;
+}
+
 MemberEntry& State::add_member(JobEntry& job, WorkerEntry& worker, const std::optional<TaskReport>& running) {
   worker.guests.push_back(&job);
-  if (job.members.empty()) job.formed_ms = now_ms;
+  if (job.members.empty()) {
+    job.formed_ms = now_ms;
+    job.gathering_ms.reset();
+    const bool describes = running ? running->describes : job.found.has_value();
+    enter(job, describes        ? Phase::kDescribing
+               : job.found      ? Phase::kConcluding
+               : job.note.large ? Phase::kOutgrown
+                                : Phase::kTrial);
+  }
   const bool recruited = std::erase(job.recruits, &worker) > 0;
   job.members.push_back({.worker = &worker,
                          .id = recruited ? std::exchange(worker.recruit, {}).member
@@ -174,8 +200,7 @@ MemberEntry& State::add_member(JobEntry& job, WorkerEntry& worker, const std::op
                          .started = recruited || running,
                          .compiled_ms = now_ms,
                          .report = running.value_or(TaskReport{})});
-  job.changed = true;
-  job.inherited = job.gathers = false;
+  job.mark_changed();
   remove_holder(job, worker);
   return job.members.back();
 }
@@ -187,7 +212,8 @@ void State::settle(JobEntry& job, WorkerEntry& worker) {
   member.guest = member.leaving = false;
   std::erase(worker.guests, &job);
   worker.resident = &job;
-  job.changed = true;
+  if (job.phase != Phase::kConcluding) enter(job, Phase::kRunning);
+  job.mark_changed();
 }
 
 void State::recruit(JobEntry& job, WorkerEntry& worker) {
@@ -215,7 +241,7 @@ void State::admit(JobEntry& job) {
 void State::remove_member(JobEntry& job, WorkerEntry& worker) {
   if (job.members.size() == 1) {
     job.note.elapsed_ms = elapsed_ms(job);
-    job.suspending = false;
+    enter(job, Phase::kQueued);
     dismiss_recruits(job);
     unsaved.insert({Record::kNote, job.id()});
   }
@@ -223,8 +249,9 @@ void State::remove_member(JobEntry& job, WorkerEntry& worker) {
   std::erase_if(job.members, [&](const MemberEntry& member) { return member.worker == &worker; });
   std::erase(worker.guests, &job);
   if (worker.resident == &job) worker.resident = nullptr;
+  if (job.phase == Phase::kRunning && !job.has_own_workers()) enter(job, Phase::kOutgrown);
   order(worker, Stop{job.id()});
-  job.changed = true;
+  job.mark_changed();
   urgent = true;
 }
 
@@ -241,12 +268,20 @@ void State::keep_only_leader(JobEntry& job) {
     leader.worker->resident = nullptr;
     leader.worker->guests.push_back(&job);
   }
-  job.note.large = job.suspending = job.borrows = false;
-  job.changed = true;
+  enter(job, Phase::kDescribing);
+  job.mark_changed();
+}
+
+void State::restart_members(JobEntry& job) {
+  if (job.members.empty()) return;
+  for (MemberEntry& member : job.members)
+    member = {.worker = member.worker, .id = next_number(), .guest = member.guest, .compiled_ms = now_ms};
+  // Guests go on at least until the next share-out.
+  enter(job, !job.note.large ? Phase::kTrial : job.has_own_workers() ? Phase::kRunning : Phase::kBorrowing);
+  job.change = GroupChange::kPlanned;
 }
 
 void State::add_holder(JobEntry& job, WorkerEntry& worker, std::optional<TaskReport> running) {
-  if (job.holders.empty() && !std::exchange(job.gathers, job.members.empty())) job.gathering_ms = now_ms;
   job.holders[worker.name] = {&worker, std::move(running)};
   urgent |= worker.holds.insert(job.id()).second;
 }
@@ -265,11 +300,7 @@ void State::forget_holders(JobEntry& job) {
   while (!job.holders.empty()) forget(job, *job.holders.begin()->second.worker);
 }
 
-void State::publish(JobEntry& job) {
-  const double losses = losses_per_worker_s();
-  job.changed |= job.is_steady() && (losses > 2 * job.told_losses || job.told_losses > 2 * losses);
-  job.shaken = false;
-  if (!std::exchange(job.changed, false) || job.members.empty()) return;
+std::shared_ptr<const Group> State::next_group(JobEntry& job, double losses) {
   if (std::ranges::all_of(job.members, &MemberEntry::leaving)) {
     for (MemberEntry& member : job.members) member.leaving = false;
   }
@@ -282,28 +313,43 @@ void State::publish(JobEntry& job) {
 
   auto group = std::make_shared<Group>();
   Assignment& assignment = group->assignment = {.term = job.term, .leader = job.leader};
-  assignment.suspend = job.suspending;
+  assignment.suspend = job.phase == Phase::kSuspending;
   assignment.last_try = job.retried_room_bytes > 0;
   assignment.losses_per_worker_s = job.told_losses = losses;
-  group->trial = !job.note.large;
+  group->trial = !job.is_large();
   group->recoveries = job.note.recoveries;
   group->elapsed_ms = elapsed_ms(job);
   for (const MemberEntry& member : job.members) {
     (member.leaving ? assignment.leaving : assignment.members).push_back(member.id);
     group->peers.push_back({member.id, member.worker->id, member.worker->address});
-  }
-  for (MemberEntry& member : job.members) {
-    if (!std::exchange(member.started, true))
-      order(*member.worker, Start{job.spec, member.id, job.describing ? job.found : std::nullopt});
-    order(*member.worker, Assign{job.id(), group, member.guest});
+    job.note.searched_by.insert(member.worker->identity());
   }
   job.peak_workers = std::max<uint32_t>(job.peak_workers, assignment.members.size());
   job.note.group_size = job.members.size();
-  if (!job.note.large) return;
+  if (!job.is_large()) return group;
   unsaved.insert({Record::kNote, job.id()});
   host.log(fmt::format("job {}: {} members, {} leaving, at {} states and {:.2f} s a level, led by {}",
                        job.id(), assignment.members.size(), assignment.leaving.size(), job.progress.states,
                        job.progress.level_work_s, job.member(job.leader)->worker->name));
+  return group;
+}
+
+// New members compile while the note is written.
+void State::publish(JobEntry& job) {
+  const double losses = losses_per_worker_s();
+  if (job.is_steady() && (losses > 2 * job.told_losses || job.told_losses > 2 * losses)) job.mark_changed();
+  if (std::exchange(job.change, GroupChange::kNone) != GroupChange::kNone)
+    job.unsent = job.members.empty() ? nullptr : next_group(job, losses);
+  if (job.unsent == nullptr) return;
+  const bool shares_work = job.members.size() > 1 || job.only_describes();
+  const bool waits = shares_work && job.saved_names < job.note.searched_by.size();
+  for (MemberEntry& member : job.members) {
+    if (!std::exchange(member.started, true))
+      order(*member.worker, Start{job.spec, member.id, job.only_describes() ? job.found : std::nullopt});
+    if (!waits) order(*member.worker, Assign{job.id(), job.unsent, member.guest});
+  }
+  if (waits) awaited_notes.insert(job.id());
+  if (!waits) job.unsent.reset();
 }
 
 void State::note_finding(JobEntry& job, const std::string& finding) {
@@ -323,38 +369,12 @@ void State::note_outcome(JobEntry& job, std::optional<SearchOutcome> outcome) {
 
 void State::end(JobEntry& job, JobResult result) {
   if (job.result) return;
+  result.searched_by.assign(job.note.searched_by.begin(), job.note.searched_by.end());
+  result.attempt = job.note.attempt;
   job.result = std::move(result);
   unsaved.insert({Record::kResult, job.id(), unsaved_results[job.spec->user]++});
   remove_members(job);
-}
-
-void State::begin_stage(JobEntry& job, std::vector<uint8_t> stage) {
-  remove_members(job);
-  for (auto& [name, holder] : job.holders) {
-    if (std::exchange(holder.running, std::nullopt)) order(*holder.worker, Stop{job.id()});
-  }
-  JobSpec spec = *job.spec;
-  spec.stage = stage;
-  job = {.spec = std::make_shared<const JobSpec>(spec),
-         .identity = identity_of(spec),
-         .note = {.admitted = job.note.admitted,
-                  .recoveries = job.note.recoveries,
-                  .served_ms = job.note.served_ms,
-                  .elapsed_ms = job.note.elapsed_ms,
-                  .stage = std::move(stage),
-                  .identity = identity_of(spec),
-                  .earlier_bytes = std::max(job.note.earlier_bytes, job.note.peak_bytes)},
-         .between_searches = true,
-         .early_trace = std::move(job.early_trace),
-         .cancel_reason = job.cancel_reason,
-         .holders = std::move(job.holders),
-         .excluded = std::move(job.excluded),
-         .died = std::move(job.died),
-         .failures = {.faulty = std::move(job.failures.faulty), .fault = std::move(job.failures.fault)},
-         .arrived_ms = job.arrived_ms,
-         .peak_workers = job.peak_workers};
-  unsaved.insert({Record::kNote, job.id()});
-  urgent = true;
+  enter(job, Phase::kSaving);
 }
 
 void State::give_up(JobEntry& job, const std::string& reason) {

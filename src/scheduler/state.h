@@ -12,8 +12,10 @@
 #include <utility>
 #include <vector>
 
+#include "scheduler/phase.h"
 #include "scheduler/protocol.h"
 #include "scheduler/status.h"
+#include "scheduler/strikes.h"
 
 namespace ringcheck::fleet {
 
@@ -52,6 +54,7 @@ struct Recruit {
 // A registered worker. The entry outlives the worker's processes.
 struct WorkerEntry {
   std::string name;
+  std::string lasting_id;  // As in WorkerIdentity, of its latest process. Empty in a roster of 0.4.0.
   std::string address;
   uint64_t memory_limit_bytes = 0;
   uint64_t disk_limit_bytes = 0;
@@ -92,9 +95,10 @@ struct WorkerEntry {
   std::string complaint;    // What it says itself.
   std::string rest_reason;  // What its jobs have shown.
   int64_t rest_until_ms = 0;
-  uint32_t strikes = 0;   // Jobs that failed here and not elsewhere, since it last gave a result.
-  int64_t served_ms = 0;  // When it was last in service.
+  uint32_t failed_jobs = 0;  // Those that failed here and not elsewhere, since it last gave a result.
+  int64_t served_ms = 0;     // When it was last in service.
 
+  WorkerIdentity identity() const { return {name, lasting_id}; }
   bool in_service() const { return present && !draining && sickness.empty(); }
   double disk_fill() const {
     return static_cast<double>(disk_bytes) / static_cast<double>(disk_limit_bytes + 1);
@@ -113,15 +117,16 @@ struct MemberEntry {
   int64_t compiled_ms = 0;  // When it was first seen to run.
   TaskReport report;        // The latest.
 
-  bool stays() const { return !guest && !leaving && !worker->draining; }
+  bool drains() const { return worker->draining; }
+  bool stays() const { return !guest && !leaving && !drains(); }
 };
 
 // A worker outside the group that has logs of the job, and perhaps a member that still searches.
 struct Holder {
   WorkerEntry* worker = nullptr;
   std::optional<TaskReport> running;
-  bool cleared =
-      false;  // Its logs had to go. But it drains, so the job can come back to it only as a holder.
+  // Its logs had to go. But it drains, so the job can come back to it only as a holder.
+  bool cleared = false;
 };
 
 // Another job on one of a job's workers.
@@ -139,114 +144,107 @@ struct Shortage {
 
 // What is saved about a job for the next scheduler.
 struct JobNote {
-  bool large = false;     // It has outgrown its trial.
+  bool large = false;     // One of its searches has outgrown a trial.
   uint64_t admitted = 0;  // Its place in the line, where lower is sooner; 0 if it has none yet.
   uint32_t group_size = 0;
-  uint32_t peak_need = 1;    // The most workers that it has asked for.
-  uint32_t too_few = 0;      // The most on which it has run out of room.
-  uint32_t best_levels = 0;  // The most that it has ever closed.
-  uint32_t best_traced = 0;
-  uint32_t crashes = 0;                    // Since those two last grew.
-  std::map<std::string, WorkerId> deaths;  // The same: the workers whose deaths point to this job.
+  uint32_t peak_need = 1;  // The most workers that it has asked for.
   uint32_t recoveries = 0;
-  int64_t served_ms = 0;                    // The time that it has run, times its members.
-  int64_t elapsed_ms = 0;                   // Before its present group formed.
-  std::vector<uint8_t> stage;               // As in JobSpec.
+  int64_t served_ms = 0;                 // The time that it has run, times its members.
+  int64_t elapsed_ms = 0;                // Before its present group formed.
+  uint64_t earlier_bytes = 0;            // The peak of its earlier searches.
+  uint32_t attempt = 0;                  // As in JobSpec.
+  std::set<WorkerIdentity> searched_by;  // In this attempt. See State::publish().
+  Strikes strikes;
+  std::vector<uint8_t> stage;  // As in JobSpec.
+
+  std::string identity;                     // Of its present search, of which the rest speaks.
   std::vector<uint8_t> stage_if_too_large;  // These two are as in JobResult.
   Reach whole;
-  std::string identity;  // Of the search that all but `admitted` and the totals speak of.
+  uint32_t too_few = 0;      // The most workers on which it has run out of room.
+  uint32_t best_levels = 0;  // The most that it has ever closed.
+  uint32_t best_traced = 0;
+  uint32_t crashes = 0;  // Since those two last grew.
   uint64_t peak_bytes = 0;
-  uint64_t earlier_bytes = 0;  // The peak of the job's earlier searches.
   uint64_t cramped_bytes = 0;  // The most room that it has run out of, even once.
   std::vector<Shortage> shortages;
   int64_t troubled_ms = 0;     // Since the first fault after it last closed a new level; 0 if there was none.
   std::string finding;         // As in MemberStatus. It outlasts the group that reported it.
-  std::vector<uint8_t> found;  // JobEntry::found, unless that is too long.
+  std::vector<uint8_t> found;  // SearchEntry::found, unless that is too long.
 };
 
-// A worker is kept out of a job's group for a while, which doubles each time.
-struct Exclusion {
-  int64_t until_ms = 0;
-  uint32_t times = 0;
-
-  void renew(int64_t now_ms, int64_t first_ms) { until_ms = now_ms + (first_ms << std::min(times++, 5U)); }
+// What a group has yet to be told.
+enum class GroupChange : uint8_t {
+  kNone,
+  kPlanned,
+  kLoss,  // Its search has to stop for this one.
 };
 
-// How often a worker has died under a job, and how long that is held against it.
-struct Deaths {
-  uint32_t times = 0;
-  int64_t until_ms = 0;
-};
+// What is known of a job's present search, and not saved.
+struct SearchEntry {
+  uint64_t earlier_states = 0;  // Of the search before it.
+  MemberStatus progress;        // The leader's latest,
+  uint64_t progress_term = 0;   // and the latest term that it had been told of then.
+  std::vector<LevelSample> levels;
+  std::optional<SearchOutcome> found;  // It is over, and only its result is left to make.
 
-// Where and how a job has failed. See failures.h.
-struct Failures {
-  std::set<std::string> workers;            // Since it last closed a new level.
-  bool untried = false;                     // There are other workers, so it is kept off those.
-  uint64_t least_memory_bytes = 0;          // It is kept off workers with less.
-  std::string why;                          // The latest,
-  JobResult result;                         // and its Failed::result.
-  std::map<std::string, Exclusion> faulty;  // Machines whose disk or children failed it,
-  std::string fault;                        // and how the last one did.
-  bool hopeless = false;                    // That came after the job's time to wait for a repair was over.
-
-  bool bar(const WorkerEntry& worker, int64_t now_ms) const;
-};
-
-struct JobEntry {
-  std::shared_ptr<const JobSpec> spec;
-  std::string identity;
-  JobNote note;
-  bool inherited = false;           // It may still be running on workers that are not present.
-  bool between_searches = false;    // This search has had no group yet, and its holders are the last one's.
-  std::optional<JobResult> result;  // Set while it is being saved.
-  JobResult early_trace;            // The latest.
-  std::string waiting;
-  std::string cancel_reason;  // Set once it is cancelled. It goes on while it has a trace to finish.
-
-  std::vector<MemberEntry> members;  // Empty while it is queued.
-  std::vector<WorkerEntry*> recruits;
-  std::map<std::string, Holder> holders;
-  std::map<std::string, Exclusion> excluded;  // Their links to the others failed.
-  std::map<std::string, Deaths> died;
-  Failures failures;
-  std::set<const WorkerEntry*> passed_over;  // These three are found anew for each plan: see candidates.h.
-  uint32_t usable = 0;                       // The workers in service that it may be given.
-  std::string stalled;                       // What it waits for, if they will not do and it has no group.
-  std::optional<SearchOutcome> found;        // Its search is over, and only its result is left to make.
-  bool describing = false;                   // Its one member was started for that alone.
-  MemberId leader = 0;
-  uint64_t term = 0;
-  bool changed = false;     // The group has yet to be told.
-  bool shaken = false;      // The same, and its search has to stop for the change.
-  bool borrows = false;     // While it waits for workers, it runs as a guest.
-  bool suspending = false;  // The group is to write a checkpoint, and then give up its workers.
-  double told_losses = 0;   // See Assignment::losses_per_worker_s.
-  int64_t arrived_ms = 0;
-  std::optional<int64_t> blocked_ms;  // Since when its trial has lacked room on as many workers as it wants.
-  int64_t formed_ms = 0;
-  int64_t recruited_ms = 0;
-  int64_t assigned_ms = 0;
-  int64_t gathering_ms = 0;  // When its first holder appeared.
-  bool gathers = false;      // It has had no group since, so a holder that goes and comes back is no news.
   std::optional<int64_t> suspicion_ms;
   uint32_t evictions = 0;  // Of suspects or of all, since a new level last closed.
   uint32_t setbacks = 0;   // The same: its recoveries,
   int64_t setback_ms = 0;  // and when the last was.
+  JobResult unsound;       // The same: the Failed::result of its last charge.
+  std::string last_straw;  // The same: how a machine failed it after its time to wait for a repair was over.
   // The same: the most room on which it ran out, with all workers, and was given another try.
   uint64_t retried_room_bytes = 0;
   int64_t crowded_until_ms = 0;  // Other jobs have lately run beside a member.
   // Since when its workers have taken no guests, as it ran out of room beside some.
   std::optional<int64_t> exclusive_ms;
   std::vector<Neighbour> in_the_way;  // It ran out of room beside these, and has no group until they leave.
+};
+
+struct JobEntry : SearchEntry {
+  std::shared_ptr<const JobSpec> spec;
+  JobNote note;
+  size_t saved_names = 0;  // How many of the note's `searched_by` the store is known to have.
+  Phase phase = Phase::kQueued;
+  int64_t entered_ms = 0;
+  std::optional<JobResult> result;  // Set while it is being saved.
+  std::optional<JobSpec> again;     // That result is void already, and this is the next attempt.
+  JobResult early_trace;            // The latest.
+  std::string waiting;
+  std::string cancel_reason;  // Set once it is cancelled. It goes on while it has a trace to finish.
+
+  std::vector<MemberEntry> members;  // Empty while it is queued, gathering or saving.
+  std::vector<WorkerEntry*> recruits;
+  std::map<std::string, Holder> holders;
+  MemberId leader = 0;
+  uint64_t term = 0;
+  GroupChange change = GroupChange::kNone;
+  std::shared_ptr<const Group> unsent;  // That of `term`, while it waits for the note to be saved.
+  double told_losses = 0;               // See Assignment::losses_per_worker_s.
   uint32_t peak_workers = 0;
 
-  MemberStatus progress;       // The leader's latest,
-  uint64_t progress_term = 0;  // and the latest term that it had been told of then.
-  std::vector<LevelSample> levels;
+  // These are found anew for each plan: see candidates.h and failures.h.
+  std::set<const WorkerEntry*> passed_over;
+  uint32_t usable = 0;       // The workers in service that it may be given.
+  std::string stalled;       // What it waits for, if they will not do and it has no group.
+  bool has_untried = false;  // There are workers that have not charged it, so it keeps off those that have.
+
+  int64_t arrived_ms = 0;
+  std::optional<int64_t> blocked_ms;  // Since when its trial has lacked room on as many workers as it wants.
+  int64_t formed_ms = 0;
+  int64_t recruited_ms = 0;
+  int64_t assigned_ms = 0;
+  std::optional<int64_t> gathering_ms;  // When it was first seen with holders, since it last had a group.
 
   JobId id() const { return spec->id; }
   MemberEntry* member_on(const WorkerEntry& worker);
   MemberEntry* member(MemberId id);
+  void mark_changed(GroupChange kind = GroupChange::kPlanned) { change = std::max(change, kind); }
+  bool changed() const { return change != GroupChange::kNone; }
+  // Whether all that it has or needs is one guest, to make the result of its search.
+  bool only_describes() const { return phase == Phase::kDescribing || (found && members.empty()); }
+  // Whether it is placed as a large job, and not as a trial.
+  bool is_large() const { return note.large && !only_describes(); }
   // The workers to hold it in memory, or the size that its user fixed.
   uint32_t wish() const;
   // The same, from 1 up to `usable`.
@@ -254,12 +252,13 @@ struct JobEntry {
   // The members that stay.
   uint32_t size() const;
   bool keeps_falling_back() const { return setbacks >= 3; }
-  // Whether it has workers of its own, and is not giving them up.
-  bool runs() const;
+  bool has_own_workers() const { return !std::ranges::all_of(members, &MemberEntry::guest); }
+  // The same, and it is not giving them up.
+  bool runs() const { return phase != Phase::kSuspending && has_own_workers(); }
   // Whether it is searching, with no change under way.
   bool is_steady() const;
-  // Whether the leader has reported this phase since the group last changed.
-  bool is_in(MemberPhase phase) const;
+  // Whether the leader has reported this since the group last changed.
+  bool is_in(MemberPhase reported) const;
 };
 
 // Something that the store keeps, in the order of urgency.
@@ -294,6 +293,8 @@ struct State {
 
   std::map<std::string, WorkerEntry> workers;
   std::map<std::string, int64_t> other_builds;  // When each such worker last knocked.
+  RevokedWorkers revoked;
+  std::map<WorkerIdentity, int64_t> turned_away;  // The same, for those that are revoked.
   std::map<JobId, JobEntry> jobs;
   uint32_t present = 0;       // Workers.
   uint32_t in_service = 0;    // Those of them that were neither draining nor sick when this plan began.
@@ -310,6 +311,7 @@ struct State {
   uint64_t drain_changes = 0;
   uint64_t saved_drain_changes = 0;
   std::set<Record> unsaved;
+  std::set<JobId> awaited_notes;                    // A group waits for each.
   std::map<std::string, uint32_t> unsaved_results;  // By user.
   std::set<std::string> newest_next;                // The users whose next trial goes to their newest job.
   std::deque<PastRecovery> recoveries;
@@ -327,6 +329,9 @@ struct State {
   bool ready(const WorkerEntry& worker) const;
   // Whether it lately came back with much less memory, because other programs held the rest.
   bool shrunk(const WorkerEntry& worker) const;
+  // Whether the job's strikes put the worker out of its reckoning.
+  bool bars(const JobEntry& job, const WorkerEntry& worker) const;
+  // The same, or it is sick, or is to sit out a while for its links.
   bool excludes(const JobEntry& job, const WorkerEntry& worker) const;
   // Whether the job may be given this worker. One that it passes over may still hand over its logs.
   bool suits(const JobEntry& job, const WorkerEntry& worker) const;
@@ -347,6 +352,10 @@ struct State {
 
   void order(WorkerEntry& worker, const ToWorker& message);
 
+  void add_job(JobSpec spec);
+  // The only way to change a job's phase.
+  void enter(JobEntry& job, Phase phase) const;
+
   // Adds a guest. With `running`, the worker's live member keeps its place in the search.
   MemberEntry& add_member(JobEntry& job, WorkerEntry& worker, const std::optional<TaskReport>& running = {});
   // Makes the job its worker's resident, with a new member unless it is a guest there.
@@ -359,15 +368,18 @@ struct State {
   // Ends the member. Its logs stay, so a worker that is present becomes a holder.
   void remove_member(JobEntry& job, WorkerEntry& worker);
   void remove_members(JobEntry& job);
-  // Makes the job a trial on its leader's worker.
+  // Leaves a job whose search is over only its leader, as a guest.
   void keep_only_leader(JobEntry& job);
+  // Puts a new member in the place of each, for the job's next search.
+  void restart_members(JobEntry& job);
   void add_holder(JobEntry& job, WorkerEntry& worker, std::optional<TaskReport> running = {});
   void remove_holder(JobEntry& job, WorkerEntry& worker);
   // Has the holder, or all of them, delete the job's logs.
   void forget(JobEntry& job, WorkerEntry& worker);
   void forget_holders(JobEntry& job);
 
-  // Tells a group that has changed what it is now.
+  // Tells a group that has changed what it is now. No worker gets another's work before the store has the
+  // names of both, so a result names all that had a part in it, whichever scheduler saves it.
   void publish(JobEntry& job);
 
   // Keeps what a worker has found, for whoever goes on with the job. An empty `finding` says nothing.
@@ -376,14 +388,12 @@ struct State {
 
   // Ends the search and queues the result to be saved. The logs stay until it is.
   void end(JobEntry& job, JobResult result);
-  // Drops all that is known of the search, but not of the machines, and queues the job for its next one. Its
-  // holders stay, though their logs are now of no use.
-  void begin_stage(JobEntry& job, std::vector<uint8_t> stage);
   void give_up(JobEntry& job, const std::string& reason);
 
  private:
   // Higher than any that this scheduler or an earlier one has given: for terms and members.
   uint64_t next_number();
+  std::shared_ptr<const Group> next_group(JobEntry& job, double losses);
 
   uint32_t counter_ = 0;
 };

@@ -27,6 +27,7 @@ void to_json(nlohmann::json& json, const WorkerStatus& status) {
   auto jobs = nlohmann::json::array();
   for (const JobId job : status.jobs) jobs.push_back(std::to_string(job));
   json = {{"name", status.name},
+          {"id", status.id},
           {"address", status.address},
           {"state", status.state},
           {"reason", status.reason},

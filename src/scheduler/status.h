@@ -35,8 +35,10 @@ struct JobStatus {
 
 struct WorkerStatus {
   std::string name;
+  std::string id;  // As in WorkerIdentity; empty if it is not known.
   std::string address;
-  std::string state;   // "idle", "busy", "draining", "drained", "sick", "suspect", "away" or "other build".
+  // "idle", "busy", "draining", "drained", "sick", "suspect", "away", "other build" or "revoked".
+  std::string state;
   std::string reason;  // Why it is sick.
   std::vector<JobId> jobs;
   uint64_t states_per_s = 0;

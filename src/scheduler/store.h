@@ -35,6 +35,7 @@ class SchedulerStore {
   virtual void save_early_trace(JobId job, const JobResult& result, Done done) = 0;
 
   // Replaces a few bytes that the next scheduler gets with the job. No effect on a job that has a result.
+  // A write of unknown fate never commits after a later one.
   virtual void save_note(JobId job, const std::string& note, Done done) = 0;
 
   // Replaces the list of registered workers: about 150 bytes a worker, once a second or for a drain.
@@ -51,6 +52,7 @@ struct StoredFleet {
   uint32_t token = 0;
   std::vector<StoredJob> jobs;  // Those without a result.
   std::string roster;           // Empty if none was saved.
+  RevokedWorkers revoked;
 };
 
 }  // namespace ringcheck

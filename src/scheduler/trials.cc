@@ -12,7 +12,7 @@ constexpr int kTrialsPerWorker = 2;
 constexpr size_t kGuestsPerWorker = 4;
 constexpr int64_t kLongestBlockMs = 10'000;  // By then, the trials that were in the way have ended.
 
-bool is_trial(const JobEntry* job) { return !job->note.large; }
+bool is_trial(const JobEntry* job) { return !job->is_large(); }
 
 bool is_full(const WorkerEntry* worker) {
   return std::ranges::count_if(worker->guests, is_trial) >= kTrialsPerWorker ||
@@ -24,12 +24,9 @@ bool is_full(const WorkerEntry* worker) {
 auto cost_of_hosting(const State& state, const JobEntry& job, const WorkerEntry& worker) {
   const JobEntry* large = worker.resident != nullptr ? worker.resident : worker.recruit.job;
   const size_t group = large == nullptr ? 0 : large->members.size();
-  // The other methods run on a thread of the leader, which does not give way to a guest.
-  const bool has_thread = worker.resident != nullptr && !large->spec->exhaustive &&
-                          worker.resident->member_on(worker)->id == large->leader;
-  return std::tuple(job.between_searches || !worker.holds.contains(job.id()), state.slow(worker),
+  return std::tuple(!worker.holds.contains(job.id()), state.slow(worker),
                     large != nullptr && large->id() == state.foremost, worker.disk_fill() > 0.5,
-                    worker.guests.size() + (group > 0 ? 1 : 0), has_thread, group, state.lot_of(worker));
+                    worker.guests.size() + (group > 0 ? 1 : 0), group, state.lot_of(worker));
 }
 
 struct UserQueue {

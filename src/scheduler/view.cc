@@ -23,10 +23,12 @@ std::string delay_of(const State& state, const JobEntry& job) {
     return fmt::format("its trace, though it was {}: {}{}", job.cancel_reason, job.note.finding,
                        job.members.empty() ? "; that waits for " + job.waiting : "");
   }
-  if (job.members.empty() || job.suspending) {
-    if ((job.holders.empty() || job.between_searches || job.found) && !job.suspending) return job.waiting;
+  const bool has_logs = !job.holders.empty() && job.note.best_levels > 0 && !job.found;
+  if (job.phase == Phase::kSuspending || (job.members.empty() && has_logs))
     return fmt::format("{}; it is set aside at depth {}", job.waiting, levels - 1);
-  }
+  if (job.members.empty()) return job.waiting;
+  if (job.unsent != nullptr && state.now_ms - job.assigned_ms > kBeatMs)
+    return "the store to save its workers' names";
   for (const MemberEntry& member : job.members) {
     if (state.silent(*member.worker)) return fmt::format("{}, which has gone silent", member.worker->name);
   }
@@ -44,6 +46,7 @@ bool is_other_build(const State& state, const std::string& name) {
 
 WorkerStatus view_worker(const State& state, const WorkerEntry& worker) {
   WorkerStatus status{.name = worker.name,
+                      .id = worker.lasting_id,
                       .address = worker.address,
                       .memory_limit_bytes = worker.memory_limit_bytes,
                       .disk_limit_bytes = worker.disk_limit_bytes,
@@ -75,7 +78,7 @@ WorkerStatus view_worker(const State& state, const WorkerEntry& worker) {
 JobStatus view_job(const State& state, const JobEntry& job) {
   JobStatus status{.job = job.id(),
                    .running = !job.members.empty() || job.result.has_value(),
-                   .search = job.identity,
+                   .search = job.note.identity,
                    .states = job.progress.states,
                    .expected_states = job.progress.expected_states,
                    .depth = std::max(job.progress.closed_levels, 1U) - 1,
@@ -104,6 +107,12 @@ FleetStatus view_fleet(const State& state) {
     if (!is_other_build(state, name)) continue;
     status.workers.push_back(
         {.name = name, .state = "other build", .silent_s = in_seconds(state.now_ms - heard_ms)});
+  }
+  for (const auto& [worker, heard_ms] : state.turned_away) {
+    status.workers.push_back({.name = worker.name,
+                              .id = worker.id,
+                              .state = "revoked",
+                              .silent_s = in_seconds(state.now_ms - heard_ms)});
   }
   for (const PastRecovery& past : state.recoveries) {
     status.recoveries.push_back(past.recovery);

@@ -43,18 +43,12 @@ uint64_t size_of(const fs::path& file) {
 }
 
 // The folder that a worker is given may be somebody's, so it knows its own files by their names. A search's
-// log numbers them at random, with 64 bits. Up to 0.2.0 it kept pieces, next to a layout and a ledger.
+// log numbers them at random, with 64 bits.
 std::vector<fs::path> own_files(const fs::path& folder) {
   static const std::regex kOwn("(run|catalog)-[0-9]{12,20}");
-  static const std::regex kEarlier("pieces-[0-9]+|layout|ledger");
   std::vector<fs::path> files = entries_of(folder);
-  const auto named = [](const fs::path& file, const std::regex& pattern) {
-    return std::regex_match(file.filename().string(), pattern);
-  };
-  const bool earlier =
-      std::ranges::count(files, folder / "layout") == 1 &&
-      std::ranges::all_of(files, [&](const fs::path& file) { return named(file, kEarlier); });
-  if (!earlier) std::erase_if(files, [&](const fs::path& file) { return !named(file, kOwn); });
+  std::erase_if(files,
+                [](const fs::path& file) { return !std::regex_match(file.filename().string(), kOwn); });
   return files;
 }
 

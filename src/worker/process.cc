@@ -18,6 +18,7 @@
 #include "language/frontend.h"
 #include "net/secrets.h"
 #include "worker/log_folder.h"
+#include "worker/own_secret.h"
 #include "worker/peer_links.h"
 #include "worker/self_restart.h"
 #include "worker/uplink.h"
@@ -104,7 +105,8 @@ class Process final : public WorkerHost {
                         .disk_bytes = logs_.quota().limit_bytes(),
                         .crashed_in = std::move(crashed_in),
                         .program_bytes = kProgramBytes,
-                        .most_memory_bytes = has_default_memory_ ? most_memory_bytes() : 0};
+                        .most_memory_bytes = has_default_memory_ ? most_memory_bytes() : 0,
+                        .secret = own_secret(options.dir)};
     if (options.lifetime_s > 0) config.tuning.least_losses_per_worker_s = 1.0 / options.lifetime_s;
     spdlog::info("worker {} of build {} at {}, with {} MiB of memory and {} MiB of disk", config.name,
                  build_id(), config.address, config.memory_bytes >> 20, config.disk_bytes >> 20);

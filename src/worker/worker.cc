@@ -45,12 +45,10 @@ Worker::~Worker() = default;
 void Worker::receive(LinkId link, const ToWorker& message) {
   std::visit(
       [&]<typename T>(const T& chosen) {
-        if constexpr (std::is_same_v<T, Beat>) {
+        if constexpr (std::is_same_v<T, Beat> || std::is_same_v<T, Refusal>) {
           hear(link, chosen);
-        } else if constexpr (std::is_same_v<T, Refusal>) {
-          host_.log("the scheduler turned this worker away: " + chosen.reason);
-          closed(link);
         } else if (link == link_) {
+          refusal_.clear();
           ++orders_seen_;
           obey(chosen);
         }
@@ -70,12 +68,21 @@ void Worker::hear(LinkId link, const Beat& beat) {
   reported_us_ = host_.now_us();
   host_.send(link_, Hello{config_.id, config_.name, config_.address, config_.memory_bytes, config_.disk_bytes,
                           std::exchange(config_.crashed_in, {}), reported_, host_.scratch() != nullptr,
-                          config_.most_memory_bytes});
+                          config_.most_memory_bytes, config_.secret});
   for (const auto& [job, task] : tasks_) {
     if (task->sighted()) host_.send(link_, *task->sighted());
     if (task->searched() && !task->is_unsound()) host_.send(link_, *task->searched());
   }
   for (const auto& [job, finished] : results_) host_.send(link_, finished);
+}
+
+void Worker::hear(LinkId link, const Refusal& refusal) {
+  if (std::exchange(refusal_, refusal.reason) != refusal.reason)
+    host_.log("the scheduler turned this worker away: " + refusal.reason);
+  if (refusal.revoked && link == link_) {
+    for (const JobId job : std::vector(logs_)) obey(Forget{job});
+  }
+  closed(link);
 }
 
 void Worker::closed(LinkId link) {

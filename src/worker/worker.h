@@ -107,7 +107,8 @@ struct WorkerConfig {
   uint64_t trial_us = 1'000'000;
   SearchTuning tuning;
   uint64_t program_bytes = 0;      // As in MemberConfig.
-  uint64_t most_memory_bytes = 0;  // See Hello.
+  uint64_t most_memory_bytes = 0;  // These two are as in Hello.
+  std::string secret;
 };
 
 class Task;
@@ -140,6 +141,7 @@ class Worker {
   void obey(const Stop& stop);
   void obey(const Forget& forget);
   void hear(LinkId link, const Beat& beat);
+  void hear(LinkId link, const Refusal& refusal);
   void grow();
   bool search();
   bool search_in_turn();
@@ -159,6 +161,7 @@ class Worker {
 
   LinkId link_ = 0;  // To the scheduler; 0 if there is none.
   uint32_t token_ = 0;
+  std::string refusal_;  // The last, until it gets an order.
   uint64_t detached_us_ = 0;
   uint64_t orders_seen_ = 0;
   uint64_t checked_us_ = 0;

@@ -1,6 +1,6 @@
 """Open bugs that only a cluster shows. Each test waits for the right answer or for the known wrong one."""
 from known_bugs import expect, known_bug
-from local_cluster import COORDINATORS, eventually, litmus_job
+from local_cluster import COORDINATORS, eventually
 from test_damage import damage_value, database
 from test_gate import save_job
 from test_operator import serves_unless, start
@@ -19,13 +19,3 @@ def test_an_entry_that_no_disk_has_costs_only_its_own_job(start_cluster):
     damage_value(cluster, b"log/%012d" % 3, *COORDINATORS)
     start(cluster, *COORDINATORS)
     expect(serves_unless(cluster, 0, "log/%012d is damaged" % 3), right=True, known=False)
-
-
-@known_bug("cluster-18-shared-worker-key")
-def test_one_worker_can_be_revoked(start_cluster):
-    """It is the only worker, so a verdict can only be its own."""
-    cluster = start_cluster(1)
-    cluster.call(0, "/revoke", {"user": "worker-0"})
-    (job,) = cluster.submit(0, litmus_job())
-    answer = cluster.call(0, "/wait", {"jobs": [job["job"]], "timeout_s": 60, "finished_only": True})
-    expect([job["verdict"] for job in answer["jobs"]], right=[], known=["violation"])

@@ -6,6 +6,7 @@
 #include "simulator/coordinator.h"
 #include "simulator/judge.h"
 #include "simulator/machine.h"
+#include "simulator/names.h"
 #include "simulator/network.h"
 #include "simulator/scenario.h"
 #include "simulator/store.h"
@@ -20,6 +21,7 @@ struct Cluster {
   World world;
   const Scenario scenario;
   Network network{world, scenario};
+  Names names;
   Judge judge{world, scenario};
   Store store{*this};
   std::deque<Coordinator> coordinators;  // One for each token ever won, the newest last.

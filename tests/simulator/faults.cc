@@ -34,6 +34,7 @@ std::span<const Storm::Fault> Storm::all_faults() {
       {"fault: the store has no majority", 1, &Storm::suspend_store},
       {"fault: a worker is drained", 4, &Storm::drain},
       {"fault: a job is cancelled", 1, &Storm::cancel},
+      {"fault: a worker is revoked", 2, &Storm::revoke},
   });
   return kFaults;
 }
@@ -238,6 +239,15 @@ void Storm::cancel(const Target& target) {
   cluster_.judge.note_cancel(target.job);
   cluster_.coordinators.back().order(
       [job = target.job](fleet::Scheduler& to) { to.cancel(job, kCancelReason); });
+}
+
+// The operator then empties its folder, which gives it a new id.
+void Storm::revoke(const Target& target) {
+  cluster_.store.revoke(target.machine.identity().id);
+  world_.after(duration_us(), [this, target] {
+    empty_disk(target);
+    ++target.machine.folders;
+  });
 }
 
 }  // namespace ringcheck::simulator

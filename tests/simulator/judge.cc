@@ -152,6 +152,7 @@ void Judge::see_scheduler_log(const std::string& line) {
   world_.log("scheduler: {}", line);
   if (mentions(line, "could not reach each other")) world_.count("members evicted");
   if (mentions(line, " is out of room")) note_shortage(std::strtoul(&line[line.find(' ')], nullptr, 10));
+  if (mentions(line, " begins again, as ")) world_.count("jobs begun again");
   if (mentions(line, "is set aside")) world_.count("jobs set aside");
   // No level here takes minutes.
   if (mentions(line, "stood still") || mentions(line, "has not finished its level in time"))

@@ -47,6 +47,7 @@ class Judge {
   // Every outcome must be right, even that of a worker that nobody listens to.
   JobResult describe(Node node, JobId job, size_t stage, const SearchOutcome& outcome);
   void see_saved(JobId job, const JobResult& result);
+  void see_voided(JobId job) { saved_.erase(job); }
 
   // What may excuse an `incomplete`, or a rewind.
   void note_fault() { faults_ = true; }

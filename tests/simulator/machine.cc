@@ -31,6 +31,8 @@ void Machine::boot(std::vector<JobId> crashed_in) {
   config.id = id_ = uint64_t{node + 1} << 32 | world_.dice.between(0, 1 << 30);
   config.name = config.address = name;
   config.memory_bytes = config.memory_bytes * cluster_.scenario.memory_percent[node] / 100;
+  config.secret = secret();
+  identity_ = identity();
   config.crashed_in = std::move(crashed_in);
   worker_.emplace(std::move(config), static_cast<WorkerHost&>(*this));
   wake_us_ = kNever;
@@ -125,6 +127,7 @@ void Machine::hear(uint32_t token, fleet::LinkId link, const std::optional<Conne
   }
   uplinks_.at(token).heard_us = world_.now_us();
   give([this, link, message = fleet::decode_to_worker(*frame)] {
+    if (const auto* start = std::get_if<fleet::Start>(&message)) cluster_.names.see(*start);
     if (const auto* assign = std::get_if<fleet::Assign>(&message)) cluster_.judge.see(node, *assign);
     worker_->receive(link, message);
   });
@@ -149,6 +152,7 @@ void Machine::send(fleet::LinkId link, fleet::FromWorker message) {
 
 void Machine::send(const fleet::Peer& peer, const fleet::Envelope& envelope, Message message) {
   cluster_.judge.see_frame(node, envelope.job, *message);
+  cluster_.names.see_sharing(envelope.job, envelope.from, identity_);
   Machine& to = cluster_.machines[node_of(peer)];
   cluster_.network.carry(node, to.node, std::move(message),
                          [&to, id = peer.worker, envelope](const Message& arrived) {
@@ -173,6 +177,7 @@ void Machine::offload(JobId /*job*/, Action task, Action then) {
 
 // Other nights share the model, so it is optimised before them or never.
 fleet::Compiled Machine::compile(const JobSpec& job, std::stop_token /*stop*/) {
+  cluster_.names.see_search(job, identity_);
   const Search& search = cluster_.scenario.jobs.at(job.id - 1).specimen->search_at(job.stage.size());
   const auto spilled = std::make_shared<bool>();
   // Random runs expand one state at a time, and are spared.
@@ -194,6 +199,11 @@ fleet::Compiled Machine::compile(const JobSpec& job, std::stop_token /*stop*/) {
               },
           .hunts = search.hunts,
           .limits = search.limits};
+}
+
+JobResult Machine::replay(const JobSpec& job, const SearchOutcome& found, double /*seconds*/,
+                          std::stop_token /*stop*/) {
+  return cluster_.judge.describe(node, job.id, job.stage.size(), found);
 }
 
 void Machine::log(const std::string& line) { cluster_.judge.see_worker_log(node, line); }

@@ -25,6 +25,10 @@ class Machine final : fleet::WorkerHost {
     return !up() || (worker_->idle() && disk.list().empty() && overflow.quota.used_bytes() == 0);
   }
 
+  WorkerIdentity identity() const {
+    return fleet::identity_of(fleet::Hello{.name = name, .secret = secret()});
+  }
+
   // Does nothing if it is up. `crashed_in` is as in fleet::Hello.
   void boot(std::vector<JobId> crashed_in = {});
   // The process dies, and the kernel closes its connections.
@@ -45,6 +49,7 @@ class Machine final : fleet::WorkerHost {
   MemoryScratch overflow;
   uint32_t slowness = 1;
   std::optional<Flip> flip;  // It strikes the next batch of a search.
+  uint32_t folders = 0;      // Raise it only while the worker is down.
 
  private:
   struct Uplink {
@@ -52,6 +57,7 @@ class Machine final : fleet::WorkerHost {
     uint64_t heard_us = 0;
   };
 
+  std::string secret() const { return name + "/" + std::to_string(folders); }
   void stop(bool silently);
   void wake_at(uint64_t time_us);
   void work();
@@ -69,6 +75,8 @@ class Machine final : fleet::WorkerHost {
   void delete_logs(JobId job) override { disk.remove(job); }
   void offload(JobId job, Action task, Action then) override;
   fleet::Compiled compile(const JobSpec& job, std::stop_token stop) override;
+  JobResult replay(const JobSpec& job, const SearchOutcome& found, double seconds,
+                   std::stop_token stop) override;
   void entering(std::optional<JobId> /*job*/) override {}
   void log(const std::string& line) override;
 
@@ -80,6 +88,7 @@ class Machine final : fleet::WorkerHost {
   uint64_t wake_us_ = 0;
   uint64_t frozen_until_us_ = 0;
   std::map<uint32_t, Uplink> uplinks_;  // By the coordinator's token.
+  WorkerIdentity identity_;
   fleet::LinkId spoken_link_ = 0;
   uint64_t spoken_us_ = 0;
   std::optional<fleet::Worker> worker_;

@@ -21,6 +21,8 @@ TEST(Simulator, HundredsOfNightsKeepEveryPromiseAndMeetEveryPath) {
                            "fault: a worker crashes again and again",
                            "fault: all workers are rebooted in turn",
                            "fault: a worker is drained for good",
+                           "jobs begun again",
+                           "results voided",
                            "groups grown",
                            "groups with members leaving",
                            "groups with two hops",

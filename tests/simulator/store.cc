@@ -1,5 +1,7 @@
 #include "simulator/store.h"
 
+#include <algorithm>
+
 #include "simulator/cluster.h"
 
 namespace ringcheck::simulator {
@@ -21,9 +23,29 @@ void Store::submit(const JobSpec& job) {
   }
 }
 
+void Store::revoke(const std::string& id) {
+  revoked_.ids.insert(id);
+  for (const auto& [job, result] : std::map(safe_)) void_if_revoked(job);
+}
+
+void Store::void_if_revoked(JobId job) {
+  const auto is_revoked = [&](const WorkerIdentity& worker) { return revoked_.covers(worker); };
+  if (std::ranges::none_of(safe_.at(job).searched_by, is_revoked)) return;
+  cluster_.world.count("results voided");
+  unfinished_[job] = {cluster_.scenario.jobs.at(job - 1).spec};
+  unfinished_[job].spec.attempt = safe_.extract(job).mapped().attempt + 1;
+  cluster_.judge.see_voided(job);
+}
+
 void Store::tick() {
   World& world = cluster_.world;
   if (!available()) return;
+  if (!revoked_.ids.empty()) {
+    cluster_.coordinators.back().order([revoked = revoked_, jobs = unfinished_](fleet::Scheduler& to) {
+      to.revoke(revoked);
+      for (const auto& [id, job] : jobs) to.add(job.spec);
+    });
+  }
   if (token_ > 0 && cluster_.coordinators.back().healthy()) {
     lease_end_us_ = world.now_us() + world.dice.between(500 * kMs, 4 * kSecond);
   } else if (world.now_us() >= lease_end_us_) {
@@ -34,7 +56,7 @@ void Store::tick() {
 void Store::elect() {
   World& world = cluster_.world;
   if (token_ > 0) cluster_.coordinators.back().follow_after(spread(world.dice, 100 * kMs, 20 * kSecond));
-  StoredFleet stored{.token = ++token_, .roster = roster_};
+  StoredFleet stored{.token = ++token_, .roster = roster_, .revoked = revoked_};
   for (const auto& [id, job] : unfinished_) stored.jobs.push_back(job);
   world.log("token {} is won", token_);
   cluster_.coordinators.emplace_back(cluster_, std::move(stored));
@@ -65,10 +87,18 @@ void Store::write(uint32_t token, const Action& commit, const SchedulerStore::Do
 void Store::save_result(uint32_t token, JobId job, const JobResult& result,
                         const SchedulerStore::Done& done) {
   const auto commit = [this, token, job, result] {
-    if (unfinished_.erase(job) == 0) return;
+    if (!unfinished_.contains(job) || result.attempt < unfinished_[job].spec.attempt) return;
+    unfinished_.erase(job);
     if (result.trace.empty() && has_early_trace_[job] == token && !early_traces_.contains(job))
       cluster_.world.fail(fmt::format("job {} has lost its early trace", job));
     cluster_.judge.see_saved(job, result);
+    const Submission& submitted = cluster_.scenario.jobs.at(job - 1);
+    if (result.json != submitted.specimen->result.json) return;
+    const std::string fault = cluster_.names.fault_of(submitted.spec, submitted.searches, result);
+    if (!fault.empty()) cluster_.world.fail(fault);
+    if (submitted.specimen->outcome().verdict != Verdict::kSafe) return;
+    safe_[job] = result;
+    void_if_revoked(job);
   };
   write(token, commit, done);
 }
@@ -83,8 +113,10 @@ void Store::save_early_trace(uint32_t token, JobId job, const SchedulerStore::Do
 }
 
 void Store::save_note(uint32_t token, JobId job, const std::string& note, const SchedulerStore::Done& done) {
-  const auto commit = [this, job, note] {
-    if (unfinished_.contains(job)) unfinished_[job].note = note;
+  const auto commit = [this, job, note, number = ++notes_sent_] {
+    if (!unfinished_.contains(job) || number < last_notes_[job]) return;
+    unfinished_[job].note = note;
+    last_notes_[job] = number;
   };
   write(token, commit, done);
 }

@@ -25,6 +25,8 @@ class Store {
   void elect();
   // For that long there is no majority.
   void suspend(uint64_t time_us);
+  // Voids each `safe` that names this id, now or later. The scheduler hears of both at the next tick.
+  void revoke(const std::string& id);
 
   // Each takes effect later, if `token` is then the newest, and tells `done` later still or, if the fate is
   // unknown, perhaps before.
@@ -35,6 +37,7 @@ class Store {
 
  private:
   bool available() const;
+  void void_if_revoked(JobId job);
   void write(uint32_t token, const Action& commit, const SchedulerStore::Done& done);
 
   Cluster& cluster_;
@@ -42,6 +45,10 @@ class Store {
   std::map<JobId, StoredJob> unfinished_;
   std::map<JobId, uint32_t> has_early_trace_;  // The token of the last scheduler to have one.
   std::set<JobId> early_traces_;
+  std::map<JobId, JobResult> safe_;
+  RevokedWorkers revoked_;
+  uint64_t notes_sent_ = 0;
+  std::map<JobId, uint64_t> last_notes_;  // The number of each job's saved one.
   std::string roster_;
   uint64_t lease_end_us_ = 0;
   uint64_t suspended_until_us_ = 0;

@@ -67,6 +67,7 @@ class Storm {
   void suspend_store(const Target& target);
   void drain(const Target& target);
   void cancel(const Target& target);
+  void revoke(const Target& target);
 
   Cluster& cluster_;
   World& world_;

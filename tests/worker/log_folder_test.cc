@@ -7,6 +7,8 @@
 #include "base/error.h"
 #include "net/secrets.h"
 
+#include "worker/own_secret.h"
+
 namespace ringcheck::fleet {
 namespace {
 
@@ -152,7 +154,7 @@ TEST_F(RealFolder, ADefaultLimitRisesOnceTheDiskHasRoom) {
 }
 
 TEST_F(RealFolder, ClearsAwayWhatAnEarlierWorkerLeft) {
-  for (const char* name : {"logs/3/layout", "logs/3/ledger", "logs/3/pieces-4"}) put_file(dir / name);
+  put_file(dir / "logs/3" / run(2));
   put_file(dir / "trash/99" / run(1));
   LogFolder folder(dir);
   EXPECT_TRUE(std::filesystem::is_empty(dir / "trash"));
@@ -160,6 +162,18 @@ TEST_F(RealFolder, ClearsAwayWhatAnEarlierWorkerLeft) {
   folder.remove(3);
   while (folder.quota().used_bytes() != 0) std::this_thread::yield();
   EXPECT_TRUE(std::filesystem::is_empty(dir / "logs"));
+}
+
+TEST_F(RealFolder, AWorkerKeepsItsSecretButACopyOfItsFolderHasAnother) {
+  std::filesystem::create_directories(dir / "a");
+  const std::string secret = own_secret(dir / "a");
+  EXPECT_EQ(own_secret(dir / "a" / "."), secret);
+  std::filesystem::copy(dir / "a", dir / "b");
+  EXPECT_NE(own_secret(dir / "b"), secret);
+  std::filesystem::resize_file(dir / "a/ringcheck-worker-secret", 3);
+  const std::string next = own_secret(dir / "a");
+  EXPECT_NE(next, secret);
+  EXPECT_EQ(own_secret(dir / "a"), next);
 }
 
 }  // namespace

@@ -10,6 +10,7 @@ import { linkTo } from "./route.js";
 import { hasText } from "./variants.js";
 import { assignments, commas, compact, counted, duration, moment, rangeText } from "./words.js";
 
+const MOST_NAMES = 8;
 const MOST_RATES = 600;
 
 function figures(job, progress) {
@@ -37,6 +38,12 @@ function charts({ levels, state }, rates) {
       : chart("States a second", rates, "Against the job's seconds, while this page was open."));
 }
 
+function workerNames(workers) {
+  const names = [...new Set(workers.map(({ name }) => name))];
+  if (names.length <= MOST_NAMES) return names.join(", ");
+  return html("details", {}, html("summary", {}, counted(names.length, "worker")), names.join(", "));
+}
+
 function record(job) {
   return [
     ["Submitted", [`${moment(job.submitted_at)} by `,
@@ -44,6 +51,8 @@ function record(job) {
     ["Finished", job.finished_at && moment(job.finished_at)],
     ["Reused", job.reused_from && ["The result is that of job ", jobLink(job.reused_from),
                                    job.other_text ? "." : ", which was identical."]],
+    ["Searched by", workerNames(job.searched_by ?? [])],
+    ["Run again", job.voided_by && `It had ended safe on ${job.voided_by}, which was revoked.`],
     ["Weakens", job.weakens && ["Job ", jobLink(job.weakens), ", which is safe."]],
     ["Tags", assignments(job.tags)],
   ];
@@ -103,7 +112,7 @@ export function jobView({ id, refresh }) {
       job.state === "queued" ? [] : section("Search", figures(job, progress), charts(progress, rates)),
       section("Details", facts([["Method", methodText(job)], ...grounds(job), ...record(job)])));
     if (variant) patch(source, section("Source", sourceFiles(variant)));
-    return finished && weakened.every(({ state }) => state === "finished");
+    return finished && job.verdict !== "safe";  // A `safe` is void once one of its workers is revoked.
   }
 
   return { root, title: `Job ${id}`, load, show };

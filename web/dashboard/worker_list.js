@@ -5,7 +5,8 @@ import { linkTo } from "./route.js";
 import { bytes, compact, duration } from "./words.js";
 
 // Most pressing first.
-export const STATES = ["away", "sick", "suspect", "other build", "draining", "drained", "busy", "idle"];
+export const STATES =
+  ["away", "sick", "suspect", "other build", "revoked", "draining", "drained", "busy", "idle"];
 
 const NEARLY_FULL = 0.9;
 const BY_NAME = new Intl.Collator("en", { numeric: true });
@@ -31,7 +32,7 @@ function usage(used, limit) {
 }
 
 function drainButton({ name, state }) {
-  if (state === "other build") return null;
+  if (state === "other build" || state === "revoked") return null;
   const verb = state.startsWith("drain") ? "Resume" : state === "away" ? "Retire" : "Drain";
   return html("button", { "data-worker": name, "data-verb": verb, "aria-label": `${verb} ${name}` }, verb);
 }

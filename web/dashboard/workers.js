@@ -18,6 +18,7 @@ const ADVICE = {
   "sick": "Its machine fails work that others can do. Mend what the table says; it returns by itself.",
   "suspect": "It has just gone silent. If that lasts, it will count as away.",
   "other build": "Install the coordinators' build there, and start it again.",
+  "revoked": "It gets no work. Its log says how to let it in again, once its machine can be trusted.",
 };
 const CONSEQUENCES = {
   Drain: "It hands its partitions to other workers, and takes no more until it is resumed.",
@@ -79,9 +80,10 @@ function recoveries({ recoveries: latest, recoveries_total: total }) {
 function coordinators(cluster) {
   const roles = ({ index }) => [index === cluster.leader && "schedules",
                                 index === cluster.coordinator && "serves this page"].filter(Boolean);
+  const store = cluster.store_bytes === null ? ""
+    : `The job store holds ${bytes(cluster.store_bytes)} of ${bytes(cluster.store_quota_bytes)}. `;
   return section("Coordinators",
-    html("p", {}, faint(`The job store holds ${bytes(cluster.store_bytes)} of ` +
-      `${bytes(cluster.store_quota_bytes)}. Build ${cluster.build}.`)),
+    html("p", {}, faint(`${store}Build ${cluster.build}.`)),
     table([
       ["Index", "id", ({ index }) => index], ["Address", "", coordinatorLink],
       ["State", "user", ({ state }) => badge(state === "ready" ? "safe" : "incomplete", state)],

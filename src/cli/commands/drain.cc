@@ -30,13 +30,11 @@ std::vector<std::string> not_yet_drained(Client& client, const std::vector<std::
   return left;
 }
 
-// With the serial, a try that is held up on its way overturns no later order. An older scheduler gives none,
-// and an older coordinator passes a newer scheduler's on as an object, which is of no use.
+// With the serial, a try that is held up on its way overturns no later order.
 void give_order(Client& client, const nlohmann::json& order) {
   for (;;) {
     try {
-      const nlohmann::json serial = client.get("/workers").value("serial", nlohmann::json());
-      client.post("/drain", order, serial.is_string() ? serial.get<std::string>() : "");
+      client.post("/drain", order, client.get("/workers").at("serial").get<std::string>());
       return;
     } catch (const ApiError& error) {
       if (error.code != "overtaken") throw;

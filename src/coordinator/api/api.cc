@@ -24,6 +24,11 @@ constexpr std::string_view kJobPath = "/api/v1/jobs/";
 constexpr std::chrono::microseconds kRequestCost{500};
 constexpr Duration kRequestBurst = 2s;
 constexpr Duration kDrainSavedWithin = 2s;
+constexpr const char* kRevoked = "this token was revoked";
+
+bool is_about_health(const Request& request) {
+  return request.method == "GET" && (request.path == "/api/v1/cluster" || request.path == "/metrics");
+}
 
 bool needs_token(const Request& request) {
   return request.path.starts_with("/api/") || request.path == "/metrics";
@@ -87,14 +92,14 @@ void require_admin(const Caller& caller) {
 }  // namespace
 
 Api::Api(std::string coordinator_key, int index, const Folder& folder, JobLog& log, JobStore& store,
-         Allowance& allowance, StoredTexts& texts, const Peers& peers, Leadership& leadership)
+         Allowance& allowance, StoredTexts& texts, const Peers& peers, PeerPort& port, Leadership& leadership)
     : index_(index),
       key_(std::move(coordinator_key)),
       log_(log),
       store_(store),
       peers_(peers),
       leadership_(leadership),
-      revocations_(folder.path() / "revocations", log),
+      revocations_(folder.path() / "revocations", log, peers, port),
       views_(log, store, leadership),
       reports_(log, store, views_, texts),
       allowance_(allowance) {}
@@ -121,20 +126,26 @@ void Api::check_caller(const Caller& caller) const {
                   fmt::format("this token expired at {:%F %T} UTC", fmt::gmtime(caller.expires_ms / 1000)));
   }
   if (caller.issued_ms < revocations_.before_ms(caller.user)) {
-    throw Refusal(kUnauthorized, "this token was revoked");
+    throw Refusal(kUnauthorized, kRevoked);
   }
 }
 
-// Only a majority knows every revocation that was acknowledged. Without one, a coordinator tells only of the
-// cluster's health, as its refusals do to the same callers.
-void Api::confirm_caller(const Request& request) {
-  const bool about_health = request.path == "/api/v1/cluster" || request.path == "/metrics";
+// Only a majority knows every revocation that was acknowledged. A coordinator that cannot read the log asks
+// one that can, and gives false. The caller may then learn only what an operator needs to mend it.
+bool Api::confirm_caller(const Request& request) {
+  bool confirmed = false;
   try {
-    if (!about_health || (log_.caught_up() && peers_.majority_runs())) log_.sync();
+    if (!is_about_health(request) || (log_.caught_up() && peers_.majority_runs())) {
+      log_.sync();
+      confirmed = true;
+    }
   } catch (const Refusal& refusal) {
-    if (!about_health) throw Refusal(refusal.kind, problem_for(request.caller, refusal.what()));
+    if (!is_about_health(request)) throw Refusal(refusal.kind, problem_for(request.caller, refusal.what()));
   }
   check_caller(request.caller);
+  if (!confirmed && request.caller.issued_ms < revocations_.ask_others(request.caller.user, index_))
+    throw Refusal(kUnauthorized, kRevoked);
+  return confirmed;
 }
 
 void Api::check_rate(const std::string& user) {
@@ -166,7 +177,7 @@ Response Api::serve(const Request& request) {
       {"GET /api/v1/runs", {&Api::runs, kReading}}};
   if (!needs_token(request)) return dashboard_file(request);
 
-  confirm_caller(request);
+  if (!is_about_health(request)) confirm_caller(request);  // Those do it themselves.
   if (const auto route = kRoutes.find(request.method + " " + request.path); route != kRoutes.end()) {
     const auto handle = [this, &request, handler = route->second.first] { return (this->*handler)(request); };
     return route->second.second == kStore ? handle()
@@ -187,6 +198,8 @@ json Api::ask_scheduler(const json& question) {
 Response Api::workers(const Request&) {
   json fleet = ask_scheduler({{"ask", "workers"}});
   fleet.erase("jobs");
+  const RevokedWorkers revoked = log_.read([](const JobIndex& index) { return index.revoked_workers(); });
+  fleet["revoked"] = {{"names", revoked.names}, {"ids", revoked.ids}};
   const json serial = fleet.at("serial");
   fleet["serial"] = fmt::format("{}-{}", serial.at("token").dump(), serial.at("orders").dump());
   return json_response(fleet);
@@ -235,6 +248,11 @@ Response Api::drain(const Request& request) {
 Response Api::revoke(const Request& request) {
   require_admin(request.caller);
   const json body = parse_body(request.body);
+  if (body.contains("workers")) {
+    const Fields fields(body, {"workers", "undo"});
+    return revoke_workers(request, fields.texts("workers", kMaxWorkersInRequest),
+                          fields.flag("undo").value_or(false));
+  }
   const std::string user = Fields(body, {"user"}).text("user", 1024).value_or("");
   check_user_name(user);
   // If the client is still there once the time is fixed, it has made no token since on the strength of
@@ -245,8 +263,8 @@ Response Api::revoke(const Request& request) {
   return saved_response({{"user", user}});
 }
 
-json Api::cluster_object(const Caller& caller) const {
-  const bool serves = log_.ready() && peers_.majority_runs();
+json Api::cluster_object(const Caller& caller, bool confirmed) const {
+  const bool serves = confirmed && log_.ready() && peers_.majority_runs();
   const bool ready = serves && !peers_.status(index_).checking;
   const std::string problem =
       serves ? "this coordinator saves jobs, but is still checking its new copy of the job store for damage"
@@ -262,6 +280,9 @@ json Api::cluster_object(const Caller& caller) const {
                  {"time", api_time(unix_time_ms())},
                  {"store_bytes", log_.used_bytes()},
                  {"store_quota_bytes", store_.quota_bytes()}};
+  if (!confirmed) {
+    for (const char* key : {"token", "store_bytes", "store_quota_bytes"}) object[key] = nullptr;
+  }
   for (int member = 0; member < kCoordinatorCount; ++member) {
     std::string state(peers_.status(member).state());
     if (member == index_ && !ready && state == "ready") state = "catching up";
@@ -274,7 +295,7 @@ json Api::cluster_object(const Caller& caller) const {
 }
 
 Response Api::cluster(const Request& request) {
-  json object = cluster_object(request.caller);
+  json object = cluster_object(request.caller, confirm_caller(request));
   const json states =
       !object.at("leader").is_null() ? leadership_.ask({{"ask", "states"}}).value_or(json()) : json();
   object["workers"] = states.is_null() ? json() : json(states.value("idle", 0) + states.value("busy", 0));
@@ -287,10 +308,11 @@ Response Api::cluster(const Request& request) {
 }
 
 Response Api::metrics(const Request& request) {
+  const bool confirmed = confirm_caller(request);
   json summary;
   json fleet;
   try {
-    if (log_.ready() && peers_.majority_runs()) {
+    if (confirmed) {
       fleet = leadership_.ask({{"ask", "workers"}}).value_or(json());
       const RunningJobs running = running_jobs(views_.live());
       log_.sync();
@@ -299,7 +321,7 @@ Response Api::metrics(const Request& request) {
   } catch (const Refusal&) {
     summary = nullptr;  // The majority has just gone, which is when the other metrics matter most.
   }
-  json cluster = cluster_object(request.caller);
+  json cluster = cluster_object(request.caller, confirmed);
   if (summary.is_null() || cluster.at("ready") == false) {
     summary = fleet = nullptr;
     cluster.update({{"ready", false}, {"leader", nullptr}});

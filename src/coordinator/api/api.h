@@ -1,5 +1,5 @@
 // The routes of docs/api.md. api.cc admits and routes requests and answers those about the cluster;
-// api_jobs.cc answers those about jobs.
+// api_jobs.cc answers those about jobs, and api_workers.cc revokes workers.
 #pragma once
 
 #include <map>
@@ -15,7 +15,7 @@ namespace ringcheck::coordinator {
 class Api final : public HttpService {
  public:
   Api(std::string coordinator_key, int index, const Folder& folder, JobLog& log, JobStore& store,
-      Allowance& allowance, StoredTexts& texts, const Peers& peers, Leadership& leadership);
+      Allowance& allowance, StoredTexts& texts, const Peers& peers, PeerPort& port, Leadership& leadership);
 
   void admit(Request& request, std::string_view authorization) override;
   void check_caller(const Caller& caller) const override;
@@ -24,7 +24,7 @@ class Api final : public HttpService {
 
  private:
   void check_rate(const std::string& user);
-  void confirm_caller(const Request& request);
+  bool confirm_caller(const Request& request);
 
   Response submit(const Request& request);
   Response save(std::vector<JobStore::NewJob> jobs, const std::vector<size_t>& skipped);
@@ -42,9 +42,10 @@ class Api final : public HttpService {
   Response workers(const Request& request);
   Response drain(const Request& request);
   Response revoke(const Request& request);
+  Response revoke_workers(const Request& request, const std::vector<std::string>& words, bool undo);
   Response cluster(const Request& request);
   Response metrics(const Request& request);
-  nlohmann::json cluster_object(const Caller& caller) const;
+  nlohmann::json cluster_object(const Caller& caller, bool confirmed) const;
   nlohmann::json ask_scheduler(const nlohmann::json& question);
 
   const int index_;

@@ -70,6 +70,14 @@ json weakenings_json(const Job& job) {
   return list;
 }
 
+json workers_json(const Job& job) {
+  json list = json::array();
+  if (!job.searched_by) return list;
+  for (const WorkerIdentity* worker : *job.searched_by)
+    list.push_back({{"name", worker->name}, {"id", worker->id}});
+  return list;
+}
+
 void add_record(json& object, const Job& job) {
   const Submission& submission = job.submission;
   object["job"] = std::to_string(submission.job);
@@ -85,6 +93,7 @@ void add_record(json& object, const Job& job) {
   if (job.ending && job.ending->other_text) object["other_text"] = true;
   object["has_trace"] = !job.trace().empty();
   object["weakens"] = id_or_null(submission.weakens);
+  if (job.voided) object["voided_by"] = job.voided->worker;
   if (!job.ending || object.at("verdict").is_null()) return;
   if (submission.assumptions && object.at("verdict") == "safe") object["weakenings"] = weakenings_json(job);
   object["state"] = "finished";
@@ -178,6 +187,7 @@ void JobViews::each(const std::vector<Job>& jobs, const LiveJobs& live, bool lis
       if (job.ending) object["waiting"] = kResultUnreadable;
     }
     if (listed) object.erase("levels");
+    if (!listed && job.ending) object["searched_by"] = workers_json(job);
     add_record(object, job);
     if (!visit(std::move(object))) throw Enough();
   };

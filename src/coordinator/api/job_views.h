@@ -38,7 +38,8 @@ class JobViews {
   LiveJobs live();
   LiveJobs last_live() const;
 
-  // Brings their records up to date. If all have results, which never change, it does not sync.
+  // Brings their records up to date. If all have results it does not sync, since only a revocation takes one
+  // away, and each request has synced for those.
   void refresh(const std::vector<JobId>& jobs) const;
   Job fresh(JobId job) const;
 
@@ -48,7 +49,7 @@ class JobViews {
   // Throws kUnavailable if its result is unreadable for now.
   nlohmann::json object(const Job& job, const LiveJobs& live) const;
   // Gives their objects one at a time, for as long as `visit` returns true. If `listed`, they have no
-  // `levels`, and a job whose result is unreadable is shown as waiting for it.
+  // `levels` or `searched_by`, and a job whose result is unreadable is shown as waiting for it.
   void each(const std::vector<Job>& jobs, const LiveJobs& live, bool listed,
             const std::function<bool(nlohmann::json)>& visit) const;
   std::string progress(JobId id) const;  // As JSON.

@@ -70,8 +70,9 @@ std::string metrics_text(const json& cluster, const json& summary, const json& f
   page.add("scheduling", "1 if this coordinator runs the scheduler.",
            cluster.at("leader") == cluster.at("coordinator") ? 1 : 0);
   page.add("coordinators", "Coordinators, as this one sees them.", "state", coordinators);
-  page.add("elections_total", "Schedulers elected so far.", cluster.at("token"));
   page.add("troubles", "Lasting failures on this coordinator.", cluster.at("troubles").size());
+  if (cluster.at("token").is_null()) return page.text;
+  page.add("elections_total", "Schedulers elected so far.", cluster.at("token"));
   page.add("store_bytes", "Size of the job store.", cluster.at("store_bytes"));
   page.add("store_quota_bytes", "New jobs are refused at three quarters of this.",
            cluster.at("store_quota_bytes"));

@@ -2,6 +2,7 @@
 
 #include <fstream>
 #include <iterator>
+#include <nlohmann/json.hpp>
 
 #include "base/durable_file.h"
 
@@ -15,7 +16,12 @@ std::optional<std::string> revocations_text(const JobIndex& index) {
 
 }  // namespace
 
-Revocations::Revocations(std::filesystem::path file, const JobLog& log) : file_(std::move(file)), log_(log) {
+Revocations::Revocations(std::filesystem::path file, JobLog& log, const Peers& peers, PeerPort& port)
+    : file_(std::move(file)), log_(log), peers_(peers), port_(port) {
+  port.handle("revoked", 2, [this, &log](const nlohmann::json& user) {
+    log.sync();
+    return nlohmann::json(before_ms(user));
+  });
   std::ifstream input(file_, std::ios::binary);
   const std::string copy(std::istreambuf_iterator<char>(input), {});
   if (head_of_entry(copy)) remembered_.apply(decode_entry(copy).change);
@@ -26,6 +32,15 @@ int64_t Revocations::before_ms(const std::string& user) const {
   const int64_t remembered_ms = log_.caught_up() ? 0 : remembered_.revoked_before_ms(user);
   return std::max(remembered_ms,
                   log_.read([&](const JobIndex& index) { return index.revoked_before_ms(user); }));
+}
+
+int64_t Revocations::ask_others(const std::string& user, int self) const {
+  for (int member = 0; member < kCoordinatorCount; ++member) {
+    if (member == self || !peers_.status(member).ready) continue;
+    if (const std::optional<nlohmann::json> answer = port_.call(member, "revoked", user, 500ms))
+      return *answer;
+  }
+  return 0;
 }
 
 void Revocations::keep_copy(const std::stop_token& stop) const {

@@ -5,22 +5,27 @@
 #include <filesystem>
 #include <thread>
 
+#include "coordinator/gate/peers.h"
 #include "coordinator/store/job_log.h"
 
 namespace ringcheck::coordinator {
 
 class Revocations {
  public:
-  Revocations(std::filesystem::path file, const JobLog& log);
+  Revocations(std::filesystem::path file, JobLog& log, const Peers& peers, PeerPort& port);
 
   // The user's tokens that were issued before this time are void.
   int64_t before_ms(const std::string& user) const;
+  // The same, as another coordinator has it that is ready; 0 if none answers. It may take a second.
+  int64_t ask_others(const std::string& user, int self) const;
 
  private:
   void keep_copy(const std::stop_token& stop) const;
 
   const std::filesystem::path file_;
   const JobLog& log_;
+  const Peers& peers_;
+  PeerPort& port_;
   JobIndex remembered_;
   std::jthread keeper_;
 };

@@ -11,16 +11,19 @@ QueueLoad load_in_scheduler(const Submission& job) { return {1, job.text_bytes +
 
 std::vector<JobId> JobFeed::next(const JobIndex& index) {
   std::vector<JobId> jobs;
+  for (; reopened_seen_ < index.reopened().size(); ++reopened_seen_) {
+    const JobId id = index.reopened()[reopened_seen_];
+    if (id <= seen_up_to_ && index.unfinished().contains(id)) hold_back(index.find(id)->submission);
+  }
   for (auto id = index.unfinished().upper_bound(seen_up_to_); id != index.unfinished().end(); ++id) {
-    seen_up_to_ = *id;
-    const Submission& job = index.find(*id)->submission;
-    if (job.weakens == 0) {
+    const Job& job = *index.find(*id);
+    if (job.submission.weakens == 0 && !job.voided) {
       jobs.push_back(*id);
-    } else {
-      users_[job.user].waiting.insert(*id);
-      ++waiting_;
+    } else if (!index.follows_another(*id)) {
+      hold_back(job.submission);
     }
   }
+  seen_up_to_ = index.last_id();
   const std::array<uint64_t, 3> state = {index.last_id(), index.unfinished().size(),
                                          index.cancelled().size()};
   if (waiting_ == 0 || state == stalled_at_) return jobs;
@@ -28,8 +31,9 @@ std::vector<JobId> JobFeed::next(const JobIndex& index) {
   const size_t waited = waiting_;
   forget_finished(index);
   for (const auto& [id, user] : index.cancelled()) {
-    if (fed_.contains(id) || index.find(id)->submission.weakens == 0) continue;
-    if (!release(index.find(id)->submission, true)) break;
+    const Submission& job = index.find(id)->submission;
+    if (!users_[job.user].waiting.contains(id)) continue;
+    if (!release(job, true)) break;
     jobs.push_back(id);
   }
   for (size_t before = 0; before != waiting_;) {
@@ -45,14 +49,22 @@ std::vector<JobId> JobFeed::next(const JobIndex& index) {
   return jobs;
 }
 
+void JobFeed::hold_back(const Submission& job) {
+  forget(job);
+  waiting_ += users_[job.user].waiting.insert(job.job).second ? 1 : 0;
+  stalled_at_ = {};
+}
+
+void JobFeed::forget(const Submission& job) {
+  if (fed_.erase(job.job) == 0) return;
+  fed_load_ -= load_in_scheduler(job);
+  users_.at(job.user).fed -= load_in_scheduler(job);
+}
+
 void JobFeed::forget_finished(const JobIndex& index) {
-  std::erase_if(fed_, [&](JobId id) {
-    if (index.unfinished().contains(id)) return false;
-    const Submission& job = index.find(id)->submission;
-    fed_load_ -= load_in_scheduler(job);
-    users_.at(job.user).fed -= load_in_scheduler(job);
-    return true;
-  });
+  for (auto next = fed_.begin(); next != fed_.end();) {
+    if (const JobId id = *next++; !index.unfinished().contains(id)) forget(index.find(id)->submission);
+  }
 }
 
 // The load is tested before the job is added, so that none is too large for ever.

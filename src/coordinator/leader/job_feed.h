@@ -1,9 +1,9 @@
 // Decides when one scheduler gets each unfinished job.
 //
 // A job that was submitted comes at once, since the queue had room for it. The scheduler holds a text for
-// each job, and a `safe` can add many with the same one, so those wait here until it has room. Their users
-// take turns, and some room is kept for users who have few, and for jobs that only need to be cancelled. Not
-// thread-safe.
+// each job, and a `safe` can add many with the same one, so those wait here until it has room. So do
+// those that run again because a worker was revoked. Their users take turns, and some room is kept for users
+// who have few, and for jobs that only need to be cancelled. Not thread-safe.
 #pragma once
 
 #include <array>
@@ -15,14 +15,14 @@
 
 namespace ringcheck::coordinator {
 
-// Of the weakened jobs that a scheduler has, as in store/queue.h.
+// Of the jobs that have waited here and that a scheduler has, as in store/queue.h.
 inline constexpr QueueLoad kFullFeed = {10'000, 192 << 20};
 inline constexpr QueueLoad kAssuredFeedOfUser = {200, 8 << 20};
 inline constexpr QueueLoad kLargestFeed = {15'000, kFedTextBytes};
 
 class JobFeed {
  public:
-  // The jobs that the scheduler is to get now, in order. Each comes once.
+  // The jobs that the scheduler is to get now, in order. Each attempt comes once.
   std::vector<JobId> next(const JobIndex& index);
 
  private:
@@ -31,15 +31,18 @@ class JobFeed {
     QueueLoad fed;
   };
 
+  void hold_back(const Submission& job);
+  void forget(const Submission& job);
   void forget_finished(const JobIndex& index);
   bool release(const Submission& job, bool cancelled);
 
   // The index's last id, and how many jobs were unfinished and cancelled, when nothing could be released.
   std::array<uint64_t, 3> stalled_at_{};
   JobId seen_up_to_ = 0;
+  size_t reopened_seen_ = 0;
   std::map<std::string, User> users_;
   size_t waiting_ = 0;
-  std::set<JobId> fed_;  // Only the weakened ones.
+  std::set<JobId> fed_;  // Only those that have waited.
   QueueLoad fed_load_;
 };
 

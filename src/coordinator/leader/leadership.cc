@@ -104,6 +104,7 @@ void Leadership::take_office(const Tenure& tenure) {
   unreadable_ = {jobs.begin(), jobs.end()};
   cancels_fed_.clear();
   StoredFleet stored = store_.load_fleet(tenure.token, jobs);
+  revoked_fed_ = stored.revoked;
   for (const StoredJob& job : stored.jobs) unreadable_.erase(job.spec.id);
   spdlog::info("scheduling under token {}, with {} unfinished jobs", tenure.token, stored.jobs.size());
   writes_ = std::make_unique<SchedulerWrites>(
@@ -121,7 +122,9 @@ void Leadership::leave_office() {
 void Leadership::feed() {
   std::vector<JobId> added;
   std::map<JobId, std::string> cancelled;
+  std::optional<RevokedWorkers> revoked;
   log_.read([&](const JobIndex& index) {
+    if (index.revoked_workers() != revoked_fed_) revoked = revoked_fed_ = index.revoked_workers();
     added = feed_.next(index);
     for (const JobId job : added) cancels_fed_.erase(job);
     std::erase_if(cancels_fed_, [&](JobId job) { return !index.cancelled().contains(job); });
@@ -129,6 +132,11 @@ void Leadership::feed() {
       if (!cancels_fed_.contains(cancel.first)) cancelled.insert(cancel);
     }
   });
+  if (revoked) {
+    on_fleet([&] {
+      if (fleet_.scheduler) fleet_.scheduler->revoke(*revoked);
+    });
+  }
   if (added.empty() && cancelled.empty()) return;
 
   unreadable_.insert(added.begin(), added.end());
@@ -190,6 +198,13 @@ json Leadership::answer(const json& question) {
   if (ask == "job") {
     const auto status = leading([&] { return fleet_.scheduler->status(question.at("job").get<JobId>()); });
     return status ? json(*status) : json();
+  }
+  if (ask == "identify") {
+    json found = json::array();
+    for (const auto& [name, id] : leading(
+             [&] { return fleet_.scheduler->identify(question.at("workers").get<std::set<std::string>>()); }))
+      found.push_back(json::array({name, id}));
+    return {{"identities", found}};
   }
   const auto serial = [&] { return json{{"serial", {{"token", token_.load()}, {"orders", orders_}}}}; };
   if (ask == "serial") return leading(serial);

@@ -43,6 +43,7 @@ class Leadership {
   //   {"ask": "job", "job": N}                   JobStatus, or null
   //   {"ask": "workers"}                         FleetStatus without jobs
   //   {"ask": "states"}                          {STATE: how many workers are in it}
+  //   {"ask": "identify", "workers"}             {"identities": [[name, id]]} of those with such a name or id
   //   {"ask": "serial"}                          {"serial": where the orders to drain stand now}
   //   {"ask": "drain", "workers", "draining",    {"unknown": names, "saved": whether the rest would outlast
   //    "serial"}                                 it}, or {} if an election or a contrary order came since
@@ -83,6 +84,7 @@ class Leadership {
   std::unique_ptr<SchedulerWrites> writes_;
   JobFeed feed_;
   std::set<JobId> cancels_fed_;
+  RevokedWorkers revoked_fed_;
   std::set<JobId> unreadable_;  // Unfinished jobs that the scheduler lacks, for want of their text.
   Clock::time_point unreadable_tried_at_;
   uint32_t watched_token_ = 0;

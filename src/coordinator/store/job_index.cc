@@ -1,6 +1,7 @@
 #include "coordinator/store/job_index.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/error.h"
 
@@ -10,6 +11,10 @@ namespace {
 // Neither a user's name nor an identity has a line break.
 std::string paired(const std::string& first, std::string_view second) {
   return (first + '\n').append(second);
+}
+
+bool is_decided(const SavedResult& ending) {
+  return ending.verdict == "safe" || (ending.verdict == "violation" && !ending.cut_short);
 }
 
 }  // namespace
@@ -23,9 +28,11 @@ void JobIndex::apply(Change change) {
   for (SavedResult& ending : change.endings) end(std::move(ending));
   for (const Cancellation& cancellation : change.cancellations) {
     if (unfinished_.contains(cancellation.job)) cancelled_.emplace(cancellation.job, cancellation.user);
+    if (follows_.erase(cancellation.job) > 0) reopened_.push_back(cancellation.job);
   }
   for (const RunRecord& record : change.runs)
     memory_bytes_ += add_record(runs_[{record.user, record.run}], record);
+  if (!change.revoked_workers.empty()) revoke(change.revoked_workers);
   for (const Tenure& tenure : change.tenures) {
     ensure(tenure.token > tenure_.token, "scheduler tokens rise");
     tenure_ = tenure;
@@ -62,22 +69,90 @@ void JobIndex::end(SavedResult ending) {
   if (unfinished_.erase(ending.job) == 0) return;
   cancelled_.erase(ending.job);
   Job& job = jobs_[place_of(ending.job)];
-  queue_ -= load_of(job.submission);
-  queue_of_user_[job.submission.user] -= load_of(job.submission);
+  // One that runs again takes no place in the queue, so that a revocation keeps no new job out.
+  if (!job.voided) {
+    queue_ -= load_of(job.submission);
+    queue_of_user_[job.submission.user] -= load_of(job.submission);
+  } else if (ending.verdict == "safe" && ending.weakened.empty()) {
+    ending.weakened = job.voided->ending.weakened;
+    ending.weakenings = job.voided->ending.weakenings;
+  }
   if (job.early && ending.verdict != "violation") {
     ending.verdict = "violation";
     ending.trace = job.early->trace;
     ending.cut_short = true;
   }
-  const bool decided = ending.verdict == "safe" || (ending.verdict == "violation" && !ending.cut_short);
-  if (decided && !ending.other_text) {
-    for (const std::string& hash : {job.submission.identity, job.submission.meaning}) {
-      if (!hash.empty()) by_identity_.emplace(paired(hash, ending.build), ending.job);
-    }
-  }
   if (!ending.trace.empty()) blobs_.insert(ending.trace);
   if (!ending.cut_short) job.early.reset();
+  if (const Job* source = find(ending.reused_from)) {
+    job.searched_by = source->searched_by;
+  } else if (!ending.searched_by.empty()) {
+    std::vector<const WorkerIdentity*> workers;
+    workers.reserve(ending.searched_by.size());
+    for (WorkerIdentity& worker : std::exchange(ending.searched_by, {}))
+      workers.push_back(&*known_workers_.insert(std::move(worker)).first);
+    memory_bytes_ += workers.size() * sizeof(void*);
+    job.searched_by = std::make_shared<const std::vector<const WorkerIdentity*>>(std::move(workers));
+  }
   job.ending = std::move(ending);
+  if (void_if_revoked(job)) return;
+  offer_for_reuse(job);
+  release_followers(job);
+}
+
+void JobIndex::offer_for_reuse(const Job& job) {
+  if (!job.ending || !is_decided(*job.ending) || job.ending->other_text) return;
+  for (const std::string& hash : {job.submission.identity, job.submission.meaning}) {
+    if (!hash.empty()) by_identity_.emplace(paired(hash, job.ending->build), job.submission.job);
+  }
+}
+
+void JobIndex::revoke(const std::vector<WorkerRevocation>& revocations) {
+  for (const auto& [name, ids, undo] : revocations) {
+    revoked_workers_.ids.insert(ids.begin(), ids.end());
+    if (undo) revoked_workers_.names.erase(name);
+    if (!undo && !name.empty()) revoked_workers_.names.insert(name);
+  }
+  by_identity_.clear();
+  for (Job& job : jobs_) {
+    if (!void_if_revoked(job)) offer_for_reuse(job);
+  }
+}
+
+// A violation stands, since anyone can replay its trace.
+bool JobIndex::void_if_revoked(Job& job) {
+  if (!job.ending || job.ending->verdict != "safe" || !job.searched_by) return false;
+  const auto revoked = std::ranges::find_if(
+      *job.searched_by, [&](const WorkerIdentity* worker) { return revoked_workers_.covers(*worker); });
+  if (revoked == job.searched_by->end()) return false;
+  const JobId id = job.submission.job;
+  if (const JobId source = job.ending->reused_from; source != 0) {
+    follows_.insert(id);
+    followers_.emplace(source, id);
+  } else {
+    reopened_.push_back(id);
+  }
+  job.ending->attempt = std::max(job.ending->attempt, job.attempt());
+  job.voided = std::make_shared<const VoidedResult>(VoidedResult{*std::move(job.ending), (*revoked)->name});
+  job.ending.reset();
+  job.searched_by.reset();
+  unfinished_.insert(id);
+  return true;
+}
+
+// If the job has no verdict to give them, each runs by itself.
+void JobIndex::release_followers(const Job& job) {
+  while (const auto entry = followers_.extract(job.submission.job)) {
+    const JobId id = entry.mapped();
+    if (follows_.erase(id) == 0) continue;
+    if (!is_decided(*job.ending)) {
+      reopened_.push_back(id);
+      continue;
+    }
+    SavedResult ending = reused_by(id, *job.ending);
+    ending.other_text = find(id)->voided->ending.other_text;
+    end(std::move(ending));
+  }
 }
 
 size_t JobIndex::place_of(JobId job) const {

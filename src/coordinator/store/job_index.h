@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <string>
@@ -16,10 +17,22 @@
 
 namespace ringcheck::coordinator {
 
+// A job's last `safe`, which a revoked worker had searched.
+struct VoidedResult {
+  SavedResult ending;
+  std::string worker;
+};
+
 struct Job {
   Submission submission;
   std::optional<SavedResult> ending;
   std::optional<EarlyTrace> early;  // The shortest, unless it has ended with a violation of its own.
+  // Of its ending, or the one that it reuses; null if that names none. They last as long as the index.
+  std::shared_ptr<const std::vector<const WorkerIdentity*>> searched_by;
+  std::shared_ptr<const VoidedResult> voided;
+
+  // Only an ending of this attempt or a later one counts.
+  uint32_t attempt() const { return voided ? voided->ending.attempt + 1 : 0; }
 
   const std::map<std::string, std::string>& weakenings() const {
     return ending && !ending->weakenings.empty() ? ending->weakenings : submission.weakenings;
@@ -40,8 +53,9 @@ struct RunName {
 
 class JobIndex {
  public:
-  // The first ending of a job stands, and so does its first cancellation. A job with an early trace ends as a
-  // violation, whatever its ending says.
+  // The first ending of a job stands, unless it is a `safe` and one of its workers is revoked, before or
+  // afterwards. So does its first cancellation. A job with an early trace ends as a violation, whatever its
+  // ending says.
   void apply(Change change);
 
   // By ascending id, from 1. Only a restore or a cold round leaves a gap.
@@ -67,6 +81,14 @@ class JobIndex {
   // Gives the bytes that `run` grows by. It need not be one of this index's.
   uint64_t add_record(RecordedRun& run, const RunRecord& record) const;
 
+  const RevokedWorkers& revoked_workers() const { return revoked_workers_; }
+  // All that any ending has named.
+  const std::set<WorkerIdentity>& known_workers() const { return known_workers_; }
+  // A job that had reused a `safe` which is now void does not run. It gets the new verdict of that job.
+  bool follows_another(JobId job) const { return follows_.contains(job); }
+  // The jobs that have had to run again, in the order in which that came about. It only grows.
+  const std::vector<JobId>& reopened() const { return reopened_; }
+
   const Tenure& tenure() const { return tenure_; }
   int64_t revoked_before_ms(const std::string& user) const;
   Change revocations() const;                                      // All that revoked_before_ms() goes by.
@@ -77,6 +99,10 @@ class JobIndex {
   size_t place_of(JobId job) const;
   void add(Submission submission);
   void end(SavedResult ending);
+  void offer_for_reuse(const Job& job);
+  void revoke(const std::vector<WorkerRevocation>& revocations);
+  bool void_if_revoked(Job& job);
+  void release_followers(const Job& job);
 
   std::deque<Job> jobs_;
   std::unordered_map<std::string, JobId> by_key_;
@@ -89,6 +115,11 @@ class JobIndex {
   std::map<JobId, std::string> cancelled_;
   std::map<std::string, int64_t> revoked_;
   std::map<RunName, RecordedRun> runs_;
+  RevokedWorkers revoked_workers_;
+  std::set<WorkerIdentity> known_workers_;
+  std::set<JobId> follows_;
+  std::multimap<JobId, JobId> followers_;  // By the job that they follow, or did until they were cancelled.
+  std::vector<JobId> reopened_;
   uint64_t revocation_count_ = 0;
   Tenure tenure_;
   JobId last_id_ = 0;

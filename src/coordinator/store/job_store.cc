@@ -42,12 +42,9 @@ std::optional<SavedResult> reused_ending(const JobIndex& index, const Blobs& blo
   const SavedResult* known = same != nullptr ? same : index.reusable(job.meaning, build_id());
   if (known == nullptr || blobs.was_unreadable(known->result) || blobs.was_unreadable(known->trace))
     return std::nullopt;
-  SavedResult ending = *known;
+  SavedResult ending = reused_by(job.job, *known);
   ending.other_text = same == nullptr;
-  ending.reused_from = std::exchange(ending.job, job.job);
   ending.finished_ms = job.submitted_ms;
-  ending.weakened.clear();
-  ending.weakenings.clear();
   return ending;
 }
 
@@ -386,6 +383,25 @@ void JobStore::revoke(const Revocation& revocation) {
   });
 }
 
+// The ids are written down, so that the log alone tells which results are void.
+void JobStore::revoke(const std::vector<WorkerRevocation>& revocations) {
+  log_.append([&](const JobIndex& index) {
+    const RevokedWorkers& revoked = index.revoked_workers();
+    Change change;
+    for (WorkerRevocation order : revocations) {
+      const std::set<WorkerIdentity>& known = index.known_workers();
+      for (auto next = known.lower_bound({order.name}); next != known.end() && next->name == order.name;
+           ++next)
+        order.ids.push_back(next->id);
+      if (order.undo && !revoked.names.contains(order.name)) continue;
+      std::erase_if(order.ids, [&](const std::string& id) { return revoked.ids.contains(id); });
+      if (order.undo || !order.ids.empty() || !(order.name.empty() || revoked.names.contains(order.name)))
+        change.revoked_workers.push_back(std::move(order));
+    }
+    return change;
+  });
+}
+
 bool JobStore::claim(const Tenure& tenure) {
   log_.append([&](const JobIndex& index) {
     return index.tenure().token + 1 == tenure.token ? Change{.tenures = {tenure}} : Change();
@@ -401,7 +417,9 @@ SavedResult JobStore::ending_of(JobId job, const JobResult& result, BlobBatch& b
                      .states = object.at("states"),
                      .trace = result.trace.empty() ? "" : batch.add(result.trace),
                      .build = std::string(build_id()),
-                     .finished_ms = unix_time_ms()};
+                     .finished_ms = unix_time_ms(),
+                     .searched_by = result.searched_by,
+                     .attempt = result.attempt};
   const Job record = log_.read([&](const JobIndex& index) { return *index.find(job); });
   ending.cut_short = !record.ending && record.early && is_behind_early_trace(object, record.early->depth);
   if (ending.cut_short) {
@@ -435,10 +453,14 @@ void JobStore::save_results(const std::vector<std::pair<JobId, JobResult>>& resu
     for (const SavedResult& ending : endings) {
       if (!index.unfinished().contains(ending.job)) continue;
       const Job& job = *index.find(ending.job);
+      if (ending.attempt < job.attempt()) continue;  // It was saved, and is void.
       if (job.early && ending.verdict != "violation")
         throw Refusal(kUnavailable, fmt::format("a trace of job {} has just been saved", ending.job));
-      if (weakens) add_ending(index, blobs_, job.submission, ending, change);
-      if (!weakens) change.endings.push_back(ending);
+      if (weakens && (!job.voided || job.voided->ending.weakened.empty())) {
+        add_ending(index, blobs_, job.submission, ending, change);
+      } else {
+        change.endings.push_back(ending);
+      }
     }
     if (!change.empty() && index.tenure().token != token) throw Deposed();
     return change;
@@ -463,7 +485,9 @@ bool JobStore::end_unreadable(JobId job, uint32_t token) {
     if (!blobs_.is_lost(record.submission.text)) return false;
     reason = "its text is damaged on all three coordinators; submit it again";
   }
-  save_results({{job, {json_line(bare_result(record.submission, reason))}}}, token);
+  save_results(
+      {{job, {.json = json_line(bare_result(record.submission, reason)), .attempt = record.attempt()}}},
+      token);
   return true;
 }
 
@@ -520,6 +544,7 @@ StoredFleet JobStore::load_fleet(uint32_t token, const std::vector<JobId>& jobs)
     });
   }
   StoredFleet fleet{.token = token, .roster = values[kRosterKey]};
+  fleet.revoked = log_.read([](const JobIndex& index) { return index.revoked_workers(); });
   for (JobSpec& spec : load_specs(jobs)) {
     std::string note = std::move(values[note_key(spec.id)]);
     fleet.jobs.push_back({std::move(spec), std::move(note)});
@@ -541,6 +566,7 @@ std::vector<JobSpec> JobStore::load_specs(const std::vector<JobId>& jobs) const 
       users_of_text[job.text].push_back(specs.size());
       specs.push_back(
           {id, job.user, {{}, job.defines}, job.max_states, job.max_depth, job.workers, job.exhaustive});
+      specs.back().attempt = index.find(id)->attempt();
     }
   });
   std::vector<std::string> names;

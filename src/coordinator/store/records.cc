@@ -4,11 +4,16 @@
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
+#include <utility>
 
 #include "base/error.h"
 #include "base/service_limits.h"
 #include "coordinator/common/encoding.h"
 #include "coordinator/etcd/etcd_client.h"
+
+namespace ringcheck {
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorkerIdentity, name, id)
+}
 
 namespace ringcheck::coordinator {
 
@@ -18,7 +23,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Submission, job, user, key, file
                                                 weakens, meaning, build)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SavedResult, job, verdict, states, result, trace, build,
                                                 reused_from, finished_ms, weakened, cut_short, other_text,
-                                                weakenings)
+                                                weakenings, searched_by, attempt)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorkerRevocation, name, ids, undo)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EarlyTrace, job, depth, violation, trace)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunRecord, id, user, run, origin, keys, at_ms, night)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Cancellation, job, user)
@@ -26,7 +32,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tenure, token, coordinator, process)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Revocation, user, before_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Restore, at_ms, asked_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Change, submissions, endings, cancellations, tenures,
-                                                revocations, restores, early_traces, runs)
+                                                revocations, restores, early_traces, runs, revoked_workers)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogEntry, id, previous, change)
 
 namespace {
@@ -47,6 +53,14 @@ uint64_t memory_of(const Submission& job) {
   constexpr uint64_t kJobBytes = 1600;
   return kJobBytes + 2 * (job.user.size() + job.key.size()) + job.file.size() + job.params.size() +
          memory_of(job.defines) + memory_of(job.tags) + memory_of(job.weakenings);
+}
+
+SavedResult reused_by(JobId job, SavedResult ending) {
+  ending.reused_from = std::exchange(ending.job, job);
+  ending.weakened.clear();
+  ending.weakenings.clear();
+  ending.attempt = 0;
+  return ending;
 }
 
 std::vector<std::string> blobs_named_by(const Change& change) {

@@ -58,7 +58,12 @@ struct SavedResult {
   bool other_text = false;      // `reused_from` has other comments or spacing, and the result has its lines.
   // If not empty, these stand for the submission's, which another build listed.
   std::map<std::string, std::string> weakenings;
+  std::vector<WorkerIdentity> searched_by;  // Empty if it is reused. The index moves it to Job.
+  uint32_t attempt = 0;                     // As in JobSpec.
 };
+
+// The same result, as the ending of another job.
+SavedResult reused_by(JobId job, SavedResult ending);
 
 // A violation of a job that goes on, to find a shorter one.
 struct EarlyTrace {
@@ -87,6 +92,14 @@ inline constexpr const char* kAdministrator = "admin";
 struct Revocation {
   std::string user;
   int64_t before_ms = 0;
+};
+
+// Bars a name, unless it is empty, and some ids. Each `safe` that one of them has searched is void, and its
+// job is unfinished again. With `undo`, it only lets the name in again.
+struct WorkerRevocation {
+  std::string name;
+  std::vector<std::string> ids;
+  bool undo = false;
 };
 
 // The log may have lost its end. Job ids go on from the greatest `at_ms`, which is above any that the lost
@@ -118,18 +131,21 @@ struct Change {
   std::vector<Restore> restores;
   std::vector<EarlyTrace> early_traces;
   std::vector<RunRecord> runs;
+  std::vector<WorkerRevocation> revoked_workers;
 
   // Whether it holds nothing but what the coordinators note of themselves.
   bool is_routine() const {
     return submissions.empty() && endings.empty() && cancellations.empty() && revocations.empty() &&
-           early_traces.empty() && runs.empty();
+           early_traces.empty() && runs.empty() && revoked_workers.empty();
   }
   bool empty() const { return is_routine() && tenures.empty() && restores.empty(); }
 
   // A coordinator of kOldestPeer skips the lists and fields that it does not know. This says whether it would
   // then do wrong, and so must stop at this entry. It would end a job that only a later release understands,
-  // or report on a night without its records.
-  bool stops_older_releases() const { return !submissions.empty() || !runs.empty(); }
+  // report on a night without its records, or show a `safe` that is void.
+  bool stops_older_releases() const {
+    return !submissions.empty() || !runs.empty() || !revoked_workers.empty();
+  }
 };
 
 // In the order of first use, some perhaps twice.

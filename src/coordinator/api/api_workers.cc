@@ -1,0 +1,59 @@
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/service_limits.h"
+#include "coordinator/api/api.h"
+#include "coordinator/api/fields.h"
+
+namespace ringcheck::coordinator {
+namespace {
+
+using nlohmann::json;
+
+// `known` has those that the scheduler knows. A word is a name if any worker has had it for one.
+WorkerRevocation revocation_of(const JobIndex& index, const std::set<WorkerIdentity>& known,
+                               const std::string& word, bool undo) {
+  const RevokedWorkers& revoked = index.revoked_workers();
+  WorkerRevocation order{.undo = undo};
+  bool is_id = revoked.ids.contains(word);
+  if (revoked.names.contains(word)) order.name = word;
+  for (const std::set<WorkerIdentity>* workers : {&known, &index.known_workers()}) {
+    for (const WorkerIdentity& worker : *workers) {
+      is_id |= worker.id == word;
+      if (worker.name != word) continue;
+      order.name = word;
+      if (workers == &known && !worker.id.empty() && !undo) order.ids.push_back(worker.id);
+    }
+  }
+  if (!order.name.empty()) return order;
+  if (!is_id || word.empty())
+    throw Refusal(kNotFound, fmt::format("there is no worker {:.200}", json(word).dump()));
+  if (undo) throw Refusal(kBadRequest, "an id stays revoked; a worker gets a new one with an empty folder");
+  return {.ids = {word}};
+}
+
+}  // namespace
+
+Response Api::revoke_workers(const Request& request, const std::vector<std::string>& words, bool undo) {
+  const json answer = ask_scheduler({{"ask", "identify"}, {"workers", words}});
+  if (!answer.contains("identities"))
+    throw Refusal(kUnavailable, "the scheduler is of an older release; upgrade all three coordinators first");
+  std::set<WorkerIdentity> known;
+  for (const json& worker : answer.at("identities")) known.insert({worker.at(0), worker.at(1)});
+  std::vector<WorkerRevocation> orders;
+  log_.read([&](const JobIndex& index) {
+    for (const std::string& word : words) orders.push_back(revocation_of(index, known, word, undo));
+  });
+  request.check_wanted();
+  store_.revoke(orders);
+  const auto voided = log_.read([](const JobIndex& index) {
+    return std::ranges::count_if(index.unfinished(),
+                                 [&](JobId id) { return index.find(id)->voided != nullptr; });
+  });
+  Response response = json_response({{"workers", words}, {"undo", undo}, {"voided", voided}});
+  response.saved = true;
+  return response;
+}
+
+}  // namespace ringcheck::coordinator

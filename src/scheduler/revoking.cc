@@ -1,0 +1,56 @@
+#include "scheduler/revoking.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "scheduler/repair.h"
+#include "scheduler/searches.h"
+
+namespace ringcheck::fleet {
+
+void expel_revoked(State& state) {
+  const auto is_revoked = [&](const WorkerIdentity& worker) { return state.revoked.covers(worker); };
+  for (auto entry = state.workers.begin(); entry != state.workers.end();) {
+    WorkerEntry& worker = entry->second;
+    if (!is_revoked(worker.identity())) {
+      ++entry;
+      continue;
+    }
+    if (worker.present) lose_worker(state, worker, Loss::kSilent, "it was revoked");
+    state.unsaved.insert({Record::kRoster});
+    entry = state.workers.erase(entry);
+  }
+  for (auto& [id, job] : state.jobs) {
+    const auto revoked = std::ranges::find_if(job.note.searched_by, is_revoked);
+    // A violation stands or falls by its replay.
+    if (revoked == job.note.searched_by.end() || job.result || !job.note.finding.empty()) continue;
+    state.host.log(fmt::format("job {} begins again, as {} was revoked", id, revoked->name));
+    begin_again(state, job);
+  }
+}
+
+bool turn_away(State& state, LinkId link, const WorkerIdentity& worker) {
+  if (!state.revoked.covers(worker)) return false;
+  state.turned_away[worker] = state.now_ms;
+  const std::string reason = fmt::format(
+      "it is revoked. Once its machine can be trusted, stop it, empty its folder{}, and start it again",
+      state.revoked.names.contains(worker.name)
+          ? fmt::format(", run `ringcheck revoke --undo {}`", worker.name)
+          : "");
+  state.host.send(link, Refusal{.reason = reason, .revoked = true});
+  return true;
+}
+
+std::set<WorkerIdentity> find_workers(const State& state, const std::set<std::string>& names_or_ids) {
+  std::set<WorkerIdentity> found;
+  const auto look_at = [&](const WorkerIdentity& worker) {
+    if (names_or_ids.contains(worker.name) || names_or_ids.contains(worker.id)) found.insert(worker);
+  };
+  for (const auto& [name, worker] : state.workers) look_at(worker.identity());
+  for (const auto& [worker, heard_ms] : state.turned_away) look_at(worker);
+  for (const auto& [id, job] : state.jobs) std::ranges::for_each(job.note.searched_by, look_at);
+  return found;
+}
+
+}  // namespace ringcheck::fleet

@@ -1,0 +1,19 @@
+// Keeps revoked workers out, and their work out of results. A job's note names each worker that has had a
+// part in it. The store voids a `safe` that names a revoked one, so starting again here only saves time.
+#pragma once
+
+#include "scheduler/state.h"
+
+namespace ringcheck::fleet {
+
+// Acts on State::revoked: puts those workers out, and begins their jobs again.
+void expel_revoked(State& state);
+
+// Refuses the worker if it is revoked, and says whether it did.
+bool turn_away(State& state, LinkId link, const WorkerIdentity& worker);
+
+// Each worker with one of these for its name or its id, of those that are registered, knock, or have had a
+// part in an unfinished job.
+std::set<WorkerIdentity> find_workers(const State& state, const std::set<std::string>& names_or_ids);
+
+}  // namespace ringcheck::fleet

@@ -1,0 +1,82 @@
+#include "scheduler/searches.h"
+
+#include <algorithm>
+
+namespace ringcheck::fleet {
+namespace {
+
+// Whether another search follows is known in a moment. What takes longer is a replay or a second search, and
+// mostly ends in the verdict.
+constexpr int64_t kLongestConclusionMs = 3000;
+
+// A job with no group keeps its holders, so as to go back to them. drains.h sees to those that drain.
+void trim_group(State& state, JobEntry& job) {
+  state.dismiss_recruits(job);
+  if (job.phase == Phase::kDescribing && job.spec->workers > 1) state.remove_members(job);
+  for (const MemberEntry& member : std::vector(job.members)) {
+    if (member.leaving && !member.drains()) state.remove_member(job, *member.worker);
+  }
+  for (const auto& [name, holder] : std::map(job.holders)) {
+    WorkerEntry& worker = *holder.worker;
+    if (!worker.draining && !job.members.empty()) {
+      state.forget(job, worker);
+    } else if (holder.running) {
+      state.order(worker, Stop{job.id()});
+      state.add_holder(job, worker);
+    }
+  }
+}
+
+}  // namespace
+
+JobNote lasting_part(JobNote note) {
+  note.strikes.pass(Milestone::kNextSearch);
+  return {.large = note.large,
+          .admitted = note.admitted,
+          .group_size = note.group_size,
+          .peak_need = note.peak_need,
+          .recoveries = note.recoveries,
+          .served_ms = note.served_ms,
+          .elapsed_ms = note.elapsed_ms,
+          .earlier_bytes = std::max(note.earlier_bytes, note.peak_bytes),
+          .attempt = note.attempt,
+          .searched_by = std::move(note.searched_by),
+          .strikes = std::move(note.strikes),
+          .stage = std::move(note.stage)};
+}
+
+void begin_search(State& state, JobEntry& job, std::vector<uint8_t> stage) {
+  trim_group(state, job);
+  job.note = lasting_part(std::move(job.note));
+  JobSpec spec = *job.spec;
+  spec.stage = job.note.stage = std::move(stage);
+  spec.attempt = job.note.attempt;
+  job.note.identity = identity_of(spec);
+  job.spec = std::make_shared<const JobSpec>(std::move(spec));
+  static_cast<SearchEntry&>(job) = {.earlier_states = job.progress.states,
+                                    .progress = {.level_work_s = job.progress.level_work_s,
+                                                 .ahead_s = job.progress.ahead_s,
+                                                 .useful_members = job.progress.useful_members}};
+  state.restart_members(job);
+  state.unsaved.insert({Record::kNote, job.id()});
+  state.urgent = true;
+}
+
+void begin_again(State& state, JobEntry& job) {
+  ++job.note.attempt;
+  job.note.searched_by.clear();
+  job.saved_names = 0;
+  begin_search(state, job, {});
+}
+
+// The group is of no use if the outcome came from outside it, as it can under a new scheduler. The leader
+// goes on as a guest, which nothing sets aside.
+void check_conclusion(State& state, JobEntry& job) {
+  if (job.phase != Phase::kConcluding) return;
+  const MemberEntry* leader = job.member(job.leader);
+  if (leader == nullptr || !leader->report.searched) return state.remove_members(job);
+  const bool others_wait = state.jobs.size() > 1 && state.now_ms - job.entered_ms > kLongestConclusionMs;
+  if (job.change == GroupChange::kLoss || (others_wait && job.note.large)) state.keep_only_leader(job);
+}
+
+}  // namespace ringcheck::fleet

@@ -1,0 +1,21 @@
+// Takes a job from one of its searches to the next, on the group that it has.
+#pragma once
+
+#include "scheduler/state.h"
+
+namespace ringcheck::fleet {
+
+// Drops all that is known of the job's search, but not of its size or the machines. Its members start the
+// search that `stage` names.
+void begin_search(State& state, JobEntry& job, std::vector<uint8_t> stage);
+
+// The same from its first search, as a new attempt that uses nothing of the old one.
+void begin_again(State& state, JobEntry& job);
+
+// For a job whose search is over. Lets go of the members that it does no good to keep.
+void check_conclusion(State& state, JobEntry& job);
+
+// The part of a note that holds for any search of its job.
+JobNote lasting_part(JobNote note);
+
+}  // namespace ringcheck::fleet

@@ -1,0 +1,184 @@
+"""Results name their workers, a revoked worker's `safe`s are void, and a void token learns nothing."""
+import json
+import shutil
+import signal
+import subprocess
+
+import pytest
+from local_cluster import COORDINATORS, RINGCHECK, eventually, lanes, litmus_job
+from test_sick_workers import start_worker, workers
+
+PORT = 27100
+RING = """param N = 1;
+fabric { }
+host a { mem x: 0..1; }
+host b { mem y: 0..1; }
+qp q: a <-> b { }
+process p on a { write(q, b.y, 1); poll(q); assert(N % 2 == 1, "N is even"); }
+"""
+
+
+def ring_job(n, **options):
+    return {"variant": {"files": [{"name": "t.ring", "text": RING}], "defines": {"N": str(n)}}, **options}
+
+
+def job(cluster, number):
+    return cluster.call(0, f"/jobs/{number}")
+
+
+def finished(cluster, submitted):
+    return eventually(lambda: (now := job(cluster, submitted["job"]))["state"] == "finished" and now)
+
+
+def names(result):
+    return [worker["name"] for worker in result["searched_by"]]
+
+
+def state_of(cluster, name):
+    return workers(cluster).get(name, {}).get("state")
+
+
+def revoke(cluster, *arguments):
+    done = cluster.run("revoke", *arguments)
+    assert done.returncode == 0, done.stderr
+    return done.stdout
+
+
+def test_its_safes_are_void_until_another_worker_has_run_them(start_cluster, tmp_path):
+    """It is the only worker at first, so a verdict can only be its own."""
+    cluster = start_cluster(1)
+    (tmp_path / "t.ring").write_text(RING)
+    (tmp_path / "night.json").write_text(json.dumps({"name": "rings", "jobs": [{"file": "t.ring"}]}))
+    first, broken = (finished(cluster, one) for one in cluster.submit(0, ring_job(1), ring_job(2)))
+    reused = finished(cluster, *cluster.submit(0, ring_job(1)))
+    assert cluster.run("nightly", tmp_path / "night.json", "--wait").returncode == 0
+    own = {"name": "worker-0", "id": workers(cluster)["worker-0"]["id"]}
+    assert reused["reused_from"] == first["job"]
+    assert first["searched_by"] == broken["searched_by"] == reused["searched_by"] == [own]
+
+    assert "3 jobs lost a `safe`" in revoke(cluster, "worker-0")
+    later = cluster.submit(0, ring_job(1), ring_job(3))
+    eventually(lambda: state_of(cluster, "worker-0") == "revoked")
+    for index in COORDINATORS:
+        for one in first, reused, *later:
+            now = cluster.call(index, f"/jobs/{one['job']}")
+            assert (now["state"], now["verdict"]) == ("queued", None)
+    assert job(cluster, first["job"])["voided_by"] == "worker-0"
+    assert job(cluster, broken["job"]) == broken
+    assert cluster.run("report", tmp_path / "night.json").returncode != 0
+
+    cluster.down()
+    for index in COORDINATORS:
+        cluster.start_coordinator(index)
+    cluster.await_ready()
+    start_worker(cluster, "sound")
+    for one in first, reused, *later:
+        assert (finished(cluster, one)["verdict"], names(job(cluster, one["job"]))) == ("safe", ["sound"])
+    assert job(cluster, reused["job"])["reused_from"] == first["job"]
+    assert cluster.run("report", tmp_path / "night.json").returncode == 0
+
+
+def test_it_comes_back_only_when_the_operator_says_so(start_cluster):
+    cluster = start_cluster(0)
+    seen = []
+
+    def listed():
+        return {(one["name"], one["id"]): one["state"] for one in cluster.call(0, "/workers")["workers"]}
+
+    def comes_as(name):
+        flags = ["--cluster", cluster.file, "--port", "0", "--name", name, "--dir", cluster.dir / "own"]
+        cluster.children.append(subprocess.Popen([RINGCHECK, "worker", *flags]))
+        new = eventually(lambda: {who: state for who, state in listed().items() if who not in seen})
+        seen.extend(new)
+        cluster.children[-1].kill()
+        cluster.children[-1].wait()
+        return list(new.values())
+
+    assert comes_as("first") == ["idle"]
+    revoke(cluster, "first")
+    assert comes_as("renamed") == ["revoked"]
+    shutil.rmtree(cluster.dir / "own")
+    assert comes_as("first") == ["revoked"]
+    revoke(cluster, "--undo", "first")
+    shutil.rmtree(cluster.dir / "own")
+    assert comes_as("first") == ["idle"]
+    assert cluster.call(0, "/workers")["revoked"] == {"names": [], "ids": [seen[0][1]]}
+
+
+def test_a_job_under_way_begins_again_without_a_worker_that_has_left_it(start_cluster):
+    cluster = start_cluster(3)
+    (submitted,) = cluster.jobs("submit", *lanes(6, 16), "--workers", 2)
+    eventually(lambda: job(cluster, submitted["job"])["depth"] > 5)
+    left, stays = (name for name, worker in workers(cluster).items() if worker["jobs"])
+    cluster.signal(stays, signal.SIGSTOP)
+    revoke(cluster, workers(cluster)[left]["id"])
+    cluster.signal(stays, signal.SIGCONT)
+    result = eventually(lambda: (now := job(cluster, submitted["job"]))["verdict"] and now, timeout_s=300)
+    assert (result["verdict"], result["states"]) == ("safe", 16**6)
+    assert set(names(result)) == {"worker-0", "worker-1", "worker-2"} - {left}
+    assert "voided_by" not in result
+
+
+@pytest.mark.parametrize("body, status", [
+    ({"workers": ["nobody"]}, 404), ({"workers": [""]}, 404), ({"workers": ["worker-0", "nobody"]}, 404),
+    ({"workers": "worker-0"}, 400), ({"workers": ["worker-0"], "user": "ada"}, 400),
+    ({"workers": ["worker-0"], "undo": 1}, 400)])
+def test_a_bad_order_revokes_nobody(lone_worker, body, status):
+    assert lone_worker.api(0, "/api/v1/revoke", body)[0] == status
+    assert lone_worker.call(0, "/workers")["revoked"] == {"names": [], "ids": []}
+
+
+def test_only_an_administrator_revokes(lone_worker):
+    token = lone_worker.run("token", "ada").stdout.strip()
+    assert lone_worker.api(0, "/api/v1/revoke", {"workers": ["worker-0"]}, token)[0] == 403
+    assert finished(lone_worker, *lone_worker.submit(0, litmus_job()))["verdict"] == "violation"
+
+
+@pytest.fixture(scope="module")
+def lone_worker(start_shared_cluster):
+    return start_shared_cluster(1, port_offset=40)
+
+
+def test_a_coordinator_that_missed_a_revocation_tells_its_token_nothing(start_cluster):
+    cluster = start_cluster(0)
+    token = cluster.run("token", "ada").stdout.strip()
+    cluster.kill(2)
+    cluster.await_ready(0, 1)
+    assert cluster.run("token", "ada", "--revoke").returncode == 0
+    cluster.stop(0)
+    cluster.stop(1)
+
+    def answers():
+        response, metrics = cluster.exchange(2, "/metrics", token=token)
+        return *cluster.api(2, "/api/v1/cluster", token=token), response.status, metrics.decode()
+
+    def is_told_only_of_health():
+        status, view, metrics_status, metrics = answers()
+        shown = {line.split()[0].split("{")[0] for line in metrics.splitlines() if line[0] != "#"}
+        assert metrics_status == 401 or shown == {
+            "ringcheck_ready", "ringcheck_scheduling", "ringcheck_coordinators", "ringcheck_troubles"}
+        kept_back = ("leader", "token", "workers", "worker_states", "store_bytes", "store_quota_bytes")
+        assert status == 401 or (view["ready"], {view[key] for key in kept_back}) == (False, {None})
+        return status == 200
+
+    cluster.start_coordinator(2)
+    assert is_told_only_of_health()
+    for index in 0, 1:
+        cluster.start_coordinator(index)
+    eventually(lambda: not is_told_only_of_health())
+
+
+def test_a_coordinator_that_cannot_start_its_store_asks_the_others_about_a_token(start_cluster, tmp_path):
+    cluster = start_cluster(0)
+    token = cluster.run("token", "ada").stdout.strip()
+    cluster.stop(2)
+    cluster.await_ready(0, 1)
+    assert cluster.run("token", "ada", "--revoke").returncode == 0
+    etcd = tmp_path / "etcd"
+    etcd.write_text('#!/bin/sh\n[ "$1" = --version ] && exec etcd --version\nexit 1\n')
+    etcd.chmod(0o755)
+    cluster.start_coordinator(2, "--etcd", etcd)
+    eventually(lambda: cluster.call(2, "/cluster")["coordinators"][0]["state"] == "ready")
+    assert cluster.call(2, "/cluster")["ready"] is False
+    for path in "/api/v1/cluster", "/metrics":
+        assert cluster.exchange(2, path, token=token)[0].status == 401

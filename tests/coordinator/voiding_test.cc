@@ -1,0 +1,107 @@
+// What the revocation of a worker does to the jobs in the index, and to the scheduler's feed.
+#include <gmock/gmock.h>
+
+#include "coordinator/leader/job_feed.h"
+
+namespace ringcheck::coordinator {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class Voiding : public testing::Test {
+ protected:
+  JobId add(const std::string& identity) {
+    const JobId id = index.last_id() + 1;
+    index.apply(
+        {.submissions = {{.job = id, .user = "ada", .key = std::to_string(id), .identity = identity}}});
+    return id;
+  }
+  void end(JobId job, const char* verdict, std::vector<WorkerIdentity> workers) {
+    index.apply({.endings = {{.job = job,
+                              .verdict = verdict,
+                              .searched_by = std::move(workers),
+                              .attempt = index.find(job)->attempt()}}});
+  }
+  JobId reuse(const std::string& identity) {
+    const JobId id = add(identity);
+    index.apply({.endings = {reused_by(id, *index.reusable(identity, ""))}});
+    return id;
+  }
+  void revoke(const WorkerRevocation& revocation) { index.apply({.revoked_workers = {revocation}}); }
+
+  const WorkerIdentity bad{"bad", "1"};
+  const WorkerIdentity good{"good", "2"};
+  JobIndex index;
+  JobFeed feed;
+};
+
+TEST_F(Voiding, OnlyItsSafesAreVoidAndNoneIsReused) {
+  end(add("a"), "safe", {bad, good});
+  end(add("b"), "safe", {good});
+  end(add("c"), "violation", {bad});
+  end(add("a"), "safe", {good});
+  ASSERT_THAT(feed.next(index), IsEmpty());
+  revoke({.ids = {bad.id}});
+  EXPECT_THAT(index.unfinished(), ElementsAre(1));
+  EXPECT_EQ(index.reusable("a", "")->job, 4);
+  EXPECT_EQ(index.queue().jobs, 0);
+  EXPECT_THAT(feed.next(index), ElementsAre(1));
+  EXPECT_THAT(feed.next(index), IsEmpty());
+  EXPECT_THAT(JobFeed().next(index), ElementsAre(1));
+  end(1, "safe", {good});
+  EXPECT_EQ(index.queue().jobs, 0);
+}
+
+TEST_F(Voiding, ASafeThatArrivesAfterTheRevocationIsVoidToo) {
+  const JobId job = add("a");
+  revoke({.name = bad.name});
+  for (const uint32_t attempt : {1, 2}) {
+    EXPECT_THAT(feed.next(index), ElementsAre(job));
+    end(job, "safe", {bad});
+    EXPECT_EQ(index.find(job)->attempt(), attempt);
+    EXPECT_EQ(index.reusable("a", ""), nullptr);
+  }
+}
+
+TEST_F(Voiding, JobsThatReusedItWaitForItsNewVerdict) {
+  end(add("a"), "safe", {bad});
+  const JobId second = reuse("a");
+  const JobId cancelled = reuse("a");
+  revoke({.name = bad.name});
+  EXPECT_THAT(index.unfinished(), ElementsAre(1, second, cancelled));
+  EXPECT_THAT(feed.next(index), ElementsAre(1));
+  index.apply({.cancellations = {{cancelled, "ada"}}});
+  EXPECT_THAT(feed.next(index), ElementsAre(cancelled));
+  end(1, "violation", {good});
+  EXPECT_THAT(index.unfinished(), ElementsAre(cancelled));
+  EXPECT_EQ(index.find(second)->ending->verdict, "violation");
+  EXPECT_EQ(*index.find(second)->searched_by->at(0), good);
+}
+
+TEST_F(Voiding, TheyRunThemselvesIfItGetsNone) {
+  end(add("a"), "safe", {bad});
+  const JobId second = reuse("a");
+  revoke({.name = bad.name});
+  ASSERT_THAT(feed.next(index), ElementsAre(1));
+  end(1, "incomplete", {});
+  EXPECT_THAT(feed.next(index), ElementsAre(second));
+}
+
+TEST_F(Voiding, ANewSafeKeepsTheJobsThatWeakenedTheOld) {
+  index.apply({.endings = {{.job = add("a"), .verdict = "safe", .weakened = {7}, .searched_by = {bad}}}});
+  revoke({.name = bad.name});
+  end(1, "safe", {good});
+  EXPECT_THAT(index.find(1)->ending->weakened, ElementsAre(7));
+}
+
+TEST_F(Voiding, ANameThatIsLetInAgainCountsOnlyWithANewId) {
+  revoke({.name = bad.name, .ids = {bad.id}});
+  revoke({.name = bad.name, .undo = true});
+  end(add("a"), "safe", {bad});
+  end(add("b"), "safe", {{bad.name, "3"}});
+  EXPECT_THAT(index.unfinished(), ElementsAre(1));
+}
+
+}  // namespace
+}  // namespace ringcheck::coordinator

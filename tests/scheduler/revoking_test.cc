@@ -1,0 +1,105 @@
+// Results name their workers, and a revoked worker's work is in none.
+#include <gmock/gmock.h>
+
+#include "scheduler/scripted.h"
+
+namespace ringcheck::fleet {
+namespace {
+
+using testing::ElementsAre;
+
+class Revoking : public Scripted {
+ protected:
+  std::vector<std::string> named() const {
+    std::vector<std::string> names;
+    for (const WorkerIdentity& worker : last_result.searched_by) names.push_back(worker.name);
+    return names;
+  }
+};
+
+TEST_F(Revoking, AResultNamesTheWorkersOfEarlierSearchesAndSchedulers) {
+  add_workers({4, 4, 4});
+  submit();
+  go_on();
+  fail(Failed::kSickWorker);
+  run_for(2000);
+  change_scheduler();
+  run_for(2000);
+  finish();
+  EXPECT_THAT(named(), ElementsAre("1", "2"));
+}
+
+TEST_F(Revoking, NoGroupIsAssignedBeforeItsNamesAreSaved) {
+  add_workers({4, 4});
+  scheduler->add({.id = ++job, .variant = {{{"a.ring", ""}}}, .workers = 2});
+  scheduler->tick();
+  ASSERT_EQ(placed.size(), 2);
+  for (const Done& done : std::exchange(writes, {})) done(WriteFate::kUnknown);
+  clock_ms += 500;
+  scheduler->tick();
+  EXPECT_EQ(task().term, 0);
+  run_for(100);
+  EXPECT_NE(task().term, 0);
+}
+
+TEST_F(Revoking, AJobBeginsAgainThoughItsRevokedWorkerHasLeftIt) {
+  add_workers({4, 4});
+  submit();
+  go_on();
+  fail(Failed::kSickWorker);
+  const std::string old_search = task().identity;
+  scheduler->revoke({.ids = {worker(1).id}});
+  scheduler->receive(2, Finished{job, old_search, {"stale", ""}});
+  run_for(300);
+  EXPECT_TRUE(placed.back().start.job->stage.empty());
+  finish();
+  EXPECT_EQ(saved[job], "done");
+  EXPECT_THAT(named(), ElementsAre("2"));
+}
+
+TEST_F(Revoking, AFoundViolationIsReplayedElsewhere) {
+  add_workers({4, 4});
+  submit();
+  find_violation();
+  scheduler->revoke({.names = {"1"}});
+  run_for(5000);
+  EXPECT_EQ(placed.back().worker, 2);
+  EXPECT_TRUE(placed.back().start.found);
+}
+
+TEST_F(Revoking, NeitherANewNameNorANewFolderLetsAWorkerBackIn) {
+  add_workers({4});
+  scheduler->revoke({.names = {"1"}, .ids = {worker(1).id}});
+  Hello renamed = hello_of(1);
+  renamed.name = "other";
+  Hello emptied = hello_of(1);
+  emptied.secret = "other";
+  scheduler->receive(7, renamed);
+  scheduler->receive(8, emptied);
+  submit();
+  EXPECT_TRUE(placed.empty());
+  EXPECT_EQ(worker(1).state, "revoked");
+  EXPECT_EQ(worker(2).state, "revoked");
+}
+
+TEST_F(Revoking, AJobRunsAgainThoughItsResultIsVoidBeforeItIsKnownToBeSaved) {
+  add_workers({4});
+  for (const bool confirmed_first : {false, true}) {
+    submit();
+    finish();
+    JobSpec again = *placed.back().start.job;
+    ++again.attempt;
+    if (confirmed_first) confirm_result(WriteFate::kSaved);
+    scheduler->add(again);
+    if (!confirmed_first) confirm_result(WriteFate::kSaved);
+    run_for(300);
+    ASSERT_EQ(placed.back().start.job->attempt, 1);
+    finish();
+    confirm_result(WriteFate::kSaved);
+    scheduler->add(again);
+    EXPECT_FALSE(scheduler->status(job));
+  }
+}
+
+}  // namespace
+}  // namespace ringcheck::fleet
