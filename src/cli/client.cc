@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cstdlib>
 #include <nlohmann/json.hpp>
 #include <random>
 #include <thread>
@@ -10,6 +11,7 @@
 #include "base/error.h"
 #include "base/service_limits.h"
 #include "cli/terminal.h"
+#include "coordinator/common/encoding.h"
 
 namespace ringcheck::cli {
 namespace {
@@ -57,6 +59,21 @@ bool is_local(const ClusterFile& cluster) {
          std::ranges::all_of(cluster.coordinators, net::is_loopback, &CoordinatorAddress::host);
 }
 
+// A copy of a cluster has the same keys and the same first entries, so it must not share a bookmark with its
+// original. It has other addresses, or at least another file.
+std::filesystem::path bookmark_path(const ClientOptions& options, const ClusterFile& cluster) {
+  namespace fs = std::filesystem;
+  const auto variable = [](const char* name) {
+    return fs::path(std::getenv(name) == nullptr ? "" : std::getenv(name));
+  };
+  fs::path state = variable("XDG_STATE_HOME");
+  if (!state.is_absolute()) state = variable("HOME") / ".local" / "state";
+  if (!state.is_absolute()) return {};
+  const std::string name =
+      fs::absolute(options.cluster).lexically_normal().string() + json(cluster).at("coordinators").dump();
+  return state / "ringcheck" / ("bookmark-" + coordinator::content_hash(name));
+}
+
 std::string request_body(const json& body) {
   return body.dump(-1, ' ', false, json::error_handler_t::replace);
 }
@@ -66,6 +83,7 @@ std::string request_body(const json& body) {
 Client::Client(const ClientOptions& options)
     : cluster_(cluster_of(options)),
       token_(cluster_.token()),
+      bookmark_(bookmark_path(options, cluster_)),
       tls_(options.plain_http || is_local(cluster_) ? nullptr : net::tls_of_client(cluster_)),
       patience_s_(options.patience_s),
       current_(std::random_device()() % cluster_.coordinators.size()) {}
@@ -121,7 +139,9 @@ std::string Client::call(const Call& request) {
       attempt.outwait_work = true;
       attempt.body = request.body;
       attempt.as_of = request.as_of;
+      attempt.bookmark = bookmark_.text();
       HttpReply reply = http_exchange(attempt);
+      bookmark_.keep(reply.bookmark);
       ever_answered_ |= reply.status != 0;
       if (reply.status / 100 == 2) return std::move(reply.body);
       if (!worth_retrying(reply.status)) {

@@ -8,6 +8,7 @@
 #include <stdexcept>
 #include <string>
 
+#include "base/bookmark_file.h"
 #include "base/cluster_file.h"
 #include "cli/exit_status.h"
 #include "net/http_client.h"
@@ -59,6 +60,7 @@ class Client {
 
   ClusterFile cluster_;
   std::string token_;
+  BookmarkFile bookmark_;
   net::Tls tls_;  // Null if all traffic may be plain.
   double patience_s_;
   size_t current_;  // The coordinator to ask first.

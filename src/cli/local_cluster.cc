@@ -14,6 +14,7 @@
 #include "base/durable_file.h"
 #include "base/error.h"
 #include "cli/terminal.h"
+#include "coordinator/common/word.h"
 #include "net/tls.h"
 
 namespace ringcheck::cli {
@@ -122,6 +123,13 @@ void LocalCluster::start(LocalNode& node, std::vector<std::string> arguments) co
   posix_spawn_file_actions_destroy(&files);
   if (error != 0) throw std::system_error(error, std::generic_category(), "Cannot start " + node.name);
 }
+
+void note_if_keys_are_new(const fs::path& credentials, const std::vector<std::string>& made) {
+  if (std::ranges::count(made, "coordinator.key") > 0)
+    coordinator::give_word(credentials / coordinator::kNewKeysFile);
+}
+
+bool holds_job_store(const fs::path& dir) { return fs::exists(dir / "etcd" / "member" / "wal"); }
 
 void await_end(const LocalNode& node) {
   const auto dying = [&] {

@@ -52,6 +52,12 @@ class LocalCluster {
 inline constexpr int kPortsOfCoordinator = 3;
 CoordinatorAddress coordinator_at(const std::string& host, uint16_t first_port);
 
+// Call it with what make_credentials() has made. New keys ask for a cluster to be founded.
+void note_if_keys_are_new(const std::filesystem::path& credentials, const std::vector<std::string>& made);
+
+// Whether a coordinator's etcd has ever started in that folder.
+bool holds_job_store(const std::filesystem::path& dir);
+
 // Gives a node that is no longer running() a moment to let go of its ports.
 void await_end(const LocalNode& node);
 

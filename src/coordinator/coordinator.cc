@@ -5,11 +5,14 @@
 #include <spdlog/spdlog.h>
 
 #include <csignal>
+#include <functional>
 #include <nlohmann/json.hpp>
 
 #include "base/build_id.h"
 #include "coordinator/api/api.h"
+#include "coordinator/common/restart.h"
 #include "coordinator/gate/gatekeeper.h"
+#include "coordinator/store/bookmarks.h"
 #include "coordinator/store/scrubber.h"
 #include "net/address.h"
 #include "net/endpoint.h"
@@ -23,6 +26,7 @@ sigset_t prepare_process() {
   sigemptyset(&endings);
   sigaddset(&endings, SIGTERM);
   sigaddset(&endings, SIGINT);
+  sigaddset(&endings, kRestartSignal);
   pthread_sigmask(SIG_BLOCK, &endings, nullptr);
   std::signal(SIGPIPE, SIG_IGN);
 
@@ -60,7 +64,7 @@ void run_coordinator(const CoordinatorOptions& options) {
   PeerPort port(options.cluster_file, options.index, options.listen_host, folder);
   Peers peers(options.index, port);
   HighWater high_water(folder.data());
-  Gatekeeper gate(options.index, folder, process, etcd, high_water, peers, port);
+  Gatekeeper gate(options.index, folder, cluster.credentials, process, etcd, high_water, peers, port);
   const KeptDatabases kept(folder);
   Replicas replicas(options.index, etcd, high_water,
                     {[&](int member) { return peers.status(member).running; },
@@ -69,6 +73,10 @@ void run_coordinator(const CoordinatorOptions& options) {
                      },
                      [&] { return !kept.replaced().empty(); }});
   port.handle("copy", 12, [&](const nlohmann::json& request) { return replicas.answer(request); });
+  const Gaps gaps(replicas, kept, [&](int member, const nlohmann::json& request, Duration timeout) {
+    return port.call(member, "gaps", request, timeout);
+  });
+  port.handle("gaps", 2, [&](const nlohmann::json& request) { return gaps.answer(request); });
   JobLog log(etcd, replicas,
              {[&] { return peers.majority_runs(); }, [&] { return peers.problem(); },
               [&] { gate.note_failed_sync(); },
@@ -76,19 +84,23 @@ void run_coordinator(const CoordinatorOptions& options) {
                 if (member == options.index) return std::optional(own_release());
                 const PeerStatus status = peers.status(member);
                 return status.reachable ? std::optional(status.release) : std::nullopt;
-              }});
+              },
+              [&] { return peers.furthest_vouched(); },
+              [] { ask_for_restart("the others have given up an entry of the job log"); }});
+  Bookmarks bookmarks(cluster.coordinator_key(), log, [&] { gate.note_outlived(); });
   Allowance allowance([&] {
     return log.read(
         [&](const JobIndex& index) { return allowance_beside(index, options.store_quota_bytes); });
   });
   StoredTexts texts(allowance);
   JobStore store(etcd, replicas, log, texts.for_store(), options.store_quota_bytes);
-  Scrubber scrubber(folder, kept, replicas, log, store.blobs());
+  Scrubber scrubber(folder, kept, replicas, gaps, log, store.blobs());
   const FleetOptions fleet{.listen = net::Address{options.listen_host, address.worker_port}.text(),
                            .tls = net::tls_of_coordinator(cluster),
-                           .silence_ms = static_cast<int64_t>(options.worker_silence_s * 1000)};
+                           .silence_ms = static_cast<int64_t>(options.worker_silence_s * 1000),
+                           .exchange_bookmark = std::bind_front(&Bookmarks::exchange, &bookmarks)};
   Leadership leadership(options.index, fleet, etcd, log, store, peers, port);
-  Api api(cluster.coordinator_key(), options.index, folder, log, store, allowance, texts, peers, port,
+  Api api(cluster.coordinator_key(), options.index, folder, log, bookmarks, store, allowance, texts, peers, port,
           leadership);
   HttpServer server(http_options(options, cluster), api);
 
@@ -105,6 +117,7 @@ void run_coordinator(const CoordinatorOptions& options) {
   scrubber.start();
   port.start();
   log.start();
+  bookmarks.start();
   leadership.start();
   server.start();
   gate.start();
@@ -114,6 +127,7 @@ void run_coordinator(const CoordinatorOptions& options) {
   spdlog::info("stopping on signal {}", received);
   gate.stop_cleanly();
   kept.release();
+  if (received == kRestartSignal) restart_process();
   std::_Exit(0);
 }
 

@@ -48,6 +48,7 @@ http::request<http::string_body> message_of(const HttpRequest& request) {
   message.set(http::field::content_type, "application/json");
   if (request.outwait_work) message.set("Prefer", "processing");
   if (!request.as_of.empty()) message.set("As-Of", request.as_of);
+  if (!request.bookmark.empty()) message.set("Bookmark", request.bookmark);
   message.keep_alive(false);
   message.prepare_payload();
   return message;
@@ -78,6 +79,7 @@ awaitable<void> converse(Stream& stream, const HttpRequest& request, HttpReply& 
     co_await http::async_read_some(stream, buffer, *parser, use_awaitable);
   }
   reply.status = parser->get().result_int();
+  reply.bookmark = std::string(parser->get()["Bookmark"]);
   reply.body = std::move(parser->get().body());
 }
 

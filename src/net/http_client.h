@@ -20,12 +20,14 @@ struct HttpRequest {
   std::chrono::milliseconds timeout{};  // For the answer to start.
   bool outwait_work = false;  // The time-out starts again whenever the server says that it is at work.
   std::string as_of{};        // The header `As-Of` of docs/api.md, if given.
+  std::string bookmark{};     // The same for `Bookmark`.
 };
 
 struct HttpReply {
-  unsigned status = 0;  // 0 if there was no answer.
-  std::string body;     // Without an answer, why there was none.
-  bool sent = false;    // The server may have seen the request.
+  unsigned status = 0;     // 0 if there was no answer.
+  std::string body;        // Without an answer, why there was none.
+  bool sent = false;       // The server may have seen the request.
+  std::string bookmark{};  // That header, or empty.
 };
 
 HttpReply http_exchange(const HttpRequest& request);

@@ -17,6 +17,7 @@ constexpr size_t kLongestNameBytes = 200;
 
 Fleet::Fleet(boost::asio::io_context& io, const FleetOptions& options)
     : options_{.silence_ms = options.silence_ms},
+      exchange_bookmark_(options.exchange_bookmark),
       endpoint_(io, fleet::for_fragments({.tls = options.tls, .self = {std::string(build_id()), 0}}), *this),
       ticker_(io, kTickMs, [this] { tick(); }),
       beater_(io, fleet::kBeatMs, [this] { beat(); }) {
@@ -51,8 +52,14 @@ void Fleet::tick() {
 
 void Fleet::beat() {
   for (const auto& [link, state] : links_) {
-    if (state.stage == Stage::kNamed) send(link, fleet::Beat{token_});
+    if (state.stage == Stage::kNamed) beat_on(link, state);
   }
+}
+
+// Every coordinator judges the bookmark, but only one gives the next, so that it does not go to and fro.
+void Fleet::beat_on(net::LinkId link, const WorkerLink& state) {
+  const std::string next = exchange_bookmark_(state.bookmark, state.holder);
+  send(link, fleet::Beat{token_, scheduler ? next : ""});
 }
 
 void Fleet::on_open(net::LinkId link, const net::Identity& peer) {
@@ -60,14 +67,21 @@ void Fleet::on_open(net::LinkId link, const net::Identity& peer) {
 }
 
 void Fleet::on_frame(net::LinkId link, net::ByteView frame) {
-  auto& [stage, reader, orphan_until_ms] = links_.at(link);
+  auto& [stage, holder, bookmark, reader, orphan_until_ms] = links_.at(link);
+  const auto first_line = [&] {
+    const net::ByteView start = frame.first(std::min(frame.size(), kLongestNameBytes));
+    return std::string(start.begin(), std::ranges::find(start, '\n'));
+  };
   if (stage == Stage::kOtherBuild) {
-    const net::ByteView name = frame.first(std::min(frame.size(), kLongestNameBytes));
-    if (scheduler) scheduler->other_build(printable(std::string(name.begin(), name.end())));
+    if (scheduler) scheduler->other_build(printable(first_line()));
     close(link);
   } else if (stage == Stage::kUnnamed) {
+    stage = Stage::kUnshown;
+    holder = "the worker " + first_line();
+  } else if (stage == Stage::kUnshown) {
     stage = Stage::kNamed;
-    send(link, fleet::Beat{token_});
+    bookmark = first_line();
+    beat_on(link, links_.at(link));
   } else if (const auto message = reader.take(frame); scheduler) {
     scheduler->receive(link, message ? fleet::decode_from_worker(*message) : fleet::Pulse{});
   } else {

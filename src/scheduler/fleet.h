@@ -4,6 +4,8 @@
 // Not thread-safe: make every call, and run every callback of the store, on the one thread that runs `io`.
 #pragma once
 
+#include <functional>
+
 #include "net/endpoint.h"
 #include "net/loop.h"
 #include "scheduler/fragments.h"
@@ -15,6 +17,8 @@ struct FleetOptions {
   std::string listen;  // HOST:PORT.
   net::Tls tls;
   int64_t silence_ms = 8000;  // A worker that is silent for this long is lost.
+  // Gives the bookmark that may replace the one that a worker has shown, or an empty one. It must not wait.
+  std::function<std::string(const std::string& shown, const std::string& holder)> exchange_bookmark;
 };
 
 class Fleet final : private net::LinkHandler, private fleet::SchedulerHost {
@@ -34,16 +38,20 @@ class Fleet final : private net::LinkHandler, private fleet::SchedulerHost {
   std::optional<fleet::Scheduler> scheduler;  // While it leads.
 
  private:
-  // A worker's first frame is its bare name, which is all that a worker of another build gets to say.
-  enum class Stage : uint8_t { kOtherBuild, kUnnamed, kNamed };
+  // A worker's first frame is its bare name, which is all that a worker of another build gets to say. Its
+  // second is its bookmark and a line break.
+  enum class Stage : uint8_t { kOtherBuild, kUnnamed, kUnshown, kNamed };
   struct WorkerLink {
     Stage stage = Stage::kOtherBuild;
+    std::string holder;
+    std::string bookmark;
     fleet::FragmentReader reader;
     int64_t orphan_until_ms = 0;
   };
 
   void tick();
   void beat();
+  void beat_on(net::LinkId link, const WorkerLink& state);
   void on_open(net::LinkId link, const net::Identity& peer) override;
   void on_frame(net::LinkId link, net::ByteView frame) override;
   void on_close(net::LinkId link, const std::string& why) override;
@@ -53,6 +61,7 @@ class Fleet final : private net::LinkHandler, private fleet::SchedulerHost {
   void log(const std::string& line) override;
 
   fleet::SchedulerOptions options_;
+  const decltype(FleetOptions::exchange_bookmark) exchange_bookmark_;
   uint32_t token_ = 0;
   std::map<net::LinkId, WorkerLink> links_;
   net::Endpoint endpoint_;

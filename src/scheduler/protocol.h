@@ -134,7 +134,8 @@ inline bool is_worth_raising(uint64_t limit_bytes, uint64_t new_bytes) {
 using FromWorker = std::variant<Hello, Report, Finished, Searched, Sighted, Pulse, Goodbye, Grown>;
 
 struct Beat {
-  uint32_t token = 0;  // 0 from a coordinator that does not schedule.
+  uint32_t token = 0;      // 0 from a coordinator that does not schedule.
+  std::string bookmark{};  // If not empty, it replaces the worker's (base/bookmark_file.h).
 };
 
 // Makes the worker a new member of the job, in place of any that it was. An Assign follows.

@@ -22,9 +22,11 @@ constexpr int64_t kGoodbyeMs = 20;
 
 }  // namespace
 
-Uplink::Uplink(Listing listing, net::EndpointOptions options, std::string name, Events events)
+Uplink::Uplink(Listing listing, net::EndpointOptions options, std::string name, BookmarkFile bookmark_file,
+               Events events)
     : listing_(std::move(listing)),
       name_(std::move(name)),
+      bookmark_file_(std::move(bookmark_file)),
       events_(std::move(events)),
       endpoint_(loop_.io(), for_fragments(std::move(options)), *this),
       ticker_(loop_.io(), kUplinkTickMs, [this] { tick(); }) {
@@ -66,7 +68,8 @@ void Uplink::tick() {
       if (!coordinator.complaint.empty() && !relisting_ && now_ms - listed_ms_ >= kListGapMs) relist();
       coordinator.link = endpoint_.dial(coordinator.address);
       coordinator.heard_ms = now_ms;
-      endpoint_.send(coordinator.link, net::Bytes(name_.begin(), name_.end()));
+      for (const std::string& text : {name_, bookmark_ + '\n'})
+        endpoint_.send(coordinator.link, net::Bytes(text.begin(), text.end()));
     }
   }
   if (now_ms - spoken_ms_ > kPulseMs) send(spoken_link_, Pulse{});
@@ -88,6 +91,17 @@ void Uplink::relist() {
       listed_ms_ = net::steady_ms();
       relisting_ = false;
     });
+  });
+}
+
+// The next beat brings it again, should the disk be busy now.
+void Uplink::keep(const std::string& bookmark) {
+  if (bookmark.empty()) return;
+  bookmark_ = bookmark;
+  if (std::exchange(keeping_, true)) return;
+  keeper_.add([this, bookmark] {
+    bookmark_file_.keep(bookmark);
+    loop_.post([this] { keeping_ = false; });
   });
 }
 
@@ -117,6 +131,7 @@ void Uplink::on_frame(net::LinkId link, net::ByteView frame) {
   // An answer to one that does not schedule says that it might do better: see Fleet::orphans().
   if (const auto* beat = std::get_if<Beat>(&message); beat == nullptr || beat->token != 0) {
     led_ms_ = coordinator.heard_ms;
+    if (beat != nullptr) keep(beat->bookmark);
   } else if (coordinator.heard_ms - led_ms_ > kOrphanMs) {
     send_in_fragments(endpoint_, link, encode(Pulse{}));
   }

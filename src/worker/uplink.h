@@ -10,6 +10,7 @@
 #include <thread>
 #include <vector>
 
+#include "base/bookmark_file.h"
 #include "net/endpoint.h"
 #include "net/loop.h"
 #include "scheduler/fragments.h"
@@ -29,7 +30,8 @@ class Uplink final : private net::LinkHandler {
   using Listing = std::function<std::vector<net::Address>()>;
 
   // While a coordinator does not answer, `listing` is asked again, since it may have been replaced elsewhere.
-  Uplink(Listing listing, net::EndpointOptions options, std::string name, Events events);
+  Uplink(Listing listing, net::EndpointOptions options, std::string name, BookmarkFile bookmark_file,
+         Events events);
   ~Uplink() override = default;
 
   // Thread-safe.
@@ -47,6 +49,7 @@ class Uplink final : private net::LinkHandler {
 
   void tick();
   void relist();
+  void keep(const std::string& bookmark);
   void say_goodbye();
   void drop(Coordinator& coordinator, const std::string& why);
   Coordinator& behind(LinkId link);
@@ -56,6 +59,9 @@ class Uplink final : private net::LinkHandler {
 
   const Listing listing_;
   const std::string name_;
+  BookmarkFile bookmark_file_;  // Only keeper_ uses it.
+  std::string bookmark_ = bookmark_file_.text();
+  bool keeping_ = false;
   const Events events_;
   std::vector<Coordinator> coordinators_;
   LinkId spoken_link_ = 0;
@@ -70,6 +76,7 @@ class Uplink final : private net::LinkHandler {
   boost::asio::signal_set signals_{loop_.io(), SIGTERM, SIGINT};
   std::optional<net::Ticker> exit_;
   Helper lister_;  // The listing may be on a slow disk, which must not silence the worker.
+  Helper keeper_;  // So may the bookmark.
   std::jthread thread_;
 };
 

@@ -176,6 +176,15 @@ def damage_value(cluster, key, *indices):
         flip(database(cluster, index), offsets, 0)
 
 
+def damage_etcds_log(cluster, key, *indices):
+    """The same for the writes in etcd's own log. It adds a multiple of CRC-32C's polynomial, which etcd misses."""
+    for index in indices:
+        for path in (cluster.dir / f"coordinator-{index}").glob("etcd/member/wal/*.wal"):
+            for found in re.finditer(b"(?s)" + key + rb".{1,4}?\x28\xb5\x2f\xfd", path.read_bytes()):
+                for bit in (bit for bit in range(33) if 0x105EC76F1 >> bit & 1):
+                    flip(path, [found.end() + 30 + bit // 8], bit % 8)
+
+
 def log_of(cluster, index):
     return (cluster.dir / "logs" / f"coordinator-{index}.log").read_text()
 
@@ -246,6 +255,7 @@ def test_a_snapshot_does_not_destroy_the_last_sound_copy(start_cluster, restarte
         cluster.signal(f"coordinator-{away}", signal.SIGSTOP)
     for index in others:
         write_until_a_snapshot(cluster, index)
+    damage_etcds_log(cluster, rb"log/0{11}[23]", *COORDINATORS)
     for index in others:  # Or one would mend the other.
         cluster.signal(f"coordinator-{index}", signal.SIGSTOP)
     damage_value(cluster, rb"(log/0{11}[23]|blob/[0-9a-f]{32}/0000)", *others)

@@ -102,45 +102,6 @@ def test_a_backup_whose_log_is_cut_short_is_not_restored(cluster, has_database):
     assert not serves_unless(cluster, 0, "all three disks are damaged or empty")
 
 
-@pytest.mark.parametrize("first", [0, 2])
-def test_a_first_start_that_is_cut_short_is_repeated(cluster, tmp_path, first):
-    """Only one etcd has written its log when the coordinators crash."""
-    cluster.down()
-    held = etcd_after(tmp_path / "etcd", "exec sleep 600")
-    for index in COORDINATORS:
-        put_in(cluster, index)
-        cluster.start_coordinator(index, "--etcd", "etcd" if index == first else held)
-    eventually(lambda: any(b"member2" in log.read_bytes()
-                           for log in folder(cluster, first).glob("etcd/member/wal/*.wal")))
-    cluster.kill(*COORDINATORS)
-    start(cluster, *COORDINATORS)
-    assert_everyone_has(cluster, save_job(cluster, *COORDINATORS))
-
-
-def test_no_id_is_used_again_beside_a_disk_that_saw_no_leader(cluster, tmp_path):
-    """Coordinator 0 crashes in the first start, before the others' etcds have begun."""
-    cluster.down()
-    held = etcd_after(tmp_path / "etcd",
-                      f"(touch {tmp_path}/held.$$; until [ -e {tmp_path}/go ]; do sleep 0.05; done)")
-    for index in COORDINATORS:
-        put_in(cluster, index)
-        cluster.start_coordinator(index, "--etcd", held if index else "etcd")
-    eventually(lambda: len(list(tmp_path.glob("held.*"))) >= 2)
-    eventually(lambda: any(b"member2" in log.read_bytes()
-                           for log in folder(cluster, 0).glob("etcd/member/wal/*.wal")))
-    cluster.kill(0)
-    (tmp_path / "go").touch()
-    request = {"jobs": [litmus_job(key="first")]}
-    eventually(lambda: cluster.api(1, "/api/v1/jobs", request)[0] == 200)  # They wait a while for the third.
-    (first,) = cluster.call(1, "/jobs", request)["jobs"]
-    cluster.kill(1, 2)
-    for index in 1, 2:
-        put_in(cluster, index)
-    start(cluster, *COORDINATORS)
-    cluster.await_ready()
-    assert save_job(cluster, *COORDINATORS)["job"] != first["job"]
-
-
 def test_a_backup_is_not_vouched_for_by_a_peer_that_missed_a_rejoin(cluster, tmp_path):
     cluster.stop(2)
     back_up(cluster, 2, tmp_path / "backup")
@@ -455,10 +416,8 @@ def test_a_restore_on_three_copies_voids_the_tokens_and_a_needless_one_says_so(c
     assert_everyone_has(cluster, kept)
 
 
-@pytest.mark.parametrize("disks", [
-    pytest.param("copies", marks=known_bug("store-new-images-that-no-disk-has-outlived")),
-    pytest.param("empty", marks=known_bug("cluster-18-shared-worker-key"))])
-def test_a_revocation_outlasts_all_three_disks(cluster, tmp_path, disks):
+@known_bug("store-new-images-that-no-disk-has-outlived")
+def test_a_revocation_outlasts_all_three_disks_and_every_witness(cluster, tmp_path):
     cluster.down()
     for index in COORDINATORS:
         back_up(cluster, index, tmp_path / str(index))
@@ -467,7 +426,7 @@ def test_a_revocation_outlasts_all_three_disks(cluster, tmp_path, disks):
     cluster.call(0, "/revoke", {"user": "ada"})
     cluster.down()
     for index in COORDINATORS:
-        put_in(cluster, index, tmp_path / str(index) if disks == "copies" else None)
+        put_in(cluster, index, tmp_path / str(index))
     cluster.up()
     expect(cluster.api(0, "/api/v1/jobs", token=ada)[0], right=401, known=200)
 

@@ -17,7 +17,6 @@ from local_cluster import COORDINATORS, RINGCHECK, ROOT, LocalCluster, eventuall
 INSIDE = "RINGCHECK_TLS_TEST_INSIDE"
 HOSTS = ["192.0.2.1", "192.0.2.2", "192.0.2.3"]
 OLD_FILES = Path(__file__).parent / "files-of-0.1.0"
-ADA = (OLD_FILES / "ada.token").read_text().strip()
 ALL_PROTOCOLS = 3
 UNSHARE = ["unshare", "--map-root-user", "--net"]
 
@@ -28,6 +27,7 @@ class RemoteCluster(LocalCluster):
     def __init__(self, folder):
         super().__init__(folder, 7400)
         shutil.copytree(OLD_FILES, folder, dirs_exist_ok=True)
+        self.ada = (OLD_FILES / "ada.token").read_text().strip()
 
     def upgrade(self, *flags):
         assert self.run("credentials", "--dir", self.dir, *flags).returncode == 0
@@ -48,9 +48,12 @@ class RemoteCluster(LocalCluster):
             file = self.machine(f"c{index}", "coordinator.key", "worker.key")
             self.start(f"c{index}", file, "coordinator", "--index", index, "--listen", HOSTS[index], *flags)
         eventually(lambda: all(map(listens, HOSTS)))
+        assert self.run("found", "--dir", self.dir / "c0" / "data").returncode == 0
+        eventually(lambda: "the gate opens" in (self.dir / "c0.log").read_text())
+        self.ada = self.run("token", "ada").stdout.strip()
 
-    def as_user(self, *arguments, token=ADA):
-        return self.run(*arguments, "--cluster", self.machine("user"), token=token)
+    def as_user(self, *arguments):
+        return self.run(*arguments, "--cluster", self.machine("user"), token=self.ada)
 
     def await_service(self, *flags):
         eventually(lambda: self.as_user("status", *flags).returncode == 0)
@@ -66,7 +69,7 @@ def listens(host):
         return probe.connect_ex((host, 7400)) == 0
 
 
-def get(connection, path, token=ADA):
+def get(connection, path, token=""):
     with contextlib.closing(connection):
         connection.request("GET", path, headers={"Authorization": f"Bearer {token}"})
         response = connection.getresponse()
@@ -155,7 +158,7 @@ class TestOffLoopback:
             tls = ssl.create_default_context(cafile=cluster.dir / "ca.crt")
             tls.verify_flags |= ssl.VERIFY_X509_STRICT
             eventually(lambda: get(http.client.HTTPSConnection(HOSTS[1], 7400, context=tls),
-                                   "/api/v1/workers")[1].count(b'"idle"') == 3)
+                                   "/api/v1/workers", cluster.ada)[1].count(b'"idle"') == 3)
             done = cluster.as_user("submit", variant, "-D", "LANES=4", "-D", "STATES=20", "--workers", 3,
                                    "--exhaustive", "--wait", "--json")
             job = json.loads(done.stdout)
@@ -163,7 +166,7 @@ class TestOffLoopback:
             for child in cluster.children:
                 child.kill()
         keys = [path.read_text().strip() for path in (cluster.dir / "credentials").glob("*.key")]
-        secrets = [ADA, mark, "worker-named", "lanes.ring", "/raft/", '"call"', "Bearer", *keys]
+        secrets = [cluster.ada, mark, "worker-named", "lanes.ring", "/raft/", '"call"', "Bearer", *keys]
         assert len(packets) > 500_000
         assert [text for text in secrets if text.encode() in packets] == []
         assert not any(bytes.fromhex(key) in packets for key in keys)
@@ -188,7 +191,7 @@ class TestOffLoopback:
             assert cluster.as_user("status").returncode == 0
             for child in cluster.children:
                 child.kill()
-        assert ADA.encode() in packets  # So the capture would show a token.
+        assert cluster.ada.encode() in packets  # So the capture would show a token.
 
     def test_a_server_without_tls_never_sees_the_token(self, cluster):
         cluster.upgrade()
@@ -199,7 +202,7 @@ class TestOffLoopback:
         eventually(lambda: all(map(listens, HOSTS)))
         with captured() as packets:
             cluster.refusal()
-        assert packets and ADA.encode() not in packets
+        assert packets and cluster.ada.encode() not in packets
 
     @pytest.mark.parametrize("flaw,cause", [({"days": -1}, "has expired"),
                                             ({"hosts": ["192.0.2.9"]}, "is for another host than 192.0.2."),

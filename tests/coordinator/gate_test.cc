@@ -44,7 +44,9 @@ enum class Mutant {
   kStopOnce,
   kProofWithoutRound,
   kCopyKeepsMove,
-  kIgnoreSightings
+  kIgnoreSightings,
+  kFoundUnasked,
+  kSpendWordLast
 };
 
 struct Scenario {
@@ -62,6 +64,7 @@ struct Scenario {
   bool refusals = false;      // Any disk may refuse the note of a cold stop, and an image may have old notes.
   bool moves = false;         // Disks note a move.
   bool sightings = false;     // Running members note the logs of those that commit.
+  bool one_founding = false;  // Only one is asked for, and all three disks may be lost.
   int witness = kNoMember;    // Its disk stays. The others' images are older than what it has noted.
 };
 
@@ -119,7 +122,7 @@ struct LateOrder {
   bool cold = false;
   bool moved = false;
   bool went_back = false;
-  std::array<uint8_t, 2> padding{};
+  bool spends_word = false;
 };
 
 struct World {
@@ -132,6 +135,7 @@ struct World {
   uint8_t restores = 0;  // The clock, which ticks at each restore.
   uint8_t faults = 0;
   uint8_t bad_disks = 0;
+  bool word_is_spent = false;
   bool wrong = false;
 
   std::string_view bytes() const { return {reinterpret_cast<const char*>(this), sizeof *this}; }
@@ -347,6 +351,8 @@ class Explorer {
     if (order.kind == kStartFirst) {
       world.wrong = world.wrong || has_had_a_leader(member);
       member.log = member.term = 1;
+      const bool spends = mutant_ == Mutant::kSpendWordLast ? order.member == 2 : order.spends_word;
+      world.word_is_spent = world.word_is_spent || (scenario_.one_founding && spends);
     }
     if (scenario_.rejoin) member.round = round;
     const bool may_lose_unnoticed = scenario_.images && scenario_.last_copy && scenario_.witness == kNoMember;
@@ -395,6 +401,7 @@ class Explorer {
     const Log told = mutant_ == Mutant::kIgnoreLogs ? std::min<Log>(member.log, 2) : member.log;
     std::tie(report.disk.term, report.disk.index) = position(told);
     report.disk.damaged = member.damaged;
+    report.new_keys = !world.word_is_spent || mutant_ == Mutant::kFoundUnasked;
     report.standing.round_ms = 1;
     report.standing.behind = member.behind;
     report.standing.moved_ms = member.moved ? 1 : 0;
@@ -487,7 +494,8 @@ class Explorer {
                       order.stamp,
                       order.cold_ms != 0,
                       order.moved_ms != 0 && scenario_.moves,
-                      order.went_back};
+                      order.went_back,
+                      order.spends_word && scenario_.one_founding};
       ++dropped.faults;
       visit(dropped);
     }
@@ -495,6 +503,7 @@ class Explorer {
     const LateOrder late = std::exchange(next.late, {});
     const GateOrder arrival{.kind = late.kind,
                             .member = late.member,
+                            .spends_word = late.spends_word,
                             .warm = late.warm,
                             .stamp = late.stamp,
                             .restored_ms = late.restores,
@@ -593,7 +602,6 @@ class Explorer {
     }
   }
 
-  // If no disk is left that has seen a leader, nothing tells the cluster from a new one.
   void put_in(World world, int victim, const Disk& disk) {
     if (scenario_.witness != kNoMember &&
         (victim == scenario_.witness ||
@@ -604,7 +612,8 @@ class Explorer {
     member.proof = mutant_ == Mutant::kMarkOnDisk ? disk.log : 0;
     if (scenario_.bad_disks < scenario_.faults) ++world.bad_disks;
     if (!world.holds_committed()) {
-      if (!scenario_.last_copy || std::ranges::none_of(world.members, has_had_a_leader)) return;
+      const bool all_lost = std::ranges::none_of(world.members, has_had_a_leader);
+      if (!scenario_.last_copy || (all_lost && !scenario_.one_founding)) return;
       for (Member& one : world.members) one.cold = false;
       world.late.cold = false;
     }
@@ -683,6 +692,16 @@ TEST(GateModel, LosesNothingToOldDisks) {
   check({.provers = 2, .images = true}, {},
         {Mutant::kIgnoreLogs, Mutant::kIgnoreTickets, Mutant::kSkipBarrier, Mutant::kMarkOnDisk,
          Mutant::kReceiptAtBothPeers, Mutant::kObeyBeforeReceipt, Mutant::kColdKeepsProof});
+}
+
+// It need not recover, since that takes another word.
+TEST(GateModel, OneWordFoundsOneCluster) {
+  const Scenario scenario{
+      .terms = 2, .faults = 3, .bad_disks = 3, .copies = true, .last_copy = true, .one_founding = true};
+  Explorer explorer(scenario);
+  EXPECT_FALSE(explorer.finds_loss()) << explorer.trace();
+  EXPECT_TRUE(Explorer(scenario, Mutant::kFoundUnasked).finds_loss());
+  EXPECT_TRUE(Explorer(scenario, Mutant::kSpendWordLast).finds_loss());
 }
 
 TEST(GateModel, RejoinLosesNothingNextToABackup) {
@@ -828,8 +847,44 @@ TEST(GateRound, RestoresFromTheBestOfThreeCopiesOnTheOperatorsWord) {
 }
 
 TEST(GateRound, FoundsNoNewClusterInPlaceOfARestore) {
-  EXPECT_EQ(starts({}).size(), 3);
-  EXPECT_TRUE(starts({GateReport{}, {.restore_ms = 900}, {}}, GateObstacle::kTwoDisksLost).empty());
+  EXPECT_TRUE(
+      starts({GateReport{.found_ms = 900}, {.restore_ms = 900}, {}}, GateObstacle::kTwoDisksLost).empty());
+}
+
+TEST(GateRound, FoundsAClusterOnlyOnAWordOrWhereAllThreeSeeThatTheKeysAreNew) {
+  const GateReport new_keys{.new_keys = true};
+  EXPECT_TRUE(starts({}, GateObstacle::kNoCluster).empty());
+  EXPECT_TRUE(starts({new_keys, {}, new_keys}, GateObstacle::kNoCluster).empty());
+  const std::vector<GateOrder> first = starts({new_keys, new_keys, new_keys});
+  ASSERT_EQ(first.size(), 3);
+  for (const GateOrder& order : first) EXPECT_EQ(order.restored_ms, 0);
+  for (const int founder : {0, 1, 2}) {
+    std::array<GateReport, 3> reports;
+    reports.at(founder) = {.found_ms = 900, .asked_ms = 800};
+    const std::vector<GateOrder> orders = starts(reports);
+    ASSERT_EQ(orders.size(), 3);
+    EXPECT_EQ(std::pair(orders[1].member, orders[1].spends_word), std::pair(founder, true));
+    for (const GateOrder& order : orders)
+      EXPECT_EQ(std::pair(order.restored_ms, order.asked_ms), std::pair(900L, 800L));
+  }
+}
+
+TEST(GateRound, StartsNobodyOnDisksThatWereOutlivedUntilARestore) {
+  GateReport best{.disk = {7, 2, 9}};
+  const GateReport outlived{.disk = {7, 2, 8}, .standing = {.outlived = true}};
+  EXPECT_TRUE(starts({best, best, outlived}, GateObstacle::kTwoDisksLost).empty());
+  best.restore_ms = 900;
+  EXPECT_EQ(starts({best, best, outlived}).at(0).kind, kStartRestore);
+  const GateReport restored{.disk = {7, 3, 10, false, 900}};
+  EXPECT_EQ(starts({restored, restored, outlived}).at(0).kind, kStartCold);
+}
+
+TEST(GateRound, StopsTwoThatRunBesideADiskThatWasOutlived) {
+  GateRound round(1000);
+  round.advance({.running = true, .leader = true});
+  round.advance({.running = true});
+  round.advance({.standing = {.outlived = true}});
+  EXPECT_EQ(round.order(), (GateOrder{.kind = kStop, .round_ms = 1000}));
 }
 
 TEST(GateRound, RestoresFromThreeDisksWithoutNotesOnTheOperatorsWord) {
@@ -961,12 +1016,11 @@ TEST(GateRound, LeavesADamagedDiskOutUnlessItMayHoldTheOnlyCopy) {
 
 TEST(GateRound, RepeatsTheFirstRoundOnlyIfNoDiskShowsThatItWasFinished) {
   const DiskReport unborn{7, 1, 3};
-  EXPECT_EQ(started({DiskReport{}, {}, unborn}), (std::vector{2, 0, 1}));  // The old id goes first.
+  const std::vector<GateOrder> again = starts({{{.found_ms = 900}, {}, {.disk = unborn}}});
+  ASSERT_EQ(again.size(), 3);
+  EXPECT_EQ(std::pair(again[0].kind, again[0].member), std::pair(kStartFirst, 2));  // The old id goes first.
+  EXPECT_TRUE(started({DiskReport{}, {}, unborn}, GateObstacle::kNoCluster).empty());
   EXPECT_EQ(started({DiskReport{}, unborn, unborn}), (std::vector{1, 2}));
-  for (const GateOrder& order : starts({}))
-    EXPECT_EQ(std::pair(order.kind, order.cold_ms), std::pair(kStartFirst, 0L));
-  for (const GateOrder& order : starts({{{.disk = unborn}}}))
-    EXPECT_EQ(std::pair(order.kind, order.cold_ms), std::pair(kStartFirst, 1000L));
   for (const GateOrder& order : starts({{{.disk = unborn}, {.disk = unborn}}}))
     EXPECT_EQ(order.kind, kStartCold);
   for (const std::array<GateReport, 3>& reports :

@@ -1,6 +1,7 @@
 // The job store on three real etcds, which reach each other through links to their sockets.
 #include "coordinator/store/job_store.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <unistd.h>
 
@@ -16,6 +17,7 @@
 #include "coordinator/etcd/etcd_process.h"
 #include "coordinator/leader/job_feed.h"
 #include "coordinator/leader/scheduler_writes.h"
+#include "coordinator/store/bookmarks.h"
 #include "coordinator/store/results.h"
 #include "coordinator/store/scrubber.h"
 #include "language/frontend.h"
@@ -53,7 +55,8 @@ struct Replica {
   JobLog log{etcd,
              replicas,
              {[] { return true; }, [] { return "no majority"; }, [] {},
-              [this](int member) { return member == 2 && third_is_older ? kOldestPeer : own_release(); }}};
+              [this](int member) { return member == 2 && third_is_older ? kOldestPeer : own_release(); },
+              [] { return 0; }, [] {}}};
   JobStore store{etcd, replicas, log, {weakenings_of_variant, result_of_trace}, kQuotaBytes};
 };
 
@@ -503,12 +506,61 @@ TEST_F(Store, TheScrubberGoesOnWhereItWasAfterARestart) {
   for (uint64_t i = 0; i < kEntries; ++i) submit(std::to_string(i));
   damage_everywhere(entry_key(kEntries - 1));
   Replica& own = *replicas_[0];
-  for (uint64_t starts = 0; starts < kEntries && own.log.troubles().lasting().empty(); ++starts) {
+  const Gaps gaps(own.replicas, own.kept, {});
+  const auto is_mended = [&] {
+    return head_of_entry(own.replicas.own_values({entry_key(kEntries - 1)}, 10s).at(0)).has_value();
+  };
+  for (uint64_t starts = 0; starts < kEntries && !is_mended(); ++starts) {
     own.log.sync();
-    Scrubber(own.folder, own.kept, own.replicas, own.log, own.store.blobs()).step();
+    Scrubber(own.folder, own.kept, own.replicas, gaps, own.log, own.store.blobs()).step();
   }
-  EXPECT_THAT(own.log.troubles().lasting(),
-              testing::ElementsAre(testing::StartsWith(entry_key(kEntries - 1))));
+  EXPECT_TRUE(is_mended());
+}
+
+TEST_F(Store, ABookmarkIsReplacedOnlyIfTheLogHoldsItAndOnlyOneThatWasSignedCounts) {
+  submit("first");
+  int alarms = 0;
+  Bookmarks here("key", replicas_[0]->log, [&] { ++alarms; });
+  const std::string first = here.exchange("", "ada");
+  ASSERT_TRUE(store(0).claim({1, 0, 11}));
+  EXPECT_EQ(here.exchange(first, "ada"), first);  // Nobody would miss a tenure.
+  submit("second");
+  const std::string second = here.exchange(first, "ada");
+  EXPECT_NE(second, first);
+
+  const Bookmark now = replicas_[0]->log.bookmark();
+  const auto sign = [](const std::string& key, const Bookmark& bookmark) {
+    const std::string place =
+        fmt::format("{}.{}.{}.{}", bookmark.first_id, bookmark.restored_ms, bookmark.number, bookmark.id);
+    return place + "." + to_hex(net::keyed_hash(key, "bookmark " + place).substr(0, 16));
+  };
+  ASSERT_EQ(sign("key", now), second);
+  for (const std::string& harmless :
+       {std::string("nonsense"), std::string(5000, '9'), second.substr(1),
+        sign("other key", {now.first_id, 0, 99, 1}), sign("key", {now.first_id + 1, 0, 99, 1}),
+        sign("key", {now.first_id, unix_time_ms() + 3'600'000, 99, 1})}) {
+    EXPECT_EQ(here.exchange(harmless, "ada"), second) << harmless;
+    EXPECT_NO_THROW(here.sync());
+  }
+  EXPECT_EQ(alarms, 0);
+  for (const Bookmark& lacked : {Bookmark{now.first_id, 0, now.number + 1, 1},
+                                 {now.first_id, 0, now.number, now.id + 1},
+                                 {now.first_id, 5, 1, now.first_id}}) {
+    Bookmarks judge("key", replicas_[0]->log, [&] { ++alarms; });
+    EXPECT_EQ(judge.exchange(sign("key", lacked), "ada"), "");
+    EXPECT_THROW(judge.sync(), Refusal);
+  }
+  EXPECT_EQ(alarms, 3);
+}
+
+TEST_F(Store, ACoordinatorThatMerelyLagsRaisesNoAlarmOverABookmark) {
+  submit("first");
+  const std::string bookmark = Bookmarks("key", replicas_[0]->log, {}).exchange("", "ada");
+  Bookmarks lagging("key", replicas_[2]->log, [] { ADD_FAILURE(); });
+  EXPECT_EQ(lagging.exchange(bookmark, "ada"), "");
+  replicas_[2]->log.start();
+  lagging.sync();
+  EXPECT_EQ(lagging.exchange(bookmark, "ada"), bookmark);
 }
 
 TEST(KeptDatabases, FindAValueThatCrossesABlockAndKeepTheOldestAndTheNewest) {

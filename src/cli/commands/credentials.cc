@@ -87,6 +87,7 @@ ExitStatus run_credentials(const CredentialsOptions& options) {
 
   std::filesystem::create_directories(options.dir);
   const std::vector<std::string> made = coordinator::make_credentials(cluster.credentials);
+  if (fresh) note_if_keys_are_new(cluster.credentials, made);
   cluster.authority = net::authority_pem(cluster);
   write_durably(options.dir / "ca.crt", cluster.authority, 0644);
   nlohmann::json json = fresh ? nlohmann::json::object() : nlohmann::json::parse(std::ifstream(file));

@@ -1,4 +1,4 @@
-// `ringcheck rejoin` and `ringcheck restore`: the operator's word to a coordinator that waits at the start
+// `ringcheck found`, `rejoin` and `restore`: the operator's word to a coordinator that waits at the start
 // gate.
 #include <fmt/format.h>
 
@@ -7,17 +7,23 @@
 #include "base/error.h"
 #include "base/printable.h"
 #include "cli/command.h"
+#include "cli/local_cluster.h"
 #include "cli/terminal.h"
 #include "coordinator/common/clock.h"
+#include "coordinator/common/small_file.h"
 #include "coordinator/common/word.h"
 
 namespace ringcheck::cli {
 namespace {
 
+constexpr const char* kRenewTokens =
+    "delete credentials/token and run `ringcheck credentials` or `ringcheck up` for a new one, and "
+    "`ringcheck token NAME` for each user once the cluster is ready.";
+
 // Gives whether a running coordinator took the word.
 bool leave_word(const std::filesystem::path& dir, const char* name) {
   using namespace std::chrono_literals;
-  if (!std::filesystem::exists(dir / "etcd" / "member" / "wal")) {
+  if (!holds_job_store(dir)) {
     throw InputError(
         fmt::format("{} holds no job store. Give the folder that the refusal names.", dir.string()));
   }
@@ -34,6 +40,23 @@ std::shared_ptr<std::string> add_folder_option(CLI::App& app) {
   auto dir = std::make_shared<std::string>();
   app.add_option("--dir", *dir, "That coordinator's folder, on this machine")->type_name("DIR")->required();
   return dir;
+}
+
+Action define_found(CLI::App& app) {
+  app.footer("Run it for one coordinator. It has no effect if another holds a job store.");
+  return [dir = add_folder_option(app)] {
+    const std::filesystem::path folder = std::filesystem::absolute(*dir);
+    if (holds_job_store(folder)) {
+      throw InputError(fmt::format("{} holds a job store. A new cluster needs three empty folders.", *dir));
+    }
+    if (std::filesystem::create_directory(folder)) coordinator::give_to_owner_of_folder(folder);
+    coordinator::give_word(folder / coordinator::kFoundFile);
+    print_output(
+        fmt::format("A new cluster is founded once all three coordinators run with empty folders. Every "
+                    "token made until then is void:\n{}\n",
+                    kRenewTokens));
+    return ExitStatus::kOk;
+  };
 }
 
 Action define_rejoin(CLI::App& app) {
@@ -57,7 +80,8 @@ Action define_rejoin(CLI::App& app) {
 
 Action define_restore(CLI::App& app) {
   app.footer(
-      "It has no effect unless two disks are damaged, empty or copies, and this one has the longest log. "
+      "It has no effect unless two disks are damaged, empty or out of date, and this one has the longest "
+      "log. "
       "Jobs that it lacks are lost.");
   return [dir = add_folder_option(app)] {
     const bool taken = leave_word(*dir, coordinator::kRestoreFile);
@@ -70,13 +94,14 @@ Action define_restore(CLI::App& app) {
     print_output(fmt::format(
         "{}If the two other disks are lost or copies, this one refills them. Job ids then jump ahead, and "
         "every token made until then is void:\n"
-        "delete credentials/token and run `ringcheck credentials` or `ringcheck up` for a new "
-        "one, and `ringcheck token NAME` for each user once the cluster is ready.\n",
-        taken ? "" : "This takes effect once all three coordinators run, unless another disk holds more.\n"));
+        "{}\n",
+        taken ? "" : "This takes effect once all three coordinators run, unless another disk holds more.\n",
+        kRenewTokens));
     return ExitStatus::kOk;
   };
 }
 
+const Command kFound("found", Section::kOperate, "Found a new cluster on three empty folders", define_found);
 const Command kRejoin("rejoin", Section::kOperate,
                       "Let a coordinator that crashed go on while another is away", define_rejoin);
 const Command kRestore("restore", Section::kOperate, "Rebuild the job store from one coordinator's disk",

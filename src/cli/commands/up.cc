@@ -7,6 +7,7 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 #include <set>
+#include <span>
 #include <thread>
 
 #include "base/error.h"
@@ -16,6 +17,7 @@
 #include "cli/local_cluster.h"
 #include "cli/terminal.h"
 #include "coordinator/api/access.h"
+#include "coordinator/common/word.h"
 #include "net/http_client.h"
 
 namespace ringcheck::cli {
@@ -199,15 +201,32 @@ void start_and_await(LocalCluster& cluster, const UpOptions& options, std::set<s
   }
 }
 
+// The coordinators would say the same, but only after a long wait.
+void check_store_or_founding(const LocalCluster& cluster) {
+  using coordinator::time_of_word_ms;
+  if (time_of_word_ms(cluster.dir / "credentials" / coordinator::kNewKeysFile)) return;
+  for (const LocalNode& node : std::span(cluster.nodes).first(kCoordinatorCount)) {
+    if (holds_job_store(node.dir) ||
+        time_of_word_ms(std::filesystem::path(node.dir) / coordinator::kFoundFile))
+      return;
+  }
+  throw InputError(
+      fmt::format("These keys may have served a cluster, but no coordinator's folder holds a job store. Put "
+                  "a backup in one and restore it, or found a new cluster with `ringcheck found --dir {}`.",
+                  cluster.nodes[0].dir));
+}
+
 ExitStatus run_up(const UpOptions& options) {
   std::error_code error;
   std::filesystem::create_directories(options.dir, error);
   if (error) throw InputError(fmt::format("Cannot make the folder {}: {}.", options.dir, error.message()));
   LocalCluster cluster(options.dir);
   plan_nodes(cluster, options);
-  coordinator::make_credentials(cluster.dir / "credentials");
+  const std::filesystem::path credentials = cluster.dir / "credentials";
+  note_if_keys_are_new(credentials, coordinator::make_credentials(credentials));
 
   const bool was_down = std::ranges::none_of(cluster.nodes, &LocalNode::running);
+  if (was_down) check_store_or_founding(cluster);
   measure_machine(cluster, was_down);
   std::set<size_t> started;
   try {

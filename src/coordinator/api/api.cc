@@ -91,11 +91,12 @@ void require_admin(const Caller& caller) {
 
 }  // namespace
 
-Api::Api(std::string coordinator_key, int index, const Folder& folder, JobLog& log, JobStore& store,
+Api::Api(std::string coordinator_key, int index, const Folder& folder, JobLog& log, Bookmarks& bookmarks, JobStore& store,
          Allowance& allowance, StoredTexts& texts, const Peers& peers, PeerPort& port, Leadership& leadership)
     : index_(index),
       key_(std::move(coordinator_key)),
       log_(log),
+      bookmarks_(bookmarks),
       store_(store),
       peers_(peers),
       leadership_(leadership),
@@ -133,10 +134,11 @@ void Api::check_caller(const Caller& caller) const {
 // Only a majority knows every revocation that was acknowledged. A coordinator that cannot read the log asks
 // one that can, and gives false. The caller may then learn only what an operator needs to mend it.
 bool Api::confirm_caller(const Request& request) {
+  next_bookmark(request);  // If it is in doubt, the sync judges it.
   bool confirmed = false;
   try {
     if (!is_about_health(request) || (log_.caught_up() && peers_.majority_runs())) {
-      log_.sync();
+      bookmarks_.sync();
       confirmed = true;
     }
   } catch (const Refusal& refusal) {
@@ -158,6 +160,10 @@ void Api::check_rate(const std::string& user) {
 }
 
 bool Api::is_sound() const { return log_.synced_within(kSignOfLifeGap); }
+
+std::string Api::next_bookmark(const Request& request) {
+  return needs_token(request) ? bookmarks_.exchange(request.bookmark, "the user " + request.caller.user) : "";
+}
 
 Response Api::serve(const Request& request) {
   using enum Work;

@@ -9,17 +9,19 @@
 #include "coordinator/api/http_server.h"
 #include "coordinator/api/night_reports.h"
 #include "coordinator/api/revocations.h"
+#include "coordinator/store/bookmarks.h"
 
 namespace ringcheck::coordinator {
 
 class Api final : public HttpService {
  public:
-  Api(std::string coordinator_key, int index, const Folder& folder, JobLog& log, JobStore& store,
+  Api(std::string coordinator_key, int index, const Folder& folder, JobLog& log, Bookmarks& bookmarks, JobStore& store,
       Allowance& allowance, StoredTexts& texts, const Peers& peers, PeerPort& port, Leadership& leadership);
 
   void admit(Request& request, std::string_view authorization) override;
   void check_caller(const Caller& caller) const override;
   bool is_sound() const override;
+  std::string next_bookmark(const Request& request) override;
   Response serve(const Request& request) override;
 
  private:
@@ -51,6 +53,7 @@ class Api final : public HttpService {
   const int index_;
   const std::string key_;
   JobLog& log_;
+  Bookmarks& bookmarks_;
   JobStore& store_;
   const Peers& peers_;
   Leadership& leadership_;

@@ -18,6 +18,7 @@ struct Request {
   std::string path;
   std::map<std::string, std::string> query;  // Decoded.
   std::string as_of;                         // That header, or empty.
+  std::string bookmark;                      // The same.
   std::string body;
   Caller caller;
   // Throws Refusal if the client has gone, or the request has had all its time. Any thread may call it.
@@ -37,6 +38,7 @@ struct Response {
   std::string content_type;
   std::string body;
   std::string location;    // For a redirection.
+  std::string bookmark;    // For that header.
   bool sandboxed = false;  // A page with inline scripts, which must run with no access to this origin.
 
   // If `later` is set, the request has another stage: it waits until `due` is true or `hold` has passed, and
@@ -56,7 +58,7 @@ class HttpService {
   virtual ~HttpService() = default;
 
   // Looks at a request before its body is read, and fills in the caller. Throws Refusal. This and the next
-  // two run on the network's thread, so they must not wait.
+  // three run on the network's thread, so they must not wait.
   virtual void admit(Request& request, std::string_view authorization) = 0;
 
   // Throws Refusal if the caller's token has become void since.
@@ -64,6 +66,9 @@ class HttpService {
 
   // Whether a client does better to wait here than to try another coordinator.
   virtual bool is_sound() const = 0;
+
+  // The bookmark that may replace the request's, or empty.
+  virtual std::string next_bookmark(const Request& request) = 0;
 
   // The first stage. It runs on many threads at once, and `request` outlives all stages. Each throws Refusal
   // or InputError.

@@ -69,6 +69,7 @@ awaitable<void> send_response(Stream& stream, Response response, bool keep_alive
   message.set("Referrer-Policy", "no-referrer");
   if (response.status == kUnauthorized.status) message.set(http::field::www_authenticate, "Bearer");
   if (!response.location.empty()) message.set(http::field::location, response.location);
+  if (!response.bookmark.empty()) message.set("Bookmark", response.bookmark);
   message.keep_alive(keep_alive);
   get_lowest_layer(stream).expires_after(kTransferTimeout);
   if (!more) {
@@ -198,7 +199,8 @@ class HttpServer::Impl {
     }
 
     Request request{.method = std::string(parser.get().method_string()),
-                    .as_of = std::string(parser.get()["As-Of"])};
+                    .as_of = std::string(parser.get()["As-Of"]),
+                    .bookmark = std::string(parser.get()["Bookmark"])};
     parse_target(parser.get().target(), request);
     service_.admit(request, parser.get()[http::field::authorization]);
     const std::string& user = request.caller.user;
@@ -282,6 +284,7 @@ class HttpServer::Impl {
         std::string body = std::exchange(response.body, {});
         Response first = response;
         first.body = std::move(body);
+        if (first.status == 200) first.bookmark = service_.next_bookmark(request);
         co_await send_response(stream, std::move(first), keep_alive, more);
       }
       deadline = Clock::now() + kLongestWork;

@@ -16,6 +16,7 @@ struct Standing {
   int keeper = kNoMember;  // The peer that may hold a receipt for this disk.
   bool benched = true;     // A cold round has stopped it, and counts on it to stay down.
   bool behind = false;     // It came empty, or as a copy or an old image, and has not caught up since.
+  bool outlived = false;   // A worker or a client has seen more of the job log than any disk holds.
   int64_t moved_ms = 0;    // This very disk was started as one of three copies, in a move that began then.
 
   // A disk without notes cannot show that it is no copy.

@@ -7,6 +7,6 @@
 namespace ringcheck::coordinator {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Standing, round_ms, cold_ms, asked_ms, keeper, benched,
-                                                behind, moved_ms)
+                                                behind, outlived, moved_ms)
 
 }  // namespace ringcheck::coordinator

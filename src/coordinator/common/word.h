@@ -10,9 +10,13 @@
 
 namespace ringcheck::coordinator {
 
-// The files that `ringcheck rejoin` and `ringcheck restore` make. The gate deletes them.
+// The files that the commands of the same names make. The gate deletes them.
 inline constexpr const char* kRejoinFile = "rejoin";
 inline constexpr const char* kRestoreFile = "restore";
+inline constexpr const char* kFoundFile = "found";
+
+// Among the credentials: these keys have just been made for a new cluster, and none has run with them.
+inline constexpr const char* kNewKeysFile = "unused";
 
 void give_word(const std::filesystem::path& file);
 

@@ -50,6 +50,12 @@ int64_t GateRound::last_restore_ms() const {
   return std::max({members_[0].disk.restored_ms, members_[1].disk.restored_ms, members_[2].disk.restored_ms});
 }
 
+bool GateRound::is_outlived() const {
+  return std::ranges::any_of(members_, [&](const GateReport& one) {
+    return one.standing.outlived && one.disk.restored_ms == last_restore_ms();
+  });
+}
+
 uint64_t GateRound::cluster() const {
   return std::max({members_[0].disk.cluster, members_[1].disk.cluster, members_[2].disk.cluster});
 }
@@ -98,7 +104,7 @@ int64_t GateRound::move_to_go_on_with() const {
 
 void GateRound::plan_after_survey() {
   const auto running = std::ranges::count_if(members_, &GateReport::running);
-  if (running < 2) {
+  if (running < 2 || is_outlived()) {
     phase_ = Phase::kCompare;
     plan_ = {{kStop, 0}, {kStop, 1}, {kStop, 2}};
     return;
@@ -156,8 +162,9 @@ void GateRound::plan_cold_start() {
   });
   const auto [best, second, worst] = ranking;
   const auto doubts = std::ranges::count_if(ranking, doubtful);
-  const bool nothing_is_missed = std::ranges::any_of(
-      ranking, [&](int member) { return usable(member) && reaches(member, furthest_seen()); });
+  const bool nothing_is_missed = !is_outlived() && std::ranges::any_of(ranking, [&](int member) {
+    return usable(member) && reaches(member, furthest_seen());
+  });
   // Only the operator can tell three backups of one moment from a cluster that was copied to other machines.
   int64_t moved_ms = 0;
   if (doubts >= 2 && !asked && std::ranges::none_of(ranking, is_bad))
@@ -168,12 +175,7 @@ void GateRound::plan_cold_start() {
   const bool others_are_empty = disk(second).empty() && disk(worst).empty();
 
   if (!asked && others_are_empty && (disk(best).empty() || unborn)) {
-    for (const int member : ranking) {
-      plan_.push_back({.kind = kStartFirst,
-                       .member = member,
-                       .seed = members_[0].ticket,
-                       .cold_ms = unborn ? now_ms_ : 0});
-    }
+    plan_founding(ranking);
   } else if (nothing_is_missed && (doubts < 2 || moved_ms != 0 || (unborn && !others_are_empty))) {
     const int partner = disk(worst).damaged ? second : choose_partner(second, worst);
     plan_pair({.kind = kStartCold, .member = best, .cold_ms = unborn ? 0 : now_ms_, .moved_ms = moved_ms},
@@ -181,6 +183,29 @@ void GateRound::plan_cold_start() {
   } else {
     plan_restore(usable(best) && disk(best).has_had_a_leader() ? best : kNoMember);
   }
+}
+
+// New keys have no earlier tokens, and only where they were made can all three see that. Any other founding
+// counts as a restore, which voids the tokens. The word is spent only once the first etcd is seen to work.
+void GateRound::plan_founding(const std::array<int, kCoordinatorCount>& ranking) {
+  const auto* asked =
+      std::ranges::find_if(ranking, [&](int member) { return members_.at(member).found_ms != 0; });
+  if (asked == ranking.end() && !std::ranges::all_of(members_, &GateReport::new_keys)) {
+    source_ = members_.at(ranking[0]).disk.empty() ? ranking[0] : ranking[1];
+    obstacle_ = GateObstacle::kNoCluster;
+    return;
+  }
+  const int founder = asked != ranking.end() ? *asked : ranking[1];
+  const int first = founder == ranking[0] ? ranking[1] : ranking[0];
+  const auto start = [&](int member) {
+    return GateOrder{.kind = kStartFirst,
+                     .member = member,
+                     .seed = members_[0].ticket,
+                     .spends_word = member == founder,
+                     .restored_ms = members_.at(founder).found_ms,
+                     .asked_ms = members_.at(founder).asked_ms};
+  };
+  plan_ = {start(first), {kSurvey, first}, start(founder), start(0 + 1 + 2 - first - founder)};
 }
 
 void GateRound::plan_restore(int source) {

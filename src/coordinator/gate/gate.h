@@ -10,10 +10,11 @@
 //   cold     Fewer than two run. All are stopped and their logs compared. The best log holds every entry that
 //            is left anywhere, and its member votes for no shorter one. It starts, with one other. Two images
 //            that no disk exposes (witness.h) would look the same, so job ids go on from the clock.
-//   first    As cold, but two disks are empty, the third has never had a leader, and no restore is asked for.
-//            They start a new cluster. The third goes first and sheds its log, so that no two ids ever meet.
-//   restore  As cold, but two disks are lost or have gone back, and with them perhaps some jobs. The best
-//            starts only on the operator's word. From then on, a disk from before it counts as lost.
+//   first    As cold, but two disks are empty, the third has never had a leader, and a new cluster is asked
+//            for. The third goes first and sheds its log, so that no two ids ever meet. The second to start
+//            spends the word, since the cluster can go on from then. So no word founds two clusters.
+//   restore  As cold, but two disks are lost or have gone back, or all were outlived (store/bookmarks.h).
+//            The best starts only on the operator's word. From then on, a disk from before it counts as lost.
 //
 // A member draws a new ticket whenever its process starts, its etcd starts or ends, or it is told to stop. It
 // obeys only an order that names its present ticket. So what a round has learnt of a stopped member is still
@@ -61,10 +62,11 @@ struct GateOrder {
   Kind kind = Kind::kSurvey;
   int member = 0;
   uint64_t ticket = 0;
-  int partner = 0;     // For kBarrier: the other running member.
-  uint64_t seed = 0;   // For kStartFirst: makes the new cluster's id.
-  bool warm = false;   // For kStop: the member may still start by itself, if it has a proof.
-  bool stamp = false;  // For kSurvey: a running member notes this round.
+  int partner = 0;           // For kBarrier: the other running member.
+  uint64_t seed = 0;         // For kStartFirst: makes the new cluster's id.
+  bool spends_word = false;  // For kStartFirst.
+  bool warm = false;         // For kStop: the member may still start by itself, if it has a proof.
+  bool stamp = false;        // For kSurvey: a running member notes this round.
   int64_t round_ms = 0;
   // For a start. Data from before `restored_ms` is set aside, except by kStartRestore.
   int64_t restored_ms = 0;
@@ -86,7 +88,9 @@ struct GateReport {
   bool failing = false;    // Its etcd gave up soon after its last start.
   bool opening = false;    // Its etcd runs, and cannot yet name the members to an empty one.
   int64_t restore_ms = 0;  // After kStop: the time, if the operator has said to restore from this disk.
+  int64_t found_ms = 0;    // The same for founding a cluster on this disk, which is empty.
   int64_t asked_ms = 0;    // When the operator said so.
+  bool new_keys = false;   // After kStop: as kNewKeysFile says.
   Standing standing;
   uint64_t log_length = 0;  // After kStop. It is more than `disk` says, if it is failing.
   Sightings seen{};
@@ -95,7 +99,7 @@ struct GateReport {
 };
 
 // Why a round that reached everyone still started nobody.
-enum class GateObstacle : uint8_t { kNone, kNoLeaderYet, kMixedClusters, kTwoDisksLost };
+enum class GateObstacle : uint8_t { kNone, kNoLeaderYet, kMixedClusters, kTwoDisksLost, kNoCluster };
 
 // One round. Send order() to its member and pass the answer to advance(), until there is no order. If an
 // order fails or its answer is late, drop the round.
@@ -106,7 +110,7 @@ class GateRound {
   std::optional<GateOrder> order() const;
   void advance(const GateReport& report);
   GateObstacle obstacle() const { return obstacle_; }
-  int source() const { return source_; }  // With kTwoDisksLost: the disk to restore from, if there is one.
+  int source() const { return source_; }  // With the last two: the disk for the operator's word, if any.
 
   auto operator<=>(const GateRound&) const = default;
 
@@ -115,10 +119,12 @@ class GateRound {
 
   void plan_after_survey();
   void plan_cold_start();
+  void plan_founding(const std::array<int, kCoordinatorCount>& ranking);
   void plan_restore(int source);
   void plan_pair(GateOrder first, int partner, bool partner_is_refilled);
   int choose_partner(int preferred, int other) const;
   int64_t last_restore_ms() const;
+  bool is_outlived() const;
   bool clusters_are_mixed() const;
   uint64_t cluster() const;
   Sighting furthest_seen(int member) const;

@@ -10,9 +10,11 @@ namespace ringcheck::coordinator {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DiskReport, cluster, term, index, damaged, restored_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Sighting, cluster, restored_ms, index)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(GateOrder, kind, member, ticket, partner, seed, warm, stamp,
-                                                round_ms, restored_ms, asked_ms, cold_ms, moved_ms, went_back)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(GateOrder, kind, member, ticket, partner, seed, spends_word,
+                                                warm, stamp, round_ms, restored_ms, asked_ms, cold_ms,
+                                                moved_ms, went_back)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(GateReport, ticket, running, leader, disk, failing, opening,
-                                                restore_ms, asked_ms, standing, log_length, seen)
+                                                restore_ms, found_ms, asked_ms, new_keys, standing,
+                                                log_length, seen)
 
 }  // namespace ringcheck::coordinator

@@ -2,9 +2,10 @@
 
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include "base/durable_file.h"
-#include "base/error.h"
+#include "coordinator/common/restart.h"
 #include "coordinator/common/word.h"
 #include "coordinator/gate/barrier.h"
 #include "coordinator/gate/database.h"
@@ -36,10 +37,11 @@ bool may_have_lost_its_end(const DiskReport& log, const HighWaterMark& mark, con
 
 }  // namespace
 
-Gatekeeper::Gatekeeper(int index, const Folder& folder, EtcdProcess& process, const EtcdClient& etcd,
-                       HighWater& high_water, const Peers& peers, PeerPort& port)
+Gatekeeper::Gatekeeper(int index, const Folder& folder, const fs::path& credentials, EtcdProcess& process,
+                       const EtcdClient& etcd, HighWater& high_water, const Peers& peers, PeerPort& port)
     : index_(index),
       folder_(folder),
+      new_keys_file_(credentials / kNewKeysFile),
       process_(process),
       etcd_(etcd),
       high_water_(high_water),
@@ -92,6 +94,7 @@ PeerStatus Gatekeeper::status() const {
 void Gatekeeper::show(const HighWaterMark& mark) {
   const std::lock_guard lock(status_mutex_);
   status_.restored_ms = mark.restored_ms;
+  status_.vouched = mark.entries;
   status_.standing = mark.standing;
   status_.standing.benched |= benched_;
 }
@@ -272,6 +275,17 @@ void Gatekeeper::note_failed_sync() {
   process_.stop();
 }
 
+void Gatekeeper::note_outlived() {
+  const std::lock_guard lock(mutex_);
+  try {
+    process_.stop();
+    amend([](Standing& standing) { standing.outlived = true; });
+    stop_etcd(false);
+  } catch (const std::system_error& error) {
+    spdlog::error("{}", error.what());
+  }
+}
+
 GateReport Gatekeeper::obey(const GateOrder& order) {
   const std::unique_lock lock(mutex_, std::chrono::system_clock::now() + 200ms);
   if (!lock) throw std::runtime_error("an earlier order is still being carried out");
@@ -291,6 +305,7 @@ GateReport Gatekeeper::obey(const GateOrder& order) {
     survey_etcd();
   }
   self_.standing = status().standing;
+  if (!self_.running) self_.disk.restored_ms = status().restored_ms;
   self_.seen = witness_.seen();
   return self_;
 }
@@ -332,10 +347,7 @@ void Gatekeeper::stop_etcd(bool keeps_proof) {
   }
   self_ = {.ticket = net::random_id(), .disk = read_disk().disk, .failing = status().failing};
   self_.log_length = unreadable_.empty() ? self_.disk.index : UINT64_MAX;
-  if (const std::optional<int64_t> asked_ms = time_of_word_ms(folder_.path() / kRestoreFile)) {
-    self_.restore_ms = unix_time_ms();
-    self_.asked_ms = std::max(*asked_ms, self_.restore_ms - kOldestSparedToken.count());
-  }
+  read_words();
   // The others may start without a member whose etcd will not run, once they hold all that it has vouched
   // for.
   if (const HighWaterMark mark = high_water_.on_disk(); self_.failing && !disk_lost_ && mark.entries > 0) {
@@ -343,10 +355,34 @@ void Gatekeeper::stop_etcd(bool keeps_proof) {
   }
 }
 
+void Gatekeeper::read_words() {
+  const auto read = [&](const char* name) -> int64_t {
+    const std::optional<int64_t> asked_ms = time_of_word_ms(folder_.path() / name);
+    if (!asked_ms) return 0;
+    const int64_t now_ms = unix_time_ms();
+    self_.asked_ms = std::max(*asked_ms, now_ms - kOldestSparedToken.count());
+    return now_ms;
+  };
+  if (self_.disk.empty()) self_.found_ms = read(kFoundFile);
+  self_.restore_ms = read(kRestoreFile);
+  self_.new_keys = has_new_keys();
+}
+
+// A word that cannot be spent is not obeyed.
+bool Gatekeeper::has_new_keys() const {
+  return time_of_word_ms(new_keys_file_) && access(new_keys_file_.parent_path().c_str(), W_OK) == 0;
+}
+
+void Gatekeeper::spend_founding_words() {
+  if (fs::remove(folder_.path() / kFoundFile)) sync_path(folder_.path());
+  if (has_new_keys() && fs::remove(new_keys_file_)) sync_path(new_keys_file_.parent_path());
+}
+
 void Gatekeeper::start_on_order(const GateOrder& order) {
   using enum GateOrder::Kind;
   unwritable_ = true;  // Until etcd has been started.
   if (!unreadable_.empty()) throw std::runtime_error(unreadable_);
+  if (order.kind != kStartFirst || order.spends_word) spend_founding_words();
   const bool restored = self_.disk.restored_ms < order.restored_ms;
   const bool discard = self_.disk.damaged || (restored && order.kind != kStartRestore);
   // etcd would take a log without entries for that of a member with no peers, so that goes too. So does the
@@ -365,8 +401,8 @@ void Gatekeeper::start_on_order(const GateOrder& order) {
   const HighWaterMark remembered = high_water_.mark();
   if (remembered.entries > 0 && remembered.restored_ms < order.restored_ms &&
       (discard || self_.disk.index < remembered.raft_index)) {
-    die("the cluster was restored from a disk that may lack jobs which this coordinator knew; start it "
-        "again");
+    ask_for_restart("the cluster was restored from a disk that may lack jobs which this coordinator knew");
+    throw std::runtime_error("this coordinator is starting afresh");
   }
   const bool refilled = discard || self_.disk.empty();
   const Standing standing{.round_ms = order.round_ms,
@@ -375,7 +411,7 @@ void Gatekeeper::start_on_order(const GateOrder& order) {
                           .behind = order.kind != kStartFirst && order.kind != kStartRestore &&
                                     (refilled || order.went_back || status().standing.is_in_doubt()),
                           .moved_ms = order.moved_ms};
-  if (discard || restored) {
+  if (discard) {
     process_.make_folder();
     high_water_.reset({.restored_ms = order.restored_ms, .standing = standing});
   }
@@ -448,14 +484,12 @@ void Gatekeeper::run_round(const std::stop_token& stop) {
     round.advance(answer->get<GateReport>());
     if (round.order() == order && !rest(stop, 20ms)) return;
   }
-  const std::lock_guard lock(status_mutex_);
+  std::unique_lock lock(status_mutex_);
   status_.source = round.source();
-  if (std::exchange(status_.obstacle, round.obstacle()) != round.obstacle() &&
-      round.obstacle() > GateObstacle::kNoLeaderYet) {
-    spdlog::error("the gate stays shut: {}",
-                  round.obstacle() == GateObstacle::kMixedClusters
-                      ? "the coordinators' folders come from different clusters"
-                      : "two disks are damaged, empty or copies; see `ringcheck restore --help`");
+  const bool is_news = std::exchange(status_.obstacle, round.obstacle()) != round.obstacle();
+  lock.unlock();
+  if (is_news && round.obstacle() > GateObstacle::kNoLeaderYet) {
+    spdlog::error("the gate stays shut{}", peers_.advice());
   }
 }
 

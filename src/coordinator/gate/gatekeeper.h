@@ -27,8 +27,8 @@ namespace ringcheck::coordinator {
 
 class Gatekeeper {
  public:
-  Gatekeeper(int index, const Folder& folder, EtcdProcess& process, const EtcdClient& etcd,
-             HighWater& high_water, const Peers& peers, PeerPort& port);
+  Gatekeeper(int index, const Folder& folder, const std::filesystem::path& credentials, EtcdProcess& process,
+             const EtcdClient& etcd, HighWater& high_water, const Peers& peers, PeerPort& port);
 
   void start();
 
@@ -38,6 +38,10 @@ class Gatekeeper {
   // Call it whenever this coordinator fails to sync. If that goes on while its etcd follows Raft and both
   // others are ready, its database is beyond repair: etcd is stopped, and the disk counts as damaged.
   void note_failed_sync();
+
+  // A worker or a client has seen more of the job log than the disks hold. Stops etcd, and notes that on the
+  // disk. No round starts it again, other than a restore.
+  void note_outlived();
 
   // The gate's part of this coordinator's status.
   PeerStatus status() const;
@@ -60,6 +64,9 @@ class Gatekeeper {
   void survey_etcd();
   void retry_if_shut_for_long();
   void stop_etcd(bool keeps_proof);
+  void read_words();
+  bool has_new_keys() const;
+  void spend_founding_words();
   void start_on_order(const GateOrder& order);
   void start_etcd(const char* why, Standing standing, std::optional<uint64_t> seed = {});
 
@@ -68,6 +75,7 @@ class Gatekeeper {
 
   const int index_;
   const Folder& folder_;
+  const std::filesystem::path new_keys_file_;
   EtcdProcess& process_;
   const EtcdClient& etcd_;
   HighWater& high_water_;

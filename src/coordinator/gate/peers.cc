@@ -10,7 +10,7 @@ namespace ringcheck::coordinator {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PeerStatus, reachable, running, ready, token, obstacle,
                                                 failing, disk_lost, folder, source, restored_ms, standing,
-                                                release, checking, sighting)
+                                                release, checking, sighting, vouched)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WalReport, disk, crc)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Receipt, ticket, log)
 
@@ -66,6 +66,14 @@ bool Peers::majority_runs() const {
                                     status((index_ + 2) % kCoordinatorCount).running);
 }
 
+uint64_t Peers::furthest_vouched() const {
+  uint64_t entries = 0;
+  for (int member = 0; member < kCoordinatorCount; ++member) {
+    if (const PeerStatus peer = status(member); peer.running) entries = std::max(entries, peer.vouched);
+  }
+  return entries;
+}
+
 std::array<DiskView, kCoordinatorCount> Peers::disks() const {
   std::array<DiskView, kCoordinatorCount> disks;
   for (int member = 0; member < kCoordinatorCount; ++member) {
@@ -94,15 +102,28 @@ std::string Peers::problem() const {
         index_);
   }
 
+  if (is_outlived()) {
+    return "the coordinators' disks have gone back in time: a worker or a client has seen more than they "
+           "hold" +
+           advice();
+  }
   return fmt::format("no majority of coordinators: {}{}", fmt::join(missing, ", and "), advice());
+}
+
+bool Peers::is_outlived() const {
+  const std::array<DiskView, kCoordinatorCount> all = disks();
+  const int64_t restored_ms = std::ranges::max(all, {}, &DiskView::restored_ms).restored_ms;
+  return std::ranges::any_of(
+      all, [&](const DiskView& disk) { return disk.standing.outlived && disk.restored_ms == restored_ms; });
 }
 
 std::string Peers::command(const char* name, int member) const {
   return fmt::format("`ringcheck {} --dir {}` on {}", name, status(member).folder, address(member).host);
 }
 
-std::string Peers::advice_to_restore() const {
-  const int source = status(0).source;
+std::string Peers::advice_to_restore(int source) const {
+  if (source != kNoMember && is_outlived())
+    return "; put the later disks back, or give up what only they held with " + command("restore", source);
   if (source != kNoMember) {
     return "; two disks are damaged or empty, or were put back from a copy or an image, so bring one back, "
            "or give up the jobs that only they held with " +
@@ -112,11 +133,18 @@ std::string Peers::advice_to_restore() const {
 }
 
 std::string Peers::advice() const {
-  const GateObstacle obstacle = status(0).obstacle;
+  const PeerStatus rounds = status(0);
+  const GateObstacle obstacle = rounds.obstacle;
   if (obstacle == GateObstacle::kMixedClusters) {
     return "; their folders come from different clusters, so empty the one that does not belong";
   }
-  if (obstacle == GateObstacle::kTwoDisksLost) return advice_to_restore();
+  if (obstacle == GateObstacle::kTwoDisksLost) return advice_to_restore(rounds.source);
+  if (obstacle == GateObstacle::kNoCluster) {
+    return "; they hold no job store, so put a backup on one and restore it, or found a new cluster, which "
+           "voids all earlier tokens, with " +
+           command("found", rounds.source);
+  }
+  if (is_outlived()) return "; once all three run, they name the disk to restore from";
   const int reachable = status(0).reachable + status(1).reachable + status(2).reachable;
   if (reachable == kCoordinatorCount) return "";
   if (reachable == 1) return "; bring the others back";

@@ -29,6 +29,7 @@ struct PeerStatus {
   std::string folder;
   int source = kNoMember;  // As GateRound::source().
   int64_t restored_ms = 0;
+  uint64_t vouched = 0;  // Entries of the job log, by its high-water mark when the gate last read that.
   Standing standing;
   Sighting sighting;  // As Witness::own().
   Release release{};
@@ -51,6 +52,7 @@ class Peers {
   PeerStatus status(int member) const;
   CoordinatorAddress address(int member) const { return port_.address(member); }
   bool majority_runs() const;
+  uint64_t furthest_vouched() const;  // By any that runs.
   std::array<DiskView, kCoordinatorCount> disks() const;
 
   // Takes the receipt that `member` keeps for this coordinator, and leaves `next` if that has the ticket of
@@ -60,11 +62,14 @@ class Peers {
   // Why this coordinator cannot save anything, naming those who are missing.
   std::string problem() const;
 
+  // The end of that: what the operator can do, after a semicolon. It may be empty.
+  std::string advice() const;
+
  private:
   void watch(const std::stop_token& stop, int member);
-  std::string advice() const;
   std::string command(const char* name, int member) const;
-  std::string advice_to_restore() const;
+  bool is_outlived() const;
+  std::string advice_to_restore(int source) const;
 
   const int index_;
   PeerPort& port_;

@@ -42,7 +42,7 @@ void JobIndex::apply(Change change) {
     revoked_[revocation.user] = std::max(revoked_[revocation.user], revocation.before_ms);
   }
   for (const Restore& restore : change.restores) {
-    last_restore_ = restore;
+    last_restore_ = {restore.at_ms, restore.asked_ms};
     last_id_ = std::max<JobId>(last_id_, restore.at_ms);
   }
 }
@@ -55,7 +55,8 @@ uint64_t JobIndex::add_record(RecordedRun& run, const RunRecord& record) const {
 }
 
 void JobIndex::add(Submission submission) {
-  ensure(submission.job == ++last_id_, "job ids rise by one");
+  ensure(submission.job > last_id_, "job ids rise");
+  last_id_ = submission.job;
   by_key_.emplace(paired(submission.user, submission.key), submission.job);
   blobs_.insert(submission.text);
   unfinished_.insert(submission.job);

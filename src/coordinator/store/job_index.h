@@ -58,7 +58,7 @@ class JobIndex {
   // ending says.
   void apply(Change change);
 
-  // By ascending id, from 1. Only a restore or a cold round leaves a gap.
+  // By ascending id, from 1. Only a restore, a cold round or a lost entry leaves a gap.
   const std::deque<Job>& jobs() const { return jobs_; }
   JobId last_id() const { return last_id_; }
   const Job* find(JobId job) const;

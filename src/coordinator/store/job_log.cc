@@ -25,15 +25,7 @@ constexpr std::array<Duration, 3> kTries = {500ms, 1s, 3s};
 // A restore sets the scheduler's token to the seconds since this time, which is above any that was lost.
 constexpr int64_t kTokenEpochMs = 1'700'000'000'000;
 
-Change restore_to_record(const JobIndex& index, const HighWaterMark& mark) {
-  const bool restored = index.last_restore().at_ms < mark.restored_ms;
-  const int64_t cold_ms = mark.standing.cold_ms;
-  if (!restored && index.last_id() >= static_cast<JobId>(cold_ms)) return {};
-  const Restore last = restored ? Restore{mark.restored_ms, mark.standing.asked_ms} : index.last_restore();
-  const auto token =
-      std::max<int64_t>(index.tenure().token + 1, (std::max(cold_ms, last.at_ms) - kTokenEpochMs) / 1000);
-  return {.tenures = {{.token = static_cast<uint32_t>(token)}}, .restores = {{cold_ms}, last}};
-}
+constexpr Duration kLossShownFor = 72h;
 
 Transaction appending_after(uint64_t length, const LogEntry& entry) {
   std::optional<std::string> bytes = encode_entry(entry);
@@ -91,6 +83,7 @@ void JobLog::follow(const std::stop_token& stop) {
       lock.unlock();
       changed_.notify_all();
       look_after_space();
+      show_losses();
     } catch (const std::exception& error) {
       if (outlook_.majority_runs()) {
         troubles_.note(kLogUnreadable, error.what());
@@ -111,6 +104,21 @@ LogPosition JobLog::end() const {
 
 uint64_t JobLog::id_of(uint64_t number) const {
   return read([&](const JobIndex&) { return ids_.at(number); });
+}
+
+Bookmark JobLog::bookmark() const {
+  return read([&](const JobIndex&) { return bookmark_; });
+}
+
+// No restore could come after one in the future, which only a wrong clock makes.
+bool JobLog::lacks(const Bookmark& bookmark) const {
+  return read([&](const JobIndex& index) {
+    if (length_ == 0 || bookmark.first_id != ids_[1]) return false;
+    const int64_t restored_ms = index.last_restore().at_ms;
+    if (bookmark.restored_ms != restored_ms)
+      return bookmark.restored_ms > restored_ms && bookmark.restored_ms <= unix_time_ms();
+    return bookmark.number > length_ || ids_[bookmark.number] != bookmark.id;
+  });
 }
 
 bool JobLog::is_stuck() const { return troubles_.shown(kLogUnreadable).has_value(); }
@@ -179,19 +187,73 @@ void JobLog::apply(LogPosition from, std::span<StoredEntry> entries) {
     LogEntry entry = decode_entry(next.stored.value);
     const std::unique_lock lock(index_mutex_);
     if (from.length++ != length_) continue;  // Another thread was first.
+    note_losses(entry);
+    const bool is_routine = entry.change.is_routine();
     index_.apply(std::move(entry.change));
     ids_.push_back(entry.id);
-    release_ = entry.release;
+    release_ = std::max(release_, entry.release);
     ++length_;
+    const int64_t restored_ms = index_.last_restore().at_ms;
+    if (!is_routine || restored_ms != bookmark_.restored_ms)
+      bookmark_ = {ids_[1], restored_ms, length_, entry.id};
   }
   const std::lock_guard lock(sync_mutex_);
   changed_.notify_all();
 }
 
+// Call it before the entry is applied. All coordinators must decide on the same index, so one that had read
+// an entry before it was lost goes no further.
+void JobLog::note_losses(const LogEntry& entry) {
+  if (entry.lost) lost_.insert(length_ + 1);
+  for (const Restore& restore : entry.change.restores) {
+    for (const uint64_t number : restore.gives_up) {
+      if (caught_up_ && !lost_.contains(number)) {
+        outlook_.index_is_outdated();
+        throw EtcdError(entry_key(number) + " was given up");
+      }
+      lost_.erase(number);
+      given_up_at_ms_[number] = restore.at_ms;
+    }
+  }
+}
+
+void JobLog::show_losses() {
+  for (const auto& [number, at_ms] : read([&](const JobIndex&) { return given_up_at_ms_; })) {
+    const std::string what = entry_key(number) + " was lost on all three disks";
+    if (Duration(unix_time_ms() - at_ms) > kLossShownFor) {
+      troubles_.clear(what);
+    } else {
+      troubles_.note(what, "all earlier tokens are void; submit missing jobs and revoke workers again", 0s);
+    }
+  }
+}
+
+// Call it with the index locked.
+Change JobLog::restore_to_record() const {
+  const HighWaterMark mark = replicas_.mark();
+  const int64_t cold_ms = mark.standing.cold_ms;
+  Restore last = index_.last_restore();
+  if (!lost_.empty()) {
+    last = {std::max({unix_time_ms(), last.at_ms + 1, mark.restored_ms}), 0, {lost_.begin(), lost_.end()}};
+  } else if (last.at_ms < mark.restored_ms) {
+    last = {mark.restored_ms, mark.standing.asked_ms};
+  } else if (index_.last_id() >= static_cast<JobId>(cold_ms)) {
+    return {};
+  }
+  const auto token =
+      std::max<int64_t>(index_.tenure().token + 1, (std::max(cold_ms, last.at_ms) - kTokenEpochMs) / 1000);
+  return {.tenures = {{.token = static_cast<uint32_t>(token)}}, .restores = {{cold_ms}, last}};
+}
+
 // Every member that starts after a restore or a cold round knows of it, and answers nobody until the log does
-// too.
+// too. After a restore, only its source knows how far the log goes: the two others have its damage and no
+// mark, and would agree that the log ends at a damaged entry.
 void JobLog::record_restore() {
-  const auto plan = [&](const JobIndex& index) { return restore_to_record(index, replicas_.mark()); };
+  const auto plan = [&](const JobIndex& index) {
+    if (index.last_restore().at_ms < replicas_.mark().restored_ms && length_ < outlook_.furthest_vouched())
+      throw EtcdError(entry_key(length_ + 1) + " is damaged or missing on both members that were asked");
+    return restore_to_record();
+  };
   if (!read(plan).empty()) append(plan);
 }
 
@@ -262,7 +324,7 @@ void JobLog::append(const std::function<Change(const JobIndex&)>& plan) {
     LogEntry entry{.id = net::random_id()};
     const uint64_t length = read([&](const JobIndex& index) {
       entry.change = plan(index);
-      if (entry.change.restores.empty() && !restore_to_record(index, replicas_.mark()).empty()) {
+      if (entry.change.restores.empty() && !restore_to_record().empty()) {
         throw Refusal(kUnavailable, "the job store is being restored");
       }
       entry.previous = ids_.back();

@@ -15,13 +15,18 @@
 // that they must not skip (Change::stops_older_releases). That is not written while an older coordinator is
 // in reach, or has just been; meanwhile that one takes the jobs.
 //
+// An entry that no disk has is replaced by a marker (gaps.h). Nobody is answered until a restore has given it
+// up, which voids all tokens and moves the job ids on.
+//
 // The index never goes back. Thread-safe.
 #pragma once
 
 #include <atomic>
 #include <condition_variable>
 #include <functional>
+#include <map>
 #include <mutex>
+#include <set>
 #include <shared_mutex>
 #include <span>
 #include <thread>
@@ -50,6 +55,16 @@ struct Upgrading : Refusal {
                 "and nothing that they lack can be saved") {}
 };
 
+// An entry of one history of one job log (bookmarks.h).
+struct Bookmark {
+  uint64_t first_id = 0;    // Of the log's first entry.
+  int64_t restored_ms = 0;  // Of the last restore before this one.
+  uint64_t number = 0;
+  uint64_t id = 0;
+
+  auto operator<=>(const Bookmark&) const = default;
+};
+
 class JobLog {
  public:
   struct Outlook {
@@ -57,6 +72,8 @@ class JobLog {
     std::function<std::string()> problem;
     std::function<void()> sync_failed;
     std::function<std::optional<Release>(int member)> release_of;  // Nothing, if it is out of reach.
+    std::function<uint64_t()> furthest_vouched;
+    std::function<void()> index_is_outdated;  // It holds an entry that the others have given up.
   };
 
   JobLog(const EtcdClient& etcd, Replicas& replicas, Outlook outlook)
@@ -82,8 +99,16 @@ class JobLog {
   // The number of entries applied. Cheap.
   uint64_t length() const { return length_; }
 
+  LogPosition end() const;
+
   // Of an entry that has been applied, or 0 for the number 0.
   uint64_t id_of(uint64_t number) const;
+
+  // Of the last entry whose loss would matter to anyone.
+  Bookmark bookmark() const;
+
+  // Whether the bookmark is of this log, was not given up by a restore, and names an entry that is not in it.
+  bool lacks(const Bookmark& bookmark) const;
 
   // Waits for an entry after the first `length`.
   void await_change(uint64_t length, Duration timeout) const;
@@ -112,13 +137,15 @@ class JobLog {
 
  private:
   void follow(const std::stop_token& stop);
-  LogPosition end() const;
   void catch_up(Duration timeout, std::optional<uint64_t> target = {});
   void apply(LogPosition from, std::span<StoredEntry> entries);
   std::string problem() const;
   std::optional<int> count_upgraded();
   Release release_for(const Change& change);
+  void note_losses(const LogEntry& entry);
+  Change restore_to_record() const;
   void record_restore();
+  void show_losses();
   void look_after_space();
 
   const EtcdClient& etcd_;
@@ -128,7 +155,10 @@ class JobLog {
   mutable std::shared_mutex index_mutex_;
   JobIndex index_;
   std::deque<uint64_t> ids_ = {0};
-  Release release_ = kOldestPeer;  // Of the last entry.
+  Release release_ = kOldestPeer;  // The newest of any entry.
+  Bookmark bookmark_;
+  std::set<uint64_t> lost_;  // The entries that are only markers, and that no restore has given up yet.
+  std::map<uint64_t, int64_t> given_up_at_ms_;  // The others.
   std::atomic<uint64_t> length_ = 0;
 
   std::timed_mutex append_mutex_;

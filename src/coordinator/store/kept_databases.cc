@@ -1,5 +1,6 @@
-// etcd stores a key and its value together, in one piece, as the protobuf message mvccpb.KeyValue. So they
-// can be found by their bytes, with no help from the database's tree, which may be damaged too.
+// etcd stores a key and its value together, in one piece: as the protobuf message mvccpb.KeyValue in its
+// database, and as etcdserverpb.PutRequest in its log. So they can be found by their bytes, with no help from
+// the database's tree, which may be damaged too.
 #include "coordinator/store/kept_databases.h"
 
 #include <fcntl.h>
@@ -35,16 +36,41 @@ std::optional<uint64_t> take_field(std::string_view& bytes, char tag) {
   return std::nullopt;
 }
 
-// The fields are the key, two revisions, a version and the value.
+// The fields are the key and the value, and in a database two revisions and a version between them.
 std::optional<KeyValue> message_at(std::string_view bytes) {
   const std::optional<uint64_t> key_bytes = take_field(bytes, 0x0a);
   if (!key_bytes || *key_bytes > bytes.size()) return std::nullopt;
   const std::string_view key = bytes.substr(0, *key_bytes);
   bytes.remove_prefix(key.size());
-  if (!take_field(bytes, 0x10) || !take_field(bytes, 0x18) || !take_field(bytes, 0x20)) return std::nullopt;
-  const std::optional<uint64_t> value_bytes = take_field(bytes, 0x2a);
+  const bool is_stored = take_field(bytes, 0x10) && take_field(bytes, 0x18) && take_field(bytes, 0x20);
+  const std::optional<uint64_t> value_bytes = take_field(bytes, is_stored ? 0x2a : 0x12);
   if (!value_bytes || *value_bytes > bytes.size()) return std::nullopt;
   return KeyValue{std::string(key), std::string(bytes.substr(0, *value_bytes))};
+}
+
+std::map<std::string, std::vector<std::string>> values_in(const KeptDatabases::Paths& files,
+                                                          const std::string& prefix) {
+  constexpr size_t kBeforeKey = 2;  // Its tag and its length.
+  std::map<std::string, std::vector<std::string>> found;
+  std::string buffer;
+  for (const fs::path& path : files) {
+    const uint64_t file_bytes = fs::file_size(path);
+    // Blocks overlap by more than a message.
+    for (uint64_t start = 0; start < file_bytes; start += kBlockBytes) {
+      buffer.resize(kBlockBytes + kMostMessageBytes);
+      std::ifstream file(path, std::ios::binary);
+      if (!file) throw std::system_error(errno, std::generic_category(), "cannot read " + path.string());
+      file.seekg(static_cast<std::streamoff>(start)).read(buffer.data(), std::ssize(buffer));
+      const std::string_view block(buffer.data(), file.gcount());
+      for (size_t at = block.find(prefix, kBeforeKey); at < kBlockBytes + kBeforeKey;
+           at = block.find(prefix, at + 1)) {
+        std::optional<KeyValue> pair = message_at(block.substr(at - kBeforeKey));
+        if (pair && std::ranges::count(found[pair->key], pair->value) == 0)
+          found[pair->key].push_back(std::move(pair->value));
+      }
+    }
+  }
+  return found;
 }
 
 }  // namespace
@@ -92,27 +118,15 @@ void KeptDatabases::release() const {
 }
 
 std::map<std::string, std::vector<std::string>> KeptDatabases::salvage(const std::string& prefix) const {
-  constexpr size_t kBeforeKey = 2;  // Its tag and its length.
-  std::map<std::string, std::vector<std::string>> found;
-  std::string buffer;
-  for (const fs::path& path : replaced()) {
-    const uint64_t file_bytes = fs::file_size(path);
-    // Blocks overlap by more than a message.
-    for (uint64_t start = 0; start < file_bytes; start += kBlockBytes) {
-      buffer.resize(kBlockBytes + kMostMessageBytes);
-      std::ifstream file(path, std::ios::binary);
-      if (!file) throw std::system_error(errno, std::generic_category(), "cannot read " + path.string());
-      file.seekg(static_cast<std::streamoff>(start)).read(buffer.data(), std::ssize(buffer));
-      const std::string_view block(buffer.data(), file.gcount());
-      for (size_t at = block.find(prefix, kBeforeKey); at < kBlockBytes + kBeforeKey;
-           at = block.find(prefix, at + 1)) {
-        std::optional<KeyValue> pair = message_at(block.substr(at - kBeforeKey));
-        if (pair && std::ranges::count(found[pair->key], pair->value) == 0)
-          found[pair->key].push_back(std::move(pair->value));
-      }
-    }
+  return values_in(replaced(), prefix);
+}
+
+std::vector<std::string> KeptDatabases::salvage_entry(const std::string& key) const {
+  Paths files = replaced();
+  for (const fs::path& file : fs::directory_iterator(wal_)) {
+    if (file.extension() == ".wal") files.push_back(file);
   }
-  return found;
+  return values_in(files, key)[key];
 }
 
 }  // namespace ringcheck::coordinator

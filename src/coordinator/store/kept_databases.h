@@ -22,7 +22,9 @@ class KeptDatabases {
   using Paths = std::vector<std::filesystem::path>;
 
   explicit KeptDatabases(const Folder& folder)
-      : database_(folder.data() / "member" / "snap" / "db"), folder_(folder.path() / "etcd.kept") {}
+      : database_(folder.data() / "member" / "snap" / "db"),
+        wal_(folder.data() / "member" / "wal"),
+        folder_(folder.path() / "etcd.kept") {}
 
   // Call it before etcd starts, and then every second or so.
   void keep() const;
@@ -37,11 +39,16 @@ class KeptDatabases {
   // whole.
   std::map<std::string, std::vector<std::string>> salvage(const std::string& prefix) const;
 
+  // The same for one key, and also from etcd's own log, which holds the recent writes. Among the values may
+  // be those of writes that failed.
+  std::vector<std::string> salvage_entry(const std::string& key) const;
+
  private:
   Paths names() const;
   bool is_present(const std::filesystem::path& name) const;
 
   const std::filesystem::path database_;
+  const std::filesystem::path wal_;
   const std::filesystem::path folder_;
 };
 

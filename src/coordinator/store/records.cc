@@ -30,7 +30,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunRecord, id, user, run, origin, keys, at_ms
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Cancellation, job, user)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tenure, token, coordinator, process)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Revocation, user, before_ms)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Restore, at_ms, asked_ms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Restore, at_ms, asked_ms, gives_up)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Change, submissions, endings, cancellations, tenures,
                                                 revocations, restores, early_traces, runs, revoked_workers)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogEntry, id, previous, change)
@@ -78,6 +78,7 @@ std::optional<std::string> encode_entry(const LogEntry& entry) {
   nlohmann::json json = entry;
   json["format"] = entry.release == kOldestPeer ? kFormatOfOldestPeer : kNewestFormat;
   json["release"] = entry.release;
+  if (entry.lost) json["lost"] = true;
   const std::string text = json.dump();
   if (text.size() > kMaxExpandedEntryBytes) return std::nullopt;
   std::string bytes = compress(text);
@@ -95,6 +96,11 @@ std::optional<EntryHead> head_of_entry(const std::string& bytes) {
   return EntryHead{head.at("id"), head.at("previous"), text.size()};
 }
 
+bool is_entry(const std::string& bytes, uint64_t id) {
+  const std::optional<EntryHead> head = head_of_entry(bytes);
+  return head && head->id == id;
+}
+
 LogEntry decode_entry(const std::string& bytes) {
   const auto json = nlohmann::json::parse(expand(bytes));
   if (json.at("format") > kNewestFormat) {
@@ -108,6 +114,7 @@ LogEntry decode_entry(const std::string& bytes) {
   }
   LogEntry entry = json;
   entry.release = release;
+  entry.lost = json.value("lost", false);
   return entry;
 }
 

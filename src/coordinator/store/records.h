@@ -108,6 +108,7 @@ struct WorkerRevocation {
 struct Restore {
   int64_t at_ms = 0;
   int64_t asked_ms = 0;  // If not 0, the administrator's own token is void only if it is older than this.
+  std::vector<uint64_t> gives_up{};  // The numbers of the lost entries that called for it, if any.
 };
 
 // What `nightly` is about to submit, or finds saved.
@@ -156,6 +157,7 @@ struct LogEntry {
   uint64_t previous = 0;  // The id of the entry before it.
   Change change;
   Release release = kOldestPeer;  // An older program stops at this entry.
+  bool lost = false;              // It only marks the place of an entry that no disk has (gaps.h).
 };
 
 // Nothing, if it is too large to be saved, or to be read back in good time.
@@ -170,6 +172,9 @@ struct EntryHead {
 
 // Nothing, if the bytes are damaged or are not an entry. Far cheaper than decoding them.
 std::optional<EntryHead> head_of_entry(const std::string& bytes);
+
+// Whether the bytes are sound, and the entry of that id.
+bool is_entry(const std::string& bytes, uint64_t id);
 
 // The bytes have a head. Ends the process if the entry is of a later format or release.
 LogEntry decode_entry(const std::string& bytes);

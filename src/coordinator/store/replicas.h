@@ -82,6 +82,7 @@ class Replicas {
 
   // For a value that never changes. Raft takes it to every member, which repairs each damaged copy.
   void save_again(const KeyValue& pair, Duration timeout) const;
+  void save_marker(const KeyValue& pair, Duration timeout) const { etcd_.commit({.puts = {pair}}, timeout); }
 
   HighWaterMark mark() const { return high_water_.mark(); }
 

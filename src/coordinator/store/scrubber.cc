@@ -19,19 +19,19 @@ std::vector<std::string> entry_keys_from(uint64_t first, uint64_t last) {
   return keys;
 }
 
-bool is_entry(const std::string& bytes, uint64_t id) {
-  const std::optional<EntryHead> head = head_of_entry(bytes);
-  return head && head->id == id;
-}
-
 std::string entry_trouble(uint64_t number) { return entry_key(number) + " is damaged"; }
 
 }  // namespace
 
 // Any number will do for a place, so the file needs neither a checksum nor a sync.
-Scrubber::Scrubber(const Folder& folder, const KeptDatabases& kept, const Replicas& replicas, JobLog& log,
-                   const Blobs& blobs)
-    : place_file_(folder.path() / "scrubbed"), kept_(kept), replicas_(replicas), log_(log), blobs_(blobs) {
+Scrubber::Scrubber(const Folder& folder, const KeptDatabases& kept, const Replicas& replicas,
+                   const Gaps& gaps, JobLog& log, const Blobs& blobs)
+    : place_file_(folder.path() / "scrubbed"),
+      kept_(kept),
+      replicas_(replicas),
+      gaps_(gaps),
+      log_(log),
+      blobs_(blobs) {
   std::ifstream(place_file_) >> slow_.next;
 }
 
@@ -59,7 +59,7 @@ Duration Scrubber::step() {
     checking_ = !replaced.empty();
     if (!log_.ready()) {
       if (!replaced.empty() && !log_.is_stuck()) return 50ms;  // Being shown as ready waits for the check.
-      if (!replaced.empty()) mend_gap();
+      if (log_.is_stuck() && gaps_.narrow(log_.end())) return 50ms;
     } else if (replaced.empty()) {
       go_on_slowly();
     } else {
@@ -119,42 +119,15 @@ void Scrubber::advance(Turn& turn) {
 
 std::optional<std::string> Scrubber::mend_entry(uint64_t number, uint64_t id) {
   const std::string key = entry_key(number);
-  const auto mends = [&](const std::string& copy) {
-    if (!is_entry(copy, id)) return false;
-    replicas_.save_again({key, copy}, kScrubTimeout);
-    return true;
-  };
   for (const int peer : replicas_.peers()) {
     std::string copy = replicas_.value_on(peer, key, kScrubTimeout).value_or("");
-    if (mends(copy)) return copy;
+    if (!is_entry(copy, id)) continue;
+    replicas_.save_again({key, copy}, kScrubTimeout);
+    return copy;
   }
-  auto salvaged = kept_.salvage(key);
-  for (const std::string& copy : salvaged[key]) {
-    if (mends(copy)) return copy;
-  }
+  if (std::optional<std::string> copy = gaps_.salvage(number, id)) return copy;
   log_.troubles().note(entry_trouble(number), "no coordinator in reach has a sound copy", 0s);
   return std::nullopt;
-}
-
-// A coordinator that has just started stops at an entry that no member holds, and so does not know its id.
-// The next sound entry names it, or else the high-water mark.
-void Scrubber::mend_gap() {
-  const uint64_t first = log_.length() + 1;
-  const auto own_head = [&](uint64_t number) {
-    return head_of_entry(replicas_.own_values({entry_key(number)}, kScrubTimeout).at(0));
-  };
-  if (const auto own = own_head(first); own && own->previous == log_.id_of(first - 1)) return;
-  const HighWaterMark mark = replicas_.mark();
-  uint64_t number = first;
-  std::optional<uint64_t> id;
-  for (; !id && number < first + PageSize::kMost; ++number) {
-    if (const auto next = own_head(number + 1)) id = next->previous;
-    if (number == mark.entries) id = mark.last_id;
-  }
-  while (id && number-- > first) {
-    const std::optional<EntryHead> mended = head_of_entry(mend_entry(number, *id).value_or(""));
-    id = mended ? std::optional(mended->previous) : std::nullopt;
-  }
 }
 
 }  // namespace ringcheck::coordinator

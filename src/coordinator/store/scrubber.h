@@ -3,7 +3,7 @@
 //
 // When etcd has replaced the database, the scrubber reads all of the new one without a rest, and may also
 // take sound copies from the old one. Only then does it delete that. So no snapshot or refill destroys the
-// last sound copy of anything.
+// last sound copy of anything. It also closes a gap at which the job log is stuck (gaps.h).
 #pragma once
 
 #include <atomic>
@@ -12,14 +12,15 @@
 #include <unordered_set>
 
 #include "coordinator/store/blobs.h"
+#include "coordinator/store/gaps.h"
 #include "coordinator/store/kept_databases.h"
 
 namespace ringcheck::coordinator {
 
 class Scrubber {
  public:
-  Scrubber(const Folder& folder, const KeptDatabases& kept, const Replicas& replicas, JobLog& log,
-           const Blobs& blobs);
+  Scrubber(const Folder& folder, const KeptDatabases& kept, const Replicas& replicas, const Gaps& gaps,
+           JobLog& log, const Blobs& blobs);
 
   // Call it before etcd starts.
   void start();
@@ -42,11 +43,11 @@ class Scrubber {
   void go_on_slowly();
   void advance(Turn& turn);
   std::optional<std::string> mend_entry(uint64_t number, uint64_t id);
-  void mend_gap();
 
   const std::filesystem::path place_file_;
   const KeptDatabases& kept_;
   const Replicas& replicas_;
+  const Gaps& gaps_;
   JobLog& log_;
   const Blobs& blobs_;
 

@@ -1,0 +1,102 @@
+// A request is {"first"}, which is answered with a Survey, or {"number", "id"}, which is answered with
+// whether that entry was saved again.
+#include "coordinator/store/gaps.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <map>
+#include <nlohmann/json.hpp>
+
+#include "base/cluster_file.h"
+
+namespace ringcheck::coordinator {
+namespace {
+
+constexpr Duration kGapReadTimeout = 10s;
+constexpr Duration kSalvageTimeout = 5min;  // It may read two whole databases.
+
+// For an entry that nothing names any more. Real ids are random.
+uint64_t id_in_want_of_one(uint64_t number) { return number; }
+
+}  // namespace
+
+// What one member knows of the log from the entry `first` on.
+struct Gaps::Survey {
+  uint64_t vouched = 0;              // Its high-water mark.
+  bool is_sound = false;             // It holds that entry.
+  bool is_damaged = false;           // It holds something else under that key.
+  std::map<uint64_t, uint64_t> ids;  // By number: of the entry at its mark, and before its next sound one.
+
+  NLOHMANN_DEFINE_TYPE_INTRUSIVE(Survey, vouched, is_sound, is_damaged, ids)
+};
+
+// The mark is read first, so an entry that it covers is in the database unless it is lost there.
+Gaps::Survey Gaps::survey(uint64_t first) const {
+  const HighWaterMark mark = replicas_.mark();
+  Survey found{.vouched = mark.entries};
+  if (mark.entries >= first) found.ids[mark.entries] = mark.last_id;
+  for (uint64_t number = first; number <= std::max(mark.entries, first + 1); ++number) {
+    const std::string value = replicas_.own_values({entry_key(number)}, kGapReadTimeout).at(0);
+    const std::optional<EntryHead> head = head_of_entry(value);
+    if (number == first) {
+      found.is_sound = head.has_value();
+      found.is_damaged = !head && !value.empty();
+    }
+    if (!head) continue;
+    found.ids[number - 1] = head->previous;
+    break;
+  }
+  return found;
+}
+
+nlohmann::json Gaps::answer(const nlohmann::json& request) const {
+  if (request.contains("first")) return survey(request.at("first"));
+  return salvage(request.at("number"), request.at("id")).has_value();
+}
+
+std::optional<std::string> Gaps::salvage(uint64_t number, uint64_t id) const {
+  const std::string key = entry_key(number);
+  for (const std::string& copy : kept_.salvage_entry(key)) {
+    if (!is_entry(copy, id)) continue;
+    replicas_.save_again({key, copy}, kGapReadTimeout);
+    return copy;
+  }
+  return std::nullopt;
+}
+
+bool Gaps::narrow(LogPosition end) const {
+  const uint64_t first = end.length + 1;
+  std::vector<Survey> surveys;
+  std::map<uint64_t, uint64_t> ids;
+  for (int member = 0; member < kCoordinatorCount; ++member) {
+    const std::optional<nlohmann::json> answer = call_(member, {{"first", first}}, kGapReadTimeout);
+    if (!answer) continue;
+    const Survey& one = surveys.emplace_back(answer->get<Survey>());
+    if (one.is_sound) return false;
+    ids.insert(one.ids.begin(), one.ids.end());
+  }
+  if (surveys.empty()) return false;
+  // Without a mark that goes so far, a later entry may be one under a damaged key.
+  if (std::ranges::none_of(surveys, [&](const Survey& one) { return one.vouched >= first; })) {
+    if (!std::ranges::all_of(surveys, &Survey::is_damaged)) return false;
+    ids.emplace(first, id_in_want_of_one(first));
+  }
+  const auto [number, id] = *ids.begin();
+  bool all_looked = surveys.size() == kCoordinatorCount;
+  for (int member = 0; member < kCoordinatorCount; ++member) {
+    const auto saved = call_(member, {{"number", number}, {"id", id}}, kSalvageTimeout);
+    if (saved && saved->get<bool>()) return true;
+    all_looked = all_looked && saved;
+  }
+  if (all_looked) give_up(number, id, number == first ? end.last_id : id_in_want_of_one(number - 1));
+  return all_looked;
+}
+
+void Gaps::give_up(uint64_t number, uint64_t id, uint64_t previous) const {
+  spdlog::error("no disk has a sound copy of {}, so a marker takes its place", entry_key(number));
+  const LogEntry marker{.id = id, .previous = previous, .release = own_release(), .lost = true};
+  replicas_.save_marker({entry_key(number), encode_entry(marker).value()}, kGapReadTimeout);
+}
+
+}  // namespace ringcheck::coordinator

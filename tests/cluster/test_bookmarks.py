@@ -1,0 +1,131 @@
+"""Three disks that went back in time do not serve while a worker or a client has seen more."""
+import subprocess
+
+import pytest
+from local_cluster import COORDINATORS, RINGCHECK, eventually
+from test_gate import assert_everyone_has, obey, refusal, renew_token, save_job
+from test_operator import back_up, folder, put_in, start
+
+PORT = 26850
+WENT_BACK = "gone back in time"
+
+
+def back_up_all(cluster, target):
+    cluster.down()
+    for index in COORDINATORS:
+        back_up(cluster, index, target / str(index))
+    cluster.up()
+
+
+def put_all_in(cluster, source):
+    for index in COORDINATORS:
+        put_in(cluster, index, source / str(index))
+    start(cluster, *COORDINATORS)
+
+
+def start_worker(cluster):
+    """`up` would wait for the coordinators."""
+    return subprocess.Popen([RINGCHECK, "worker", "--cluster", cluster.file, "--dir", cluster.dir / "worker-0",
+                             "--port", "0", "--memory", "256M"])
+
+
+def await_refusal(cluster):
+    """It may serve until the witness has been heard."""
+    eventually(lambda: all(WENT_BACK in str(cluster.api(index, "/api/v1/jobs")[1]) for index in COORDINATORS))
+    return refusal(cluster, 1, "ringcheck restore")
+
+
+def bookmark_of(cluster, shown=""):
+    response, _ = cluster.exchange(0, "/api/v1/jobs", headers={"Bookmark": shown})
+    assert response.status == 200
+    return response.headers["Bookmark"]
+
+
+def await_workers_bookmark(cluster):
+    file = cluster.dir / "worker-0" / "ringcheck-bookmark"
+    eventually(lambda: file.exists() and file.read_text().split()[:1] == [bookmark_of(cluster)])
+
+
+@pytest.mark.parametrize("witness", ["a worker", "a restarted worker", "a client"])
+def test_old_disks_wait_for_a_restore_which_ends_the_witnesses_hold(start_cluster, tmp_path, witness):
+    cluster = start_cluster(0 if witness == "a client" else 1)
+    kept = save_job(cluster, *COORDINATORS)
+    ada = cluster.run("token", "ada").stdout.strip()
+    back_up_all(cluster, tmp_path)
+    if witness == "a client":
+        assert cluster.run("token", "ada", "--revoke").returncode == 0
+    else:
+        cluster.call(0, "/revoke", {"user": "ada"})
+        await_workers_bookmark(cluster)
+    cluster.kill(*COORDINATORS, *["worker-0"] * (witness == "a restarted worker"))
+    put_all_in(cluster, tmp_path)
+    if witness != "a worker":  # The new history grows longer than the one that was seen.
+        for _ in range(5):
+            kept = save_job(cluster, *COORDINATORS)
+    if witness == "a client":
+        done = cluster.run("status")
+        assert done.returncode == 4 and WENT_BACK in done.stderr
+    elif witness == "a restarted worker":
+        cluster.children.append(start_worker(cluster))
+    await_refusal(cluster)
+    if witness == "a restarted worker":
+        cluster.children[-1].kill()
+
+    cluster.kill(*COORDINATORS)  # It is on the disks now.
+    start(cluster, *COORDINATORS)
+    obey(cluster, refusal(cluster, 2, "ringcheck restore"))
+    eventually(lambda: all(cluster.api(index, "/api/v1/jobs")[0] == 401 for index in COORDINATORS))
+    renew_token(cluster)
+    assert cluster.api(0, "/api/v1/jobs", token=ada)[0] == 401
+    if witness != "a client":
+        await_workers_bookmark(cluster)
+    assert cluster.run("status", kept["job"]).returncode != 4
+    assert_everyone_has(cluster, kept)
+
+
+def test_coordinators_that_have_served_go_through_a_restore_by_themselves(start_cluster, tmp_path):
+    cluster = start_cluster(0)
+    back_up_all(cluster, tmp_path)
+    save_job(cluster, *COORDINATORS)
+    bookmark = bookmark_of(cluster)
+    cluster.kill(*COORDINATORS)
+    put_all_in(cluster, tmp_path)
+    kept = save_job(cluster, *COORDINATORS)
+    assert cluster.exchange(2, "/api/v1/jobs", headers={"Bookmark": bookmark})[0].status == 503  # Only one.
+    obey(cluster, await_refusal(cluster))
+    eventually(lambda: all(cluster.api(index, "/api/v1/jobs")[0] == 401 for index in COORDINATORS))
+    renew_token(cluster)
+    assert bookmark_of(cluster, bookmark) != bookmark
+    assert_everyone_has(cluster, kept)
+
+
+def test_the_later_disks_can_be_put_back(start_cluster, tmp_path):
+    cluster = start_cluster(1)
+    back_up_all(cluster, tmp_path / "old")
+    job = save_job(cluster, *COORDINATORS)
+    await_workers_bookmark(cluster)
+    cluster.kill(*COORDINATORS)
+    for index in COORDINATORS:
+        folder(cluster, index).rename(tmp_path / str(index))
+    put_all_in(cluster, tmp_path / "old")
+    await_refusal(cluster)
+    cluster.kill(*COORDINATORS)
+    put_all_in(cluster, tmp_path)
+    cluster.up()
+    assert cluster.jobs("wait", job["job"])[0]["key"] == job["key"]
+
+
+def test_a_move_is_not_held_up_by_a_start_that_saved_nothing_nor_by_nonsense(start_cluster, tmp_path):
+    cluster = start_cluster(1)
+    job = save_job(cluster, *COORDINATORS)
+    cluster.jobs("wait", job["job"])
+    back_up_all(cluster, tmp_path)
+    await_workers_bookmark(cluster)
+    cluster.down()
+    put_all_in(cluster, tmp_path)
+    cluster.up()
+    bookmark = bookmark_of(cluster)
+    first, restored, number, rest = bookmark.split(".", 3)
+    for nonsense in "x", "9" * 3000, f"{first}.{restored}.{int(number) + 9}.{rest}", "-1.-1.-1.-1.0":
+        assert bookmark_of(cluster, nonsense) == bookmark
+    assert cluster.jobs("status", job["job"])[0]["key"] == job["key"]
