@@ -100,8 +100,8 @@ void run_coordinator(const CoordinatorOptions& options) {
                            .silence_ms = static_cast<int64_t>(options.worker_silence_s * 1000),
                            .exchange_bookmark = std::bind_front(&Bookmarks::exchange, &bookmarks)};
   Leadership leadership(options.index, fleet, etcd, log, store, peers, port);
-  Api api(cluster.coordinator_key(), options.index, folder, log, bookmarks, store, allowance, texts, peers, port,
-          leadership);
+  Api api(cluster.coordinator_key(), options.index, folder, log, bookmarks, store, allowance, texts, peers,
+          port, leadership);
   HttpServer server(http_options(options, cluster), api);
 
   spdlog::info("coordinator {} of build {} serves the API on {}:{}", options.index, build_id(),

@@ -614,6 +614,8 @@ class Explorer {
     if (!world.holds_committed()) {
       const bool all_lost = std::ranges::none_of(world.members, has_had_a_leader);
       if (!scenario_.last_copy || (all_lost && !scenario_.one_founding)) return;
+      // Three copies count as a move, which only a bookmark can expose.
+      if (scenario_.one_founding && std::ranges::all_of(world.members, &Member::behind)) return;
       for (Member& one : world.members) one.cold = false;
       world.late.cold = false;
     }
@@ -1021,6 +1023,7 @@ TEST(GateRound, RepeatsTheFirstRoundOnlyIfNoDiskShowsThatItWasFinished) {
   EXPECT_EQ(std::pair(again[0].kind, again[0].member), std::pair(kStartFirst, 2));  // The old id goes first.
   EXPECT_TRUE(started({DiskReport{}, {}, unborn}, GateObstacle::kNoCluster).empty());
   EXPECT_EQ(started({DiskReport{}, unborn, unborn}), (std::vector{1, 2}));
+  EXPECT_TRUE(started({DiskReport{}, unborn, unborn}, GateObstacle::kTwoDisksLost, {}, 0, {1}).empty());
   for (const GateOrder& order : starts({{{.disk = unborn}, {.disk = unborn}}}))
     EXPECT_EQ(order.kind, kStartCold);
   for (const std::array<GateReport, 3>& reports :

@@ -85,6 +85,26 @@ TEST(JobIndex, NoEndingDropsAViolationThatWasShown) {
   EXPECT_EQ(index.reusable("x", "b"), nullptr);
 }
 
+TEST(JobIndex, AVoidSafeDoesNotComeBackWhenTheRevocationIsLost) {
+  for (const bool has_ended : {false, true}) {
+    JobIndex index;
+    index.apply(
+        {.submissions = {{.job = 1, .key = "1", .identity = "x"}, {.job = 3, .key = "3", .identity = "x"}},
+         .endings = {{.job = 1, .verdict = "safe", .build = "b"},
+                     {.job = 3, .verdict = "safe", .build = "b", .reused_from = 1}}});
+    if (has_ended) {
+      index.apply({.endings = {{.job = 1, .verdict = "violation", .build = "b", .attempt = 1}}});
+      for (const JobId job : {1, 3}) EXPECT_EQ(index.find(job)->ending.value().verdict, "violation");
+      EXPECT_EQ(index.reusable("x", "b")->verdict, "violation");
+    } else {
+      index.apply({.early_traces = {{1, 5, "violation", "trace"}}});
+      EXPECT_EQ(index.unfinished(), (std::set<JobId>{1, 3}));
+      EXPECT_EQ(index.find(1)->trace(), "trace");
+      EXPECT_EQ(index.reusable("x", "b"), nullptr);
+    }
+  }
+}
+
 TEST(Tokens, FailAfterAnyChange) {
   const std::string token = make_token("key", {"zoë.b", Role::kUser, 5});
   const auto caller = read_token("key", token);

@@ -171,6 +171,21 @@ std::string lacking(const LocalCluster& cluster, const ClusterFile& file, const 
   return "";
 }
 
+// The coordinators would say the same, but only after a long wait.
+void check_store_or_founding(const LocalCluster& cluster) {
+  using coordinator::time_of_word_ms;
+  if (time_of_word_ms(cluster.dir / "credentials" / coordinator::kNewKeysFile)) return;
+  for (const LocalNode& node : std::span(cluster.nodes).first(kCoordinatorCount)) {
+    if (holds_job_store(node.dir) ||
+        time_of_word_ms(std::filesystem::path(node.dir) / coordinator::kFoundFile))
+      return;
+  }
+  throw InputError(
+      fmt::format("These keys may have served a cluster, but no coordinator's folder holds a job store. Put "
+                  "a backup in one and restore it, or found a new cluster with `ringcheck found --dir {}`.",
+                  cluster.nodes[0].dir));
+}
+
 // A node that was killed a moment ago may still look alive, so this goes on starting nodes while it waits.
 void start_and_await(LocalCluster& cluster, const UpOptions& options, std::set<size_t>& started) {
   cluster.save();
@@ -188,6 +203,7 @@ void start_and_await(LocalCluster& cluster, const UpOptions& options, std::set<s
       await_end(node);
       await_ports(cluster, i);
       node.dir = cluster.dir / node.name;
+      if (i == 0) check_store_or_founding(cluster);
       cluster.start(node, node_arguments(cluster, i, options));
       started.insert(i);
     }
@@ -201,21 +217,6 @@ void start_and_await(LocalCluster& cluster, const UpOptions& options, std::set<s
   }
 }
 
-// The coordinators would say the same, but only after a long wait.
-void check_store_or_founding(const LocalCluster& cluster) {
-  using coordinator::time_of_word_ms;
-  if (time_of_word_ms(cluster.dir / "credentials" / coordinator::kNewKeysFile)) return;
-  for (const LocalNode& node : std::span(cluster.nodes).first(kCoordinatorCount)) {
-    if (holds_job_store(node.dir) ||
-        time_of_word_ms(std::filesystem::path(node.dir) / coordinator::kFoundFile))
-      return;
-  }
-  throw InputError(
-      fmt::format("These keys may have served a cluster, but no coordinator's folder holds a job store. Put "
-                  "a backup in one and restore it, or found a new cluster with `ringcheck found --dir {}`.",
-                  cluster.nodes[0].dir));
-}
-
 ExitStatus run_up(const UpOptions& options) {
   std::error_code error;
   std::filesystem::create_directories(options.dir, error);
@@ -226,7 +227,6 @@ ExitStatus run_up(const UpOptions& options) {
   note_if_keys_are_new(credentials, coordinator::make_credentials(credentials));
 
   const bool was_down = std::ranges::none_of(cluster.nodes, &LocalNode::running);
-  if (was_down) check_store_or_founding(cluster);
   measure_machine(cluster, was_down);
   std::set<size_t> started;
   try {

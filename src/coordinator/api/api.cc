@@ -91,8 +91,9 @@ void require_admin(const Caller& caller) {
 
 }  // namespace
 
-Api::Api(std::string coordinator_key, int index, const Folder& folder, JobLog& log, Bookmarks& bookmarks, JobStore& store,
-         Allowance& allowance, StoredTexts& texts, const Peers& peers, PeerPort& port, Leadership& leadership)
+Api::Api(std::string coordinator_key, int index, const Folder& folder, JobLog& log, Bookmarks& bookmarks,
+         JobStore& store, Allowance& allowance, StoredTexts& texts, const Peers& peers, PeerPort& port,
+         Leadership& leadership)
     : index_(index),
       key_(std::move(coordinator_key)),
       log_(log),

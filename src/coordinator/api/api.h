@@ -15,8 +15,9 @@ namespace ringcheck::coordinator {
 
 class Api final : public HttpService {
  public:
-  Api(std::string coordinator_key, int index, const Folder& folder, JobLog& log, Bookmarks& bookmarks, JobStore& store,
-      Allowance& allowance, StoredTexts& texts, const Peers& peers, PeerPort& port, Leadership& leadership);
+  Api(std::string coordinator_key, int index, const Folder& folder, JobLog& log, Bookmarks& bookmarks,
+      JobStore& store, Allowance& allowance, StoredTexts& texts, const Peers& peers, PeerPort& port,
+      Leadership& leadership);
 
   void admit(Request& request, std::string_view authorization) override;
   void check_caller(const Caller& caller) const override;

@@ -176,7 +176,7 @@ void GateRound::plan_cold_start() {
 
   if (!asked && others_are_empty && (disk(best).empty() || unborn)) {
     plan_founding(ranking);
-  } else if (nothing_is_missed && (doubts < 2 || moved_ms != 0 || (unborn && !others_are_empty))) {
+  } else if (nothing_is_missed && (doubts < 2 || moved_ms != 0)) {
     const int partner = disk(worst).damaged ? second : choose_partner(second, worst);
     plan_pair({.kind = kStartCold, .member = best, .cold_ms = unborn ? 0 : now_ms_, .moved_ms = moved_ms},
               partner, lost(partner));

@@ -22,10 +22,14 @@ bool is_decided(const SavedResult& ending) {
 void JobIndex::apply(Change change) {
   for (Submission& submission : change.submissions) add(std::move(submission));
   for (EarlyTrace& early : change.early_traces) {
+    void_if_run_again(early.job, std::nullopt);
     blobs_.insert(early.trace);
     if (unfinished_.contains(early.job)) jobs_[place_of(early.job)].early = std::move(early);
   }
-  for (SavedResult& ending : change.endings) end(std::move(ending));
+  for (SavedResult& ending : change.endings) {
+    void_if_run_again(ending.job, ending.attempt);
+    end(std::move(ending));
+  }
   for (const Cancellation& cancellation : change.cancellations) {
     if (unfinished_.contains(cancellation.job)) cancelled_.emplace(cancellation.job, cancellation.user);
     if (follows_.erase(cancellation.job) > 0) reopened_.push_back(cancellation.job);
@@ -126,6 +130,25 @@ bool JobIndex::void_if_revoked(Job& job) {
   const auto revoked = std::ranges::find_if(
       *job.searched_by, [&](const WorkerIdentity* worker) { return revoked_workers_.covers(*worker); });
   if (revoked == job.searched_by->end()) return false;
+  void_ending(job, (*revoked)->name);
+  return true;
+}
+
+// If a job that is `safe` has run again, the entry that voided that verdict is lost. It is still void, also
+// for the jobs that reused it.
+void JobIndex::void_if_run_again(JobId id, std::optional<uint32_t> attempt) {
+  const Job* known = find(id);
+  if (known == nullptr || !known->ending || known->ending->verdict != "safe" ||
+      (attempt && *attempt <= known->ending->attempt))
+    return;
+  by_identity_.clear();
+  for (Job& job : jobs_) {
+    if (job.ending && (&job == known || job.ending->reused_from == id)) void_ending(job, "");
+    offer_for_reuse(job);
+  }
+}
+
+void JobIndex::void_ending(Job& job, const std::string& worker) {
   const JobId id = job.submission.job;
   if (const JobId source = job.ending->reused_from; source != 0) {
     follows_.insert(id);
@@ -134,11 +157,10 @@ bool JobIndex::void_if_revoked(Job& job) {
     reopened_.push_back(id);
   }
   job.ending->attempt = std::max(job.ending->attempt, job.attempt());
-  job.voided = std::make_shared<const VoidedResult>(VoidedResult{*std::move(job.ending), (*revoked)->name});
+  job.voided = std::make_shared<const VoidedResult>(VoidedResult{*std::move(job.ending), worker});
   job.ending.reset();
   job.searched_by.reset();
   unfinished_.insert(id);
-  return true;
 }
 
 // If the job has no verdict to give them, each runs by itself.

@@ -102,6 +102,8 @@ class JobIndex {
   void offer_for_reuse(const Job& job);
   void revoke(const std::vector<WorkerRevocation>& revocations);
   bool void_if_revoked(Job& job);
+  void void_if_run_again(JobId id, std::optional<uint32_t> attempt);
+  void void_ending(Job& job, const std::string& worker);
   void release_followers(const Job& job);
 
   std::deque<Job> jobs_;
