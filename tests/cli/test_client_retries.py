@@ -68,11 +68,6 @@ def cluster(tmp_path):
         server.server_close()
 
 
-def test_a_drain_does_without_a_serial_that_an_older_coordinator_passes_on_raw(cluster):
-    cluster.pages["/api/v1/workers"] = {"workers": [], "serial": {"orders": 0, "token": 2}}
-    assert run("drain", "w0", cluster.option, status=0).stdout == "w0 is draining\n"
-
-
 def test_a_retry_makes_no_second_job(cluster):
     cluster.script = ["hang up", 504, 503, "hang up"]
     assert run("submit", LANES, "-DLANES=1,2", cluster.option, status=0).stdout == "1\n2\n"

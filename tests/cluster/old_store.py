@@ -7,7 +7,7 @@ def assert_store_is_whole(cluster, index, fabric, added):
         path = f"/jobs/{old['job']}"
         assert cluster.call(index, path + "/variant") == cluster.said["variants"][old["job"]], path
         if old["state"] == "finished":
-            assert cluster.call(index, path) == {**old, **added}, path
+            assert cluster.call(index, path) == {"searched_by": [], **old, **added}, path
     for job, trace in cluster.said["traces"].items():
         assert cluster.exchange(index, f"/api/v1/jobs/{job}/trace")[1].decode() == trace, job
         page = cluster.exchange(index, f"/api/v1/jobs/{job}/trace.html")[1].decode()
