@@ -38,6 +38,8 @@ struct OldRules {
   bool trusts_signaled = false;          // `ownership` takes a computed `signaled` to be true.
   // On in versions 1 to 4.
   bool any_error_excuses = false;  // After a fault, it does not matter what error an `abort` follows.
+  bool verbs_pass_stores = false;  // A `close` waits only behind a late receive, and `poll` and `recv` never.
+  bool doorbells_are_prompt = false;  // No news outruns a receive on `srd` or `ud`.
 };
 
 constexpr OldRules old_rules_of(uint32_t version) {
@@ -50,6 +52,7 @@ constexpr OldRules old_rules_of(uint32_t version) {
   old.errors_drop_atomics = old.silence_is_at_death = old.stale_packets_are_extra = version <= 3;
   old.srd_fails_whole = old.receives_pass_stores = old.trusts_signaled = version <= 3;
   old.any_error_excuses = version <= 4;
+  old.verbs_pass_stores = old.doorbells_are_prompt = version <= 4;
   return old;
 }
 

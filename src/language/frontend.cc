@@ -23,7 +23,11 @@ Program lowered(const Variant& variant, bool keeps_values_apart) {
     ProgramBuilder builder(program);
     builder.keeps_values_apart = keeps_values_apart;
     lower_declarations(builder, declarations);
+    find_outrun_doorbells(program);
     buffer_receives(program);
+    if (program.old.verbs_pass_stores) {
+      keep_closes_behind_receives(program);
+    }
     number_points(program, builder.marks);
     find_progress_goals(program);
     if (!builder.length.name.empty()) {
@@ -70,6 +74,9 @@ Program build_loose_program(const Variant& variant) {
   if (has_late_loads) {
     let_stores_pass_loads(program);
     let_tests_pass_loads(program);
+  }
+  if (!program.old.verbs_pass_stores) {
+    keep_verbs_behind_stores(program);
   }
   return program;
 }

@@ -186,6 +186,12 @@ struct SharedQueue {
   bool is_private() const { return ends.size() == 1; }
 };
 
+// The receives of a pool, or of an end that has none, whose doorbell a notice can outrun. See doorbells.h.
+struct Doorbell {
+  std::vector<EndId> ends;
+  uint32_t receives = 0;  // At most.
+};
+
 // Arrays that share a key. As in a real key, only the lowest 8 bits can change.
 struct Region {
   static constexpr int64_t kKeys = 256;
@@ -433,6 +439,7 @@ struct Program {
   std::vector<QueuePair> queue_pairs;
   std::vector<SharedQueue> completion_queues;
   std::vector<SharedQueue> pools;
+  std::vector<Doorbell> doorbells;
   std::vector<Region> regions;
   std::vector<Stream> streams;
   std::vector<Sequence> sequences;  // Empty unless the length is `any`.
@@ -495,6 +502,11 @@ inline bool fails_alone(const Program& program, EndId end) {
 }
 
 // The pool that a late `post_recv` adds to, or kNone for any other step.
+inline bool same_adapter(const Program& program, EndId a, EndId b) {
+  return program.host_of(a) == program.host_of(b) &&
+         program.queue_pair_of(a).path == program.queue_pair_of(b).path;
+}
+
 inline uint32_t pool_rung_by(const Program& program, const Instruction& at) {
   return at.word.array == kNone ? kNone : program.arrays[at.word.array].doorbell_of;
 }

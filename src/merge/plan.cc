@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "language/doorbells.h"
 #include "language/traverse.h"
 #include "merge/buffered_posts.h"
 #include "merge/eager.h"
@@ -86,6 +87,7 @@ Direction plan_direction(const Plan& plan, EndId end) {
   // With these, it matters when a packet is accepted or a completion made.
   const bool is_timed = queue_pair.has_pieces() || resets || requester.posts_revocations() ||
                         direction.reads_device || direction.pool != kNone ||
+                        is_behind_a_doorbell(plan.program, end) ||
                         plan.program.completion_queue_of(end) != kNone;
   direction.eager =
       !disturbed && !is_timed && !has_sources && !flush_can_wait && direction.word_places == 0 &&

@@ -59,19 +59,14 @@ class ModelLimits {
     return false;
   }
 
-  // EFA's doorbell for receives is a write on the bus, and only that adapter's own traffic stays behind it.
-  bool can_outrun_posted_doorbell() const {
-    for (EndId end = 0; end < program_.ends(); ++end) {
-      const QueuePair& pair = program_.queue_pair_of(end);
-      const auto is_another_way_out = [&](const QueuePair& other) {
-        return other.path != pair.path && std::ranges::count(other.hosts, program_.host_of(end)) != 0;
-      };
-      if ((pair.is_ud() || (pair.is_srd() && pair.rnr_fails)) && program_.pool_of(end) != kNone &&
-          std::ranges::any_of(program_.queue_pairs, is_another_way_out)) {
-        return true;
-      }
-    }
-    return false;
+  // See language/passes/verb_order.cc.
+  bool waits_to_take() const {
+    return std::ranges::any_of(program_.threads, [](const Thread& thread) {
+      return std::ranges::any_of(thread.code, [&](const Instruction& at) {
+        return at.code == Code::kAwaitStores &&
+               needs(thread.code[at.next].code, of(Condition::kCompletion, Condition::kNotice));
+      });
+    });
   }
 
   std::string arm_phrase() const {
@@ -145,11 +140,14 @@ class ModelLimits {
         fmt::format("with `when_full = wait`, a post on {} waits for room, where a real one fails", waiting));
     add_if(has_step(program_, Code::kRecv) && !program_.old.receives_are_endless,
            "without a pool, an end starts with `depth` receives, and `recv` posts one again at once");
+    add_if(!program_.doorbells.empty(),
+           "on EFA, an adapter has seen its receives once it has sent a packet or served a read");
     const auto is_doorbell = [](const Array& array) { return array.doorbell_of != kNone; };
     if (has_step(program_, Code::kPostRecv) || std::ranges::any_of(program_.arrays, is_doorbell)) {
       phrases_.emplace_back("a `post_recv` takes effect no later than a store");
-      add_if(can_outrun_posted_doorbell(),
-             "no news of a `post_recv` outruns it by another path, which EFA's doorbell does not rule out");
+      add_if(waits_to_take(),
+             "a `poll` or `recv` that others can see waits for an earlier `post_recv`, as it does under the "
+             "lock of its completion queue");
     }
     add_if(posts([](const Post& post, const QueuePair& pair) {
              return pair.any_arrival && !pair.has_pieces() && is_atomic(post.verb);

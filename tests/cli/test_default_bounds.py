@@ -389,7 +389,8 @@ def test_all_kinds_has_one_that_needs_a_late_receive(tmp_path, receives):
 def test_all_kinds_is_safe_only_if_the_first_round_is(tmp_path):
     text = """fabric { } host tx { } host rx { mem x: bool; mem y: bool; mem saw: 0..2; }
         receives pool on rx: 1 = 0; qp link: tx <-> rx { receives = pool; } qp old: tx <-> rx;
-        process filler on rx { post_recv(pool); x = true; close(old); if (y) { cpu_fetch_add(saw, 1); } }
+        process filler on rx { post_recv(pool); x = true; recv(old); if (y) { cpu_fetch_add(saw, 1); } }
+        process sender on tx { send(old, 0); }
         process other on rx { y = true; mfence; if (x) { cpu_fetch_add(saw, 1); } }
         final rx.saw > 0;"""
     assert check(variant(tmp_path, text), "--all-kinds", status=1)["violation"]["kind"] == "final"

@@ -5,6 +5,7 @@
 // timers, datagrams, assumptions and atomic blocks;
 // --reorderings, for those with relaxed atomics or late loads; --protocols, for mutants of the coupled night;
 // --aftermaths, for what outlasts a revocation, an error or a reset;
+// --doorbells, for news of a receive that can outrun it;
 // --triggers, for mutants of variants that once lost a run; or
 // --litmus, for `expect` lines. With --pulled before SOURCE, it compares only pulled steps with small ones,
 // which is much quicker. compare_variants SEED [SOURCE]: prints that variant. compare_variants FILE.ring
@@ -19,6 +20,7 @@
 #include "differential/dead_rules.h"
 #include "language/frontend.h"
 #include "random/aftermaths.h"
+#include "random/doorbells.h"
 #include "random/event_loops.h"
 #include "random/excuses.h"
 #include "random/generator.h"
@@ -127,6 +129,7 @@ int main(int argc, char** argv) try {
                           : arguments.back() == "--rests"       ? ringcheck::rests_file
                           : arguments.back() == "--reorderings" ? ringcheck::reorderings_file
                           : arguments.back() == "--aftermaths"  ? ringcheck::random_aftermath
+                          : arguments.back() == "--doorbells"   ? ringcheck::random_doorbells
                           : arguments.back() == "--loops"       ? ringcheck::loops_file
                           : arguments.back() == "--timed"       ? ringcheck::timed_file
                           : arguments.back() == "--litmus"      ? ringcheck::litmus_test

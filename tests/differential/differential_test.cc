@@ -6,6 +6,7 @@
 #include "differential/comparison.h"
 #include "language/frontend.h"
 #include "random/aftermaths.h"
+#include "random/doorbells.h"
 #include "random/excuses.h"
 #include "random/generator.h"
 #include "random/reorderings.h"
@@ -111,6 +112,15 @@ TEST_P(RandomVariants, EnginesAgreeOnAftermaths) {
   constexpr int kSeeds = 6;
   for (int seed = GetParam() * kSeeds; seed < (GetParam() + 1) * kSeeds; ++seed) {
     const Variant variant = random_aftermath(seed);
+    EXPECT_EQ(compare_engines(build_program(variant), 5'000, false).disagreement, "")
+        << variant.files[0].text;
+  }
+}
+
+TEST_P(RandomVariants, EnginesAgreeOnDoorbells) {
+  constexpr int kSeeds = 3;
+  for (int seed = GetParam() * kSeeds; seed < (GetParam() + 1) * kSeeds; ++seed) {
+    const Variant variant = random_doorbells(seed);
     EXPECT_EQ(compare_engines(build_program(variant), 5'000, false).disagreement, "")
         << variant.files[0].text;
   }

@@ -58,19 +58,29 @@ TEST(Grounds, EachLimitOfTheModelIsNamedWhereItApplies) {
   EXPECT_THAT(assumed_of(build_program({{{"t.ring", pooled}}, {}})), HasSubstr("`post_recv` takes effect"));
 }
 
-TEST(Grounds, EfasDoorbellIsNamedWhereAnotherPathCouldOutrunIt) {
+TEST(Grounds, EfasDoorbellIsNamedWhereAnotherPathCanOutrunIt) {
   const auto assumed = [](const std::string& settings) {
     const std::string text = R"(fabric { } host a { } host b { } receives pool on a: 1 = 0;
       process p on a { post_recv(pool); } qp side: a <-> b; qp q: a <-> b { receives = pool; )";
     return assumed_of(build_program({{{"t.ring", text + settings + "}"}}, {}}));
   };
   for (const char* settings : {"transport = srd; path = 1;", "transport = ud; path = 1;"}) {
-    EXPECT_THAT(assumed(settings), HasSubstr("EFA's doorbell")) << settings;
+    EXPECT_THAT(assumed(settings), HasSubstr("on EFA, an adapter has seen")) << settings;
   }
   for (const char* settings :
        {"transport = srd;", "transport = srd; path = 1; rnr = wait;", "path = 1; rnr = fail;"}) {
-    EXPECT_THAT(assumed(settings), Not(HasSubstr("EFA's doorbell"))) << settings;
+    EXPECT_THAT(assumed(settings), Not(HasSubstr("on EFA, an adapter has seen"))) << settings;
   }
+}
+
+TEST(Grounds, APollThatWaitsForALateReceiveIsNamed) {
+  const auto assumed = [](const std::string& other) {
+    const std::string text = R"(fabric { } host a { } host b { } receives pool on a: 1 = 0;
+      qp q: a <-> b { receives = pool; } process p on a { send(q, 0); post_recv(pool); poll(q); } )";
+    return assumed_of(build_program({{{"t.ring", text + other}}, {{"fabric.late_receives.q", "1"}}}));
+  };
+  EXPECT_THAT(assumed("process other on a { send(q, 1); }"), HasSubstr("waits for an earlier `post_recv`"));
+  EXPECT_THAT(assumed(""), Not(HasSubstr("waits for an earlier `post_recv`")));
 }
 
 TEST(Grounds, TheSettingsNameAnUnorderedTransport) {

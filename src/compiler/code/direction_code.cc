@@ -152,6 +152,7 @@ std::pair<Value, Value> DirectionCode::take_completion() const {
 Value DirectionCode::take_notice() const {
   const Value notice = state_.notices.get(code_, 0, Part::kValue);
   state_.notices.remove(code_, 0);
+  give_back_receive();
   return notice;
 }
 

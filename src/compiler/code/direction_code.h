@@ -98,9 +98,13 @@ class DirectionCode {
   // Posted receives (direction_receives.cc).
   Value pool_is_empty() const;
   Value notices_fill_their_places() const;
+  void take_receive() const;        // Before its notice joins a queue.
+  void give_back_receive() const;   // As `recv` does without a pool.
+  Value can_miss_receives() const;  // It finds some, but their doorbell may have yet to come.
   void flush_receives() const;
   Value finds_no_receive() const;
   void note_empty_pool() const;  // If that is why a notice is now refused or dropped.
+  void note_missed_receives() const;
 
   // `transport = srd` (direction_srd.cc).
   Value pieces() const { return state_.pieces.size(code_); }
@@ -162,6 +166,7 @@ class DirectionCode {
   Value call(Routine routine, Value argument, const Emitter::Body& body);
 
   Value has_any(const std::vector<const Column*>& columns) const;
+  Value are_all_unseen() const;
   AdapterMemory local_memory() const { return {codegen_, end_}; }
   AdapterMemory remote_memory() const { return {codegen_, peer_of(end_)}; }
   bool moves_notices() const { return plan_.eager_notices && state_.item_kinds.has(Item::kNotice); }
@@ -206,7 +211,7 @@ class DirectionCode {
   void accept_word(Value index) const;
   Value is_late(Value index) const { return error() || index < late_pieces(); }
   void complete_alone(Value request, Value status) const;
-  void accept_notice(Value first, Value index) const;
+  void accept_notice(Value first, Value index, bool misses = false) const;
   void queue_notice(Queue::Entry entry) const;  // It takes a receive.
   void send_datagram(Value value) const;
   Value has_too_many_datagrams() const;
@@ -236,6 +241,7 @@ int64_t reset_end(std::vector<DirectionCode>& directions, EndId end);
 
 void change_key(const Codegen& codegen, uint32_t region);
 void post_receive(const Codegen& codegen, uint32_t pool);
+void see_doorbells(const Codegen& codegen, EndId end);  // Its adapter has seen all its receives.
 
 // Puts an end in error, unless it is, and gives the wake set.
 int64_t fail_end(std::vector<DirectionCode>& directions, EndId end, int64_t first_status);

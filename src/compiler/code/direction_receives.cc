@@ -1,8 +1,18 @@
 // Posted receives. Without a pool they take no state: each notice that is accepted and not yet received has
 // one.
 #include "compiler/code/native_rule.h"
+#include "language/doorbells.h"
 
 namespace ringcheck::compiler {
+namespace {
+
+// The count of the end's receives that its adapter may have yet to see, if it has one.
+const Column* unseen_at(const Codegen& codegen, EndId end) {
+  const uint32_t doorbell = doorbell_at(codegen.program, end);
+  return doorbell == kNone ? nullptr : &codegen.layout.unseen_receives[doorbell];
+}
+
+}  // namespace
 
 Value DirectionCode::pool_is_empty() const {
   return plan_.pool == kNone ? 0 : codegen_.layout.receives[plan_.pool].get(code_) == 0;
@@ -12,10 +22,46 @@ Value DirectionCode::notices_fill_their_places() const {
   return state_.notices.size(code_) + count_placing(Item::kNotice) >= state_.notices.capacity();
 }
 
+// Whether the responder has receives, but only such as its adapter may have yet to see.
+Value DirectionCode::are_all_unseen() const {
+  const Column* unseen = unseen_at(codegen_, peer_of(end_));
+  if (unseen == nullptr) {
+    return 0;
+  }
+  const Value posted = plan_.pool != kNone ? codegen_.layout.receives[plan_.pool].get(code_)
+                                           : state_.notices.capacity() - state_.notices.size(code_) -
+                                                 count_placing(Item::kNotice);
+  return posted != 0 && unseen->get(code_) == posted;
+}
+
+Value DirectionCode::can_miss_receives() const { return !reaches_no_responder() && are_all_unseen(); }
+
+void DirectionCode::take_receive() const {
+  if (const Column* unseen = unseen_at(codegen_, peer_of(end_))) {
+    unseen->add(code_, 0 - are_all_unseen());
+  }
+  if (plan_.pool != kNone) {
+    codegen_.layout.receives[plan_.pool].add(code_, -1);
+  }
+}
+
+void DirectionCode::give_back_receive() const {
+  const Column* unseen = unseen_at(codegen_, peer_of(end_));
+  if (unseen != nullptr && codegen_.program.pool_of(peer_of(end_)) == kNone) {
+    unseen->add(code_, !responder_error());
+  }
+}
+
 void DirectionCode::flush_receives() const {
   const uint32_t pool = codegen_.program.pool_of(peer_of(end_));
-  if (pool != kNone && codegen_.program.pools[pool].is_private()) {
+  if (pool != kNone && !codegen_.program.pools[pool].is_private()) {
+    return;
+  }
+  if (pool != kNone) {
     codegen_.layout.receives[pool].set(code_, 0);
+  }
+  if (const Column* unseen = unseen_at(codegen_, peer_of(end_))) {
+    unseen->set(code_, 0);
   }
 }
 
@@ -32,13 +78,30 @@ void DirectionCode::note_empty_pool() const {
   code_.reach_if(pool_is_empty(), codegen_.program.points.full(end_ / 2, Points::kEmptyPool));
 }
 
+void DirectionCode::note_missed_receives() const {
+  const Program& program = codegen_.program;
+  code_.reach(program.points.full(
+      end_ / 2, plan_.pool != kNone ? Points::kEmptyPool : program.queue_of_notices_from(end_)));
+}
+
 void post_receive(const Codegen& codegen, uint32_t pool) {
   const SharedQueue& declared = codegen.program.pools[pool];
   const Column& posted = codegen.layout.receives[pool];
   codegen.code.leave_if(posted.get(codegen.code) == declared.size, status_of(ViolationKind::kOverflow));
-  posted.add(codegen.code, declared.is_private()
-                               ? !codegen.layout.directions[declared.ends[0]].error.get(codegen.code)
-                               : 1);
+  const Value added =
+      declared.is_private() ? !codegen.layout.directions[declared.ends[0]].error.get(codegen.code) : 1;
+  posted.add(codegen.code, added);
+  if (const Column* unseen = unseen_at(codegen, declared.ends[0])) {
+    unseen->add(codegen.code, added);
+  }
+}
+
+void see_doorbells(const Codegen& codegen, EndId end) {
+  for (uint32_t doorbell = 0; doorbell < codegen.program.doorbells.size(); ++doorbell) {
+    if (is_behind(codegen.program, codegen.program.doorbells[doorbell], end)) {
+      codegen.layout.unseen_receives[doorbell].set(codegen.code, 0);
+    }
+  }
 }
 
 // The rules.

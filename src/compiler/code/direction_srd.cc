@@ -3,6 +3,7 @@
 #include "compiler/code/memory_code.h"
 #include "compiler/code/native_rule.h"
 #include "compiler/code/wide_code.h"
+#include "language/doorbells.h"
 
 namespace ringcheck::compiler {
 namespace {
@@ -51,6 +52,9 @@ Value DirectionCode::can_move(ActionKind kind, Value index, Value others_arrived
   if (kind == ActionKind::kCompleteAny) {
     return !is_late(index) && piece(index, Part::kLast) && others_done &&
            (piece_is(index, kArrived) || piece(index, Part::kKind) >= code_of(kDone));
+  }
+  if (kind == ActionKind::kNoticeOutruns) {
+    return piece_is(index, kNotice) && others_arrived && can_miss_receives();
   }
   if (kind == ActionKind::kResendWord) {  // With the same value, it would be a repeat.
     const Value resends = !is_late(index) && !reaches_no_responder() && piece_is(index, kArrived) &&
@@ -107,17 +111,15 @@ void DirectionCode::accept_word(Value index) const {
 }
 
 void DirectionCode::queue_notice(Queue::Entry entry) const {
+  take_receive();
   entry.insert(entry.end(), {{Part::kKind, state_.item_kinds.code(Item::kNotice)}, {Part::kLast, 1}});
   state_.items.push(code_, entry);
   state_.placing.add(code_, 1);
-  if (plan_.pool != kNone) {
-    codegen_.layout.receives[plan_.pool].add(code_, -1);
-  }
 }
 
-void DirectionCode::accept_notice(Value first, Value index) const {
-  note_empty_pool();
-  const Value refused = pool_is_empty() || notices_fill_their_places();
+void DirectionCode::accept_notice(Value first, Value index, bool misses) const {
+  misses ? note_missed_receives() : note_empty_pool();
+  const Value refused = misses ? 1 : pool_is_empty() || notices_fill_their_places();
   code_.when(!refused, [&] {
     const Value words = queue_pair_.early_notice ? 0 : index - first;
     queue_notice({{Part::kAddress, select(words, piece(first, Part::kAddress), 0)},
@@ -147,6 +149,7 @@ void DirectionCode::move_at_responder(Value first, Value index) const {
     });
   });
   at(PieceStage::kUnsampled, state_.sampled.size() != 0, [&] {
+    see_doorbells(codegen_, peer_of(end_));
     set_piece(index, code_of(PieceStage::kResult),
               {{Part::kLocal, piece(index, Part::kLocal)},
                {Part::kValue, remote_memory().read(state_.sampled, piece(index, Part::kAddress))}});
@@ -221,6 +224,8 @@ void DirectionCode::move_piece(ActionKind kind, Value choice) const {
         move_at_requester(index);
       } else if (kind == ActionKind::kPieceAtResponder) {
         move_at_responder(first.get(), index);
+      } else if (kind == ActionKind::kNoticeOutruns) {
+        accept_notice(first.get(), index, true);
       } else if (kind == ActionKind::kCompleteAny) {
         complete_any(first.get(), index, request.get());
       } else {
@@ -274,6 +279,12 @@ Offered offers_repeat(const Site& at) {
                  true);
 }
 
+Offered offers_outrunning_notice(const Site& at) {
+  return only_if(
+      at.queue_pair().is_srd() && at.planned().can_be_refused && can_outrun_doorbell(at.program, at.actor),
+      true);
+}
+
 Value may_move_piece(const Writing& at) {
   return at.direction().pieces() > at.action.choice &&
          (is_fault(at.action.kind) ? at.layout.loss.get(at.code) : 1);
@@ -292,6 +303,7 @@ constexpr auto kSrdTable = std::to_array<NativeRule>({
     piece_rule(ActionKind::kPieceAtResponder, offers_pieces),
     piece_rule(ActionKind::kRepeatWord, offers_repeat),
     piece_rule(ActionKind::kCompleteAny, offers_pieces),
+    piece_rule(ActionKind::kNoticeOutruns, offers_outrunning_notice),
     piece_rule(ActionKind::kResendWord, [](const Site& at) { return only_if(at.planned().resends, true); }),
 });
 

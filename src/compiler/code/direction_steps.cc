@@ -87,9 +87,7 @@ void DirectionCode::accept() {
     code_.when(codegen_.plan.usage.ends[end_].posts_revocations() ? revoked : 0,
                [&] { revoke_for(revoked); });
     // With a pool, an accept is a step of its own, so one that fails after this leaves no state.
-    if (plan_.pool != kNone) {
-      codegen_.layout.receives[plan_.pool].add(code_, -1);
-    }
+    take_receive();
   });
   const auto raise_early = [&](Value index) {
     state_.notices.push(code_, {{Part::kValue, item(index, Part::kValue)}});
@@ -174,6 +172,7 @@ Value DirectionCode::update_waits() const {
 Value DirectionCode::run_first_item() const {
   const Program& program = codegen_.program;
   const Value address = item(0, Part::kAddress);
+  see_doorbells(codegen_, peer_of(end_));
   const Value old = remote_memory().read(state_.targets, address);
   code_.when(item_is(0, atomic_item(Verb::kCompareSwap)),
              [&] { doubt_equality(codegen_, state_.targets, address, old, item(0, Part::kExpected)); });
@@ -307,6 +306,7 @@ void DirectionCode::sample(Value choice) {
     code_.leave_if(due(index, Part::kDeviceAhead), kTryNextChoice);
     code_.when(due_is(index, Due::kFlush), [&] { finish_serving(index); });
     code_.when(due_is(index, Due::kSample), [&] {
+      see_doorbells(codegen_, peer_of(end_));
       state_.requests.set(code_, index, Part::kValue,
                           remote_memory().read(state_.sampled, due(index, Part::kAddress)));
       state_.requests.set(code_, index, Part::kAddress, 0);

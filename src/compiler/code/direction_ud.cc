@@ -1,6 +1,7 @@
 // `transport = ud`. A send's datagram is in flight from its post, as a piece, and the request counts as
 // accepted. Nothing that happens to the datagram changes how the request completes.
 #include "compiler/code/native_rule.h"
+#include "language/doorbells.h"
 
 namespace ringcheck::compiler {
 
@@ -62,6 +63,16 @@ Offered offers_datagram_fault(const Site& at) {
   return only_if(at.queue_pair().is_ud() && !at.queue_pair().reliable && at.program.*Budget > 0, true);
 }
 
+Offered offers_outrunning_datagram(const Site& at) {
+  return only_if(at.queue_pair().is_ud() && can_outrun_doorbell(at.program, at.actor), true);
+}
+
+void fire_outrunning_datagram(const Writing& at, Value index) {
+  at.code.leave_if(index >= at.direction().pieces(), kNoMoreChoices);
+  at.direction().note_missed_receives();
+  at.state().pieces.remove(at.code, index);
+}
+
 constexpr NativeRule datagram_rule(ActionKind kind, Offered (*exists)(const Site&)) {
   return {
       .kind = kind,
@@ -80,6 +91,13 @@ constexpr auto kUdTable = std::to_array<NativeRule>({
     datagram_rule(ActionKind::kDrop, offers_datagrams),
     datagram_rule(ActionKind::kDropByLoss, offers_datagram_fault<&Program::loss>),
     datagram_rule(ActionKind::kDropByLinkFailure, offers_datagram_fault<&Program::link_failures>),
+    {.kind = ActionKind::kDatagramOutruns,
+     .exists = offers_outrunning_datagram,
+     .may_be_enabled =
+         [](const Writing& at) {
+           return at.direction().pieces() > at.action.choice && at.direction().can_miss_receives();
+         },
+     .fire = fire_outrunning_datagram},
 });
 
 }  // namespace

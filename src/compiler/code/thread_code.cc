@@ -217,6 +217,15 @@ void ThreadWriter::write_retry(const Instruction& at) const {
   code_.branch(again, rest_[at.next], arrive_[at.next]);
 }
 
+// It starts its merged step, so `other` is a copy.
+void ThreadWriter::write_quiet(const Instruction& at) {
+  const Value quiet = code_.call(quiet_);
+  for (const Column& unseen : codegen_.layout.unseen_receives) {
+    unseen.set(code_, select(quiet, 0, unseen.get(code_)));
+  }
+  set(at.variable, quiet);
+}
+
 void ThreadWriter::write_instruction(Pc pc) {
   const Instruction& at = thread_.code[pc];
   if (needs(at.code, of(Condition::kPostsSent))) {
@@ -254,13 +263,13 @@ void ThreadWriter::write_instruction(Pc pc) {
     case Code::kHasRoom: write_test(pc, &DirectionCode::has_room); break;
     case Code::kFailed: write_test(pc, &DirectionCode::has_failed); break;
     case Code::kDrained: write_test(pc, &DirectionCode::drained); break;
-    case Code::kQuiet: set(at.variable, code_.call(quiet_)); break;  // It starts its merged step, so `other` is a copy.
-    case Code::kClose: for_picked(pc, [&](EndId end) { blame_.around_close(at, end, [&] { wake(fail_end(directions_, end, kFlushed)); }); }); break;
+    case Code::kQuiet: write_quiet(at); break;
+    case Code::kClose: for_picked(pc, [&](EndId end) { see_doorbells(codegen_, end); blame_.around_close(at, end, [&] { wake(fail_end(directions_, end, kFlushed)); }); }); break;
     case Code::kBeginSettle: for_picked(pc, [&](EndId end) { directions_[peer_of(end)].begin_settle(id_); }); break;
     case Code::kFinishSettle: for_picked(pc, [&](EndId end) { wait_if(directions_[peer_of(end)].is_settling(id_), pc); }); break;
     case Code::kReset:
       wait_if(state_.stores.size(code_), pc);
-      for_picked(pc, [&](EndId end) { blame_.around_reset(at, end, [&] { wake(reset_end(directions_, end)); }); }); break;
+      for_picked(pc, [&](EndId end) { see_doorbells(codegen_, end); blame_.around_reset(at, end, [&] { wake(reset_end(directions_, end)); }); }); break;
     case Code::kBeginRevoke:
       wait_if(state_.stores.size(code_), pc);
       change_key(codegen_, at.number);

@@ -23,6 +23,7 @@ class ThreadWriter {
   void write_entries();
   void write_arrival(Pc pc);
   void write_rest(Pc pc);
+  void write_quiet(const Instruction& at);
   void write_instruction(Pc pc);
   void forget_old_values(Pc pc) const;
   void write_round(Pc pc) const;

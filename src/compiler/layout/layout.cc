@@ -550,6 +550,10 @@ Layout::Layout(const Plan& plan)
     place_counter(turns[index], 1, packer, components.size() - 1);
   }
   const size_t faults = component("faults");
+  unseen_receives.resize(program.doorbells.size());
+  for (size_t index = 0; index < unseen_receives.size(); ++index) {
+    place_counter(unseen_receives[index], program.doorbells[index].receives, packer, faults);
+  }
   place_counter(blanks, lengths.empty() ? 0 : 1, packer, faults);
   place_counter(loss, program.loss, packer, faults);
   place_counter(link_failures, program.link_failures, packer, faults);

@@ -210,6 +210,7 @@ struct Layout {
   std::map<EndId, DeviceLayout> devices;  // By the first end of each adapter that writes device memory.
   std::vector<Column> keys;               // Of each region.
   std::vector<Column> receives;           // For each pool.
+  std::vector<Column> unseen_receives;    // For each doorbell, as in the reference checker's State.
   std::vector<Column> lengths;            // For each class of sequences; -1 before any thread has run.
   std::vector<Column> turns;  // Likewise: the state also stands for what any number of turns make of it.
   Column blanks;              // The guesses of blanking.h are in use.
@@ -231,11 +232,6 @@ struct Layout {
   // Before any thread has run.
   std::vector<uint64_t> blank_state(const Program& program) const;
 };
-
-inline bool same_adapter(const Program& program, EndId a, EndId b) {
-  return program.host_of(a) == program.host_of(b) &&
-         program.queue_pair_of(a).path == program.queue_pair_of(b).path;
-}
 
 inline EndId first_end_of_adapter(const Program& program, EndId end) {
   EndId first = 0;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "compiler/pull/puller.h"
+#include "language/doorbells.h"
 
 namespace ringcheck::compiler {
 namespace {
@@ -66,7 +67,7 @@ bool is_lone_poster(const Program& program, uint32_t thread, uint32_t pool) {
 
 Follows when_post_recv_follows(const Plan& plan, uint32_t thread, uint32_t pool) {
   const std::vector<EndId>& ends = plan.program.pools[pool].ends;
-  if (!is_alone(plan, thread, ends, 0)) {
+  if (!is_alone(plan, thread, ends, 0) || doorbell_at(plan.program, ends[0]) != kNone) {
     return Follows::kNever;
   }
   const bool can_refuse =
@@ -126,7 +127,7 @@ Follows when_it_follows(const Plan& plan, uint32_t thread, Pc pc) {
     case Code::kBeginSettle:
       return Follows::kAlways;
     case Code::kClose:
-      return only_if(alone(0), Follows::kInError);
+      return only_if(alone(0) && program.doorbells.empty(), Follows::kInError);
     case Code::kRecv:
       return only_if(alone(of(Condition::kNotice)), Follows::kInError);
     case Code::kFailed:

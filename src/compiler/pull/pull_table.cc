@@ -7,6 +7,7 @@
 #include "compiler/pull/loop_heads.h"
 #include "compiler/pull/shape_keys.h"
 #include "compiler/pull/shapes.h"
+#include "language/doorbells.h"
 #include "language/traverse.h"
 
 namespace ringcheck::compiler {
@@ -35,10 +36,11 @@ std::vector<Kind> kinds_by_code(const KindCodes<Kind>& codes) {
 }
 
 // A send that revokes can make any key wrong while no thread moves, and a late `post_recv` can fill a pool.
+// What an adapter sends or reads can show it a doorbell.
 bool is_never_lazy(const Plan& plan, EndId end) {
   const EndUsage& usage = plan.usage.ends[end];
   const uint32_t pool = plan.directions[end].pool;
-  return plan.program.queue_pair_of(end).has_pieces() ||
+  return plan.program.queue_pair_of(end).has_pieces() || is_behind_a_doorbell(plan.program, end) ||
          (pool != kNone && std::ranges::count(plan.program.arrays, pool, &Array::doorbell_of) != 0) ||
          can_overrun(plan.program, plan.program.completion_queue_of(end)) || usage.posts_revocations() ||
          (usage.posts_keys() && std::ranges::any_of(plan.usage.ends, &EndUsage::posts_revocations));

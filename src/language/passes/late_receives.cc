@@ -3,7 +3,6 @@
 // step becomes a store to its pool's doorbell. docs/design/methods.md says why a job needs this only where a
 // pool has run dry.
 #include <algorithm>
-#include <utility>
 
 #include "base/error.h"
 #include "language/flow_graph.h"
@@ -20,23 +19,6 @@ void add_barriers(Thread& thread) {
     ensure(pc > 0 && thread.code[pc - 1].code == Code::kJump, "a post_recv has a place for its barrier");
     thread.code[pc - 1].code = Code::kStoreFence;
     thread.code[pc - 1].text = kOfReceive;
-  }
-}
-
-// A real `close` is a command to the adapter, which passes no receive that its thread has posted.
-void keep_closes_behind_receives(const Program& program, Thread& thread) {
-  std::vector<bool> follows_receive(thread.code.size());
-  for (Pc pc = 0; pc < thread.code.size(); ++pc) {
-    const Instruction& at = thread.code[pc];
-    follows_receive[pc] = at.code == Code::kStore && program.arrays[at.word.array].doorbell_of != kNone;
-  }
-  spread(thread, true, of(Condition::kStoresCommitted), follows_receive);
-  for (Pc pc = 0; pc < follows_receive.size(); ++pc) {
-    if (!follows_receive[pc] || thread.code[pc].code != Code::kClose) continue;
-    const Instruction wait{.code = Code::kAwaitStores,
-                           .where = thread.code[pc].where,
-                           .next = static_cast<Pc>(thread.code.size())};
-    thread.code.push_back(std::exchange(thread.code[pc], wait));
   }
 }
 
@@ -70,7 +52,6 @@ void buffer_receives(Program& program) {
       }
     }
   }
-  for (Thread& thread : program.threads) keep_closes_behind_receives(program, thread);
 }
 
 void keep_receives_behind_stores(Program& program, Thread& thread) {

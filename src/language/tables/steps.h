@@ -48,11 +48,13 @@ enum class StepKind : uint8_t {
   kDrop,            // Its responder is in error or its path has failed, so this is no fault.
   kDropByLoss,
   kDropByLinkFailure,
-  kDropAtomics,  // Those that had not run when their responder went into error or was reset.
-  kFallSilent,   // Step::which counts the dead adapter's unreliable ends. It costs nothing more.
-  kDiscard,      // A reset has left sequence numbers used, so a new packet is taken for a duplicate.
-  kCatchUp,      // Those numbers have run out. Without this, endless discards would be a way out of a hang.
-  kExpire,       // The end's strays are gone.
+  kDropAtomics,    // Those that had not run when their responder went into error or was reset.
+  kFallSilent,     // Step::which counts the dead adapter's unreliable ends. It costs nothing more.
+  kDiscard,        // A reset has left sequence numbers used, so a new packet is taken for a duplicate.
+  kCatchUp,        // Those numbers have run out. Without this, endless discards would be a way out of a hang.
+  kExpire,         // The end's strays are gone.
+  kNoticeOutruns,  // Under `srd`, a notice misses the receives whose doorbell its responder has yet to see.
+  kDatagramOutruns,  // Likewise under `ud`.
 };
 
 struct StepRow {
@@ -163,7 +165,7 @@ constexpr StepRow step_row(StepKind kind) {
         .enables = of(kNoReceive, kNotice, kIsDrained, kPlace, kAccept, kOvertake, kSample, kExecute, kAnswer, kAcknowledge, kLosePacket, kLoseAcknowledgement),
         .disables = of(kExecute, kOvertake, kAccept, kRevoked, kSample, kVanish, kLosePacket),
         .told = "accepts {request} on {qp}", .told_of_word = "accepts {request} of {word} on {qp}"};
-    case kAtomic: return {.name = "atomic", .grain = StepRow::kOnlyAction, .actor = kPeer};
+    case kAtomic: return {.name = "atomic", .grain = StepRow::kOnlyAction, .actor = kPeer, .subject = kOldestPacket};
     case kPlace: return {.name = "place", .subject = kItem, .has_choices = true, .words = {0, Access::kTarget},
         .enables = of(kDrain, kNotice, kIsDrained, kSettled, kRevoked, kAccept, kOvertake, kSample, kExecute), .disables = of(kSample),
         .told = "raises a notice| of {value} ({request}on {qp})",
@@ -231,6 +233,10 @@ constexpr StepRow step_row(StepKind kind) {
     case kRaise: return {.name = "raise", .words = kNoWords,
         .enables = of(kNotice, kIsDrained, kSettled), .disables = of(kPlace), .told = "raises a notice| of {value} ({request}on {qp})"};
     case kInvalidate: return {.name = "invalidate", .words = kNoWords, .told = "revokes a key for {request} on {qp}"};
+    case kNoticeOutruns: return {.name = "notice_outruns", .actor = kPeer, .subject = kPiece, .has_choices = true, .words = kNoWords,
+        .told = "drops {request} on {qp}|, because the doorbell of its receive has yet to come"};
+    case kDatagramOutruns: return {.name = "datagram_outruns", .actor = kPeer, .subject = kDatagram, .has_choices = true, .words = kNoWords,
+        .told = "drops {request} on {qp}|, because the doorbell of its receive has yet to come"};
     case kAcceptDatagram: case kRepeatDatagram: case kDrop: case kDropByLoss: case kDropByLinkFailure: return datagram_row(kind);
     case kDropAtomics: case kFallSilent: case kDiscard: case kCatchUp: case kExpire: return aftermath_row(kind);
   }
@@ -257,7 +263,7 @@ constexpr StepKind as_named_in_rows(StepKind kind) {
   using enum StepKind;
   // clang-format off
   switch (kind) {
-    case kAcceptStale: case kDiscard: case kCatchUp: case kDeny: case kPieceAtResponder: case kInvalidate: return kAccept;
+    case kAcceptStale: case kDiscard: case kCatchUp: case kDeny: case kPieceAtResponder: case kNoticeOutruns: case kInvalidate: return kAccept;
     case kLoseStale: case kExpire: return kVanish;
     case kGetDenial: return kTimeOut;
     case kPieceAtRequester: return kFetch;
@@ -271,6 +277,14 @@ constexpr StepKind as_named_in_rows(StepKind kind) {
   // clang-format on
 }
 constexpr bool is_of_datagram(StepKind kind) { return kSteps[kind].subject == StepRow::kDatagram; }
+// Whether it works at the responder on something that is in flight.
+constexpr bool takes_packet(StepKind kind) {
+  using enum StepRow::Subject;
+  const StepRow::Subject subject = kSteps[kind].subject;
+  return kSteps[kind].actor == StepRow::kPeer &&
+         (subject == kOldestPacket || subject == kAnyPacket || subject == kStalePacket || subject == kPiece ||
+          subject == kDatagram);
+}
 constexpr bool is_time_out(StepKind kind) { return (kTimeOuts & of(kind)) != 0; }
 
 }  // namespace ringcheck

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "language/doorbells.h"
+
 #include "language/intervals.h"
 #include "language/traverse.h"
 #include "merge/phases.h"
@@ -157,7 +159,8 @@ DeadRules rules_of(const Plan& plan, const std::vector<Prospects>& threads, EndI
   const uint32_t pool = program.pool_of(peer_of(end));
   DeadRules rules{.completions = plan.can_fail[end] && program.completion_queue_of(end) == kNone,
                   .notices = plan.can_fail[peer_of(end)] && usage.posts_notices(),
-                  .late_probes = late_for_good && !queue_pair.is_srd() && usage.posts_any(is_sampled),
+                  .late_probes = late_for_good && !queue_pair.is_srd() &&
+                                 !is_behind_a_doorbell(program, end) && usage.posts_any(is_sampled),
                   .old_keys = late_for_good && usage.posts_keys(),
                   .fresh_reset = resets && unseen && !queue_pair.reuses,
                   .pieces = unseen && queue_pair.is_srd(),

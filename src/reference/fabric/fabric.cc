@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "language/doorbells.h"
 #include "language/length/length.h"
 #include "language/traverse.h"
 #include "reference/fabric/blame.h"
@@ -94,6 +95,7 @@ Outcome Fabric::start(State& state, Observer* observer) const {
   state.completion_orders.resize(program_.old.fewer_orders ? program_.completion_queues.size() : 0);
   state.device_queues.resize(std::ranges::any_of(program_.arrays, &Array::device) ? adapters_.size() : 0);
   std::ranges::transform(program_.pools, std::back_inserter(state.receives), &SharedQueue::posted);
+  state.unseen_receives.resize(program_.doorbells.size());
   for (const uint32_t array : array_of_) {
     state.memory.push_back(program_.arrays[array].initial);
   }
@@ -140,6 +142,9 @@ Outcome Fabric::apply(State& state, Step step, Observer* observer) const {
   // A loss that is repaired shows to nobody, so it excuses nothing.
   if (is_fault(kind) && kind != StepKind::kLosePacket && kind != StepKind::kLoseAcknowledgement) {
     state.fault_fired = notes_faults_;
+  }
+  if (shows_doorbell(program_, kind, step.actor)) {
+    rules::see_doorbells(move, step.actor);
   }
   rules::rule_of(kind).fire(move, step);
   rules::update_completion_queues(move);

@@ -3,9 +3,31 @@
 
 #include <algorithm>
 
+#include "language/doorbells.h"
 #include "reference/fabric/rules.h"
 
 namespace ringcheck::rules {
+namespace {
+
+uint32_t notices_held(const EndState& end) {
+  return end.notices.size() + std::ranges::count(end.placement, Pending::kNotice, &Pending::kind);
+}
+
+// Whether the end has receives, but only such as its adapter may have yet to see.
+bool are_all_unseen(const Program& program, const State& state, EndId end) {
+  const uint32_t doorbell = doorbell_at(program, end);
+  const uint32_t pool = program.pool_of(end);
+  return doorbell != kNone && state.unseen_receives[doorbell] != 0 &&
+         state.unseen_receives[doorbell] ==
+             (pool != kNone ? state.receives[pool]
+                            : program.notice_places(end) - notices_held(state.ends[end]));
+}
+
+}  // namespace
+
+Wait wait_for_receive(const Program& program, EndId end) {
+  return program.pool_of(end) == kNone ? Wait::kForNoticeRoom : Wait::kForPool;
+}
 
 Wait receive_wait(const Program& program, const State& state, EndId end) {
   if (const uint32_t pool = program.pool_of(end); pool != kNone && state.receives[pool] == 0) {
@@ -14,10 +36,7 @@ Wait receive_wait(const Program& program, const State& state, EndId end) {
   if (program.old.receives_are_endless && !program.queue_pair_of(end).early_notice) {
     return Wait::kNot;
   }
-  const EndState& responder = state.ends[end];
-  const size_t taken =
-      responder.notices.size() + std::ranges::count(responder.placement, Pending::kNotice, &Pending::kind);
-  return taken < program.notice_places(end) ? Wait::kNot : Wait::kForNoticeRoom;
+  return notices_held(state.ends[end]) < program.notice_places(end) ? Wait::kNot : Wait::kForNoticeRoom;
 }
 
 const char* remark_on_receive(const Attempt& at) {
@@ -27,6 +46,9 @@ const char* remark_on_receive(const Attempt& at) {
 }
 
 void take_receive(Move& move, EndId end) {
+  if (are_all_unseen(move.program, move.state, end)) {
+    --move.state.unseen_receives[doorbell_at(move.program, end)];
+  }
   if (const uint32_t pool = move.program.pool_of(end); pool != kNone) {
     --move.state.receives[pool];
   }
@@ -48,13 +70,37 @@ void post_receive(Move& move, uint32_t thread, uint32_t index, Location where) {
                  where);
   } else if (!pool.is_private() || !move.state.ends[pool.ends[0]].error) {
     ++posted;
+    ring_doorbell(move, pool.ends[0]);
   }
 }
 
+void ring_doorbell(Move& move, EndId end) {
+  if (const uint32_t doorbell = doorbell_at(move.program, end); doorbell != kNone) {
+    ++move.state.unseen_receives[doorbell];
+  }
+}
+
+void see_doorbells(Move& move, EndId end) {
+  for (uint32_t doorbell = 0; doorbell < move.program.doorbells.size(); ++doorbell) {
+    if (is_behind(move.program, move.program.doorbells[doorbell], end)) {
+      move.state.unseen_receives[doorbell] = 0;
+    }
+  }
+}
+
+bool can_miss_receives(const Program& program, const State& state, EndId requester) {
+  return can_outrun_doorbell(program, requester) && !reaches_no_responder(program, state, requester) &&
+         are_all_unseen(program, state, peer_of(requester));
+}
+
 void flush_receives(Move& move, EndId end) {
-  if (const uint32_t pool = move.program.pool_of(end);
-      pool != kNone && move.program.pools[pool].is_private()) {
+  const uint32_t pool = move.program.pool_of(end);
+  if (pool != kNone && move.program.pools[pool].is_private()) {
     move.state.receives[pool] = 0;
+  }
+  if (const uint32_t doorbell = doorbell_at(move.program, end);
+      doorbell != kNone && move.program.doorbells[doorbell].ends.size() == 1) {
+    move.state.unseen_receives[doorbell] = 0;
   }
 }
 
@@ -67,8 +113,7 @@ bool can_refuse_notice(const Program& program, const State& state, EndId request
     return false;
   }
   const EndId responder = peer_of(requester);
-  return receive_wait(program, state, responder) ==
-         (program.pool_of(responder) == kNone ? Wait::kForNoticeRoom : Wait::kForPool);
+  return receive_wait(program, state, responder) == wait_for_receive(program, responder);
 }
 
 // Its last try was refused, and what followed that was out of sequence, so nothing can arrive late.

@@ -63,6 +63,7 @@ uint32_t ahead_of_atomic(const Program& program, const State& state, EndId reque
 // Gives the word's old value.
 int64_t run_atomic(Move& move, const Packet& packet, EndId end) {
   EndState& responder = move.state.ends[end];
+  see_doorbells(move, end);
   const int64_t old = adapter_reads(move.fabric, move.state, end, packet.address);
   if (const std::optional<int64_t> update = update_of(packet, old)) {
     if (const auto fitted = move.fitted(packet.address, *update, "a " + std::string(name_of(packet.verb)))) {
@@ -438,6 +439,9 @@ bool can_sample(const Program& program, const State& state, EndId requester, uin
 
 void sample(Move& move, EndId requester, uint32_t index, uint32_t word) {
   Request& request = move.state.ends[requester].requests[index];
+  if (is_read(request.verb)) {
+    see_doorbells(move, peer_of(requester));
+  }
   request.data[word] = {
       Datum::kHeld, is_read(request.verb)
                         ? adapter_reads(move.fabric, move.state, peer_of(requester), request.remote + word)

@@ -186,10 +186,18 @@ void update_completion_queues(Move& move);
 // Why a notice cannot be accepted at this end.
 Wait receive_wait(const Program& program, const State& state, EndId end);
 const char* remark_on_receive(const Attempt& at);  // What a trace adds to an arrival that needs one.
-void take_receive(Move& move, EndId end);
+void take_receive(Move& move, EndId end);          // Before its notice joins a queue.
 void post_receive(Move& move, uint32_t thread, uint32_t index, Location where = {});
 // A notice of this end is refused or dropped, for that reason.
 void note_missed_receive(const Move& move, EndId requester, Wait wait);
+// The end has one more receive, which its adapter may not see at once.
+void ring_doorbell(Move& move, EndId end);
+// The end's adapter has seen all the receives that were posted to it.
+void see_doorbells(Move& move, EndId end);
+// Whether a notice of this end finds receives, but can miss them all.
+bool can_miss_receives(const Program& program, const State& state, EndId requester);
+// What a notice waits for at this end when all its receives are taken.
+Wait wait_for_receive(const Program& program, EndId end);
 void flush_receives(Move& move, EndId end);
 bool can_refuse_notice(const Program& program, const State& state, EndId requester);
 void refuse_notice(Move& move, EndId requester);

@@ -35,15 +35,20 @@ Wait word_room(const Fabric& fabric, const State& state, EndId id) {
   return words < fabric.word_places(id) ? Wait::kNot : Wait::kForPlacementRoom;
 }
 
+// A notice waits for the words of its own write.
+bool is_notice_due(const EndState& end, uint32_t index) {
+  const std::span<const SrdPiece> request = request_around(end, index);
+  return end.pieces[index].stage == kNotice &&
+         std::ranges::count(request, kArrived, &SrdPiece::stage) + 1 == std::ssize(request);
+}
+
 Wait responder_wait(const Fabric& fabric, const State& state, EndId id, uint32_t index) {
   const EndState& end = state.ends[id];
   const SrdPiece& piece = end.pieces[index];
-  const std::span<const SrdPiece> request = request_around(end, index);
   if (piece.stage == kWord) {
     return word_room(fabric, state, id);
   }
-  if (piece.stage == kNotice &&
-      std::ranges::count(request, kArrived, &SrdPiece::stage) + 1 == std::ssize(request)) {
+  if (is_notice_due(end, index)) {
     return fabric.program().queue_pair_of(id).rnr_fails ? Wait::kNot
                                                         : receive_wait(fabric.program(), state, peer_of(id));
   }
@@ -51,10 +56,10 @@ Wait responder_wait(const Fabric& fabric, const State& state, EndId id, uint32_t
                  (piece.stage == kRead ? piece.last : piece.stage == kUnsampled && piece.ahead == 0));
 }
 
-void accept_notice(Move& move, EndId id, uint32_t index) {
+// It is dropped if it would have to wait.
+void accept_notice(Move& move, EndId id, uint32_t index, Wait wait) {
   EndState& end = move.state.ends[id];
   const uint32_t first = first_piece(end, index);
-  const Wait wait = receive_wait(move.program, move.state, peer_of(id));
   if (wait == Wait::kNot) {
     const uint32_t words = move.program.queue_pair_of(id).early_notice ? 0 : index - first;
     take_receive(move, peer_of(id));
@@ -171,6 +176,7 @@ void move_piece(Move& move, Step step) {
       }
       break;
     case kUnsampled:
+      see_doorbells(move, peer_of(step.actor));
       piece = {kResult, piece.last, 0, piece.local, move.state.memory[piece.remote]};
       break;
     case kResult:
@@ -180,7 +186,8 @@ void move_piece(Move& move, Step step) {
       }
       break;
     case kNotice:
-      return accept_notice(move, step.actor, step.which);
+      return accept_notice(move, step.actor, step.which,
+                           receive_wait(move.program, move.state, peer_of(step.actor)));
     case kDone:
     case kRefused:
       break;
@@ -291,6 +298,11 @@ void track_completion(Tracking& taken) {
   }
 }
 
+bool can_notice_outrun(const Attempt& at) {
+  return at.queue_pair().is_srd() && at.step.which < at.end().pieces.size() &&
+         is_notice_due(at.end(), at.step.which) && can_miss_receives(at.program, at.state, at.step.actor);
+}
+
 constexpr Rule piece_rule(StepKind kind, Subject (*subject)(const Attempt&),
                           void (*track)(Tracking&) = track_piece) {
   return {.kind = kind,
@@ -306,6 +318,14 @@ constexpr auto kSrdTable = std::to_array<Rule>({
     piece_rule(StepKind::kRepeatWord, piece_subject),
     piece_rule(StepKind::kResendWord, piece_subject),
     piece_rule(StepKind::kCompleteAny, completed_request, track_completion),
+    {.kind = StepKind::kNoticeOutruns,
+     .enabled = can_notice_outrun,
+     .fire =
+         [](Move& move, Step step) {
+           accept_notice(move, step.actor, step.which, wait_for_receive(move.program, peer_of(step.actor)));
+         },
+     .subject = [](const Attempt&) { return Subject{"notice"}; },
+     .track = track_piece},
 });
 
 }  // namespace

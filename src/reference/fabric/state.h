@@ -276,6 +276,8 @@ struct State {
   std::vector<int64_t> keys;  // Of each region.
   std::vector<std::vector<DeviceWord>> device_queues;  // For each adapter, if the variant has device memory.
   std::vector<uint32_t> receives;                      // Posted, in each pool.
+  // For each of Program::doorbells: so many of the newest receives may have yet to reach their adapter.
+  std::vector<uint32_t> unseen_receives;
   bool operator==(const State&) const = default;
 };
 

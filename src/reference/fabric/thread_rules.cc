@@ -134,17 +134,17 @@ class ThreadRun {
       case Code::kStore: store(address(at.word), value(at.value)); break;
       case Code::kPost: post(at, id); break;
       case Code::kPoll: poll(at, id); break;
-      case Code::kRecv: give(at, take_oldest(state_.ends[id].notices)); break;
+      case Code::kRecv: receive(at, id); break;
       case Code::kPostRecv: post_receive(move_, index_, at.number, at.where); break;
       case Code::kHasCompletion: test(at, id, Condition::kCompletion); break;
       case Code::kHasNotice: test(at, id, Condition::kNotice); break;
       case Code::kHasRoom: test(at, id, Condition::kRoom); break;
       case Code::kFailed: test(at, id, Condition::kInError); break;
       case Code::kDrained: test(at, id, Condition::kIsDrained); break;
-      case Code::kQuiet: give(at, move_.fabric.quiet(state_)); break;
-      case Code::kClose: go_into_error(move_, id, Status::kFlushed); break;
+      case Code::kQuiet: test_quiet(at); break;
+      case Code::kClose: see_doorbells(move_, id); go_into_error(move_, id, Status::kFlushed); break;
       case Code::kBeginSettle: begin_settle(id); break;
-      case Code::kReset: reset(move_, id); break;
+      case Code::kReset: see_doorbells(move_, id); reset(move_, id); break;
       case Code::kBeginRevoke: begin_revoke(move_, at.number); break;
       case Code::kDeliver: deliver(at, id, value(at.value)); break;
       case Code::kAbort: abort_run(at); break;
@@ -278,6 +278,21 @@ class ThreadRun {
       move_.reach(move_.program.points.full(end / 2, Points::kSendQueue));
     }
     give(at, result);
+  }
+
+  void receive(const Instruction& at, EndId id) {
+    give(at, take_oldest(state_.ends[id].notices));
+    if (move_.program.pool_of(id) == kNone && !state_.ends[id].error) {
+      ring_doorbell(move_, id);
+    }
+  }
+
+  void test_quiet(const Instruction& at) {
+    const bool quiet = move_.fabric.quiet(state_);
+    if (quiet) {
+      std::ranges::fill(state_.unseen_receives, 0);
+    }
+    give(at, quiet);
   }
 
   void begin_settle(EndId end) {

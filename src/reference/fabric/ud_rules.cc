@@ -94,6 +94,16 @@ void track_datagram(Tracking& taken) {
   }
 }
 
+bool can_datagram_outrun(const Attempt& at) {
+  return at.queue_pair().is_ud() && at.step.which < at.end().pieces.size() &&
+         can_miss_receives(at.program, at.state, at.step.actor);
+}
+
+void miss_receives(Move& move, Step step) {
+  note_missed_receive(move, step.actor, wait_for_receive(move.program, peer_of(step.actor)));
+  move.end(step).pieces.erase(move.end(step).pieces.begin() + step.which);
+}
+
 constexpr Rule datagram_rule(StepKind kind) {
   return {.kind = kind,
           .enabled = [](const Attempt& at) { return can_move_datagram(at.program, at.state, at.step); },
@@ -108,6 +118,11 @@ constexpr auto kUdTable = std::to_array<Rule>({
     datagram_rule(StepKind::kDrop),
     datagram_rule(StepKind::kDropByLoss),
     datagram_rule(StepKind::kDropByLinkFailure),
+    {.kind = StepKind::kDatagramOutruns,
+     .enabled = can_datagram_outrun,
+     .fire = miss_receives,
+     .subject = [](const Attempt&) { return Subject{"send"}; },
+     .track = track_datagram},
 });
 
 }  // namespace

@@ -68,7 +68,7 @@ class MergedSteps {
   }
 
  private:
-  // Only an action that merging changes has a case.
+  // Only an action that merging changes has a case. Dead pieces are forgotten, so a piece goes by its rank.
   void list(ActionKind kind, uint32_t actor) const {
     const auto offer_if = [&](bool offered, const auto& act) {
       if (offered) {
@@ -91,14 +91,12 @@ class MergedSteps {
       case ActionKind::kVanish: return offer_if(!plan_.directions[actor].eager, take);
       case ActionKind::kKillAdapter: return list_kill(literal);
       case ActionKind::kFallSilent: return list_silences(literal);
-      case ActionKind::kPieceAtRequester: case ActionKind::kPieceAtResponder: case ActionKind::kRepeatWord: case ActionKind::kCompleteAny:
-      case ActionKind::kResendWord: return offer_each(kind, actor, start_);
       case ActionKind::kLand: return list_landings(actor);
       case ActionKind::kRaise: case ActionKind::kInvalidate:
         return offer_if(plan_.directions[actor].late_notices, [&](StepBuilder& run) { return run.take({literal.kind, peer_of(actor)}); });
       case ActionKind::kOvertake: return list_overtakes(actor);
       case ActionKind::kAnswer: return offer_if(plan_.directions[actor].fences && !merged::packets_are_dead(plan_, state_, actor), take);
-      default: return list_as_it_is(kind, actor);
+      default: return kSteps[kind].subject == StepRow::kPiece ? offer_each(kind, actor, start_) : list_as_it_is(kind, actor);
     }
     // clang-format on
   }

@@ -43,6 +43,11 @@ void Summary::watch(const State& before, const Event& event, uint32_t index, con
                     "store_fence must stand between them.",
                     fabric_.program().threads[step.actor].name,
                     word_name(fabric_, stores[step.which].address), word_name(fabric_, stores[0].address))};
+  } else if (step.kind == StepKind::kNoticeOutruns || step.kind == StepKind::kDatagramOutruns) {
+    found_[Hazard::kDropped] = {index,
+                                fmt::format("{} missed a receive that was already posted: on EFA, only "
+                                            "traffic of the same adapter stays behind a doorbell.",
+                                            named(event.request))};
   } else if (step.kind == StepKind::kFetch) {
     watch_fetch(before, event, index);
   } else if (step.kind == StepKind::kSample) {
@@ -217,6 +222,8 @@ void Summary::watch_ud(const State& before, const Event& event, uint32_t index) 
   if (step.kind == StepKind::kPlace) {
     tell_passing(left.placement);
     tell_passing(history_.numbers(peer_of(step.actor)).pieces);
+  } else if (step.kind == StepKind::kDatagramOutruns) {
+    return;
   } else if (is_of_datagram(step.kind) && !event.lost.empty()) {
     const bool is_closed = step.kind == StepKind::kDrop && before.ends[peer_of(step.actor)].error;
     tell(Hazard::kDropped,

@@ -1,3 +1,4 @@
+// Lists the actions of a variant, by asking the rules in code/.
 #include "compiler/actions/actions.h"
 
 #include "compiler/code/native_rule.h"

@@ -1,0 +1,45 @@
+// On EFA, posting a receive ends in a write to the adapter, which nothing waits for. Until the adapter has
+// seen it, a notice can miss that receive. The bus keeps only that adapter's own work behind the write, so
+// this can show only on a host with another adapter. docs/fabric.md, "Doorbells", has the rules.
+#pragma once
+
+#include <algorithm>
+
+#include "language/program.h"
+
+namespace ringcheck {
+
+// The index in Program::doorbells of the end's receives, or kNone.
+inline uint32_t doorbell_at(const Program& program, EndId end) {
+  const auto found = std::ranges::find_if(program.doorbells, [&](const Doorbell& doorbell) {
+    return std::ranges::count(doorbell.ends, end) != 0;
+  });
+  return found == program.doorbells.end() ? kNone : found - program.doorbells.begin();
+}
+
+// Whether the end is on the doorbell's adapter.
+inline bool is_behind(const Program& program, const Doorbell& doorbell, EndId end) {
+  return std::ranges::any_of(doorbell.ends, [&](EndId own) { return same_adapter(program, own, end); });
+}
+inline bool is_behind_a_doorbell(const Program& program, EndId end) {
+  return std::ranges::any_of(program.doorbells,
+                             [&](const Doorbell& doorbell) { return is_behind(program, doorbell, end); });
+}
+
+// Whether the queue pair can be EFA's, and drops a notice that finds no receive.
+inline bool drops_missed_notices(const QueuePair& pair) { return pair.has_pieces() && pair.rnr_fails; }
+
+// Whether a notice of this end can miss a receive that is posted.
+inline bool can_outrun_doorbell(const Program& program, EndId requester) {
+  const uint32_t doorbell = doorbell_at(program, peer_of(requester));
+  return doorbell != kNone && drops_missed_notices(program.queue_pair_of(requester)) &&
+         !is_behind(program, program.doorbells[doorbell], requester);
+}
+
+// Whether a step of this end shows that its adapter has taken up a post: a packet arrives, or a datagram
+// completes.
+inline bool shows_doorbell(const Program& program, StepKind kind, EndId end) {
+  return takes_packet(kind) || (kind == StepKind::kAcknowledge && program.queue_pair_of(end).is_ud());
+}
+
+}  // namespace ringcheck
