@@ -26,6 +26,10 @@ RestJudge::RestJudge(const Plan& plan, const Layout& layout, const ActionTable& 
       actions_(table.actions),
       chain_(stepper_, actions_, plan.program),
       has_cuts_(has_avoidable_end(plan.program)),
+      heeds_old_values_(!has_cuts_ && std::ranges::any_of(table.actions,
+                                                          [&](const Action& action) {
+                                                            return loads_old(plan.program, action);
+                                                          })),
       short_search_(stepper_, actions_, plan.program),
       steps_left_(layout.words, kWaymarkBytes),
       rest_(layout.words),
@@ -33,7 +37,7 @@ RestJudge::RestJudge(const Plan& plan, const Layout& layout, const ActionTable& 
       next_(layout.words) {
   tiers_.fill(std::vector<uint64_t>(stepper_.candidates.size()));
   std::map<uint32_t, Deliverer> deliverers;
-  const bool skips_old_values = doubts_old_values(plan.program);
+  const bool skips_old_values = heeds_old_values_ || doubts_old_values(plan.program);
   for (uint32_t index = 0; index < actions_.size(); ++index) {
     const Action& action = actions_[index];
     if (skips_old_values && loads_old(plan.program, action)) {
@@ -201,14 +205,21 @@ void RestJudge::begin_search(Phase phase) {
   begin_team();
 }
 
+void RestJudge::begin_decisive_search() {
+  const bool may_be_least = !undecided_ && !(suspect_ && suspect_->rank < StateHash(stored_).rank);
+  begin_search(may_be_least ? Phase::kChain : Phase::kShortSearch);
+}
+
 void RestJudge::begin_team() {
   const Team& team = teams_.at(goal_)[team_];
-  if (phase_ == Phase::kShortSearch) {
-    const uint64_t luck = UINT32_MAX / (StateHash(state_).rest >> 32U | 1U);
-    short_search_.begin(rest_, team, UINT64_MAX, std::max(kShortSearchStates, kLuckyStates * luck));
-  } else {
-    has_cuts_ ? short_search_.begin(rest_, team, UINT64_MAX) : chain_.begin(rest_, team, for_goal(team_));
+  if (phase_ == Phase::kChain) {
+    return has_cuts_ ? short_search_.begin(rest_, team, UINT64_MAX)
+                     : chain_.begin(rest_, team, for_goal(team_));
   }
+  const uint64_t luck = UINT32_MAX / (StateHash(state_).rest >> 32U | 1U);
+  const uint64_t most_states = std::max(kShortSearchStates, kLuckyStates * luck);
+  phase_ == Phase::kShortSearch ? short_search_.begin(rest_, team, UINT64_MAX, most_states)
+                                : short_search_.begin_without_old_values(rest_, team, most_states);
 }
 
 Way RestJudge::search_teams(uint64_t stop_work) {
@@ -237,8 +248,11 @@ bool RestJudge::take_phase(uint64_t stop_work) {
   const Phase ended = std::exchange(phase_, Phase::kJudged);
   if (ended == Phase::kWalk && way != Way::kProgress) {
     if (!is_quiet() || must_be_cut()) return true;
-    const bool may_be_least = !undecided_ && !(suspect_ && suspect_->rank < StateHash(stored_).rank);
-    begin_search(may_be_least ? Phase::kChain : Phase::kShortSearch);
+    heeds_old_values_ ? begin_search(Phase::kWithoutOldValues) : begin_decisive_search();
+  } else if (ended == Phase::kWithoutOldValues) {
+    short_search_.release();
+    needs_old_value_ |= way == Way::kUndecided;
+    if (way != Way::kProgress) begin_decisive_search();
   } else if (ended == Phase::kChain && way != Way::kProgress) {
     Suspect found{StateHash(stored_).rank, {stored_.begin(), stored_.end()}, way == Way::kNone};
     suspect_ = suspect_ ? std::min(*suspect_, found) : found;
@@ -303,6 +317,7 @@ bool RestJudge::resume(Stepper& caller, uint64_t stop_work) {
   }
   caller.count_work(stepper_.work() - counted_work_);
   counted_work_ = stepper_.work();
+  if (std::exchange(needs_old_value_, false)) caller.coverage()[Points::kWayByOldValue] = 1;
   return phase_ == Phase::kJudged;
 }
 

@@ -33,7 +33,7 @@ class RestJudge {
   std::optional<ViolationKind> violation() const { return violation_; }
 
  private:
-  enum class Phase : uint8_t { kWalk, kChain, kShortSearch, kJudged };
+  enum class Phase : uint8_t { kWalk, kWithoutOldValues, kChain, kShortSearch, kJudged };
 
   // The order in which the walk tries actions: those likeliest to lead to a delivery first. Faults are in
   // none, and it never takes those of kCuts.
@@ -67,6 +67,7 @@ class RestJudge {
   void take_next_goal();
   bool take_phase(uint64_t stop_work);
   void begin_search(Phase phase);
+  void begin_decisive_search();
   void begin_team();
   Way search_teams(uint64_t stop_work);
 
@@ -79,6 +80,10 @@ class RestJudge {
   std::vector<Deliverer> deliverers_;
   WayChain chain_;
   bool has_cuts_;  // Then a whole search by `short_search_` stands in for the chain.
+  // Merged and pulled steps leave threads more old values than some runs have, so a hang can show late. That
+  // is ruled out, or else Points::kWayByOldValue is reached.
+  bool heeds_old_values_;
+  bool needs_old_value_ = false;
   WaySearch short_search_;
   AnswerCache steps_left_;  // How many steps the walk from a point takes to progress.
   uint64_t counted_work_ = 0;

@@ -35,11 +35,22 @@ WaySearch::WaySearch(Stepper& stepper, std::span<const Action> actions, const Pr
       actions_(actions),
       program_(program),
       has_cuts_(has_avoidable_end(program)),
-      doubts_old_values_(doubts_old_values(program)),
       next_(stepper.words) {}
 
 void WaySearch::begin(std::span<const uint64_t> root, const Team& team, uint64_t ceiling,
                       uint64_t most_states) {
+  doubts_old_values_ = doubts_old_values(program_);
+  aim(root, team, ceiling, most_states);
+}
+
+void WaySearch::begin_without_old_values(std::span<const uint64_t> root, const Team& team,
+                                         uint64_t most_states) {
+  doubts_old_values_ = true;
+  aim(root, team, UINT64_MAX, most_states);
+}
+
+void WaySearch::aim(std::span<const uint64_t> root, const Team& team, uint64_t ceiling,
+                    uint64_t most_states) {
   // All that follows a state whose fair runs are cut is such a state too, or a countdown would cost its
   // square.
   if (is_all_cut_ && team_ == &team && slot_of(root, StateHash(root)) != 0) {
@@ -155,7 +166,7 @@ Way WaySearch::way_by_cuts() const {
 
 // The coverage tells what the action has just done, and is cleared for the next.
 HangGraph::Deed WaySearch::take_deed(const Action& action, uint32_t choice) {
-  HangGraph::Deed deed;
+  HangGraph::Deed deed{.loads_old = doubts_old_values_ && loads_old(program_, action)};
   if (!has_cuts_) {
     return deed;
   }

@@ -83,6 +83,8 @@ class WaySearch {
   // Of the threads, only the team moves. It must last until the search ends.
   void begin(std::span<const uint64_t> root, const Team& team, uint64_t ceiling,
              uint64_t most_states = UINT64_MAX);
+  // Likewise with no ceiling, but it gives kUndecided if each way loads an old value.
+  void begin_without_old_values(std::span<const uint64_t> root, const Team& team, uint64_t most_states);
   // Stops short once the stepper's work has reached `stop_work`.
   Way resume(uint64_t stop_work);
 
@@ -101,6 +103,7 @@ class WaySearch {
     uint32_t choice = 0;  // Past the action's first.
   };
 
+  void aim(std::span<const uint64_t> root, const Team& team, uint64_t ceiling, uint64_t most_states);
   void start(std::span<const uint64_t> root);
   Way conclude(Way way);
   Way take_next_step();
@@ -115,7 +118,7 @@ class WaySearch {
   std::span<const Action> actions_;
   const Program& program_;
   bool has_cuts_;  // It has an avoidable end.
-  bool doubts_old_values_;
+  bool doubts_old_values_ = false;
   HangGraph graph_;  // Filled only then.
   const Team* team_ = nullptr;
   uint64_t ceiling_ = 0;
