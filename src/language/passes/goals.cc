@@ -96,13 +96,9 @@ bool may_be_kept(const Program& program, const Instruction& at) {
 // The aborts that a thread can still come to at some length, and the work that it can come to at every one.
 struct Ahead {
   Ahead(const Program& program, const Thread& thread, Pc from, const std::set<int64_t>& copies) {
-    const auto goes_on = [&](const Instruction& at) {
-      return at.code != Code::kAssert ||
-             known_value(program, at.value, [](uint32_t) { return std::nullopt; }) != 0;
-    };
     walk(thread, from, [&](Pc pc) {
       if (thread.code[pc].code == Code::kAbort) aborts.push_back(pc);
-      return goes_on(thread.code[pc]);
+      return !always_fails(program, thread.code[pc]);
     });
     walk(thread, from, [&](Pc pc) {
       const Instruction& at = thread.code[pc];
@@ -115,7 +111,7 @@ struct Ahead {
         return false;
       if (at.code == Code::kDeliver) streams.insert(at.pick.ids.begin(), at.pick.ids.end());
       has_progress = has_progress || at.code == Code::kProgress;
-      return goes_on(at);
+      return !always_fails(program, at);
     });
   }
 
@@ -142,6 +138,11 @@ void find_avoidable_aborts(const Program& program, Thread& service) {
 }
 
 }  // namespace
+
+bool always_fails(const Program& program, const Instruction& at) {
+  return at.code == Code::kAssert &&
+         known_value(program, at.value, [](uint32_t) { return std::nullopt; }) == 0;
+}
 
 void find_progress_goals(Program& program) {
   std::map<std::pair<std::string, uint32_t>, uint32_t> numbers;  // By name, or else by thread.

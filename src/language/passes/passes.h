@@ -15,6 +15,9 @@ void number_points(Program& program, const std::vector<Mark>& marks);
 // By pc: constants do not switch it off. What follows an `await` that can never pass is on, and so is a hang.
 std::vector<bool> switched_on(const Program& program, const Thread& thread);
 
+// Whether it is an assertion that no run passes.
+bool always_fails(const Program& program, const Instruction& at);
+
 // Fills Program::goals, and gives each a point. The flow must not be simplified yet.
 void find_progress_goals(Program& program);
 

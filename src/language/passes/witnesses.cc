@@ -171,15 +171,15 @@ void find_witnesses(Program& program) {
   const Witnesses witnesses(program);
   const auto name_for = [&](const auto& is_judged) {
     for (uint32_t id = 0; id < program.threads.size(); ++id) {
-      for (Pc pc = 0; pc < program.threads[id].code.size(); ++pc) {
+      walk(program.threads[id], 0, [&](Pc pc) {
         Instruction& at = program.threads[id].code[pc];
-        if (!is_judged(at)) continue;
-        at.witnesses = witnesses.of(id, pc);
+        if (is_judged(at)) at.witnesses = witnesses.of(id, pc);
         for (const uint32_t witness : at.witnesses) {
           program.tracks_blame = program.threads[witness].is_witness = true;
           program.threads[witness].is_heard |= witness != id;
         }
-      }
+        return !always_fails(program, at);
+      });
     }
   };
   name_for([](const Instruction& at) { return at.code == Code::kAbort; });
