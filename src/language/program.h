@@ -270,8 +270,10 @@ struct Instruction {
   // was the protocol's doing. See passes/witnesses.cc.
   std::vector<uint32_t> witnesses;
   bool sees_errors = false;  // A kPoll, kFailed or kDrained of a witness, whose result is used.
-  bool lingers = false;      // A kAny whose value 1 keeps a load waiting, which no fair run does for ever.
-  bool is_late = false;      // A later store of its thread has passed it. See passes/late_loads.cc.
+  bool is_joint_look =
+      false;             // And its condition may have just seen another error, which it does not replace.
+  bool lingers = false;  // A kAny whose value 1 keeps a load waiting, which no fair run does for ever.
+  bool is_late = false;  // A later store of its thread has passed it. See passes/late_loads.cc.
   uint32_t variable = kNone;
   uint32_t id_variable = kNone;
   uint32_t which_variable = kNone;

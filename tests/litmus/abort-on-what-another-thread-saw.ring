@@ -3,9 +3,12 @@
 // expect with BROKEN=true: violation abort
 // expect with BROKEN=true WHO=PEER: violation abort
 // expect with BROKEN=true WHO=RELAYED: violation abort
+// expect with BROKEN=true WHO=CONFIRMS: violation abort
+// expect with BROKEN=true WHO=WATCHES_BOTH: violation abort
+// expect with WHO=WATCHES_BOTH: safe
 // expect with BROKEN=true WHO=TIMER: safe
 // expect with WHO=PEER: safe
-enum Who { NEIGHBOUR, PEER, RELAYED, TIMER }
+enum Who { NEIGHBOUR, PEER, RELAYED, TIMER, CONFIRMS, WATCHES_BOTH }
 param WHO: Who = NEIGHBOUR;
 param BROKEN = false;
 
@@ -34,6 +37,11 @@ service neighbour on tx {
   if (WHO == TIMER) {
     choose { when (quiet() && dead) { abort; } }
   }
-  await (WHO == RELAYED ? passed_on : dead);
+  if (WHO == WATCHES_BOTH) {
+    await (failed(standby) && failed(primary));
+  } else {
+    await (WHO == RELAYED ? passed_on : dead);
+  }
+  if (WHO == CONFIRMS && !failed(primary)) { return; }
   abort;
 }

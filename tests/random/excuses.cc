@@ -10,12 +10,12 @@ using generator::fill;
 
 // Runs `then` if the thread finds the queue pair in error.
 std::string look(Dice& dice, const std::string& pair, const std::string& then) {
-  return fill(
-      dice.one_of({"send($1, 0); if (poll($1) != OK) { $2 }", "send($1, 0); if (poll($1) != OK) { $2 }",
-                   "if (failed($1)) { $2 }", "send($1, 0); if (failed($1)) { $2 }",
-                   "choose { when (failed($1)) { $2 } when (true) { } }",
-                   "choose { when (!failed($1)) { } when (drained($1)) { $2 } when (quiet()) { } }"}),
-      {pair, then});
+  return fill(dice.one_of({"send($1, 0); if (poll($1) != OK) { $2 }",
+                           "send($1, 0); if (poll($1) != OK) { $2 }", "if (failed($1)) { $2 }",
+                           "if (failed($1) && failed(probe)) { $2 }", "send($1, 0); if (failed($1)) { $2 }",
+                           "choose { when (failed($1)) { $2 } when (true) { } }",
+                           "choose { when (!failed($1)) { } when (drained($1)) { $2 } when (quiet()) { } }"}),
+              {pair, then});
 }
 
 std::string deeds(Dice& dice, int most, bool resets) {

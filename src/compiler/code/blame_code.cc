@@ -52,13 +52,13 @@ void BlameCode::around_reset(const Instruction& at, EndId end, const std::functi
   }
 }
 
-Value BlameCode::see_error(uint32_t thread, EndId end, Value status) const {
+Value BlameCode::see_error(uint32_t thread, const Instruction& at, EndId end, Value status) const {
   const ThreadLayout& state = layout_.threads[thread];
   const Value blamed = state.blamed.get(code_);
   const Value known = state.known_faults.get(code_, end);
   const Value is_own = status == kRnrExceeded || own_error(end).get(code_);
   const Value is_news = !known || (status == kRetryExceeded && fails_alone(codegen_.program, end));
-  state.blamed.set(code_, is_own || (blamed && !is_news));
+  state.blamed.set(code_, is_own || (blamed && (!is_news || at.is_joint_look)));
   state.known_faults.set(code_, end, known || !is_own);
   return blamed | known << 1 | int64_t{end + 1} << 2;
 }

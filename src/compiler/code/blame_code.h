@@ -19,7 +19,7 @@ class BlameCode {
   void around_reset(const Instruction& at, EndId end, const std::function<void()>& step) const;
 
   // Gives what unsee_error() needs, which is not 0.
-  Value see_error(uint32_t thread, EndId end, Value status) const;
+  Value see_error(uint32_t thread, const Instruction& at, EndId end, Value status) const;
   void unsee_error(uint32_t thread, Value seen) const;
 
   Value is_excused(const Instruction& abort) const;

@@ -145,7 +145,7 @@ void ThreadWriter::write_poll(Pc pc, EndId end) const {
   const auto [status, id] = direction.take_completion();
   direction.end_loans();
   code_.when(thread_.code[pc].sees_errors ? status != 0 : 0,
-             [&, &status = status] { blame_.see_error(id_, end, status); });
+             [&, &status = status] { blame_.see_error(id_, thread_.code[pc], end, status); });
   set(thread_.code[pc].variable, status);
   set(thread_.code[pc].id_variable, id);
   if (const Pick& pick = thread_.code[pc].pick; pick.completion_queue != kNone) {
@@ -174,7 +174,7 @@ void ThreadWriter::write_test(Pc pc, Value (DirectionCode::*test)() const) const
       result = result && (direction.error() || direction.buffered_places() == direction.buffered_places(id_));
     }
     code_.when(at.sees_errors ? result : 0, [&] {
-      const Value seen = blame_.see_error(id_, end, kFlushed);
+      const Value seen = blame_.see_error(id_, at, end, kFlushed);
       seen_.set(at.in_guard ? seen : 0);
     });
     code_.reach_if(at.code == Code::kDrained && result, Points::kDrainedTrue);

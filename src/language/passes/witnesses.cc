@@ -1,12 +1,13 @@
 // Whose last error decides if an `abort` is excused, and if a `close` or a `reset` answers a fault. Those are
 // the step's witnesses, and docs/language.md, "Giving up", has the rule.
 //
-// The code is followed back from the step, as far as a look at an error or a timer. If a load or a notice
-// lies on the way, the thread may act on what another has seen, so each thread that could have told it counts
-// too.
+// The code is followed back from the step, as far as a `poll` whose status it uses, or a timer. If a load or
+// a notice lies on the way, the thread may act on what another has seen, so each thread that could have told
+// it counts too.
 #include <algorithm>
 #include <set>
 
+#include "language/evaluate.h"
 #include "language/flow_graph.h"
 #include "language/passes/passes.h"
 
@@ -76,30 +77,40 @@ struct Grounds {
   Grounds(const Program& program, const Thread& thread, Pc step) {
     const std::vector<bool> looks = find_looks(program, thread);
     const std::vector<std::vector<Pc>> before = predecessors(thread);
-    std::set<std::pair<Pc, bool>> seen;
-    // With each place, whether a word or a notice is read between it and the step.
-    for (std::vector<std::pair<Pc, bool>> work = {{step, false}}; !work.empty();) {
-      const auto [pc, listens] = work.back();
+    std::set<Place> seen;
+    for (std::vector<Place> work = {{step}}; !work.empty();) {
+      const auto [pc, listens, tests] = work.back();
       work.pop_back();
       only_times_out = only_times_out && pc != 0;
       for (const Pc earlier : before[pc]) {
         const Instruction& at = thread.code[earlier];
-        const bool is_timer = at.code == Code::kQuiet && is_in_arm(thread, earlier);
-        const bool is_last_look = looks[earlier] || (at.code == Code::kQuiet && listens) ||
-                                  (at.code == Code::kChoose && !thread.code[pc].in_guard);
-        if (is_timer || is_last_look) {
-          only_times_out = only_times_out && is_timer;
-          continue;
-        }
+        if (at.code == Code::kQuiet && is_in_arm(thread, earlier)) continue;
+        // A test can only confirm what the thread was told just before, so the way goes on to the head of its
+        // loop.
+        const bool ends_way = (looks[earlier] && at.code == Code::kPoll) ||
+                              (at.code == Code::kQuiet && listens) ||
+                              (at.code == Code::kChoose && (tests || !thread.code[pc].in_guard)) ||
+                              (at.code == Code::kRound && tests);
+        only_times_out = only_times_out && !ends_way && !looks[earlier];
+        if (ends_way) continue;
         Channels read;
         add_heard(program, at, read);
         heard.insert(read.begin(), read.end());
-        if (const std::pair place(earlier, listens || !read.empty()); seen.insert(place).second) {
+        if (const Place place{earlier, listens || !read.empty(), tests || looks[earlier]};
+            seen.insert(place).second) {
           work.push_back(place);
         }
       }
     }
   }
+
+  // With what lies between it and the step: a load or a notice, and a test for an error.
+  struct Place {
+    Pc pc = 0;
+    bool listens = false;
+    bool tests = false;
+    auto operator<=>(const Place&) const = default;
+  };
 
   static bool is_in_arm(const Thread& thread, Pc guard) {
     bool found = false;
@@ -114,6 +125,28 @@ struct Grounds {
   bool only_times_out = true;  // Each way to the step begins at a `when (quiet())`.
   Channels heard;
 };
+
+// Marks the looks that one condition takes once this test has shown an error.
+void mark_joint_looks(const Program& program, Thread& thread, Pc test) {
+  const auto result = [&](uint32_t variable) {
+    return variable == thread.code[test].variable ? std::optional<int64_t>(1) : std::nullopt;
+  };
+  std::set<Pc> seen;
+  for (std::vector<Pc> work = {thread.code[test].next}; !work.empty();) {
+    const Pc pc = work.back();
+    work.pop_back();
+    Instruction& at = thread.code[pc];
+    if (at.code == Code::kReach || at.code == Code::kRetry || at.code == Code::kRound ||
+        !seen.insert(pc).second)
+      continue;
+    at.is_joint_look = at.sees_errors;
+    if (const auto truth = at.code == Code::kBranch ? known_value(program, at.value, result) : std::nullopt) {
+      work.push_back(*truth != 0 ? at.next : at.other);
+    } else {
+      for_each_target(at, [&](Pc next) { work.push_back(next); });
+    }
+  }
+}
 
 class Witnesses {
  public:
@@ -187,6 +220,10 @@ void find_witnesses(Program& program) {
   for (Thread& thread : program.threads) {
     const std::vector<bool> looks = find_looks(program, thread);
     for (Pc pc = 0; pc < looks.size(); ++pc) thread.code[pc].sees_errors = thread.is_witness && looks[pc];
+    for (Pc pc = 0; pc < looks.size(); ++pc) {
+      if (thread.code[pc].sees_errors && thread.code[pc].code != Code::kPoll)
+        mark_joint_looks(program, thread, pc);
+    }
   }
 }
 

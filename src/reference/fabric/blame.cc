@@ -56,14 +56,15 @@ void ErrorCauses::note(State& state) const {
 
 // A fault that the thread has seen before is not the last thing that went wrong. Under `srd`, each request
 // that times out is an error of its own.
-void see_error(const Move& move, uint32_t thread, EndId end, Status status) {
+void see_error(const Move& move, uint32_t thread, const Instruction& at, EndId end, Status status) {
   ThreadState& self = move.state.threads[thread];
   if (status == Status::kRnrExceeded || move.state.ends[end].own_error) {
     self.blamed = true;
     return;
   }
   const bool is_known = std::exchange(self.known_faults[end], 1) != 0;
-  self.blamed &= is_known && !(status == Status::kRetryExceeded && fails_alone(move.program, end));
+  const bool is_news = !is_known || (status == Status::kRetryExceeded && fails_alone(move.program, end));
+  self.blamed &= !is_news || at.is_joint_look;
 }
 
 std::optional<std::string> lack_of_excuse(const Program& program, const State& state, uint32_t thread) {

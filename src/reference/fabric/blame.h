@@ -23,7 +23,7 @@ class ErrorCauses {
 
 // The thread's step shows it that the end has failed. `status` is that of a completion, or kFlushed for a
 // test.
-void see_error(const Move& move, uint32_t thread, EndId end, Status status);
+void see_error(const Move& move, uint32_t thread, const Instruction& at, EndId end, Status status);
 
 // Why an `abort` here would be a violation, as in "aborts, though ..."; nothing if it is excused.
 std::optional<std::string> lack_of_excuse(const Program& program, const State& state, uint32_t thread);

@@ -63,7 +63,7 @@ class ThreadRun {
     }
     // A test that makes its guard fail leaves the thread as it was.
     if (failed_end_ != kNone && !(at.in_guard && move_.outcome.retried)) {
-      see_error(move_, index_, failed_end_, Status::kFlushed);
+      see_error(move_, index_, at, failed_end_, Status::kFlushed);
     }
   }
 
@@ -261,7 +261,7 @@ class ThreadRun {
     const Completion completion = take_oldest(end.completions);
     give(at, static_cast<int64_t>(completion.status));
     if (at.sees_errors && completion.status != Status::kOk) {
-      see_error(move_, index_, id, completion.status);
+      see_error(move_, index_, at, id, completion.status);
     }
     set(at.id_variable, completion.id);
     set(at.which_variable, std::ranges::find(at.pick.ids, id) - at.pick.ids.begin());
