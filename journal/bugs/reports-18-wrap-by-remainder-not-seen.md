@@ -1,5 +1,5 @@
 # "No `mod` value wrapped" was said of a position that wraps by `%`
-State: partly fixed
+State: fixed
 
 Found by a trial as a demanding user (a model).
 
@@ -17,7 +17,14 @@ that one of the arms sets to 0. Any other 0 is a reset, and keeps the caveat.
 
 A tester who read the reductions (a model) showed that a remainder still went unseen if it came by way of a variable or a routine's result. Those are now followed. Two more cases of the same test failed before that.
 
-**Still open.** The tester of that fix (a model) showed four more ways to wrap unseen: an `if` in a routine, an `if` on a copy that is not `mod`, a subtraction, and a remainder that passes through a plain word.
-The pass knows wraps by their shape, and there are always more shapes. Only the caveat is wrong, and it claims less than was covered. No further fix was tried.
+The tester of that fix (a model) showed four more ways to wrap unseen: an `if` in a routine, an `if` on a copy that is not `mod`, a subtraction, and a remainder that passes through a plain word.
+The pass knew wraps by their shape, and there are always more shapes.
 
-**Expected to fail.** `test_a_position_that_wraps_in_a_routines_if_is_not_said_never_to_wrap` in tests/known_issues.
+**The last fix** turns the question round. It follows all that flows into a `mod` declaration, through variables, words, writes and notices, and doubts each statement there that is not known to keep or raise
+the value. A constant is doubted only behind a test of the value or of a remainder, so a reset keeps the caveat. The caveat is withheld only if a run reached a doubted statement, so a ring that is too short to come to its `return 0` still gets it.
+
+I did not take the proposal to note a wrap when a run lowers the value by over half its modulus. The old value is often dead by then, and in a remote word it is not at hand at all, so states would have had to keep it.
+
+**Cost.** No states. A doubted statement that lowers nothing costs the caveat, and never makes it untrue. A constant that is stored on a count which owes nothing to the value, as in `if (i == 3) { n = 0; }`, is still taken for a reset.
+
+**Tests.** `test_a_routine_is_said_not_to_wrap_only_if_it_does_not` and `test_a_wrap_by_hand_is_followed_through_words_and_arithmetic`.
